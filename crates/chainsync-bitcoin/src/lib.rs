@@ -1,0 +1,1 @@
+//! Bitcoin-family rules and wire protocol for chainsync.

@@ -1,0 +1,37 @@
+//! The operator's trust anchor.
+
+use std::collections::BTreeMap;
+
+use crate::{BlockHash, Work};
+
+/// What distinguishes the real chain from a valid but cheap one.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Anchor {
+    /// Least total work, genesis included, of a chain that may be committed.
+    pub min_chain_work: Work,
+    /// Hashes that the chain must have, by height.
+    pub checkpoints: BTreeMap<u64, BlockHash>,
+}
+
+impl Anchor {
+    /// Whether the anchor constrains nothing. A node refuses to start with such an anchor.
+    pub fn is_empty(&self) -> bool {
+        self.min_chain_work.is_zero() && self.last_checkpoint_height() == 0
+    }
+
+    /// Height of the highest checkpoint, or 0.
+    pub fn last_checkpoint_height(&self) -> u64 {
+        self.checkpoints.last_key_value().map_or(0, |(height, _)| *height)
+    }
+
+    /// Height of the highest checkpoint at or below `height`, or 0.
+    pub fn find_checkpoint_height(&self, height: u64) -> u64 {
+        self.checkpoints.range(..=height).next_back().map_or(0, |(height, _)| *height)
+    }
+
+    /// Whether a chain that contradicts no checkpoint is anchored at this height and total work.
+    /// It must reach the last checkpoint: a shorter chain contradicts nothing and proves nothing.
+    pub fn is_satisfied_by(&self, height: u64, work: Work) -> bool {
+        height >= self.last_checkpoint_height() && work >= self.min_chain_work
+    }
+}

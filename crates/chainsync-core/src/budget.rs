@@ -1,0 +1,145 @@
+//! The memory ledger. Every peer-derived buffer is owned together with a [`Reservation`].
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+const PAGE_LENGTH: usize = 4096;
+
+/// Returns the capacity of the pooled buffer that holds `length` bytes: a multiple of 4096, with
+/// eight size classes per power of two. Reservations count this, not the length.
+pub fn round_up_capacity(length: usize) -> usize {
+    let step = (length.next_power_of_two() / 16).max(PAGE_LENGTH);
+    length.max(1).next_multiple_of(step)
+}
+
+#[derive(Debug)]
+struct Ledger {
+    limit: usize,
+    used: AtomicUsize,
+    peak: AtomicUsize,
+    parent: Option<Budget>,
+}
+
+/// A byte limit shared between threads. Clones refer to the same ledger.
+#[derive(Clone, Debug)]
+pub struct Budget(Arc<Ledger>);
+
+impl Budget {
+    /// Creates a ledger of `limit` bytes.
+    pub fn new(limit: usize) -> Self {
+        Self::with_parent(limit, None)
+    }
+
+    /// Creates a capped share: its reservations count against both `limit` and this budget.
+    pub fn create_share(&self, limit: usize) -> Self {
+        Self::with_parent(limit, Some(self.clone()))
+    }
+
+    fn with_parent(limit: usize, parent: Option<Budget>) -> Self {
+        Self(Arc::new(Ledger { limit, used: 0.into(), peak: 0.into(), parent }))
+    }
+
+    /// Reserves `bytes` if at least `headroom` bytes of the root budget stay free. Less urgent
+    /// users pass more headroom, which keeps a reserve for the head block.
+    pub fn try_reserve(&self, bytes: usize, headroom: usize) -> Option<Reservation> {
+        self.try_add(bytes, headroom).then(|| Reservation { budget: self.clone(), bytes })
+    }
+
+    fn try_add(&self, bytes: usize, headroom: usize) -> bool {
+        let ledger = &self.0;
+        let own_headroom = if ledger.parent.is_some() { 0 } else { headroom };
+        let limit = ledger.limit.saturating_sub(own_headroom);
+        let add = |used: usize| used.checked_add(bytes).filter(|total| *total <= limit);
+        let Ok(previous) = ledger.used.fetch_update(Relaxed, Relaxed, add) else {
+            return false;
+        };
+        if ledger.parent.as_ref().is_some_and(|parent| !parent.try_add(bytes, headroom)) {
+            ledger.used.fetch_sub(bytes, Relaxed);
+            return false;
+        }
+        ledger.peak.fetch_max(previous + bytes, Relaxed);
+        true
+    }
+
+    fn subtract(&self, bytes: usize) {
+        self.0.used.fetch_sub(bytes, Relaxed);
+        if let Some(parent) = &self.0.parent {
+            parent.subtract(bytes);
+        }
+    }
+
+    /// The limit in bytes.
+    pub fn limit(&self) -> usize {
+        self.0.limit
+    }
+
+    /// Bytes reserved now.
+    pub fn used(&self) -> usize {
+        self.0.used.load(Relaxed)
+    }
+
+    /// Bytes not reserved now, ignoring any parent.
+    pub fn available(&self) -> usize {
+        self.limit() - self.used()
+    }
+
+    /// High-water mark of [`Budget::used`].
+    pub fn peak(&self) -> usize {
+        self.0.peak.load(Relaxed)
+    }
+}
+
+/// Bytes of a [`Budget`], returned on drop.
+#[derive(Debug)]
+pub struct Reservation {
+    budget: Budget,
+    bytes: usize,
+}
+
+impl Reservation {
+    /// The reserved size.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Returns everything above `bytes` to the budget.
+    pub fn shrink_to(&mut self, bytes: usize) {
+        let excess = self.bytes.saturating_sub(bytes);
+        self.budget.subtract(excess);
+        self.bytes -= excess;
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.budget.subtract(self.bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn share_counts_against_parent_and_respects_headroom() {
+        let budget = Budget::new(100);
+        let share = budget.create_share(60);
+        let mut first = share.try_reserve(50, 0).unwrap();
+        assert!(share.try_reserve(20, 0).is_none());
+        assert!(share.try_reserve(10, 45).is_none());
+        assert_eq!((budget.used(), share.used()), (50, 50));
+        first.shrink_to(10);
+        assert_eq!(budget.available(), 90);
+        drop(first);
+        assert_eq!((budget.used(), budget.peak()), (0, 50));
+    }
+
+    #[test]
+    fn capacity_is_aligned_idempotent_and_tight() {
+        for length in [0, 1, 4096, 4097, 70_000, 1_000_000, 1 << 20, (1 << 20) + 1, 8_000_000] {
+            let capacity = round_up_capacity(length);
+            assert!(capacity >= length && capacity <= length + length / 8 + PAGE_LENGTH);
+            assert_eq!((capacity % PAGE_LENGTH, round_up_capacity(capacity)), (0, capacity));
+        }
+    }
+}

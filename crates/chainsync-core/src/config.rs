@@ -1,0 +1,77 @@
+//! Settings of the coordinator.
+
+use std::time::Duration;
+
+use crate::{Anchor, Chain, round_up_capacity};
+
+/// Settings of the coordinator. The memory budget is passed separately.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Must not be empty.
+    pub anchor: Anchor,
+    /// Verified headers that must be on top of a block above the last checkpoint.
+    pub confirmation_depth: u64,
+    /// The node is synced only while its best header is newer than this.
+    pub max_tip_age: Duration,
+    /// Addresses to dial. An outbound peer's identity is this string.
+    pub addresses: Vec<String>,
+    /// Most outbound connections.
+    pub max_peers: usize,
+    /// Most inbound connections.
+    pub max_inbound_peers: usize,
+    /// Most body bytes on disk above the executed height.
+    pub staging_quota: u64,
+    /// Bytes of unproven headers on disk that peers share. Each peer may also use an equal part
+    /// of it when it is exhausted, so the total stays below twice this value.
+    pub header_spool_quota: u64,
+    /// Bodies to keep below the committed height; `None` keeps all.
+    pub retain_blocks: Option<u64>,
+    /// Whether the node serves peers, and so announces its chain to them.
+    pub is_serving: bool,
+    /// Seeds backoff jitter and block selection.
+    pub seed: u64,
+    /// Alternatives that lost a measurement.
+    pub policy: Policy,
+}
+
+impl Config {
+    /// Returns the defaults for `anchor` and `addresses`.
+    pub fn new(anchor: Anchor, addresses: Vec<String>) -> Self {
+        Self {
+            anchor,
+            confirmation_depth: 100,
+            max_tip_age: Duration::from_secs(24 * 60 * 60),
+            addresses,
+            max_peers: 50,
+            max_inbound_peers: 100,
+            staging_quota: 4_000_000_000,
+            header_spool_quota: 6_000_000_000,
+            retain_blocks: None,
+            is_serving: false,
+            seed: 0,
+            policy: Policy::default(),
+        }
+    }
+
+    /// Returns the least memory budget for `chain`, not counting connection buffers: the head
+    /// block, one duplicate, one body for the executor, one being served, and header batches.
+    pub fn compute_minimum_budget(chain: &dyn Chain) -> usize {
+        4 * round_up_capacity(chain.max_body_length()) + (8 << 20)
+    }
+}
+
+/// Scheduling alternatives, all off by default. They exist to repeat the measurements in
+/// `journal/`; none is faster than the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize, serde::Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Policy {
+    /// Never duplicates a request; only a timeout moves it to another peer. Saves the duplicate
+    /// bytes but lets a slow peer hold the head block. See `journal/scheduler.md`.
+    pub timeouts_only: bool,
+    /// Refills the window to 4,000 blocks only after it drains to 2,000. Gains nothing; shows the
+    /// starvation that a sliding window avoids. See `journal/scheduler.md`.
+    pub low_water_refill: bool,
+    /// Limits the window to what fits in memory, so that no body is read back from disk. Saves
+    /// those reads but idles the link behind a held block. See `journal/staging.md`.
+    pub memory_window: bool,
+}

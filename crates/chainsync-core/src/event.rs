@@ -1,0 +1,204 @@
+//! The coordinator's inputs and outputs.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use crate::wire::{Claim, Message};
+use crate::{
+    Anchor, BlockId, BodyError, Chain, HeaderBatch, HeaderError, HeaderRecords, PeerId, RequestId,
+    Reservation,
+};
+
+/// Consecutive blocks that are requested, verified and written as one unit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Run {
+    /// Height of the first block.
+    pub first_height: u64,
+    /// The last block, whose hash identifies all of them.
+    pub last: BlockId,
+}
+
+impl Run {
+    /// The heights of the blocks.
+    pub fn heights(&self) -> RangeInclusive<u64> {
+        self.first_height..=self.last.height
+    }
+
+    /// The number of blocks.
+    pub fn block_count(&self) -> usize {
+        (self.last.height - self.first_height + 1) as usize
+    }
+}
+
+/// What a connection needs to receive the reply to a [`Message::GetBodies`].
+#[derive(Debug)]
+pub struct BodyRequest {
+    /// The requested blocks.
+    pub run: Run,
+    /// Their headers.
+    pub headers: HeaderRecords,
+    /// The exact payload length if headers commit to it; otherwise the chain's maximum.
+    pub max_length: usize,
+    /// Covers `headers` and a buffer of `round_up_capacity(max_length)` bytes. The driver shrinks
+    /// it once it knows the length, and keeps it for as long as it keeps the buffer.
+    pub reservation: Reservation,
+}
+
+impl BodyRequest {
+    /// Verifies a reply, and returns the length of each body in it.
+    pub fn verify(&self, chain: &dyn Chain, payload: &[u8]) -> Result<Vec<u32>, BodyError> {
+        let mut rest = payload;
+        let mut lengths = Vec::with_capacity(self.headers.len());
+        for (height, record) in self.run.heights().zip(self.headers.iter()) {
+            let committed_length = chain.parse_header(record.header).body_length;
+            let length = committed_length.map_or(rest.len(), |length| length as usize);
+            let Some(body) = rest.split_off(..length) else {
+                return Err(BodyError(format!("body at height {height} is truncated")));
+            };
+            chain
+                .verify_body(height, record.header, body)
+                .map_err(|error| BodyError(format!("body at height {height}: {error}")))?;
+            lengths.push(length as u32);
+        }
+        match rest.len() {
+            0 => Ok(lengths),
+            excess => Err(BodyError(format!("{excess} bytes follow the last body"))),
+        }
+    }
+}
+
+/// What a connection needs to receive the reply to a [`Message::GetHeaders`].
+#[derive(Debug)]
+pub struct HeaderRequest {
+    /// A longer payload is a protocol violation.
+    pub max_length: usize,
+    /// To be passed to [`HeaderBatch::verify`].
+    pub reservation: Reservation,
+}
+
+/// The content of the durable commit record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CommitState {
+    /// Verified, durable and executed. Never decreases.
+    pub committed: BlockId,
+    /// Durable and within the commit limit, so the executor may persist it.
+    pub released: BlockId,
+    /// The commit limit, so that a restart need not wait for claims again.
+    pub limit: BlockId,
+    /// Bodies below this height may be deleted once the record is durable. At least 1.
+    pub first_body_height: u64,
+    /// Blocks that failed execution, oldest first. At most [`CommitState::MAX_INVALID_BLOCKS`].
+    pub invalid_blocks: Vec<BlockId>,
+}
+
+impl CommitState {
+    /// A mark that is dropped beyond this count only costs executing the block again.
+    pub const MAX_INVALID_BLOCKS: usize = 64;
+
+    /// Returns the state of an empty store.
+    pub fn at_genesis(genesis: BlockId) -> Self {
+        Self {
+            committed: genesis,
+            released: genesis,
+            limit: genesis,
+            first_body_height: 1,
+            invalid_blocks: Vec::new(),
+        }
+    }
+}
+
+/// What the store holds at start.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Recovered {
+    /// The last durable record. The coordinator ignores `released` and `limit` if the main log no
+    /// longer has them.
+    pub state: CommitState,
+    /// Records in the main log, genesis included; more than `state.committed.height`.
+    pub header_count: u64,
+}
+
+/// Why a connection or dial ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum DisconnectCause {
+    /// Refused, timed out, reset or closed. No proof of anything.
+    Closed(String),
+    /// Another chain or protocol version. Dialed again after a long backoff.
+    Incompatible(String),
+    /// The address is this node's own. Never dialed again.
+    OwnAddress,
+    /// Proof of misbehavior. The peer is banned.
+    Violation(String),
+}
+
+/// An input. Events for a peer or request that the coordinator has forgotten are harmless.
+#[derive(Debug)]
+#[allow(missing_docs, reason = "each variant's description covers its fields")]
+pub enum Event {
+    /// The handshake finished. `round_trip` is the time from sending the first bytes until then.
+    Connected { peer: PeerId, claim: Claim, round_trip: Duration },
+    /// A connection or dial ended. The driver has dropped the reservations of its requests.
+    Disconnected { peer: PeerId, cause: DisconnectCause },
+    /// A claim, have, skeleton, not-found or busy message. The driver serves requests by itself.
+    Message { peer: PeerId, message: Message },
+    /// `received` of the `length` payload bytes of a reply have arrived, even if it is cancelled.
+    /// Sent in stream order: about every 20 ms during a payload, and always at its end, before
+    /// the result of verification.
+    Progress { peer: PeerId, request: RequestId, received: usize, length: usize },
+    /// The result of [`HeaderBatch::verify`].
+    HeadersVerified { peer: PeerId, request: RequestId, result: Result<HeaderBatch, HeaderError> },
+    /// The result of [`BodyRequest::verify`]. After success the driver writes the bodies and
+    /// calls `handle_bodies_written`.
+    BodiesVerified { peer: PeerId, request: RequestId, run: Run, result: Result<(), BodyError> },
+    /// The stored body at `height` is missing or failed verification when it was read back.
+    BodyLost { height: u64 },
+    /// The main log's record at `height` failed its checksum when the driver read it.
+    HeaderLost { height: u64 },
+    /// The last [`Action::Commit`] is durable.
+    Committed,
+    /// The executor started or restarted with this durable position. It waits for
+    /// [`Action::Execute`].
+    ExecutorReady { position: BlockId },
+    /// The executor has accepted every block up to `height`, and persisted up to
+    /// `durable_height`.
+    Executed { height: u64, durable_height: u64 },
+    /// The executor's verdict is that `block` is invalid; it accepted all before it. It ignores
+    /// every [`Action::Execute`] until one has a higher `epoch` than the last that it saw.
+    ExecutionRejected { block: BlockId, reason: String },
+    /// The executor is unavailable until the next [`Event::ExecutorReady`]. Not a verdict.
+    ExecutorFailed { reason: String },
+    /// Bodies from `height` up must not be pruned, because a consumer has yet to fetch them.
+    RetainFrom { height: u64 },
+    /// The operator changed the peers or the anchor.
+    Reload { addresses: Vec<String>, anchor: Anchor },
+    /// The operator cleared the marks of blocks that failed execution.
+    ClearInvalidBlocks,
+}
+
+/// An output. The driver carries out the actions for one peer in order.
+#[derive(Debug)]
+#[allow(missing_docs, reason = "each variant's description covers its fields")]
+pub enum Action {
+    /// Connects and handshakes, with a timeout. Ends in `Connected` or `Disconnected`.
+    Dial { peer: PeerId, address: String },
+    /// Closes the connection at once. The coordinator has already forgotten `peer`.
+    Disconnect { peer: PeerId },
+    /// Sends a message that expects no payload.
+    Send { peer: PeerId, message: Message },
+    /// Sends `message`, a [`Message::GetHeaders`] with the id `id`.
+    RequestHeaders { peer: PeerId, id: RequestId, message: Message, request: HeaderRequest },
+    /// Sends a [`Message::GetBodies`] for `request.run`.
+    RequestBodies { peer: PeerId, id: RequestId, request: BodyRequest },
+    /// Drops a request's reservation and buffer now, even in mid-payload, and sends
+    /// [`Message::Cancel`] if its reply has not started. A late reply is drained without penalty.
+    Cancel { peer: PeerId, id: RequestId },
+    /// Syncs everything written and indexed so far, then the record, then prunes. Ends in
+    /// [`Event::Committed`]. One at a time.
+    Commit(CommitState),
+    /// Lets the executor run up to `height`, reading from the cache or the store. After an
+    /// [`Event::BodyLost`] or [`Event::HeaderLost`] from the executor, it waits for the next one.
+    Execute { height: u64, epoch: u64 },
+    /// The main chain above `height` was replaced. Cached bodies above it are stale.
+    Reorg { height: u64 },
+    /// The node cannot continue without the operator; it exits with this error.
+    Abort { reason: String },
+}

@@ -1,0 +1,28 @@
+//! Sans-IO state machines of the chainsync block sync coordinator.
+//!
+//! The crate has no sockets, threads or clock. A driver feeds [`Event`]s to a coordinator and
+//! carries out the [`Action`]s that it returns. Three traits connect it to the outside:
+//! [`Chain`] (consensus rules), [`wire::Protocol`] (encoding) and [`Storage`] (header logs).
+
+mod anchor;
+mod budget;
+mod chain;
+mod config;
+mod event;
+mod headers_batch;
+mod primitives;
+mod status;
+mod storage;
+pub mod wire;
+
+pub use anchor::Anchor;
+pub use budget::{Budget, Reservation, round_up_capacity};
+pub use chain::{Ancestor, BodyError, Chain, HeaderError, HeaderFields};
+pub use config::{Config, Policy};
+pub use event::{
+    Action, BodyRequest, CommitState, DisconnectCause, Event, HeaderRequest, Recovered, Run,
+};
+pub use headers_batch::HeaderBatch;
+pub use primitives::{BlockHash, BlockId, Now, PeerId, RequestId, Work};
+pub use status::{Bottleneck, Counters, PeerState, PeerStatus, StallReason, Status, SyncState};
+pub use storage::{HeaderRecord, HeaderRecords, LogId, Storage, StorageError};

@@ -1,0 +1,185 @@
+//! Snapshots of the coordinator for operators.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BlockId, Work};
+
+/// The overall state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SyncState {
+    /// Making progress toward the tip.
+    Syncing,
+    /// Not making progress; see the [`StallReason`].
+    Stalled,
+    /// Committed up to the limit of a recent, anchored chain.
+    Synced,
+}
+
+/// Why the committed height does not advance.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it and its fields")]
+pub enum StallReason {
+    #[error("no peer is reachable; waiting for height {height}")]
+    NoPeers { height: u64 },
+    #[error(
+        "no peer has proven a chain that meets the trust anchor; the best verified header is at \
+         height {header_height}, waiting for height {height}"
+    )]
+    BelowAnchor { height: u64, header_height: u64 },
+    #[error("no peer supplies the body at height {height} of the most-work chain")]
+    BodyUnavailable { height: u64 },
+    #[error("no peer supplies the header at height {height} of the most-work chain")]
+    HeaderUnavailable { height: u64 },
+    #[error(
+        "a chain with more work forks at height {fork_height}, below the irreversible height \
+         {height}; add a checkpoint above the fork to choose a chain"
+    )]
+    DeepFork { fork_height: u64, height: u64 },
+    #[error(
+        "the best verified header, at height {height}, is {age_seconds} s old, which exceeds \
+         max_tip_age; no peer has a newer one"
+    )]
+    StaleTip { height: u64, age_seconds: u64 },
+    #[error("the executor has not finished the block at height {height}: {detail}")]
+    Executor { height: u64, detail: String },
+    #[error("the executor rejected the block at height {height}, and no peer has another chain")]
+    InvalidBlock { height: u64 },
+    #[error("the disk is full; waiting to store height {height}: {detail}")]
+    DiskFull { height: u64, detail: String },
+    #[error("the disk is failing or not responding; waiting to store height {height}: {detail}")]
+    DiskError { height: u64, detail: String },
+}
+
+impl StallReason {
+    /// A stable name for metric labels and the runbook.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::NoPeers { .. } => "no_peers",
+            Self::BelowAnchor { .. } => "below_anchor",
+            Self::BodyUnavailable { .. } => "body_unavailable",
+            Self::HeaderUnavailable { .. } => "header_unavailable",
+            Self::DeepFork { .. } => "deep_fork",
+            Self::StaleTip { .. } => "stale_tip",
+            Self::Executor { .. } => "executor",
+            Self::InvalidBlock { .. } => "invalid_block",
+            Self::DiskFull { .. } => "disk_full",
+            Self::DiskError { .. } => "disk_error",
+        }
+    }
+}
+
+/// What limits the sync rate now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Bottleneck {
+    /// Nothing is left to do.
+    None,
+    /// Every useful peer sends as fast as it can.
+    Peers,
+    /// Peers could send more than the node's link carries.
+    Link,
+    /// The memory budget allows too few bytes in flight.
+    Memory,
+    /// Writes or syncs are queueing.
+    Disk,
+    /// Durable blocks are waiting for the executor.
+    Executor,
+}
+
+/// Totals since start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Header payload bytes received.
+    pub header_bytes: u64,
+    /// Body payload bytes received, duplicates included.
+    pub body_bytes: u64,
+    /// Bytes of distinct bodies written.
+    pub stored_bytes: u64,
+    /// Body requests sent for blocks that were already in flight.
+    pub duplicate_requests: u64,
+    /// Body requests that were skipped, refused, timed out or answered wrongly.
+    pub failed_requests: u64,
+    /// Stored headers and bodies that were found corrupt and fetched again.
+    pub repairs: u64,
+    /// Peers banned.
+    pub bans: u64,
+    /// Times that the selected chain lost blocks to a heavier or valid one.
+    pub reorgs: u64,
+}
+
+/// A snapshot of the coordinator. Depends on verified headers only, never on a claim.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Status {
+    /// The overall state.
+    pub state: SyncState,
+    /// Present exactly when `state` is [`SyncState::Stalled`].
+    pub stall_reason: Option<StallReason>,
+    /// What limits the rate.
+    pub bottleneck: Bottleneck,
+    /// The last durable commit.
+    pub committed: BlockId,
+    /// Highest block that may be committed now.
+    pub commit_limit: u64,
+    /// Highest block that the executor accepted.
+    pub executed_height: u64,
+    /// Every body from the committed height up to this one is verified and written.
+    pub downloaded_height: u64,
+    /// Height of the most-work verified header, anchored or not.
+    pub header_height: u64,
+    /// Tip of the main log, which holds only an anchored chain.
+    pub main_tip: BlockId,
+    /// Total work of `main_tip`.
+    pub main_work: Work,
+    /// Lowest height whose body is kept.
+    pub first_body_height: u64,
+    /// Recent payload bytes per second from all peers.
+    pub download_rate: f64,
+    /// Connections that finished their handshake.
+    pub peer_count: usize,
+    /// Blocks that failed execution.
+    pub invalid_blocks: Vec<BlockId>,
+    /// Totals since start.
+    pub counters: Counters,
+}
+
+/// The state of a configured address or an inbound connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PeerState {
+    /// Being dialed or handshaking.
+    Connecting,
+    /// Connected.
+    Connected,
+    /// Waiting for its backoff to end, or for a free slot.
+    Disconnected,
+    /// Proven to misbehave.
+    Banned,
+    /// The node's own address.
+    OwnAddress,
+}
+
+/// A snapshot of one peer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PeerStatus {
+    /// The configured address, or the remote address of an inbound peer.
+    pub address: String,
+    /// Whether the peer dialed this node.
+    pub inbound: bool,
+    /// The connection state.
+    pub state: PeerState,
+    /// Why the last connection ended or the peer was banned. May quote peer input.
+    pub last_error: Option<String>,
+    /// Height that the peer claims.
+    pub claimed_height: u64,
+    /// Height of the best verified header on the peer's chain.
+    pub verified_height: u64,
+    /// Estimated payload bytes per second.
+    pub bytes_per_second: f64,
+    /// Estimated round trip.
+    pub round_trip_seconds: f64,
+    /// Bytes requested and not yet received.
+    pub in_flight_bytes: u64,
+    /// Payload bytes received on this connection.
+    pub received_bytes: u64,
+}

@@ -1,0 +1,141 @@
+//! The synchronous storage that the coordinator keeps its headers in.
+
+use crate::{BlockHash, Work};
+
+/// Names an append-only sequence of header records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LogId(pub u64);
+
+impl LogId {
+    /// The durable log of the selected anchored chain, where index equals height. Every other log
+    /// is a temporary spool for an unproven branch, and starts empty after a restart.
+    pub const MAIN: Self = Self(0);
+}
+
+/// A verified header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HeaderRecord<'a> {
+    /// Hash of `header`.
+    pub hash: BlockHash,
+    /// Work of this header and all its ancestors.
+    pub total_work: Work,
+    /// The raw header.
+    pub header: &'a [u8],
+}
+
+/// Consecutive records in one allocation: hash, little-endian total work, then the header.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HeaderRecords {
+    record_length: usize,
+    bytes: Vec<u8>,
+}
+
+impl HeaderRecords {
+    /// Bytes of a record before its header.
+    pub const PREFIX_LENGTH: usize = 64;
+
+    /// Creates an empty sequence with room for `count` records.
+    pub fn with_capacity(header_length: usize, count: usize) -> Self {
+        let record_length = Self::PREFIX_LENGTH + header_length;
+        Self { record_length, bytes: Vec::with_capacity(record_length * count) }
+    }
+
+    /// Wraps the concatenation of whole records.
+    pub fn from_bytes(header_length: usize, bytes: Vec<u8>) -> Self {
+        let record_length = Self::PREFIX_LENGTH + header_length;
+        assert_eq!(bytes.len() % record_length, 0, "bytes must hold whole records");
+        Self { record_length, bytes }
+    }
+
+    /// Appends a record.
+    pub fn push(&mut self, record: HeaderRecord<'_>) {
+        assert_eq!(Self::PREFIX_LENGTH + record.header.len(), self.record_length);
+        self.bytes.extend_from_slice(&record.hash.0);
+        self.bytes.extend_from_slice(&record.total_work.to_le_bytes::<32>());
+        self.bytes.extend_from_slice(record.header);
+    }
+
+    /// Returns the record at `index`. Panics if it is out of range.
+    pub fn get(&self, index: usize) -> HeaderRecord<'_> {
+        let record = &self.bytes[index * self.record_length..][..self.record_length];
+        let (hash, rest) = record.split_first_chunk().expect("a record starts with a hash");
+        let (work, header) = rest.split_first_chunk::<32>().expect("total work follows the hash");
+        HeaderRecord { hash: BlockHash(*hash), total_work: Work::from_le_bytes(*work), header }
+    }
+
+    /// Iterates over the records.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = HeaderRecord<'_>> + ExactSizeIterator {
+        (0..self.len()).map(|index| self.get(index))
+    }
+
+    /// Number of records.
+    pub fn len(&self) -> usize {
+        self.bytes.len() / self.record_length
+    }
+
+    /// Whether there are no records.
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    /// Length of one record.
+    pub fn record_length(&self) -> usize {
+        self.record_length
+    }
+
+    /// The concatenated records.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// A local storage fault. Never blames a peer.
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    /// A record failed its checksum. The coordinator fetches it again.
+    #[error("header record {index} of log {} is corrupt", log.0)]
+    Corrupt {
+        /// The log that was read.
+        log: LogId,
+        /// Index of the first corrupt record.
+        index: u64,
+    },
+    /// The operation failed. The driver must discard the coordinator and reopen the store.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}
+
+/// Header logs and the body index. Calls run on the coordinator's thread; except for
+/// truncating [`LogId::MAIN`], which is rare, they should not wait for a disk sync.
+pub trait Storage {
+    /// Appends to `log`, creating it if it is new.
+    fn append_headers(&mut self, log: LogId, records: &HeaderRecords) -> Result<(), StorageError>;
+
+    /// Reads exactly `count` records that were appended earlier, and checks their checksums.
+    fn read_headers(
+        &self,
+        log: LogId,
+        first_index: u64,
+        count: usize,
+    ) -> Result<HeaderRecords, StorageError>;
+
+    /// Overwrites corrupt records of [`LogId::MAIN`] with their original content.
+    fn repair_headers(
+        &mut self,
+        first_height: u64,
+        records: &HeaderRecords,
+    ) -> Result<(), StorageError>;
+
+    /// Keeps the first `count` records; 0 deletes a spool. Never cuts off a committed header.
+    /// After a crash the main log must be one linked chain, never a mix of two branches.
+    fn truncate_headers(&mut self, log: LogId, count: u64) -> Result<(), StorageError>;
+
+    /// For each of `records`, which start at `first_height`, returns the length of the body that
+    /// the index holds for that block. Finds staged bodies after a restart, so it must be cheap
+    /// above the highest indexed height. The driver verifies a body when it reads it back.
+    fn find_bodies(
+        &self,
+        first_height: u64,
+        records: &HeaderRecords,
+    ) -> Result<Vec<Option<u32>>, StorageError>;
+}

@@ -1,0 +1,226 @@
+//! Protocol-neutral messages, and the seam that each wire protocol implements.
+//!
+//! A connection is symmetric: either side may request and serve. A server answers the requests of
+//! one connection in order. Header and body replies are *payloads*: the codec decodes only their
+//! prefix, so that the driver reads the rest straight into reserved memory.
+
+use std::fmt::Debug;
+use std::ops::RangeInclusive;
+
+use crate::{BlockHash, BlockId, RequestId, Work};
+
+/// A codec never needs more contiguous input than this. It streams or skips longer messages.
+pub const MAX_CONTROL_LENGTH: usize = 20 * 1024;
+/// Most entries in a locator.
+pub const MAX_LOCATOR_LENGTH: usize = 101;
+/// Most headers in one reply.
+pub const MAX_HEADER_COUNT: u32 = 2000;
+/// Most hashes in one skeleton.
+pub const MAX_SKELETON_LENGTH: u32 = 512;
+/// Most ranges in one [`Message::Have`].
+pub const MAX_HAVE_RANGES: usize = 1024;
+/// Most blocks in one body request.
+pub const MAX_RUN_COUNT: u32 = 1024;
+/// Most body bytes in a request for more than one block.
+pub const MAX_RUN_BYTES: usize = 256 * 1024;
+/// Most unanswered requests that a client has on one connection.
+pub const MAX_PIPELINED_REQUESTS: usize = 256;
+
+/// What a protocol can express.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Capabilities {
+    /// Distance between headers in a header payload; at least the header length.
+    pub header_stride: usize,
+    /// Whether [`Message::GetSkeleton`] exists, header requests may be pipelined, and servers
+    /// honor `max_count`. Otherwise a reply has up to [`MAX_HEADER_COUNT`] headers.
+    pub skeletons: bool,
+    /// Whether a body request may cover several blocks. Needs body lengths in headers.
+    pub body_runs: bool,
+    /// Whether a server answers every request exactly once, even a cancelled or unknown one.
+    pub answers_every_request: bool,
+}
+
+/// A peer's unproven statement about its chain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Claim {
+    /// Height of its best header, or its last known height if the protocol does not repeat it.
+    pub height: u64,
+    /// Hash of its best header, if the protocol tells.
+    pub hash: Option<BlockHash>,
+    /// Total work of its best header, if the protocol tells.
+    pub work: Option<Work>,
+    /// Lowest height whose body it holds; `u64::MAX` if it serves no bodies.
+    pub first_body_height: u64,
+    /// It holds every body from `first_body_height` to this height. `None`: up to its tip.
+    pub last_body_height: Option<u64>,
+}
+
+/// A block that a request names. A decoded request has no height if the protocol sends none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockReference {
+    /// Hash of the header.
+    pub hash: BlockHash,
+    /// Its height. Always present in requests that the coordinator creates.
+    pub height: Option<u64>,
+}
+
+impl From<BlockId> for BlockReference {
+    fn from(id: BlockId) -> Self {
+        Self { hash: id.hash, height: Some(id.height) }
+    }
+}
+
+/// Everything on a connection except payloads and pings. For a protocol without request ids, the
+/// codec assigns ids to received requests, and matches received replies to the ids that it sent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Message {
+    /// The sender's tip and contiguous bodies. Replaces its last claim.
+    Claim(Claim),
+    /// The sender also holds the bodies at these heights of its claimed chain.
+    Have(Vec<RangeInclusive<u64>>),
+    /// Asks for the headers after the first `locator` entry that is on the server's chain.
+    /// Answered by a header payload, which is empty if nothing follows.
+    GetHeaders {
+        /// Names the reply.
+        id: RequestId,
+        /// Blocks in descending height.
+        locator: Vec<BlockReference>,
+        /// The reply ends early with this header.
+        stop: Option<BlockHash>,
+        /// Most headers to send, at most [`MAX_HEADER_COUNT`].
+        max_count: u32,
+    },
+    /// Asks for the hashes at the multiples of `stride` above the first `locator` entry that is
+    /// on the server's chain. Answered by [`Message::Skeleton`] or [`Message::NotFound`].
+    GetSkeleton {
+        /// Names the reply.
+        id: RequestId,
+        /// Blocks in descending height.
+        locator: Vec<BlockReference>,
+        /// Distance between hashes; at least 1.
+        stride: u32,
+    },
+    /// Up to [`MAX_SKELETON_LENGTH`] hashes, at the multiples of `stride` above `base_height`.
+    Skeleton {
+        /// Id of the request.
+        id: RequestId,
+        /// Height of the locator entry that matched.
+        base_height: u64,
+        /// Hashes in ascending height.
+        hashes: Vec<BlockHash>,
+    },
+    /// Asks for the bodies of the `count` blocks that end with `last`. Answered by one body
+    /// payload that concatenates them, [`Message::NotFound`] or [`Message::Busy`].
+    GetBodies {
+        /// Names the reply.
+        id: RequestId,
+        /// The highest requested block.
+        last: BlockReference,
+        /// Number of blocks, from 1 to [`MAX_RUN_COUNT`].
+        count: u32,
+    },
+    /// Withdraws a request. If its reply has not started, the server sends
+    /// [`Message::NotFound`] instead, at once or in its turn.
+    Cancel(RequestId),
+    /// The server lacks the requested data. May overtake earlier replies.
+    NotFound(RequestId),
+    /// The server declines for now because of load. May overtake earlier replies.
+    Busy(RequestId),
+}
+
+/// The type of a bulk reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PayloadKind {
+    /// Headers, [`Capabilities::header_stride`] bytes apart.
+    Headers,
+    /// Concatenated bodies.
+    Bodies,
+}
+
+/// One step of decoding.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Decoded {
+    /// The handshake is complete. Precedes every message and payload.
+    Ready {
+        /// The peer's [`Hello::nonce`]. Equal to the local one on a connection to oneself.
+        nonce: u64,
+        /// The peer's first claim.
+        claim: Claim,
+    },
+    /// A message.
+    Message(Message),
+    /// The next `length` bytes of the stream are a reply. The driver consumes them itself.
+    Payload {
+        /// Id of the request; `None` if the codec knows that nothing asked for it.
+        id: Option<RequestId>,
+        /// What the bytes are.
+        kind: PayloadKind,
+        /// Within the protocol's limit for `kind`.
+        length: usize,
+    },
+    /// The driver discards the next `length` bytes of the stream, possibly none. Also the result
+    /// for input that the codec handled by itself, such as a ping.
+    Skip {
+        /// Bytes to discard after the consumed ones.
+        length: usize,
+    },
+}
+
+/// Why a connection cannot continue.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WireError {
+    /// The peer is on another chain or protocol version. Not a lie.
+    #[error("incompatible peer: {0}")]
+    Incompatible(String),
+    /// The peer sent what no honest peer sends.
+    #[error("protocol violation: {0}")]
+    Violation(String),
+}
+
+/// The local side of a handshake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hello {
+    /// Random for each process; detects a connection to oneself.
+    pub nonce: u64,
+    /// Whether the local side dialed.
+    pub is_outbound: bool,
+    /// The local wall clock.
+    pub unix_seconds: u64,
+    /// The local chain.
+    pub claim: Claim,
+}
+
+/// The encoding state of one connection. Does no I/O: bytes to send are appended to `output`.
+pub trait Codec: Debug + Send {
+    /// Decodes from the front of `input` and returns the consumed length with the result, or
+    /// `None` if more input is needed. Handshake replies and pongs go to `output`.
+    fn decode(
+        &mut self,
+        input: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<Option<(usize, Decoded)>, WireError>;
+
+    /// Encodes `message`, or nothing if the protocol cannot express it.
+    fn encode(&mut self, message: &Message, output: &mut Vec<u8>);
+
+    /// Encodes the bytes that precede `payload` in the reply to the request `id`.
+    fn encode_payload_prefix(
+        &mut self,
+        id: RequestId,
+        kind: PayloadKind,
+        payload: &[u8],
+        output: &mut Vec<u8>,
+    );
+
+    /// Encodes a keep-alive that the peer's codec answers.
+    fn encode_ping(&mut self, output: &mut Vec<u8>);
+}
+
+/// A wire protocol, bound to one chain.
+pub trait Protocol: Debug + Send + Sync + 'static {
+    /// What the protocol can express.
+    fn capabilities(&self) -> Capabilities;
+
+    /// Starts a connection, and appends the first bytes to send to `output`.
+    fn create_codec(&self, hello: Hello, output: &mut Vec<u8>) -> Box<dyn Codec>;
+}

@@ -1,0 +1,1 @@
+//! Rules and wire protocol of the chainsync native chain.

@@ -1,0 +1,1 @@
+//! Durable header and block storage for chainsync.

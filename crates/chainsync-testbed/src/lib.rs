@@ -1,0 +1,1 @@
+//! Chain generator, scripted peers and scenario runner for chainsync.

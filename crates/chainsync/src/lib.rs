@@ -1,0 +1,1 @@
+//! Syncs a blockchain node from untrusted peers within a memory budget.
