@@ -1,0 +1,5 @@
+//! The HTTP API.
+
+mod documents;
+
+pub use documents::{BlockReference, HeaderDocument, StatusDocument};

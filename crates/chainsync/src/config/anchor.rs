@@ -1,0 +1,106 @@
+//! The text form of a trust anchor.
+
+use std::fmt;
+
+use chainsync_core::{Anchor, Chain, Work};
+use serde::{Deserialize, Serialize};
+
+/// A file that holds only an `[anchor]` table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AnchorDocument {
+    /// The table.
+    pub anchor: AnchorTable,
+}
+
+/// The `[anchor]` table. Its `Display` form is the TOML that `chainsync anchor export` prints.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AnchorTable {
+    /// Least total work of a chain that may be committed, in hex.
+    pub min_chain_work: Option<String>,
+    /// Hashes that the chain must have.
+    pub checkpoints: Vec<Checkpoint>,
+}
+
+/// The hash that the chain must have at one height.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Checkpoint {
+    /// The block's height.
+    pub height: u64,
+    /// The block's hash in the chain's usual hex spelling.
+    pub hash: String,
+}
+
+/// A value in the `[anchor]` table is invalid.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it and its fields")]
+pub enum AnchorError {
+    #[error(
+        "anchor.min_chain_work = {value:?} is invalid; expected \"0x\" and at most 64 hex digits"
+    )]
+    Work { value: String },
+    #[error("anchor.checkpoints: hash {value:?} at height {height} is not 64 hex digits")]
+    Hash { height: u64, value: String },
+    #[error("anchor.checkpoints has two different hashes at height {height}; remove one")]
+    Conflict { height: u64 },
+}
+
+impl AnchorTable {
+    /// Spells `anchor` for `chain`.
+    pub fn from_anchor(anchor: &Anchor, chain: &dyn Chain) -> Self {
+        let work = anchor.min_chain_work;
+        let checkpoints = anchor.checkpoints.iter();
+        Self {
+            min_chain_work: (!work.is_zero()).then(|| format!("{work:#x}")),
+            checkpoints: checkpoints
+                .map(|(height, hash)| Checkpoint { height: *height, hash: chain.format_hash(hash) })
+                .collect(),
+        }
+    }
+
+    /// Parses the hex values for `chain`.
+    pub fn to_anchor(&self, chain: &dyn Chain) -> Result<Anchor, AnchorError> {
+        let mut anchor = Anchor::default();
+        if let Some(value) = &self.min_chain_work {
+            anchor.min_chain_work =
+                parse_work(value).ok_or_else(|| AnchorError::Work { value: value.clone() })?;
+        }
+        for &Checkpoint { height, hash: ref value } in &self.checkpoints {
+            let hash = chain
+                .parse_hash(strip_hex_prefix(value).unwrap_or(value.trim()))
+                .map_err(|_| AnchorError::Hash { height, value: value.clone() })?;
+            if anchor.checkpoints.insert(height, hash).is_some_and(|other| other != hash) {
+                return Err(AnchorError::Conflict { height });
+            }
+        }
+        Ok(anchor)
+    }
+}
+
+fn strip_hex_prefix(text: &str) -> Option<&str> {
+    let text = text.trim();
+    text.strip_prefix("0x").or_else(|| text.strip_prefix("0X"))
+}
+
+/// Without a prefix, only the 64 digits that Bitcoin's RPC prints as `chainwork` are accepted: a
+/// shorter number could be decimal.
+fn parse_work(text: &str) -> Option<Work> {
+    let digits = strip_hex_prefix(text).or(Some(text.trim()).filter(|text| text.len() == 64))?;
+    Work::from_str_radix(digits, 16).ok().filter(|_| !digits.is_empty())
+}
+
+impl fmt::Display for AnchorTable {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "[anchor]")?;
+        if let Some(work) = &self.min_chain_work {
+            writeln!(formatter, "min_chain_work = {work:?}")?;
+        }
+        writeln!(formatter, "checkpoints = [")?;
+        for Checkpoint { height, hash } in &self.checkpoints {
+            writeln!(formatter, "    {{ height = {height}, hash = {hash:?} }},")?;
+        }
+        writeln!(formatter, "]")
+    }
+}

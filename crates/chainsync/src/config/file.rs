@@ -1,0 +1,84 @@
+//! The keys of the config file.
+
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::path::PathBuf;
+
+use chainsync_core::Policy;
+use serde::{Deserialize, Serialize};
+
+use super::AnchorTable;
+use crate::units::{ByteRate, ByteSize, TimeSpan};
+
+/// Where the HTTP API listens unless `api_address` is set.
+pub const DEFAULT_API_ADDRESS: SocketAddr =
+    SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 9334));
+
+/// The config file as written; `None` selects the default. Relative paths are relative to the
+/// file. Construct it with `..Default::default()`, because keys are added over time.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ConfigFile {
+    /// A preset name or the path of a chain spec. Required.
+    pub chain: String,
+    /// Where the store is. Required.
+    pub data_directory: PathBuf,
+    /// Limit on buffered headers and bodies.
+    pub memory_budget: Option<ByteSize>,
+    /// `host:port` addresses to dial. If empty, a preset's DNS seeds are used.
+    pub peers: Vec<String>,
+    /// Where to serve other nodes. If absent, the node accepts no connections.
+    pub listen_address: Option<SocketAddr>,
+    /// Where the HTTP API listens.
+    pub api_address: Option<SocketAddr>,
+    /// Bodies to keep below the committed height. If absent, all are kept.
+    pub retain_blocks: Option<u64>,
+    /// Verified headers that must be on top of a block above the last checkpoint.
+    pub confirmation_depth: Option<u64>,
+    /// The node is synced only while its best header is newer than this.
+    pub max_tip_age: Option<TimeSpan>,
+    /// Most outbound connections.
+    pub max_peers: Option<usize>,
+    /// Most inbound connections.
+    pub max_inbound_peers: Option<usize>,
+    /// Limit on the rate of serving, over all peers.
+    pub upload_rate: Option<ByteRate>,
+    /// Most body bytes on disk above the executed height.
+    pub staging_quota: Option<ByteSize>,
+    /// Throttles the built-in executor; zero blocks it.
+    pub execution_rate: Option<ByteRate>,
+    /// Unix socket of an external executor, which replaces the built-in one.
+    pub executor_socket: Option<PathBuf>,
+    /// The format of log lines.
+    pub log_format: Option<LogFormat>,
+    /// A file that holds the `[anchor]` table, as `chainsync anchor export` prints it.
+    pub anchor_file: Option<PathBuf>,
+    /// The trust anchor.
+    pub anchor: Option<AnchorTable>,
+    /// Alternatives that lost a measurement.
+    pub policy: PolicyTable,
+}
+
+/// The format of log lines.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    /// For people.
+    #[default]
+    #[serde(alias = "Text", alias = "TEXT")]
+    Text,
+    /// One JSON object per line.
+    #[serde(alias = "Json", alias = "JSON")]
+    Json,
+}
+
+/// The `[policy]` table.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PolicyTable {
+    /// The coordinator's switches, which are keys of the same table.
+    #[serde(flatten)]
+    pub scheduling: Policy,
+    /// Writes bodies through the page cache even where direct I/O works. Off because it is slower
+    /// and uses more CPU; turn it on if the filesystem accepts `O_DIRECT` but handles it badly.
+    pub buffered_writes: bool,
+}

@@ -1,0 +1,72 @@
+//! Reads TOML files as editors save them: with or without a byte order mark, LF or CRLF.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use serde::de::DeserializeOwned;
+
+/// Room for about 150,000 checkpoints.
+const MAX_FILE_LENGTH: u64 = 16 << 20;
+
+/// A TOML file cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {cause}", path.display())]
+pub struct TomlFileError {
+    path: PathBuf,
+    cause: String,
+}
+
+impl TomlFileError {
+    fn new(path: &Path, cause: impl ToString) -> Self {
+        Self { path: path.into(), cause: cause.to_string().trim_end().into() }
+    }
+}
+
+/// Reads and deserializes the file at `path`. An error names the file, the line and the key.
+pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, TomlFileError> {
+    let text = read_text(path).map_err(|error| TomlFileError::new(path, error))?;
+    toml::from_str(&text).map_err(|error| TomlFileError::new(path, error))
+}
+
+fn read_text(path: &Path) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    File::open(path)?.take(MAX_FILE_LENGTH + 1).read_to_end(&mut bytes)?;
+    if bytes.len() as u64 > MAX_FILE_LENGTH {
+        return Err(io::Error::other(format!("the file is longer than {MAX_FILE_LENGTH} bytes")));
+    }
+    match encoding_rs::UTF_8.decode(&bytes) {
+        (text, _, false) => Ok(text.into_owned()),
+        (_, encoding, true) => Err(io::Error::other(format!(
+            "the file is not valid {}; save it as UTF-8",
+            encoding.name()
+        ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_bytes(bytes: &[u8]) -> Result<toml::Table, TomlFileError> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, bytes).unwrap();
+        read_toml_file(file.path())
+    }
+
+    #[test]
+    fn byte_order_marks_and_crlf_do_not_change_the_result() {
+        let expected = read_bytes("name = \"é\"\n".as_bytes()).unwrap();
+        let text = "\u{feff}\r\nname = \"é\"\r\n";
+        let utf16: Vec<u8> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        assert_eq!(read_bytes(text.as_bytes()).unwrap(), expected);
+        assert_eq!(read_bytes(&utf16).unwrap(), expected);
+    }
+
+    #[test]
+    fn other_encodings_and_oversized_files_are_refused() {
+        assert!(read_bytes(b"name = \"\xe9\"").unwrap_err().to_string().contains("as UTF-8"));
+        let oversized = vec![b'\n'; MAX_FILE_LENGTH as usize + 1];
+        assert!(read_bytes(&oversized).unwrap_err().to_string().contains("longer than"));
+    }
+}
