@@ -1,0 +1,128 @@
+//! Resolves a peer's requests against the served header chain.
+//!
+//! The functions do no I/O of their own and accept any decoded request. They cover both protocol
+//! families: a [`BlockReference`] with a height is checked at that height, and one without is
+//! looked up by hash.
+
+use std::ops::{Range, RangeInclusive};
+
+use crate::wire::{
+    BlockReference, MAX_HEADER_COUNT, MAX_RUN_BYTES, MAX_RUN_COUNT, MAX_SKELETON_LENGTH, Message,
+};
+use crate::{BlockHash, RequestId};
+
+/// The header chain that a server offers, from genesis to its tip.
+pub trait HeaderSource {
+    /// Height of the last header that may be served.
+    fn get_tip_height(&self) -> u64;
+
+    /// Returns the hash at `height`, which is at most the tip height; `None` if it is unreadable.
+    fn get_hash(&self, height: u64) -> Option<BlockHash>;
+
+    /// Returns the height of each of `hashes`. Called only for references without a height.
+    fn find_heights(&self, hashes: &[BlockHash]) -> Vec<Option<u64>>;
+}
+
+/// A chain in memory, where index equals height. Lookup by hash is a linear search.
+impl HeaderSource for [BlockHash] {
+    fn get_tip_height(&self) -> u64 {
+        self.len().saturating_sub(1) as u64
+    }
+
+    fn get_hash(&self, height: u64) -> Option<BlockHash> {
+        self.get(usize::try_from(height).ok()?).copied()
+    }
+
+    fn find_heights(&self, hashes: &[BlockHash]) -> Vec<Option<u64>> {
+        let find_height = |hash| self.iter().rposition(|entry| entry == hash);
+        hashes.iter().map(|hash| find_height(hash).map(|index| index as u64)).collect()
+    }
+}
+
+/// Returns the height of the first of `references` that is on the served chain.
+pub fn find_first_match<S: HeaderSource + ?Sized>(
+    source: &S,
+    references: &[BlockReference],
+) -> Option<u64> {
+    let tip_height = source.get_tip_height();
+    let without_height = references.iter().filter(|reference| reference.height.is_none());
+    let hashes: Vec<_> = without_height.map(|reference| reference.hash).collect();
+    let heights = if hashes.is_empty() { Vec::new() } else { source.find_heights(&hashes) };
+    let mut heights = heights.into_iter();
+    references.iter().find_map(|reference| match reference.height {
+        Some(height) => (height <= tip_height && source.get_hash(height) == Some(reference.hash))
+            .then_some(height),
+        None => heights.next().flatten().filter(|height| *height <= tip_height),
+    })
+}
+
+/// Returns the heights of the headers that answer [`Message::GetHeaders`]; possibly none.
+///
+/// If no entry matches, a locator with heights yields no headers, and a locator without heights
+/// yields the headers after genesis, as in Bitcoin. An empty locator requests only `stop`.
+pub fn resolve_headers<S: HeaderSource + ?Sized>(
+    source: &S,
+    locator: &[BlockReference],
+    stop: Option<BlockHash>,
+    max_count: u32,
+) -> Range<u64> {
+    let max_count = u64::from(max_count.min(MAX_HEADER_COUNT));
+    let find_stop = || find_first_match(source, &[BlockReference { hash: stop?, height: None }]);
+    let Some(first_entry) = locator.first() else {
+        return find_stop().map_or(0..0, |height| height..height + max_count.min(1));
+    };
+    let has_heights = first_entry.height.is_some();
+    let Some(base_height) = find_first_match(source, locator).or((!has_heights).then_some(0))
+    else {
+        return 0..0;
+    };
+    let heights = base_height + 1..(base_height + max_count).min(source.get_tip_height()) + 1;
+    let stop_height = if has_heights {
+        // Such a source may have no index by hash. `stop` is usually the last header, so the
+        // search runs backward.
+        stop.and_then(|_| heights.clone().rfind(|height| source.get_hash(*height) == stop))
+    } else {
+        find_stop().filter(|height| heights.contains(height))
+    };
+    heights.start..stop_height.map_or(heights.end, |height| height + 1)
+}
+
+/// Returns the reply to [`Message::GetSkeleton`]: a skeleton, or [`Message::NotFound`] if no
+/// locator entry is on the served chain.
+pub fn resolve_skeleton<S: HeaderSource + ?Sized>(
+    source: &S,
+    id: RequestId,
+    locator: &[BlockReference],
+    stride: u32,
+) -> Message {
+    let Some(base_height) = find_first_match(source, locator).filter(|_| stride > 0) else {
+        return Message::NotFound(id);
+    };
+    let first_height = (base_height + 1).next_multiple_of(u64::from(stride));
+    let hashes = (first_height..=source.get_tip_height())
+        .step_by(stride as usize)
+        .take(MAX_SKELETON_LENGTH as usize)
+        .map_while(|height| source.get_hash(height))
+        .collect();
+    Message::Skeleton { id, base_height, hashes }
+}
+
+/// Returns the heights that [`Message::GetBodies`] requests, or `None` if `last` is not on the
+/// served chain, `count` is out of range or the run includes genesis. The caller checks that it
+/// holds the bodies, and their total length with [`is_valid_run_length`].
+pub fn resolve_bodies<S: HeaderSource + ?Sized>(
+    source: &S,
+    last: BlockReference,
+    count: u32,
+) -> Option<RangeInclusive<u64>> {
+    if !(1..=MAX_RUN_COUNT).contains(&count) {
+        return None;
+    }
+    let last_height = find_first_match(source, &[last])?;
+    Some(last_height.checked_sub(u64::from(count))? + 1..=last_height)
+}
+
+/// Whether one reply may hold `count` bodies of `total_length` bytes together.
+pub fn is_valid_run_length(count: u32, total_length: usize) -> bool {
+    count == 1 || total_length <= MAX_RUN_BYTES
+}

@@ -1,0 +1,185 @@
+//! The connection state of the native wire protocol: handshake, framing and length limits.
+
+use chainsync_core::wire::{
+    Capabilities, Codec, Decoded, Hello, MAX_CONTROL_LENGTH, MAX_HEADER_COUNT, MAX_RUN_BYTES,
+    Message, PayloadKind, Protocol, WireError,
+};
+use chainsync_core::{BlockHash, Chain, RequestId};
+
+use crate::frame::{
+    FRAME_HEADER_LENGTH, FrameReader, FrameWriter, MAGIC, encode_message, frame_type,
+};
+use crate::{HEADER_LENGTH, NativeChain, PROTOCOL_VERSION};
+
+/// Longest content of a frame that is not a payload.
+const MAX_CONTENT_LENGTH: usize = MAX_CONTROL_LENGTH - MAGIC.len() - FRAME_HEADER_LENGTH;
+const ID_LENGTH: usize = size_of::<u64>();
+
+type DecodeResult = Result<Option<(usize, Decoded)>, WireError>;
+
+/// The native wire protocol, bound to one chain.
+#[derive(Clone, Copy, Debug)]
+pub struct NativeProtocol {
+    genesis_hash: BlockHash,
+    max_bodies_length: usize,
+}
+
+impl NativeProtocol {
+    /// Creates the protocol for `chain`.
+    pub fn new(chain: &NativeChain) -> Self {
+        let max_bodies_length = chain.max_body_length().max(MAX_RUN_BYTES);
+        Self { genesis_hash: chain.genesis_hash(), max_bodies_length }
+    }
+}
+
+impl Protocol for NativeProtocol {
+    fn capabilities(&self) -> Capabilities {
+        Capabilities {
+            header_stride: HEADER_LENGTH,
+            skeletons: true,
+            body_runs: true,
+            answers_every_request: true,
+        }
+    }
+
+    fn create_codec(&self, hello: Hello, output: &mut Vec<u8>) -> Box<dyn Codec> {
+        output.extend_from_slice(&MAGIC);
+        FrameWriter::new(output, frame_type::HELLO)
+            .put_bytes(&PROTOCOL_VERSION.to_le_bytes())
+            .put_bytes(&PROTOCOL_VERSION.to_le_bytes())
+            .put_bytes(&self.genesis_hash.0)
+            .put_u64(hello.nonce)
+            .put_claim(&hello.claim)
+            .finish(0);
+        Box::new(NativeCodec { protocol: *self, is_ready: false, ping_count: 0 })
+    }
+}
+
+#[derive(Debug)]
+struct NativeCodec {
+    protocol: NativeProtocol,
+    is_ready: bool,
+    ping_count: u64,
+}
+
+/// Splits `input` into the frame type, the content length and the bytes after them.
+fn split_frame_header(input: &[u8]) -> Option<(u8, usize, &[u8])> {
+    let (&[frame_type, ref length @ ..], rest) =
+        input.split_first_chunk::<FRAME_HEADER_LENGTH>()?;
+    Some((frame_type, u32::from_le_bytes(*length) as usize, rest))
+}
+
+fn check_control_length(frame_type: u8, length: usize) -> Result<(), WireError> {
+    if length > MAX_CONTENT_LENGTH {
+        return Err(WireError::Violation(format!(
+            "frame of type {frame_type} has {length} bytes, expected at most {MAX_CONTENT_LENGTH}"
+        )));
+    }
+    Ok(())
+}
+
+impl NativeCodec {
+    fn decode_handshake(&mut self, input: &[u8]) -> DecodeResult {
+        let Some((magic, input)) = input.split_first_chunk() else { return Ok(None) };
+        if *magic != MAGIC {
+            return Err(WireError::Incompatible(format!(
+                "stream starts with {magic:02x?}, expected the native protocol's {MAGIC:02x?}"
+            )));
+        }
+        let Some((frame_type, length, rest)) = split_frame_header(input) else { return Ok(None) };
+        if frame_type != frame_type::HELLO {
+            return Err(WireError::Violation(format!(
+                "first frame has type {frame_type}, expected hello"
+            )));
+        }
+        check_control_length(frame_type, length)?;
+        let Some(content) = rest.get(..length) else { return Ok(None) };
+        let mut reader = FrameReader { frame_type, content };
+        let min_version = u16::from_le_bytes(reader.read_array()?);
+        let max_version = u16::from_le_bytes(reader.read_array()?);
+        if !(min_version..=max_version).contains(&PROTOCOL_VERSION) {
+            return Err(WireError::Incompatible(format!(
+                "peer supports versions {min_version} to {max_version}, not {PROTOCOL_VERSION}"
+            )));
+        }
+        let (actual, expected) = (reader.read_hash()?, self.protocol.genesis_hash);
+        if actual != expected {
+            return Err(WireError::Incompatible(format!(
+                "genesis hash is {actual:?}, expected {expected:?}; compare the chain specs"
+            )));
+        }
+        let ready = Decoded::Ready { nonce: reader.read_u64()?, claim: reader.read_claim()? };
+        self.is_ready = true;
+        Ok(Some((MAGIC.len() + FRAME_HEADER_LENGTH + length, ready)))
+    }
+
+    fn decode_payload(
+        &self,
+        kind: PayloadKind,
+        content_length: usize,
+        rest: &[u8],
+    ) -> DecodeResult {
+        let (unit, max_length) = match kind {
+            PayloadKind::Headers => (HEADER_LENGTH, MAX_HEADER_COUNT as usize * HEADER_LENGTH),
+            PayloadKind::Bodies => (1, self.protocol.max_bodies_length),
+        };
+        let length = content_length.checked_sub(ID_LENGTH);
+        let Some(length) = length.filter(|length| *length <= max_length && length % unit == 0)
+        else {
+            return Err(WireError::Violation(format!(
+                "{kind:?} frame has {content_length} bytes, expected a request id and a multiple \
+                 of {unit} bytes up to {max_length}"
+            )));
+        };
+        Ok(rest.first_chunk().map(|id| {
+            let id = Some(RequestId(u64::from_le_bytes(*id)));
+            (FRAME_HEADER_LENGTH + ID_LENGTH, Decoded::Payload { id, kind, length })
+        }))
+    }
+}
+
+impl Codec for NativeCodec {
+    fn decode(&mut self, input: &[u8], output: &mut Vec<u8>) -> DecodeResult {
+        if !self.is_ready {
+            return self.decode_handshake(input);
+        }
+        let Some((frame_type, length, rest)) = split_frame_header(input) else { return Ok(None) };
+        match frame_type {
+            frame_type::HEADERS => return self.decode_payload(PayloadKind::Headers, length, rest),
+            frame_type::BODIES => return self.decode_payload(PayloadKind::Bodies, length, rest),
+            frame_type::HELLO => return Err(WireError::Violation("second hello frame".into())),
+            _ => check_control_length(frame_type, length)?,
+        }
+        let Some(content) = rest.get(..length) else { return Ok(None) };
+        let mut reader = FrameReader { frame_type, content };
+        if frame_type == frame_type::PING {
+            let token = reader.read_u64()?;
+            FrameWriter::new(output, frame_type::PONG).put_u64(token).finish(0);
+        }
+        let decoded = reader.read_message()?.map_or(Decoded::Skip { length: 0 }, Decoded::Message);
+        Ok(Some((FRAME_HEADER_LENGTH + length, decoded)))
+    }
+
+    fn encode(&mut self, message: &Message, output: &mut Vec<u8>) {
+        encode_message(message, output);
+    }
+
+    fn encode_payload_prefix(
+        &mut self,
+        id: RequestId,
+        kind: PayloadKind,
+        payload: &[u8],
+        output: &mut Vec<u8>,
+    ) {
+        let frame_type = match kind {
+            PayloadKind::Headers => frame_type::HEADERS,
+            PayloadKind::Bodies => frame_type::BODIES,
+        };
+        FrameWriter::new(output, frame_type).put_u64(id.0).finish(payload.len());
+    }
+
+    fn encode_ping(&mut self, output: &mut Vec<u8>) {
+        self.ping_count += 1;
+        FrameWriter::new(output, frame_type::PING).put_u64(self.ping_count).finish(0);
+    }
+}

@@ -1,0 +1,226 @@
+//! The byte layout of frames and messages. All integers are little-endian.
+
+use chainsync_core::wire::{
+    BlockReference, Claim, MAX_HAVE_RANGES, MAX_HEADER_COUNT, MAX_LOCATOR_LENGTH, MAX_RUN_COUNT,
+    MAX_SKELETON_LENGTH, Message, WireError,
+};
+use chainsync_core::{BlockHash, RequestId, Work};
+
+/// The version of the wire protocol that this crate implements.
+pub const PROTOCOL_VERSION: u16 = 1;
+/// The first bytes that each side sends.
+pub(crate) const MAGIC: [u8; 4] = *b"CSYN";
+/// Length of the type and the content length that start a frame.
+pub(crate) const FRAME_HEADER_LENGTH: usize = 5;
+
+/// The first byte of a frame.
+pub(crate) mod frame_type {
+    pub(crate) const HELLO: u8 = 0;
+    pub(crate) const PING: u8 = 1;
+    pub(crate) const PONG: u8 = 2;
+    pub(crate) const CLAIM: u8 = 3;
+    pub(crate) const HAVE: u8 = 4;
+    pub(crate) const GET_HEADERS: u8 = 5;
+    pub(crate) const HEADERS: u8 = 6;
+    pub(crate) const GET_SKELETON: u8 = 7;
+    pub(crate) const SKELETON: u8 = 8;
+    pub(crate) const GET_BODIES: u8 = 9;
+    pub(crate) const BODIES: u8 = 10;
+    pub(crate) const CANCEL: u8 = 11;
+    pub(crate) const NOT_FOUND: u8 = 12;
+    pub(crate) const BUSY: u8 = 13;
+}
+
+/// Appends one frame to a buffer.
+pub(crate) struct FrameWriter<'a> {
+    output: &'a mut Vec<u8>,
+    start: usize,
+}
+
+impl<'a> FrameWriter<'a> {
+    pub(crate) fn new(output: &'a mut Vec<u8>, frame_type: u8) -> Self {
+        let start = output.len();
+        output.extend_from_slice(&[frame_type, 0, 0, 0, 0]);
+        Self { output, start }
+    }
+
+    pub(crate) fn put_bytes(self, bytes: &[u8]) -> Self {
+        self.output.extend_from_slice(bytes);
+        self
+    }
+
+    pub(crate) fn put_u64(self, value: u64) -> Self {
+        self.put_bytes(&value.to_le_bytes())
+    }
+
+    fn put_u32(self, value: u32) -> Self {
+        self.put_bytes(&value.to_le_bytes())
+    }
+
+    fn put_list<T>(self, entries: &[T], put_entry: impl Fn(Self, &T) -> Self) -> Self {
+        entries.iter().fold(self.put_u32(entries.len() as u32), put_entry)
+    }
+
+    fn put_reference(self, reference: &BlockReference) -> Self {
+        self.put_u64(reference.height.unwrap_or(u64::MAX)).put_bytes(&reference.hash.0)
+    }
+
+    pub(crate) fn put_claim(self, claim: &Claim) -> Self {
+        self.put_u64(claim.height)
+            .put_bytes(&claim.hash.unwrap_or_default().0)
+            .put_bytes(&claim.work.unwrap_or_default().to_le_bytes::<32>())
+            .put_u64(claim.first_body_height)
+            .put_u64(claim.last_body_height.unwrap_or(u64::MAX))
+    }
+
+    /// Sets the content length, counting `payload_length` bytes that the caller sends next.
+    pub(crate) fn finish(self, payload_length: usize) {
+        let length = self.output.len() - self.start - FRAME_HEADER_LENGTH + payload_length;
+        self.output[self.start + 1..][..4].copy_from_slice(&(length as u32).to_le_bytes());
+    }
+}
+
+pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
+    let writer = match message {
+        Message::Claim(claim) => FrameWriter::new(output, frame_type::CLAIM).put_claim(claim),
+        Message::Have(ranges) => FrameWriter::new(output, frame_type::HAVE)
+            .put_list(ranges, |writer, range| writer.put_u64(*range.start()).put_u64(*range.end())),
+        Message::GetHeaders { id, locator, stop, max_count } => {
+            FrameWriter::new(output, frame_type::GET_HEADERS)
+                .put_u64(id.0)
+                .put_u32(*max_count)
+                .put_bytes(&stop.unwrap_or_default().0)
+                .put_list(locator, FrameWriter::put_reference)
+        }
+        Message::GetSkeleton { id, locator, stride } => {
+            FrameWriter::new(output, frame_type::GET_SKELETON)
+                .put_u64(id.0)
+                .put_u32(*stride)
+                .put_list(locator, FrameWriter::put_reference)
+        }
+        Message::Skeleton { id, base_height, hashes } => {
+            FrameWriter::new(output, frame_type::SKELETON)
+                .put_u64(id.0)
+                .put_u64(*base_height)
+                .put_list(hashes, |writer, hash| writer.put_bytes(&hash.0))
+        }
+        Message::GetBodies { id, last, count } => FrameWriter::new(output, frame_type::GET_BODIES)
+            .put_u64(id.0)
+            .put_u32(*count)
+            .put_reference(last),
+        Message::Cancel(id) => FrameWriter::new(output, frame_type::CANCEL).put_u64(id.0),
+        Message::NotFound(id) => FrameWriter::new(output, frame_type::NOT_FOUND).put_u64(id.0),
+        Message::Busy(id) => FrameWriter::new(output, frame_type::BUSY).put_u64(id.0),
+    };
+    writer.finish(0);
+}
+
+/// Reads the fields of one frame's content. Bytes after the last known field are ignored, so that
+/// a later version can append fields.
+pub(crate) struct FrameReader<'a> {
+    pub(crate) frame_type: u8,
+    pub(crate) content: &'a [u8],
+}
+
+impl FrameReader<'_> {
+    fn reject<T>(&self, reason: std::fmt::Arguments<'_>) -> Result<T, WireError> {
+        Err(WireError::Violation(format!("frame of type {}: {reason}", self.frame_type)))
+    }
+
+    pub(crate) fn read_array<const LENGTH: usize>(&mut self) -> Result<[u8; LENGTH], WireError> {
+        let Some((bytes, rest)) = self.content.split_first_chunk() else {
+            return self.reject(format_args!("content ends inside a field of {LENGTH} bytes"));
+        };
+        self.content = rest;
+        Ok(*bytes)
+    }
+
+    pub(crate) fn read_u64(&mut self) -> Result<u64, WireError> {
+        self.read_array().map(u64::from_le_bytes)
+    }
+
+    pub(crate) fn read_id(&mut self) -> Result<RequestId, WireError> {
+        self.read_u64().map(RequestId)
+    }
+
+    pub(crate) fn read_hash(&mut self) -> Result<BlockHash, WireError> {
+        self.read_array().map(BlockHash)
+    }
+
+    fn read_optional_hash(&mut self) -> Result<Option<BlockHash>, WireError> {
+        Ok(Some(self.read_hash()?).filter(|hash| *hash != BlockHash::default()))
+    }
+
+    fn read_count(&mut self, name: &str, minimum: u32, maximum: u32) -> Result<u32, WireError> {
+        let count = u32::from_le_bytes(self.read_array()?);
+        if !(minimum..=maximum).contains(&count) {
+            return self.reject(format_args!("{name} is {count}, expected {minimum} to {maximum}"));
+        }
+        Ok(count)
+    }
+
+    fn read_reference(&mut self) -> Result<BlockReference, WireError> {
+        Ok(BlockReference { height: Some(self.read_u64()?), hash: self.read_hash()? })
+    }
+
+    fn read_locator(&mut self) -> Result<Vec<BlockReference>, WireError> {
+        let count = self.read_count("locator length", 1, MAX_LOCATOR_LENGTH as u32)?;
+        (0..count).map(|_| self.read_reference()).collect()
+    }
+
+    fn read_range(&mut self) -> Result<std::ops::RangeInclusive<u64>, WireError> {
+        let (first, last) = (self.read_u64()?, self.read_u64()?);
+        if first > last || last == u64::MAX {
+            return self.reject(format_args!("invalid height range {first} to {last}"));
+        }
+        Ok(first..=last)
+    }
+
+    pub(crate) fn read_claim(&mut self) -> Result<Claim, WireError> {
+        Ok(Claim {
+            height: self.read_u64()?,
+            hash: self.read_optional_hash()?,
+            work: Some(Work::from_le_bytes::<32>(self.read_array()?))
+                .filter(|work| !work.is_zero()),
+            first_body_height: self.read_u64()?,
+            last_body_height: Some(self.read_u64()?).filter(|height| *height != u64::MAX),
+        })
+    }
+
+    /// Returns `None` if the frame type is not that of a [`Message`].
+    pub(crate) fn read_message(&mut self) -> Result<Option<Message>, WireError> {
+        Ok(Some(match self.frame_type {
+            frame_type::CLAIM => Message::Claim(self.read_claim()?),
+            frame_type::HAVE => {
+                let count = self.read_count("range count", 0, MAX_HAVE_RANGES as u32)?;
+                Message::Have((0..count).map(|_| self.read_range()).collect::<Result<_, _>>()?)
+            }
+            frame_type::GET_HEADERS => Message::GetHeaders {
+                id: self.read_id()?,
+                max_count: self.read_count("max_count", 0, MAX_HEADER_COUNT)?,
+                stop: self.read_optional_hash()?,
+                locator: self.read_locator()?,
+            },
+            frame_type::GET_SKELETON => Message::GetSkeleton {
+                id: self.read_id()?,
+                stride: self.read_count("stride", 1, u32::MAX)?,
+                locator: self.read_locator()?,
+            },
+            frame_type::SKELETON => {
+                let (id, base_height) = (self.read_id()?, self.read_u64()?);
+                let count = self.read_count("hash count", 0, MAX_SKELETON_LENGTH)?;
+                let hashes = (0..count).map(|_| self.read_hash()).collect::<Result<_, _>>()?;
+                Message::Skeleton { id, base_height, hashes }
+            }
+            frame_type::GET_BODIES => Message::GetBodies {
+                id: self.read_id()?,
+                count: self.read_count("count", 1, MAX_RUN_COUNT)?,
+                last: self.read_reference()?,
+            },
+            frame_type::CANCEL => Message::Cancel(self.read_id()?),
+            frame_type::NOT_FOUND => Message::NotFound(self.read_id()?),
+            frame_type::BUSY => Message::Busy(self.read_id()?),
+            _ => return Ok(None),
+        }))
+    }
+}
