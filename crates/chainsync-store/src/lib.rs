@@ -1,1 +1,39 @@
-//! Durable header and block storage for chainsync.
+//! Durable header and block storage for chainsync. `docs/store.md` specifies the format.
+//!
+//! A [`Store`] is shared by four kinds of caller:
+//!
+//! - the coordinator thread uses [`chainsync_core::Storage`] and [`Store::publish_run`];
+//! - writer threads call [`Store::write_run`];
+//! - one committer thread calls [`Store::commit`];
+//! - readers call [`Store::read_main_headers`], [`Store::find_heights`],
+//!   [`Store::locate_bodies`] and [`Store::read_bodies`].
+//!
+//! After a failed write or sync the store is poisoned: reads still work and every mutation fails.
+//! Drop all clones and open it again.
+
+mod aligned_buffer;
+mod body_index;
+mod checksum;
+mod commit_record;
+mod directory;
+mod disk_rate;
+mod error;
+pub mod fs;
+mod header_log;
+mod headers;
+mod maintenance;
+mod options;
+mod read_plan;
+mod recovery;
+mod segments;
+mod store;
+
+pub use aligned_buffer::{ALIGNMENT, AlignedBuffer};
+pub use body_index::BodyLocation;
+pub use commit_record::FORMAT_VERSION;
+pub use disk_rate::measure_direct_write_rate;
+pub use error::{OpenError, is_disk_full};
+pub use options::{Access, Genesis, Options};
+pub use read_plan::ReadPlan;
+pub use segments::Extent;
+pub use store::Store;

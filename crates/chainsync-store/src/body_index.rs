@@ -1,0 +1,166 @@
+//! The map from a height to the location of its body.
+//!
+//! A published entry stays in memory until its body is durable, and only then goes to the file.
+//! So every valid entry in the file names durable data, and recovery needs no scan.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use bytes::{Buf, BufMut};
+use chainsync_core::BlockHash;
+use parking_lot::Mutex;
+
+use crate::checksum::{compute_tag, verify_checksum, write_checksum};
+use crate::directory::Handle;
+use crate::segments::{DATA_OFFSET, Extent, Segment};
+
+pub(crate) const INDEX_FILE: &str = "index";
+/// Divides the sector size, so that no entry spans two sectors.
+pub(crate) const ENTRY_LENGTH: usize = 32;
+
+/// Where one body is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BodyLocation {
+    pub(crate) segment: u32,
+    pub(crate) offset: u32,
+    /// Length of the body in bytes.
+    pub length: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Entry {
+    pub(crate) location: BodyLocation,
+    pub(crate) tag: u128,
+}
+
+impl Entry {
+    pub(crate) fn encode(&self, height: u64) -> [u8; ENTRY_LENGTH] {
+        let mut bytes = [0; ENTRY_LENGTH];
+        let mut fields = &mut bytes[..];
+        fields.put_u32_le(self.location.segment);
+        fields.put_u32_le(self.location.offset);
+        fields.put_u32_le(self.location.length);
+        fields.put_u128_le(self.tag);
+        write_checksum(height, &mut bytes);
+        bytes
+    }
+
+    pub(crate) fn decode(height: u64, bytes: &[u8; ENTRY_LENGTH]) -> Option<Self> {
+        let mut fields = verify_checksum(height, bytes)?;
+        let location = BodyLocation {
+            segment: fields.get_u32_le(),
+            offset: fields.get_u32_le(),
+            length: fields.get_u32_le(),
+        };
+        (location.offset >= DATA_OFFSET).then(|| Self { location, tag: fields.get_u128_le() })
+    }
+}
+
+/// Published entries that are not yet in the file, and the segments that hold their bodies.
+#[derive(Debug, Default)]
+pub(crate) struct Batch {
+    entries: BTreeMap<u64, Entry>,
+    pub(crate) segments: BTreeMap<u32, Arc<Segment>>,
+}
+
+#[derive(Debug, Default)]
+struct Batches {
+    /// Published since the last flush started. Overrides `flushing`, which overrides the file.
+    pending: Batch,
+    flushing: Arc<Batch>,
+}
+
+#[derive(Debug)]
+pub(crate) struct BodyIndex {
+    file: Handle,
+    /// The file has no entry at or above this height.
+    file_end_height: AtomicU64,
+    batches: Mutex<Batches>,
+}
+
+impl BodyIndex {
+    pub(crate) fn open(file: Handle) -> io::Result<Self> {
+        let file_end_height = (file.get_length()? / ENTRY_LENGTH as u64).into();
+        Ok(Self { file, file_end_height, batches: Mutex::default() })
+    }
+
+    pub(crate) fn get_file_end_height(&self) -> u64 {
+        self.file_end_height.load(SeqCst)
+    }
+
+    pub(crate) fn get_pending_count(&self) -> usize {
+        self.batches.lock().pending.entries.len()
+    }
+
+    /// Adds the entries of the consecutive `bodies` in `extent`.
+    pub(crate) fn publish(&self, extent: &Extent, bodies: impl Iterator<Item = (BlockHash, u32)>) {
+        let segment = extent.segment.number;
+        let mut offset = extent.offset;
+        let pending = &mut self.batches.lock().pending;
+        pending.segments.insert(segment, extent.segment.clone());
+        for (height, (hash, length)) in extent.run.heights().zip(bodies) {
+            let location = BodyLocation { segment, offset, length };
+            pending.entries.insert(height, Entry { location, tag: compute_tag(&hash) });
+            offset += length;
+        }
+    }
+
+    /// Returns the location of each of `hashes`, which start at `first_height`.
+    pub(crate) fn locate(
+        &self,
+        first_height: u64,
+        hashes: impl ExactSizeIterator<Item = BlockHash>,
+    ) -> io::Result<Vec<Option<BodyLocation>>> {
+        let mut entries = vec![None; hashes.len()];
+        let heights = first_height..first_height.saturating_add(entries.len() as u64);
+        // Memory is read before the file, because a flush moves entries in that direction.
+        let batches = self.batches.lock();
+        for batch in [&*batches.flushing, &batches.pending] {
+            for (height, entry) in batch.entries.range(heights.clone()) {
+                entries[(height - first_height) as usize] = Some(*entry);
+            }
+        }
+        drop(batches);
+        let file_count = heights.end.min(self.get_file_end_height()).saturating_sub(first_height);
+        if entries[..file_count as usize].contains(&None) {
+            let mut bytes = vec![0; file_count as usize * ENTRY_LENGTH];
+            self.file.read_at(first_height * ENTRY_LENGTH as u64, &mut bytes)?;
+            for ((entry, bytes), height) in entries.iter_mut().zip(bytes.as_chunks().0).zip(heights)
+            {
+                *entry = entry.or_else(|| Entry::decode(height, bytes));
+            }
+        }
+        let locations = entries.into_iter().zip(hashes).map(|(entry, hash)| {
+            entry.filter(|entry| entry.tag == compute_tag(&hash)).map(|entry| entry.location)
+        });
+        Ok(locations.collect())
+    }
+
+    /// Takes the pending entries. They stay visible until [`BodyIndex::finish_flush`].
+    pub(crate) fn start_flush(&self) -> Arc<Batch> {
+        let mut batches = self.batches.lock();
+        batches.flushing = Arc::new(std::mem::take(&mut batches.pending));
+        batches.flushing.clone()
+    }
+
+    /// Makes the entries of `batch` durable. Their bodies must be durable already.
+    pub(crate) fn finish_flush(&self, batch: &Batch) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        let mut entries = batch.entries.iter().peekable();
+        while let Some((&height, entry)) = entries.next() {
+            bytes.extend_from_slice(&entry.encode(height));
+            let end_height = height + 1;
+            if entries.peek().is_none_or(|(next_height, _)| **next_height != end_height) {
+                self.file
+                    .write_at(end_height * ENTRY_LENGTH as u64 - bytes.len() as u64, &bytes)?;
+                self.file_end_height.fetch_max(end_height, SeqCst);
+                bytes.clear();
+            }
+        }
+        self.file.sync()?;
+        self.batches.lock().flushing = Arc::default();
+        Ok(())
+    }
+}

@@ -1,0 +1,138 @@
+//! The commit record: the store's identity and everything that recovery trusts.
+//!
+//! The file has two slots that alternate, so a torn write leaves the previous record. Each slot
+//! has two copies, so corruption of one copy leaves the current record.
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+
+use bytes::{Buf, BufMut, TryGetError};
+use chainsync_core::{BlockHash, BlockId, CommitState};
+
+use crate::OpenError;
+use crate::checksum::{verify_checksum, write_checksum};
+use crate::directory::Handle;
+
+/// The version of the on-disk format that this release reads and writes.
+pub const FORMAT_VERSION: u32 = 1;
+
+const MAGIC: &[u8; 16] = b"chainsync store\n";
+pub(crate) const COPY_LENGTH: usize = 4096;
+const SLOT_LENGTH: usize = 2 * COPY_LENGTH;
+pub(crate) const FILE_LENGTH: usize = 2 * SLOT_LENGTH;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct CommitRecord {
+    pub(crate) genesis_hash: BlockHash,
+    /// Counts the records written. Its parity selects the slot.
+    pub(crate) sequence: u64,
+    /// Records of the main log that are durable.
+    pub(crate) header_count: u64,
+    /// Segments below the start are durably removed, and those up to the end durably created.
+    pub(crate) segments: Range<u32>,
+    pub(crate) state: CommitState,
+}
+
+impl CommitRecord {
+    /// Writes both copies into the record's slot, without a sync.
+    pub(crate) fn write(&self, file: &Handle) -> io::Result<()> {
+        file.write_at(self.sequence % 2 * SLOT_LENGTH as u64, &self.encode().repeat(2))
+    }
+
+    /// Returns the valid copy with the highest sequence number.
+    pub(crate) fn read(file: &Handle, directory: &Path) -> Result<Self, OpenError> {
+        let mut bytes = vec![0; FILE_LENGTH];
+        file.read_at(0, &mut bytes)?;
+        let copies = || bytes.chunks_exact(COPY_LENGTH);
+        let records: Vec<Self> = copies().filter_map(Self::decode).collect();
+        let valid_count = records.len();
+        let directory = directory.to_owned();
+        let Some(record) = records.into_iter().max_by_key(|record| record.sequence) else {
+            let mut versions = copies().filter_map(|mut copy| decode_version(&mut copy));
+            return Err(match versions.find(|version| *version != FORMAT_VERSION) {
+                Some(version) => OpenError::UnsupportedVersion { directory, version },
+                None => OpenError::CorruptCommitRecord { directory },
+            });
+        };
+        if valid_count < copies().len() {
+            let committed_height = record.state.committed.height;
+            tracing::warn!(
+                valid_count,
+                committed_height,
+                "commit record has torn or corrupt copies"
+            );
+        }
+        Ok(record)
+    }
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let state = &self.state;
+        let mut copy = MAGIC.to_vec();
+        copy.put_u32_le(FORMAT_VERSION);
+        copy.put_slice(&self.genesis_hash.0);
+        copy.put_u64_le(self.sequence);
+        copy.put_u64_le(self.header_count);
+        copy.put_u32_le(self.segments.start);
+        copy.put_u32_le(self.segments.end);
+        copy.put_u64_le(state.first_body_height);
+        copy.put_u8(state.invalid_blocks.len() as u8);
+        let positions = [&state.committed, &state.released, &state.limit];
+        for block in positions.into_iter().chain(&state.invalid_blocks) {
+            copy.put_u64_le(block.height);
+            copy.put_slice(&block.hash.0);
+        }
+        copy.resize(COPY_LENGTH, 0);
+        write_checksum(0, &mut copy);
+        copy
+    }
+
+    pub(crate) fn decode(copy: &[u8]) -> Option<Self> {
+        let mut payload = verify_checksum(0, copy)?;
+        decode_version(&mut payload).filter(|version| *version == FORMAT_VERSION)?;
+        Self::decode_fields(&mut payload).ok().filter(Self::is_consistent)
+    }
+
+    fn decode_fields(payload: &mut &[u8]) -> Result<Self, TryGetError> {
+        let genesis_hash = decode_hash(payload)?;
+        let sequence = payload.try_get_u64_le()?;
+        let header_count = payload.try_get_u64_le()?;
+        let segments = payload.try_get_u32_le()?..payload.try_get_u32_le()?;
+        let first_body_height = payload.try_get_u64_le()?;
+        let invalid_count = payload.try_get_u8()?;
+        let mut decode_block =
+            || Ok(BlockId { height: payload.try_get_u64_le()?, hash: decode_hash(payload)? });
+        let state = CommitState {
+            committed: decode_block()?,
+            released: decode_block()?,
+            limit: decode_block()?,
+            first_body_height,
+            invalid_blocks: (0..invalid_count).map(|_| decode_block()).collect::<Result<_, _>>()?,
+        };
+        Ok(Self { genesis_hash, sequence, header_count, segments, state })
+    }
+
+    /// Whether the fields are in the ranges that the store's arithmetic assumes.
+    pub(crate) fn is_consistent(&self) -> bool {
+        self.state.committed.height < self.header_count
+            && self.header_count <= MAX_HEIGHT
+            && self.sequence < u64::MAX / 2
+            && self.segments.start <= self.segments.end
+            && self.segments.end < u32::MAX / 2
+            && self.state.invalid_blocks.len() <= CommitState::MAX_INVALID_BLOCKS
+    }
+}
+
+/// Exclusive bound on heights, which keeps every file offset far from overflow.
+pub(crate) const MAX_HEIGHT: u64 = 1 << 40;
+
+fn decode_version(copy: &mut &[u8]) -> Option<u32> {
+    *copy = copy.strip_prefix(MAGIC)?;
+    copy.try_get_u32_le().ok()
+}
+
+fn decode_hash(payload: &mut &[u8]) -> Result<BlockHash, TryGetError> {
+    let mut hash = BlockHash::default();
+    payload.try_copy_to_slice(&mut hash.0)?;
+    Ok(hash)
+}

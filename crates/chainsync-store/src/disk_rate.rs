@@ -1,0 +1,45 @@
+//! Measures the disk, as the bound that the store is compared with.
+
+use std::io;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+use crate::AlignedBuffer;
+use crate::directory::run_operation;
+use crate::fs::{File, FileSystem, OpenMode, OsFileSystem};
+
+const WRITE_LENGTH: u64 = 4 << 20;
+const THREAD_COUNT: usize = 4;
+
+/// Returns the rate in bytes per second of concurrent 4 MiB direct writes of `total_bytes` to one
+/// preallocated file in `directory`, the final sync included. Leaves no file behind.
+pub fn measure_direct_write_rate(directory: &Path, total_bytes: u64) -> io::Result<f64> {
+    let path = directory.join(format!("write-rate-{}", std::process::id()));
+    let length = total_bytes.max(1).next_multiple_of(WRITE_LENGTH);
+    run_operation("measure the write rate of", directory, || {
+        let file = OsFileSystem.open_file(&path, OpenMode::Create, true)?;
+        OsFileSystem.remove_file(&path)?;
+        file.preallocate(length)?;
+        // Zero pages would let a compressing or sparse backend skip the write.
+        let mut buffer = AlignedBuffer::new(WRITE_LENGTH as usize);
+        rand::fill(&mut buffer[..]);
+        let start = Instant::now();
+        write_concurrently(&*file, &buffer, length)?;
+        file.sync_data()?;
+        Ok(length as f64 / start.elapsed().as_secs_f64())
+    })
+}
+
+fn write_concurrently(file: &dyn File, buffer: &[u8], length: u64) -> io::Result<()> {
+    let next_offset = AtomicU64::new(0);
+    let write_remaining = || {
+        std::iter::repeat_with(|| next_offset.fetch_add(WRITE_LENGTH, Relaxed))
+            .take_while(|offset| *offset < length)
+            .try_for_each(|offset| file.write_at(offset, buffer))
+    };
+    std::thread::scope(|scope| {
+        let threads = [(); THREAD_COUNT].map(|()| scope.spawn(write_remaining));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a writer does not panic"))
+    })
+}

@@ -1,0 +1,61 @@
+//! Errors of opening a store, and classification of I/O errors.
+
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+
+use crate::FORMAT_VERSION;
+
+/// Why a store could not be opened. Only [`OpenError::Io`] and [`OpenError::Locked`] can go away
+/// without a change by the operator.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum OpenError {
+    #[error(
+        "data directory {directory:?} is in use by another process; stop that process or set \
+         another data_directory"
+    )]
+    Locked { directory: PathBuf },
+    #[error(
+        "data directory {directory:?} belongs to another chain: its genesis hash is {actual}, \
+         expected {expected} (in wire byte order); correct chain or set another data_directory"
+    )]
+    WrongChain { directory: PathBuf, actual: String, expected: String },
+    #[error(
+        "data directory {directory:?} has store format version {version}, expected \
+         {FORMAT_VERSION}; run the release that wrote it or set another data_directory"
+    )]
+    UnsupportedVersion { directory: PathBuf, version: u32 },
+    #[error(
+        "data directory {directory:?} contains {entry:?} but no commit record, so it is not a \
+         chainsync store; set data_directory to a new or empty directory"
+    )]
+    ForeignDirectory { directory: PathBuf, entry: String },
+    #[error("data directory {directory:?} has no store; check data_directory, or run a node first")]
+    Missing { directory: PathBuf },
+    #[error(
+        "every copy of the commit record in data directory {directory:?} is corrupt; restore the \
+         directory from a backup, or delete it to sync again"
+    )]
+    CorruptCommitRecord { directory: PathBuf },
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Whether `error` reports a full filesystem (`ENOSPC`) or an exhausted quota (`EDQUOT`).
+pub fn is_disk_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
+/// Returns the error for an argument that breaks a precondition. It does not poison the store.
+pub(crate) fn build_input_error(message: String) -> io::Error {
+    io::Error::new(ErrorKind::InvalidInput, message)
+}
+
+/// Maps [`ErrorKind::NotFound`] to `None`.
+pub(crate) fn allow_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,85 @@
+//! The filesystem operations that the store needs.
+
+use std::fmt::Debug;
+use std::io;
+use std::path::Path;
+
+mod os;
+
+pub use os::OsFileSystem;
+
+/// How to open a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpenMode {
+    /// An existing file, for reading.
+    Read,
+    /// An existing file, for reading and writing.
+    Write,
+    /// A new or truncated file, for reading and writing.
+    Create,
+}
+
+/// Holds a directory lock until it is dropped.
+pub type DirectoryLock = Box<dyn Debug + Send + Sync>;
+
+/// A tree of directories. A change to a directory's entries is durable only after
+/// [`FileSystem::sync_directory`] on that directory.
+pub trait FileSystem: Debug + Send + Sync {
+    /// Creates one directory; succeeds if it exists.
+    fn create_directory(&self, path: &Path) -> io::Result<()>;
+
+    /// Returns the names in a directory.
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>>;
+
+    /// Makes a directory's entries durable.
+    fn sync_directory(&self, path: &Path) -> io::Result<()>;
+
+    /// Locks a directory, or fails with [`io::ErrorKind::WouldBlock`].
+    fn lock_directory(&self, path: &Path, is_exclusive: bool) -> io::Result<DirectoryLock>;
+
+    /// Opens a file, for direct I/O if `prefer_direct` is set and the filesystem supports it.
+    fn open_file(
+        &self,
+        path: &Path,
+        mode: OpenMode,
+        prefer_direct: bool,
+    ) -> io::Result<Box<dyn File>>;
+
+    /// Renames a file atomically within its directory.
+    fn rename_file(&self, source: &Path, target: &Path) -> io::Result<()>;
+
+    /// Removes a file's name. Open handles stay valid.
+    fn remove_file(&self, path: &Path) -> io::Result<()>;
+
+    /// Returns the bytes that an unprivileged process can allocate under `path`.
+    fn get_free_bytes(&self, path: &Path) -> io::Result<u64>;
+}
+
+/// An open file. Its content and length are durable only after [`File::sync_data`].
+pub trait File: Debug + Send + Sync {
+    /// Whether I/O bypasses the page cache, and so must be aligned.
+    fn is_direct(&self) -> bool;
+
+    /// Fills `buffer` from `offset`. Returns the byte count, which is short only at end of file.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize>;
+
+    /// Writes all of `bytes` at `offset`.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Makes the content and length durable. After a failure, the unsynced data may be lost even
+    /// though reads still return it and the next call succeeds.
+    fn sync_data(&self) -> io::Result<()>;
+
+    /// Returns the length in bytes.
+    fn get_length(&self) -> io::Result<u64>;
+
+    /// Truncates or extends the file.
+    fn set_length(&self, length: u64) -> io::Result<()>;
+
+    /// Allocates disk space for the first `length` bytes, if the filesystem supports it.
+    fn preallocate(&self, length: u64) -> io::Result<()>;
+
+    /// Starts writeback of the dirty pages in a range without waiting for it, and drops the clean
+    /// ones. A `length` of 0 extends to the end of the file.
+    fn evict_cache(&self, offset: u64, length: u64) -> io::Result<()>;
+}

@@ -1,0 +1,129 @@
+//! The operating system's filesystem.
+
+use std::io::{self, ErrorKind};
+use std::num::NonZeroU64;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use rustix::fs::{Advice, FallocateFlags, OFlags};
+use rustix::io::Errno;
+
+use super::{DirectoryLock, File, FileSystem, OpenMode};
+use crate::ALIGNMENT;
+
+/// The Linux implementation of [`FileSystem`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OsFileSystem;
+
+impl FileSystem for OsFileSystem {
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        match std::fs::create_dir(path) {
+            Err(_) if path.is_dir() => Ok(()),
+            result => result,
+        }
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        std::fs::read_dir(path)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        std::fs::File::open(path)?.sync_all()
+    }
+
+    fn lock_directory(&self, path: &Path, is_exclusive: bool) -> io::Result<DirectoryLock> {
+        let directory = std::fs::File::open(path)?;
+        if is_exclusive { directory.try_lock() } else { directory.try_lock_shared() }?;
+        Ok(Box::new(directory))
+    }
+
+    fn open_file(
+        &self,
+        path: &Path,
+        mode: OpenMode,
+        prefer_direct: bool,
+    ) -> io::Result<Box<dyn File>> {
+        let file = std::fs::File::options()
+            .read(true)
+            .write(mode != OpenMode::Read)
+            .create(mode == OpenMode::Create)
+            .truncate(mode == OpenMode::Create)
+            .open(path)?;
+        let is_direct = prefer_direct
+            && match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
+                Ok(()) => true,
+                Err(Errno::INVAL) => false,
+                Err(errno) => return Err(errno.into()),
+            };
+        Ok(Box::new(OsFile { file, is_direct }))
+    }
+
+    fn rename_file(&self, source: &Path, target: &Path) -> io::Result<()> {
+        std::fs::rename(source, target)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        std::fs::remove_file(path)
+    }
+
+    fn get_free_bytes(&self, path: &Path) -> io::Result<u64> {
+        let statistics = rustix::fs::statvfs(path)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+}
+
+#[derive(Debug)]
+struct OsFile {
+    file: std::fs::File,
+    is_direct: bool,
+}
+
+impl File for OsFile {
+    fn is_direct(&self) -> bool {
+        self.is_direct
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut filled = 0;
+        // A direct read returns an unaligned count only at end of file, and cannot be continued.
+        while filled < buffer.len() && (!self.is_direct || filled.is_multiple_of(ALIGNMENT)) {
+            match self.file.read_at(&mut buffer[filled..], offset + filled as u64) {
+                Ok(0) => break,
+                Ok(count) => filled += count,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(filled)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.file.set_len(length)
+    }
+
+    fn preallocate(&self, length: u64) -> io::Result<()> {
+        let allocate = || rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, length);
+        match rustix::io::retry_on_intr(allocate) {
+            Err(Errno::OPNOTSUPP) => Ok(()),
+            result => Ok(result?),
+        }
+    }
+
+    fn evict_cache(&self, offset: u64, length: u64) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(&self.file, offset, NonZeroU64::new(length), Advice::DontNeed)?)
+    }
+}

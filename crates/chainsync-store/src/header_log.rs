@@ -1,0 +1,145 @@
+//! A file of fixed-length, checksummed header records.
+
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use chainsync_core::{HeaderRecords, LogId, StorageError};
+
+use crate::checksum::{CHECKSUM_LENGTH, verify_checksum, write_checksum};
+use crate::directory::Handle;
+use crate::error::build_input_error;
+
+/// Records encoded per write. Keeps the scratch buffer within the CPU cache.
+const WRITE_CHUNK_RECORDS: usize = 1024;
+
+/// One thread mutates a log; any number read it without a lock.
+#[derive(Debug)]
+pub(crate) struct HeaderLog {
+    id: LogId,
+    file: Handle,
+    header_length: usize,
+    count: AtomicU64,
+    /// Counts truncations, so that a reader can tell that its records may have been replaced.
+    generation: AtomicU64,
+    /// Writeback has been started for the records below this index.
+    writeback_count: AtomicU64,
+}
+
+impl HeaderLog {
+    pub(crate) fn new(id: LogId, file: Handle, header_length: usize, count: u64) -> Self {
+        let (generation, writeback_count) = (0.into(), count.into());
+        Self { id, file, header_length, count: count.into(), generation, writeback_count }
+    }
+
+    pub(crate) fn get_count(&self) -> u64 {
+        self.count.load(SeqCst)
+    }
+
+    fn get_payload_length(&self) -> usize {
+        HeaderRecords::PREFIX_LENGTH + self.header_length
+    }
+
+    fn get_stride(&self) -> usize {
+        self.get_payload_length() + CHECKSUM_LENGTH
+    }
+
+    fn compute_offset(&self, index: u64) -> u64 {
+        index * self.get_stride() as u64
+    }
+
+    pub(crate) fn contains(&self, first_index: u64, count: usize) -> bool {
+        first_index.checked_add(count as u64).is_some_and(|end| end <= self.get_count())
+    }
+
+    /// Writes `records` at `first_index`, which is at most the count, and extends the log to them.
+    pub(crate) fn write(&self, first_index: u64, records: &HeaderRecords) -> io::Result<()> {
+        let payload_length = self.get_payload_length();
+        if records.record_length() != payload_length {
+            let actual = records.record_length();
+            let message = format!("record_length is {actual}, expected {payload_length}");
+            return Err(build_input_error(message));
+        }
+        let mut encoded =
+            Vec::with_capacity(records.len().min(WRITE_CHUNK_RECORDS) * self.get_stride());
+        let mut index = first_index;
+        for chunk in records.as_bytes().chunks(WRITE_CHUNK_RECORDS * payload_length) {
+            let offset = self.compute_offset(index);
+            encoded.clear();
+            for payload in chunk.chunks_exact(payload_length) {
+                let start = encoded.len();
+                encoded.extend_from_slice(payload);
+                encoded.extend_from_slice(&[0; CHECKSUM_LENGTH]);
+                write_checksum(index, &mut encoded[start..]);
+                index += 1;
+            }
+            self.file.write_at(offset, &encoded)?;
+        }
+        self.count.fetch_max(index, SeqCst);
+        Ok(())
+    }
+
+    /// Reads `count` records of one branch, or returns `None` if the log is shorter.
+    pub(crate) fn read(
+        &self,
+        first_index: u64,
+        count: usize,
+    ) -> Result<Option<HeaderRecords>, StorageError> {
+        loop {
+            let generation = self.generation.load(SeqCst);
+            if !self.contains(first_index, count) {
+                return Ok(None);
+            }
+            let mut bytes = vec![0; count * self.get_stride()];
+            let length = self.file.read_at(self.compute_offset(first_index), &mut bytes)?;
+            if generation == self.generation.load(SeqCst) {
+                bytes.truncate(length);
+                return self.decode(first_index, count, bytes).map(Some);
+            }
+        }
+    }
+
+    /// Verifies and removes the checksums in place. A record past the end of `bytes` is corrupt.
+    fn decode(
+        &self,
+        first_index: u64,
+        count: usize,
+        mut bytes: Vec<u8>,
+    ) -> Result<HeaderRecords, StorageError> {
+        let (payload_length, stride) = (self.get_payload_length(), self.get_stride());
+        for (position, index) in (0..count).zip(first_index..) {
+            let start = position * stride;
+            let record = bytes.get(start..start + stride);
+            if record.and_then(|record| verify_checksum(index, record)).is_none() {
+                return Err(StorageError::Corrupt { log: self.id, index });
+            }
+            bytes.copy_within(start..start + payload_length, position * payload_length);
+        }
+        bytes.truncate(count * payload_length);
+        Ok(HeaderRecords::from_bytes(self.header_length, bytes))
+    }
+
+    /// Hides the records from `count` up. The file keeps them until [`HeaderLog::trim_file`].
+    pub(crate) fn truncate(&self, count: u64) {
+        self.count.fetch_min(count, SeqCst);
+        self.writeback_count.fetch_min(count, SeqCst);
+        self.generation.fetch_add(1, SeqCst);
+    }
+
+    pub(crate) fn trim_file(&self) -> io::Result<()> {
+        self.file.truncate(self.compute_offset(self.get_count()))
+    }
+
+    /// Starts writeback of the records appended since the last call, without waiting for it.
+    pub(crate) fn start_writeback(&self) -> io::Result<()> {
+        let end = self.get_count();
+        let start = self.writeback_count.swap(end, SeqCst);
+        if start >= end {
+            return Ok(());
+        }
+        self.file.evict_cache(self.compute_offset(start), self.compute_offset(end - start))
+    }
+
+    pub(crate) fn sync(&self) -> io::Result<()> {
+        self.file.sync()
+    }
+}

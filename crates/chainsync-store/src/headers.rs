@@ -1,0 +1,227 @@
+//! The main header log with its hash column, and the temporary spool logs.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use chainsync_core::{BlockHash, HeaderRecords, LogId, StorageError};
+use parking_lot::Mutex;
+
+use crate::checksum::compute_tag;
+use crate::directory::{Directory, Handle};
+use crate::error::build_input_error;
+use crate::fs::OpenMode;
+use crate::header_log::HeaderLog;
+
+pub(crate) const SPOOL_DIRECTORY: &str = "spools";
+
+/// Writeback starts whenever this many bytes have been appended to all logs together.
+const WRITEBACK_THRESHOLD_BYTES: usize = 4 << 20;
+const KEY_LENGTH: usize = 4;
+/// Keys read per step of a scan of the hash column.
+const SCAN_CHUNK_KEYS: u64 = 16_384;
+
+fn compute_key(hash: &BlockHash) -> u32 {
+    let tag = compute_tag(hash);
+    (tag ^ (tag >> 32) ^ (tag >> 64) ^ (tag >> 96)) as u32
+}
+
+#[derive(Debug)]
+pub(crate) struct Headers {
+    pub(crate) main: Arc<HeaderLog>,
+    /// One key per height of the main log. Only a hint: each match is checked against the log.
+    hash_column: Handle,
+    header_length: usize,
+    spool_directory: Directory,
+    spools: Mutex<BTreeMap<LogId, Arc<HeaderLog>>>,
+    /// Deleted spools. Closing one frees its pages and blocks, which is too slow for the caller.
+    deleted_spools: Mutex<Vec<Arc<HeaderLog>>>,
+    dirty_bytes: AtomicUsize,
+}
+
+impl Headers {
+    pub(crate) fn open(
+        root: &Directory,
+        mode: OpenMode,
+        header_length: usize,
+        count: u64,
+    ) -> io::Result<Self> {
+        let file = root.open_file("headers", mode, false)?;
+        Ok(Self {
+            main: Arc::new(HeaderLog::new(LogId::MAIN, file, header_length, count)),
+            hash_column: root.open_file("hashes", mode, false)?,
+            header_length,
+            spool_directory: root.join(SPOOL_DIRECTORY),
+            spools: Mutex::default(),
+            deleted_spools: Mutex::default(),
+            dirty_bytes: 0.into(),
+        })
+    }
+
+    fn get_log(&self, id: LogId) -> Option<Arc<HeaderLog>> {
+        if id == LogId::MAIN {
+            Some(self.main.clone())
+        } else {
+            self.spools.lock().get(&id).cloned()
+        }
+    }
+
+    pub(crate) fn append(&self, id: LogId, records: &HeaderRecords) -> io::Result<()> {
+        if id == LogId::MAIN {
+            self.write_main(self.main.get_count(), records)?;
+        } else {
+            let spool = self.get_log(id).map_or_else(|| self.create_spool(id), Ok)?;
+            spool.write(spool.get_count(), records)?;
+        }
+        let length = records.as_bytes().len();
+        if self.dirty_bytes.fetch_add(length, Relaxed) + length >= WRITEBACK_THRESHOLD_BYTES {
+            self.dirty_bytes.store(0, Relaxed);
+            let spools: Vec<_> = self.spools.lock().values().cloned().collect();
+            spools.iter().chain([&self.main]).try_for_each(|log| log.start_writeback())?;
+        }
+        Ok(())
+    }
+
+    fn create_spool(&self, id: LogId) -> io::Result<Arc<HeaderLog>> {
+        let file = self.spool_directory.open_file(&id.0.to_string(), OpenMode::Create, false)?;
+        let spool = Arc::new(HeaderLog::new(id, file, self.header_length, 0));
+        self.spools.lock().insert(id, spool.clone());
+        Ok(spool)
+    }
+
+    /// Writes the keys first, so that every record that a reader or a commit counts has its key.
+    fn write_main(&self, first_height: u64, records: &HeaderRecords) -> io::Result<()> {
+        let keys: Vec<[u8; KEY_LENGTH]> =
+            records.iter().map(|record| compute_key(&record.hash).to_le_bytes()).collect();
+        self.hash_column.write_at(first_height * KEY_LENGTH as u64, keys.as_flattened())?;
+        self.main.write(first_height, records)
+    }
+
+    pub(crate) fn repair(&self, first_height: u64, records: &HeaderRecords) -> io::Result<()> {
+        if !self.main.contains(first_height, records.len()) {
+            return Err(build_range_error(LogId::MAIN, first_height, records.len()));
+        }
+        self.write_main(first_height, records)
+    }
+
+    pub(crate) fn read(
+        &self,
+        id: LogId,
+        first_index: u64,
+        count: usize,
+    ) -> Result<HeaderRecords, StorageError> {
+        if count == 0 {
+            return Ok(HeaderRecords::with_capacity(self.header_length, 0));
+        }
+        let records = self.get_log(id).map_or(Ok(None), |log| log.read(first_index, count))?;
+        Ok(records.ok_or_else(|| build_range_error(id, first_index, count))?)
+    }
+
+    pub(crate) fn truncate_spool(&self, id: LogId, count: u64) -> io::Result<()> {
+        let Some(spool) = self.get_log(id) else { return Ok(()) };
+        if count > 0 {
+            spool.truncate(count);
+            return spool.trim_file();
+        }
+        self.spools.lock().remove(&id);
+        self.deleted_spools.lock().push(spool);
+        self.spool_directory.remove_file(&id.0.to_string())
+    }
+
+    pub(crate) fn close_deleted_spools(&self) {
+        let spools = std::mem::take(&mut *self.deleted_spools.lock());
+        drop(spools);
+    }
+
+    /// Frees the disk space beyond the end of the main log.
+    pub(crate) fn trim_main(&self) -> io::Result<()> {
+        self.main.trim_file()?;
+        self.hash_column.truncate(self.main.get_count() * KEY_LENGTH as u64)
+    }
+
+    pub(crate) fn sync_main(&self) -> io::Result<()> {
+        self.main.sync()?;
+        self.hash_column.sync()
+    }
+
+    /// See [`crate::Store::find_heights`].
+    pub(crate) fn find_heights(
+        &self,
+        hashes: &[BlockHash],
+        hint_height: Option<u64>,
+    ) -> Result<Vec<Option<u64>>, StorageError> {
+        let mut search = HashSearch::new(&self.main, hashes);
+        let count = self.main.get_count();
+        if let Some(hint) = hint_height.filter(|hint| *hint < count) {
+            self.scan_keys(&mut search, hint, count.min(hint + SCAN_CHUNK_KEYS / 8))?;
+        }
+        let mut end = count;
+        while end > 0 && search.missing_count > 0 {
+            let start = end.saturating_sub(SCAN_CHUNK_KEYS);
+            self.scan_keys(&mut search, start, end)?;
+            end = start;
+        }
+        Ok(search.heights)
+    }
+
+    fn scan_keys(&self, search: &mut HashSearch, start: u64, end: u64) -> Result<(), StorageError> {
+        let mut bytes = vec![0; (end - start) as usize * KEY_LENGTH];
+        let length = self.hash_column.read_at(start * KEY_LENGTH as u64, &mut bytes)?;
+        for (key, height) in bytes[..length].as_chunks().0.iter().zip(start..) {
+            let key = u32::from_le_bytes(*key);
+            if search.may_contain(key) {
+                search.check_height(key, height)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn build_range_error(id: LogId, first_index: u64, count: usize) -> io::Error {
+    build_input_error(format!("log {} does not have {count} records from {first_index}", id.0))
+}
+
+/// The state of one batch lookup.
+struct HashSearch<'a> {
+    log: &'a HeaderLog,
+    hashes: &'a [BlockHash],
+    /// Pairs of a key and an index into `hashes`, sorted.
+    keys: Vec<(u32, usize)>,
+    /// A bit set over the low 16 bits of the keys, which rejects most keys in one load.
+    filter: [u64; 1024],
+    heights: Vec<Option<u64>>,
+    missing_count: usize,
+}
+
+impl<'a> HashSearch<'a> {
+    fn new(log: &'a HeaderLog, hashes: &'a [BlockHash]) -> Self {
+        let mut keys: Vec<_> = hashes.iter().map(compute_key).zip(0..).collect();
+        keys.sort_unstable();
+        let mut filter = [0; 1024];
+        for (key, _) in &keys {
+            filter[usize::from(*key as u16) / 64] |= 1 << (key % 64);
+        }
+        let missing_count = hashes.len();
+        Self { log, hashes, keys, filter, heights: vec![None; missing_count], missing_count }
+    }
+
+    fn may_contain(&self, key: u32) -> bool {
+        self.filter[usize::from(key as u16) / 64] & (1 << (key % 64)) != 0
+    }
+
+    /// Reads the record at `height`, whose key is `key`, if one of the hashes has that key.
+    fn check_height(&mut self, key: u32, height: u64) -> Result<(), StorageError> {
+        let first = self.keys.partition_point(|(other, _)| *other < key);
+        let mut matches =
+            self.keys[first..].iter().take_while(|(other, _)| *other == key).peekable();
+        if matches.peek().is_none() {
+            return Ok(());
+        }
+        let Some(records) = self.log.read(height, 1)? else { return Ok(()) };
+        for (_, index) in matches.filter(|(_, index)| self.hashes[*index] == records.get(0).hash) {
+            self.missing_count -= usize::from(self.heights[*index].replace(height).is_none());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,62 @@
+//! The store's background thread.
+
+use std::io;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+
+use crate::store::Shared;
+
+/// Longest time that headers and staged bodies stay volatile while there is no commit.
+const FLUSH_INTERVAL: Duration = Duration::from_millis(500);
+/// Published entries that trigger a flush, which bounds their memory to a few megabytes.
+pub(crate) const MAX_PENDING_ENTRIES: usize = 65_536;
+
+/// Stops the thread and waits for it when dropped.
+#[derive(Debug)]
+pub(crate) struct Maintenance(Option<(Sender<()>, JoinHandle<()>)>);
+
+impl Maintenance {
+    pub(crate) fn start(shared: Arc<Shared>) -> io::Result<Self> {
+        let (sender, receiver) = crossbeam_channel::bounded(1);
+        let thread = std::thread::Builder::new().name("store".into()).spawn(move || {
+            if let Err(error) = run_loop(&shared, &receiver) {
+                shared.poison.set(&error);
+            }
+        })?;
+        Ok(Self(Some((sender, thread))))
+    }
+
+    pub(crate) fn wake(&self) {
+        if let Some((sender, _)) = &self.0 {
+            // A full channel already holds a wake-up.
+            let _ = sender.try_send(());
+        }
+    }
+}
+
+impl Drop for Maintenance {
+    fn drop(&mut self) {
+        if let Some((sender, thread)) = self.0.take() {
+            drop(sender);
+            // The panic hook has already reported a panic of the thread.
+            let _ = thread.join();
+        }
+    }
+}
+
+fn run_loop(shared: &Shared, wake_ups: &Receiver<()>) -> io::Result<()> {
+    let mut deadline = Instant::now() + FLUSH_INTERVAL;
+    loop {
+        shared.prune()?;
+        if wake_ups.recv_deadline(deadline) == Err(RecvTimeoutError::Disconnected) {
+            return Ok(());
+        }
+        if Instant::now() >= deadline || shared.index.get_pending_count() >= MAX_PENDING_ENTRIES {
+            shared.flush()?;
+            deadline = Instant::now() + FLUSH_INTERVAL;
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! The arguments of opening a store.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use chainsync_core::{BlockHash, BlockId, Chain, HeaderRecord, HeaderRecords, Work};
+
+use crate::fs::{FileSystem, OsFileSystem};
+
+/// The identity of a chain, and record 0 of its main log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Genesis {
+    /// Hash of `header`.
+    pub hash: BlockHash,
+    /// Work of `header` alone.
+    pub work: Work,
+    /// The raw header. Every header of the chain has this length.
+    pub header: Vec<u8>,
+}
+
+impl Genesis {
+    /// Returns the genesis block of `chain`.
+    pub fn from_chain(chain: &dyn Chain) -> Self {
+        let header = chain.genesis_header();
+        let work = chain.compute_work(chain.parse_header(header).difficulty);
+        Self { hash: chain.hash_header(header), work, header: header.to_vec() }
+    }
+
+    /// Returns height 0 and the hash.
+    pub fn to_block_id(&self) -> BlockId {
+        BlockId { height: 0, hash: self.hash }
+    }
+
+    pub(crate) fn to_records(&self) -> HeaderRecords {
+        let mut records = HeaderRecords::with_capacity(self.header.len(), 1);
+        records.push(HeaderRecord { hash: self.hash, total_work: self.work, header: &self.header });
+        records
+    }
+}
+
+/// What the process may do with a store, and which other processes it excludes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Creates or recovers the store. Excludes every other access except [`Access::Snapshot`].
+    ReadWrite,
+    /// Changes nothing. Refused while a node runs, and keeps a node from starting.
+    ReadOnly,
+    /// Changes nothing and takes no lock, so it works while a node runs. The main log ends at the
+    /// height that was committed at the time of opening; the node may still prune bodies.
+    Snapshot,
+}
+
+/// Settings of a store. None is part of the format: each may change between two opens.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Default: [`Access::ReadWrite`].
+    pub access: Access,
+    /// Whether bodies bypass the page cache where the filesystem supports it. Default: `true`.
+    /// `false` selects the fallback, which costs more CPU; see `journal/store_writes.md`.
+    pub direct_io: bool,
+    /// Bytes after which a new segment file starts. It is the unit of pruning and preallocation.
+    pub segment_length: u32,
+    /// Whether a thread of the store calls [`crate::Store::prune`] after each commit, and
+    /// [`crate::Store::flush`] when commits pause. Default: `true`; deterministic tests turn it off.
+    pub background_maintenance: bool,
+    /// Default: [`OsFileSystem`].
+    pub file_system: Arc<dyn FileSystem>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            access: Access::ReadWrite,
+            direct_io: true,
+            segment_length: 64 << 20,
+            background_maintenance: true,
+            file_system: Arc::new(OsFileSystem),
+        }
+    }
+}
+
+impl Options {
+    /// Returns the defaults with `access`.
+    pub fn with_access(access: Access) -> Self {
+        Self { access, ..Self::default() }
+    }
+
+    /// Whether the filesystem of `directory` has space for a new segment and for the headers and
+    /// index entries that go with it. Costs one `statvfs` call and needs no open store.
+    pub fn has_space_to_resume(&self, directory: &Path) -> io::Result<bool> {
+        let required_bytes = u64::from(self.segment_length) * 5 / 4;
+        Ok(self.file_system.get_free_bytes(directory)? >= required_bytes)
+    }
+}

@@ -1,0 +1,149 @@
+//! Creation of a new store and recovery of an existing one, in constant time.
+
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+use chainsync_core::{CommitState, StorageError};
+use parking_lot::Mutex;
+
+use crate::body_index::{BodyIndex, INDEX_FILE};
+use crate::commit_record::CommitRecord;
+use crate::directory::{Directory, Handle, run_operation};
+use crate::error::allow_missing;
+use crate::fs::{DirectoryLock, OpenMode};
+use crate::headers::{Headers, SPOOL_DIRECTORY};
+use crate::segments::{SEGMENT_DIRECTORY, Segments};
+use crate::store::Shared;
+use crate::{Access, Genesis, OpenError, Options, is_disk_full};
+
+pub(crate) const COMMIT_FILE: &str = "commit";
+/// The commit file until creation finishes. It marks the other files as incomplete.
+const NEW_COMMIT_FILE: &str = "commit.new";
+
+pub(crate) fn open_store(
+    path: &Path,
+    genesis: &Genesis,
+    options: &Options,
+) -> Result<Shared, OpenError> {
+    let path = run_operation("resolve", path, || std::path::absolute(path))?;
+    let root = Directory::new(options.file_system.clone(), &path);
+    let is_writable = options.access == Access::ReadWrite;
+    let mode = if is_writable { OpenMode::Write } else { OpenMode::Read };
+    if is_writable && allow_missing(root.list())?.is_none() {
+        root.create()?;
+    }
+    let lock = lock_directory(&root, options)?;
+    let commit_file = match allow_missing(root.open_file(COMMIT_FILE, mode, false))? {
+        Some(file) => file,
+        None if is_writable => create_store(&root, genesis)?,
+        None => return Err(OpenError::Missing { directory: path }),
+    };
+    if is_writable {
+        commit_file.revalidate_cache()?;
+    }
+    let mut record = CommitRecord::read(&commit_file, &path)?;
+    if record.genesis_hash != genesis.hash {
+        let [actual, expected] =
+            [record.genesis_hash, genesis.hash].map(|hash| format!("{hash:?}"));
+        return Err(OpenError::WrongChain { directory: path, actual, expected });
+    }
+    if options.access == Access::Snapshot {
+        record.header_count = record.state.committed.height + 1;
+    }
+    let index_file = root.open_file(INDEX_FILE, mode, false)?;
+    if is_writable {
+        index_file.revalidate_cache()?;
+    }
+    let shared = Shared {
+        headers: Headers::open(&root, mode, genesis.header.len(), record.header_count)?,
+        index: BodyIndex::open(index_file)?,
+        segments: Segments::new(&root, options, &record.segments),
+        poison: root.poison.clone(),
+        commit_file: Mutex::new(commit_file),
+        record: Mutex::new(record),
+        _lock: lock,
+    };
+    if !is_writable {
+        let message = format!("data directory {path:?} is open with access {:?}", options.access);
+        root.poison.set(&io::Error::new(ErrorKind::ReadOnlyFilesystem, message));
+    } else if let Err(error) = recover_store(&shared, &root, genesis) {
+        root.poison.set(&error);
+        if !is_disk_full(&error) {
+            return Err(error.into());
+        }
+    }
+    Ok(shared)
+}
+
+fn lock_directory(root: &Directory, options: &Options) -> Result<Option<DirectoryLock>, OpenError> {
+    if options.access == Access::Snapshot {
+        return Ok(None);
+    }
+    let directory = root.path.clone();
+    let lock =
+        || options.file_system.lock_directory(&root.path, options.access == Access::ReadWrite);
+    run_operation("lock", &root.path, lock).map(Some).map_err(|error| match error.kind() {
+        ErrorKind::WouldBlock => OpenError::Locked { directory },
+        ErrorKind::NotFound => OpenError::Missing { directory },
+        _ => error.into(),
+    })
+}
+
+/// Creates the files of an empty store, and returns the commit file. Restarts an interrupted
+/// creation, and refuses any other directory that is not empty.
+fn create_store(root: &Directory, genesis: &Genesis) -> Result<Handle, OpenError> {
+    let entries = root.list()?;
+    // A data directory is often the root of its own filesystem.
+    if let Some(entry) = entries.iter().filter(|entry| *entry != "lost+found").min()
+        && !entries.iter().any(|entry| entry == NEW_COMMIT_FILE)
+    {
+        let (directory, entry) = (root.path.clone(), entry.clone());
+        return Err(OpenError::ForeignDirectory { directory, entry });
+    }
+    // A killed process may have created the directory without syncing its parent.
+    root.create()?;
+    let commit_file = root.open_file(NEW_COMMIT_FILE, OpenMode::Create, false)?;
+    root.sync()?;
+    let headers = Headers::open(root, OpenMode::Create, genesis.header.len(), 0)?;
+    headers.append(chainsync_core::LogId::MAIN, &genesis.to_records())?;
+    headers.sync_main()?;
+    root.open_file(INDEX_FILE, OpenMode::Create, false)?;
+    root.join(SPOOL_DIRECTORY).create()?;
+    root.join(SEGMENT_DIRECTORY).create()?;
+    let state = CommitState::at_genesis(genesis.to_block_id());
+    let mut record = CommitRecord {
+        genesis_hash: genesis.hash,
+        sequence: 0,
+        header_count: 1,
+        segments: 0..0,
+        state,
+    };
+    // Both slots are allocated now, so that a commit needs no free space.
+    for sequence in 0..2 {
+        record.sequence = sequence;
+        record.write(&commit_file)?;
+    }
+    commit_file.sync()?;
+    root.rename_file(NEW_COMMIT_FILE, COMMIT_FILE)?;
+    Ok(root.open_file(COMMIT_FILE, OpenMode::Write, false)?)
+}
+
+/// Discards what the commit record does not cover, and makes the rest durable and redundant.
+fn recover_store(shared: &Shared, root: &Directory, genesis: &Genesis) -> io::Result<()> {
+    let spool_directory = root.join(SPOOL_DIRECTORY);
+    for name in spool_directory.list()? {
+        spool_directory.remove_file(&name)?;
+    }
+    // The rename that ends creation becomes durable here.
+    root.sync()?;
+    shared.segments.recover(shared.index.get_file_end_height())?;
+    // The record may have only one valid copy, after a torn write or corruption.
+    let record = CommitRecord { segments: shared.segments.get_numbers(), ..shared.get_record() };
+    shared.write_record(&shared.commit_file.lock(), record)?;
+    shared.headers.trim_main()?;
+    // No peer supplies the genesis header.
+    if matches!(shared.headers.main.read(0, 1), Err(StorageError::Corrupt { .. })) {
+        shared.headers.repair(0, &genesis.to_records())?;
+    }
+    Ok(())
+}

@@ -1,0 +1,266 @@
+//! The numbered, append-only files that hold bodies.
+//!
+//! The first page of a segment is its seal: a bound on the heights in it, written once it is full.
+//! Only pruning reads a seal, and it has a safe substitute for a missing one, so seals need no sync.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
+
+use chainsync_core::Run;
+use parking_lot::Mutex;
+
+use crate::checksum::{verify_checksum, write_checksum};
+use crate::directory::{Directory, Handle};
+use crate::error::allow_missing;
+use crate::fs::OpenMode;
+use crate::{ALIGNMENT, AlignedBuffer, Options};
+
+pub(crate) const SEGMENT_DIRECTORY: &str = "segments";
+/// Bodies start after the seal.
+pub(crate) const DATA_OFFSET: u32 = ALIGNMENT as u32;
+/// Keeps offsets within 32 bits.
+pub(crate) const MAX_RUN_LENGTH: usize = 1 << 30;
+/// Most segments kept open for reading.
+const MAX_CACHED_SEGMENTS: usize = 16;
+/// Without direct I/O, a writer syncs and evicts a segment when it has this many dirty bytes.
+const BUFFERED_SYNC_BYTES: usize = 8 << 20;
+
+fn format_name(number: u32) -> String {
+    format!("{number:010}")
+}
+
+#[derive(Debug)]
+pub(crate) struct Segment {
+    pub(crate) number: u32,
+    file: Handle,
+    dirty_bytes: AtomicUsize,
+}
+
+impl Segment {
+    fn write(&self, offset: u32, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_at(offset.into(), bytes)?;
+        if self.file.is_direct() {
+            return Ok(());
+        }
+        self.file.evict_cache(offset.into(), bytes.len() as u64)?;
+        if self.dirty_bytes.fetch_add(bytes.len(), SeqCst) + bytes.len() >= BUFFERED_SYNC_BYTES {
+            self.sync()?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn sync(&self) -> io::Result<()> {
+        self.dirty_bytes.store(0, SeqCst);
+        self.file.sync()?;
+        if self.file.is_direct() { Ok(()) } else { self.file.evict_cache(0, 0) }
+    }
+
+    /// Fills `buffer`, or returns `false` if the file is too short.
+    pub(crate) fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        let length = self.file.read_at(offset, buffer)?;
+        if !self.file.is_direct() {
+            self.file.evict_cache(offset, buffer.len() as u64)?;
+        }
+        Ok(length == buffer.len())
+    }
+
+    /// Records that every body in the segment is below `end_height`.
+    fn write_seal(&self, end_height: u64) -> io::Result<()> {
+        let mut page = AlignedBuffer::from_slice(&end_height.to_le_bytes());
+        write_checksum(self.number.into(), &mut page);
+        self.file.write_at(0, &page)
+    }
+
+    fn read_seal(&self) -> io::Result<Option<u64>> {
+        let mut page = AlignedBuffer::new(ALIGNMENT);
+        self.read(0, &mut page)?;
+        let field = verify_checksum(self.number.into(), &page).and_then(<[u8]>::first_chunk);
+        Ok(field.map(|field| u64::from_le_bytes(*field)).filter(|end_height| *end_height > 0))
+    }
+}
+
+/// A run that is written but not yet in the index. Dropping it abandons the run.
+#[derive(Debug)]
+pub struct Extent {
+    pub(crate) segment: Arc<Segment>,
+    pub(crate) offset: u32,
+    pub(crate) length: usize,
+    pub(crate) run: Run,
+}
+
+/// The segment that receives writes.
+#[derive(Debug)]
+struct Tail {
+    segment: Arc<Segment>,
+    length: u32,
+    end_height: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Segments {
+    directory: Directory,
+    direct_io: bool,
+    segment_length: u32,
+    /// The lowest segment that is not pruned.
+    first_number: AtomicU32,
+    next_number: AtomicU32,
+    /// No segment has a usable body at or above this height. Substitutes for a missing seal.
+    end_height: AtomicU64,
+    tail: Mutex<Option<Tail>>,
+    /// Open segments, most recently used last.
+    cache: Mutex<VecDeque<Arc<Segment>>>,
+    /// The height bound of the first segment, once known. The lock serializes pruning.
+    first_end_height: Mutex<Option<u64>>,
+}
+
+impl Segments {
+    pub(crate) fn new(root: &Directory, options: &Options, numbers: &Range<u32>) -> Self {
+        Self {
+            directory: root.join(SEGMENT_DIRECTORY),
+            direct_io: options.direct_io,
+            segment_length: options.segment_length,
+            first_number: numbers.start.into(),
+            next_number: numbers.end.into(),
+            end_height: u64::MAX.into(),
+            tail: Mutex::default(),
+            cache: Mutex::default(),
+            first_end_height: Mutex::default(),
+        }
+    }
+
+    /// Adopts the segments created after the last commit record, which index entries may name,
+    /// and seals the last ones with `end_height`, a bound on the heights in the index. Writes
+    /// continue in a new segment.
+    pub(crate) fn recover(&self, end_height: u64) -> io::Result<()> {
+        self.end_height.store(end_height, SeqCst);
+        while allow_missing(self.open(self.next_number.load(SeqCst), OpenMode::Read))?.is_some() {
+            self.next_number.fetch_add(1, SeqCst);
+        }
+        self.directory.sync()?;
+        for number in self.get_numbers().rev() {
+            match allow_missing(self.open(number, OpenMode::Write))? {
+                Some(segment) if segment.read_seal()?.is_none() => {
+                    segment.write_seal(end_height.max(1))?;
+                }
+                _ => break,
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_numbers(&self) -> Range<u32> {
+        self.first_number.load(SeqCst)..self.next_number.load(SeqCst)
+    }
+
+    /// Whether `extent` was written through this instance, and not before a reopen.
+    pub(crate) fn owns(&self, extent: &Extent) -> bool {
+        extent.segment.file.belongs_to(&self.directory)
+    }
+
+    pub(crate) fn sync_directory(&self) -> io::Result<()> {
+        self.directory.sync()
+    }
+
+    fn open(&self, number: u32, mode: OpenMode) -> io::Result<Arc<Segment>> {
+        let file = self.directory.open_file(&format_name(number), mode, self.direct_io)?;
+        Ok(Arc::new(Segment { number, file, dirty_bytes: 0.into() }))
+    }
+
+    /// Returns a segment for reading, or `None` if it does not exist.
+    pub(crate) fn get(&self, number: u32) -> io::Result<Option<Arc<Segment>>> {
+        let cached = self.cache.lock().iter().find(|segment| segment.number == number).cloned();
+        let open = || self.open(number, OpenMode::Read);
+        let Some(segment) = allow_missing(cached.map_or_else(open, Ok))? else { return Ok(None) };
+        let mut cache = self.cache.lock();
+        cache.retain(|segment| segment.number != number);
+        // A handle to a pruned segment would keep its disk space allocated.
+        if number >= self.first_number.load(SeqCst) {
+            cache.push_back(segment.clone());
+        }
+        if cache.len() > MAX_CACHED_SEGMENTS {
+            cache.pop_front();
+        }
+        Ok(Some(segment))
+    }
+
+    /// Writes `padded`, whose first `length` bytes are the bodies of `run`.
+    pub(crate) fn write(&self, run: Run, padded: &[u8], length: usize) -> io::Result<Extent> {
+        let padded_length = padded.len() as u32;
+        let mut guard = self.tail.lock();
+        let full = guard.take_if(|tail| {
+            u64::from(tail.length) + u64::from(padded_length) > u64::from(self.segment_length)
+        });
+        let tail = match &mut *guard {
+            Some(tail) => tail,
+            None => guard.insert(self.create_tail(padded_length)?),
+        };
+        let extent = Extent { segment: tail.segment.clone(), offset: tail.length, length, run };
+        tail.length += padded_length;
+        tail.end_height = tail.end_height.max(run.last.height + 1);
+        self.end_height.fetch_max(tail.end_height, SeqCst);
+        drop(guard);
+        if let Some(full) = full {
+            full.close()?;
+        }
+        if !padded.is_empty() {
+            extent.segment.write(extent.offset, padded)?;
+        }
+        Ok(extent)
+    }
+
+    fn create_tail(&self, padded_length: u32) -> io::Result<Tail> {
+        let number = self.next_number.load(SeqCst);
+        let segment = self.open(number, OpenMode::Create)?;
+        let length = self.segment_length.max(DATA_OFFSET + padded_length);
+        if let Err(error) = segment.file.preallocate(length.into()) {
+            // A failed allocation keeps the blocks that it got, which may be all that were free.
+            self.directory.remove_file(&format_name(number))?;
+            return Err(error);
+        }
+        self.next_number.store(number + 1, SeqCst);
+        Ok(Tail { segment, length: DATA_OFFSET, end_height: 0 })
+    }
+
+    /// Seals the segment that receives writes.
+    pub(crate) fn close_tail(&self) -> io::Result<()> {
+        self.tail.lock().take().map_or(Ok(()), Tail::close)
+    }
+
+    /// Removes segments from the first up to `end_number`, exclusive, for as long as all their
+    /// bodies are below `first_body_height`. None of them may be the tail.
+    pub(crate) fn prune(&self, first_body_height: u64, end_number: u32) -> io::Result<()> {
+        let mut first_end_height = self.first_end_height.lock();
+        for number in self.first_number.load(SeqCst)..end_number {
+            let end_height = match *first_end_height {
+                Some(end_height) => end_height,
+                None => match self.get(number)? {
+                    Some(segment) => segment.read_seal()?.unwrap_or(self.end_height.load(SeqCst)),
+                    None => 0,
+                },
+            };
+            *first_end_height = (end_height > first_body_height).then_some(end_height);
+            if first_end_height.is_some() {
+                break;
+            }
+            self.directory.remove_file(&format_name(number))?;
+            self.first_number.store(number + 1, SeqCst);
+            let mut cache = self.cache.lock();
+            let index = cache.iter().position(|segment| segment.number == number);
+            let removed = index.and_then(|index| cache.remove(index));
+            drop(cache);
+            drop(removed);
+        }
+        Ok(())
+    }
+}
+
+impl Tail {
+    /// Seals the segment and frees the space that it did not use.
+    fn close(self) -> io::Result<()> {
+        self.segment.write_seal(self.end_height)?;
+        self.segment.file.truncate(self.length.into())
+    }
+}

@@ -1,0 +1,354 @@
+//! The public interface, and the order of syncs that makes a commit.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use chainsync_core::{
+    BlockHash, BlockId, CommitState, HeaderRecords, LogId, Recovered, Run, Storage, StorageError,
+};
+use parking_lot::Mutex;
+
+use crate::aligned_buffer::check_buffer;
+use crate::body_index::BodyIndex;
+use crate::commit_record::{CommitRecord, MAX_HEIGHT};
+use crate::directory::{Handle, Poison};
+use crate::error::build_input_error;
+use crate::fs::DirectoryLock;
+use crate::headers::Headers;
+use crate::maintenance::{MAX_PENDING_ENTRIES, Maintenance};
+use crate::segments::{MAX_RUN_LENGTH, Segments};
+use crate::{
+    ALIGNMENT, AlignedBuffer, BodyLocation, Extent, Genesis, OpenError, Options, ReadPlan,
+};
+
+/// The headers, bodies and commit record of one chain. Clones share them; dropping the last clone
+/// releases the directory lock. Only one thread at a time may call the `&mut` methods of
+/// [`Storage`], on whichever clone.
+#[derive(Clone, Debug)]
+pub struct Store {
+    maintenance: Option<Arc<Maintenance>>,
+    shared: Arc<Shared>,
+}
+
+impl Store {
+    /// Opens the store in `directory`, creating it if the directory is missing or empty. Other
+    /// files may be added to the directory afterward.
+    ///
+    /// On a full disk an existing store opens and returns its committed height, but may be
+    /// poisoned from the start.
+    pub fn open(
+        directory: &Path,
+        genesis: &Genesis,
+        options: &Options,
+    ) -> Result<(Self, Recovered), OpenError> {
+        let shared = Arc::new(crate::recovery::open_store(directory, genesis, options)?);
+        let CommitRecord { state, header_count, .. } = shared.get_record();
+        let maintenance = (options.background_maintenance && shared.poison.check().is_ok())
+            .then(|| Maintenance::start(shared.clone()).map(Arc::new))
+            .transpose()?;
+        Ok((Self { maintenance, shared }, Recovered { state, header_count }))
+    }
+
+    /// Fails with the error that poisoned the store, which may come from its background thread.
+    pub fn check_health(&self) -> io::Result<()> {
+        self.shared.poison.check()
+    }
+
+    /// Returns the last durable state.
+    pub fn get_commit_state(&self) -> CommitState {
+        self.shared.get_record().state
+    }
+
+    /// Returns the number of records in the main log, genesis included.
+    pub fn get_header_count(&self) -> u64 {
+        self.shared.headers.main.get_count()
+    }
+
+    /// Reads `count` records of the main log, or returns `None` if it is shorter. The records are
+    /// of one branch even if another thread truncates the log meanwhile.
+    pub fn read_main_headers(
+        &self,
+        first_height: u64,
+        count: usize,
+    ) -> Result<Option<HeaderRecords>, StorageError> {
+        self.shared.headers.main.read(first_height, count)
+    }
+
+    /// Returns the height of each of `hashes` in the main log. Looks at the 2,048 heights from
+    /// `hint_height` first, then scans 4 bytes per height from the tip until all are found.
+    pub fn find_heights(
+        &self,
+        hashes: &[BlockHash],
+        hint_height: Option<u64>,
+    ) -> Result<Vec<Option<u64>>, StorageError> {
+        self.shared.headers.find_heights(hashes, hint_height)
+    }
+
+    /// Writes the bodies of `run`, which are the first `length` bytes of `buffer`, and waits for
+    /// the disk. `buffer` must be aligned to [`ALIGNMENT`] and reach the next multiple of it.
+    pub fn write_run(&self, run: Run, buffer: &[u8], length: usize) -> io::Result<Extent> {
+        self.check_health()?;
+        if length > MAX_RUN_LENGTH || !(run.first_height..MAX_HEIGHT).contains(&run.last.height) {
+            return Err(build_input_error(format!("{run:?} with length {length} is out of range")));
+        }
+        let padded_length = length.next_multiple_of(ALIGNMENT);
+        check_buffer(buffer, padded_length)?;
+        self.shared.segments.write(run, &buffer[..padded_length], length)
+    }
+
+    /// Puts a written run in the index, replacing any entries at its heights. `headers` and
+    /// `lengths` have one element per block. Does no I/O; the next commit makes the run durable.
+    pub fn publish_run(
+        &self,
+        extent: Extent,
+        headers: &HeaderRecords,
+        lengths: &[u32],
+    ) -> io::Result<()> {
+        self.check_health()?;
+        let total_length: usize = lengths.iter().map(|length| *length as usize).sum();
+        let Extent { run, length, .. } = extent;
+        if [headers.len(), lengths.len()] != [run.block_count(); 2] || total_length != length {
+            return Err(build_input_error(format!(
+                "{} headers and {} lengths with sum {total_length} do not match {run:?} with \
+                 length {length}",
+                headers.len(),
+                lengths.len()
+            )));
+        }
+        if !self.shared.segments.owns(&extent) {
+            return Err(build_input_error(format!(
+                "{run:?} was written before the store reopened"
+            )));
+        }
+        let hashes = headers.iter().map(|record| record.hash);
+        self.shared.index.publish(&extent, hashes.zip(lengths.iter().copied()));
+        if self.shared.index.get_pending_count() >= MAX_PENDING_ENTRIES {
+            self.wake_maintenance();
+        }
+        Ok(())
+    }
+
+    /// Returns the location of the body of each of `headers`, which start at `first_height`;
+    /// `None` if it is missing, pruned, or the entry is that of another block.
+    pub fn locate_bodies(
+        &self,
+        first_height: u64,
+        headers: &HeaderRecords,
+    ) -> io::Result<Vec<Option<BodyLocation>>> {
+        self.shared.locate_bodies(first_height, headers.iter().map(|record| record.hash))
+    }
+
+    /// Executes `plan` into the aligned `buffer`. Returns `false` if a segment is pruned, missing
+    /// or truncated. The caller must verify each body against its header.
+    pub fn read_bodies(&self, plan: &ReadPlan, buffer: &mut [u8]) -> io::Result<bool> {
+        check_buffer(buffer, plan.get_buffer_length())?;
+        for read in &plan.reads {
+            let Some(segment) = self.shared.segments.get(read.segment)? else { return Ok(false) };
+            if !segment.read(read.offset as u64, &mut buffer[read.buffer_range.clone()])? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Locates and reads one unverified body into a new allocation, outside any memory budget.
+    pub fn read_body(&self, block: BlockId) -> io::Result<Option<Vec<u8>>> {
+        let locations = self.shared.locate_bodies(block.height, [block.hash].into_iter())?;
+        let plan = ReadPlan::new(locations.into_iter().flatten(), 0);
+        let mut buffer = AlignedBuffer::new(plan.get_buffer_length());
+        let is_complete = self.read_bodies(&plan, &mut buffer)?;
+        let range = plan.get_body_ranges().first().filter(|_| is_complete);
+        Ok(range.map(|range| buffer[range.clone()].to_vec()))
+    }
+
+    /// Makes every header appended and every run published so far durable, and then `state`.
+    /// Writers continue meanwhile. A `first_body_height` below the previous one is raised to it.
+    pub fn commit(&self, state: &CommitState) -> io::Result<()> {
+        self.shared.commit(&self.shared.commit_file.lock(), state.clone())?;
+        self.wake_maintenance();
+        Ok(())
+    }
+
+    /// Commits the last state again, which makes headers and staged bodies durable. Call it
+    /// before a clean shutdown.
+    pub fn flush(&self) -> io::Result<()> {
+        self.shared.flush()
+    }
+
+    /// Removes the segments that hold only bodies below the durable `first_body_height`, and
+    /// frees deleted spools. Needed only without [`Options::background_maintenance`].
+    pub fn prune(&self) -> io::Result<()> {
+        self.shared.prune()
+    }
+
+    fn wake_maintenance(&self) {
+        if let Some(maintenance) = &self.maintenance {
+            maintenance.wake();
+        }
+    }
+}
+
+impl Storage for Store {
+    fn append_headers(&mut self, log: LogId, records: &HeaderRecords) -> Result<(), StorageError> {
+        Ok(self.shared.headers.append(log, records)?)
+    }
+
+    fn read_headers(
+        &self,
+        log: LogId,
+        first_index: u64,
+        count: usize,
+    ) -> Result<HeaderRecords, StorageError> {
+        self.shared.headers.read(log, first_index, count)
+    }
+
+    fn repair_headers(
+        &mut self,
+        first_height: u64,
+        records: &HeaderRecords,
+    ) -> Result<(), StorageError> {
+        Ok(self.shared.headers.repair(first_height, records)?)
+    }
+
+    fn truncate_headers(&mut self, log: LogId, count: u64) -> Result<(), StorageError> {
+        self.check_health()?;
+        if log == LogId::MAIN {
+            return Ok(self.shared.truncate_main(count)?);
+        }
+        self.shared.headers.truncate_spool(log, count)?;
+        self.wake_maintenance();
+        Ok(())
+    }
+
+    fn find_bodies(
+        &self,
+        first_height: u64,
+        records: &HeaderRecords,
+    ) -> Result<Vec<Option<u32>>, StorageError> {
+        let locations = self.locate_bodies(first_height, records)?;
+        Ok(locations.into_iter().map(|location| Some(location?.length)).collect())
+    }
+}
+
+/// The state that clones of a [`Store`] and its background thread share.
+#[derive(Debug)]
+pub(crate) struct Shared {
+    pub(crate) headers: Headers,
+    pub(crate) index: BodyIndex,
+    pub(crate) segments: Segments,
+    pub(crate) poison: Poison,
+    /// Locked for the whole of a commit or a truncation of the main log, and by nothing else.
+    pub(crate) commit_file: Mutex<Handle>,
+    /// The last durable record. Never locked during I/O.
+    pub(crate) record: Mutex<CommitRecord>,
+    pub(crate) _lock: Option<DirectoryLock>,
+}
+
+impl Shared {
+    pub(crate) fn get_record(&self) -> CommitRecord {
+        self.record.lock().clone()
+    }
+
+    fn locate_bodies(
+        &self,
+        first_height: u64,
+        hashes: impl ExactSizeIterator<Item = BlockHash>,
+    ) -> io::Result<Vec<Option<BodyLocation>>> {
+        let mut locations = self.index.locate(first_height, hashes)?;
+        let pruned_count = self.record.lock().state.first_body_height.saturating_sub(first_height);
+        locations.iter_mut().take(pruned_count as usize).for_each(|location| *location = None);
+        Ok(locations)
+    }
+
+    fn commit(&self, commit_file: &Handle, mut state: CommitState) -> io::Result<()> {
+        self.poison.check()?;
+        let previous = self.get_record();
+        state.first_body_height = state.first_body_height.max(previous.state.first_body_height);
+        let header_count = self.headers.main.get_count();
+        let mut record = CommitRecord { header_count, state, ..previous.clone() };
+        let (height, previous_height) =
+            (record.state.committed.height, previous.state.committed.height);
+        if height < previous_height || !record.is_consistent() {
+            return Err(build_input_error(format!(
+                "commit has height {height} and {} invalid blocks, expected a height in \
+                 {previous_height}..{header_count} and at most {}",
+                record.state.invalid_blocks.len(),
+                CommitState::MAX_INVALID_BLOCKS
+            )));
+        }
+        // The batch is taken first, so that the numbers include each of its segments.
+        let batch = self.index.start_flush();
+        record.segments = self.segments.get_numbers();
+        batch.segments.values().try_for_each(|segment| segment.sync())?;
+        if record.segments != previous.segments {
+            self.segments.sync_directory()?;
+        }
+        self.index.finish_flush(&batch)?;
+        self.headers.sync_main()?;
+        if record == previous { Ok(()) } else { self.write_record(commit_file, record) }
+    }
+
+    /// Durably writes `record` as the successor of the one whose sequence number it has.
+    pub(crate) fn write_record(
+        &self,
+        commit_file: &Handle,
+        mut record: CommitRecord,
+    ) -> io::Result<()> {
+        record.sequence += 1;
+        record.write(commit_file)?;
+        commit_file.sync()?;
+        *self.record.lock() = record;
+        Ok(())
+    }
+
+    pub(crate) fn flush(&self) -> io::Result<()> {
+        let commit_file = self.commit_file.lock();
+        self.commit(&commit_file, self.get_record().state)
+    }
+
+    /// Lowers the durable header count before any record is overwritten, so that a crash cannot
+    /// leave a mix of two branches.
+    fn truncate_main(&self, count: u64) -> io::Result<()> {
+        if count >= self.headers.main.get_count() {
+            return Ok(());
+        }
+        let commit_file = self.commit_file.lock();
+        let mut record = self.get_record();
+        let committed = record.state.committed;
+        if count <= committed.height {
+            let height = committed.height;
+            let message =
+                format!("truncation to {count} headers removes committed height {height}");
+            return Err(build_input_error(message));
+        }
+        self.headers.main.truncate(count);
+        if count < record.header_count {
+            let tip = match self.headers.main.read(count - 1, 1) {
+                Ok(Some(records)) => BlockId { height: count - 1, hash: records.get(0).hash },
+                _ => committed,
+            };
+            for block in [&mut record.state.released, &mut record.state.limit] {
+                *block = if block.height < count { *block } else { tip };
+            }
+            self.write_record(&commit_file, CommitRecord { header_count: count, ..record })?;
+        }
+        self.headers.trim_main()
+    }
+
+    pub(crate) fn prune(&self) -> io::Result<()> {
+        self.headers.close_deleted_spools();
+        self.poison.check()?;
+        let CommitRecord { state, segments, .. } = self.get_record();
+        // The record's last segment may be the tail.
+        self.segments.prune(state.first_body_height, segments.end.saturating_sub(1))
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        if let Err(error) = self.segments.close_tail() {
+            tracing::debug!(%error, "last segment stays unsealed until the next open");
+        }
+    }
+}
