@@ -1,8 +1,28 @@
 //! Syncs a blockchain node from untrusted peers within a memory budget.
+//!
+//! Describe a [`Node`], start it with an [`Executor`], and observe or stop it through the
+//! [`NodeHandle`]. A chain is an implementation of [`Chain`] and of [`wire::Protocol`].
 
 pub mod api;
 pub mod config;
 pub mod toml_file;
 pub mod units;
+mod driver;
+mod error;
+mod executor;
+mod handle;
+mod node;
+mod status;
 
+pub use chainsync_core::{
+    Anchor, BlockHash, BlockId, Chain, Config, PeerState, PeerStatus, StallReason, Status,
+    SyncState, Work, wire,
+};
+pub use error::{NodeError, ReadError};
+pub use executor::{
+    Acknowledgement, Block, BuiltinExecutor, ExecutionRate, Executor, ExecutorError,
+};
+pub use handle::{NodeHandle, StoredBody, StoredHeader};
+pub use node::Node;
+pub use status::NodeStatus;
 pub use toml_file::read_toml_file;

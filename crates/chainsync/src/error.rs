@@ -1,0 +1,48 @@
+//! Errors of the embedding API.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+/// Why a node did not start, or ended.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each variant's message describes it and its fields")]
+pub enum NodeError {
+    #[error(
+        "the trust anchor is empty, so a valid but cheap chain could not be told from the real \
+         one; set anchor.min_chain_work or anchor.checkpoints, which `chainsync anchor export` \
+         prints on a node that you trust"
+    )]
+    EmptyAnchor,
+    #[error(
+        "memory_budget is {budget} bytes, below the minimum of {minimum} bytes for this chain's \
+         largest body and the connection limits; set it to at least {}MiB",
+        minimum.div_ceil(1 << 20)
+    )]
+    BudgetTooSmall { budget: usize, minimum: usize },
+    #[error("upload_limit is 0; raise it, or remove listen_address to serve nobody")]
+    ZeroUploadLimit,
+    #[error("cannot listen on listen_address {address}: {reason}")]
+    Listen { address: SocketAddr, reason: String },
+    #[error("cannot open data_directory {}: {reason}", path.display())]
+    Store { path: PathBuf, reason: String },
+    #[error("{reason}")]
+    Aborted { reason: String },
+    #[error("internal error: {reason}")]
+    Internal { reason: String },
+}
+
+/// Why a stored header or body was not returned.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each variant's message describes it and its fields")]
+pub enum ReadError {
+    #[error("height {height} is not stored: it is above the tip, not yet downloaded, or pruned")]
+    NotFound { height: u64 },
+    #[error("the stored data at height {height} is corrupt and is being fetched again")]
+    Corrupt { height: u64 },
+    #[error("the memory budget has no room for the body; try again")]
+    Busy,
+    #[error("the store is unavailable: {reason}")]
+    Unavailable { reason: String },
+}

@@ -1,0 +1,220 @@
+//! The built-in executor: folds blocks into a state digest and persists it.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use chainsync_core::{BlockHash, BlockId};
+
+use super::{Acknowledgement, Block, Executor, ExecutorError};
+
+const STATE_FILE_NAME: &str = "executor.state";
+const PERSIST_INTERVAL: Duration = Duration::from_secs(1);
+/// Longest time in one call of `execute`, which bounds the delay of a rate change or shutdown.
+const TIME_SLICE: Duration = Duration::from_millis(10);
+/// Unused rate that is carried over, so that scheduling delays do not lower the mean rate.
+const MAX_BURST: Duration = Duration::from_millis(50);
+
+/// The adjustable rate limit of a [`BuiltinExecutor`]. Clones refer to the same limit.
+#[derive(Clone, Debug)]
+pub struct ExecutionRate(Arc<AtomicU64>);
+
+impl ExecutionRate {
+    /// Sets the limit in body bytes per second. `None` removes it; 0 blocks the executor.
+    pub fn set(&self, bytes_per_second: Option<u64>) {
+        self.0.store(bytes_per_second.unwrap_or(u64::MAX), Relaxed);
+    }
+
+    /// Returns the limit in body bytes per second.
+    pub fn get(&self) -> Option<u64> {
+        Some(self.0.load(Relaxed)).filter(|rate| *rate != u64::MAX)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct State {
+    block: BlockId,
+    digest: [u8; 32],
+}
+
+impl State {
+    fn load(path: &Path) -> io::Result<Self> {
+        let bytes = match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
+            result => result?,
+        };
+        Ok(Self::decode(&bytes).unwrap_or_else(|| {
+            tracing::warn!(?path, "the executor state is corrupt; executing again from genesis");
+            Self::default()
+        }))
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (content, checksum) = bytes.split_last_chunk()?;
+        let (height, rest) = content.split_first_chunk()?;
+        let (hash, digest) = rest.split_first_chunk()?;
+        let block = BlockId { height: u64::from_le_bytes(*height), hash: BlockHash(*hash) };
+        let state = Self { block, digest: digest.try_into().ok()? };
+        (crc32fast::hash(content) == u32::from_le_bytes(*checksum)).then_some(state)
+    }
+
+    /// Replaces the file at `path` atomically and durably.
+    fn save(&self, path: &Path) -> io::Result<()> {
+        let height = self.block.height.to_le_bytes();
+        let mut bytes = [&height[..], &self.block.hash.0, &self.digest].concat();
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        let temporary_path = path.with_extension("tmp");
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(&bytes)?;
+        file.sync_data()?;
+        fs::rename(&temporary_path, path)?;
+        File::open(path.parent().unwrap_or(Path::new(".")))?.sync_all()
+    }
+}
+
+type Transition = dyn FnMut(&[u8; 32], &Block<'_>) -> Result<[u8; 32], String> + Send;
+
+/// Folds every block into an order-dependent digest, so that a skipped, repeated or reordered
+/// block shows. Persists the digest about once a second and at shutdown.
+pub struct BuiltinExecutor {
+    path: PathBuf,
+    transition: Box<Transition>,
+    state: State,
+    durable_height: u64,
+    /// Saves on its own thread, because a sync behind the store's writes can take 100 ms.
+    pending_save: Option<JoinHandle<io::Result<u64>>>,
+    saved_at: Instant,
+    rate: ExecutionRate,
+    credit_bytes: f64,
+    credited_at: Instant,
+}
+
+impl std::fmt::Debug for BuiltinExecutor {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("BuiltinExecutor").field("state", &self.state).finish()
+    }
+}
+
+impl BuiltinExecutor {
+    /// Creates an executor that keeps its state in `data_directory`. `transition` maps the digest
+    /// before a block to the digest after it, or to the reason why the block is invalid. The
+    /// digest at genesis is all zeros.
+    pub fn new(
+        data_directory: &Path,
+        transition: impl FnMut(&[u8; 32], &Block<'_>) -> Result<[u8; 32], String> + Send + 'static,
+    ) -> Self {
+        Self {
+            path: data_directory.join(STATE_FILE_NAME),
+            transition: Box::new(transition),
+            state: State::default(),
+            durable_height: 0,
+            pending_save: None,
+            saved_at: Instant::now(),
+            rate: ExecutionRate(Arc::new(u64::MAX.into())),
+            credit_bytes: 0.0,
+            credited_at: Instant::now(),
+        }
+    }
+
+    /// The rate limit, initially none.
+    pub fn rate(&self) -> ExecutionRate {
+        self.rate.clone()
+    }
+
+    /// Waits until the rate limit covers `length` bytes. Returns false at `deadline`.
+    fn acquire_credit(&mut self, length: usize, deadline: Instant) -> bool {
+        while let Some(rate) = self.rate.get() {
+            let (now, rate, length) = (Instant::now(), rate as f64, length as f64);
+            let earned = rate * (now - self.credited_at).as_secs_f64();
+            let max_credit = length + rate * MAX_BURST.as_secs_f64();
+            self.credit_bytes = (self.credit_bytes + earned).min(max_credit);
+            self.credited_at = now;
+            if rate > 0.0 && self.credit_bytes >= length {
+                self.credit_bytes -= length;
+                break;
+            }
+            if now >= deadline {
+                return false;
+            }
+            let delay = Duration::try_from_secs_f64((length - self.credit_bytes) / rate);
+            thread::sleep(delay.unwrap_or(TIME_SLICE).min(deadline - now));
+        }
+        true
+    }
+
+    fn join_save(&mut self) -> io::Result<()> {
+        if let Some(save) = self.pending_save.take() {
+            let panicked = |_| io::Error::other("the thread that saves the state panicked");
+            self.durable_height = save.join().map_err(panicked)??;
+        }
+        Ok(())
+    }
+
+    fn save_periodically(&mut self) -> io::Result<()> {
+        if self.pending_save.as_ref().is_some_and(|save| !save.is_finished()) {
+            return Ok(());
+        }
+        self.join_save()?;
+        let (state, height) = (self.state, self.state.block.height);
+        if height != self.durable_height && self.saved_at.elapsed() >= PERSIST_INTERVAL {
+            let path = self.path.clone();
+            let builder = thread::Builder::new().name("executor-save".into());
+            self.pending_save = Some(builder.spawn(move || state.save(&path).map(|()| height))?);
+            self.saved_at = Instant::now();
+        }
+        Ok(())
+    }
+
+    fn describe_failure(&self, error: &io::Error) -> ExecutorError {
+        ExecutorError::Failure(format!("cannot access {}: {error}", self.path.display()))
+    }
+}
+
+impl Executor for BuiltinExecutor {
+    fn start(&mut self) -> Result<Option<BlockId>, ExecutorError> {
+        // Whatever the outcome of a pending save, the file holds one of the two states.
+        self.join_save().ok();
+        self.state = State::load(&self.path).map_err(|error| self.describe_failure(&error))?;
+        self.durable_height = self.state.block.height;
+        if self.durable_height == 0 {
+            return Ok(None);
+        }
+        // The last process may have ended between the rename and the directory sync.
+        self.state.save(&self.path).map_err(|error| self.describe_failure(&error))?;
+        Ok(Some(self.state.block))
+    }
+
+    fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
+        let deadline = Instant::now() + TIME_SLICE;
+        for block in blocks {
+            if !self.acquire_credit(block.body.len(), deadline) {
+                break;
+            }
+            let digest = (self.transition)(&self.state.digest, block)
+                .map_err(|reason| ExecutorError::InvalidBlock { block: block.id(), reason })?;
+            self.state = State { block: block.id(), digest };
+            if Instant::now() >= deadline {
+                break;
+            }
+        }
+        self.save_periodically().map_err(|error| self.describe_failure(&error))?;
+        Ok(Acknowledgement {
+            received_height: self.state.block.height,
+            executed_height: self.state.block.height,
+            durable_height: self.durable_height,
+            state_digest: Some(self.state.digest),
+        })
+    }
+
+    fn stop(&mut self) -> Result<(), ExecutorError> {
+        self.join_save().ok();
+        if self.state.block.height == self.durable_height {
+            return Ok(());
+        }
+        self.state.save(&self.path).map_err(|error| self.describe_failure(&error))
+    }
+}

@@ -1,0 +1,112 @@
+//! The interface to the engine that executes blocks.
+
+mod builtin;
+
+use chainsync_core::{BlockHash, BlockId};
+
+pub use builtin::{BuiltinExecutor, ExecutionRate};
+
+/// A verified, durable block within the commit limit.
+#[derive(Clone, Copy, Debug)]
+pub struct Block<'a> {
+    /// Number of ancestors.
+    pub height: u64,
+    /// Hash of `header`.
+    pub hash: BlockHash,
+    /// The raw header.
+    pub header: &'a [u8],
+    /// The raw body.
+    pub body: &'a [u8],
+}
+
+impl Block<'_> {
+    /// The block's height and hash.
+    pub fn id(&self) -> BlockId {
+        BlockId { height: self.height, hash: self.hash }
+    }
+}
+
+/// An executor's cumulative progress: `durable_height <= executed_height <= received_height`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Acknowledgement {
+    /// The last block that the executor has taken. The next batch starts above it.
+    pub received_height: u64,
+    /// The last block that it has accepted. The node may report this height as committed.
+    pub executed_height: u64,
+    /// The last block whose effects survive a crash. The node never prunes above it.
+    pub durable_height: u64,
+    /// A digest of the state at `executed_height`, which the node shows in its status.
+    pub state_digest: Option<[u8; 32]>,
+}
+
+impl Acknowledgement {
+    /// Acknowledges that every block up to `height` is executed and durable.
+    pub fn durable_at(height: u64) -> Self {
+        Self {
+            received_height: height,
+            executed_height: height,
+            durable_height: height,
+            state_digest: None,
+        }
+    }
+}
+
+/// Why an executor did not accept a block.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ExecutorError {
+    /// A verdict: `block` breaks the chain's rules. The executor has accepted every block before
+    /// it, and discards `block` and all that it received after it. The node marks the branch
+    /// invalid, durably. The next batch starts at the height of `block`, on another branch.
+    #[error("block at height {} is invalid: {reason}", block.height)]
+    InvalidBlock {
+        /// The rejected block.
+        block: BlockId,
+        /// The rule that it breaks.
+        reason: String,
+    },
+    /// No verdict: the executor is unavailable. The node calls [`Executor::start`] again until
+    /// it succeeds.
+    #[error("{0}")]
+    Failure(String),
+}
+
+/// Executes blocks in height order.
+///
+/// All methods run on one thread that does nothing else, and may block. A method that returns
+/// within about 100 ms keeps the reported height current. At shutdown the node waits two seconds
+/// for that thread and then abandons it.
+pub trait Executor: Send + 'static {
+    /// Returns the last durable block, or `None` if the state is empty. The next batch starts
+    /// above it, so the executor persists or discards everything later.
+    ///
+    /// Called once the data directory is locked, and again after an [`ExecutorError::Failure`]
+    /// or a storage fault. The position may differ each time.
+    fn start(&mut self) -> Result<Option<BlockId>, ExecutorError>;
+
+    /// Takes a prefix of `blocks`, which are consecutive and start above the last
+    /// [`Acknowledgement::received_height`]. The rest is offered again at once, so an executor
+    /// that can take nothing should first wait a few milliseconds.
+    ///
+    /// `blocks` is empty when the node only collects the acknowledgement: every millisecond while
+    /// received blocks are not yet executed, and otherwise about every 100 ms.
+    fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError>;
+
+    /// Persists the state at shutdown.
+    fn stop(&mut self) -> Result<(), ExecutorError> {
+        Ok(())
+    }
+}
+
+impl Executor for Box<dyn Executor> {
+    fn start(&mut self) -> Result<Option<BlockId>, ExecutorError> {
+        (**self).start()
+    }
+
+    fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
+        (**self).execute(blocks)
+    }
+
+    fn stop(&mut self) -> Result<(), ExecutorError> {
+        (**self).stop()
+    }
+}

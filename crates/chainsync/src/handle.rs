@@ -1,0 +1,136 @@
+//! Observes and controls a running node.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use chainsync_core::{Anchor, BlockId, Chain, Event, PeerStatus, Work};
+use tokio::sync::{broadcast, watch};
+
+use crate::driver::{Control, Request};
+use crate::{NodeError, NodeStatus, ReadError};
+
+/// A header of the selected chain.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredHeader {
+    /// Its height and hash.
+    pub id: BlockId,
+    /// Work of this header and all its ancestors.
+    pub total_work: Work,
+    /// The raw header.
+    pub bytes: Vec<u8>,
+    /// Whether the block is committed. If not, a reorg may still replace it.
+    pub is_committed: bool,
+}
+
+/// A body of the selected chain, verified against its header.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredBody {
+    /// Its header.
+    pub header: StoredHeader,
+    /// The raw body. Counts against the memory budget until its last clone is dropped.
+    pub bytes: Bytes,
+}
+
+/// Stops the node when the last handle is dropped.
+#[derive(Debug)]
+struct Owner(Arc<Control>);
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        self.0.send(Request::Shutdown);
+    }
+}
+
+/// A running node. Clones refer to the same node. Only the methods that say so block.
+#[derive(Clone, Debug)]
+pub struct NodeHandle(Arc<Owner>);
+
+impl NodeHandle {
+    #[allow(dead_code)]
+    pub(crate) fn new(control: Arc<Control>) -> Self {
+        Self(Arc::new(Owner(control)))
+    }
+
+    fn control(&self) -> &Control {
+        &self.0.0
+    }
+
+    /// The chain that the node syncs.
+    pub fn chain(&self) -> &Arc<dyn Chain> {
+        &self.control().chain
+    }
+
+    /// The bound listen address, which tells the port if 0 was configured.
+    pub fn listen_address(&self) -> Option<SocketAddr> {
+        self.control().listen_address
+    }
+
+    /// Returns the latest snapshot. It is updated on every commit and every 50 ms.
+    pub fn get_status(&self) -> NodeStatus {
+        self.control().status.borrow().clone()
+    }
+
+    /// Returns a receiver of every new snapshot. It closes when the node has ended.
+    pub fn watch_status(&self) -> watch::Receiver<NodeStatus> {
+        self.control().status.clone()
+    }
+
+    /// Returns every configured address and inbound connection, at most 250 ms old.
+    pub fn get_peers(&self) -> Vec<PeerStatus> {
+        self.control().peers.lock().clone()
+    }
+
+    /// Returns a receiver of reorg notices: the unconfirmed blocks above each received height
+    /// were replaced. After a lag error, treat all unconfirmed blocks as replaced.
+    pub fn subscribe_reorgs(&self) -> broadcast::Receiver<u64> {
+        self.control().reorgs.subscribe()
+    }
+
+    /// Reads the header at `height`, committed or not. Blocks on the disk.
+    pub fn read_header(&self, height: u64) -> Result<StoredHeader, ReadError> {
+        self.control().read_header(height)
+    }
+
+    /// Reads and verifies the body at `height`, committed or not. Blocks on the disk, and for up
+    /// to a second on the memory budget.
+    pub fn read_body(&self, height: u64) -> Result<StoredBody, ReadError> {
+        self.control().read_body(height)
+    }
+
+    /// Replaces the peer addresses and the trust anchor.
+    pub fn reload(&self, addresses: Vec<String>, anchor: Anchor) -> Result<(), NodeError> {
+        if anchor.is_empty() {
+            return Err(NodeError::EmptyAnchor);
+        }
+        self.control().send(Request::Event(Event::Reload { addresses, anchor }));
+        Ok(())
+    }
+
+    /// Clears the marks of blocks that failed execution, so that they are executed again.
+    pub fn clear_invalid_blocks(&self) {
+        self.control().send(Request::Event(Event::ClearInvalidBlocks));
+    }
+
+    /// Keeps the bodies from `height` up, whatever `retain_blocks` says, until the next call.
+    pub fn retain_from(&self, height: u64) {
+        self.control().send(Request::Event(Event::RetainFrom { height }));
+    }
+
+    /// Asks the node to stop. [`NodeHandle::wait`] tells when it has.
+    pub fn shutdown(&self) {
+        self.control().send(Request::Shutdown);
+    }
+
+    /// Blocks until the node has ended and released its data directory.
+    pub fn wait(&self) -> Result<(), NodeError> {
+        self.control().outcome.wait().clone()
+    }
+
+    /// Like [`NodeHandle::wait`], for async callers. Cancel safe.
+    pub async fn wait_async(&self) -> Result<(), NodeError> {
+        let mut status = self.watch_status();
+        while status.changed().await.is_ok() {}
+        self.wait()
+    }
+}

@@ -1,0 +1,111 @@
+//! Configures and starts a node.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use chainsync_core::wire::Protocol;
+use chainsync_core::{Chain, Config};
+
+use crate::{Executor, NodeError, NodeHandle};
+
+/// Memory that one connection needs for its input buffer and queued control messages.
+pub(crate) const CONNECTION_BYTES: usize = 32 * 1024;
+
+/// The settings of a node that has not started yet.
+#[derive(Clone, Debug)]
+pub struct Node {
+    pub(crate) chain: Arc<dyn Chain>,
+    pub(crate) protocol: Arc<dyn Protocol>,
+    pub(crate) data_directory: PathBuf,
+    pub(crate) config: Config,
+    pub(crate) memory_budget: usize,
+    pub(crate) listen_address: Option<SocketAddr>,
+    pub(crate) upload_limit: Option<u64>,
+    pub(crate) buffered_writes: bool,
+}
+
+impl Node {
+    /// The default of [`Node::memory_budget`].
+    pub const DEFAULT_MEMORY_BUDGET: usize = 2_000_000_000;
+
+    /// Describes a node that syncs `chain` into `data_directory`, which is created if it is
+    /// missing. The node sets [`Config::is_serving`] by itself, and draws a random
+    /// [`Config::seed`] if that is 0.
+    pub fn new(
+        chain: Arc<dyn Chain>,
+        protocol: Arc<dyn Protocol>,
+        data_directory: impl Into<PathBuf>,
+        config: Config,
+    ) -> Self {
+        Self {
+            chain,
+            protocol,
+            data_directory: data_directory.into(),
+            config,
+            memory_budget: Self::DEFAULT_MEMORY_BUDGET,
+            listen_address: None,
+            upload_limit: None,
+            buffered_writes: false,
+        }
+    }
+
+    /// Limits all peer-derived bytes in memory. A ceiling: the node uses what the link needs.
+    pub fn memory_budget(mut self, bytes: usize) -> Self {
+        self.memory_budget = bytes;
+        self
+    }
+
+    /// Accepts connections at `address` and serves peers. By default the node serves nobody.
+    pub fn listen_address(mut self, address: impl Into<Option<SocketAddr>>) -> Self {
+        self.listen_address = address.into();
+        self
+    }
+
+    /// Limits the header and body bytes per second that all peers together are served.
+    pub fn upload_limit(mut self, bytes_per_second: impl Into<Option<u64>>) -> Self {
+        self.upload_limit = bytes_per_second.into();
+        self
+    }
+
+    /// Writes bodies through the page cache instead of with direct I/O. Off by default because it
+    /// costs several times the CPU; it helps only on a filesystem whose direct I/O is slow. See
+    /// `journal/store.md`.
+    pub fn buffered_writes(mut self, is_enabled: bool) -> Self {
+        self.buffered_writes = is_enabled;
+        self
+    }
+
+    /// Returns the least memory budget for this chain and these connection limits.
+    pub fn compute_minimum_budget(&self) -> usize {
+        Config::compute_minimum_budget(&*self.chain) + self.compute_connection_bytes()
+    }
+
+    pub(crate) fn compute_connection_bytes(&self) -> usize {
+        let inbound_count = self.listen_address.map_or(0, |_| self.config.max_inbound_peers);
+        self.config.max_peers.saturating_add(inbound_count).saturating_mul(CONNECTION_BYTES)
+    }
+
+    /// Checks the settings without touching the disk or the network.
+    pub fn validate(&self) -> Result<(), NodeError> {
+        if self.config.anchor.is_empty() {
+            return Err(NodeError::EmptyAnchor);
+        }
+        if self.upload_limit == Some(0) {
+            return Err(NodeError::ZeroUploadLimit);
+        }
+        let (budget, minimum) = (self.memory_budget, self.compute_minimum_budget());
+        if budget < minimum {
+            return Err(NodeError::BudgetTooSmall { budget, minimum });
+        }
+        Ok(())
+    }
+
+    /// Opens the store, binds the listen address and starts the node's threads. Blocks until the
+    /// handle shows the recovered height. The node runs until [`NodeHandle::shutdown`] is called
+    /// or the last handle is dropped. It needs no async runtime, and may be started inside one.
+    pub fn start(self, executor: impl Executor) -> Result<NodeHandle, NodeError> {
+        self.validate()?;
+        crate::driver::start(self, Box::new(executor))
+    }
+}

@@ -1,0 +1,33 @@
+//! The snapshot of a running node.
+
+use chainsync_core::Status;
+
+use crate::Acknowledgement;
+
+/// A snapshot of a node.
+#[derive(Clone, Debug, PartialEq)]
+#[non_exhaustive]
+pub struct NodeStatus {
+    /// State, heights and counters of the sync.
+    pub sync: Status,
+    /// The executor's last acknowledgement. Its digest belongs to its own `executed_height`.
+    pub execution: Acknowledgement,
+    /// Bytes of the memory budget that are reserved.
+    pub buffered_bytes: usize,
+    /// High-water mark of `buffered_bytes`.
+    pub peak_buffered_bytes: usize,
+    /// The limit of `buffered_bytes`.
+    pub memory_budget_bytes: usize,
+    /// The part of `buffered_bytes` that holds written bodies for the executor.
+    pub cached_bytes: usize,
+    /// Body bytes that the executor has taken since start.
+    pub executed_bytes: u64,
+    /// Body bytes that were read back from disk for the executor since start.
+    pub read_back_bytes: u64,
+    /// Header and body bytes sent to peers since start.
+    pub served_bytes: u64,
+    /// Requests that were answered with `Busy` since start.
+    pub busy_replies: u64,
+    /// Times that a storage fault made the node reopen its store.
+    pub storage_faults: u64,
+}
