@@ -5,14 +5,14 @@
 
 pub mod api;
 pub mod config;
-pub mod toml_file;
-pub mod units;
 mod driver;
 mod error;
 mod executor;
 mod handle;
 mod node;
 mod status;
+pub mod toml_file;
+pub mod units;
 
 pub use chainsync_core::{
     Anchor, BlockHash, BlockId, Chain, Config, PeerState, PeerStatus, StallReason, Status,
