@@ -133,16 +133,13 @@ impl Chain for NativeChain {
         Work::from(difficulty.max(1))
     }
 
-    fn verify_body(&self, height: u64, header: &[u8], body: &[u8]) -> Result<(), BodyError> {
+    fn verify_body(&self, _height: u64, header: &[u8], body: &[u8]) -> Result<(), BodyError> {
         let Header { body_root, body_length, .. } = Header::decode(header);
         if body.len() != body_length as usize {
-            let length = body.len();
-            return Err(BodyError(format!(
-                "body at height {height} has {length} bytes, expected {body_length}"
-            )));
+            return Err(BodyError(format!("length is {}, expected {body_length}", body.len())));
         }
         if compute_body_root(body) != body_root {
-            return Err(BodyError(format!("body at height {height} does not match body_root")));
+            return Err(BodyError("hash differs from body_root".to_owned()));
         }
         Ok(())
     }

@@ -6,10 +6,10 @@ use chainsync_core::wire::{
 };
 use chainsync_core::{BlockHash, Chain, RequestId};
 
+use crate::PROTOCOL_VERSION;
 use crate::frame::{
     FRAME_HEADER_LENGTH, FrameReader, FrameWriter, MAGIC, encode_message, frame_type,
 };
-use crate::{HEADER_LENGTH, NativeChain, PROTOCOL_VERSION};
 
 /// Longest content of a frame that is not a payload.
 const MAX_CONTENT_LENGTH: usize = MAX_CONTROL_LENGTH - MAGIC.len() - FRAME_HEADER_LENGTH;
@@ -21,21 +21,24 @@ type DecodeResult = Result<Option<(usize, Decoded)>, WireError>;
 #[derive(Clone, Copy, Debug)]
 pub struct NativeProtocol {
     genesis_hash: BlockHash,
+    header_length: usize,
     max_bodies_length: usize,
 }
 
 impl NativeProtocol {
-    /// Creates the protocol for `chain`.
-    pub fn new(chain: &NativeChain) -> Self {
+    /// Creates the protocol for `chain`, which may be any chain whose headers commit to the body
+    /// length.
+    pub fn new(chain: &dyn Chain) -> Self {
         let max_bodies_length = chain.max_body_length().max(MAX_RUN_BYTES);
-        Self { genesis_hash: chain.genesis_hash(), max_bodies_length }
+        let genesis_hash = chain.hash_header(chain.genesis_header());
+        Self { genesis_hash, header_length: chain.header_length(), max_bodies_length }
     }
 }
 
 impl Protocol for NativeProtocol {
     fn capabilities(&self) -> Capabilities {
         Capabilities {
-            header_stride: HEADER_LENGTH,
+            header_stride: self.header_length,
             skeletons: true,
             body_runs: true,
             answers_every_request: true,
@@ -119,8 +122,9 @@ impl NativeCodec {
         content_length: usize,
         rest: &[u8],
     ) -> DecodeResult {
+        let header_length = self.protocol.header_length;
         let (unit, max_length) = match kind {
-            PayloadKind::Headers => (HEADER_LENGTH, MAX_HEADER_COUNT as usize * HEADER_LENGTH),
+            PayloadKind::Headers => (header_length, MAX_HEADER_COUNT as usize * header_length),
             PayloadKind::Bodies => (1, self.protocol.max_bodies_length),
         };
         let length = content_length.checked_sub(ID_LENGTH);

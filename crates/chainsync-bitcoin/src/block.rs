@@ -1,0 +1,105 @@
+//! Checks that every byte of a serialized block is committed to by its header.
+
+use crate::chain::MERKLE_ROOT_OFFSET;
+use crate::hash::{Hash, hash_parts};
+use crate::merkle::MerkleTree;
+use crate::reader::ParseError;
+use crate::transaction::{Transaction, walk_transactions};
+
+/// Limit on a block's weight, and therefore on its length.
+pub(crate) const MAX_BLOCK_WEIGHT: usize = bitcoin::Weight::MAX_BLOCK.to_wu() as usize;
+/// `OP_RETURN`, a push of 36 bytes, and BIP141's tag.
+const COMMITMENT_PREFIX: [u8; 6] = [0x6a, 0x24, 0xaa, 0x21, 0xa9, 0xed];
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum BlockError {
+    #[error(transparent)]
+    Parse(#[from] ParseError),
+    #[error("block starts with another header")]
+    Header,
+    #[error("first transaction is not a coinbase")]
+    MissingCoinbase,
+    #[error("transactions do not match the merkle root")]
+    MerkleRoot,
+    #[error("merkle tree has duplicate transactions")]
+    DuplicateTransactions,
+    #[error("transaction {0} has a witness that no commitment covers")]
+    UnexpectedWitness(usize),
+    #[error("coinbase witness is not one item of 32 bytes")]
+    CoinbaseWitness,
+    #[error("witnesses do not match the witness commitment")]
+    WitnessCommitment,
+    #[error("block weight is {0}, expected at most {MAX_BLOCK_WEIGHT}")]
+    Weight(usize),
+}
+
+/// What a coinbase says about the witnesses of its block.
+struct WitnessCommitment<'a> {
+    hash: &'a Hash,
+    reserved_value: &'a [u8],
+}
+
+fn find_commitment<'a>(
+    coinbase: &Transaction<'a>,
+) -> Result<Option<WitnessCommitment<'a>>, BlockError> {
+    let scripts = coinbase.iter_outputs().map(|(_, script)| script);
+    let hashes =
+        scripts.filter_map(|script| script.strip_prefix(&COMMITMENT_PREFIX)?.first_chunk());
+    let Some(hash) = hashes.last() else { return Ok(None) };
+    match coinbase.witnesses {
+        [1, 32, reserved_value @ ..] => Ok(Some(WitnessCommitment { hash, reserved_value })),
+        _ => Err(BlockError::CoinbaseWitness),
+    }
+}
+
+/// Verifies `block` against `header` in one pass, without allocation.
+pub(crate) fn verify_block(
+    header: &[u8],
+    block: &[u8],
+    is_segwit_active: bool,
+) -> Result<(), BlockError> {
+    if !block.starts_with(header) {
+        return Err(BlockError::Header);
+    }
+    let (mut txids, mut wtxids) = (MerkleTree::new(), MerkleTree::new());
+    let (mut has_coinbase, mut commitment, mut witness_length) = (false, None, 0);
+    walk_transactions(block, |index, transaction| {
+        if index == 0 {
+            has_coinbase = transaction.is_coinbase();
+            if has_coinbase && is_segwit_active {
+                commitment = find_commitment(&transaction)?;
+            }
+        }
+        let txid = transaction.compute_txid();
+        txids.push_leaf(txid);
+        witness_length += transaction.get_witness_length();
+        match (&commitment, transaction.has_witness()) {
+            (Some(_), _) if index == 0 => wtxids.push_leaf([0; 32]),
+            (Some(_), true) => wtxids.push_leaf(hash_parts(&[transaction.bytes])),
+            (Some(_), false) => wtxids.push_leaf(txid),
+            (None, true) => return Err(BlockError::UnexpectedWitness(index)),
+            (None, false) => {}
+        }
+        Ok(())
+    })?;
+    if !header[MERKLE_ROOT_OFFSET..].starts_with(&txids.compute_root()) {
+        return Err(BlockError::MerkleRoot);
+    }
+    if txids.has_equal_siblings() {
+        return Err(BlockError::DuplicateTransactions);
+    }
+    // Inner nodes of a merkle tree can parse as 64-byte transactions, but making one of them a
+    // coinbase takes about 2^224 hashes.
+    if !has_coinbase {
+        return Err(BlockError::MissingCoinbase);
+    }
+    if let Some(WitnessCommitment { hash, reserved_value }) = commitment
+        && hash_parts(&[&wtxids.compute_root(), reserved_value]) != *hash
+    {
+        return Err(BlockError::WitnessCommitment);
+    }
+    match 4 * block.len() - 3 * witness_length {
+        0..=MAX_BLOCK_WEIGHT => Ok(()),
+        weight => Err(BlockError::Weight(weight)),
+    }
+}

@@ -1,0 +1,448 @@
+//! The connection state of the Bitcoin peer-to-peer protocol, as client and server.
+
+use bitcoin::VarInt;
+use bitcoin::consensus::serialize;
+use bitcoin::hashes::Hash;
+use bitcoin::p2p::message::NetworkMessage;
+use bitcoin::p2p::message_blockdata::{GetHeadersMessage, Inventory};
+use bitcoin::p2p::{Magic, ServiceFlags};
+use chainsync_core::wire::{
+    BlockReference, Capabilities, Claim, Codec, Decoded, Hello, MAX_CONTROL_LENGTH,
+    MAX_HEADER_COUNT, MAX_PIPELINED_REQUESTS, Message, PayloadKind, Protocol, WireError,
+};
+use chainsync_core::{BlockHash, RequestId};
+
+use crate::chain::{PARENT_OFFSET, read_field};
+use crate::frame::{
+    FRAME_HEADER_LENGTH, FrameHeader, PROTOCOL_VERSION, PeerVersion, build_version, encode_frame,
+    encode_frame_prefix, read_get_headers,
+};
+use crate::hash::hash_parts;
+use crate::pending::PendingRequests;
+use crate::reader::{ParseError, Reader};
+use crate::services::{compute_first_body_height, compute_services, get_served_height};
+use crate::{BitcoinChain, HEADER_LENGTH};
+
+/// A header in a `headers` message is followed by a transaction count of zero.
+const HEADER_STRIDE: usize = HEADER_LENGTH + 1;
+/// The first version with `getheaders` and with nonces in pings (BIP31).
+const MIN_PEER_VERSION: i32 = 60001;
+const MAX_MESSAGE_LENGTH: usize = 4_000_000;
+const MAX_INVENTORY_COUNT: usize = 50_000;
+/// Most headers in an announcement (BIP130).
+const MAX_ANNOUNCED_HEADERS: usize = 8;
+/// Leaves room for cancelled requests, whose replies still arrive.
+const MAX_PENDING_BLOCKS: usize = 4 * MAX_PIPELINED_REQUESTS;
+const MAX_PENDING_LOCATORS: usize = 8;
+
+const INVENTORY_ENTRY_LENGTH: usize = 36;
+const INVENTORY_BLOCK: u32 = 2;
+const INVENTORY_WITNESS_BLOCK: u32 = INVENTORY_BLOCK | 1 << 30;
+const NOTHING: Decoded = Decoded::Skip { length: 0 };
+
+/// `None` if more input is needed.
+type DecodeResult = Result<Option<Decoded>, WireError>;
+
+/// The Bitcoin peer-to-peer protocol, bound to one network.
+#[derive(Clone, Copy, Debug)]
+pub struct BitcoinProtocol {
+    magic: Magic,
+    genesis_hash: BlockHash,
+    extra_services: ServiceFlags,
+}
+
+impl BitcoinProtocol {
+    /// Creates the protocol for `chain`.
+    pub fn new(chain: &BitcoinChain) -> Self {
+        let magic = chain.preset().magic;
+        Self { magic, genesis_hash: chain.genesis_hash(), extra_services: ServiceFlags::NONE }
+    }
+
+    /// Advertises `NODE_NETWORK` even after pruning. A full node in initial sync downloads from no
+    /// other peer, so a sidecar, which keeps every block that its node still needs, must set this.
+    #[must_use]
+    pub fn with_archive_service(self) -> Self {
+        Self { extra_services: ServiceFlags::NETWORK, ..self }
+    }
+}
+
+impl Protocol for BitcoinProtocol {
+    fn capabilities(&self) -> Capabilities {
+        Capabilities {
+            header_stride: HEADER_STRIDE,
+            skeletons: false,
+            body_runs: false,
+            answers_every_request: false,
+        }
+    }
+
+    fn create_codec(&self, hello: Hello, output: &mut Vec<u8>) -> Box<dyn Codec> {
+        let codec = BitcoinCodec {
+            protocol: *self,
+            hello,
+            peer: None,
+            is_ready: false,
+            inventory: None,
+            sent_locators: PendingRequests::default(),
+            sent_blocks: PendingRequests::default(),
+            received_blocks: PendingRequests::default(),
+            received_request_count: 0,
+            announced_block_count: 0,
+            last_announcement: None,
+            ping_count: 0,
+        };
+        if hello.is_outbound {
+            codec.send_version(output);
+        }
+        Box::new(codec)
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum InventoryKind {
+    /// Holds the last block that the message has announced so far.
+    Announcement(Option<BlockHash>),
+    GetData,
+    NotFound,
+}
+
+/// An inventory message that is partly decoded.
+#[derive(Clone, Copy, Debug)]
+struct InventoryStream {
+    kind: InventoryKind,
+    remaining_count: usize,
+}
+
+#[derive(Debug)]
+struct BitcoinCodec {
+    protocol: BitcoinProtocol,
+    hello: Hello,
+    peer: Option<PeerVersion>,
+    is_ready: bool,
+    inventory: Option<InventoryStream>,
+    sent_locators: PendingRequests<Vec<BlockHash>, MAX_PENDING_LOCATORS>,
+    sent_blocks: PendingRequests<BlockHash, MAX_PENDING_BLOCKS>,
+    received_blocks: PendingRequests<BlockHash, MAX_PENDING_BLOCKS>,
+    received_request_count: u64,
+    /// Blocks that the peer announced, which estimates how far its tip has advanced.
+    announced_block_count: u64,
+    /// The hash and the served height of the last local claim that was announced.
+    last_announcement: Option<(BlockHash, u64)>,
+    ping_count: u64,
+}
+
+fn convert_hash(hash: BlockHash) -> bitcoin::BlockHash {
+    bitcoin::BlockHash::from_byte_array(hash.0)
+}
+
+/// Reads the count that starts a list message, and checks it against the message's length.
+fn read_entry_count(
+    frame: &FrameHeader<'_>,
+    reader: &mut Reader<'_>,
+    entry_length: usize,
+    max_count: usize,
+) -> Result<Option<usize>, WireError> {
+    let mut content = Reader(&reader.0[..frame.length.min(reader.0.len())]);
+    let available_length = content.0.len();
+    let count = match content.read_size() {
+        Err(ParseError::Truncated) if available_length < frame.length => return Ok(None),
+        result => result?,
+    };
+    let count_length = available_length - content.0.len();
+    if count > max_count || count_length + count * entry_length != frame.length {
+        return Err(WireError::Violation(format!(
+            "{} message of {} bytes declares {count} entries, expected at most {max_count} of \
+             {entry_length} bytes each",
+            frame.command.escape_ascii(),
+            frame.length
+        )));
+    }
+    reader.read_bytes(count_length)?;
+    Ok(Some(count))
+}
+
+impl BitcoinCodec {
+    fn send_message(&self, message: NetworkMessage, output: &mut Vec<u8>) {
+        encode_frame(self.protocol.magic, message, output);
+    }
+
+    fn send_version(&self, output: &mut Vec<u8>) {
+        let services = compute_services(&self.hello.claim) | self.protocol.extra_services;
+        self.send_message(build_version(&self.hello, services), output);
+    }
+
+    fn assign_request_id(&mut self) -> RequestId {
+        self.received_request_count += 1;
+        RequestId(self.received_request_count)
+    }
+
+    fn build_peer_claim(&self, hash: Option<BlockHash>) -> Claim {
+        let (services, height) =
+            self.peer.map_or((ServiceFlags::NONE, 0), |peer| (peer.services, peer.height));
+        let first_body_height =
+            compute_first_body_height(services, height + self.announced_block_count);
+        Claim { height, hash, work: None, first_body_height, last_body_height: None }
+    }
+
+    fn decode_frame(&mut self, reader: &mut Reader<'_>, output: &mut Vec<u8>) -> DecodeResult {
+        let Ok(frame) = FrameHeader::read(reader) else { return Ok(None) };
+        let (magic, length) = (self.protocol.magic, frame.length);
+        if frame.magic != magic {
+            let reason = format!("message starts with {}, expected {magic}", frame.magic);
+            let is_first = self.peer.is_none();
+            return Err(if is_first {
+                WireError::Incompatible(reason)
+            } else {
+                WireError::Violation(reason)
+            });
+        }
+        let is_control = matches!(frame.command, b"version" | b"verack" | b"ping" | b"getheaders");
+        let max_length =
+            if is_control { MAX_CONTROL_LENGTH - FRAME_HEADER_LENGTH } else { MAX_MESSAGE_LENGTH };
+        if length > max_length {
+            return Err(WireError::Violation(format!(
+                "{} message has {length} bytes, expected at most {max_length}",
+                frame.command.escape_ascii()
+            )));
+        }
+        match frame.command {
+            _ if is_control => match reader.read_bytes(length) {
+                Ok(content) if frame.is_checksum_valid(content) => {
+                    self.decode_control(frame.command, Reader(content), output).map(Some)
+                }
+                Ok(_) => Ok(Some(NOTHING)),
+                Err(_) => Ok(None),
+            },
+            _ if !self.is_ready => Ok(Some(Decoded::Skip { length })),
+            b"block" => self.decode_block(length, reader),
+            b"headers" => self.decode_headers(&frame, reader),
+            b"inv" => self.start_inventory(InventoryKind::Announcement(None), &frame, reader),
+            b"getdata" => self.start_inventory(InventoryKind::GetData, &frame, reader),
+            b"notfound" => self.start_inventory(InventoryKind::NotFound, &frame, reader),
+            _ => Ok(Some(Decoded::Skip { length })),
+        }
+    }
+
+    fn decode_control(
+        &mut self,
+        command: &[u8],
+        mut content: Reader<'_>,
+        output: &mut Vec<u8>,
+    ) -> Result<Decoded, WireError> {
+        match (command, self.peer, self.is_ready) {
+            (b"version", None, _) => {
+                let peer = PeerVersion::read(&mut content).map_err(|error| {
+                    WireError::Incompatible(format!("version message: {error}"))
+                })?;
+                if peer.version < MIN_PEER_VERSION {
+                    return Err(WireError::Incompatible(format!(
+                        "protocol version is {}, expected at least {MIN_PEER_VERSION}",
+                        peer.version
+                    )));
+                }
+                self.peer = Some(peer);
+                if !self.hello.is_outbound {
+                    self.send_version(output);
+                }
+                self.send_message(NetworkMessage::Verack, output);
+            }
+            (b"verack", Some(peer), false) => {
+                self.is_ready = true;
+                return Ok(Decoded::Ready {
+                    nonce: peer.nonce,
+                    claim: self.build_peer_claim(None),
+                });
+            }
+            (b"ping", _, true) => {
+                let nonce = u64::from_le_bytes(content.read_array()?);
+                self.send_message(NetworkMessage::Pong(nonce), output);
+            }
+            (b"getheaders", _, true) => {
+                let (locator, stop) = read_get_headers(&mut content)?;
+                let (id, max_count) = (self.assign_request_id(), MAX_HEADER_COUNT);
+                return Ok(Decoded::Message(Message::GetHeaders { id, locator, stop, max_count }));
+            }
+            _ => {}
+        }
+        Ok(NOTHING)
+    }
+
+    fn decode_block(&mut self, length: usize, reader: &Reader<'_>) -> DecodeResult {
+        if length < HEADER_LENGTH {
+            return Err(WireError::Violation(format!(
+                "block message has {length} bytes, expected at least {HEADER_LENGTH}"
+            )));
+        }
+        Ok(reader.0.get(..HEADER_LENGTH).map(|header| {
+            let hash = BlockHash(hash_parts(&[header]));
+            let id = self.sent_blocks.remove_newest(|requested| *requested == hash);
+            Decoded::Payload { id, kind: PayloadKind::Bodies, length }
+        }))
+    }
+
+    fn decode_headers(&mut self, frame: &FrameHeader<'_>, reader: &mut Reader<'_>) -> DecodeResult {
+        let max_count = MAX_HEADER_COUNT as usize;
+        let Some(count) = read_entry_count(frame, reader, HEADER_STRIDE, max_count)? else {
+            return Ok(None);
+        };
+        let length = count * HEADER_STRIDE;
+        let is_short = count <= MAX_ANNOUNCED_HEADERS;
+        let Some(headers) = reader.0.get(..if is_short { length } else { HEADER_STRIDE }) else {
+            return Ok(None);
+        };
+        // A reply is empty, follows an entry of its locator, or follows genesis.
+        let parent = (count > 0).then(|| BlockHash(read_field(headers, PARENT_OFFSET)));
+        let parent = parent.filter(|parent| *parent != self.protocol.genesis_hash);
+        let is_match = |locator: &Vec<_>| parent.is_none_or(|parent| locator.contains(&parent));
+        let id = self.sent_locators.remove_newest(is_match);
+        if id.is_none()
+            && is_short
+            && let Some(last) = headers.last_chunk::<HEADER_STRIDE>()
+        {
+            reader.read_bytes(length)?;
+            self.announced_block_count += count as u64;
+            let hash = BlockHash(hash_parts(&[&last[..HEADER_LENGTH]]));
+            return Ok(Some(Decoded::Message(Message::Claim(self.build_peer_claim(Some(hash))))));
+        }
+        Ok(Some(Decoded::Payload { id, kind: PayloadKind::Headers, length }))
+    }
+
+    fn start_inventory(
+        &mut self,
+        kind: InventoryKind,
+        frame: &FrameHeader<'_>,
+        reader: &mut Reader<'_>,
+    ) -> DecodeResult {
+        let count = read_entry_count(frame, reader, INVENTORY_ENTRY_LENGTH, MAX_INVENTORY_COUNT)?;
+        Ok(count.map(|remaining_count| {
+            self.inventory =
+                (remaining_count > 0).then_some(InventoryStream { kind, remaining_count });
+            NOTHING
+        }))
+    }
+
+    fn decode_inventory_entry(
+        &mut self,
+        mut stream: InventoryStream,
+        reader: &mut Reader<'_>,
+        output: &mut Vec<u8>,
+    ) -> Option<Decoded> {
+        let entry_type = u32::from_le_bytes(reader.read_array().ok()?);
+        let hash = BlockHash(reader.read_array().ok()?);
+        let is_block = matches!(entry_type, INVENTORY_BLOCK | INVENTORY_WITNESS_BLOCK);
+        stream.remaining_count -= 1;
+        let message = match &mut stream.kind {
+            InventoryKind::Announcement(tip) => {
+                if is_block {
+                    *tip = Some(hash);
+                    self.announced_block_count += 1;
+                }
+                // One message yields one claim, however many blocks it lists.
+                let tip = tip.filter(|_| stream.remaining_count == 0);
+                tip.map(|tip| Message::Claim(self.build_peer_claim(Some(tip))))
+            }
+            _ if !is_block => None,
+            InventoryKind::GetData if entry_type == INVENTORY_BLOCK => {
+                // The reply would be a block without its witnesses, which the store does not hold.
+                let entry = Inventory::Block(convert_hash(hash));
+                self.send_message(NetworkMessage::NotFound(vec![entry]), output);
+                None
+            }
+            InventoryKind::GetData => {
+                let id = self.assign_request_id();
+                self.received_blocks.insert(id, hash);
+                Some(Message::GetBodies {
+                    id,
+                    last: BlockReference { hash, height: None },
+                    count: 1,
+                })
+            }
+            InventoryKind::NotFound => self
+                .sent_blocks
+                .remove_newest(|requested| *requested == hash)
+                .map(Message::NotFound),
+        };
+        self.inventory = (stream.remaining_count > 0).then_some(stream);
+        Some(message.map_or(NOTHING, Decoded::Message))
+    }
+
+    /// Returns the `inv` for a local claim. A hash is announced again when more of its chain is
+    /// served, because a full node answers each `inv` of an unknown block with `getheaders`.
+    fn build_announcement(&mut self, claim: &Claim) -> Option<NetworkMessage> {
+        let announcement = (claim.hash?, get_served_height(claim));
+        let is_new = self.last_announcement.replace(announcement) != Some(announcement);
+        is_new.then(|| NetworkMessage::Inv(vec![Inventory::Block(convert_hash(announcement.0))]))
+    }
+}
+
+impl Codec for BitcoinCodec {
+    fn decode(
+        &mut self,
+        input: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<Option<(usize, Decoded)>, WireError> {
+        let mut reader = Reader(input);
+        let decoded = match self.inventory {
+            Some(stream) => self.decode_inventory_entry(stream, &mut reader, output),
+            None => self.decode_frame(&mut reader, output)?,
+        };
+        Ok(decoded.map(|decoded| (input.len() - reader.0.len(), decoded)))
+    }
+
+    fn encode(&mut self, message: &Message, output: &mut Vec<u8>) {
+        let build_inventory = |hash| vec![Inventory::WitnessBlock(convert_hash(hash))];
+        let message = match message {
+            Message::Claim(claim) => self.build_announcement(claim),
+            Message::GetHeaders { id, locator, stop, .. } => {
+                let hashes = locator.iter().map(|reference| reference.hash);
+                self.sent_locators.insert(*id, hashes.clone().collect());
+                Some(NetworkMessage::GetHeaders(GetHeadersMessage {
+                    version: PROTOCOL_VERSION,
+                    locator_hashes: hashes.map(convert_hash).collect(),
+                    stop_hash: convert_hash(stop.unwrap_or_default()),
+                }))
+            }
+            Message::GetBodies { id, last, count: 1 } => {
+                self.sent_blocks.insert(*id, last.hash);
+                Some(NetworkMessage::GetData(build_inventory(last.hash)))
+            }
+            Message::NotFound(id) | Message::Busy(id) => {
+                let hash = self.received_blocks.remove_by_id(*id);
+                hash.map(build_inventory).map(NetworkMessage::NotFound)
+            }
+            Message::Have(_)
+            | Message::GetSkeleton { .. }
+            | Message::Skeleton { .. }
+            | Message::GetBodies { .. }
+            | Message::Cancel(_) => None,
+        };
+        if let Some(message) = message {
+            self.send_message(message, output);
+        }
+    }
+
+    fn encode_payload_prefix(
+        &mut self,
+        id: RequestId,
+        kind: PayloadKind,
+        payload: &[u8],
+        output: &mut Vec<u8>,
+    ) {
+        let magic = self.protocol.magic;
+        match kind {
+            PayloadKind::Headers => {
+                let count = serialize(&VarInt::from(payload.len() / HEADER_STRIDE));
+                encode_frame_prefix(magic, "headers", &count, payload, output);
+            }
+            PayloadKind::Bodies => {
+                self.received_blocks.remove_by_id(id);
+                encode_frame_prefix(magic, "block", &[], payload, output);
+            }
+        }
+    }
+
+    fn encode_ping(&mut self, output: &mut Vec<u8>) {
+        self.ping_count += 1;
+        self.send_message(NetworkMessage::Ping(self.ping_count), output);
+    }
+}

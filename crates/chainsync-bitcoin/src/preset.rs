@@ -1,0 +1,164 @@
+//! The parameters of each supported network.
+
+use bitcoin::block::{Header, Version};
+use bitcoin::consensus::Params;
+use bitcoin::hashes::Hash;
+use bitcoin::p2p::Magic;
+use bitcoin::{CompactTarget, Network};
+use chainsync_core::{Anchor, BlockHash, Work};
+
+const COIN: u64 = 100_000_000;
+/// The version that signals no deployment under BIP9.
+pub(crate) const BIP9_BASE_VERSION: i32 = 0x2000_0000;
+
+/// The function whose output must meet the target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ProofOfWork {
+    DoubleSha256,
+    Scrypt,
+}
+
+/// A Bitcoin-family network.
+#[derive(Debug)]
+pub struct Preset {
+    /// The value of `chain` in a config file.
+    pub name: &'static str,
+    /// The port on which the network's nodes listen by default.
+    pub default_port: u16,
+    dns_seeds: &'static [&'static str],
+    min_chain_work: u128,
+    checkpoints: &'static [(u64, &'static str)],
+    pub(crate) magic: Magic,
+    /// Supplies the retargeting parameters.
+    pub(crate) params: &'static Params,
+    pub(crate) build_genesis: fn() -> Header,
+    pub(crate) proof_of_work: ProofOfWork,
+    pub(crate) enforces_bip94: bool,
+    /// Pairs of a height and the least header version from there on, in ascending order.
+    pub(crate) min_versions: &'static [(u64, i32)],
+    pub(crate) segwit_height: u64,
+    pub(crate) max_money: u64,
+}
+
+impl Preset {
+    /// Bitcoin mainnet. The anchor and the seeds are Bitcoin Core's; see `docs/bitcoin.md`.
+    pub const BITCOIN: Self = Self {
+        name: "bitcoin",
+        default_port: 8333,
+        dns_seeds: &[
+            "seed.bitcoin.sipa.be",
+            "dnsseed.bluematt.me",
+            "seed.bitcoin.jonasschnelli.ch",
+            "seed.btc.petertodd.net",
+            "seed.bitcoin.sprovoost.nl",
+            "dnsseed.emzy.de",
+            "seed.bitcoin.wiz.biz",
+            "seed.mainnet.achownodes.xyz",
+        ],
+        min_chain_work: 0xdee8_e2a3_09ad_8a98_2043_3c68,
+        checkpoints: &[
+            (11_111, "0000000069e244f73d78e8fd29ba2fd2ed618bd6fa2ee92559f542fdb26e7c1d"),
+            (33_333, "000000002dd5588a74784eaa7ab0507a18ad16a236e7b1ce69f00d7ddfb5d0a6"),
+            (74_000, "0000000000573993a3c9e41ce34471c079dcf5f52a0e824a81e7f953b8661a20"),
+            (134_444, "00000000000005b12ffd4cd315cd34ffd4a594f430ac814c91184a0d42d2b0fe"),
+            (210_000, "000000000000048b95347e83192f69cf0366076336c639f9b7228e9ba171342e"),
+            (295_000, "00000000000000004d9b4ef50f0f9d686fd69db2e03af35a100370c64632a983"),
+            (388_381, "000000000000000004c2b624ed5d7756c508d90fd0da2c7c679febfa6c4735f0"),
+            (481_824, "0000000000000000001c8018d9cb3b742ef25114f27563e3fc4a1902167f9893"),
+            (840_000, "0000000000000000000320283a032748cef8227873ff4872689bf23f1cda83a5"),
+            (880_000, "000000000000000000010b17283c3c400507969a9c2afd1dcf2082ec5cca2880"),
+            (912_683, "00000000000000000000611fd22f2df7c8fbd0688745c3a6c3bb5109cc2a12cb"),
+        ],
+        magic: Magic::BITCOIN,
+        params: &Params::MAINNET,
+        build_genesis: || bitcoin::constants::genesis_block(Network::Bitcoin).header,
+        proof_of_work: ProofOfWork::DoubleSha256,
+        enforces_bip94: false,
+        min_versions: &[(227_931, 2), (363_725, 3), (388_381, 4)],
+        segwit_height: 481_824,
+        max_money: 21_000_000 * COIN,
+    };
+
+    /// Bitcoin testnet4. The anchor and the seeds are Bitcoin Core's.
+    pub const BITCOIN_TESTNET4: Self = Self {
+        name: "bitcoin-testnet4",
+        default_port: 48333,
+        dns_seeds: &["seed.testnet4.bitcoin.sprovoost.nl", "seed.testnet4.wiz.biz"],
+        min_chain_work: 0x034a_4690_fe59_2dc4_9c7c,
+        checkpoints: &[(
+            91_000,
+            "000000000000000180a58e7fa3b0db84b5ea76377524894f53660d93ac839d9b",
+        )],
+        magic: Magic::TESTNET4,
+        params: &Params::TESTNET4,
+        build_genesis: || bitcoin::constants::genesis_block(Network::Testnet4).header,
+        enforces_bip94: true,
+        min_versions: &[(1, 4)],
+        segwit_height: 1,
+        ..Self::BITCOIN
+    };
+
+    /// Bitcoin regtest, which has no anchor.
+    pub const BITCOIN_REGTEST: Self = Self {
+        name: "bitcoin-regtest",
+        default_port: 18444,
+        dns_seeds: &[],
+        min_chain_work: 0,
+        checkpoints: &[],
+        magic: Magic::REGTEST,
+        params: &Params::REGTEST,
+        build_genesis: || bitcoin::constants::genesis_block(Network::Regtest).header,
+        min_versions: &[(1, 4)],
+        segwit_height: 0,
+        ..Self::BITCOIN
+    };
+
+    /// Litecoin regtest without MWEB, which has no anchor.
+    pub const LITECOIN_REGTEST: Self = Self {
+        name: "litecoin-regtest",
+        default_port: 19444,
+        build_genesis: build_litecoin_regtest_genesis,
+        proof_of_work: ProofOfWork::Scrypt,
+        min_versions: &[(1, BIP9_BASE_VERSION)],
+        max_money: 84_000_000 * COIN,
+        ..Self::BITCOIN_REGTEST
+    };
+
+    /// Every preset.
+    pub const ALL: &[Self] =
+        &[Self::BITCOIN, Self::BITCOIN_TESTNET4, Self::BITCOIN_REGTEST, Self::LITECOIN_REGTEST];
+
+    /// Returns the preset called `name`, in any letter case.
+    pub fn find_by_name(name: &str) -> Option<&'static Self> {
+        Self::ALL.iter().find(|preset| preset.name.eq_ignore_ascii_case(name))
+    }
+
+    /// Returns the shipped trust anchor, which is empty on regtest.
+    pub fn get_anchor(&self) -> Anchor {
+        let parse_checkpoint = |(height, text): &(u64, &str)| {
+            let hash: bitcoin::BlockHash = text.parse().expect("a checkpoint is a hash in hex");
+            (*height, BlockHash(hash.to_byte_array()))
+        };
+        Anchor {
+            min_chain_work: Work::from(self.min_chain_work),
+            checkpoints: self.checkpoints.iter().map(parse_checkpoint).collect(),
+        }
+    }
+
+    /// Returns the DNS seeds as `host:port`. Each host resolves to many nodes.
+    pub fn get_seed_addresses(&self) -> Vec<String> {
+        self.dns_seeds.iter().map(|host| format!("{host}:{}", self.default_port)).collect()
+    }
+}
+
+fn build_litecoin_regtest_genesis() -> Header {
+    let merkle_root = "97ddfbbae6be97fd6cdf3e7ca13232a3afff2353e29badfab7f73011edd4ced9";
+    Header {
+        version: Version::ONE,
+        prev_blockhash: bitcoin::BlockHash::all_zeros(),
+        merkle_root: merkle_root.parse().expect("the merkle root is a hash in hex"),
+        time: 1_296_688_602,
+        bits: CompactTarget::from_consensus(0x207f_ffff),
+        nonce: 0,
+    }
+}

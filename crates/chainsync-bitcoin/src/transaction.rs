@@ -1,0 +1,123 @@
+//! Walks the transactions of a serialized block without copying them.
+//!
+//! No count or length has a limit of its own: each loop iteration consumes input, so the block's
+//! length bounds them all. Stricter limits have halted other nodes on valid blocks.
+
+use crate::HEADER_LENGTH;
+use crate::hash::{Hash, hash_parts};
+use crate::reader::{ParseError, Reader};
+
+/// The previous output that a coinbase names.
+pub(crate) const NULL_OUTPOINT: [u8; 36] = {
+    let mut outpoint = [0; 36];
+    (outpoint[32], outpoint[33], outpoint[34], outpoint[35]) = (0xff, 0xff, 0xff, 0xff);
+    outpoint
+};
+
+/// A well-formed transaction, borrowed from its block.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Transaction<'a> {
+    /// The whole serialization.
+    pub(crate) bytes: &'a [u8],
+    /// The witness of each input; empty if the transaction has none.
+    pub(crate) witnesses: &'a [u8],
+    inputs_and_outputs: &'a [u8],
+    /// Starts with the first output.
+    outputs: Reader<'a>,
+    output_count: usize,
+}
+
+#[inline]
+fn read_output<'a>(reader: &mut Reader<'a>) -> Result<(u64, &'a [u8]), ParseError> {
+    Ok((u64::from_le_bytes(reader.read_array()?), reader.read_sized_bytes()?))
+}
+
+#[inline]
+fn read_witnesses<'a>(reader: &mut Reader<'a>, input_count: usize) -> Result<&'a [u8], ParseError> {
+    let start = *reader;
+    for _ in 0..input_count {
+        for _ in 0..reader.read_size()? {
+            reader.read_sized_bytes()?;
+        }
+    }
+    let witnesses = reader.get_bytes_since(start);
+    // An empty witness is one byte.
+    if witnesses.len() == input_count { Err(ParseError::EmptyWitness) } else { Ok(witnesses) }
+}
+
+impl<'a> Transaction<'a> {
+    #[inline]
+    fn read(reader: &mut Reader<'a>) -> Result<Self, ParseError> {
+        let start = *reader;
+        reader.read_bytes(4)?;
+        let has_witness = reader.0.first() == Some(&0);
+        if has_witness {
+            let [_marker, flag] = reader.read_array()?;
+            if flag != 1 {
+                return Err(ParseError::UnknownFlag(flag));
+            }
+        }
+        let inputs_start = *reader;
+        let input_count = reader.read_size()?;
+        for _ in 0..input_count {
+            reader.read_bytes(NULL_OUTPOINT.len())?;
+            reader.read_sized_bytes()?;
+            reader.read_bytes(4)?;
+        }
+        let output_count = reader.read_size()?;
+        let outputs = *reader;
+        for _ in 0..output_count {
+            read_output(reader)?;
+        }
+        let inputs_and_outputs = reader.get_bytes_since(inputs_start);
+        let witnesses = if has_witness { read_witnesses(reader, input_count)? } else { &[] };
+        reader.read_bytes(4)?;
+        let bytes = reader.get_bytes_since(start);
+        Ok(Self { bytes, witnesses, inputs_and_outputs, outputs, output_count })
+    }
+
+    pub(crate) fn has_witness(&self) -> bool {
+        !self.witnesses.is_empty()
+    }
+
+    /// Length of the marker, the flag and the witnesses, which the txid does not cover.
+    pub(crate) fn get_witness_length(&self) -> usize {
+        self.bytes.len() - self.inputs_and_outputs.len() - 8
+    }
+
+    pub(crate) fn is_coinbase(&self) -> bool {
+        matches!(self.inputs_and_outputs, [1, input @ ..] if input.starts_with(&NULL_OUTPOINT))
+    }
+
+    /// Iterates over the value and the script of each output.
+    pub(crate) fn iter_outputs(&self) -> impl Iterator<Item = (u64, &'a [u8])> {
+        let mut reader = self.outputs;
+        (0..self.output_count).map_while(move |_| read_output(&mut reader).ok())
+    }
+
+    #[inline]
+    pub(crate) fn compute_txid(&self) -> Hash {
+        if !self.has_witness() {
+            return hash_parts(&[self.bytes]);
+        }
+        let lock_time = &self.bytes[self.bytes.len() - 4..];
+        hash_parts(&[&self.bytes[..4], self.inputs_and_outputs, lock_time])
+    }
+}
+
+/// Calls `visit` with the index of each transaction of `block` and the transaction.
+#[inline]
+pub(crate) fn walk_transactions<'a, E: From<ParseError>>(
+    block: &'a [u8],
+    mut visit: impl FnMut(usize, Transaction<'a>) -> Result<(), E>,
+) -> Result<(), E> {
+    let mut reader = Reader(block);
+    reader.read_bytes(HEADER_LENGTH)?;
+    for index in 0..reader.read_size()? {
+        visit(index, Transaction::read(&mut reader)?)?;
+    }
+    match reader.0.len() {
+        0 => Ok(()),
+        length => Err(ParseError::TrailingBytes(length).into()),
+    }
+}
