@@ -29,7 +29,7 @@ pub(crate) struct CommitRecord {
     pub(crate) sequence: u64,
     /// Records of the main log that are durable.
     pub(crate) header_count: u64,
-    /// Segments below the start are durably removed, and those up to the end durably created.
+    /// Segments below the start are durably removed, and none from the end up is pruned.
     pub(crate) segments: Range<u32>,
     pub(crate) state: CommitState,
 }

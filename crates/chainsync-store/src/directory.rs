@@ -64,16 +64,27 @@ impl Directory {
         Self { path: self.path.join(name), ..self.clone() }
     }
 
-    /// Creates the directory and its missing ancestors, durably.
+    /// Creates the directory and its missing ancestors, without a sync.
     pub(crate) fn create(&self) -> io::Result<()> {
-        let Some(parent) = self.path.parent() else { return Ok(()) };
-        let parent = Self { path: parent.to_owned(), ..self.clone() };
-        let create = || self.file_system.create_directory(&self.path);
-        if run_operation("create", &self.path, || allow_missing(create()))?.is_none() {
-            parent.create()?;
-            run_operation("create", &self.path, create)?;
+        let paths: Vec<&Path> = self.path.ancestors().collect();
+        paths.into_iter().rev().try_for_each(|path| {
+            run_operation("create", path, || self.file_system.create_directory(path))
+        })
+    }
+
+    /// Makes the directory's path durable, of which a killed process may have created any part.
+    /// Skips an ancestor that is unreadable or on a read-only filesystem: no node changed it.
+    pub(crate) fn sync_ancestors(&self) -> io::Result<()> {
+        use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+        for path in self.path.ancestors().skip(1) {
+            if let Err(error) =
+                run_operation("sync", path, || self.file_system.sync_directory(path))
+                && !matches!(error.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem)
+            {
+                return Err(error);
+            }
         }
-        parent.sync()
+        Ok(())
     }
 
     pub(crate) fn list(&self) -> io::Result<Vec<String>> {

@@ -37,3 +37,6 @@ pub use options::{Access, Genesis, Options};
 pub use read_plan::ReadPlan;
 pub use segments::Extent;
 pub use store::Store;
+
+#[cfg(test)]
+mod decoder_tests;

@@ -100,8 +100,7 @@ fn create_store(root: &Directory, genesis: &Genesis) -> Result<Handle, OpenError
         let (directory, entry) = (root.path.clone(), entry.clone());
         return Err(OpenError::ForeignDirectory { directory, entry });
     }
-    // A killed process may have created the directory without syncing its parent.
-    root.create()?;
+    root.sync_ancestors()?;
     let commit_file = root.open_file(NEW_COMMIT_FILE, OpenMode::Create, false)?;
     root.sync()?;
     let headers = Headers::open(root, OpenMode::Create, genesis.header.len(), 0)?;
@@ -110,6 +109,7 @@ fn create_store(root: &Directory, genesis: &Genesis) -> Result<Handle, OpenError
     root.open_file(INDEX_FILE, OpenMode::Create, false)?;
     root.join(SPOOL_DIRECTORY).create()?;
     root.join(SEGMENT_DIRECTORY).create()?;
+    root.sync()?;
     let state = CommitState::at_genesis(genesis.to_block_id());
     let mut record = CommitRecord {
         genesis_hash: genesis.hash,

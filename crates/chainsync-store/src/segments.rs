@@ -139,7 +139,6 @@ impl Segments {
         while allow_missing(self.open(self.next_number.load(SeqCst), OpenMode::Read))?.is_some() {
             self.next_number.fetch_add(1, SeqCst);
         }
-        self.directory.sync()?;
         for number in self.get_numbers().rev() {
             match allow_missing(self.open(number, OpenMode::Write))? {
                 Some(segment) if segment.read_seal()?.is_none() => {

@@ -4,6 +4,8 @@ use std::fmt::Debug;
 use std::io;
 use std::path::Path;
 
+#[cfg(feature = "test-utils")]
+pub mod memory;
 mod os;
 
 pub use os::OsFileSystem;

@@ -1,0 +1,69 @@
+//! Seeded fuzzing of the decoders behind their checksums, which random bytes alone never pass.
+
+use chainsync_core::{BlockHash, BlockId, CommitState};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::body_index::{ENTRY_LENGTH, Entry};
+use crate::checksum::write_checksum;
+use crate::commit_record::CommitRecord;
+use crate::{ALIGNMENT, ReadPlan};
+
+const INPUT_COUNT: usize = 200_000;
+
+#[test]
+fn fuzzed_commit_records_are_rejected_or_consistent() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let block = BlockId { height: 5, hash: BlockHash([3; 32]) };
+    let invalid_blocks = vec![block; CommitState::MAX_INVALID_BLOCKS];
+    let state = CommitState { invalid_blocks, ..CommitState::at_genesis(block) };
+    let record = CommitRecord {
+        genesis_hash: block.hash,
+        sequence: 9,
+        header_count: 6,
+        segments: 1..4,
+        state,
+    };
+    let encoded = record.encode();
+    assert_eq!(CommitRecord::decode(&encoded), Some(record));
+    let mut accepted_count = 0;
+    for _ in 0..INPUT_COUNT {
+        let mut copy = encoded.clone();
+        for _ in 0..rng.random_range(1..5) {
+            copy[rng.random_range(0..140)] = [0, 0xff, rng.random()][rng.random_range(0..3)];
+        }
+        assert!(copy == encoded || CommitRecord::decode(&copy).is_none());
+        copy.truncate(rng.random_range(4..2 * copy.len()));
+        write_checksum(0, &mut copy);
+        if let Some(record) = CommitRecord::decode(&copy) {
+            assert!(record.state.committed.height < record.header_count);
+            assert_eq!(CommitRecord::decode(&record.encode()), Some(record));
+            accepted_count += 1;
+        }
+    }
+    assert!((1..INPUT_COUNT).contains(&accepted_count));
+}
+
+#[test]
+fn fuzzed_index_entries_round_trip_and_give_valid_plans() {
+    let mut rng = StdRng::seed_from_u64(2);
+    for _ in 0..INPUT_COUNT / 4 {
+        let entries = [(); 4].map(|()| {
+            let height = rng.random_range(0..1 << 32);
+            assert_eq!(Entry::decode(height, &[0; ENTRY_LENGTH]), None);
+            let mut bytes =
+                [(); ENTRY_LENGTH].map(|()| if rng.random_bool(0.2) { rng.random() } else { 0 });
+            write_checksum(height, &mut bytes);
+            assert_eq!(Entry::decode(height + 1, &bytes), None);
+            Entry::decode(height, &bytes).inspect(|entry| assert_eq!(entry.encode(height), bytes))
+        });
+        let locations = entries.iter().flatten().map(|entry| entry.location);
+        let plan = ReadPlan::new(locations.clone(), 1 << rng.random_range(0..34));
+        assert!(plan.get_buffer_length().is_multiple_of(ALIGNMENT));
+        for (range, location) in plan.get_body_ranges().iter().zip(locations) {
+            assert!(
+                range.len() == location.length as usize && range.end <= plan.get_buffer_length()
+            );
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Writing, locating, reading and pruning bodies.
+
+use chainsync_core::{BlockId, LogId, Run, Storage};
+use chainsync_store::fs::memory::{Operation, Tail};
+use chainsync_store::{AlignedBuffer, ReadPlan};
+
+use crate::fixtures::{Disk, TestChain, derive_body};
+
+#[test]
+fn plans_return_every_body_within_the_buffer_limit() {
+    let (disk, chain) = Disk::with_chain(0, 200);
+    let store = disk.open();
+    chain.store_run(&store, 50..=90);
+    for max_buffer_length in [0, 8192, 50_000, 1 << 20] {
+        let mut height = 1;
+        while height <= 200 {
+            let locations = store.locate_bodies(height, &chain.get_records(height..201)).unwrap();
+            let plan = ReadPlan::new(locations.into_iter().flatten(), max_buffer_length);
+            assert!(plan.get_buffer_length() <= max_buffer_length.max(3 * 4096));
+            let mut buffer = AlignedBuffer::new(plan.get_buffer_length());
+            assert!(store.read_bodies(&plan, &mut buffer).unwrap());
+            for range in plan.get_body_ranges() {
+                assert_eq!(buffer[range.clone()], derive_body(&chain.get_block(height).hash));
+                height += 1;
+            }
+        }
+    }
+}
+
+#[test]
+fn adjacent_runs_are_one_read() {
+    let (mut disk, chain) = (Disk::new(0), TestChain::generate(0, 100));
+    disk.options.segment_length = 1 << 20;
+    let mut store = disk.open();
+    chain.populate(&mut store);
+    let locations = store.locate_bodies(1, &chain.get_records(1..101)).unwrap();
+    let plan = ReadPlan::new(locations.into_iter().flatten(), 1 << 20);
+    let read_count = disk.file_system.get_operation_count(Operation::Read);
+    assert!(store.read_bodies(&plan, &mut AlignedBuffer::new(1 << 20)).unwrap());
+    assert_eq!(plan.get_body_ranges().len(), 100);
+    assert_eq!(disk.file_system.get_operation_count(Operation::Read), read_count + 1);
+}
+
+#[test]
+fn stale_entry_is_not_taken_for_the_new_block() {
+    let (disk, old, new) = (Disk::new(0), TestChain::generate(1, 4), TestChain::generate(2, 4));
+    let mut store = disk.open();
+    store.append_headers(LogId::MAIN, &old.get_records(1..5)).unwrap();
+    old.store_run(&store, 1..=4);
+    for _ in 0..2 {
+        assert_eq!(store.find_bodies(1, &new.get_records(1..5)).unwrap(), [None; 4]);
+        assert!(old.has_intact_body(&store, 4));
+        store.flush().unwrap();
+    }
+    new.store_run(&store, 1..=4);
+    assert_eq!(store.find_bodies(1, &old.get_records(1..5)).unwrap(), [None; 4]);
+}
+
+#[test]
+fn republished_body_outlives_the_pruning_of_older_segments() {
+    let (disk, chain) = Disk::with_chain(0, 200);
+    let store = disk.open();
+    let segment_count = disk.list("segments").len();
+    chain.store_run(&store, 150..=160);
+    chain.store_run(&store, 1..=60);
+    chain.store_run(&store, 61..=120);
+    store.commit(&chain.build_state(200, 155)).unwrap();
+    store.prune().unwrap();
+    drop(store);
+    disk.file_system.cut_power(Tail::Complete);
+    let store = disk.open();
+    assert!(disk.list("segments").len() < segment_count / 2);
+    assert!((155..=200).all(|height| chain.has_intact_body(&store, height)));
+    assert_eq!(store.read_body(chain.get_block(154)).unwrap(), None);
+}
+
+#[test]
+fn read_of_a_pruned_segment_reports_loss() {
+    let (disk, chain) = Disk::with_chain(0, 100);
+    let store = disk.open();
+    let locations = store.locate_bodies(1, &chain.get_records(1..9)).unwrap();
+    let plan = ReadPlan::new(locations.into_iter().flatten(), 1 << 20);
+    let mut buffer = AlignedBuffer::new(1 << 20);
+    assert!(store.read_bodies(&plan, &mut buffer).unwrap());
+    store.commit(&chain.build_state(100, 90)).unwrap();
+    store.prune().unwrap();
+    assert!(!store.read_bodies(&plan, &mut buffer).unwrap());
+    store.commit(&chain.build_state(100, 1)).unwrap();
+    assert_eq!(store.get_commit_state().first_body_height, 90);
+}
+
+#[test]
+fn index_may_start_above_a_gap() {
+    let (disk, chain) = (Disk::new(0), TestChain::generate(0, 5000));
+    let mut store = disk.open();
+    store.append_headers(LogId::MAIN, &chain.get_records(1..5001)).unwrap();
+    chain.store_run(&store, 4990..=5000);
+    store.flush().unwrap();
+    let lengths = store.find_bodies(0, &chain.get_records(0..5001)).unwrap();
+    assert_eq!(lengths.iter().position(Option::is_some), Some(4990));
+    store.commit(&chain.build_state(5000, 4990)).unwrap();
+    drop(store);
+    assert!(chain.has_intact_body(&disk.open(), 4990));
+}
+
+#[test]
+fn invalid_runs_are_refused_without_poisoning() {
+    let (disk, chain) = Disk::with_chain(0, 8);
+    let store = disk.open();
+    let buffer = AlignedBuffer::new(8192);
+    let run = Run { first_height: 1, last: chain.get_block(1) };
+    assert!(store.write_run(run, &buffer[1..], 100).is_err());
+    assert!(store.write_run(run, &buffer[..100], 100).is_err());
+    assert!(store.write_run(Run { last: BlockId::default(), ..run }, &buffer, 0).is_err());
+    let mut written = chain.write_run(&store, 1..=4).unwrap();
+    written.lengths[0] += 1;
+    assert!(written.publish(&store).is_err());
+    let written = chain.write_run(&store, 1..=4).unwrap();
+    store.check_health().unwrap();
+    drop(store);
+    assert!(written.publish(&disk.open()).unwrap_err().to_string().contains("reopened"));
+}

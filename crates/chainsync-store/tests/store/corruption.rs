@@ -1,0 +1,115 @@
+//! Bit rot and missing data in every file.
+
+use chainsync_core::{LogId, Storage, StorageError};
+use chainsync_store::OpenError;
+use chainsync_store::fs::FileSystem;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::fixtures::{Disk, RECORD_LENGTH, build_path, derive_body};
+
+#[test]
+fn rot_in_one_copy_of_the_commit_record_keeps_the_height() {
+    for offset in
+        (0..16_384).step_by(4096).flat_map(|copy| [0, 16, 52, 90, 4095].map(|at| copy + at))
+    {
+        let (disk, chain) = Disk::with_chain(0, 8);
+        // Each open restores the redundancy, so rot in the other copy is then harmless too.
+        for offset in [offset, offset ^ 4096] {
+            disk.flip_bit("commit", offset);
+            assert_eq!(disk.open().get_commit_state(), chain.build_state(8, 1));
+        }
+    }
+}
+
+#[test]
+fn rot_in_every_copy_of_the_commit_record_is_refused() {
+    let (disk, _) = Disk::with_chain(0, 8);
+    (0..4).for_each(|copy| disk.flip_bit("commit", copy * 4096 + 60));
+    assert!(matches!(disk.try_open(), Err(OpenError::CorruptCommitRecord { .. })));
+}
+
+#[test]
+fn rotten_header_is_reported_and_repairable() {
+    let (disk, chain) = Disk::with_chain(0, 20);
+    [0, 7, 20].into_iter().for_each(|height| disk.flip_bit("headers", height * RECORD_LENGTH + 70));
+    let mut store = disk.open();
+    for height in [7, 20] {
+        let result = store.read_headers(LogId::MAIN, 0, 21);
+        assert!(matches!(result, Err(StorageError::Corrupt { index, .. }) if index == height));
+        store.repair_headers(height, &chain.get_records(height..height + 1)).unwrap();
+    }
+    assert_eq!(store.read_headers(LogId::MAIN, 0, 21).unwrap(), chain.get_records(0..21));
+}
+
+#[test]
+fn truncated_header_file_is_reported_and_repairable() {
+    let (disk, chain) = Disk::with_chain(0, 20);
+    let truncate = |bytes: &mut Vec<u8>| bytes.truncate(15 * RECORD_LENGTH + 9);
+    disk.file_system.corrupt_file(&build_path("headers"), truncate).unwrap();
+    let mut store = disk.open();
+    let result = store.read_headers(LogId::MAIN, 10, 11);
+    assert!(matches!(result, Err(StorageError::Corrupt { index: 15, .. })));
+    store.repair_headers(15, &chain.get_records(15..21)).unwrap();
+    assert_eq!(store.read_headers(LogId::MAIN, 0, 21).unwrap(), chain.get_records(0..21));
+}
+
+#[test]
+fn lost_bodies_are_repaired_by_republishing() {
+    let (disk, chain) = Disk::with_chain(0, 100);
+    disk.flip_bit("index", 99 * 32 + 5);
+    disk.flip_bit("segments/0000000000", 4096);
+    disk.file_system.remove_file(&build_path("segments/0000000001")).unwrap();
+    let store = disk.open();
+    let lost: Vec<u64> =
+        (1..=100).filter(|height| !chain.has_intact_body(&store, *height)).collect();
+    assert!(lost.len() > 2 && lost.contains(&99), "{lost:?}");
+    lost.into_iter().for_each(|height| chain.store_run(&store, height..=height));
+    store.flush().unwrap();
+    drop(store);
+    let store = disk.open();
+    assert!((1..=100).all(|height| chain.has_intact_body(&store, height)));
+}
+
+fn mutate_bytes(bytes: &mut Vec<u8>, rng: &mut StdRng) {
+    let start = rng.random_range(0..=bytes.len());
+    let end = bytes.len().min(start + (1 << rng.random_range(0..13)));
+    match rng.random_range(0..5) {
+        0 => bytes.truncate(start),
+        1 => bytes[start..end].fill(0),
+        2 => rng.fill(&mut bytes[start..end]),
+        3 => bytes.copy_within(start..end, 0),
+        _ => bytes.extend_from_within(start..end),
+    }
+}
+
+#[test]
+fn fuzzed_files_never_panic_or_return_wrong_metadata() {
+    for seed in 0..3000 {
+        let (disk, chain) = Disk::with_chain(seed, 24);
+        let names = ["commit", "headers", "hashes", "index", "segments/0000000000"];
+        let name = names.choose(&mut StdRng::seed_from_u64(seed)).unwrap();
+        let mutate = |bytes: &mut Vec<u8>| mutate_bytes(bytes, &mut StdRng::seed_from_u64(!seed));
+        disk.file_system.corrupt_file(&build_path(name), mutate).unwrap();
+        let Ok((store, recovered)) = disk.try_open() else {
+            assert_eq!(*name, "commit", "seed {seed}");
+            continue;
+        };
+        assert!(*name == "commit" || recovered.state == chain.build_state(24, 1), "seed {seed}");
+        for height in 1..recovered.header_count {
+            let (block, expected) =
+                (chain.get_block(height), chain.get_records(height..height + 1));
+            match store.read_main_headers(height, 1) {
+                Err(StorageError::Corrupt { .. }) => assert_eq!(*name, "headers"),
+                result => assert_eq!(result.unwrap(), Some(expected), "seed {seed}"),
+            }
+            let found = store.find_heights(&[block.hash], None).map_or(None, |heights| heights[0]);
+            assert!(found.is_none_or(|found| found == height), "seed {seed}");
+            let body = store.read_body(block).unwrap();
+            let is_intact = body.is_none_or(|body| body == derive_body(&block.hash));
+            assert!(is_intact || name.starts_with("segments"), "seed {seed}");
+        }
+        store.prune().unwrap();
+    }
+}

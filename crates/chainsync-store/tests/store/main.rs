@@ -1,0 +1,10 @@
+//! Tests of the store through its public interface.
+
+mod bodies;
+mod concurrency;
+mod corruption;
+mod faults;
+mod fixtures;
+mod headers;
+mod opening;
+mod workload;
