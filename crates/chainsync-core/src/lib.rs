@@ -15,6 +15,7 @@ mod primitives;
 pub mod serve;
 mod status;
 mod storage;
+mod upload;
 pub mod wire;
 
 pub use anchor::Anchor;
@@ -28,3 +29,4 @@ pub use headers_batch::HeaderBatch;
 pub use primitives::{BlockHash, BlockId, Now, PeerId, RequestId, Work};
 pub use status::{Bottleneck, Counters, PeerState, PeerStatus, StallReason, Status, SyncState};
 pub use storage::{HeaderRecord, HeaderRecords, LogId, Storage, StorageError};
+pub use upload::UploadScheduler;

@@ -1,0 +1,147 @@
+//! Decides which body requests a server queues and which it answers with `Busy`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::PeerId;
+
+/// Upload time that may be queued. Longer, and clients wait for bodies that another server could
+/// send now; shorter than a round trip, and the uplink idles between requests.
+const MAX_BACKLOG: Duration = Duration::from_millis(400);
+/// One connection counts for at most this fraction of the backlog limit. Fewer connections than
+/// this are never refused, because their own links may be what limits the rate.
+const MIN_CONNECTION_COUNT: f64 = 4.0;
+/// A connection with nothing queued is admitted up to this multiple of the backlog limit, so that
+/// clients with deep pipelines cannot exclude it.
+const IDLE_CONNECTION_FACTOR: f64 = 1.5;
+const RATE_WINDOW: Duration = Duration::from_millis(250);
+const INITIAL_RATE: f64 = 12.5e6;
+/// For this long after a refusal, no connection may queue more than its share.
+const CONTENTION_PERIOD: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+struct Queue {
+    request_count: usize,
+    advanced_at: Duration,
+}
+
+/// Admission control for the body requests of all connections of one server. It keeps a few
+/// bodies in transfer at a high rate each, instead of many at a low rate.
+#[derive(Debug)]
+pub struct UploadScheduler {
+    queues: BTreeMap<PeerId, Queue>,
+    mean_reply_length: f64,
+    bytes_per_second: f64,
+    window_start: Duration,
+    window_bytes: usize,
+    refused_at: Option<Duration>,
+}
+
+impl Default for UploadScheduler {
+    fn default() -> Self {
+        Self {
+            queues: BTreeMap::new(),
+            mean_reply_length: 256e3,
+            bytes_per_second: INITIAL_RATE,
+            window_start: Duration::ZERO,
+            window_bytes: 0,
+            refused_at: None,
+        }
+    }
+}
+
+impl UploadScheduler {
+    /// Whether to queue a body request of `peer`. If so, call [`UploadScheduler::finish`] once it
+    /// is sent, cancelled or not found.
+    pub fn try_admit(&mut self, now: Duration, peer: PeerId) -> bool {
+        let backlog_bytes = self.bytes_per_second * MAX_BACKLOG.as_secs_f64();
+        let share = (backlog_bytes / MIN_CONNECTION_COUNT / self.mean_reply_length).max(1.0);
+        // A receiver far below its share of the rate is slow by itself, and loads no uplink.
+        let slow_seconds = (16.0 * self.mean_reply_length / self.bytes_per_second).clamp(1.0, 10.0);
+        let backlog: f64 = (self.queues.values())
+            .filter(|queue| now.saturating_sub(queue.advanced_at).as_secs_f64() < slow_seconds)
+            .map(|queue| (queue.request_count as f64).min(share))
+            .sum();
+        let limit = share * MIN_CONNECTION_COUNT;
+        let is_contended = self.refused_at.is_some_and(|time| now < time + CONTENTION_PERIOD);
+        let own_count = self.queues.get(&peer).map_or(0, |queue| queue.request_count);
+        if backlog >= if own_count == 0 { limit * IDLE_CONNECTION_FACTOR } else { limit } {
+            self.refused_at = Some(now);
+            return false;
+        }
+        if is_contended && own_count as f64 > share {
+            return false;
+        }
+        let queue = self.queues.entry(peer).or_insert(Queue { request_count: 0, advanced_at: now });
+        queue.request_count += 1;
+        true
+    }
+
+    /// Records that `length` payload bytes left for any peer.
+    pub fn record_sent(&mut self, now: Duration, length: usize) {
+        let elapsed = now.saturating_sub(self.window_start);
+        if elapsed >= RATE_WINDOW {
+            let sample = self.window_bytes as f64 / elapsed.as_secs_f64();
+            // A low sample bounds the uplink only if there was more demand.
+            let had_refusal = self.refused_at.is_some_and(|time| time >= self.window_start);
+            let decay = if had_refusal { 0.8 } else { 1.0 };
+            self.bytes_per_second = sample.max(self.bytes_per_second * decay).max(1.0);
+            (self.window_start, self.window_bytes) = (now, 0);
+        }
+        self.window_bytes += length;
+    }
+
+    /// Ends an admitted request. `reply_length` is present if a payload was sent in full.
+    pub fn finish(&mut self, now: Duration, peer: PeerId, reply_length: Option<usize>) {
+        let Some(queue) = self.queues.get_mut(&peer) else { return };
+        queue.request_count -= 1;
+        if let Some(length) = reply_length {
+            queue.advanced_at = now;
+            self.mean_reply_length += (length.max(1) as f64 - self.mean_reply_length) / 16.0;
+        }
+        if queue.request_count == 0 {
+            self.queues.remove(&peer);
+        }
+    }
+
+    /// Forgets the requests of a closed connection.
+    pub fn remove(&mut self, peer: PeerId) {
+        self.queues.remove(&peer);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count_admitted(scheduler: &mut UploadScheduler, seconds: u64, peer: u64) -> usize {
+        let now = Duration::from_secs(seconds);
+        (0..100).filter(|_| scheduler.try_admit(now, PeerId(peer))).count()
+    }
+
+    #[test]
+    fn few_connections_are_never_refused() {
+        let mut scheduler = UploadScheduler::default();
+        for peer in 0..3 {
+            assert_eq!(count_admitted(&mut scheduler, 0, peer), 100);
+        }
+    }
+
+    #[test]
+    fn long_backlog_refuses_until_requests_finish() {
+        let mut scheduler = UploadScheduler::default();
+        let counts: Vec<_> = (0..50).map(|peer| count_admitted(&mut scheduler, 0, peer)).collect();
+        assert_eq!((counts[4], counts[49]), (1, 0));
+        scheduler.remove(PeerId(0));
+        assert!(scheduler.try_admit(Duration::ZERO, PeerId(49)));
+    }
+
+    #[test]
+    fn receivers_that_never_read_do_not_exclude_others() {
+        let mut scheduler = UploadScheduler::default();
+        for peer in 0..50 {
+            count_admitted(&mut scheduler, 0, peer);
+        }
+        assert_eq!(count_admitted(&mut scheduler, 2, 50), 100);
+    }
+}
