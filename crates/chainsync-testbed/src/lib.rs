@@ -1,1 +1,6 @@
 //! Chain generator, scripted peers and scenario runner for chainsync.
+
+pub mod behavior;
+pub mod chain;
+pub mod peer;
+pub mod shaping;

@@ -1,0 +1,100 @@
+//! The output of the `flood` behavior.
+//!
+//! A node closes a connection at the first malformed byte, so one mixed stream would test little.
+//! Successive connections therefore use different attacks.
+
+use chainsync_core::RequestId;
+use chainsync_core::wire::{
+    BlockReference, MAX_HAVE_RANGES, MAX_HEADER_COUNT, MAX_PIPELINED_REQUESTS, Message,
+};
+
+use super::output::{Content, Output, Payload};
+use super::view::View;
+use crate::chain::random::derive_seed;
+
+const PING_BATCH_LENGTH: usize = 1024;
+const GARBAGE_LENGTH: usize = 64 * 1024;
+/// Well-formed outputs that [`Attack::Mixed`] sends before it turns to malformed ones.
+const MIXED_OUTPUT_COUNT: u64 = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Attack {
+    /// Unrequested bodies, headers, announcements, pings and requests in turn; then malformed data.
+    Mixed,
+    /// As many requests as the protocol allows, then pings. No reply is read.
+    UnreadRequests,
+    /// Unrequested bodies only.
+    Bodies,
+    /// Pings only, whose replies are not read.
+    Pings,
+    /// An oversized frame.
+    OversizedFrame,
+    /// Random bytes.
+    Garbage,
+}
+
+const ATTACKS: [Attack; 6] = [
+    Attack::Mixed,
+    Attack::UnreadRequests,
+    Attack::Bodies,
+    Attack::Pings,
+    Attack::OversizedFrame,
+    Attack::Garbage,
+];
+
+/// The endless output of one flooding connection.
+#[derive(Debug)]
+pub(super) struct Flood {
+    attack: Attack,
+    seed: u64,
+    output_count: u64,
+}
+
+impl Flood {
+    pub(super) fn new(seed: u64, session_index: u64) -> Self {
+        let attack = ATTACKS[(session_index % ATTACKS.len() as u64) as usize];
+        Self { attack, seed, output_count: 0 }
+    }
+
+    pub(super) fn create_output(&mut self, view: &View<'_>) -> Output {
+        let index = self.output_count;
+        self.output_count += 1;
+        let id = RequestId(index);
+        // Squaring favors the low heights that a syncing node already holds.
+        let fraction = (derive_seed(self.seed, index) % 1024) as f64 / 1024.0;
+        let height = (1 + (fraction.powi(2) * view.tip_height as f64) as u64).min(view.tip_height);
+        let headers = height..(height + u64::from(MAX_HEADER_COUNT)).min(view.tip_height + 1);
+        let create_payload = |content| Output::Payload(Payload::new(id, view.branch, content));
+        let max_request_count = MAX_PIPELINED_REQUESTS as u64;
+        match (self.attack, index % 6) {
+            (Attack::OversizedFrame, _) if index == 0 => Output::OversizedFrame,
+            (Attack::Mixed, _) if index == MIXED_OUTPUT_COUNT => Output::OversizedFrame,
+            (Attack::Mixed, _) if index > MIXED_OUTPUT_COUNT => Output::Garbage(GARBAGE_LENGTH),
+            (Attack::OversizedFrame | Attack::Garbage, _) => Output::Garbage(GARBAGE_LENGTH),
+            (Attack::UnreadRequests, _) if index < max_request_count => {
+                Output::Message(create_request(view, id, height))
+            }
+            (Attack::UnreadRequests | Attack::Pings, _) | (Attack::Mixed, 0) => {
+                Output::Pings(PING_BATCH_LENGTH)
+            }
+            (Attack::Mixed, 1) => Output::Message(create_request(view, id, height)),
+            (Attack::Mixed, 2) => Output::Message(Message::Claim(view.create_claim())),
+            (Attack::Mixed, 3) => {
+                let heights = (height..).step_by(2).take(MAX_HAVE_RANGES);
+                Output::Message(Message::Have(heights.map(|height| height..=height).collect()))
+            }
+            (Attack::Mixed, 4) => create_payload(Content::Headers(headers)),
+            (Attack::Mixed | Attack::Bodies, _) => create_payload(Content::Bodies(height..=height)),
+        }
+    }
+}
+
+fn create_request(view: &View<'_>, id: RequestId, height: u64) -> Message {
+    let refer_to = |height| BlockReference::from(view.branch.get_id(height));
+    if id.0 % 4 == 3 {
+        let locator = vec![refer_to(height), refer_to(0)];
+        Message::GetHeaders { id, locator, stop: None, max_count: MAX_HEADER_COUNT }
+    } else {
+        Message::GetBodies { id, last: refer_to(height), count: 1 }
+    }
+}

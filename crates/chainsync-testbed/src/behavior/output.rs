@@ -1,0 +1,97 @@
+//! What a scripted peer sends, as descriptors that hold no body bytes.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use chainsync_core::RequestId;
+use chainsync_core::wire::{Message, PayloadKind};
+
+use crate::chain::Branch;
+
+/// The next thing to send on a connection.
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// A message.
+    Message(Message),
+    /// Headers or bodies.
+    Payload(Payload),
+    /// This many pings.
+    Pings(usize),
+    /// The start of a frame that is longer than the protocol allows.
+    OversizedFrame,
+    /// This many random bytes.
+    Garbage(usize),
+}
+
+/// The blocks in a payload.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Content {
+    /// The headers at these heights; possibly none.
+    Headers(Range<u64>),
+    /// The bodies at these heights.
+    Bodies(RangeInclusive<u64>),
+}
+
+/// A header or body reply.
+#[derive(Clone, Debug)]
+pub struct Payload {
+    /// The request that it answers. A flooding peer invents it.
+    pub id: RequestId,
+    /// The chain that the blocks are on.
+    pub branch: Arc<Branch>,
+    /// The blocks.
+    pub content: Content,
+    /// The last byte of the body at this height is inverted.
+    pub corrupt_height: Option<u64>,
+    /// The peer disconnects after this many bytes of the payload.
+    pub truncated_length: Option<usize>,
+    /// The payload is sent at no more than this many bytes per second.
+    pub max_rate: Option<u64>,
+}
+
+impl Payload {
+    /// Describes a faithful reply.
+    pub fn new(id: RequestId, branch: &Arc<Branch>, content: Content) -> Self {
+        let branch = Arc::clone(branch);
+        Self { id, branch, content, corrupt_height: None, truncated_length: None, max_rate: None }
+    }
+
+    /// Whether it holds headers or bodies.
+    pub fn kind(&self) -> PayloadKind {
+        match self.content {
+            Content::Headers(_) => PayloadKind::Headers,
+            Content::Bodies(_) => PayloadKind::Bodies,
+        }
+    }
+
+    /// Returns the length that its frame announces.
+    pub fn compute_length(&self) -> usize {
+        match &self.content {
+            Content::Headers(heights) => {
+                let stride = self.branch.rules().protocol.capabilities().header_stride;
+                heights.end.saturating_sub(heights.start) as usize * stride
+            }
+            Content::Bodies(heights) => self.branch.sum_body_lengths(heights.clone()),
+        }
+    }
+
+    /// Appends the whole payload, including any corruption but ignoring truncation.
+    pub fn append_bytes(&self, output: &mut Vec<u8>) {
+        match &self.content {
+            Content::Headers(heights) => self.branch.append_headers(heights.clone(), output),
+            Content::Bodies(heights) => {
+                for height in heights.clone() {
+                    let start = output.len();
+                    output.resize(start + self.branch.get_body_length(height), 0);
+                    let body = &mut output[start..];
+                    self.branch.write_body(height, 0, body);
+                    if self.corrupt_height == Some(height)
+                        && let Some(byte) = body.last_mut()
+                    {
+                        *byte = !*byte;
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! The description of what one scripted peer does.
+
+use anyhow::ensure;
+use chainsync::units::{ByteRate, TimeSpan};
+use serde::{Deserialize, Serialize};
+
+use crate::chain::{HeaderFault, MAX_BLOCK_COUNT};
+
+/// A behavior and its keys. In TOML, the key `behavior` selects the variant. Under
+/// `#[serde(flatten)]` it rejects every key that the enclosing table does not know.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "behavior", rename_all = "kebab-case", deny_unknown_fields)]
+pub enum Behavior {
+    /// Serves the honest chain.
+    Honest {},
+    /// Claims more height and work than it can prove; serves honest data below the real tip.
+    FakeTip {
+        /// Default: twice the honest height.
+        claimed_height: Option<u64>,
+    },
+    /// Completes the handshake and answers pings, nothing else.
+    Silent {},
+    /// Serves headers and never answers a body request.
+    Stall {},
+    /// Sends each payload slowly.
+    Drip {
+        /// Rate of each connection.
+        #[serde(default = "get_default_drip_rate")]
+        drip_rate: ByteRate,
+    },
+    /// Never sends some bodies.
+    Withhold {
+        /// Fraction of heights.
+        #[serde(default = "get_default_probability")]
+        probability: f64,
+    },
+    /// Serves quickly, then delays the lowest requested height to just inside the node's timeout.
+    HoldHead {},
+    /// Advertises every block and denies having some.
+    NotFound {
+        /// Fraction of heights.
+        #[serde(default = "get_default_probability")]
+        probability: f64,
+    },
+    /// Sends well-framed bodies that do not match their header.
+    CorruptBody {
+        /// Fraction of heights.
+        #[serde(default = "get_default_probability")]
+        probability: f64,
+    },
+    /// Disconnects in the middle of a body.
+    Truncate {
+        /// Fraction of body replies.
+        #[serde(default = "get_default_probability")]
+        probability: f64,
+    },
+    /// Serves the honest chain, except for one invalid header and its descendants in that reply.
+    BadHeader {
+        /// Height of the invalid header. Default: half the honest height.
+        height: Option<u64>,
+        /// The rule that it breaks.
+        #[serde(default)]
+        fault: HeaderFault,
+    },
+    /// Serves a valid branch with less total work than the honest chain.
+    Fork {
+        /// Height of the last block that the branch shares with the honest chain.
+        fork_height: u64,
+        /// Length of the branch. It ends earlier if it would reach the honest chain's work.
+        fork_blocks: u64,
+        /// Whether it also claims twice the honest height and work.
+        #[serde(default)]
+        inflate_claim: bool,
+    },
+    /// Serves its own valid chain from genesis, at the least difficulty.
+    LowWork {
+        /// Length of that chain. Default: twice the honest height.
+        fork_blocks: Option<u64>,
+    },
+    /// Serves a branch with valid headers and roots whose first block fails execution.
+    InvalidBlock {
+        /// Height of the last block that the branch shares with the honest chain.
+        fork_height: u64,
+        /// Length of the branch.
+        fork_blocks: u64,
+    },
+    /// Sends unrequested and malformed data at full speed, requests data and never reads.
+    Flood {},
+}
+
+fn get_default_drip_rate() -> ByteRate {
+    ByteRate(20_000)
+}
+
+fn get_default_probability() -> f64 {
+    0.02
+}
+
+impl Behavior {
+    /// Whether the peer never misbehaves.
+    pub fn is_honest(&self) -> bool {
+        matches!(self, Self::Honest {})
+    }
+
+    /// Checks the keys against an honest chain of `blocks` blocks. An error names the key.
+    pub fn validate(&self, blocks: u64) -> anyhow::Result<()> {
+        let check_range = |key: &str, value: u64, min: u64, max: u64| {
+            ensure!((min..=max).contains(&value), "{key} is {value}; set it from {min} to {max}");
+            Ok(())
+        };
+        match *self {
+            Self::FakeTip { claimed_height: Some(height) } => {
+                check_range("claimed_height", height, blocks + 1, i64::MAX as u64)
+            }
+            Self::Drip { drip_rate } => {
+                ensure!(drip_rate.0 > 0, "drip_rate is {drip_rate}; set it to a positive rate");
+                Ok(())
+            }
+            Self::Withhold { probability }
+            | Self::NotFound { probability }
+            | Self::CorruptBody { probability }
+            | Self::Truncate { probability } => {
+                let is_valid = (0.0..=1.0).contains(&probability);
+                ensure!(is_valid, "probability is {probability}; set it from 0 to 1");
+                Ok(())
+            }
+            Self::BadHeader { height: Some(height), .. } => {
+                check_range("height", height, 1, blocks)
+            }
+            Self::Fork { fork_height, fork_blocks, .. }
+            | Self::InvalidBlock { fork_height, fork_blocks } => {
+                check_range("fork_height", fork_height, 0, blocks)?;
+                check_range("fork_blocks", fork_blocks, 1, MAX_BLOCK_COUNT)
+            }
+            Self::LowWork { fork_blocks: Some(count) } => {
+                check_range("fork_blocks", count, 1, MAX_BLOCK_COUNT)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// What one peer serves, and how. Times count from the start of the run.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Script {
+    /// Seeds the peer's own branch and its random choices. Distinct for each peer.
+    #[serde(default)]
+    pub seed: u64,
+    /// The behavior and its keys.
+    #[serde(flatten)]
+    pub behavior: Behavior,
+    /// Lowest height whose body the peer holds.
+    pub first_height: Option<u64>,
+    /// The peer's chain ends at this height.
+    pub last_height: Option<u64>,
+    /// The peer is honest before this time.
+    pub honest_until: Option<TimeSpan>,
+    /// The peer is unreachable before this time.
+    pub start_at: Option<TimeSpan>,
+}
+
+impl Script {
+    /// Describes a peer that has the whole chain and shows `behavior` from the start.
+    pub fn new(seed: u64, behavior: Behavior) -> Self {
+        Self {
+            seed,
+            behavior,
+            first_height: None,
+            last_height: None,
+            honest_until: None,
+            start_at: None,
+        }
+    }
+}

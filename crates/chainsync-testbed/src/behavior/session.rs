@@ -1,0 +1,268 @@
+//! The sans-IO state machine of one connection of a scripted peer.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chainsync_core::serve::{
+    is_valid_run_length, resolve_bodies, resolve_headers, resolve_skeleton,
+};
+use chainsync_core::wire::{BlockReference, Capabilities, Claim, Message};
+use chainsync_core::{BlockHash, RequestId};
+
+use super::flood::Flood;
+use super::hold_head::HoldState;
+use super::output::{Content, Output, Payload};
+use super::script::Behavior;
+use super::scripted_peer::ScriptedPeer;
+use crate::chain::random::{derive_fraction, derive_seed};
+
+/// The peer stops reading while this many requests wait.
+const MAX_QUEUE_LENGTH: usize = 4096;
+/// Chance that a request for headers that the peer only claims is ignored. Otherwise the reply is
+/// empty.
+const IGNORE_PROBABILITY: f64 = 0.75;
+
+#[derive(Debug)]
+struct Request {
+    id: RequestId,
+    /// The highest requested height of a body request, if the peer has that block.
+    body_height: Option<u64>,
+    message: Message,
+}
+
+/// One connection of a [`ScriptedPeer`]. Every `now` is the time since the start of the run.
+///
+/// The driver sends [`Session::get_claim`] in its handshake, and passes each message to
+/// [`Session::handle_message`] while [`Session::is_reading`]. Whenever its previous output is
+/// completely sent, it calls [`Session::poll_output`]. After `None`, it polls again on the next
+/// message, on a reorg and at [`Session::next_deadline`]. Pings are the driver's job.
+#[derive(Debug)]
+pub struct Session {
+    peer: Arc<ScriptedPeer>,
+    capabilities: Capabilities,
+    seed: u64,
+    draw_count: u64,
+    claim: Claim,
+    requests: VecDeque<Request>,
+    cancelled_ids: VecDeque<RequestId>,
+    hold_state: HoldState,
+    flood: Flood,
+}
+
+impl Session {
+    /// Starts a connection.
+    pub fn new(peer: &Arc<ScriptedPeer>, now: Duration) -> Self {
+        let session_index = peer.allocate_session_index();
+        let seed = derive_seed(derive_seed(peer.script().seed, 2), session_index);
+        Self {
+            peer: Arc::clone(peer),
+            capabilities: peer.tree().rules().protocol.capabilities(),
+            seed,
+            draw_count: 0,
+            claim: peer.create_claim(now),
+            requests: VecDeque::new(),
+            cancelled_ids: VecDeque::new(),
+            hold_state: HoldState::default(),
+            flood: Flood::new(seed, session_index),
+        }
+    }
+
+    /// Returns the claim that the other side was last told; at first, the one for the handshake.
+    pub fn get_claim(&self) -> Claim {
+        self.claim
+    }
+
+    /// Whether the peer reads from the connection after the handshake.
+    pub fn is_reading(&self, now: Duration) -> bool {
+        self.peer.get_behavior(now) != Behavior::Flood {}
+            && self.requests.len() + self.cancelled_ids.len() < MAX_QUEUE_LENGTH
+    }
+
+    /// Queues a request or applies a cancel. Ignores every other message.
+    pub fn handle_message(&mut self, now: Duration, message: Message) {
+        let (id, body_height) = match message {
+            Message::GetHeaders { id, .. } | Message::GetSkeleton { id, .. } => (id, None),
+            Message::GetBodies { id, last, count } => {
+                (id, self.find_bodies(now, last, count).map(|heights| *heights.end()))
+            }
+            Message::Cancel(id) => return self.handle_cancel(now, id),
+            _ => return,
+        };
+        self.requests.push_back(Request { id, body_height, message });
+    }
+
+    fn handle_cancel(&mut self, now: Duration, id: RequestId) {
+        self.hold_state.handle_cancel(&mut self.peer.timeout_estimate.lock(), now, id);
+        let ignores_cancels =
+            matches!(self.peer.get_behavior(now), Behavior::Silent {} | Behavior::Stall {});
+        if let Some(index) = self.requests.iter().position(|request| request.id == id)
+            && !ignores_cancels
+        {
+            self.requests.remove(index);
+            self.cancelled_ids.push_back(id);
+        }
+    }
+
+    /// Reports that the connection ended, which teaches a `hold-head` peer the node's timeout.
+    pub fn handle_close(&mut self, now: Duration) {
+        self.hold_state.handle_close(&mut self.peer.timeout_estimate.lock(), now);
+    }
+
+    /// Returns the next time at which output may appear without a new message.
+    pub fn next_deadline(&self, now: Duration) -> Option<Duration> {
+        self.hold_state.get_deadline().into_iter().chain(self.peer.find_next_change(now)).min()
+    }
+
+    /// Returns the next output. A returned reply has started, so a cancel no longer affects it.
+    pub fn poll_output(&mut self, now: Duration) -> Option<Output> {
+        let behavior = self.peer.get_behavior(now);
+        match behavior {
+            Behavior::Silent {} => {
+                self.requests.clear();
+                return None;
+            }
+            Behavior::Flood {} => return Some(self.flood.create_output(&self.peer.get_view(now))),
+            _ => {}
+        }
+        let claim = self.peer.create_claim(now);
+        if std::mem::replace(&mut self.claim, claim) != claim {
+            return Some(Output::Message(Message::Claim(claim)));
+        }
+        if let Some(id) = self.cancelled_ids.pop_front() {
+            return Some(Output::Message(Message::NotFound(id)));
+        }
+        loop {
+            if behavior == (Behavior::HoldHead {}) && self.is_front_held(now) {
+                return None;
+            }
+            let request = self.requests.pop_front()?;
+            if let Some(mut output) = self.answer_request(now, request.message) {
+                if let (Output::Payload(payload), Behavior::Drip { drip_rate }) =
+                    (&mut output, behavior)
+                {
+                    payload.max_rate = Some(drip_rate.0);
+                }
+                return Some(output);
+            }
+        }
+    }
+
+    fn is_front_held(&mut self, now: Duration) -> bool {
+        let Some(&Request { id, body_height: Some(height), .. }) = self.requests.front() else {
+            return false;
+        };
+        let mut heights = self.requests.iter().filter_map(|request| request.body_height);
+        let is_lowest = heights.all(|other| other >= height);
+        !self.hold_state.poll_release(&mut self.peer.timeout_estimate.lock(), now, id, is_lowest)
+    }
+
+    fn draw_fraction(&mut self) -> f64 {
+        self.draw_count += 1;
+        derive_fraction(self.seed, self.draw_count)
+    }
+
+    fn answer_request(&mut self, now: Duration, message: Message) -> Option<Output> {
+        match message {
+            Message::GetHeaders { id, locator, stop, max_count } => {
+                self.answer_headers(now, id, &locator, stop, max_count).map(Output::Payload)
+            }
+            Message::GetSkeleton { id, locator, stride } => {
+                Some(Output::Message(match self.peer.get_inflated_view(now) {
+                    Some(view) => resolve_skeleton(&view, id, &locator, stride),
+                    None => resolve_skeleton(&self.peer.get_view(now), id, &locator, stride),
+                }))
+            }
+            Message::GetBodies { id, last, count } => self.answer_bodies(now, id, last, count),
+            _ => None,
+        }
+    }
+
+    fn answer_headers(
+        &mut self,
+        now: Duration,
+        id: RequestId,
+        locator: &[BlockReference],
+        stop: Option<BlockHash>,
+        max_count: u32,
+    ) -> Option<Payload> {
+        let is_ignored = self.draw_fraction() < IGNORE_PROBABILITY;
+        let view = self.peer.get_view(now);
+        let mut heights = resolve_headers(&view, locator, stop, max_count);
+        if heights.is_empty()
+            && (locator.is_empty() || is_ignored && self.peer.get_inflated_view(now).is_some())
+        {
+            return None;
+        }
+        let mut branch = view.branch;
+        if let Behavior::BadHeader { height, .. } = self.peer.get_behavior(now)
+            && let Some(bad_branch) = self.peer.own_branch()
+            && heights.contains(&height.unwrap_or(self.peer.tree().plan().chain.blocks.div_ceil(2)))
+        {
+            branch = bad_branch;
+            heights.end = heights.end.min(branch.tip_height() + 1);
+        }
+        Some(Payload::new(id, branch, Content::Headers(heights)))
+    }
+
+    /// Returns the requested heights if the peer holds those bodies and one reply may carry them.
+    fn find_bodies(
+        &self,
+        now: Duration,
+        last: BlockReference,
+        count: u32,
+    ) -> Option<RangeInclusive<u64>> {
+        let view = self.peer.get_view(now);
+        resolve_bodies(&view, last, count).filter(|heights| {
+            *heights.start() >= view.first_body_height
+                && view.branch.find_last_body_height().is_none_or(|last| *heights.end() <= last)
+                && is_valid_run_length(count, view.branch.sum_body_lengths(heights.clone()))
+        })
+    }
+
+    fn answer_bodies(
+        &mut self,
+        now: Duration,
+        id: RequestId,
+        last: BlockReference,
+        count: u32,
+    ) -> Option<Output> {
+        let behavior = self.peer.get_behavior(now);
+        if behavior == (Behavior::Stall {}) {
+            return None;
+        }
+        let not_found = Output::Message(Message::NotFound(id));
+        let Some(heights) = self.find_bodies(now, last, count) else {
+            return self.capabilities.answers_every_request.then_some(not_found);
+        };
+        let branch = self.peer.get_view(now).branch;
+        let mut payload = Payload::new(id, branch, Content::Bodies(heights.clone()));
+        // The choice depends on the peer and the height only, so a retry meets the same fault.
+        let seed = derive_seed(self.peer.script().seed, 3);
+        let select_heights = |probability| {
+            heights.clone().filter(move |height| derive_fraction(seed, *height) < probability)
+        };
+        match behavior {
+            Behavior::Withhold { probability } if select_heights(probability).next().is_some() => {
+                return None;
+            }
+            Behavior::NotFound { probability } if select_heights(probability).next().is_some() => {
+                return Some(not_found);
+            }
+            Behavior::CorruptBody { probability } => {
+                payload.corrupt_height =
+                    select_heights(probability).find(|height| branch.get_body_length(*height) > 0);
+            }
+            Behavior::Truncate { probability } => {
+                let length = payload.compute_length();
+                if length > 0 && self.draw_fraction() < probability {
+                    let fraction = self.draw_fraction();
+                    payload.truncated_length = Some((fraction * length as f64) as usize);
+                }
+            }
+            _ => {}
+        }
+        Some(Output::Payload(payload))
+    }
+}

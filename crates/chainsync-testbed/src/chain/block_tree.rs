@@ -1,0 +1,187 @@
+//! The honest chain of a run over time, and the hostile branches that fork from it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use chainsync_core::wire::MAX_HEADER_COUNT;
+
+use super::branch::Branch;
+use super::description::{ChainPlan, DEFAULT_TIP_TIME, ProtocolKind};
+use super::generator::{Backend, SegmentRecipe, compute_duration, extend_branch};
+use super::lengths::{BodyLengths, NEAR_EMPTY_LENGTH};
+use super::native;
+use super::random::derive_seed;
+use super::rules::{HeaderFault, Rules};
+use super::segment::BodySeed;
+
+/// Separates the seeds of hostile branches from those of honest ones.
+const HOSTILE_SEED_INDEX: u64 = u64::MAX - 1;
+
+/// Every version of the honest chain. Equal plans give equal blocks in every process.
+///
+/// A version is named by its `reorg_count`, from 0 to the number of planned reorgs.
+#[derive(Debug)]
+pub struct BlockTree {
+    plan: ChainPlan,
+    backend: Backend,
+    lengths: BodyLengths,
+    honest_branches: Vec<Arc<Branch>>,
+}
+
+impl BlockTree {
+    /// Generates the honest branches of `plan`, or loads them from the cache.
+    pub fn open(plan: ChainPlan, backend: Backend) -> anyhow::Result<Self> {
+        let description = &plan.chain;
+        description.validate()?;
+        let rules = match description.protocol {
+            ProtocolKind::Native => native::create_rules(description)?,
+            ProtocolKind::Bitcoin | ProtocolKind::Litecoin => bail!("protocol is not available"),
+        };
+        let genesis = Arc::new(Branch::create_genesis(Arc::new(rules)));
+        let (lengths, final_height) =
+            (BodyLengths::new(description), description.compute_final_height());
+        let mut tree = Self { plan, backend, lengths, honest_branches: vec![genesis] };
+        let mut recipe = tree.create_recipe(derive_seed(tree.plan.seed, 0), 0, final_height);
+        recipe.base_timestamp = tree.find_start_time(final_height, false, "chain.blocks")?;
+        tree.honest_branches = vec![tree.build_branch(0, &recipe)?];
+        for (index, reorg) in tree.plan.reorgs.clone().into_iter().enumerate() {
+            let (tip_height, depth) = (tree.compute_tip_height(index, reorg.at.0), reorg.depth);
+            ensure!(depth < tip_height, "reorg depth is {depth}; lower it below {tip_height}");
+            let (base_height, reorg_count) = (tip_height - depth, index as u64 + 1);
+            let count = final_height + reorg_count - base_height;
+            let mut recipe = tree.create_recipe(derive_seed(tree.plan.seed, reorg_count), 0, count);
+            recipe.base_height = base_height;
+            recipe.base_timestamp = tree.get_timestamp(index, base_height);
+            let branch = tree.build_branch(index, &recipe)?;
+            tree.honest_branches.push(branch);
+        }
+        Ok(tree)
+    }
+
+    /// The plan that the tree was built from.
+    pub fn plan(&self) -> &ChainPlan {
+        &self.plan
+    }
+
+    /// The rules and wire protocol.
+    pub fn rules(&self) -> &Arc<Rules> {
+        self.honest_branches[0].rules()
+    }
+
+    /// Each version of the honest chain, by `reorg_count`, with all of its future growth.
+    pub fn honest_branches(&self) -> &[Arc<Branch>] {
+        &self.honest_branches
+    }
+
+    /// Returns the height of the honest tip at `elapsed` since the start of the run.
+    pub fn compute_tip_height(&self, reorg_count: usize, elapsed: Duration) -> u64 {
+        self.plan.chain.blocks + self.plan.chain.count_grown_blocks(elapsed) + reorg_count as u64
+    }
+
+    /// Returns the least `max_tip_age` under which the initial honest tip counts as recent until
+    /// the wall clock reads `end_unix_seconds`. Each older block is ten minutes older, or less in
+    /// a chain of more than 360,000 blocks.
+    pub fn compute_max_tip_age(&self, end_unix_seconds: u64) -> Duration {
+        let timestamp = self.get_timestamp(0, self.plan.chain.blocks);
+        Duration::from_secs(end_unix_seconds.saturating_sub(timestamp) + 1)
+    }
+
+    fn get_timestamp(&self, reorg_count: usize, height: u64) -> u64 {
+        let header = self.honest_branches[reorg_count].get_header(height);
+        self.rules().chain.parse_header(header).timestamp
+    }
+
+    /// Returns the base timestamp from which `count` blocks after genesis end at the tip time.
+    fn find_start_time(&self, count: u64, is_slow: bool, key: &str) -> anyhow::Result<u64> {
+        let tip_time = self.plan.chain.tip_time.unwrap_or(DEFAULT_TIP_TIME);
+        let start_time = tip_time.checked_sub(compute_duration(self.rules(), count, is_slow));
+        start_time.filter(|time| *time >= self.get_timestamp(0, 0)).with_context(|| {
+            format!("{count} blocks do not fit before tip_time = {tip_time}; lower {key}")
+        })
+    }
+
+    /// Describes `count` ordinary blocks on top of the initial honest chain at `base_height`.
+    fn create_recipe(&self, seed: u64, base_height: u64, count: u64) -> SegmentRecipe {
+        SegmentRecipe {
+            base_height,
+            count,
+            bodies: BodySeed { seed, invalid_height: None },
+            lengths: self.lengths,
+            base_timestamp: self.get_timestamp(0, base_height),
+            is_slow: false,
+            fault: None,
+        }
+    }
+
+    fn create_hostile_recipe(&self, peer_seed: u64, base_height: u64, count: u64) -> SegmentRecipe {
+        let seed = derive_seed(derive_seed(self.plan.seed, HOSTILE_SEED_INDEX), peer_seed);
+        self.create_recipe(seed, base_height, count)
+    }
+
+    fn build_branch(
+        &self,
+        reorg_count: usize,
+        recipe: &SegmentRecipe,
+    ) -> anyhow::Result<Arc<Branch>> {
+        extend_branch(&self.honest_branches[reorg_count], recipe, &self.backend).map(Arc::new)
+    }
+
+    /// Builds a valid branch of `count` blocks on top of `base_height`. If it is as long as the
+    /// honest chain, its difficulty falls where the rules allow that.
+    pub(crate) fn build_fork(
+        &self,
+        peer_seed: u64,
+        base_height: u64,
+        count: u64,
+    ) -> anyhow::Result<Arc<Branch>> {
+        let mut recipe = self.create_hostile_recipe(peer_seed, base_height, count);
+        recipe.is_slow = base_height + count >= self.plan.chain.blocks;
+        self.build_branch(0, &recipe)
+    }
+
+    /// Builds a branch of `count` blocks on top of `base_height` whose first fails execution.
+    pub(crate) fn build_invalid_branch(
+        &self,
+        peer_seed: u64,
+        base_height: u64,
+        count: u64,
+    ) -> anyhow::Result<Arc<Branch>> {
+        let mut recipe = self.create_hostile_recipe(peer_seed, base_height, count);
+        recipe.bodies.invalid_height = Some(base_height + 1);
+        self.build_branch(0, &recipe)
+    }
+
+    /// Builds a chain of `count` near-empty blocks at the least difficulty, with a recent tip.
+    pub(crate) fn build_low_work_chain(
+        &self,
+        peer_seed: u64,
+        count: u64,
+    ) -> anyhow::Result<Arc<Branch>> {
+        ensure!(
+            self.plan.chain.protocol == ProtocolKind::Native,
+            "behavior \"low-work\" needs chain.protocol = \"native\"; regtest difficulty is constant"
+        );
+        let mut recipe = self.create_hostile_recipe(peer_seed, 0, count);
+        recipe.lengths = BodyLengths::Fixed(NEAR_EMPTY_LENGTH);
+        recipe.base_timestamp = self.find_start_time(count, true, "fork_blocks")?;
+        recipe.is_slow = true;
+        self.build_branch(0, &recipe)
+    }
+
+    /// Builds a branch whose header at `height` has `fault`, with enough descendants to fill a
+    /// reply. They link to it, so that only the check of the broken rule finds it.
+    pub(crate) fn build_bad_header_branch(
+        &self,
+        peer_seed: u64,
+        height: u64,
+        fault: HeaderFault,
+    ) -> anyhow::Result<Arc<Branch>> {
+        let count =
+            (self.honest_branches[0].tip_height() + 1 - height).min(MAX_HEADER_COUNT.into());
+        let mut recipe = self.create_hostile_recipe(peer_seed, height - 1, count);
+        recipe.lengths = BodyLengths::Fixed(NEAR_EMPTY_LENGTH);
+        recipe.fault = Some(fault);
+        self.build_branch(0, &recipe)
+    }
+}

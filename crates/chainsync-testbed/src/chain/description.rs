@@ -1,0 +1,203 @@
+//! The parameters from which every block of a run is derived.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use chainsync::units::{ByteSize, TimeSpan};
+use serde::{Deserialize, Serialize};
+
+/// Default timestamp of the last honest block: 2025-01-01. It is constant so that a seed gives the
+/// same chain on every machine and day.
+pub const DEFAULT_TIP_TIME: u64 = 1_735_689_600;
+/// Most blocks in one branch. Heights in the index by hash have 32 bits.
+pub(crate) const MAX_BLOCK_COUNT: u64 = 200_000_000;
+/// Largest block without witness data that Bitcoin's weight limit admits.
+const MAX_BITCOIN_BODY_LENGTH: u64 = 1_000_000;
+const MAX_NATIVE_BODY_LENGTH: u64 = 1 << 30;
+
+/// The consensus rules and wire protocol.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum ProtocolKind {
+    /// The synthetic chain of `chainsync-native`.
+    #[default]
+    Native,
+    /// Bitcoin regtest.
+    Bitcoin,
+    /// Litecoin regtest.
+    Litecoin,
+}
+
+/// How body lengths vary with height.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Distribution {
+    /// Every body has `mean` bytes.
+    Fixed,
+    /// Lognormal with sigma 1, clamped at `max`, and scaled to `mean` after clamping.
+    Lognormal,
+    /// Rises linearly from near-empty to twice `mean`.
+    Ramp,
+    /// A run of empty bodies, then only bodies of `max` bytes; the split gives `mean`.
+    Step,
+}
+
+/// The lengths of bodies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BodySize {
+    /// How lengths vary.
+    pub distribution: Distribution,
+    /// Mean length.
+    pub mean: ByteSize,
+    /// The chain's limit. Default: `mean` for `fixed`, twice that for `ramp`, otherwise 8 times.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max: Option<ByteSize>,
+}
+
+/// The `[chain]` table of a scenario.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChainDescription {
+    /// Rules and wire protocol.
+    #[serde(default)]
+    pub protocol: ProtocolKind,
+    /// Height of the honest tip at the start.
+    pub blocks: u64,
+    /// The nodes' setting. It does not affect the blocks.
+    #[serde(default = "get_default_confirmation_depth")]
+    pub confirmation_depth: u64,
+    /// Time between new honest blocks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub block_interval: Option<TimeSpan>,
+    /// How long the honest chain grows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub growth_duration: Option<TimeSpan>,
+    /// Timestamp of the last honest block, in Unix seconds. Default: [`DEFAULT_TIP_TIME`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tip_time: Option<u64>,
+    /// Lengths of bodies.
+    pub body_size: BodySize,
+}
+
+fn get_default_confirmation_depth() -> u64 {
+    100
+}
+
+impl ChainDescription {
+    /// Describes a chain that does not grow.
+    pub fn new(protocol: ProtocolKind, blocks: u64, body_size: BodySize) -> Self {
+        Self {
+            protocol,
+            blocks,
+            confirmation_depth: get_default_confirmation_depth(),
+            block_interval: None,
+            growth_duration: None,
+            tip_time: None,
+            body_size,
+        }
+    }
+
+    fn get_protocol_body_limit(&self) -> u64 {
+        match self.protocol {
+            ProtocolKind::Native => MAX_NATIVE_BODY_LENGTH,
+            ProtocolKind::Bitcoin | ProtocolKind::Litecoin => MAX_BITCOIN_BODY_LENGTH,
+        }
+    }
+
+    /// Returns `body_size.max` or its default.
+    pub fn compute_max_body_length(&self) -> u64 {
+        let factor = match self.body_size.distribution {
+            Distribution::Fixed => 1,
+            Distribution::Ramp => 2,
+            Distribution::Lognormal | Distribution::Step => 8,
+        };
+        let default = self.body_size.mean.0.saturating_mul(factor);
+        self.body_size.max.map_or(default.min(self.get_protocol_body_limit()), |max| max.0)
+    }
+
+    /// Returns the number of blocks that the honest chain has gained after `elapsed`.
+    pub fn count_grown_blocks(&self, elapsed: Duration) -> u64 {
+        let (Some(interval), Some(duration)) = (self.block_interval, self.growth_duration) else {
+            return 0;
+        };
+        let count = elapsed.min(duration.0).as_nanos().checked_div(interval.0.as_nanos());
+        count.map_or(0, |count| u64::try_from(count).unwrap_or(u64::MAX))
+    }
+
+    /// Returns the time of the first new block after `elapsed`.
+    pub fn find_next_growth_time(&self, elapsed: Duration) -> Option<Duration> {
+        let count = u32::try_from(self.count_grown_blocks(elapsed) + 1).ok()?;
+        let time = self.block_interval?.0.checked_mul(count)?;
+        (time <= self.growth_duration?.0).then_some(time)
+    }
+
+    /// Returns the honest tip's height after all growth and before any reorg.
+    pub fn compute_final_height(&self) -> u64 {
+        self.blocks.saturating_add(self.count_grown_blocks(Duration::MAX))
+    }
+
+    /// Checks every value. An error names the key.
+    pub fn validate(&self) -> anyhow::Result<()> {
+        ensure!(self.blocks > 0, "chain.blocks is 0; set it to at least 1");
+        ensure!(
+            self.block_interval.is_some() == self.growth_duration.is_some(),
+            "only one of chain.block_interval and chain.growth_duration is set; set both or neither"
+        );
+        ensure!(
+            self.block_interval.is_none_or(|interval| !interval.0.is_zero()),
+            "chain.block_interval is 0s; set it to a positive duration"
+        );
+        let final_height = self.compute_final_height();
+        ensure!(
+            final_height <= MAX_BLOCK_COUNT,
+            "chain.blocks with growth is {final_height}; lower it to at most {MAX_BLOCK_COUNT}"
+        );
+        let (mean, max) = (self.body_size.mean, ByteSize(self.compute_max_body_length()));
+        let limit = ByteSize(self.get_protocol_body_limit());
+        ensure!(max <= limit, "chain.body_size.max is {max}; this protocol allows at most {limit}");
+        ensure!(mean <= max, "chain.body_size.mean is {mean}; lower it to at most max = {max}");
+        ensure!(
+            self.body_size.distribution != Distribution::Ramp || mean.0 * 2 <= max.0,
+            "chain.body_size.mean is {mean}, and a ramp rises to twice that, above max = {max}; \
+             lower mean or raise max"
+        );
+        Ok(())
+    }
+}
+
+/// A reorg of the honest chain. It replaces the top `depth` blocks at time `at` with `depth + 1`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Reorg {
+    /// Time since the start of the run. It selects the tip of a growing chain.
+    pub at: TimeSpan,
+    /// Number of replaced blocks.
+    pub depth: u64,
+}
+
+/// Everything that determines the honest chain of a run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChainPlan {
+    /// Seeds every body.
+    pub seed: u64,
+    /// The chain before any reorg.
+    pub chain: ChainDescription,
+    /// Reorgs in order of time. Each builds on the result of the one before it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub reorgs: Vec<Reorg>,
+}
+
+/// The form of a trust anchor.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum AnchorKind {
+    /// Only `min_chain_work`.
+    #[default]
+    MinWork,
+    /// One checkpoint.
+    Checkpoint,
+    /// A checkpoint every 2,000 blocks and one at the anchor height.
+    CheckpointList,
+}

@@ -1,0 +1,254 @@
+//! Mines segments: bodies are hashed in parallel, then headers are mined in order.
+
+use std::cell::RefCell;
+use std::ops::Range;
+
+use chainsync_core::{Ancestor, BlockHash};
+use chainsync_native::StateDigest;
+use indicatif::{ProgressBar, ProgressStyle};
+use rayon::prelude::*;
+
+use super::branch::Branch;
+use super::cache::Cache;
+use super::lengths::BodyLengths;
+use super::random::{derive_seed, fill_random};
+use super::rules::{BodyRecipe, BodySummary, HeaderDraft, HeaderFault, Rules};
+use super::segment::{BodySeed, BodySource, Column, Layout, Segment};
+
+/// Changes whenever equal inputs give a different segment.
+const FORMAT_VERSION: u32 = 1;
+/// Blocks whose summaries are in memory at once.
+const BATCH_LENGTH: usize = 16_384;
+/// Blocks at the start of a slow segment that are [`SLOW_FACTOR`] times further apart. That takes
+/// the native chain's difficulty to its minimum.
+const SLOW_BLOCK_COUNT: u64 = 64;
+const SLOW_FACTOR: u64 = 4;
+
+/// Where generated blocks are kept.
+#[derive(Clone, Debug)]
+pub enum Backend {
+    /// In memory-mapped files that processes and runs share.
+    Cache(Cache),
+    /// In memory.
+    Memory,
+    /// In memory, with real lengths but arbitrary roots and state digests. No body is derived, so
+    /// none passes verification. For the simulator.
+    MemoryWithoutBodies,
+}
+
+/// Determines a segment, given the branch that it extends.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SegmentRecipe {
+    /// Height of the parent of the first block.
+    pub(super) base_height: u64,
+    pub(super) count: u64,
+    pub(super) bodies: BodySeed,
+    pub(super) lengths: BodyLengths,
+    /// The timestamp from which spacing counts.
+    pub(super) base_timestamp: u64,
+    /// Whether the first blocks are spaced so that difficulty falls.
+    pub(super) is_slow: bool,
+    /// The fault of the first header.
+    pub(super) fault: Option<HeaderFault>,
+}
+
+/// Returns the seconds that `count` blocks take.
+pub(super) fn compute_duration(rules: &Rules, count: u64, is_slow: bool) -> u64 {
+    let slow_count = if is_slow { count.min(SLOW_BLOCK_COUNT) } else { 0 };
+    (count + slow_count * (SLOW_FACTOR - 1)) * rules.block_spacing
+}
+
+/// Returns the branch that has the blocks of `parent` through the base height, then the segment.
+pub(super) fn extend_branch(
+    parent: &Branch,
+    recipe: &SegmentRecipe,
+    backend: &Backend,
+) -> anyhow::Result<Branch> {
+    let layout = Layout::new(parent.rules(), recipe.count as usize);
+    let has_bodies = !matches!(backend, Backend::MemoryWithoutBodies);
+    let generator = Generator { parent, rules: parent.rules(), recipe, layout, has_bodies };
+    let storage = if let Backend::Cache(cache) = backend {
+        cache.load_entry(&generator.compute_key(), layout.compute_length(), |storage| {
+            generator.write_segment(storage, &create_progress_bar(recipe.count));
+        })?
+    } else {
+        let mut storage = vec![0; layout.compute_length()];
+        generator.write_segment(&mut storage, &ProgressBar::hidden());
+        storage.into()
+    };
+    let (first_height, bodies) = (recipe.base_height + 1, BodySource::Derived(recipe.bodies));
+    Ok(parent.attach_segment(Segment { first_height, layout, storage, bodies }))
+}
+
+/// The bar is drawn only on a terminal.
+fn create_progress_bar(count: u64) -> ProgressBar {
+    let template = "generating blocks {wide_bar} {human_pos}/{human_len}, {eta} left";
+    let style = ProgressStyle::with_template(template).expect("the template is valid");
+    ProgressBar::new(count).with_style(style)
+}
+
+/// The values that each block takes from its parent.
+struct Tip {
+    hash: BlockHash,
+    ancestors: Vec<Ancestor>,
+    total_body_bytes: u64,
+    total_work: u64,
+    state: StateDigest,
+}
+
+struct Generator<'a> {
+    parent: &'a Branch,
+    rules: &'a Rules,
+    recipe: &'a SegmentRecipe,
+    layout: Layout,
+    has_bodies: bool,
+}
+
+impl Generator<'_> {
+    /// Hashes every input. A sample block is included, so that a change to the body format or the
+    /// executor in another crate also invalidates the cache.
+    fn compute_key(&self) -> String {
+        let sample = self.recipe.bodies.create_recipe(1, 1000);
+        let summary = self.summarize_body(&sample, &mut Vec::new());
+        let base = self.parent.get_id(self.recipe.base_height);
+        let state = StateDigest::default().fold_block(&base.hash, summary.digest);
+        let (recipe, layout, spacing) = (self.recipe, self.layout, self.rules.block_spacing);
+        let text = format!("{:?}", (FORMAT_VERSION, recipe, layout, spacing, summary, state));
+        blake3::hash(text.as_bytes()).to_hex()[..32].to_owned()
+    }
+
+    fn create_body_recipe(&self, index: usize) -> BodyRecipe {
+        let SegmentRecipe { base_height, bodies, lengths, .. } = self.recipe;
+        let height = base_height + 1 + index as u64;
+        let length = lengths.compute_length(bodies.seed, height) as usize;
+        let mut recipe = bodies.create_recipe(height, length);
+        recipe.length = length.max(self.rules.builder.get_min_body_length(recipe.fails_execution));
+        recipe
+    }
+
+    fn derive_body<'a>(
+        &self,
+        recipe: &BodyRecipe,
+        header: &[u8],
+        buffer: &'a mut Vec<u8>,
+    ) -> &'a [u8] {
+        buffer.resize(buffer.len().max(recipe.length), 0);
+        self.rules.builder.write_body(recipe, header, 0, &mut buffer[..recipe.length]);
+        &buffer[..recipe.length]
+    }
+
+    fn summarize_body(&self, recipe: &BodyRecipe, buffer: &mut Vec<u8>) -> BodySummary {
+        let body = self.derive_body(recipe, self.rules.chain.genesis_header(), buffer);
+        self.rules.builder.summarize_body(body)
+    }
+
+    fn summarize_batch(&self, indexes: Range<usize>) -> Vec<(BodyRecipe, BodySummary)> {
+        if !self.has_bodies {
+            let invent_summary = |recipe: BodyRecipe| {
+                let mut summary = BodySummary { root: [0; 32], digest: recipe.seed };
+                fill_random(recipe.seed, 0, &mut summary.root);
+                (recipe, summary)
+            };
+            return indexes.map(|index| invent_summary(self.create_body_recipe(index))).collect();
+        }
+        map_with_buffer(indexes, |index, buffer| {
+            let recipe = self.create_body_recipe(index);
+            (recipe, self.summarize_body(&recipe, buffer))
+        })
+    }
+
+    fn read_base(&self) -> Tip {
+        let (parent, height, chain) = (self.parent, self.recipe.base_height, &self.rules.chain);
+        let context = (height + 1).saturating_sub(chain.context_depth().max(1) as u64)..=height;
+        let parse_ancestor = |height| chain.parse_header(parent.get_header(height)).into();
+        Tip {
+            hash: parent.get_hash(height),
+            ancestors: context.map(parse_ancestor).collect(),
+            total_body_bytes: parent.get_total_body_bytes(height),
+            total_work: parent.get_total_work(height).to(),
+            state: StateDigest(parent.get_state_digest(height)),
+        }
+    }
+
+    fn write_segment(&self, storage: &mut [u8], progress_bar: &ProgressBar) {
+        let (mut tip, count) = (self.read_base(), self.layout.count);
+        for start in (0..count).step_by(BATCH_LENGTH) {
+            let indexes = start..count.min(start + BATCH_LENGTH);
+            let batch = self.summarize_batch(indexes.clone());
+            for (index, (body, summary)) in indexes.clone().zip(&batch) {
+                self.write_block(storage, &mut tip, index, body, summary);
+            }
+            let context_depth = self.rules.chain.context_depth().max(1);
+            tip.ancestors.drain(..tip.ancestors.len().saturating_sub(context_depth));
+            self.write_checksums(storage, indexes);
+            progress_bar.inc(batch.len() as u64);
+        }
+        progress_bar.finish_and_clear();
+    }
+
+    fn write_block(
+        &self,
+        storage: &mut [u8],
+        tip: &mut Tip,
+        index: usize,
+        body: &BodyRecipe,
+        summary: &BodySummary,
+    ) {
+        let (chain, recipe) = (&self.rules.chain, self.recipe);
+        let duration = compute_duration(self.rules, index as u64 + 1, recipe.is_slow);
+        let mut draft = HeaderDraft {
+            body: *body,
+            root: summary.root,
+            parent: tip.hash,
+            ancestors: &tip.ancestors,
+            timestamp: recipe.base_timestamp + duration,
+            fault: recipe.fault.filter(|_| index == 0),
+        };
+        match draft.fault {
+            Some(HeaderFault::Link) => {
+                fill_random(derive_seed(body.seed, 2), 0, &mut draft.parent.0)
+            }
+            Some(HeaderFault::Timestamp) => draft.timestamp = 0,
+            _ => {}
+        }
+        let entry = &mut storage[self.layout.locate_entry(Column::Header, index)];
+        let header = &mut entry[..chain.header_length()];
+        tip.hash = self.rules.builder.mine_header(&draft, header);
+        let fields = chain.parse_header(header);
+        tip.ancestors.push(fields.into());
+        tip.total_body_bytes += body.length as u64;
+        tip.total_work += chain.compute_work(fields.difficulty).to::<u64>();
+        tip.state = tip.state.fold_block(&tip.hash, summary.digest);
+        self.layout.write_hash(storage, index, &tip.hash);
+        let mut write_entry = |column, entry: &[u8]| {
+            storage[self.layout.locate_entry(column, index)].copy_from_slice(entry);
+        };
+        write_entry(Column::TotalBodyBytes, &tip.total_body_bytes.to_le_bytes());
+        write_entry(Column::TotalWork, &tip.total_work.to_le_bytes());
+        write_entry(Column::StateDigest, &tip.state.0);
+    }
+
+    /// A checksum covers the header, so it needs a second pass over the bodies after mining.
+    fn write_checksums(&self, storage: &mut [u8], indexes: Range<usize>) {
+        let function = self.rules.builder.get_checksum_function();
+        let Some(compute_checksum) = function.filter(|_| self.has_bodies) else { return };
+        let checksums = map_with_buffer(indexes.clone(), |index, buffer| {
+            let entry = &storage[self.layout.locate_entry(Column::Header, index)];
+            let header = &entry[..self.rules.chain.header_length()];
+            compute_checksum(self.derive_body(&self.create_body_recipe(index), header, buffer))
+        });
+        let range = self.layout.locate_entries(Column::Checksum, indexes);
+        storage[range].copy_from_slice(checksums.as_flattened());
+    }
+}
+
+/// Maps `indexes` in parallel. Each thread keeps its buffer, since fresh pages cost more than
+/// hashing them.
+fn map_with_buffer<T: Send>(
+    indexes: Range<usize>,
+    function: impl Fn(usize, &mut Vec<u8>) -> T + Sync,
+) -> Vec<T> {
+    thread_local!(static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+    let apply = |index| BUFFER.with_borrow_mut(|buffer| function(index, buffer));
+    indexes.into_par_iter().map(apply).collect()
+}

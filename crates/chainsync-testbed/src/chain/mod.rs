@@ -1,0 +1,25 @@
+//! Synthetic chains: their description, generation and cache.
+//!
+//! Only headers and a few values per block are stored. Bodies are derived from the seed on demand.
+
+mod block_tree;
+mod branch;
+mod cache;
+mod description;
+mod generator;
+mod lengths;
+mod native;
+pub(crate) mod random;
+mod rules;
+mod segment;
+
+pub use block_tree::BlockTree;
+pub use branch::Branch;
+pub use cache::Cache;
+pub(crate) use description::MAX_BLOCK_COUNT;
+pub use description::{
+    AnchorKind, BodySize, ChainDescription, ChainPlan, DEFAULT_TIP_TIME, Distribution,
+    ProtocolKind, Reorg,
+};
+pub use generator::Backend;
+pub use rules::{BODY_ALIGNMENT, ChainSelector, HeaderFault, Rules};

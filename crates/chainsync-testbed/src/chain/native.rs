@@ -1,0 +1,111 @@
+//! Blocks of the native chain.
+
+use std::fmt;
+use std::sync::Arc;
+
+use chainsync_core::wire::{Codec, MAX_RUN_BYTES, PayloadKind};
+use chainsync_core::{BlockHash, Chain};
+use chainsync_native::{
+    ChainSpec, EXTRA_DATA_LENGTH, Header, NativeChain, NativeProtocol, TRANSACTION_LENGTH,
+    compute_body_root, digest_body, make_body_invalid, make_body_valid, meets_target,
+};
+use memmap2::MmapMut;
+
+use super::description::{ChainDescription, DEFAULT_TIP_TIME};
+use super::random::fill_random;
+use super::rules::{
+    BlockBuilder, BodyFrame, BodyRecipe, BodySummary, ChainSelector, HeaderDraft, HeaderFault,
+    Rules,
+};
+
+/// Longest spacing of timestamps. With it, a chain one block behind the tip is measurably older.
+const MAX_BLOCK_SPACING: u64 = 600;
+/// The time from genesis to the tip fits a chain this many times as long as the honest one.
+const LOW_WORK_LENGTH_FACTOR: u64 = 8;
+
+pub(super) fn create_rules(description: &ChainDescription) -> anyhow::Result<Rules> {
+    let block_spacing = (DEFAULT_TIP_TIME / LOW_WORK_LENGTH_FACTOR / description.blocks)
+        .clamp(1, MAX_BLOCK_SPACING);
+    let max_body_length = description.compute_max_body_length().max(TRANSACTION_LENGTH as u64);
+    let spec = ChainSpec {
+        genesis_timestamp: 1,
+        block_interval_ms: block_spacing * 1000,
+        max_body_length: max_body_length.try_into()?,
+        ..ChainSpec::default()
+    };
+    let selector = ChainSelector::SpecFile(spec.to_toml());
+    let chain = NativeChain::new(spec)?;
+    let placeholder = MmapMut::map_anon(chain.max_body_length().max(MAX_RUN_BYTES) + 1)?;
+    Ok(Rules {
+        protocol: Arc::new(NativeProtocol::new(&chain)),
+        chain: Arc::new(chain.clone()),
+        selector,
+        block_spacing,
+        builder: Box::new(NativeBuilder { chain, placeholder }),
+    })
+}
+
+struct NativeBuilder {
+    chain: NativeChain,
+    /// Stands for a payload, of which the codec reads only the length. Never touched, so it
+    /// occupies no memory.
+    placeholder: MmapMut,
+}
+
+impl fmt::Debug for NativeBuilder {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.chain.fmt(formatter)
+    }
+}
+
+impl BlockBuilder for NativeBuilder {
+    fn get_min_body_length(&self, fails_execution: bool) -> usize {
+        if fails_execution { TRANSACTION_LENGTH } else { 0 }
+    }
+
+    fn write_body(&self, recipe: &BodyRecipe, _header: &[u8], offset: usize, output: &mut [u8]) {
+        fill_random(recipe.seed, offset, output);
+        make_body_valid(output);
+        let last_end = recipe.length / TRANSACTION_LENGTH * TRANSACTION_LENGTH;
+        if recipe.fails_execution && (offset + 1..=offset + output.len()).contains(&last_end) {
+            make_body_invalid(output);
+        }
+    }
+
+    fn summarize_body(&self, body: &[u8]) -> BodySummary {
+        BodySummary { root: compute_body_root(body), digest: digest_body(body).unwrap_or(0) }
+    }
+
+    fn mine_header(&self, draft: &HeaderDraft<'_>, output: &mut [u8]) -> BlockHash {
+        let mut header = Header {
+            parent: draft.parent,
+            body_root: draft.root,
+            timestamp: draft.timestamp,
+            difficulty: self.chain.compute_next_difficulty(draft.body.height, draft.ancestors),
+            body_length: draft.body.length as u32,
+            extra_data: [0; EXTRA_DATA_LENGTH],
+            nonce: 0,
+        };
+        fill_random(!draft.body.seed, 0, &mut header.extra_data);
+        if draft.fault == Some(HeaderFault::Difficulty) {
+            header.difficulty -= 1;
+        }
+        let (difficulty, must_meet) = (header.difficulty, draft.fault != Some(HeaderFault::Pow));
+        let hash = header.search_nonce(|hash| meets_target(hash, difficulty) == must_meet);
+        output.copy_from_slice(&header.encode());
+        hash
+    }
+
+    fn get_checksum_function(&self) -> Option<fn(&[u8]) -> [u8; 4]> {
+        None
+    }
+
+    fn encode_body_prefix(&self, codec: &mut dyn Codec, frame: BodyFrame, output: &mut Vec<u8>) {
+        let payload = &self.placeholder[..frame.length];
+        codec.encode_payload_prefix(frame.id, PayloadKind::Bodies, payload, output);
+    }
+
+    fn get_oversized_length(&self) -> usize {
+        self.placeholder.len()
+    }
+}

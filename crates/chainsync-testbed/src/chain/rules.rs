@@ -1,0 +1,121 @@
+//! What the generator needs from a protocol family beyond [`Chain`] and [`Protocol`].
+
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use chainsync_core::wire::{Codec, Protocol};
+use chainsync_core::{Ancestor, BlockHash, Chain, RequestId};
+use serde::{Deserialize, Serialize};
+
+/// A part of a body starts at a multiple of this.
+pub const BODY_ALIGNMENT: usize = 256;
+
+/// The rule that an invalid header breaks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum HeaderFault {
+    /// The hash misses the target.
+    #[default]
+    Pow,
+    /// The parent hash is unknown.
+    Link,
+    /// The difficulty is not the required one, though the hash meets it.
+    Difficulty,
+    /// The timestamp is below the median of its ancestors.
+    Timestamp,
+}
+
+/// Determines the bytes of one body.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct BodyRecipe {
+    pub(super) seed: u64,
+    pub(super) height: u64,
+    pub(super) length: usize,
+    pub(super) fails_execution: bool,
+}
+
+/// What headers and the state digest need from a body.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct BodySummary {
+    pub(super) root: [u8; 32],
+    /// The executor's body digest; 0 if the body fails execution.
+    pub(super) digest: u64,
+}
+
+/// A header before mining.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct HeaderDraft<'a> {
+    pub(super) body: BodyRecipe,
+    pub(super) root: [u8; 32],
+    pub(super) parent: BlockHash,
+    /// Ends with the parent.
+    pub(super) ancestors: &'a [Ancestor],
+    pub(super) timestamp: u64,
+    pub(super) fault: Option<HeaderFault>,
+}
+
+/// Builds the blocks of one protocol family.
+pub(super) trait BlockBuilder: Debug + Send + Sync {
+    /// Least length of a valid body, or of one that fails execution.
+    fn get_min_body_length(&self, fails_execution: bool) -> usize;
+
+    /// Writes the part of a body at `offset`. The part starts at a multiple of
+    /// [`BODY_ALIGNMENT`], and ends at one or with the body.
+    fn write_body(&self, recipe: &BodyRecipe, header: &[u8], offset: usize, output: &mut [u8]);
+
+    /// Summarizes a body, ignoring any header in it.
+    fn summarize_body(&self, body: &[u8]) -> BodySummary;
+
+    /// Mines `draft` into `header` and returns its hash.
+    fn mine_header(&self, draft: &HeaderDraft<'_>, header: &mut [u8]) -> BlockHash;
+
+    /// Returns the function that computes a body's frame checksum, if the protocol has one.
+    fn get_checksum_function(&self) -> Option<fn(&[u8]) -> [u8; 4]>;
+
+    /// Encodes the bytes that precede a body, without reading it. The length is at most
+    /// [`BlockBuilder::get_oversized_length`].
+    fn encode_body_prefix(&self, codec: &mut dyn Codec, frame: BodyFrame, output: &mut Vec<u8>);
+
+    /// Returns a body length that the protocol's framing rejects.
+    fn get_oversized_length(&self) -> usize;
+}
+
+/// The framing of one body reply.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct BodyFrame {
+    pub(super) id: RequestId,
+    pub(super) length: usize,
+    pub(super) checksum: [u8; 4],
+}
+
+/// The rules, wire protocol and block builder of one chain.
+#[derive(Debug)]
+pub struct Rules {
+    /// The consensus rules.
+    pub chain: Arc<dyn Chain>,
+    /// The wire protocol.
+    pub protocol: Arc<dyn Protocol>,
+    /// How a node's config selects the chain.
+    pub selector: ChainSelector,
+    /// Seconds between honest timestamps.
+    pub(super) block_spacing: u64,
+    pub(super) builder: Box<dyn BlockBuilder>,
+}
+
+/// The source of the `chain` value in a node's config.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ChainSelector {
+    /// The name of a preset.
+    Preset(&'static str),
+    /// The text of a chain spec, whose path is the value.
+    SpecFile(String),
+}
+
+impl Rules {
+    /// Encodes the start of a body frame that is longer than the protocol allows.
+    pub fn encode_oversized_prefix(&self, codec: &mut dyn Codec, output: &mut Vec<u8>) {
+        let length = self.builder.get_oversized_length();
+        let frame = BodyFrame { id: RequestId(0), length, checksum: [0; 4] };
+        self.builder.encode_body_prefix(codec, frame, output);
+    }
+}
