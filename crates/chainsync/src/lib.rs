@@ -10,6 +10,8 @@ mod error;
 mod executor;
 mod handle;
 mod node;
+pub mod offline;
+mod socket_executor;
 mod status;
 pub mod toml_file;
 pub mod units;
@@ -24,5 +26,6 @@ pub use executor::{
 };
 pub use handle::{NodeHandle, StoredBody, StoredHeader};
 pub use node::Node;
+pub use socket_executor::SocketExecutor;
 pub use status::NodeStatus;
 pub use toml_file::read_toml_file;

@@ -1,7 +1,9 @@
 //! The JSON documents of the HTTP API. Hashes are in the chain's usual hex spelling.
 
-use chainsync_core::{Bottleneck, Counters, SyncState};
+use chainsync_core::{BlockId, Bottleneck, Chain, Counters, Status, SyncState};
 use serde::{Deserialize, Serialize};
+
+use crate::{NodeStatus, StoredHeader};
 
 /// The reply to `GET /status`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,4 +76,92 @@ pub struct HeaderDocument {
     pub header: String,
     /// False if a reorg may still replace the block.
     pub confirmed: bool,
+}
+
+/// The reply to `GET /unconfirmed`, and the data of a `tip` event.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnconfirmedDocument {
+    /// Blocks above this height are unconfirmed.
+    pub committed_height: u64,
+    /// Highest block that may be committed now.
+    pub commit_limit: u64,
+    /// Bodies are available up to this height.
+    pub downloaded_height: u64,
+    /// The last header of the most-work anchored chain.
+    pub tip: BlockReference,
+}
+
+/// The data of a `reorg` event.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReorgDocument {
+    /// Every unconfirmed block above this height must be discarded.
+    pub fork_height: u64,
+}
+
+/// The body of an error reply.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErrorDocument {
+    /// The cause.
+    pub error: String,
+}
+
+impl BlockReference {
+    pub(super) fn new(block: &BlockId, chain: &dyn Chain) -> Self {
+        Self { height: block.height, hash: chain.format_hash(&block.hash) }
+    }
+}
+
+impl StatusDocument {
+    pub(super) fn new(status: &NodeStatus, chain: &dyn Chain, eta_seconds: Option<u64>) -> Self {
+        let sync = &status.sync;
+        let invalid_blocks = sync.invalid_blocks.iter();
+        Self {
+            state: sync.state,
+            stall_reason: sync.stall_reason.as_ref().map(ToString::to_string),
+            stall_code: sync.stall_reason.as_ref().map(|reason| reason.code().to_owned()),
+            bottleneck: sync.bottleneck,
+            committed_height: sync.committed.height,
+            committed_hash: chain.format_hash(&sync.committed.hash),
+            commit_limit: sync.commit_limit,
+            executed_height: status.execution.executed_height,
+            state_digest: status.execution.state_digest.map(hex::encode),
+            downloaded_height: sync.downloaded_height,
+            header_height: sync.header_height,
+            first_body_height: sync.first_body_height,
+            buffered_bytes: status.buffered_bytes as u64,
+            peak_buffered_bytes: status.peak_buffered_bytes as u64,
+            memory_budget_bytes: status.memory_budget_bytes as u64,
+            download_bytes_per_second: sync.download_rate,
+            eta_seconds,
+            peer_count: sync.peer_count,
+            invalid_blocks: invalid_blocks.map(|block| BlockReference::new(block, chain)).collect(),
+            counters: sync.counters,
+        }
+    }
+}
+
+impl HeaderDocument {
+    pub(super) fn new(header: &StoredHeader, chain: &dyn Chain) -> Self {
+        let fields = chain.parse_header(&header.bytes);
+        Self {
+            height: header.id.height,
+            hash: chain.format_hash(&header.id.hash),
+            parent_hash: chain.format_hash(&fields.parent),
+            timestamp: fields.timestamp,
+            total_work: format!("{:#x}", header.total_work),
+            header: hex::encode(&header.bytes),
+            confirmed: header.is_committed,
+        }
+    }
+}
+
+impl UnconfirmedDocument {
+    pub(super) fn new(status: &Status, chain: &dyn Chain) -> Self {
+        Self {
+            committed_height: status.committed.height,
+            commit_limit: status.commit_limit,
+            downloaded_height: status.downloaded_height,
+            tip: BlockReference::new(&status.main_tip, chain),
+        }
+    }
 }

@@ -1,5 +1,15 @@
-//! The HTTP API.
+//! The HTTP API. `docs/api.md` lists the endpoints.
 
+mod blocks;
 mod documents;
+mod events;
+mod metrics;
+mod routes;
+mod server;
+mod state;
 
-pub use documents::{BlockReference, HeaderDocument, StatusDocument};
+pub use documents::{
+    BlockReference, ErrorDocument, HeaderDocument, ReorgDocument, StatusDocument,
+    UnconfirmedDocument,
+};
+pub use state::Api;

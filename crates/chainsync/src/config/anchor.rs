@@ -63,9 +63,16 @@ impl AnchorTable {
     /// Parses the hex values for `chain`.
     pub fn to_anchor(&self, chain: &dyn Chain) -> Result<Anchor, AnchorError> {
         let mut anchor = Anchor::default();
+        self.add_to(&mut anchor, chain)?;
+        Ok(anchor)
+    }
+
+    /// Adds this table's constraints to `anchor`.
+    pub(super) fn add_to(&self, anchor: &mut Anchor, chain: &dyn Chain) -> Result<(), AnchorError> {
         if let Some(value) = &self.min_chain_work {
-            anchor.min_chain_work =
+            let work =
                 parse_work(value).ok_or_else(|| AnchorError::Work { value: value.clone() })?;
+            anchor.min_chain_work = anchor.min_chain_work.max(work);
         }
         for &Checkpoint { height, hash: ref value } in &self.checkpoints {
             let hash = chain
@@ -75,7 +82,7 @@ impl AnchorTable {
                 return Err(AnchorError::Conflict { height });
             }
         }
-        Ok(anchor)
+        Ok(())
     }
 }
 

@@ -1,7 +1,40 @@
-//! The node's config file.
+//! The node's config file. `docs/configuration.md` lists the keys.
 
 mod anchor;
+mod chain;
+mod environment;
 mod file;
+mod settings;
 
 pub use anchor::{AnchorDocument, AnchorError, AnchorTable, Checkpoint};
+pub use chain::ChainDefinition;
 pub use file::{ConfigFile, DEFAULT_API_ADDRESS, LogFormat, PolicyTable};
+pub use settings::{Settings, normalize_address};
+
+use crate::NodeError;
+use crate::toml_file::TomlFileError;
+
+/// Why a config is unusable. Each message names the key and the fix.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each variant's message describes it and its fields")]
+pub enum ConfigError {
+    #[error(transparent)]
+    File(#[from] TomlFileError),
+    #[error("environment variable {name} is invalid: {cause}")]
+    Environment { name: String, cause: String },
+    #[error("{key} is missing; add a line such as {key} = {example:?} above the first [table]")]
+    MissingKey { key: &'static str, example: &'static str },
+    #[error("{key} is invalid: {cause}")]
+    InvalidValue { key: &'static str, cause: String },
+    #[error(transparent)]
+    Anchor(#[from] AnchorError),
+    #[error(transparent)]
+    Node(#[from] NodeError),
+}
+
+impl ConfigError {
+    fn invalid_value(key: &'static str, cause: impl ToString) -> Self {
+        Self::InvalidValue { key, cause: cause.to_string() }
+    }
+}

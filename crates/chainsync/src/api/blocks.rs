@@ -1,0 +1,58 @@
+//! The handlers that read headers and bodies from the store.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+
+use super::routes::ApiError;
+use super::{Api, HeaderDocument};
+use crate::{NodeHandle, ReadError};
+
+pub(super) async fn get_header<const COMMITTED_ONLY: bool>(
+    State(api): State<Api>,
+    Path(height): Path<String>,
+) -> Result<Json<HeaderDocument>, ApiError> {
+    let header = read_at_height(&api, &height, COMMITTED_ONLY, NodeHandle::read_header).await?;
+    Ok(Json(HeaderDocument::new(&header, &**api.node.chain())))
+}
+
+pub(super) async fn get_block<const COMMITTED_ONLY: bool>(
+    State(api): State<Api>,
+    Path(height): Path<String>,
+) -> Result<impl IntoResponse, ApiError> {
+    let body = read_at_height(&api, &height, COMMITTED_ONLY, NodeHandle::read_body).await?;
+    let headers = [
+        ("chainsync-block-hash", api.node.chain().format_hash(&body.header.id.hash)),
+        ("chainsync-confirmed", body.header.is_committed.to_string()),
+        // A body is chosen by its miner, so a browser must never interpret it.
+        ("x-content-type-options", "nosniff".to_owned()),
+    ];
+    Ok((headers, body.bytes))
+}
+
+async fn read_at_height<T: Send + 'static>(
+    api: &Api,
+    height_text: &str,
+    is_committed_only: bool,
+    read: fn(&NodeHandle, u64) -> Result<T, ReadError>,
+) -> Result<T, ApiError> {
+    let height: u64 = height_text.parse().map_err(|_| {
+        let message = format!("height {height_text:?} is not a non-negative decimal integer");
+        ApiError(StatusCode::BAD_REQUEST, message)
+    })?;
+    // Checked before the read: a block that is committed by now can no longer be replaced.
+    let committed_height = api.node.get_status().sync.committed.height;
+    if is_committed_only && height > committed_height {
+        let message = format!("height {height} is above the committed height {committed_height}");
+        return Err(ApiError(StatusCode::NOT_FOUND, message));
+    }
+    let node = api.node.clone();
+    let result = tokio::task::spawn_blocking(move || read(&node, height)).await;
+    result.map_err(|error| ApiError(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?.map_err(
+        |error| match error {
+            ReadError::NotFound { .. } => ApiError(StatusCode::NOT_FOUND, error.to_string()),
+            _ => ApiError(StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
+        },
+    )
+}

@@ -1,0 +1,144 @@
+//! `GET /metrics`. Every value is taken from one snapshot, and no label holds peer input.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use chainsync_core::{Bottleneck, PeerState, PeerStatus, SyncState};
+use prometheus::{GaugeVec, IntCounter, Opts, Registry, TextEncoder};
+use serde::Serialize;
+
+use super::Api;
+use super::routes::ApiError;
+use crate::NodeStatus;
+
+type Result<T, E = prometheus::Error> = std::result::Result<T, E>;
+
+pub(super) async fn get_metrics(State(api): State<Api>) -> Result<impl IntoResponse, ApiError> {
+    let text = render_metrics(&api)
+        .map_err(|error| ApiError(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?;
+    Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text))
+}
+
+fn render_metrics(api: &Api) -> Result<String> {
+    let metrics = Metrics(Registry::new_custom(Some("chainsync".into()), None)?);
+    let status = api.node.get_status();
+    metrics.add_states(&status)?;
+    metrics.add_heights(&status)?;
+    metrics.add_levels(&status)?;
+    metrics.add_counters(&status)?;
+    metrics.add_peers(&api.node.get_peers())?;
+    let eta_seconds = api.get_status().eta_seconds.map_or(f64::NAN, |seconds| seconds as f64);
+    metrics.add_gauge("eta_seconds", "Time to the commit limit; NaN if unknown.", eta_seconds)?;
+    metrics.add_gauge(
+        "config_last_reload_successful",
+        "0 if the last SIGHUP found an invalid config.",
+        api.is_config_current.load(Relaxed).into(),
+    )?;
+    let version = [(env!("CARGO_PKG_VERSION"), 1.0)];
+    metrics.add_family("build_info", "The release; always 1.", "version", version)?;
+    TextEncoder::new().encode_to_string(&metrics.0.gather())
+}
+
+struct Metrics(Registry);
+
+impl Metrics {
+    fn add_gauge(&self, name: &str, help: &str, value: f64) -> Result<()> {
+        let gauge = prometheus::Gauge::new(name, help)?;
+        gauge.set(value);
+        self.0.register(Box::new(gauge))
+    }
+
+    /// Labels are spelled as in the JSON documents.
+    fn add_family(
+        &self,
+        name: &str,
+        help: &str,
+        label_name: &str,
+        values: impl IntoIterator<Item = (impl Serialize, f64)>,
+    ) -> Result<()> {
+        let family = GaugeVec::new(Opts::new(name, help), &[label_name])?;
+        for (label, value) in values {
+            let label = serde_json::json!(label);
+            family.with_label_values(&[label.as_str().unwrap_or_default()]).set(value);
+        }
+        self.0.register(Box::new(family))
+    }
+
+    fn add_states(&self, NodeStatus { sync, .. }: &NodeStatus) -> Result<()> {
+        let states = [SyncState::Syncing, SyncState::Stalled, SyncState::Synced];
+        let states = states.map(|state| (state, (state == sync.state).into()));
+        self.add_family("state", "1 for the current state.", "state", states)?;
+        use Bottleneck::{Disk, Executor, Link, Memory, Peers};
+        let resources = [Bottleneck::None, Peers, Link, Memory, Disk, Executor];
+        let resources = resources.map(|resource| (resource, (resource == sync.bottleneck).into()));
+        self.add_family("bottleneck", "1 for what limits the sync rate.", "resource", resources)?;
+        let reasons = sync.stall_reason.iter().map(|reason| (reason.code(), 1.0));
+        self.add_family("stalled", "1 for the cause of a stall; otherwise absent.", "code", reasons)
+    }
+
+    fn add_heights(&self, NodeStatus { sync, execution, .. }: &NodeStatus) -> Result<()> {
+        [
+            ("committed_height", "Height of the last durable commit.", sync.committed.height),
+            ("executed_height", "Last block the executor accepted.", execution.executed_height),
+            ("durable_height", "Last block the executor persisted.", execution.durable_height),
+            ("downloaded_height", "End of the contiguous stored bodies.", sync.downloaded_height),
+            ("commit_limit_height", "Highest block that may be committed.", sync.commit_limit),
+            ("header_height", "Height of the most-work verified header.", sync.header_height),
+            ("first_body_height", "Lowest height whose body is kept.", sync.first_body_height),
+        ]
+        .into_iter()
+        .try_for_each(|(name, help, height)| self.add_gauge(name, help, height as f64))
+    }
+
+    fn add_levels(&self, status: &NodeStatus) -> Result<()> {
+        [
+            ("buffered_bytes", "Bytes of the memory budget in use.", status.buffered_bytes),
+            ("peak_buffered_bytes", "Maximum of buffered bytes.", status.peak_buffered_bytes),
+            ("memory_budget_bytes", "Limit of buffered bytes.", status.memory_budget_bytes),
+            ("cached_bytes", "Buffered bytes that wait for the executor.", status.cached_bytes),
+            ("invalid_blocks", "Blocks marked invalid.", status.sync.invalid_blocks.len()),
+        ]
+        .into_iter()
+        .try_for_each(|(name, help, value)| self.add_gauge(name, help, value as f64))
+    }
+
+    fn add_counters(&self, status: &NodeStatus) -> Result<()> {
+        let counters = &status.sync.counters;
+        for (name, help, value) in [
+            ("received_header_bytes", "Header bytes received.", counters.header_bytes),
+            ("received_body_bytes", "Body bytes received, with duplicates.", counters.body_bytes),
+            ("stored_bytes", "Bytes of distinct bodies written.", counters.stored_bytes),
+            ("executed_bytes", "Body bytes given to the executor.", status.executed_bytes),
+            ("read_back_bytes", "Body bytes read for the executor.", status.read_back_bytes),
+            ("served_bytes", "Header and body bytes sent to peers.", status.served_bytes),
+            ("duplicate_requests", "Requests for blocks in flight.", counters.duplicate_requests),
+            ("failed_requests", "Body requests without a valid reply.", counters.failed_requests),
+            ("busy_replies", "Requests of peers declined under load.", status.busy_replies),
+            ("repairs", "Corrupt stored records that were fetched again.", counters.repairs),
+            (
+                "storage_faults",
+                "Faults that made the node reopen its store.",
+                status.storage_faults,
+            ),
+            ("bans", "Peers banned.", counters.bans),
+            ("reorgs", "Replacements of unconfirmed blocks.", counters.reorgs),
+        ] {
+            let counter = IntCounter::new(format!("{name}_total"), help)?;
+            counter.inc_by(value);
+            self.0.register(Box::new(counter))?;
+        }
+        Ok(())
+    }
+
+    fn add_peers(&self, peers: &[PeerStatus]) -> Result<()> {
+        use PeerState::{Banned, Connected, Connecting, Disconnected, OwnAddress};
+        let count_peers = |state| peers.iter().filter(|peer| peer.state == state).count() as f64;
+        let counts = [Connecting, Connected, Disconnected, Banned, OwnAddress];
+        let counts = counts.map(|state| (state, count_peers(state)));
+        self.add_family("peers", "Configured addresses and inbound peers.", "state", counts)?;
+        let in_flight_bytes = peers.iter().map(|peer| peer.in_flight_bytes).sum::<u64>() as f64;
+        self.add_gauge("in_flight_bytes", "Bytes requested and not yet received.", in_flight_bytes)
+    }
+}

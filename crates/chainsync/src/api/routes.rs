@@ -1,0 +1,106 @@
+//! The route table, and the handlers that need no disk access.
+
+use std::net::SocketAddr;
+
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{delete, get};
+use axum::{Extension, Json, Router};
+use chainsync_core::{PeerStatus, SyncState};
+
+use super::blocks::{get_block, get_header};
+use super::events::stream_events;
+use super::metrics::get_metrics;
+use super::{Api, BlockReference, ErrorDocument, StatusDocument, UnconfirmedDocument};
+
+/// An error reply.
+#[derive(Debug)]
+pub(super) struct ApiError(pub(super) StatusCode, pub(super) String);
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        (self.0, Json(ErrorDocument { error: self.1 })).into_response()
+    }
+}
+
+pub(super) fn build_router(api: Api) -> Router {
+    Router::new()
+        .route("/status", get(get_status))
+        .route("/peers", get(get_peers))
+        .route("/metrics", get(get_metrics))
+        .route("/healthz", get(get_health))
+        .route("/readyz", get(get_readiness))
+        .route("/headers/{height}", get(get_header::<true>))
+        .route("/blocks/{height}", get(get_block::<true>))
+        .route("/unconfirmed", get(get_unconfirmed))
+        .route("/unconfirmed/headers/{height}", get(get_header::<false>))
+        .route("/unconfirmed/blocks/{height}", get(get_block::<false>))
+        .route("/unconfirmed/events", get(stream_events))
+        .route("/invalid-blocks", delete(clear_invalid_blocks))
+        .fallback(async || ApiError(StatusCode::NOT_FOUND, "unknown path; try /status".into()))
+        .with_state(api)
+}
+
+async fn get_status(State(api): State<Api>) -> Json<StatusDocument> {
+    Json(api.get_status())
+}
+
+async fn get_peers(State(api): State<Api>) -> Json<Vec<PeerStatus>> {
+    Json(api.node.get_peers())
+}
+
+async fn get_unconfirmed(State(api): State<Api>) -> Json<UnconfirmedDocument> {
+    Json(UnconfirmedDocument::new(&api.node.get_status().sync, &**api.node.chain()))
+}
+
+async fn get_health(State(api): State<Api>) -> (StatusCode, &'static str) {
+    match api.node.watch_status().has_changed() {
+        Ok(_) => (StatusCode::OK, "ok\n"),
+        Err(_) => (StatusCode::SERVICE_UNAVAILABLE, "stopped\n"),
+    }
+}
+
+async fn get_readiness(State(api): State<Api>) -> (StatusCode, &'static str) {
+    match api.node.get_status().sync.state {
+        SyncState::Synced => (StatusCode::OK, "synced\n"),
+        SyncState::Syncing => (StatusCode::SERVICE_UNAVAILABLE, "syncing\n"),
+        SyncState::Stalled => (StatusCode::SERVICE_UNAVAILABLE, "stalled\n"),
+    }
+}
+
+async fn clear_invalid_blocks(
+    State(api): State<Api>,
+    Extension(client_address): Extension<SocketAddr>,
+    headers: HeaderMap,
+) -> Result<Json<Vec<BlockReference>>, ApiError> {
+    authorize_change(client_address, &headers)?;
+    let marks = api.get_status().invalid_blocks;
+    api.node.clear_invalid_blocks();
+    tracing::info!(count = marks.len(), "clearing invalid marks");
+    Ok(Json(marks))
+}
+
+/// Admits only local programs. A cross-origin page cannot send `DELETE`, because its preflight is
+/// not answered. A page that rebinds its own name to loopback can, but a browser adds `Origin`.
+fn authorize_change(client_address: SocketAddr, headers: &HeaderMap) -> Result<(), ApiError> {
+    if client_address.ip().to_canonical().is_loopback() && !headers.contains_key(header::ORIGIN) {
+        return Ok(());
+    }
+    let message = "changes are accepted only over loopback and without an Origin header; run \
+                   `chainsync invalid-blocks clear` on the node's host";
+    Err(ApiError(StatusCode::FORBIDDEN, message.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_loopback_clients_may_change_state() {
+        let is_authorized =
+            |address: &str| authorize_change(address.parse().unwrap(), &HeaderMap::new()).is_ok();
+        assert!(["127.0.0.1:1", "[::1]:1", "[::ffff:127.0.0.1]:1"].into_iter().all(is_authorized));
+        assert!(!["192.0.2.1:1", "[2001:db8::1]:1"].into_iter().any(is_authorized));
+    }
+}

@@ -1,0 +1,92 @@
+//! Reports progress: a bar on a terminal, and otherwise a log line every few seconds.
+
+use std::time::{Duration, Instant};
+
+use chainsync::SyncState;
+use chainsync::api::StatusDocument;
+use indicatif::{ProgressBar, ProgressStyle};
+
+use super::format::{format_eta, format_rate, format_variant};
+
+const SYNCING_LOG_INTERVAL: Duration = Duration::from_secs(5);
+const STALLED_LOG_INTERVAL: Duration = Duration::from_secs(15);
+const SYNCED_LOG_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Creates a bar on standard error. It is hidden unless that is a terminal.
+pub(super) fn create_bar() -> ProgressBar {
+    let template = "{prefix:.bold} [{bar:20}] {human_pos}/{human_len} {wide_msg}";
+    let style = ProgressStyle::with_template(template).expect("the template is valid");
+    ProgressBar::new(0).with_style(style.progress_chars("=> "))
+}
+
+#[derive(Debug)]
+pub(super) struct ProgressReporter {
+    bar: ProgressBar,
+    /// The state and stall code at `logged_at`.
+    logged_state: (SyncState, Option<String>),
+    logged_at: Instant,
+}
+
+impl ProgressReporter {
+    pub(super) fn new(bar: ProgressBar) -> Self {
+        Self { bar, logged_state: (SyncState::Syncing, None), logged_at: Instant::now() }
+    }
+
+    pub(super) fn report_status(&mut self, status: &StatusDocument) {
+        self.draw_bar(status);
+        let state = (status.state, status.stall_code.clone());
+        let interval = match status.state {
+            SyncState::Syncing => SYNCING_LOG_INTERVAL,
+            SyncState::Stalled => STALLED_LOG_INTERVAL,
+            SyncState::Synced => SYNCED_LOG_INTERVAL,
+        };
+        let is_periodic = self.bar.is_hidden() || status.state == SyncState::Stalled;
+        if state != self.logged_state || is_periodic && self.logged_at.elapsed() >= interval {
+            log_status(status);
+            (self.logged_state, self.logged_at) = (state, Instant::now());
+        }
+    }
+
+    fn draw_bar(&self, status: &StatusDocument) {
+        let rate = format_rate(status.download_bytes_per_second);
+        let detail = match status.state {
+            SyncState::Stalled => status.stall_code.clone().unwrap_or_default(),
+            SyncState::Synced => format!("tip {}", status.header_height),
+            SyncState::Syncing if status.commit_limit <= status.committed_height => {
+                format!("{rate}, headers at {}", status.header_height)
+            }
+            SyncState::Syncing => format!("{rate}, ETA {}", format_eta(status.eta_seconds)),
+        };
+        let bottleneck = format_variant(status.bottleneck);
+        self.bar.update(|state| {
+            state.set_len(status.commit_limit.max(status.committed_height).max(1));
+            state.set_pos(status.committed_height);
+        });
+        self.bar.set_prefix(format_variant(status.state));
+        self.bar.set_message(format!("{detail}, {} peers, limit: {bottleneck}", status.peer_count));
+    }
+}
+
+fn log_status(status: &StatusDocument) {
+    let &StatusDocument { committed_height, commit_limit, header_height, peer_count, .. } = status;
+    match status.state {
+        SyncState::Syncing => tracing::info!(
+            committed_height,
+            commit_limit,
+            header_height,
+            rate = format_rate(status.download_bytes_per_second),
+            eta = format_eta(status.eta_seconds),
+            peer_count,
+            bottleneck = %format_variant(status.bottleneck),
+            "syncing"
+        ),
+        SyncState::Stalled => tracing::warn!(
+            code = status.stall_code,
+            committed_height,
+            peer_count,
+            "stalled: {}",
+            status.stall_reason.as_deref().unwrap_or_default()
+        ),
+        SyncState::Synced => tracing::info!(committed_height, header_height, peer_count, "synced"),
+    }
+}

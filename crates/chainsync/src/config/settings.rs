@@ -1,0 +1,193 @@
+//! Combines the config file, the environment and the defaults.
+
+use std::collections::HashSet;
+use std::ffi::OsString;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use chainsync_core::{Anchor, Config};
+
+use super::{
+    AnchorDocument, AnchorTable, ChainDefinition, ConfigError, ConfigFile, DEFAULT_API_ADDRESS,
+};
+use crate::{Node, read_toml_file};
+
+/// A config with its chain and anchor loaded.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The keys after overrides, with usable paths and normalized, distinct peer addresses.
+    pub file: ConfigFile,
+    /// What the `chain` key names.
+    pub definition: ChainDefinition,
+    /// The union of `[anchor]` and `anchor_file`, or without both, the shipped anchor.
+    pub anchor: Anchor,
+    /// The environment variables that replaced a key.
+    pub override_names: Vec<String>,
+}
+
+impl Settings {
+    /// Reads the config at `path` and applies `variables`, usually [`std::env::vars_os`].
+    pub fn load(
+        path: &Path,
+        variables: impl IntoIterator<Item = (OsString, OsString)>,
+    ) -> Result<Self, ConfigError> {
+        let mut file: ConfigFile = read_toml_file(path)?;
+        resolve_paths(&mut file, path.parent().unwrap_or(Path::new("")));
+        let override_names = file.apply_environment(variables)?;
+        Ok(Self { override_names, ..Self::from_file(file)? })
+    }
+
+    /// Checks `file`, whose paths are relative to the working directory.
+    pub fn from_file(mut file: ConfigFile) -> Result<Self, ConfigError> {
+        check_values(&file)?;
+        file.peers = normalize_peers(&file.peers)?;
+        let definition = ChainDefinition::load(&file.chain)?;
+        let anchor = load_anchor(&file, &definition)?;
+        Ok(Self { file, definition, anchor, override_names: Vec::new() })
+    }
+
+    /// Where the HTTP API listens.
+    pub fn api_address(&self) -> SocketAddr {
+        self.file.api_address.unwrap_or(DEFAULT_API_ADDRESS)
+    }
+
+    /// The limit on buffered bytes.
+    pub fn memory_budget(&self) -> usize {
+        let to_usize = |bytes| usize::try_from(bytes).unwrap_or(usize::MAX);
+        self.file.memory_budget.map_or(Node::DEFAULT_MEMORY_BUDGET, |size| to_usize(size.0))
+    }
+
+    /// The DNS seeds to resolve, which are none if the config lists peers.
+    pub fn dns_seeds(&self) -> &[String] {
+        if self.file.peers.is_empty() { &self.definition.dns_seeds } else { &[] }
+    }
+
+    /// Describes the node that dials `addresses`, and validates it.
+    pub fn build_node(&self, addresses: Vec<String>) -> Result<Node, ConfigError> {
+        let file = &self.file;
+        let defaults = Config::new(self.anchor.clone(), addresses);
+        let config = Config {
+            confirmation_depth: file.confirmation_depth.unwrap_or(defaults.confirmation_depth),
+            max_tip_age: file.max_tip_age.map_or(defaults.max_tip_age, |span| span.0),
+            max_peers: file.max_peers.unwrap_or(defaults.max_peers),
+            max_inbound_peers: file.max_inbound_peers.unwrap_or(defaults.max_inbound_peers),
+            staging_quota: file.staging_quota.map_or(defaults.staging_quota, |size| size.0),
+            retain_blocks: file.retain_blocks,
+            policy: file.policy.scheduling,
+            ..defaults
+        };
+        let ChainDefinition { chain, protocol, .. } = self.definition.clone();
+        let node = Node::new(chain, protocol, &file.data_directory, config)
+            .memory_budget(self.memory_budget())
+            .listen_address(file.listen_address)
+            .upload_limit(file.upload_rate.map(|rate| rate.0))
+            .buffered_writes(file.policy.buffered_writes);
+        node.validate()?;
+        Ok(node)
+    }
+}
+
+fn resolve_paths(file: &mut ConfigFile, directory: &Path) {
+    let paths =
+        [Some(&mut file.data_directory), file.anchor_file.as_mut(), file.executor_socket.as_mut()];
+    for path in paths.into_iter().flatten() {
+        if !path.as_os_str().is_empty() && !path.starts_with("~") {
+            *path = directory.join(&path);
+        }
+    }
+    let chain = file.chain.trim();
+    if !chain.is_empty() && ChainDefinition::find_preset(chain).is_none() {
+        file.chain = directory.join(chain).to_string_lossy().into_owned();
+    }
+}
+
+fn check_values(file: &ConfigFile) -> Result<(), ConfigError> {
+    if file.chain.trim().is_empty() {
+        return Err(ConfigError::MissingKey { key: "chain", example: "bitcoin" });
+    }
+    if file.data_directory == PathBuf::new() {
+        return Err(ConfigError::MissingKey { key: "data_directory", example: "data" });
+    }
+    let has_socket = file.executor_socket.is_some();
+    let is_api_conflict = file.listen_address.is_some_and(|listen_address| {
+        let api_address = file.api_address.unwrap_or(DEFAULT_API_ADDRESS);
+        let ips = [listen_address.ip(), api_address.ip()];
+        let ips_overlap = ips[0] == ips[1] || ips.iter().any(|ip| ip.is_unspecified());
+        ips_overlap && listen_address.port() == api_address.port() && api_address.port() != 0
+    });
+    let faults = [
+        ("data_directory", file.data_directory.starts_with("~"), "~ is not expanded; spell it out"),
+        ("max_peers", file.max_peers == Some(0), "0 allows no peer; set it to at least 1"),
+        (
+            "max_tip_age",
+            file.max_tip_age.is_some_and(|span| span.0.is_zero()),
+            "no tip is newer than 0s; set it to several block intervals",
+        ),
+        (
+            "upload_rate",
+            file.upload_rate.is_some_and(|rate| rate.0 == 0),
+            "0B/s serves nothing; raise it, or remove listen_address to serve nobody",
+        ),
+        (
+            "execution_rate",
+            has_socket && file.execution_rate.is_some(),
+            "it throttles only the built-in executor; remove it or executor_socket",
+        ),
+        ("listen_address", is_api_conflict, "api_address has the same port; change one of them"),
+    ];
+    match faults.into_iter().find(|(_, is_present, _)| *is_present) {
+        Some((key, _, cause)) => Err(ConfigError::invalid_value(key, cause)),
+        None => Ok(()),
+    }
+}
+
+/// Checks the form `host:port` without resolving it, and returns the one spelling of the address.
+pub fn normalize_address(text: &str) -> Result<String, String> {
+    let address = text.trim().to_lowercase();
+    let is_host_character = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+    let normalized = match address.parse::<SocketAddr>() {
+        Ok(address) => Some((address.to_string(), address.port())),
+        Err(_) => address
+            .split_once(':')
+            .filter(|(host, _)| !host.is_empty() && host.bytes().all(is_host_character))
+            .and_then(|(host, port)| Some((host, port.parse::<u16>().ok()?)))
+            .map(|(host, port)| (format!("{host}:{port}"), port)),
+    };
+    match normalized {
+        Some((address, 1..)) => Ok(address),
+        _ => Err(format!(
+            "{text:?} is not host:port, such as \"peer1.example:9333\" or \"[2001:db8::1]:9333\""
+        )),
+    }
+}
+
+/// Drops repeated addresses, because an address is a peer's identity.
+fn normalize_peers(peers: &[String]) -> Result<Vec<String>, ConfigError> {
+    let addresses: Result<Vec<_>, _> = peers.iter().map(|text| normalize_address(text)).collect();
+    let mut addresses = addresses.map_err(|cause| ConfigError::invalid_value("peers", cause))?;
+    let mut seen = HashSet::new();
+    addresses.retain(|address| seen.insert(address.clone()));
+    Ok(addresses)
+}
+
+fn load_anchor(file: &ConfigFile, definition: &ChainDefinition) -> Result<Anchor, ConfigError> {
+    let chain = &*definition.chain;
+    let document = file.anchor_file.as_deref().map(read_toml_file::<AnchorDocument>).transpose();
+    let document = document.map_err(|error| ConfigError::invalid_value("anchor_file", error))?;
+    let tables: Vec<&AnchorTable> =
+        file.anchor.iter().chain(document.as_ref().map(|document| &document.anchor)).collect();
+    if tables.is_empty() {
+        return Ok(definition.shipped_anchor.clone());
+    }
+    let mut anchor = Anchor::default();
+    for table in tables {
+        table.add_to(&mut anchor, chain)?;
+    }
+    let genesis_hash = chain.hash_header(chain.genesis_header());
+    if anchor.checkpoints.get(&0).is_some_and(|hash| *hash != genesis_hash) {
+        let expected = chain.format_hash(&genesis_hash);
+        let cause = format!("the hash at height 0 must be {expected}; is it another chain's?");
+        return Err(ConfigError::invalid_value("anchor.checkpoints", cause));
+    }
+    Ok(anchor)
+}

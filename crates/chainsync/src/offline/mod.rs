@@ -1,0 +1,42 @@
+//! Operations on a data directory that need no running node.
+
+mod context;
+mod export;
+mod import;
+mod verify;
+
+use std::io;
+use std::path::Path;
+
+use chainsync_core::{Chain, Recovered, StorageError};
+use chainsync_store::{Access, Genesis, OpenError, Options, Store};
+pub use export::export_anchor;
+pub use import::import_blocks;
+pub use verify::{Damage, Verification, VerificationReport};
+
+/// Why an operation on a data directory did not finish.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each variant's message describes it and its fields")]
+pub enum OfflineError {
+    #[error(transparent)]
+    Open(#[from] OpenError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("the node has committed no block, so it has no anchor to export; let it sync first")]
+    NothingCommitted,
+    #[error("the store already has headers up to height {height}; import into a new directory")]
+    NotEmpty { height: u64 },
+    #[error("the block at height {height} is invalid: {cause}")]
+    InvalidBlock { height: u64, cause: String },
+}
+
+fn open_store(
+    chain: &dyn Chain,
+    data_directory: &Path,
+    access: Access,
+) -> Result<(Store, Recovered), OpenError> {
+    Store::open(data_directory, &Genesis::from_chain(chain), &Options::with_access(access))
+}

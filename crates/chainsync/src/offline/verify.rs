@@ -1,0 +1,298 @@
+//! Re-checks a stopped node's store.
+//!
+//! One thread reads the header log in order and applies the rules that depend on ancestors.
+//! Workers take the rest from a short queue: hashing and proof of work, and reading and verifying
+//! bodies. Memory is one read buffer per worker, whatever the length of the chain.
+
+use std::collections::BTreeSet;
+use std::num::NonZero;
+use std::path::Path;
+use std::sync::Arc;
+
+use chainsync_core::{
+    Anchor, Chain, CommitState, HeaderRecord, HeaderRecords, LogId, Storage, StorageError, Work,
+};
+use chainsync_store::{Access, AlignedBuffer, BodyLocation, ReadPlan, Store};
+use crossbeam_channel::{Receiver, Sender};
+use parking_lot::Mutex;
+
+use super::context::{Context, check_work};
+use super::{OfflineError, open_store};
+
+const CHUNK_HEADER_COUNT: usize = 1024;
+const READ_LENGTH: usize = 2 << 20;
+/// Workers also wait for the disk, so even a small machine needs several to keep its queue full.
+const MIN_WORKER_COUNT: usize = 8;
+const MAX_WORKER_COUNT: usize = 16;
+const MAX_LISTED_DAMAGE: usize = 20;
+
+/// One failed check.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Damage {
+    /// Height of the header or body.
+    pub height: u64,
+    /// What is wrong with it.
+    pub cause: String,
+}
+
+/// The result of a [`Verification`], or its progress so far.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct VerificationReport {
+    /// Headers that were read and checked, genesis included.
+    pub header_count: u64,
+    /// Committed, unpruned bodies that were read and checked.
+    pub body_count: u64,
+    /// Their total length.
+    pub body_bytes: u64,
+    /// Number of failed checks.
+    pub damage_count: u64,
+    /// The 20 lowest of them.
+    pub damage: BTreeSet<Damage>,
+}
+
+/// A check of every stored header and every committed body. Keeps a node from starting.
+#[derive(Debug)]
+pub struct Verification<'a> {
+    chain: &'a dyn Chain,
+    anchor: &'a Anchor,
+    store: Store,
+    state: CommitState,
+    report: Mutex<VerificationReport>,
+}
+
+/// Consecutive stored headers.
+#[derive(Debug)]
+struct Chunk {
+    first_height: u64,
+    records: HeaderRecords,
+}
+
+#[derive(Debug)]
+enum Job {
+    Headers { chunk: Arc<Chunk>, parent_work: Option<Work> },
+    Bodies { chunk: Arc<Chunk>, indexes: Vec<usize>, plan: ReadPlan },
+}
+
+impl<'a> Verification<'a> {
+    /// Opens the store read-only. Fails while a node runs on it.
+    pub fn open(
+        chain: &'a dyn Chain,
+        anchor: &'a Anchor,
+        data_directory: &Path,
+    ) -> Result<Self, OfflineError> {
+        let (store, recovered) = open_store(chain, data_directory, Access::ReadOnly)?;
+        Ok(Self { chain, anchor, store, state: recovered.state, report: Mutex::default() })
+    }
+
+    /// The commit record that the store is checked against.
+    pub fn commit_state(&self) -> &CommitState {
+        &self.state
+    }
+
+    /// Returns the progress. Other threads may call it during [`Verification::run`].
+    pub fn get_report(&self) -> VerificationReport {
+        self.report.lock().clone()
+    }
+
+    /// Runs every check with read buffers of at most `memory_budget` bytes in total. A read error
+    /// counts as damage.
+    pub fn run(&self, memory_budget: usize) -> VerificationReport {
+        *self.report.lock() = VerificationReport::default();
+        let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let buffer_length = READ_LENGTH.max(self.chain.max_body_length());
+        let worker_count = core_count
+            .clamp(MIN_WORKER_COUNT, MAX_WORKER_COUNT)
+            .min((memory_budget / buffer_length).max(1));
+        let (sender, receiver) = crossbeam_channel::bounded(worker_count);
+        std::thread::scope(|scope| {
+            for receiver in vec![receiver; worker_count] {
+                scope.spawn(|| self.run_worker(receiver));
+            }
+            self.scan_headers(sender);
+        });
+        self.get_report()
+    }
+
+    fn record_damage(&self, height: u64, cause: impl ToString) {
+        let mut report = self.report.lock();
+        report.damage_count += 1;
+        report.damage.insert(Damage { height, cause: cause.to_string() });
+        if report.damage.len() > MAX_LISTED_DAMAGE {
+            report.damage.pop_last();
+        }
+    }
+
+    fn scan_headers(&self, jobs: Sender<Job>) {
+        let header_count = self.store.get_header_count();
+        let mut context = Context::default();
+        let mut is_anchored = self.state.committed.height == 0;
+        let (mut first_height, mut max_count) = (0, CHUNK_HEADER_COUNT);
+        while first_height < header_count {
+            let count = (header_count - first_height).min(max_count as u64) as usize;
+            match self.store.read_headers(LogId::MAIN, first_height, count) {
+                Ok(records) => {
+                    let parent_work = context.parent.map(|(_, work)| work);
+                    for (height, record) in (first_height..).zip(records.iter()) {
+                        if let Err(cause) = context.append_header(self.chain, height, record) {
+                            self.record_damage(height, cause);
+                        }
+                        is_anchored |= self.check_anchor(height, record);
+                    }
+                    let chunk = Arc::new(Chunk { first_height, records });
+                    let body_jobs = self.plan_bodies(&chunk);
+                    for job in [Job::Headers { chunk, parent_work }].into_iter().chain(body_jobs) {
+                        jobs.send(job).expect("a worker ends early only by a panic");
+                    }
+                    first_height += count as u64;
+                    max_count = (2 * max_count).min(CHUNK_HEADER_COUNT);
+                }
+                // Narrows the read until it holds only the unreadable record.
+                Err(_) if count > 1 => max_count = count / 2,
+                Err(error) => {
+                    let cause = match error {
+                        StorageError::Corrupt { .. } => "the header fails its checksum".to_owned(),
+                        StorageError::Io(error) => format!("cannot read the header: {error}"),
+                    };
+                    self.record_damage(first_height, cause);
+                    context = Context::default();
+                    first_height += 1;
+                }
+            }
+        }
+        if !is_anchored {
+            let cause = "the stored headers reach neither a checkpoint at or above this committed \
+                         block nor min_chain_work; the store is on another chain or predates the \
+                         anchor";
+            self.record_damage(self.state.committed.height, cause);
+        }
+    }
+
+    /// Compares a header with the commit record and the checkpoints. Returns whether it proves
+    /// that the committed block is anchored.
+    fn check_anchor(&self, height: u64, record: HeaderRecord<'_>) -> bool {
+        let committed = self.state.committed;
+        if height == committed.height && record.hash != committed.hash {
+            self.record_damage(height, "the header is not the one in the commit record");
+        }
+        match self.anchor.checkpoints.get(&height) {
+            Some(hash) if *hash == record.hash => height >= committed.height,
+            // Above the committed height the node replaces the branch by itself.
+            Some(hash) if height <= committed.height => {
+                let expected = self.chain.format_hash(hash);
+                self.record_damage(height, format!("the header contradicts checkpoint {expected}"));
+                false
+            }
+            Some(_) => false,
+            None => {
+                height >= committed.height && self.anchor.is_satisfied_by(height, record.total_work)
+            }
+        }
+    }
+
+    fn plan_bodies(&self, chunk: &Arc<Chunk>) -> Vec<Job> {
+        let heights = self.state.first_body_height..=self.state.committed.height;
+        let mut indexes = (0..chunk.records.len())
+            .filter(|index| heights.contains(&(chunk.first_height + *index as u64)))
+            .peekable();
+        let Some(first_index) = indexes.peek() else { return Vec::new() };
+        let locations = match self.store.locate_bodies(chunk.first_height, &chunk.records) {
+            Ok(locations) => locations,
+            Err(error) => {
+                let height = chunk.first_height + *first_index as u64;
+                self.record_damage(height, format!("cannot read the body index: {error}"));
+                return Vec::new();
+            }
+        };
+        let mut entries: Vec<(usize, BodyLocation)> = Vec::new();
+        for index in indexes {
+            match locations[index] {
+                Some(location) => entries.push((index, location)),
+                None => {
+                    self.record_damage(chunk.first_height + index as u64, "the body is missing")
+                }
+            }
+        }
+        let (mut remaining, mut jobs) = (&entries[..], Vec::new());
+        while !remaining.is_empty() {
+            let plan = ReadPlan::new(remaining.iter().map(|(_, location)| *location), READ_LENGTH);
+            let planned;
+            (planned, remaining) = remaining.split_at(plan.get_body_ranges().len());
+            let indexes = planned.iter().map(|(index, _)| *index).collect();
+            jobs.push(Job::Bodies { chunk: chunk.clone(), indexes, plan });
+        }
+        jobs
+    }
+
+    fn run_worker(&self, jobs: Receiver<Job>) {
+        let mut buffer = AlignedBuffer::new(READ_LENGTH);
+        for job in jobs {
+            match job {
+                Job::Headers { chunk, parent_work } => self.check_headers(&chunk, parent_work),
+                Job::Bodies { chunk, indexes, plan } => {
+                    if buffer.len() < plan.get_buffer_length() {
+                        drop(buffer);
+                        buffer = AlignedBuffer::new(plan.get_buffer_length());
+                    }
+                    self.check_bodies(&chunk, &indexes, &plan, &mut buffer);
+                }
+            }
+        }
+    }
+
+    fn check_headers(&self, chunk: &Chunk, mut parent_work: Option<Work>) {
+        for (height, record) in (chunk.first_height..).zip(chunk.records.iter()) {
+            if let Err(cause) = self.check_header(height, record, parent_work) {
+                self.record_damage(height, cause);
+            }
+            parent_work = Some(record.total_work);
+        }
+        self.report.lock().header_count += chunk.records.len() as u64;
+    }
+
+    fn check_header(
+        &self,
+        height: u64,
+        record: HeaderRecord<'_>,
+        parent_work: Option<Work>,
+    ) -> Result<(), String> {
+        if self.chain.hash_header(record.header) != record.hash {
+            return Err("the stored hash is not the header's".into());
+        }
+        let (work, parent_work) = if height > 0 {
+            (check_work(self.chain, record.header, &record.hash)?, parent_work)
+        } else if record.header == self.chain.genesis_header() {
+            let difficulty = self.chain.parse_header(record.header).difficulty;
+            (self.chain.compute_work(difficulty), Some(Work::ZERO))
+        } else {
+            return Err("the header is not the chain's genesis".into());
+        };
+        match parent_work.map(|parent_work| parent_work.saturating_add(work)) {
+            Some(expected) if expected != record.total_work => {
+                Err(format!("total work is {:#x}, expected {expected:#x}", record.total_work))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_bodies(&self, chunk: &Chunk, indexes: &[usize], plan: &ReadPlan, buffer: &mut [u8]) {
+        let read_result = self.store.read_bodies(plan, buffer);
+        let mut body_bytes = 0;
+        for (index, range) in indexes.iter().zip(plan.get_body_ranges()) {
+            let height = chunk.first_height + *index as u64;
+            let header = chunk.records.get(*index).header;
+            body_bytes += range.len() as u64;
+            let cause = match &read_result {
+                Ok(true) => match self.chain.verify_body(height, header, &buffer[range.clone()]) {
+                    Ok(()) => continue,
+                    Err(error) => format!("the body does not match its header: {error}"),
+                },
+                Ok(false) => "the body's segment file is missing or truncated".to_owned(),
+                Err(error) => format!("cannot read the body: {error}"),
+            };
+            self.record_damage(height, cause);
+        }
+        let mut report = self.report.lock();
+        report.body_count += indexes.len() as u64;
+        report.body_bytes += body_bytes;
+    }
+}

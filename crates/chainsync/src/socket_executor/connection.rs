@@ -1,0 +1,81 @@
+//! A non-blocking connection to the engine.
+
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use super::frame::{Reply, decode_reply};
+
+/// The kernel's default holds a fraction of a large body, so the two sides would take turns.
+const SEND_BUFFER_LENGTH: usize = 2 << 20;
+
+#[derive(Debug)]
+pub(super) struct Connection {
+    stream: UnixStream,
+    input: BytesMut,
+}
+
+impl Connection {
+    pub(super) fn open(path: &Path) -> io::Result<Self> {
+        let stream = UnixStream::connect(path)?;
+        stream.set_nonblocking(true)?;
+        // The length affects only the throughput, so a refusal is ignored.
+        rustix::net::sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_LENGTH).ok();
+        Ok(Self { stream, input: BytesMut::new() })
+    }
+
+    /// Returns the next reply if it has arrived.
+    pub(super) fn poll_reply(&mut self) -> io::Result<Option<Reply>> {
+        let mut buffer = [0; 4096];
+        loop {
+            if let Some(reply) = decode_reply(&mut self.input)? {
+                return Ok(Some(reply));
+            }
+            match self.stream.read(&mut buffer) {
+                Ok(0) => return Err(io::Error::other("the engine closed the connection")),
+                Ok(length) => self.input.extend_from_slice(&buffer[..length]),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Waits up to `timeout` for input.
+    pub(super) fn wait_for_input(&self, timeout: Duration) -> io::Result<()> {
+        let timeout = Timespec::try_from(timeout).map_err(io::Error::other)?;
+        self.wait_for_events(PollFlags::IN, Some(&timeout))
+    }
+
+    fn wait_for_events(&self, flags: PollFlags, timeout: Option<&Timespec>) -> io::Result<()> {
+        match poll(&mut [PollFd::new(&self.stream, flags)], timeout) {
+            Ok(_) | Err(rustix::io::Errno::INTR) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Writes all `slices`. Replies go to `handle_reply` meanwhile, because an engine that is
+    /// blocked on sending one does not read.
+    pub(super) fn send(
+        &mut self,
+        mut slices: &mut [IoSlice<'_>],
+        mut handle_reply: impl FnMut(Reply) -> io::Result<()>,
+    ) -> io::Result<()> {
+        while !slices.is_empty() {
+            match self.stream.write_vectored(slices) {
+                Ok(length) => IoSlice::advance_slices(&mut slices, length),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.wait_for_events(PollFlags::IN | PollFlags::OUT, None)?;
+                    while let Some(reply) = self.poll_reply()? {
+                        handle_reply(reply)?;
+                    }
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+}

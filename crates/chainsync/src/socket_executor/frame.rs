@@ -1,0 +1,114 @@
+//! The frames of the executor protocol: a `u32` payload length, a type byte, then the payload.
+//! Integers are little-endian.
+
+use std::io;
+
+use bytes::{Buf, BufMut, BytesMut};
+use chainsync_core::{BlockHash, BlockId, Chain};
+
+use crate::Block;
+
+const VERSION: u32 = 1;
+const PREFIX_LENGTH: usize = 5;
+const MAX_REPLY_LENGTH: usize = 4096;
+
+const HELLO: u8 = 0x01;
+const BLOCKS: u8 = 0x02;
+const RESUME: u8 = 0x03;
+const READY: u8 = 0x81;
+const ACK: u8 = 0x82;
+const INVALID: u8 = 0x83;
+
+/// The hash and body length that precede each block in a `BLOCKS` frame.
+const DESCRIPTOR_LENGTH: usize = 36;
+
+/// A frame from the engine.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Reply {
+    Ready { position: BlockId, credit_bytes: u64 },
+    Ack { executed_height: u64, durable_height: u64, state_digest: Option<[u8; 32]> },
+    Invalid { block: BlockId, reason: String },
+}
+
+pub(super) fn build_violation(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("protocol violation: {message}"))
+}
+
+fn start_frame(frame_type: u8, payload_length: usize) -> Vec<u8> {
+    let mut frame = (payload_length as u32).to_le_bytes().to_vec();
+    frame.push(frame_type);
+    frame
+}
+
+pub(super) fn encode_hello(chain: &dyn Chain) -> Vec<u8> {
+    let mut frame = start_frame(HELLO, 44);
+    frame.put_u32_le(VERSION);
+    frame.put_slice(&chain.hash_header(chain.genesis_header()).0);
+    frame.put_u32_le(chain.header_length() as u32);
+    frame.put_u32_le(chain.max_body_length() as u32);
+    frame
+}
+
+pub(super) fn encode_resume() -> Vec<u8> {
+    start_frame(RESUME, 0)
+}
+
+/// Returns the bytes of credit that `block` takes, which is its length in a `BLOCKS` frame.
+pub(super) fn compute_block_cost(block: &Block<'_>) -> u64 {
+    (DESCRIPTOR_LENGTH + block.header.len() + block.body.len()) as u64
+}
+
+/// Encodes a `BLOCKS` frame up to its bodies, which follow in order without being copied.
+pub(super) fn encode_blocks_prefix(blocks: &[Block<'_>]) -> Vec<u8> {
+    let blocks_length = blocks.iter().map(compute_block_cost).sum::<u64>() as usize;
+    let mut frame = start_frame(BLOCKS, 12 + blocks_length);
+    frame.put_u64_le(blocks[0].height);
+    frame.put_u32_le(blocks.len() as u32);
+    for block in blocks {
+        frame.put_slice(&block.hash.0);
+        frame.put_u32_le(block.body.len() as u32);
+        frame.put_slice(block.header);
+    }
+    frame
+}
+
+/// Removes the first frame of `input`, or returns `None` if it is incomplete.
+pub(super) fn decode_reply(input: &mut BytesMut) -> io::Result<Option<Reply>> {
+    let Some(mut prefix) = input.get(..PREFIX_LENGTH) else { return Ok(None) };
+    let (length, frame_type) = (prefix.get_u32_le() as usize, prefix.get_u8());
+    let is_valid = match frame_type {
+        READY => length == 48,
+        ACK => length == 16 || length == 48,
+        INVALID => (40..=MAX_REPLY_LENGTH).contains(&length),
+        _ => false,
+    };
+    if !is_valid {
+        return Err(build_violation(format!("frame type {frame_type:#04x} with length {length}")));
+    }
+    if input.len() < PREFIX_LENGTH + length {
+        return Ok(None);
+    }
+    let frame = input.split_to(PREFIX_LENGTH + length);
+    let mut payload = &frame[PREFIX_LENGTH..];
+    Ok(Some(match frame_type {
+        READY => Reply::Ready {
+            position: decode_block_id(&mut payload),
+            credit_bytes: payload.get_u64_le(),
+        },
+        ACK => Reply::Ack {
+            executed_height: payload.get_u64_le(),
+            durable_height: payload.get_u64_le(),
+            state_digest: payload.try_into().ok(),
+        },
+        _ => Reply::Invalid {
+            block: decode_block_id(&mut payload),
+            reason: String::from_utf8_lossy(payload).into_owned(),
+        },
+    }))
+}
+
+fn decode_block_id(payload: &mut &[u8]) -> BlockId {
+    let (height, mut hash) = (payload.get_u64_le(), BlockHash::default());
+    payload.copy_to_slice(&mut hash.0);
+    BlockId { height, hash }
+}

@@ -1,0 +1,116 @@
+//! The blocks that the engine has received and not yet acknowledged.
+
+use std::collections::VecDeque;
+use std::io;
+
+use chainsync_core::{BlockHash, BlockId};
+
+use super::frame::{Reply, build_violation, compute_block_cost};
+use crate::{Acknowledgement, Block, ExecutorError};
+
+/// A frame with several blocks is at most this long, so an engine can size its buffer.
+const MAX_BATCH_BYTES: u64 = 4 << 20;
+/// With the prefix, a batch fits in one vectored write.
+const MAX_BATCH_COUNT: usize = 1000;
+/// Bounds the window's own memory, whatever credit the engine grants.
+const MAX_UNACKNOWLEDGED_COUNT: usize = 32_768;
+
+#[derive(Debug)]
+pub(super) struct Window {
+    credit_bytes: u64,
+    used_bytes: u64,
+    /// Hash and cost of each block above the executed height.
+    blocks: VecDeque<(BlockHash, u64)>,
+    pub(super) acknowledgement: Acknowledgement,
+    /// A verdict that the node has yet to see.
+    pub(super) verdict: Option<ExecutorError>,
+}
+
+impl Window {
+    pub(super) fn new(height: u64, credit_bytes: u64) -> Self {
+        let acknowledgement = Acknowledgement::durable_at(height);
+        Self {
+            credit_bytes,
+            used_bytes: 0,
+            blocks: VecDeque::new(),
+            acknowledgement,
+            verdict: None,
+        }
+    }
+
+    /// Takes credit for a prefix of `blocks` and returns it. An empty window admits one block of
+    /// any size, so a small credit cannot stop the sync.
+    pub(super) fn take_batch<'a, 'b>(&mut self, blocks: &'a [Block<'b>]) -> &'a [Block<'b>] {
+        let (mut batch_bytes, mut count) = (0, 0);
+        for block in blocks.iter().take(MAX_BATCH_COUNT) {
+            let cost = compute_block_cost(block);
+            let has_credit = self.used_bytes + cost <= self.credit_bytes
+                && self.blocks.len() < MAX_UNACKNOWLEDGED_COUNT;
+            let fits_batch = count == 0 || batch_bytes + cost <= MAX_BATCH_BYTES;
+            if !(self.blocks.is_empty() || has_credit && fits_batch) {
+                break;
+            }
+            self.blocks.push_back((block.hash, cost));
+            self.used_bytes += cost;
+            self.acknowledgement.received_height = block.height;
+            batch_bytes += cost;
+            count += 1;
+        }
+        &blocks[..count]
+    }
+
+    pub(super) fn handle_reply(&mut self, reply: Reply) -> io::Result<()> {
+        match reply {
+            Reply::Ack { executed_height, durable_height, state_digest } => {
+                self.handle_ack(executed_height, durable_height, state_digest)
+            }
+            Reply::Invalid { block, reason } => self.handle_verdict(block, reason),
+            Reply::Ready { .. } => Err(build_violation("a second READY".into())),
+        }
+    }
+
+    fn handle_ack(
+        &mut self,
+        executed_height: u64,
+        durable_height: u64,
+        state_digest: Option<[u8; 32]>,
+    ) -> io::Result<()> {
+        let previous = self.acknowledgement;
+        let executed_range = previous.executed_height..=previous.received_height;
+        let durable_range = previous.durable_height..=executed_height;
+        if !executed_range.contains(&executed_height) || !durable_range.contains(&durable_height) {
+            return Err(build_violation(format!(
+                "ACK has executed_height {executed_height} and durable_height {durable_height}, \
+                 expected {executed_range:?} and {durable_range:?}"
+            )));
+        }
+        let count = (executed_height - previous.executed_height) as usize;
+        self.used_bytes -= self.blocks.drain(..count).map(|(_, cost)| cost).sum::<u64>();
+        self.acknowledgement =
+            Acknowledgement { executed_height, durable_height, state_digest, ..previous };
+        Ok(())
+    }
+
+    fn handle_verdict(&mut self, block: BlockId, reason: String) -> io::Result<()> {
+        let previous = self.acknowledgement;
+        let index = block.height.saturating_sub(previous.executed_height).checked_sub(1);
+        let sent_hash = index.and_then(|index| Some(self.blocks.get(index as usize)?.0));
+        if sent_hash != Some(block.hash) {
+            let height = block.height;
+            return Err(build_violation(format!(
+                "INVALID names no unacknowledged block: height {height}, hash {:?}",
+                block.hash
+            )));
+        }
+        self.acknowledgement = Acknowledgement {
+            received_height: block.height - 1,
+            executed_height: block.height - 1,
+            state_digest: previous.state_digest.filter(|_| index == Some(0)),
+            ..previous
+        };
+        self.blocks.clear();
+        self.used_bytes = 0;
+        self.verdict = Some(ExecutorError::InvalidBlock { block, reason });
+        Ok(())
+    }
+}
