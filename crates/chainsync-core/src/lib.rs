@@ -8,20 +8,29 @@ mod anchor;
 mod budget;
 mod chain;
 mod config;
+mod coordinator;
+mod dialer;
 mod event;
 mod headers_batch;
+mod link;
 mod median_time;
+mod meter;
+mod peer;
 mod primitives;
+mod proof;
 pub mod serve;
 mod status;
 mod storage;
+mod tree;
 mod upload;
+mod window;
 pub mod wire;
 
 pub use anchor::Anchor;
 pub use budget::{Budget, Reservation, round_up_capacity};
 pub use chain::{Ancestor, BodyError, Chain, HeaderError, HeaderFields};
 pub use config::{Config, Policy};
+pub use coordinator::{Coordinator, StartError};
 pub use event::{
     Action, BodyRequest, CommitState, DisconnectCause, Event, HeaderRequest, Recovered, Run,
 };

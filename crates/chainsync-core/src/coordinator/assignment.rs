@@ -1,0 +1,257 @@
+//! Assigns queued runs to peers that have credit.
+//!
+//! A run is *due* when the commit front would reach it at the current rate. A peer takes the run
+//! with the least laxity among those that it can deliver about in time. So fast peers get the
+//! next blocks, slow peers get distant ones, and large bodies start early.
+
+use rand::Rng;
+use rangemap::RangeInclusiveSet;
+
+use super::Coordinator;
+use crate::meter::Seconds;
+use crate::peer::Peer;
+use crate::tree::Result;
+use crate::window::Slot;
+use crate::wire::MAX_PIPELINED_REQUESTS;
+use crate::{PeerId, Run, Storage};
+
+/// How much later than due a run may be expected to arrive.
+const ASSIGNMENT_SLACK: Seconds = 0.3;
+/// A peer that is too slow for every queued run gets the farthest one after this idle time,
+/// because only a request can show that it became faster.
+const PROBE_INTERVAL: Seconds = 1.0;
+/// The peers in use may sum to this multiple of the recent rate. Above 1 so that the rate can
+/// grow; bounded so that a slow disk does not fill the budget with unwritten bodies.
+const LOAD_GAIN: f64 = 2.0;
+const MIN_LOAD: f64 = 300e6;
+/// Unwritten bodies count as load that lasts this long.
+const WRITE_QUEUE_TIME: Seconds = 0.1;
+/// A peer counts as a relay for this long after it showed that it is downloading.
+const RELAY_MEMORY: Seconds = 10.0;
+/// A source is asked for a random one of this many runs that no relay holds.
+const SPREAD_COUNT: usize = 256;
+
+/// A queued run.
+#[derive(Clone, Copy, Debug)]
+struct Candidate {
+    run: Run,
+    length: f64,
+    due: Seconds,
+    is_taken: bool,
+}
+
+/// Converts the unwritten bytes before a run into the time until it is due.
+#[derive(Debug)]
+pub(super) struct DueClock {
+    rate: f64,
+    due: Seconds,
+}
+
+impl DueClock {
+    /// Returns when the next slot, of `length` bytes, is due.
+    pub(super) fn advance(&mut self, length: f64) -> Seconds {
+        self.due += length / self.rate;
+        self.due
+    }
+}
+
+impl<S: Storage> Coordinator<S> {
+    pub(super) fn start_due_clock(&self) -> DueClock {
+        let best_rate = self.peers.values().map(|peer| peer.link.get_rate()).fold(1.0, f64::max);
+        let rate = if self.counters.stored_bytes < 1 << 24 { best_rate } else { 1.0 };
+        DueClock { rate: rate.max(self.bodies.peak_rate), due: 0.0 }
+    }
+
+    pub(super) fn is_relay(&self, peer: &Peer) -> bool {
+        peer.relayed_at.is_some_and(|at| self.now - at < RELAY_MEMORY)
+    }
+
+    /// Whether this node syncs together with others, so that they should share the sources.
+    pub(super) fn is_in_swarm(&self) -> bool {
+        self.config.is_serving && self.peers.values().filter(|p| self.is_relay(p)).nth(1).is_some()
+    }
+
+    fn has_credit(&self, peer: &Peer) -> bool {
+        let link = &peer.link;
+        peer.resume_at <= self.now
+            && peer.common_height > 0
+            && link.get_request_count() < MAX_PIPELINED_REQUESTS / 2
+            && (link.get_request_count() == 0
+                || (link.get_backlog() < peer.get_body_credit()
+                    && link.get_silence(self.now) < 0.2))
+    }
+
+    /// The part of its rate that a peer's outstanding requests will use.
+    fn compute_load(&self, peer: &Peer) -> f64 {
+        let link = &peer.link;
+        let is_silent = link.get_silence(self.now) > 0.2;
+        if is_silent {
+            0.0
+        } else {
+            link.get_rate() * (link.get_backlog() / link.get_credit()).min(1.0)
+        }
+    }
+
+    pub(super) fn assign_runs(&mut self) -> Result<()> {
+        let decay = ((self.bodies.peak_rate_at - self.now) / 2.0).exp();
+        let rate = self.download_meter.get_rate(self.now);
+        self.bodies.peak_rate = rate.max(self.bodies.peak_rate * decay);
+        self.bodies.peak_rate_at = self.now;
+        let ready = self.peers.iter().filter(|(_, peer)| self.has_credit(peer));
+        let mut order: Vec<_> = ready.map(|(id, peer)| (*id, peer.link.get_rate())).collect();
+        if order.is_empty() || self.window.slots.is_empty() {
+            return Ok(());
+        }
+        order.sort_by(|left, right| right.1.total_cmp(&left.1));
+        let (mut candidates, unwritten_bytes) = self.collect_candidates();
+        let peer_load: f64 = self.peers.values().map(|peer| self.compute_load(peer)).sum();
+        let max_load = (LOAD_GAIN * self.bodies.peak_rate).max(MIN_LOAD);
+        let mut spare_load = max_load - peer_load - unwritten_bytes / WRITE_QUEUE_TIME;
+        if spare_load <= 0.0 && unwritten_bytes / WRITE_QUEUE_TIME > max_load / 8.0 {
+            self.bodies.disk_wait_at = Some(self.now);
+        }
+        let is_in_swarm = self.is_in_swarm();
+        for (id, _) in order {
+            if spare_load <= 0.0 || !self.has_spare_flow() {
+                break;
+            }
+            let previous_load = self.compute_load(&self.peers[&id]);
+            let relayed = (is_in_swarm && !self.is_relay(&self.peers[&id]))
+                .then(|| self.collect_relayed_heights(&self.peers[&id]));
+            while self.has_credit(&self.peers[&id]) {
+                let index = match &relayed {
+                    Some(relayed) => self.choose_unrelayed_run(id, &candidates, relayed),
+                    None => self.choose_run(id, &candidates, is_in_swarm),
+                };
+                let Some(index) = index else { break };
+                let peer = &self.peers[&id];
+                let (share, is_root) = match (peer.failure_count, peer.verified_bytes) {
+                    (0 | 1, 1..) => (self.budget.clone(), true),
+                    (0, 0) => (self.unproven_share.clone(), false),
+                    _ => (self.suspect_share.clone(), false),
+                };
+                let first_height = candidates[index].run.first_height;
+                if self.request_run(id, first_height, &share, self.get_headroom())? {
+                    candidates[index].is_taken = true;
+                } else if is_root {
+                    // Stopping here lets memory accumulate for a large body.
+                    self.bodies.memory_wait_at = Some(self.now);
+                    return Ok(());
+                } else {
+                    break;
+                }
+            }
+            spare_load -= self.compute_load(&self.peers[&id]) - previous_load;
+        }
+        Ok(())
+    }
+
+    /// Returns the queued runs within the staging quota, and the bytes waiting to be written.
+    fn collect_candidates(&self) -> (Vec<Candidate>, f64) {
+        let mut clock = self.start_due_clock();
+        let mut quota = self.get_staging_quota() as f64 - self.window.written_bytes as f64;
+        let head_height = self.get_head_run().map_or(0, |run| run.first_height);
+        // Blocks that cannot be committed yet must not slow down the last ones that can.
+        let limit = self.limit.unheld_height;
+        let max_height = if head_height <= limit { limit } else { u64::MAX };
+        let (mut candidates, mut unwritten_bytes) = (Vec::new(), 0.0);
+        let mut quota_height = None;
+        for slot in self.window.slots.range(..=max_height).map(|(_, slot)| slot) {
+            let length = self.window.estimate_length(slot);
+            let due = clock.advance(length);
+            quota -= length;
+            // Gaps below written runs are exempt, or far runs could use up the quota.
+            if quota < 0.0
+                && slot.run.first_height
+                    > *quota_height
+                        .get_or_insert_with(|| self.window.get_highest_written().max(head_height))
+            {
+                break;
+            }
+            if slot.is_verified {
+                unwritten_bytes += length;
+            } else if slot.is_queued() {
+                candidates.push(Candidate { run: slot.run, length, due, is_taken: false });
+            }
+        }
+        (candidates, unwritten_bytes)
+    }
+
+    fn is_available(&self, id: PeerId, peer: &Peer, candidate: &Candidate) -> bool {
+        let admits = |slot: &Slot| slot.admits(self.now, id);
+        !candidate.is_taken
+            && peer.holds(candidate.run)
+            && admits(&self.window.slots[&candidate.run.first_height])
+    }
+
+    /// Returns the index of the run with the least laxity that the peer can deliver in time.
+    fn choose_run(&self, id: PeerId, candidates: &[Candidate], is_in_swarm: bool) -> Option<usize> {
+        let peer = &self.peers[&id];
+        let (start, rate) = (peer.estimate_new_arrival(self.now, 0.0), peer.link.get_rate());
+        // No run is too urgent for a peer that is about as fast as the best one that holds it.
+        let typical_length = self.window.mean_length;
+        let estimate = |peer: &Peer| peer.estimate_new_arrival(self.now, typical_length);
+        let first = candidates.iter().find(|candidate| self.is_available(id, peer, candidate))?;
+        let rivals = self.peers.iter().filter(|(id, p)| self.is_available(**id, p, first));
+        let best =
+            rivals.map(|(_, peer)| peer).min_by(|a, b| estimate(a).total_cmp(&estimate(b)))?;
+        let (best_start, best_rate) =
+            (best.estimate_new_arrival(self.now, 0.0), best.link.get_rate());
+        let slack = if is_in_swarm { 4.0 * ASSIGNMENT_SLACK } else { ASSIGNMENT_SLACK };
+        let max_transfer_time = self.chain.max_body_length() as f64 / rate;
+        let mut choice: Option<(usize, Seconds)> = None;
+        for (index, candidate) in candidates.iter().enumerate() {
+            if choice.is_some_and(|(_, laxity)| candidate.due - max_transfer_time > laxity) {
+                break;
+            }
+            let arrival = start + candidate.length / rate;
+            let best_arrival = best_start + candidate.length / best_rate;
+            let laxity = candidate.due - arrival;
+            if (laxity >= -slack || arrival <= 1.25 * best_arrival)
+                && choice.is_none_or(|(_, least)| laxity < least)
+                && self.is_available(id, peer, candidate)
+            {
+                choice = Some((index, laxity));
+            }
+        }
+        choice.map(|(index, _)| index).or_else(|| {
+            let is_idle = peer.link.get_request_count() == 0
+                && self.now - peer.link.active_at > PROBE_INTERVAL;
+            let is_probe =
+                |c: &Candidate| c.due > ASSIGNMENT_SLACK && self.is_available(id, peer, c);
+            is_idle.then(|| candidates.iter().rposition(is_probe)).flatten()
+        })
+    }
+
+    /// Heights that a relay, reliable and not much slower than `source`, says it holds.
+    fn collect_relayed_heights(&self, source: &Peer) -> RangeInclusiveSet<u64> {
+        let mut heights = RangeInclusiveSet::new();
+        for peer in self.peers.values().filter(|peer| self.is_relay(peer)) {
+            let is_fast =
+                peer.verified_bytes == 0 || 8.0 * peer.link.get_rate() > source.link.get_rate();
+            if peer.failure_count == 0 && is_fast {
+                let last_height = peer.claim.last_body_height.unwrap_or(0).min(peer.common_height);
+                let contiguous = peer.claim.first_body_height..=last_height;
+                heights.extend(Some(contiguous).filter(|range| !range.is_empty()));
+                heights.extend(peer.announced.iter().cloned());
+            }
+        }
+        heights
+    }
+
+    /// Picks at random, so that nodes which share a source fetch different blocks from it.
+    fn choose_unrelayed_run(
+        &mut self,
+        id: PeerId,
+        candidates: &[Candidate],
+        relayed: &RangeInclusiveSet<u64>,
+    ) -> Option<usize> {
+        let peer = &self.peers[&id];
+        let is_unrelayed = |candidate: &Candidate| {
+            !relayed.contains(&candidate.run.last.height) && self.is_available(id, peer, candidate)
+        };
+        let indices = (0..candidates.len()).filter(|index| is_unrelayed(&candidates[*index]));
+        let indices: Vec<_> = indices.take(SPREAD_COUNT).collect();
+        (!indices.is_empty()).then(|| indices[self.rng.random_range(0..indices.len())])
+    }
+}

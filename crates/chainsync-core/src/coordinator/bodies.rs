@@ -1,0 +1,326 @@
+//! Keeps the window full, and applies what becomes of each body request.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use super::Coordinator;
+use super::commit::ExecutorState;
+use crate::meter::Seconds;
+use crate::peer::Peer;
+use crate::tree::Result;
+use crate::window::Attempt;
+use crate::wire::{MAX_HAVE_RANGES, MAX_RUN_COUNT, PayloadKind};
+use crate::{
+    Action, BodyError, BodyRequest, Budget, DisconnectCause, HeaderRecords, Now, PeerId, RequestId,
+    Run, Storage, round_up_capacity,
+};
+
+/// Bounds on the unwritten part of the window, which bound its memory and the cost of a pass.
+const MAX_SLOT_COUNT: usize = 2048;
+const MAX_WINDOW_BLOCKS: u64 = 512 * 1024;
+/// Headers read in one step of filling the window.
+const FILL_COUNT: u64 = MAX_RUN_COUNT as u64;
+const FILL_STEP_COUNT: usize = 8;
+/// Block counts of [`crate::Policy::low_water_refill`].
+const LOW_WATER_MARK: u64 = 2000;
+const HIGH_WATER_MARK: u64 = 4000;
+
+/// Why a request ended without its data. None of them proves a lie.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Failure {
+    /// Answered with not-found, or skipped.
+    Missing,
+    Busy,
+    Timeout,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct State {
+    /// First height of the head run, and since when it has been the head.
+    pub(super) head_height: u64,
+    pub(super) head_since: Seconds,
+    pub(super) rescued_at: Seconds,
+    pub(super) revoked_at: Seconds,
+    /// When an ordinary request last had to wait for memory, and for the disk.
+    pub(super) memory_wait_at: Option<Seconds>,
+    pub(super) disk_wait_at: Option<Seconds>,
+    /// Slowly decaying maximum of the download rate.
+    pub(super) peak_rate: f64,
+    pub(super) peak_rate_at: Seconds,
+    /// Heights that were reported lost and are not yet back in the window.
+    lost_heights: BTreeSet<u64>,
+    refill_height: u64,
+}
+
+impl<S: Storage> Coordinator<S> {
+    /// Budget that ordinary requests leave free, so that the head block always has memory.
+    pub(super) fn get_headroom(&self) -> usize {
+        round_up_capacity(self.chain.max_body_length()) + (1 << 20)
+    }
+
+    pub(super) fn get_head_run(&self) -> Option<Run> {
+        self.window.get_head(self.commit.get_consumed_height()).map(|slot| slot.run)
+    }
+
+    fn insert_blocks(&mut self, first_height: u64, count: u64, may_be_stored: bool) -> Result<()> {
+        let records = self.tree.read_main(first_height, count as usize)?;
+        let stored = if may_be_stored {
+            self.tree.storage.find_bodies(first_height, &records)?
+        } else {
+            vec![None; records.len()]
+        };
+        let max_count = if self.capabilities.body_runs { MAX_RUN_COUNT } else { 1 };
+        self.window.insert_blocks(&*self.chain, first_height, &records, &stored, max_count);
+        Ok(())
+    }
+
+    /// Slides the window as far as the quota allows. There is no low-water mark.
+    pub(super) fn fill_window(&mut self) -> Result<()> {
+        let first_body_height = self.commit.durable.first_body_height;
+        while let Some(&height) = self.bodies.lost_heights.first() {
+            let is_kept = (first_body_height..=self.window.end_height).contains(&height);
+            if is_kept && !self.window.is_missing(height) {
+                self.insert_blocks(height, 1, false)?;
+                self.counters.repairs += 1;
+            }
+            self.bodies.lost_heights.remove(&height);
+        }
+        let pruned = self.window.slots.extract_if(..first_body_height, |_, slot| slot.is_queued());
+        pruned.for_each(drop);
+        // An executor that attaches to an empty store makes the bodies below it unnecessary.
+        if matches!(self.commit.executor, ExecutorState::Attaching(_))
+            && self.commit.irreversible_height == 0
+        {
+            return Ok(());
+        }
+        let max_height = self.find_max_window_height();
+        for _ in 0..FILL_STEP_COUNT {
+            let end_height = self.window.end_height;
+            if end_height >= max_height || self.window.slots.len() >= MAX_SLOT_COUNT {
+                return Ok(());
+            }
+            let count = (FILL_COUNT - end_height % FILL_COUNT).min(max_height - end_height);
+            // The staged bytes bound the window; assignment enforces the same quota per run.
+            if self.window.written_bytes >= self.get_staging_quota() {
+                return Ok(());
+            }
+            self.insert_blocks(end_height + 1, count, true)?;
+        }
+        self.has_pending_work = true;
+        Ok(())
+    }
+
+    pub(super) fn get_staging_quota(&self) -> u64 {
+        if self.config.policy.memory_window {
+            return self.config.staging_quota.min(self.budget.limit() as u64 * 3 / 4);
+        }
+        self.config.staging_quota
+    }
+
+    fn find_max_window_height(&mut self) -> u64 {
+        let consumed_height = self.commit.get_consumed_height();
+        let mut max_height = self.window.get_written_height(consumed_height) + MAX_WINDOW_BLOCKS;
+        if self.config.policy.low_water_refill {
+            if self.bodies.refill_height <= consumed_height + LOW_WATER_MARK {
+                self.bodies.refill_height = consumed_height + HIGH_WATER_MARK;
+            }
+            max_height = self.bodies.refill_height;
+        }
+        max_height.min(self.tree.get_main_tip().id.height)
+    }
+
+    pub(super) fn truncate_window(&mut self, height: u64) {
+        for attempt in self.window.truncate(height).into_iter().flat_map(|slot| slot.attempts) {
+            self.withdraw_attempt(attempt.peer, attempt.id);
+        }
+    }
+
+    /// Splits a queued run at `height`, for peers that hold only a part of it.
+    pub(super) fn split_run(&mut self, run: Run, height: u64) -> Result<()> {
+        self.tree.read_main(run.first_height, run.block_count())?;
+        self.insert_blocks(height, run.last.height + 1 - height, false)?;
+        self.insert_blocks(run.first_height, height - run.first_height, false)
+    }
+
+    pub(super) fn handle_body_lost(&mut self, height: u64) {
+        if height > self.commit.executed_height {
+            self.commit.lower_executable_height(height - 1);
+        }
+        if self.bodies.lost_heights.len() < MAX_SLOT_COUNT
+            && self.window.slots.len() < 4 * MAX_SLOT_COUNT
+            || height > self.commit.executed_height
+        {
+            self.bodies.lost_heights.insert(height);
+        }
+    }
+
+    pub(super) fn handle_have(&mut self, id: PeerId, ranges: Vec<RangeInclusive<u64>>) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        peer.relayed_at = Some(self.now);
+        let lowest_height = self.window.slots.keys().next().map_or(self.window.end_height, |h| *h);
+        let contiguous_height = peer.claim.last_body_height.unwrap_or(0);
+        peer.announced.remove(0..=lowest_height.saturating_sub(1).max(contiguous_height));
+        for range in ranges.into_iter().filter(|range| !range.is_empty()) {
+            if *range.end() >= lowest_height && peer.announced.len() < MAX_HAVE_RANGES {
+                peer.announced.insert(range);
+            }
+        }
+    }
+
+    /// Requests the slot at `first_height` from a peer. Returns `false` if `share` has no room.
+    pub(super) fn request_run(
+        &mut self,
+        id: PeerId,
+        first_height: u64,
+        share: &Budget,
+        headroom: usize,
+    ) -> Result<bool> {
+        let slot = &self.window.slots[&first_height];
+        let (run, length) = (slot.run, self.window.estimate_length(slot));
+        let max_length = slot.length.unwrap_or(self.chain.max_body_length());
+        let record_length = HeaderRecords::PREFIX_LENGTH + self.chain.header_length();
+        let capacity = round_up_capacity(max_length) + run.block_count() * record_length;
+        let Some(reservation) = share.try_reserve(capacity, headroom) else { return Ok(false) };
+        let headers = self.tree.read_main(first_height, run.block_count())?;
+        let now = self.now;
+        let peer = self.get_peer_mut(id);
+        let request = peer.link.push(now, Some(PayloadKind::Bodies), length as usize);
+        peer.body_requests.insert(request, first_height);
+        let expected_at = now + peer.link.estimate_arrival(now, request);
+        if let Some(slot) = self.window.find_slot(run) {
+            self.counters.duplicate_requests += u64::from(!slot.attempts.is_empty());
+            slot.attempts.push(Attempt { peer: id, id: request, sent_at: now, expected_at });
+        }
+        let body_request = BodyRequest { run, headers, max_length, reservation };
+        self.actions.push_back(Action::RequestBodies {
+            peer: id,
+            id: request,
+            request: body_request,
+        });
+        self.connections.has_requests = true;
+        Ok(true)
+    }
+
+    /// Forgets a request, and returns the first height of its run.
+    fn remove_attempt(&mut self, id: PeerId, request: RequestId) -> Option<u64> {
+        let first_height = self.peers.get_mut(&id)?.body_requests.remove(&request)?;
+        if let Some(slot) = self.window.slots.get_mut(&first_height) {
+            slot.attempts.retain(|attempt| (attempt.peer, attempt.id) != (id, request));
+        }
+        Some(first_height)
+    }
+
+    /// Cancels a request without blaming the peer.
+    pub(super) fn withdraw_attempt(&mut self, id: PeerId, request: RequestId) {
+        if self.remove_attempt(id, request).is_some() {
+            self.cancel_request(id, request);
+        }
+    }
+
+    pub(super) fn forget_body_requests(&mut self, id: PeerId, peer: &Peer) {
+        for first_height in peer.body_requests.values() {
+            if let Some(slot) = self.window.slots.get_mut(first_height) {
+                slot.attempts.retain(|attempt| attempt.peer != id);
+                slot.exclude(self.now, id);
+            }
+        }
+    }
+
+    pub(super) fn fail_body_request(&mut self, id: PeerId, request: RequestId, failure: Failure) {
+        let Some(first_height) = self.remove_attempt(id, request) else { return };
+        self.cancel_request(id, request);
+        let (now, Some(peer)) = (self.now, self.peers.get_mut(&id)) else { return };
+        if failure == Failure::Busy {
+            peer.resume_at = now + 0.05;
+            return;
+        }
+        self.counters.failed_requests += 1;
+        // The first failure costs no credit: a peer that withholds a few blocks is still useful.
+        if peer.resume_at <= now {
+            let delay = if peer.failure_count == 0 { 0 } else { 1 << peer.failure_count.min(6) };
+            peer.resume_at = now + 0.05 * f64::from(delay);
+            peer.failure_count += 1;
+        }
+        peer.add_lateness(now, if failure == Failure::Timeout { 2.0 } else { 0.3 });
+        if let Some(slot) = self.window.slots.get_mut(&first_height) {
+            slot.exclude(now, id);
+        }
+    }
+
+    pub(super) fn handle_bodies_verified(
+        &mut self,
+        id: PeerId,
+        request: RequestId,
+        run: Run,
+        result: std::result::Result<(), BodyError>,
+    ) {
+        if let Err(error) = result {
+            self.counters.failed_requests += 1;
+            return self.disconnect(id, &DisconnectCause::Violation(error.to_string()));
+        }
+        self.remove_attempt(id, request);
+        let length =
+            self.window.slots.get(&run.first_height).map(|s| self.window.estimate_length(s));
+        if let Some(peer) = self.peers.get_mut(&id) {
+            peer.verified_bytes += length.unwrap_or(0.0).max(16_384.0) as u64;
+            (peer.useful_at, peer.failure_count, peer.link.timeout_count) = (self.now, 0, 0);
+        }
+        let Some(slot) = self.window.find_slot(run) else { return };
+        slot.is_verified = true;
+        for attempt in std::mem::take(&mut slot.attempts) {
+            let overdue = self.now - attempt.expected_at;
+            if let Some(peer) = self.peers.get_mut(&attempt.peer).filter(|_| overdue > 0.1) {
+                peer.add_lateness(self.now, 2.0 * overdue);
+                peer.failure_count += u32::from(peer.link.get_silence(self.now) > overdue / 2.0);
+            }
+            self.withdraw_attempt(attempt.peer, attempt.id);
+        }
+    }
+
+    /// Reports that `length` bytes of verified bodies are written. If this returns `true`, the
+    /// driver must add them to the store's index before any other call; otherwise they are a
+    /// duplicate or no longer on the main chain, and it drops them.
+    pub fn handle_bodies_written(&mut self, now: Now, run: Run, length: usize) -> bool {
+        self.set_time(now);
+        self.has_pending_work = true;
+        let Some(slot) = self.window.find_slot(run) else { return false };
+        for attempt in std::mem::take(&mut slot.attempts) {
+            self.withdraw_attempt(attempt.peer, attempt.id);
+        }
+        self.window.slots.remove(&run.first_height);
+        self.window.add_written(run, length);
+        self.counters.stored_bytes += length as u64;
+        self.announcer.handle_written(run);
+        true
+    }
+
+    /// Checks that slots are disjoint, and that each attempt is a live request and vice versa.
+    pub(super) fn check_window(&self) -> std::result::Result<(), String> {
+        let (mut previous_height, mut attempt_count) = (0, 0);
+        for (first_height, slot) in &self.window.slots {
+            if *first_height <= previous_height || slot.run.last.height > self.window.end_height {
+                return Err(format!("{slot:?} overlaps another slot or the end of the window"));
+            }
+            previous_height = slot.run.last.height;
+            attempt_count += slot.attempts.len();
+            let is_live = |attempt: &Attempt| {
+                let peer = self.peers.get(&attempt.peer);
+                peer.and_then(|peer| peer.body_requests.get(&attempt.id)) == Some(first_height)
+            };
+            if !slot.attempts.iter().all(is_live) {
+                return Err(format!("{slot:?} is neither queued nor in flight"));
+            }
+        }
+        let request_count: usize = self.peers.values().map(|peer| peer.body_requests.len()).sum();
+        if request_count != attempt_count {
+            return Err(format!("{request_count} requests but {attempt_count} attempts"));
+        }
+        if self.window.end_height > self.tree.get_main_tip().id.height {
+            return Err(format!(
+                "the window ends at {}, above the main tip",
+                self.window.end_height
+            ));
+        }
+        Ok(())
+    }
+}

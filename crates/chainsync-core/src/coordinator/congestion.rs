@@ -1,0 +1,82 @@
+//! Keeps commits going when the node's own link is too slow to share between all peers.
+//!
+//! Fifty flows on a slow link each get a fiftieth of it, and the head block takes fifty times as
+//! long as it must. From the inside that looks like fifty slow peers, so the coordinator runs an
+//! experiment: it closes the other flows. If the total rate holds, the link was the limit.
+
+use super::Coordinator;
+use crate::meter::Seconds;
+use crate::{DisconnectCause, Storage};
+
+/// By this age the head block has been tried on every peer.
+const SHEDDING_AGE: Seconds = 5.5;
+/// Flows are closed only if the head block needs longer than this still.
+const MAX_REMAINING_TIME: Seconds = 6.0;
+/// While the link is the limit, the number of flows lets a body arrive in about this time.
+const TARGET_TRANSFER_TIME: Seconds = 2.0;
+/// Time for the rate to settle after flows were closed.
+const SETTLING_TIME: Seconds = 2.0;
+
+#[derive(Debug, Default)]
+pub(super) struct State {
+    /// The total rate when flows were last closed, while the link still seems to be the limit.
+    link_rate: Option<f64>,
+    shed_at: Seconds,
+    /// After an experiment that failed, none starts before this time.
+    retry_at: Seconds,
+}
+
+impl State {
+    pub(super) fn is_link_limited(&self) -> bool {
+        self.link_rate.is_some()
+    }
+}
+
+impl<S: Storage> Coordinator<S> {
+    fn get_max_flow_count(&self) -> f64 {
+        let rate = self.download_meter.get_rate(self.now);
+        let has_settled = self.now - self.congestion.shed_at > SETTLING_TIME;
+        let min_count = if has_settled { 2.0 } else { 1.0 };
+        (rate * TARGET_TRANSFER_TIME / self.window.mean_length.max(1.0)).max(min_count)
+    }
+
+    /// Whether another peer may start sending.
+    pub(super) fn has_spare_flow(&self) -> bool {
+        let flows = self
+            .peers
+            .values()
+            .filter(|peer| !peer.body_requests.is_empty() && peer.link.get_silence(self.now) < 0.5);
+        self.congestion.link_rate.is_none()
+            || flows.count() as f64 + 1.0 <= self.get_max_flow_count()
+    }
+
+    pub(super) fn control_congestion(&mut self) {
+        let rate = self.download_meter.get_rate(self.now);
+        let has_settled = self.now - self.congestion.shed_at > SETTLING_TIME;
+        if let Some(link_rate) = self.congestion.link_rate.filter(|_| has_settled) {
+            if self.bodies.peak_rate < 0.5 * link_rate {
+                self.congestion = State { retry_at: self.now + 10.0, ..State::default() };
+            } else if self.get_max_flow_count() > self.peers.len() as f64 {
+                self.congestion = State::default();
+            }
+        }
+        let is_due = self.now - self.bodies.head_since > SHEDDING_AGE
+            && self.now >= self.congestion.retry_at
+            && has_settled;
+        let head = self.window.get_head(self.commit.get_consumed_height());
+        let Some(head) = head.filter(|head| is_due && !head.is_verified) else { return };
+        let is_sending = |id| self.now - self.peers[id].link.active_at < 1.0;
+        let attempts = head.attempts.iter().filter(|attempt| is_sending(&attempt.peer));
+        let estimates = attempts.map(|attempt| (attempt.peer, self.estimate_attempt(attempt)));
+        let Some((kept, remaining)) = estimates.min_by(|a, b| a.1.total_cmp(&b.1)) else { return };
+        if remaining < MAX_REMAINING_TIME || self.peers[&kept].link.get_rate() > 0.7 * rate {
+            return;
+        }
+        tracing::info!(rate, "the head block is slow on every peer; closing the other transfers");
+        self.congestion = State { link_rate: Some(rate), shed_at: self.now, retry_at: 0.0 };
+        let others = self.peers.iter().filter(|(id, p)| **id != kept && p.link.get_backlog() > 0.0);
+        for id in others.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.disconnect(id, &DisconnectCause::Closed("closed to free the local link".into()));
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! The life of a connection: dialing, progress, timeouts, rotation and removal.
+
+use std::collections::VecDeque;
+
+use super::Coordinator;
+use super::bodies::Failure;
+use crate::link::Link;
+use crate::meter::Seconds;
+use crate::peer::Peer;
+use crate::tree::Result;
+use crate::wire::{Claim, PayloadKind};
+use crate::{Action, DisconnectCause, PeerId, PeerState, RequestId, Storage};
+
+/// A disconnected peer's unproven headers are kept this long, so that it can resume its proof.
+const ORPHAN_PIN_DURATION: Seconds = 30.0;
+const MAX_ORPHAN_PINS: usize = 64;
+/// The accepting side of a handshake cannot measure the round trip. This is lowered by replies.
+const INBOUND_ROUND_TRIP: Seconds = 0.15;
+/// While commits advance, a peer is replaced after being useless for this long.
+const SLOW_ROTATION_AGE: Seconds = 20.0;
+/// Without commits for this long, every peer that was useless for as long is replaced.
+const FAST_ROTATION_AGE: Seconds = 4.0;
+
+#[derive(Debug, Default)]
+pub(super) struct State {
+    pub(super) has_requests: bool,
+    orphan_pins: VecDeque<(PeerId, Seconds)>,
+    dialed_at: Option<Seconds>,
+}
+
+impl<S: Storage> Coordinator<S> {
+    pub(super) fn handle_connected(&mut self, id: PeerId, claim: Claim, round_trip: Seconds) {
+        let is_inbound = self.dialer.inbound.contains_key(&id);
+        let entry = self.dialer.find_entry(id).filter(|e| e.state == PeerState::Connecting);
+        if self.peers.contains_key(&id) || (entry.is_none() && !is_inbound) {
+            return;
+        }
+        let round_trip = if is_inbound { round_trip.max(INBOUND_ROUND_TRIP) } else { round_trip };
+        let share = self.header_share.create_share(self.header_share.limit() / 2);
+        let mut peer =
+            Peer::new(self.now, is_inbound, Link::new(self.now, round_trip), claim, share);
+        if let Some(entry) = entry {
+            entry.state = PeerState::Connected;
+            peer.headers.failed_at = entry.claim_failed_at;
+        }
+        self.peers.insert(id, peer);
+        self.handle_claim(id, claim);
+        self.announce_to_new_peer(id);
+    }
+
+    /// Closes a connection. Only [`DisconnectCause::Violation`] bans the peer.
+    pub(super) fn disconnect(&mut self, id: PeerId, cause: &DisconnectCause) {
+        self.actions.push_back(Action::Disconnect { peer: id });
+        self.remove_peer(id, cause);
+    }
+
+    pub(super) fn remove_peer(&mut self, id: PeerId, cause: &DisconnectCause) {
+        let mut was_useful = false;
+        if let Some(peer) = self.peers.remove(&id) {
+            was_useful = peer.useful_at > peer.connected_at;
+            self.forget_body_requests(id, &peer);
+            self.connections.orphan_pins.push_back((id, self.now));
+            if let Some(entry) = self.dialer.find_entry(id) {
+                // Reconnecting must not earn a bare claim another delay.
+                let has_open_claim = peer.headers.proof.is_some() && !was_useful;
+                entry.claim_failed_at =
+                    has_open_claim.then_some(self.now).or(peer.headers.failed_at);
+            }
+        }
+        let banned = self.dialer.handle_disconnect(self.now, id, cause, was_useful, &mut self.rng);
+        if let (Some(address), DisconnectCause::Violation(reason)) = (banned, cause) {
+            self.counters.bans += 1;
+            tracing::info!(?address, ?reason, "banned a peer");
+        }
+    }
+
+    pub(super) fn handle_progress(
+        &mut self,
+        id: PeerId,
+        request: RequestId,
+        received: usize,
+        length: usize,
+    ) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let delivery = peer.link.handle_progress(self.now, request, received, length);
+        self.download_meter.add(self.now, delivery.new_bytes as f64);
+        match delivery.kind {
+            Some(PayloadKind::Headers) => self.counters.header_bytes += delivery.new_bytes as u64,
+            _ => self.counters.body_bytes += delivery.new_bytes as u64,
+        }
+        for skipped in delivery.skipped {
+            self.fail_request(id, skipped, Failure::Missing);
+        }
+    }
+
+    pub(super) fn handle_refusal(&mut self, id: PeerId, request: RequestId, is_busy: bool) {
+        if let Some(peer) = self.peers.get_mut(&id) {
+            peer.link.remove(request);
+            self.fail_request(id, request, if is_busy { Failure::Busy } else { Failure::Missing });
+        }
+    }
+
+    fn fail_request(&mut self, id: PeerId, request: RequestId, failure: Failure) {
+        self.has_pending_work = true;
+        self.fail_header_request(id, request, failure);
+        self.fail_body_request(id, request, failure);
+    }
+
+    /// Frees a request's memory. Its bytes still occupy the link if the protocol has no cancel.
+    pub(super) fn cancel_request(&mut self, id: PeerId, request: RequestId) {
+        if let Some(peer) = self.peers.get_mut(&id) {
+            if self.capabilities.answers_every_request {
+                peer.link.remove_unstarted(request);
+            }
+            self.actions.push_back(Action::Cancel { peer: id, id: request });
+        }
+    }
+
+    pub(super) fn handle_pause(&mut self, duration: Seconds) {
+        for peer in self.peers.values_mut() {
+            peer.link.active_at = self.now;
+            peer.useful_at += duration;
+            peer.headers.proof.iter_mut().for_each(|proof| proof.handle_pause(duration));
+        }
+        self.dialer.handle_pause(self.now, duration);
+        self.progress.handle_pause(duration);
+        self.bodies.head_since += duration;
+    }
+
+    pub(super) fn maintain_connections(&mut self) -> Result<()> {
+        let mut timeouts = Vec::new();
+        for (id, peer) in &mut self.peers {
+            timeouts.extend(peer.link.poll_timeout(self.now).into_iter().map(|r| (*id, r)));
+        }
+        for (id, request) in timeouts {
+            self.fail_request(id, request, Failure::Timeout);
+        }
+        self.connections.has_requests = self.peers.values().any(|p| p.link.get_request_count() > 0);
+        while let Some(&(id, since)) = self.connections.orphan_pins.front()
+            && (self.now - since > ORPHAN_PIN_DURATION
+                || self.connections.orphan_pins.len() > MAX_ORPHAN_PINS)
+        {
+            self.connections.orphan_pins.pop_front();
+            self.tree.remove_pin(id);
+        }
+        if self.connections.dialed_at.is_none_or(|at| self.now - at >= 0.05) {
+            self.connections.dialed_at = Some(self.now);
+            self.rotate_peers();
+            for (peer, address) in self.dialer.poll_dials(self.now, self.config.max_peers) {
+                self.actions.push_back(Action::Dial { peer, address });
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces useless outbound peers while other addresses are waiting for a slot.
+    fn rotate_peers(&mut self) {
+        let active_count = self.dialer.count_active_addresses();
+        if active_count < self.config.max_peers {
+            return;
+        }
+        let is_starved = self.get_starvation_time() > FAST_ROTATION_AGE;
+        let is_useless = |peer: &Peer| {
+            let idle_time = self.now - peer.useful_at;
+            if is_starved {
+                // A peer that is sending may be the one slow honest peer, so it gets longer.
+                let is_sending = self.now - peer.link.active_at < 1.0;
+                idle_time > if is_sending { SLOW_ROTATION_AGE } else { FAST_ROTATION_AGE }
+            } else {
+                let has_failed = peer.failure_count + peer.headers.failure_count > 1;
+                has_failed && idle_time > SLOW_ROTATION_AGE
+            }
+        };
+        let useless = self.peers.iter().filter(|(_, peer)| !peer.is_inbound && is_useless(peer));
+        let spare_count = self.dialer.count_spare_addresses(self.now);
+        for id in useless.map(|(id, _)| *id).take(spare_count).collect::<Vec<_>>() {
+            self.disconnect(id, &DisconnectCause::Closed("replaced by another peer".into()));
+        }
+    }
+}

@@ -1,0 +1,365 @@
+//! Applies claims, skeletons and header replies to the tree and to each peer's route.
+
+use std::collections::BTreeMap;
+
+use super::Coordinator;
+use super::bodies::Failure;
+use super::header_requests::SKELETON_STRIDE;
+use crate::meter::Seconds;
+use crate::peer::{HeaderJob, HeaderJobKind};
+use crate::tree::{Node, Rejection, Result};
+use crate::wire::{Claim, MAX_HEADER_COUNT, MAX_SKELETON_LENGTH};
+use crate::{
+    BlockHash, BlockId, DisconnectCause, HeaderBatch, HeaderError, PeerId, RequestId, Storage,
+};
+
+/// A lookahead segment whose parent has not arrived after this long is dropped.
+const HELD_SEGMENT_TIMEOUT: Seconds = 10.0;
+/// Short enough that a peer which turns honest is used within the progress promise.
+const MAX_RETRY_DELAY: Seconds = 8.0;
+const BUSY_RETRY_DELAY: Seconds = 0.25;
+
+#[derive(Debug)]
+pub(super) struct HeldSegment {
+    batch: HeaderBatch,
+    sender: PeerId,
+    received_at: Seconds,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct State {
+    /// Lookahead segments by the hashes of the waypoints before and at their end.
+    pub(super) held: BTreeMap<(BlockHash, BlockHash), HeldSegment>,
+}
+
+impl<S: Storage> Coordinator<S> {
+    pub(super) fn handle_claim(&mut self, id: PeerId, claim: Claim) {
+        let Some(previous) = self.peers.get(&id).map(|peer| peer.claim) else { return };
+        let was_worth_proving = self.is_worth_proving(&previous, self.tree.find_leader());
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        peer.claim = claim;
+        let is_partial = claim.last_body_height.is_some_and(|last| last < claim.height);
+        if claim.first_body_height != u64::MAX && (is_partial || claim.height == 0) {
+            peer.relayed_at = Some(self.now);
+        }
+        if (previous.height, previous.hash) != (claim.height, claim.hash) {
+            let headers = &mut peer.headers;
+            (headers.is_resolved, headers.claimed_at, headers.tree_version) = (false, self.now, 0);
+            if !was_worth_proving && !headers.route.is_empty() {
+                headers.route.clear();
+                headers.retry_at = headers.retry_at.max(self.now + BUSY_RETRY_DELAY);
+            }
+        }
+    }
+
+    pub(super) fn handle_skeleton(
+        &mut self,
+        id: PeerId,
+        request: RequestId,
+        base_height: u64,
+        hashes: &[BlockHash],
+    ) -> Result<()> {
+        let Some(peer) = self.peers.get_mut(&id) else { return Ok(()) };
+        let is_skeleton = |job: &HeaderJob| {
+            matches!(job.kind, HeaderJobKind::Skeleton | HeaderJobKind::SkeletonRefill)
+        };
+        let jobs = &mut peer.headers.jobs;
+        let Some((_, job)) = jobs.extract_if(request..=request, |_, job| is_skeleton(job)).next()
+        else {
+            return Ok(());
+        };
+        peer.link.remove(request);
+        let base = job.locator.iter().find(|entry| entry.height == base_height);
+        let Some(&base) = base.filter(|_| hashes.len() <= MAX_SKELETON_LENGTH as usize) else {
+            self.fail_claim(id, "its skeleton does not match the request");
+            return Ok(());
+        };
+        let headers = &mut peer.headers;
+        if job.kind == HeaderJobKind::Skeleton {
+            let Some(node) = self.tree.locate(self.tree.get_genesis(), base)? else {
+                return Ok(());
+            };
+            self.tree.set_pin(id, node);
+            headers.route.clear();
+            (headers.route_start, headers.lookahead_height) = (base, 0);
+            headers.advanced_at = self.now;
+        } else if *headers.route.back().unwrap_or(&headers.route_start) != base {
+            return Ok(());
+        }
+        let heights = (base.height / SKELETON_STRIDE + 1..).map(|index| index * SKELETON_STRIDE);
+        headers.route.extend(heights.zip(hashes).map(|(height, &hash)| BlockId { height, hash }));
+        headers.has_more_route = hashes.len() == MAX_SKELETON_LENGTH as usize;
+        headers.tree_version = 0;
+        let last_height = headers.route.back().map_or(base.height, |last| last.height);
+        let gap = peer.claim.height.saturating_sub(last_height);
+        if let Some(hash) = peer.claim.hash.filter(|_| (1..=SKELETON_STRIDE).contains(&gap)) {
+            headers.route.push_back(BlockId { height: peer.claim.height, hash });
+            headers.has_more_route = false;
+        }
+        if headers.route.is_empty() && peer.claim.hash != Some(base.hash) {
+            self.fail_claim(id, "its skeleton does not lead to its claimed tip");
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_headers(
+        &mut self,
+        id: PeerId,
+        request: RequestId,
+        result: std::result::Result<HeaderBatch, HeaderError>,
+    ) -> Result<()> {
+        let batch = match result {
+            Ok(batch) => batch,
+            Err(error) => {
+                self.disconnect(id, &DisconnectCause::Violation(error.to_string()));
+                return Ok(());
+            }
+        };
+        let Some(peer) = self.peers.get_mut(&id) else { return Ok(()) };
+        let Some(job) = peer.headers.jobs.remove(&request) else { return Ok(()) };
+        let parent_hash = batch.hashes().first().map(|_| self.chain.parse_header(batch.header(0)));
+        let parent_hash = parent_hash.map(|fields| fields.parent);
+        let parent = job.locator.iter().find(|entry| Some(entry.hash) == parent_hash);
+        match (job.kind, parent.copied()) {
+            (HeaderJobKind::Repair, _) => self.finish_header_repair(&batch)?,
+            (HeaderJobKind::Linked, Some(parent)) => self.link_reply(id, &job, parent, &batch)?,
+            (HeaderJobKind::Lookahead, Some(parent)) => self.hold_segment(id, &job, parent, batch),
+            (HeaderJobKind::Linked, None)
+                if parent_hash.is_none() && !self.capabilities.skeletons =>
+            {
+                self.resolve_claim(id, job.sent_at);
+            }
+            _ => self.fail_claim(id, "it did not send the requested headers"),
+        }
+        Ok(())
+    }
+
+    fn link_reply(
+        &mut self,
+        id: PeerId,
+        job: &HeaderJob,
+        parent: BlockId,
+        batch: &HeaderBatch,
+    ) -> Result<()> {
+        let parent = self.tree.locate(self.tree.get_genesis(), parent)?;
+        let Some(parent) = parent.filter(|parent| self.tree.is_extendable(*parent)) else {
+            return Ok(());
+        };
+        let previous_height = self.tree.get_pin(id).id.height;
+        let Some(last) = self.link_batch(id, id, parent, batch)? else { return Ok(()) };
+        let is_short = batch.hashes().len() < MAX_HEADER_COUNT as usize;
+        if !self.capabilities.skeletons && is_short {
+            self.resolve_claim(id, job.sent_at);
+        } else if self.capabilities.skeletons
+            && job.end.is_some_and(|end| last.id.height >= end.height && last.id != end)
+        {
+            self.fail_claim(id, "its headers contradict its skeleton");
+        } else if last.id.height <= previous_height && job.end.is_none_or(|end| end != last.id) {
+            self.fail_claim(id, "it repeated known headers");
+        }
+        Ok(())
+    }
+
+    /// Links a batch from `sender` that lies on the route of `claimant`, and moves that peer's
+    /// pin. Returns the last header unless a part was rejected.
+    fn link_batch(
+        &mut self,
+        claimant: PeerId,
+        sender: PeerId,
+        parent: Node,
+        batch: &HeaderBatch,
+    ) -> Result<Option<Node>> {
+        let version = self.tree.version;
+        let extension = self.tree.extend(parent, batch, self.unix_seconds)?;
+        if let Some(peer) = self.peers.get_mut(&sender) {
+            peer.link.timeout_count = 0;
+            if self.tree.version > version {
+                peer.useful_at = self.now;
+                peer.headers.linked_bytes += batch.hashes().len() * self.capabilities.header_stride;
+            }
+        }
+        if !self.tree.is_ancestor(extension.last, self.tree.get_pin(claimant)) {
+            self.advance_pin(claimant, extension.last);
+        }
+        match extension.rejection {
+            None => return Ok(Some(extension.last)),
+            Some(rejection @ Rejection::Invalid { .. }) => {
+                self.disconnect(sender, &DisconnectCause::Violation(rejection.to_string()));
+                self.fail_claim(claimant, "its chain has an invalid header");
+            }
+            Some(rejection) => self.fail_claim(claimant, &rejection.to_string()),
+        }
+        Ok(None)
+    }
+
+    fn hold_segment(&mut self, id: PeerId, job: &HeaderJob, start: BlockId, batch: HeaderBatch) {
+        let height = start.height + batch.hashes().len() as u64;
+        let last = batch.hashes().last().map(|&hash| BlockId { height, hash });
+        let Some(end) = job.end.filter(|end| last == Some(*end)) else {
+            return self.fail_claim(id, "its headers do not lead to the requested hash");
+        };
+        let segment = HeldSegment { batch, sender: id, received_at: self.now };
+        self.headers.held.entry((start.hash, end.hash)).or_insert(segment);
+    }
+
+    /// Moves the pin to `node`, a descendant on the peer's chain, and drops what that passes.
+    fn advance_pin(&mut self, id: PeerId, node: Node) {
+        let previous = self.tree.get_pin(id);
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        self.tree.set_pin(id, node);
+        let headers = &mut peer.headers;
+        headers.advanced_at = self.now;
+        if let Some(proof) = &mut headers.proof
+            && self.tree.is_new_tip(node, proof.tree_version)
+        {
+            let known_work = previous.work.max(self.tree.find_fork(node).work);
+            proof.add_work(self.now, node.work.saturating_sub(known_work), self.tree.version);
+        }
+        while let Some(end) = headers.route.pop_front_if(|end| end.height <= node.id.height) {
+            if end.height < node.id.height || end == node.id {
+                self.headers.held.remove(&(headers.route_start.hash, end.hash));
+            }
+            headers.route_start = end;
+        }
+        let is_passed = |job: &HeaderJob| {
+            job.kind != HeaderJobKind::Repair && job.end.is_some_and(|e| e.height <= node.id.height)
+        };
+        // Without cancel and request ids, the reply must arrive before the next request.
+        if self.capabilities.skeletons {
+            let passed = headers.jobs.extract_if(.., |_, job| is_passed(job));
+            for request in passed.map(|(request, _)| request).collect::<Vec<_>>() {
+                self.cancel_request(id, request);
+            }
+        }
+    }
+
+    /// Marks the claim that the peer had made by `claimed_at` as verified.
+    fn resolve_claim(&mut self, id: PeerId, claimed_at: Seconds) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let headers = &mut peer.headers;
+        headers.route.clear();
+        (headers.has_more_route, headers.failure_count) = (false, 0);
+        if headers.claimed_at <= claimed_at {
+            (headers.is_resolved, headers.proof, headers.advanced_at) = (true, None, self.now);
+        }
+    }
+
+    /// Stops believing the peer's claim for a while. This is no proof of a lie: an honest peer's
+    /// chain may have changed.
+    pub(super) fn fail_claim(&mut self, id: PeerId, reason: &str) {
+        self.clear_route(id);
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        tracing::debug!(peer = id.0, reason, "claim failed");
+        let headers = &mut peer.headers;
+        let delay = 0.5 * f64::from(1 << headers.failure_count.min(8));
+        headers.failure_count += 1;
+        headers.retry_at = self.now + delay.min(MAX_RETRY_DELAY);
+        (headers.failed_at, headers.proof) = (Some(self.now), None);
+    }
+
+    fn clear_route(&mut self, id: PeerId) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let headers = &mut peer.headers;
+        headers.route.clear();
+        (headers.has_more_route, headers.is_resolved, headers.tree_version) = (false, false, 0);
+        for request in std::mem::take(&mut headers.jobs).into_keys() {
+            self.cancel_request(id, request);
+        }
+    }
+
+    /// Challenges every claim again, after the rules for accepting a chain changed.
+    pub(super) fn restart_header_sync(&mut self) {
+        for id in self.peers.keys().copied().collect::<Vec<_>>() {
+            self.restart_claim(id);
+        }
+    }
+
+    fn restart_claim(&mut self, id: PeerId) {
+        self.clear_route(id);
+        if let Some(peer) = self.peers.get_mut(&id) {
+            (peer.headers.retry_at, peer.headers.proof) = (self.now, None);
+        }
+    }
+
+    pub(super) fn fail_header_request(&mut self, id: PeerId, request: RequestId, failure: Failure) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let Some(job) = peer.headers.jobs.remove(&request) else { return };
+        if failure == Failure::Busy || job.kind == HeaderJobKind::Repair {
+            peer.headers.retry_at = self.now + BUSY_RETRY_DELAY;
+        } else {
+            self.fail_claim(id, "it did not answer a header request");
+        }
+        self.cancel_request(id, request);
+    }
+
+    /// Links held segments, and moves each pin over the waypoints that are now in the tree.
+    pub(super) fn advance_routes(&mut self) -> Result<()> {
+        for id in std::mem::take(&mut self.tree.reset_peers) {
+            self.restart_claim(id);
+        }
+        for id in self.peers.keys().copied().collect::<Vec<_>>() {
+            self.skip_known_waypoints(id)?;
+            while self.link_held_segment(id)? {}
+        }
+        let held_count = self.headers.held.len();
+        self.headers.held.retain(|_, held| self.now - held.received_at < HELD_SEGMENT_TIMEOUT);
+        if self.headers.held.len() < held_count {
+            self.peers.values_mut().for_each(|peer| peer.headers.lookahead_height = 0);
+        }
+        Ok(())
+    }
+
+    fn link_held_segment(&mut self, id: PeerId) -> Result<bool> {
+        let Some(headers) = self.peers.get(&id).map(|peer| &peer.headers) else { return Ok(false) };
+        let (start, Some(end)) = (headers.route_start, headers.route.front()) else {
+            return Ok(false);
+        };
+        let Some(held) = self.headers.held.remove(&(start.hash, end.hash)) else {
+            return Ok(false);
+        };
+        match self.tree.read_ancestor(self.tree.get_pin(id), start.height)? {
+            Some(parent) if parent.id == start && self.tree.is_extendable(parent) => {
+                Ok(self.link_batch(id, held.sender, parent, &held.batch)?.is_some())
+            }
+            _ => Ok(false),
+        }
+    }
+
+    fn skip_known_waypoints(&mut self, id: PeerId) -> Result<()> {
+        let Some(peer) = self.peers.get_mut(&id) else { return Ok(()) };
+        let version = std::mem::replace(&mut peer.headers.tree_version, self.tree.version);
+        if version == self.tree.version || peer.headers.is_resolved {
+            return Ok(());
+        }
+        let (claim, route) = (peer.claim, &peer.headers.route);
+        let mut pin = self.tree.get_pin(id);
+        // Checkpoints say nothing about this peer's chain, so only a skeleton moves the pin.
+        if self.capabilities.skeletons {
+            let tips = self.tree.iter_tips().filter(|tip| self.tree.is_new_tip(*tip, version));
+            let on_route = tips.filter(|tip| route.binary_search(&tip.id).is_ok());
+            pin = on_route.max_by_key(|tip| tip.id.height).unwrap_or(pin);
+            for waypoint in route.range(route.partition_point(|w| w.height <= pin.id.height)..) {
+                let Some(node) = self.tree.locate(pin, *waypoint)? else { break };
+                pin = node;
+            }
+        }
+        let is_route_done = route.back().is_none_or(|last| last.height <= pin.id.height);
+        let claimed = match claim.hash {
+            Some(hash) if !self.capabilities.skeletons => {
+                self.tree.iter_tips().find(|tip| tip.id.hash == hash)
+            }
+            Some(hash) if version == 0 || is_route_done => {
+                self.tree.locate(self.tree.get_genesis(), BlockId { height: claim.height, hash })?
+            }
+            _ => None,
+        };
+        let pin = claimed.unwrap_or(pin);
+        if pin != self.tree.get_pin(id) {
+            self.advance_pin(id, pin);
+        }
+        if claimed.is_some() {
+            self.resolve_claim(id, self.now);
+        }
+        Ok(())
+    }
+}

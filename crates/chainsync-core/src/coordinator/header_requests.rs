@@ -1,0 +1,385 @@
+//! Decides which headers to ask each peer for, so that each is fetched about once.
+//!
+//! Every peer has a route of waypoints. Peers on one chain have the same waypoints, so they share
+//! the segments between them, while a liar's invented segments are asked of that liar only.
+
+use std::collections::BTreeMap;
+
+use super::Coordinator;
+use super::bodies::Failure;
+use crate::meter::Seconds;
+use crate::peer::{HeaderJob, HeaderJobKind, Peer};
+use crate::proof::Proof;
+use crate::tree::{Node, Result};
+use crate::wire::{Claim, MAX_HEADER_COUNT, MAX_SKELETON_LENGTH, Message, PayloadKind};
+use crate::{
+    Action, BlockHash, BlockId, HeaderBatch, HeaderRequest, PeerId, RequestId, Reservation, Storage,
+};
+
+/// Distance between skeleton hashes. One segment for each of 50 peers fits in a 64 MiB budget.
+pub(super) const SKELETON_STRIDE: u64 = 1024;
+/// The first request is this small, so that it measures even a slow peer quickly.
+const MIN_HEADER_COUNT: u64 = 64;
+/// A request is sized to take about this long, which keeps a slow proof within its timeout.
+const REQUEST_DURATION: Seconds = 0.5;
+/// A peer that failed a claim gets no grace for its next one within this time.
+const FAILURE_MEMORY: Seconds = 30.0;
+/// Protocols without work claims announce nothing while the peer syncs, so it is asked again.
+const POLL_INTERVAL: Seconds = 10.0;
+/// Least bytes per second that all cheap branches share, and their part of the download rate.
+const CHEAP_BRANCH_RATE: f64 = 500_000.0;
+const CHEAP_BRANCH_FRACTION: f64 = 0.005;
+
+/// The requests in flight toward one waypoint.
+#[derive(Clone, Copy, Debug)]
+struct Coverage {
+    request_count: u32,
+    arrival: Seconds,
+}
+
+/// What one pass knows about all peers.
+#[derive(Debug)]
+struct Pass {
+    leader: Node,
+    coverage: BTreeMap<BlockHash, Coverage>,
+    /// A peer slower than this gets no whole segments.
+    min_lookahead_rate: f64,
+    cheap_peer_count: usize,
+}
+
+impl Pass {
+    fn add_coverage(&mut self, end: BlockHash, arrival: Seconds) {
+        let coverage = self.coverage.entry(end).or_insert(Coverage { request_count: 0, arrival });
+        coverage.request_count += 1;
+        coverage.arrival = coverage.arrival.min(arrival);
+    }
+}
+
+impl<S: Storage> Coordinator<S> {
+    /// Whether the claim, if true, would change what can be committed.
+    pub(super) fn is_worth_proving(&self, claim: &Claim, leader: Node) -> bool {
+        let anchor = &self.tree.anchor;
+        let Some(work) = claim.work else { return true };
+        if anchor.is_satisfied_by(leader.id.height, leader.work) {
+            return work > leader.work;
+        }
+        anchor.is_satisfied_by(claim.height, work)
+            || anchor.find_checkpoint_height(claim.height) > self.tree.get_main_tip().id.height
+    }
+
+    /// Whether `pin` is on a branch with under a quarter of the anchored chain's work per header.
+    /// Such a branch is still verified, but may not compete with bodies for the link.
+    fn is_on_cheap_branch(&self, pin: Node, leader: Node) -> bool {
+        let fork = self.tree.find_fork(pin);
+        let density =
+            f64::from(pin.work.saturating_sub(fork.work)) / (pin.id.height - fork.id.height) as f64;
+        self.tree.anchor.is_satisfied_by(leader.id.height, leader.work)
+            && !self.tree.is_ancestor(pin, leader)
+            && 4.0 * density < f64::from(leader.work) / leader.id.height as f64
+    }
+
+    pub(super) fn request_headers(&mut self) -> Result<()> {
+        self.expire_header_jobs();
+        let is_open = |peer: &Peer| !peer.headers.is_resolved && peer.headers.retry_at <= self.now;
+        let open = self.peers.iter().filter(|(_, peer)| is_open(peer));
+        let mut order: Vec<_> = open.map(|(id, peer)| (*id, peer.link.get_rate())).collect();
+        order.sort_by(|left, right| right.1.total_cmp(&left.1));
+        let Some(&(_, best_rate)) = order.first() else { return Ok(()) };
+        let leader = self.tree.find_leader();
+        let is_cheap = |id: &&PeerId| self.is_on_cheap_branch(self.tree.get_pin(**id), leader);
+        let segment_bytes = SKELETON_STRIDE as f64 * self.capabilities.header_stride as f64;
+        let mut pass = Pass {
+            leader,
+            coverage: BTreeMap::new(),
+            min_lookahead_rate: (best_rate / 3.0).min(segment_bytes / REQUEST_DURATION),
+            cheap_peer_count: self.peers.keys().filter(is_cheap).count(),
+        };
+        for peer in self.peers.values().filter(|peer| peer.headers.failure_count == 0) {
+            for (request, job) in &peer.headers.jobs {
+                if let Some(key) = get_coverage_key(job) {
+                    pass.add_coverage(key, peer.link.estimate_arrival(self.now, *request));
+                }
+            }
+        }
+        for (id, _) in order {
+            self.request_headers_from(id, &mut pass)?;
+        }
+        Ok(())
+    }
+
+    /// Withdraws requests that trickle in, sooner when others are waiting for their memory.
+    fn expire_header_jobs(&mut self) {
+        let is_memory_short = self.header_share.available() < self.header_share.limit() / 8;
+        let timeout = if is_memory_short { 3.0 } else { 25.0 };
+        let mut expired = Vec::new();
+        for (id, peer) in &mut self.peers {
+            let headers = &mut peer.headers;
+            let jobs = headers.jobs.iter().filter(|(_, job)| self.now - job.sent_at > timeout);
+            expired.extend(jobs.map(|(request, _)| (*id, *request)));
+            let is_poll_due = headers.is_resolved && self.now - headers.advanced_at > POLL_INTERVAL;
+            if is_poll_due
+                && !self.capabilities.skeletons
+                && peer.claim.first_body_height != u64::MAX
+            {
+                (headers.is_resolved, headers.advanced_at) = (false, self.now);
+            }
+        }
+        for (id, request) in expired {
+            self.fail_header_request(id, request, Failure::Timeout);
+        }
+    }
+
+    fn request_headers_from(&mut self, id: PeerId, pass: &mut Pass) -> Result<()> {
+        let is_worth_proving = self.is_worth_proving(&self.peers[&id].claim, pass.leader);
+        let (now, version) = (self.now, self.tree.version);
+        let peer = self.get_peer_mut(id);
+        if is_worth_proving && peer.headers.proof.is_none() {
+            let has_grace = peer.headers.failed_at.is_none_or(|at| now - at > FAILURE_MEMORY);
+            peer.headers.proof = Some(Proof::new(now, has_grace, version));
+        }
+        if self.capabilities.skeletons {
+            self.request_skeleton(id, pass.leader)?;
+        } else if self.peers[&id].headers.jobs.is_empty() {
+            self.route_over_checkpoints(id, pass.leader);
+        } else {
+            return Ok(());
+        }
+        if !is_worth_proving {
+            return Ok(());
+        }
+        let is_cheap = self.is_on_cheap_branch(self.tree.get_pin(id), pass.leader);
+        let length = self.request_linked_headers(id, pass)?;
+        if is_cheap {
+            let rate = CHEAP_BRANCH_FRACTION * self.download_meter.get_rate(now);
+            let rate = rate.max(CHEAP_BRANCH_RATE) / pass.cheap_peer_count.max(1) as f64;
+            self.get_peer_mut(id).headers.retry_at = now + length as f64 / rate;
+        } else {
+            while self.request_lookahead(id, pass) {}
+        }
+        Ok(())
+    }
+
+    fn request_skeleton(&mut self, id: PeerId, leader: Node) -> Result<()> {
+        let peer = &self.peers[&id];
+        let headers = &peer.headers;
+        let is_refill = headers.has_more_route && !headers.route.is_empty();
+        let is_due = headers.route.len() < MAX_SKELETON_LENGTH as usize && is_refill;
+        if headers.jobs.values().any(|job| job.end.is_none())
+            || !(is_due || headers.route.is_empty())
+        {
+            return Ok(());
+        }
+        let (kind, locator) = match headers.route.back() {
+            Some(last) => (HeaderJobKind::SkeletonRefill, vec![*last]),
+            None => (HeaderJobKind::Skeleton, self.build_locator(id, leader, peer.claim.height)?),
+        };
+        let now = self.now;
+        let peer = self.get_peer_mut(id);
+        let request = peer.link.push(now, None, 0);
+        let references = locator.iter().map(|&entry| entry.into()).collect();
+        peer.headers.jobs.insert(request, HeaderJob { kind, locator, end: None, sent_at: now });
+        let stride = SKELETON_STRIDE as u32;
+        let message = Message::GetSkeleton { id: request, locator: references, stride };
+        self.actions.push_back(Action::Send { peer: id, message });
+        Ok(())
+    }
+
+    /// Without skeletons, the checkpoints above the leading chain serve as waypoints.
+    fn route_over_checkpoints(&mut self, id: PeerId, leader: Node) {
+        let pin = self.tree.get_pin(id);
+        let start = if self.tree.is_ancestor(pin, leader) { leader } else { pin };
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let headers = &mut peer.headers;
+        while let Some(end) = headers.route.pop_front_if(|end| end.height <= start.id.height) {
+            headers.route_start = end;
+        }
+        if headers.route.is_empty() {
+            let ahead = self.tree.anchor.checkpoints.range(start.id.height + 1..);
+            let ahead = ahead.take_while(|(height, _)| **height <= peer.claim.height);
+            let ahead = ahead.map(|(&height, &hash)| BlockId { height, hash });
+            headers.route.extend(ahead.take(MAX_SKELETON_LENGTH as usize));
+            (headers.route_start, headers.lookahead_height) = (start.id, 0);
+        }
+    }
+
+    /// Lists blocks that may be on the peer's chain, from `max_height` down. Entries are dense
+    /// just above its pin, so that a reply starts near the fork and repeats few known headers.
+    fn build_locator(&self, id: PeerId, leader: Node, max_height: u64) -> Result<Vec<BlockId>> {
+        let pin = self.tree.get_pin(id);
+        let top = if self.tree.is_ancestor(pin, leader) { leader } else { pin };
+        let top_height = top.id.height.min(max_height);
+        let dense_step = (top_height.saturating_sub(pin.id.height) / 32).max(1) as usize;
+        let mut heights: Vec<_> =
+            (pin.id.height..=top_height).step_by(dense_step).take(40).collect();
+        heights.extend((0..48).map(|exponent| top_height.saturating_sub((1 << exponent) - 1)));
+        heights.extend([0, self.tree.anchor.find_checkpoint_height(top_height)]);
+        heights.sort_unstable_by(|left, right| right.cmp(left));
+        heights.dedup();
+        let mut locator = Vec::with_capacity(heights.len());
+        for height in heights {
+            let node = self.tree.read_ancestor(top, height)?;
+            locator.extend(node.filter(|node| self.tree.is_extendable(*node)).map(|node| node.id));
+        }
+        Ok(locator)
+    }
+
+    /// Asks for the headers that follow the tree on the peer's chain, unless another peer will
+    /// deliver them sooner. Returns the expected length of the reply.
+    fn request_linked_headers(&mut self, id: PeerId, pass: &mut Pass) -> Result<usize> {
+        let (peer, pin) = (&self.peers[&id], self.tree.get_pin(id));
+        let end = peer.headers.route.front().copied();
+        let is_duplicate = |job: &HeaderJob| job.kind == HeaderJobKind::Linked || job.end == end;
+        if peer.headers.jobs.values().any(is_duplicate)
+            || (self.capabilities.skeletons && end.is_none())
+        {
+            return Ok(0);
+        }
+        let stride = self.capabilities.header_stride;
+        let (count, max_height) = match end.filter(|_| self.capabilities.skeletons) {
+            Some(end) => {
+                let affordable = (peer.link.get_rate() * REQUEST_DURATION) as u64 / stride as u64;
+                let gap = end.height.saturating_sub(pin.id.height).clamp(1, SKELETON_STRIDE);
+                (affordable.max(MIN_HEADER_COUNT).min(gap), end.height - 1)
+            }
+            // Starting below the peer's tip makes the reply non-empty, which verifies that tip.
+            None => {
+                let tip_height = peer.claim.height.max(pin.id.height);
+                let is_leading =
+                    peer.claim.height > pass.leader.id.height || pin.id.height > peer.claim.height;
+                let max_height = tip_height.min(pass.leader.id.height).saturating_sub(1);
+                (
+                    MAX_HEADER_COUNT.into(),
+                    if is_leading { u64::MAX } else { max_height.max(pin.id.height) },
+                )
+            }
+        };
+        let arrival = peer.link.estimate_start(self.now)
+            + (count as usize * stride) as f64 / peer.link.get_rate();
+        let is_following =
+            self.tree.is_ancestor(pin, pass.leader) && peer.claim.height > pass.leader.id.height;
+        let key = end.map(|end| end.hash).or(is_following.then_some(pass.leader.id.hash));
+        let coverage = key.and_then(|key| pass.coverage.get(&key));
+        if coverage.is_some_and(|coverage| self.should_defer(peer, *coverage, arrival, pass.leader))
+        {
+            return Ok(0);
+        }
+        let capacity = HeaderBatch::compute_capacity(count as usize, stride);
+        let Some(reservation) = self.header_share.try_reserve(capacity, 0) else { return Ok(0) };
+        let locator = self.build_locator(id, pass.leader, max_height)?;
+        let job = HeaderJob { kind: HeaderJobKind::Linked, locator, end, sent_at: self.now };
+        if let Some(key) = get_coverage_key(&job) {
+            pass.add_coverage(key, arrival);
+        }
+        self.send_header_request(id, job, count, reservation);
+        Ok(count as usize * stride)
+    }
+
+    /// Whether `peer` should leave a segment to the requests that already cover it.
+    fn should_defer(
+        &self,
+        peer: &Peer,
+        coverage: Coverage,
+        arrival: Seconds,
+        leader: Node,
+    ) -> bool {
+        let wait_time = self.now - peer.headers.advanced_at;
+        // A proof against an anchored chain is on a clock, which no other peer may run down.
+        let is_contested = self.tree.anchor.is_satisfied_by(leader.id.height, leader.work)
+            && peer.headers.route.front().is_none_or(|end| end.height <= leader.id.height);
+        let max_wait_time = if is_contested { 0.2 } else { 1.5 };
+        let max_request_count = (1.0 + wait_time * 4.0).exp2();
+        let is_faster = coverage.arrival > 1.5 * arrival + 0.05
+            && f64::from(coverage.request_count) < max_request_count;
+        peer.link.received_bytes > 0 && !is_faster && wait_time < max_wait_time
+    }
+
+    /// Asks for the next segment that nobody is fetching. Returns whether to call again.
+    fn request_lookahead(&mut self, id: PeerId, pass: &mut Pass) -> bool {
+        let peer = &self.peers[&id];
+        let (headers, link) = (&peer.headers, &peer.link);
+        let has_credit = link.get_backlog() < link.get_credit() && headers.jobs.len() < 128;
+        let can_pipeline = self.capabilities.skeletons || headers.jobs.is_empty();
+        if !has_credit
+            || !can_pipeline
+            || link.received_bytes == 0
+            || link.get_rate() < pass.min_lookahead_rate
+        {
+            return false;
+        }
+        let first_index =
+            headers.route.partition_point(|end| end.height <= headers.lookahead_height);
+        let mut segments = (first_index.max(1)..headers.route.len())
+            .map(|index| (headers.route[index - 1], headers.route[index]));
+        let Some((start, end)) = segments.find(|(start, end)| {
+            end.height - start.height <= MAX_HEADER_COUNT.into()
+                && !pass.coverage.contains_key(&end.hash)
+                && !self.headers.held.contains_key(&(start.hash, end.hash))
+        }) else {
+            let last_height = headers.route.back().map_or(0, |last| last.height);
+            self.get_peer_mut(id).headers.lookahead_height = last_height;
+            return false;
+        };
+        let count = if self.capabilities.skeletons {
+            end.height - start.height
+        } else {
+            MAX_HEADER_COUNT.into()
+        };
+        let capacity =
+            HeaderBatch::compute_capacity(count as usize, self.capabilities.header_stride);
+        // A third of the share stays free for linked requests, which always make progress.
+        let share_limit = self.header_share.limit();
+        let allowance = share_limit / 128 + 2 * headers.linked_bytes;
+        let is_allowed = headers.lookahead_share.used() <= allowance
+            && self.header_share.available() >= capacity + share_limit / 3;
+        let headroom = self.get_headroom();
+        let reservation =
+            is_allowed.then(|| headers.lookahead_share.try_reserve(capacity, headroom));
+        let Some(reservation) = reservation.flatten() else { return false };
+        let kind = HeaderJobKind::Lookahead;
+        let job = HeaderJob { kind, locator: vec![start], end: Some(end), sent_at: self.now };
+        let request = self.send_header_request(id, job, count, reservation);
+        let now = self.now;
+        let peer = self.get_peer_mut(id);
+        peer.headers.lookahead_height = end.height;
+        pass.add_coverage(end.hash, peer.link.estimate_arrival(now, request));
+        true
+    }
+
+    pub(super) fn send_header_request(
+        &mut self,
+        id: PeerId,
+        job: HeaderJob,
+        count: u64,
+        reservation: Reservation,
+    ) -> RequestId {
+        let max_length = count as usize * self.capabilities.header_stride;
+        // Without skeletons a short reply marks the peer's tip, so a linked request has no stop.
+        let has_stop = self.capabilities.skeletons || job.kind != HeaderJobKind::Linked;
+        let stop = job.end.filter(|_| has_stop).map(|end| end.hash);
+        let locator = job.locator.iter().map(|&entry| entry.into()).collect();
+        let peer = self.get_peer_mut(id);
+        let request = peer.link.push(job.sent_at, Some(PayloadKind::Headers), max_length);
+        peer.headers.jobs.insert(request, job);
+        self.actions.push_back(Action::RequestHeaders {
+            peer: id,
+            id: request,
+            message: Message::GetHeaders { id: request, locator, stop, max_count: count as u32 },
+            request: HeaderRequest { max_length, reservation },
+        });
+        request
+    }
+
+    pub(super) fn get_peer_mut(&mut self, id: PeerId) -> &mut Peer {
+        self.peers.get_mut(&id).expect("scheduling refers only to connected peers")
+    }
+}
+
+/// The waypoint that a request leads to or, if it has none, the header that it starts from.
+fn get_coverage_key(job: &HeaderJob) -> Option<BlockHash> {
+    match job.kind {
+        HeaderJobKind::Linked | HeaderJobKind::Lookahead => {
+            job.end.as_ref().or(job.locator.first()).map(|id| id.hash)
+        }
+        _ => None,
+    }
+}

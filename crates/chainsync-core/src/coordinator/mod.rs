@@ -1,0 +1,231 @@
+//! The coordinator: one state machine that ties peers, headers, the window and commits together.
+
+mod announce;
+mod assignment;
+mod bodies;
+mod commit;
+mod commit_limit;
+mod congestion;
+mod connections;
+mod header_replies;
+mod header_requests;
+mod repair;
+mod report;
+mod rescue;
+mod start;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+pub use start::StartError;
+
+use crate::dialer::Dialer;
+use crate::meter::{Meter, Seconds};
+use crate::peer::Peer;
+use crate::tree::{Result, Tree};
+use crate::window::Window;
+use crate::wire::{Capabilities, Message};
+use crate::{Action, Budget, Chain, Config, Counters, Event, Now, PeerId, Storage, StorageError};
+
+/// Events that arrive within this time share one scheduling pass.
+const MIN_PASS_INTERVAL: Seconds = 0.002;
+/// Time between passes without events, while requests are outstanding and while none is.
+const BUSY_PASS_INTERVAL: Seconds = 0.02;
+const IDLE_PASS_INTERVAL: Seconds = 0.1;
+/// A longer gap between calls means that this process was paused, which is no peer's fault.
+const PAUSE_THRESHOLD: Seconds = 0.5;
+
+/// Takes a node from its recovered state to the tip.
+///
+/// The driver calls `handle_event`, `handle_inbound` and `handle_bodies_written` as things happen,
+/// then [`Coordinator::handle_tick`], then drains [`Coordinator::poll_action`]. It calls
+/// `handle_tick` again at [`Coordinator::next_deadline`] at the latest. After any error it
+/// discards the coordinator and reopens the store.
+#[derive(Debug)]
+pub struct Coordinator<S> {
+    config: Config,
+    chain: Arc<dyn Chain>,
+    capabilities: Capabilities,
+    budget: Budget,
+    /// Caps header replies, in flight and held.
+    header_share: Budget,
+    /// Cap the requests to peers that have delivered no body yet, and to peers that just failed.
+    unproven_share: Budget,
+    suspect_share: Budget,
+    rng: SmallRng,
+    now: Seconds,
+    unix_seconds: u64,
+    passed_at: Seconds,
+    has_pending_work: bool,
+    actions: VecDeque<Action>,
+    counters: Counters,
+    dialer: Dialer,
+    peers: BTreeMap<PeerId, Peer>,
+    connections: connections::State,
+    tree: Tree<S>,
+    headers: header_replies::State,
+    limit: commit_limit::State,
+    window: Window,
+    bodies: bodies::State,
+    congestion: congestion::State,
+    commit: commit::State,
+    announcer: announce::State,
+    header_repair: Option<repair::HeaderRepair>,
+    progress: report::Progress,
+    download_meter: Meter,
+}
+
+impl<S: Storage> Coordinator<S> {
+    /// Applies one input.
+    pub fn handle_event(&mut self, now: Now, event: Event) -> io::Result<()> {
+        self.set_time(now);
+        // A report in mid-payload changes estimates only, which the next timed pass picks up.
+        self.has_pending_work |=
+            !matches!(event, Event::Progress { received, length, .. } if received < length);
+        let result = self.dispatch_event(event);
+        self.absorb_corruption(result)
+    }
+
+    fn dispatch_event(&mut self, event: Event) -> Result<()> {
+        match event {
+            Event::Connected { peer, claim, round_trip } => {
+                self.handle_connected(peer, claim, round_trip.as_secs_f64());
+            }
+            Event::Disconnected { peer, cause } => self.remove_peer(peer, &cause),
+            Event::Message { peer, message } => return self.handle_message(peer, message),
+            Event::Progress { peer, request, received, length } => {
+                self.handle_progress(peer, request, received, length);
+            }
+            Event::HeadersVerified { peer, request, result } => {
+                return self.handle_headers(peer, request, result);
+            }
+            Event::BodiesVerified { peer, request, run, result } => {
+                self.handle_bodies_verified(peer, request, run, result);
+            }
+            Event::BodyLost { height } => self.handle_body_lost(height),
+            Event::HeaderLost { height } => self.start_header_repair(height)?,
+            Event::Committed => self.handle_committed(),
+            Event::ExecutorReady { position } => self.handle_executor_ready(position),
+            Event::Executed { height, durable_height } => {
+                self.handle_executed(height, durable_height);
+            }
+            Event::ExecutionRejected { block, reason } => self.handle_rejection(block, reason),
+            Event::ExecutorFailed { reason } => self.handle_executor_failure(reason),
+            Event::RetainFrom { height } => self.commit.retained_height = height,
+            Event::Reload { addresses, anchor } => return self.reload(&addresses, anchor),
+            Event::ClearInvalidBlocks => self.clear_invalid_blocks(),
+        }
+        Ok(())
+    }
+
+    fn handle_message(&mut self, id: PeerId, message: Message) -> Result<()> {
+        match message {
+            Message::Claim(claim) => self.handle_claim(id, claim),
+            Message::Have(ranges) => self.handle_have(id, ranges),
+            Message::Skeleton { id: request, base_height, hashes } => {
+                return self.handle_skeleton(id, request, base_height, &hashes);
+            }
+            Message::NotFound(request) => self.handle_refusal(id, request, false),
+            Message::Busy(request) => self.handle_refusal(id, request, true),
+            Message::GetHeaders { .. }
+            | Message::GetSkeleton { .. }
+            | Message::GetBodies { .. }
+            | Message::Cancel(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Admits an inbound connection, or returns `None` if the driver must close it.
+    /// [`Event::Connected`] or [`Event::Disconnected`] follows.
+    pub fn handle_inbound(&mut self, now: Now, address: SocketAddr) -> Option<PeerId> {
+        self.set_time(now);
+        self.dialer.admit_inbound(self.now, address, self.config.max_inbound_peers)
+    }
+
+    /// Runs timers and scheduling.
+    pub fn handle_tick(&mut self, now: Now) -> io::Result<()> {
+        self.set_time(now);
+        if now.monotonic < self.next_deadline() {
+            return Ok(());
+        }
+        (self.passed_at, self.has_pending_work) = (self.now, false);
+        // A corrupt record aborts only the step that read it; the others go on during the repair.
+        let steps: [fn(&mut Self) -> Result<()>; 12] = [
+            Self::maintain_connections,
+            Self::advance_routes,
+            Self::select_chain,
+            Self::request_header_repair,
+            Self::request_headers,
+            Self::update_commit_limit,
+            Self::synchronize_executor,
+            Self::fill_window,
+            Self::rescue_late_runs,
+            Self::assign_runs,
+            Self::request_commit,
+            Self::announce,
+        ];
+        for step in steps {
+            let result = step(self);
+            self.absorb_corruption(result)?;
+        }
+        self.update_progress();
+        Ok(())
+    }
+
+    /// Returns the next output.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// The monotonic time at which [`Coordinator::handle_tick`] has work to do.
+    pub fn next_deadline(&self) -> Duration {
+        let interval = if self.has_pending_work {
+            MIN_PASS_INTERVAL
+        } else if self.connections.has_requests || self.commit.is_behind() {
+            BUSY_PASS_INTERVAL
+        } else {
+            IDLE_PASS_INTERVAL
+        };
+        Duration::from_secs_f64((self.passed_at + interval).max(0.0))
+    }
+
+    /// The storage that was passed to [`Coordinator::new`].
+    pub fn storage(&self) -> &S {
+        &self.tree.storage
+    }
+
+    /// The storage that was passed to [`Coordinator::new`]. Only the coordinator changes its logs.
+    pub fn storage_mut(&mut self) -> &mut S {
+        &mut self.tree.storage
+    }
+
+    /// Checks internal consistency, above all that each missing height is queued or in flight.
+    pub fn check_invariants(&self) -> std::result::Result<(), String> {
+        self.tree.check_invariants()?;
+        self.check_window()?;
+        self.commit.check_invariants(self.tree.get_main_tip().id.height)
+    }
+
+    fn set_time(&mut self, now: Now) {
+        let gap = now.monotonic.as_secs_f64() - self.now;
+        (self.now, self.unix_seconds) = (now.monotonic.as_secs_f64(), now.unix_seconds);
+        if gap > PAUSE_THRESHOLD {
+            self.handle_pause(gap);
+        }
+    }
+
+    fn absorb_corruption(&mut self, result: Result<()>) -> io::Result<()> {
+        let result = match result {
+            Err(StorageError::Corrupt { log, index }) => self.handle_corrupt_header(log, index),
+            other => other,
+        };
+        match result {
+            Err(StorageError::Io(error)) => Err(error),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Fetches stored headers again after they failed their checksum.
+
+use super::Coordinator;
+use crate::meter::Seconds;
+use crate::peer::{HeaderJob, HeaderJobKind};
+use crate::tree::{Node, Result};
+use crate::wire::MAX_HEADER_COUNT;
+use crate::{BlockId, HeaderBatch, HeaderRecord, HeaderRecords, LogId, Storage, StorageError};
+
+/// The number of peers asked doubles at this interval.
+const ROUND_INTERVAL: Seconds = 0.5;
+
+/// Corrupt records between two known hashes.
+#[derive(Debug)]
+pub(super) struct HeaderRepair {
+    pub(super) parent: Node,
+    last: BlockId,
+    round: u32,
+    next_round_at: Seconds,
+}
+
+impl<S: Storage> Coordinator<S> {
+    pub(super) fn handle_corrupt_header(&mut self, log: LogId, index: u64) -> Result<()> {
+        if log == LogId::MAIN {
+            return self.start_header_repair(index);
+        }
+        self.counters.repairs += 1;
+        self.tree.remove_branch(log)
+    }
+
+    fn read_intact_header(&self, height: u64) -> Result<Option<Node>> {
+        match self.tree.read_main(height, 1) {
+            Ok(records) => Ok(Some(Node::from_record(LogId::MAIN, height, records.get(0)))),
+            Err(StorageError::Corrupt { .. }) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub(super) fn start_header_repair(&mut self, height: u64) -> Result<()> {
+        let (genesis, tip) = (self.tree.get_genesis(), self.tree.get_main_tip().id);
+        if self.header_repair.is_some() {
+            return Ok(());
+        }
+        if height > tip.height || self.read_intact_header(height)?.is_some() {
+            self.commit.wake_executor();
+            return Ok(());
+        }
+        if height == 0 {
+            let header = self.chain.genesis_header();
+            let mut records = HeaderRecords::with_capacity(header.len(), 1);
+            records.push(HeaderRecord { hash: genesis.id.hash, total_work: genesis.work, header });
+            return self.tree.storage.repair_headers(0, &records);
+        }
+        let read = |height| self.read_intact_header(height).transpose();
+        let parent = (1..height).rev().find_map(read).transpose()?.unwrap_or(genesis);
+        let last =
+            (height + 1..=tip.height).find_map(read).transpose()?.map_or(tip, |node| node.id);
+        if last.height - parent.id.height > MAX_HEADER_COUNT.into() {
+            if parent.id.height >= self.commit.irreversible_height {
+                return self.cut_main(parent.id.height);
+            }
+            return Err(StorageError::Io(std::io::Error::other(format!(
+                "the stored headers between heights {} and {} are corrupt, which is more than can \
+                 be repaired; sync into an empty data_directory",
+                parent.id.height, last.height
+            ))));
+        }
+        tracing::warn!(height, "a stored header is corrupt; fetching it again");
+        self.header_repair = Some(HeaderRepair { parent, last, round: 0, next_round_at: self.now });
+        Ok(())
+    }
+
+    pub(super) fn request_header_repair(&mut self) -> Result<()> {
+        let repair = self.header_repair.as_mut().filter(|repair| repair.next_round_at <= self.now);
+        let Some(repair) = repair.filter(|_| !self.peers.is_empty()) else { return Ok(()) };
+        let (parent, last, peer_count) = (repair.parent.id, repair.last, 2 << repair.round.min(10));
+        (repair.round, repair.next_round_at) = (repair.round + 1, self.now + ROUND_INTERVAL);
+        let has_repair = |job: &HeaderJob| job.kind == HeaderJobKind::Repair;
+        let available = self.peers.iter().filter(|(_, peer)| {
+            let jobs = &peer.headers.jobs;
+            if self.capabilities.skeletons {
+                !jobs.values().any(has_repair)
+            } else {
+                jobs.is_empty()
+            }
+        });
+        let ids = available.map(|(id, _)| *id);
+        let ids = rand::seq::IteratorRandom::choose_multiple(ids, &mut self.rng, peer_count);
+        let count = if self.capabilities.skeletons {
+            last.height - parent.height
+        } else {
+            MAX_HEADER_COUNT.into()
+        };
+        let capacity =
+            HeaderBatch::compute_capacity(count as usize, self.capabilities.header_stride);
+        for id in ids {
+            let Some(reservation) = self.header_share.try_reserve(capacity, 0) else { break };
+            let kind = HeaderJobKind::Repair;
+            let job = HeaderJob { kind, locator: vec![parent], end: Some(last), sent_at: self.now };
+            self.send_header_request(id, job, count, reservation);
+        }
+        Ok(())
+    }
+
+    /// A batch that ends with the known hash holds exactly the original headers.
+    pub(super) fn finish_header_repair(&mut self, batch: &HeaderBatch) -> Result<()> {
+        let count = batch.hashes().len();
+        let Some(repair) = self.header_repair.take_if(|repair| {
+            batch.hashes().last() == Some(&repair.last.hash)
+                && count as u64 == repair.last.height - repair.parent.id.height
+        }) else {
+            return Ok(());
+        };
+        let mut records = HeaderRecords::with_capacity(self.chain.header_length(), count);
+        let mut total_work = repair.parent.work;
+        for (index, &hash) in batch.hashes().iter().enumerate() {
+            let header = batch.header(index);
+            total_work += self.chain.compute_work(self.chain.parse_header(header).difficulty);
+            records.push(HeaderRecord { hash, total_work, header });
+        }
+        self.tree.storage.repair_headers(repair.parent.id.height + 1, &records)?;
+        self.counters.repairs += 1;
+        self.commit.wake_executor();
+        self.tree.reload_main_tip()
+    }
+}

@@ -1,0 +1,253 @@
+//! Derives the state, the stall reason and the bottleneck that operators see.
+
+use super::Coordinator;
+use super::commit::ExecutorState;
+use crate::meter::Seconds;
+use crate::peer::Peer;
+use crate::{
+    Bottleneck, Now, PeerId, PeerState, PeerStatus, StallReason, Status, Storage, SyncState,
+};
+
+/// The node is stalled after this long without a commit or progress toward the anchor.
+const STALL_TIME: Seconds = 8.0;
+/// A head block that is arriving is no stall while it will be complete within this total time.
+const MAX_TRANSFER_TIME: Seconds = 25.0;
+/// A synced node stays synced for this long while it fetches new blocks.
+const SYNCED_MEMORY: Seconds = 5.0;
+/// Header sync makes progress if it covers this part of the way to the anchor in [`STALL_TIME`].
+/// Endless cheap headers therefore cannot hide a stall.
+const MIN_ANCHOR_PROGRESS: f64 = 0.002;
+
+#[derive(Debug)]
+pub(super) struct Progress {
+    /// Time of the last commit, or of the last moment with nothing to commit.
+    advanced_at: Seconds,
+    synced_at: Option<Seconds>,
+    /// Part of the way to the anchor that counted as progress.
+    anchor_fraction: f64,
+    /// Height and timestamp of the main tip.
+    tip: Option<(crate::BlockId, u64)>,
+}
+
+impl Progress {
+    pub(super) fn new(now: Seconds) -> Self {
+        Self { advanced_at: now, synced_at: None, anchor_fraction: 0.0, tip: None }
+    }
+
+    pub(super) fn handle_commit(&mut self, now: Seconds) {
+        self.advanced_at = now;
+    }
+
+    pub(super) fn handle_pause(&mut self, duration: Seconds) {
+        self.advanced_at += duration;
+    }
+}
+
+impl<S: Storage> Coordinator<S> {
+    /// Time for which the node has been waiting for peers.
+    pub(super) fn get_starvation_time(&self) -> Seconds {
+        let is_executor_busy = self.commit.executed_height < self.commit.executable_height;
+        if is_executor_busy { 0.0 } else { self.now - self.progress.advanced_at }
+    }
+
+    fn get_tip_age(&self) -> u64 {
+        self.unix_seconds.saturating_sub(self.progress.tip.map_or(0, |(_, timestamp)| timestamp))
+    }
+
+    pub(super) fn update_progress(&mut self) {
+        let tip = self.tree.get_main_tip();
+        if self.progress.tip.is_none_or(|(id, _)| id != tip.id)
+            && let Ok(records) = self.tree.read_main(tip.id.height, 1)
+        {
+            self.progress.tip =
+                Some((tip.id, self.chain.parse_header(records.get(0).header).timestamp));
+        }
+        let (anchor, leader) = (&self.tree.anchor, self.tree.find_leader());
+        let fraction = match anchor.last_checkpoint_height() {
+            height if height > leader.id.height => leader.id.height as f64 / height as f64,
+            _ => (f64::from(leader.work) / f64::from(anchor.min_chain_work)).min(1.0),
+        };
+        if fraction >= self.progress.anchor_fraction + MIN_ANCHOR_PROGRESS {
+            (self.progress.anchor_fraction, self.progress.advanced_at) = (fraction, self.now);
+        }
+        let committed_height = self.commit.durable.committed.height;
+        let is_confirmed = |peer: &Peer| peer.common_height >= committed_height;
+        let is_synced = self.tree.find_best() == Some(tip)
+            && committed_height >= self.limit.unheld_height
+            && self.commit.executor == ExecutorState::Ready
+            && self.commit.executed_height >= committed_height
+            && self.get_tip_age() <= self.config.max_tip_age.as_secs()
+            && self.dialer.has_first_round_ended(self.now)
+            && (self.progress.synced_at.is_some() || !self.limit.is_proof_pending)
+            && !self.is_blocked_by_invalid_block()
+            && self.peers.values().any(is_confirmed);
+        if is_synced {
+            (self.progress.synced_at, self.progress.advanced_at) = (Some(self.now), self.now);
+        }
+    }
+
+    /// Whether the main chain ends just below a block that failed execution.
+    fn is_blocked_by_invalid_block(&self) -> bool {
+        let next_height = self.tree.get_main_tip().id.height + 1;
+        self.tree.invalid_blocks.iter().any(|block| block.height == next_height)
+    }
+
+    fn find_stall_reason(&self) -> Option<StallReason> {
+        let commit = &self.commit;
+        let height = commit.durable.committed.height + 1;
+        if let Some(fork_height) = self.limit.deep_fork_height {
+            return Some(StallReason::DeepFork { fork_height, height: commit.irreversible_height });
+        }
+        let is_replaying =
+            commit.executed_height + 1 < height && self.now - commit.executed_at < STALL_TIME;
+        if self.now - self.progress.advanced_at < STALL_TIME || is_replaying {
+            return None;
+        }
+        let executor_detail = match &commit.executor {
+            ExecutorState::Unavailable(reason) | ExecutorState::Retrying { reason, .. } => {
+                Some(&**reason)
+            }
+            _ if commit.executed_height < commit.executable_height => Some("it is not responding"),
+            _ => None,
+        };
+        let head = self.window.get_head(commit.get_consumed_height());
+        let head =
+            head.filter(|head| head.run.first_height <= self.limit.unheld_height.max(height - 1));
+        let main_height = self.tree.get_main_tip().id.height;
+        Some(if let Some(repair) = &self.header_repair {
+            StallReason::HeaderUnavailable { height: repair.parent.id.height + 1 }
+        } else if let Some(detail) = executor_detail {
+            StallReason::Executor { height: commit.executed_height + 1, detail: detail.into() }
+        } else if commit.is_pending() && self.now - commit.requested_at > STALL_TIME / 2.0 {
+            StallReason::DiskError { height, detail: "a sync has not returned".into() }
+        } else if self.peers.is_empty() {
+            StallReason::NoPeers { height }
+        } else if let Some(head) = head {
+            let wait_time = self.now - self.progress.advanced_at;
+            if wait_time + self.estimate_slot(head) < MAX_TRANSFER_TIME && self.is_receiving(head) {
+                return None;
+            }
+            StallReason::BodyUnavailable { height: head.run.first_height }
+        } else if self.is_blocked_by_invalid_block() {
+            StallReason::InvalidBlock { height: main_height + 1 }
+        } else if self.tree.find_best().is_none() {
+            StallReason::BelowAnchor { height, header_height: self.tree.find_leader().id.height }
+        } else if self.get_tip_age() > self.config.max_tip_age.as_secs()
+            && self.limit.unheld_height < height
+        {
+            StallReason::StaleTip { height: main_height, age_seconds: self.get_tip_age() }
+        } else if self.limit.height < self.limit.unheld_height || commit.is_pending() {
+            return None;
+        } else {
+            StallReason::HeaderUnavailable { height: main_height + 1 }
+        })
+    }
+
+    fn is_receiving(&self, slot: &crate::window::Slot) -> bool {
+        let is_sending = |id: PeerId| self.now - self.peers[&id].link.active_at < 1.0;
+        slot.attempts.iter().any(|attempt| is_sending(attempt.peer))
+    }
+
+    fn find_bottleneck(&self) -> Bottleneck {
+        let is_recent = |at: Option<Seconds>| at.is_some_and(|at| self.now - at < 0.5);
+        let commit = &self.commit;
+        let execution_rate = commit.execution_meter.get_rate(self.now);
+        let backlog = commit.executable_height.saturating_sub(commit.executed_height) as f64;
+        if backlog > 0.0
+            && self.window.count_written_up_to(commit.executable_height) as f64 > execution_rate
+        {
+            Bottleneck::Executor
+        } else if is_recent(self.bodies.disk_wait_at)
+            || (commit.is_pending() && self.now - commit.requested_at > 1.0)
+        {
+            Bottleneck::Disk
+        } else if is_recent(self.bodies.memory_wait_at) {
+            Bottleneck::Memory
+        } else if self.congestion.is_link_limited() || self.is_link_shared() {
+            Bottleneck::Link
+        } else {
+            Bottleneck::Peers
+        }
+    }
+
+    /// Whether the busy peers have each been much faster than they are together now.
+    fn is_link_shared(&self) -> bool {
+        let busy = self.peers.values().filter(|peer| self.now - peer.useful_at < 2.0);
+        let (peak_rate, rate) = busy.fold((0.0, 0.0), |(peak_rate, rate), peer| {
+            (peak_rate + peer.link.peak_rate, rate + peer.link.get_rate())
+        });
+        peak_rate > 1.3 * rate
+    }
+
+    /// Returns a snapshot as of the last `handle_*` call.
+    pub fn get_status(&self, now: Now) -> Status {
+        let stall_reason = self.find_stall_reason();
+        let committed = self.commit.durable.committed;
+        let is_near_tip = self.limit.unheld_height <= committed.height + 16;
+        let was_synced = self.progress.synced_at.is_some_and(|at| self.now - at < SYNCED_MEMORY);
+        let state = match stall_reason {
+            Some(_) => SyncState::Stalled,
+            None if was_synced && is_near_tip => SyncState::Synced,
+            None => SyncState::Syncing,
+        };
+        let main_tip = self.tree.get_main_tip();
+        let written_height = self.window.get_written_height(self.commit.get_consumed_height());
+        Status {
+            state,
+            stall_reason,
+            bottleneck: if state == SyncState::Synced {
+                Bottleneck::None
+            } else {
+                self.find_bottleneck()
+            },
+            committed,
+            commit_limit: self.limit.height.max(committed.height),
+            executed_height: self.commit.executed_height,
+            downloaded_height: written_height.max(committed.height),
+            header_height: self
+                .tree
+                .find_best()
+                .unwrap_or_else(|| self.tree.find_leader())
+                .id
+                .height,
+            main_tip: main_tip.id,
+            main_work: main_tip.work,
+            first_body_height: self.commit.durable.first_body_height,
+            download_rate: self.download_meter.get_rate(now.monotonic.as_secs_f64().max(self.now)),
+            peer_count: self.peers.len(),
+            invalid_blocks: self.tree.invalid_blocks.clone(),
+            counters: self.counters,
+        }
+    }
+
+    /// Returns a snapshot of every configured address and inbound connection.
+    pub fn get_peers(&self, _now: Now) -> Vec<PeerStatus> {
+        let describe = |address: String, id: Option<PeerId>, state, last_error| {
+            let peer = id.and_then(|id| self.peers.get(&id));
+            let pin = id.filter(|_| peer.is_some()).map(|id| self.tree.get_pin(id));
+            PeerStatus {
+                address,
+                inbound: id.is_some_and(|id| self.dialer.inbound.contains_key(&id)),
+                state: if peer.is_some() { PeerState::Connected } else { state },
+                last_error,
+                claimed_height: peer.map_or(0, |peer| peer.claim.height),
+                verified_height: pin.map_or(0, |pin| pin.id.height),
+                bytes_per_second: peer.map_or(0.0, |peer| peer.link.get_rate()),
+                round_trip_seconds: peer.map_or(0.0, |peer| peer.link.round_trip),
+                in_flight_bytes: peer.map_or(0, |peer| peer.link.get_backlog() as u64),
+                received_bytes: peer.map_or(0, |peer| peer.link.received_bytes),
+            }
+        };
+        let outbound = self.dialer.entries.iter().map(|entry| {
+            describe(entry.address.clone(), entry.peer, entry.state, entry.last_error.clone())
+        });
+        let inbound = self.dialer.inbound.iter().map(|(id, address)| {
+            describe(address.to_string(), Some(*id), PeerState::Connecting, None)
+        });
+        let mut peers: Vec<_> = outbound.chain(inbound).collect();
+        peers.sort_by(|left, right| {
+            (left.inbound, &left.address).cmp(&(right.inbound, &right.address))
+        });
+        peers
+    }
+}

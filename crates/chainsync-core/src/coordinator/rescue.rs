@@ -1,0 +1,184 @@
+//! Duplicates the requests that would make the executor wait.
+
+use super::Coordinator;
+use super::bodies::Failure;
+use crate::meter::Seconds;
+use crate::peer::Peer;
+use crate::tree::Result;
+use crate::window::{Attempt, Slot};
+use crate::wire::MAX_PIPELINED_REQUESTS;
+use crate::{PeerId, Run, Storage};
+
+const RESCUE_INTERVAL: Seconds = 0.01;
+/// How much later than due a run may be expected before it is duplicated. Lower values shorten
+/// the longest commit gap and raise the redundant bytes.
+const RESCUE_SLACK: Seconds = 0.5;
+/// Nodes in a swarm wait longer, or they would all fetch the head block from the sources.
+const SWARM_RESCUE_SLACK: Seconds = 3.0;
+/// The head block's fan-out doubles at this interval, so 49 stallers cost about 3 s in total.
+const DOUBLING_INTERVAL: Seconds = 0.4;
+/// Most requests in flight for a run that is not the head.
+const MAX_DISTANT_ATTEMPTS: usize = 3;
+/// A run that is due later than this is not duplicated yet.
+const RESCUE_HORIZON: Seconds = 1.5;
+/// After this long, the head block also goes to peers whose estimates look no better.
+const EXPLORATION_AGE: Seconds = 1.5;
+
+impl<S: Storage> Coordinator<S> {
+    /// Time until the attempt completes. An overdue one is trusted less, however close it seems.
+    pub(super) fn estimate_attempt(&self, attempt: &Attempt) -> Seconds {
+        let arrival = self.peers[&attempt.peer].link.estimate_arrival(self.now, attempt.id);
+        if arrival == 0.0 { 0.0 } else { arrival.max((self.now - attempt.expected_at) / 2.0) }
+    }
+
+    /// Time until the first attempt for the slot completes; infinite if it has none.
+    pub(super) fn estimate_slot(&self, slot: &Slot) -> Seconds {
+        let arrivals = slot.attempts.iter().map(|attempt| self.estimate_attempt(attempt));
+        if slot.is_verified { 0.0 } else { arrivals.fold(f64::INFINITY, f64::min) }
+    }
+
+    pub(super) fn rescue_late_runs(&mut self) -> Result<()> {
+        let head = self.get_head_run();
+        let head_height = head.map_or(0, |run| run.first_height);
+        if head_height != self.bodies.head_height {
+            (self.bodies.head_height, self.bodies.head_since) = (head_height, self.now);
+        }
+        if self.now - self.bodies.rescued_at < RESCUE_INTERVAL {
+            return Ok(());
+        }
+        self.bodies.rescued_at = self.now;
+        let is_in_swarm = self.is_in_swarm();
+        let slack = if is_in_swarm { SWARM_RESCUE_SLACK } else { RESCUE_SLACK };
+        let mut clock = self.start_due_clock();
+        let mut late_runs = Vec::new();
+        for slot in
+            self.window.slots.range(..=self.limit.unheld_height.max(head_height)).map(|s| s.1)
+        {
+            let due = clock.advance(self.window.estimate_length(slot));
+            let is_head = Some(slot.run) == head;
+            let is_late = if slot.is_queued() {
+                let has_waited = !is_in_swarm || self.now - self.bodies.head_since > slack / 2.0;
+                (is_head && has_waited) || (slot.has_failed() && !is_in_swarm && due < slack)
+            } else {
+                !self.config.policy.timeouts_only
+                    && self.estimate_slot(slot) > due.min(RESCUE_HORIZON) + slack
+            };
+            if is_late {
+                late_runs.push(slot.run);
+            }
+            if due > RESCUE_HORIZON && slot.run.first_height >= head_height {
+                break;
+            }
+        }
+        for run in late_runs {
+            while self.add_attempt(run, Some(run) == head)? {}
+        }
+        self.control_congestion();
+        Ok(())
+    }
+
+    /// Sends a late run to the peer that will finish it soonest, regardless of credit. Returns
+    /// whether it did.
+    fn add_attempt(&mut self, run: Run, is_head: bool) -> Result<bool> {
+        let Some(slot) = self.window.slots.get(&run.first_height) else { return Ok(false) };
+        let first_sent_at = slot.attempts.first().map_or(self.now, |attempt| attempt.sent_at);
+        let age = self.now - self.bodies.head_since;
+        let max_count = if is_head { (1.0 + age / DOUBLING_INTERVAL).exp2() } else { 0.0 };
+        let max_count = (max_count as usize).max(MAX_DISTANT_ATTEMPTS);
+        let is_allowed = if slot.attempts.is_empty() {
+            is_head || self.has_spare_flow()
+        } else {
+            slot.attempts.len() < max_count
+                && self.has_spare_flow()
+                && !self.config.policy.timeouts_only
+        };
+        if !is_allowed {
+            return Ok(false);
+        }
+        let (length, current) = (self.window.estimate_length(slot), self.estimate_slot(slot));
+        let is_exploring = is_head
+            && age.min(self.now - first_sent_at) > EXPLORATION_AGE
+            && current > EXPLORATION_AGE;
+        let is_better = |peer: &Peer, arrival: Seconds| {
+            let is_idle = peer.link.get_request_count() == 0;
+            1.5 * arrival + 0.05 < current
+                || (is_exploring && (is_idle || age > 3.0 * EXPLORATION_AGE))
+        };
+        let holders = self.peers.iter().filter(|(id, peer)| {
+            peer.holds(run)
+                && slot.admits(self.now, **id)
+                && peer.link.get_request_count() < MAX_PIPELINED_REQUESTS
+                && (peer.resume_at <= self.now || peer.failure_count > 0)
+        });
+        let offers =
+            holders.map(|(id, peer)| (*id, peer, peer.estimate_new_arrival(self.now, length)));
+        let best = offers.filter(|(_, peer, arrival)| is_better(peer, *arrival));
+        let Some((id, ..)) = best.min_by(|left, right| left.2.total_cmp(&right.2)) else {
+            if is_head && slot.is_queued() {
+                self.split_unheld_run(run)?;
+            }
+            return Ok(false);
+        };
+        // Duplicates leave the reserve to the executor, which frees memory.
+        let headroom = if is_head && slot.attempts.is_empty() { 0 } else { self.get_headroom() };
+        if self.request_run(id, run.first_height, &self.budget.clone(), headroom)? {
+            return Ok(true);
+        }
+        if is_head {
+            self.revoke_reservations(run);
+        }
+        Ok(false)
+    }
+
+    /// Splits a run of which peers hold only the first blocks.
+    fn split_unheld_run(&mut self, run: Run) -> Result<()> {
+        let first = Run { last: crate::BlockId { height: run.first_height, ..run.last }, ..run };
+        let ends = self.peers.values().filter(|peer| peer.holds(first)).map(|peer| {
+            let contiguous_height = peer.claim.last_body_height.unwrap_or(u64::MAX);
+            contiguous_height.min(peer.common_height).max(run.first_height)
+        });
+        match ends.filter(|end| *end < run.last.height).max() {
+            Some(end) => self.split_run(run, end + 1),
+            None => Ok(()),
+        }
+    }
+
+    /// Frees memory for the head run: first from the farthest requests, then from its own slowest.
+    fn revoke_reservations(&mut self, head: Run) {
+        // The driver frees memory asynchronously.
+        if self.now - self.bodies.revoked_at < 5.0 * RESCUE_INTERVAL {
+            return;
+        }
+        self.bodies.revoked_at = self.now;
+        let slot = &self.window.slots[&head.first_height];
+        let max_length = self.chain.max_body_length();
+        let mut needed = (slot.length.unwrap_or(max_length) + self.get_headroom()) as f64
+            - self.budget.available() as f64;
+        let mut revoked: Vec<(PeerId, _)> = Vec::new();
+        for other in self.window.slots.values().rev().filter(|other| other.run != head) {
+            for attempt in &other.attempts {
+                // A request that is about to complete frees its memory sooner by completing.
+                if needed > 0.0 && self.estimate_attempt(attempt) > RESCUE_SLACK {
+                    needed -= other.length.unwrap_or(max_length) as f64;
+                    revoked.push((attempt.peer, attempt.id));
+                }
+            }
+        }
+        let is_tried = |attempt: &&Attempt| {
+            self.now - attempt.sent_at
+                > DOUBLING_INTERVAL + self.peers[&attempt.peer].link.round_trip
+        };
+        let mut tried: Vec<_> = slot.attempts.iter().filter(is_tried).copied().collect();
+        tried.sort_by(|left, right| {
+            self.estimate_attempt(left).total_cmp(&self.estimate_attempt(right))
+        });
+        let slowest =
+            if revoked.is_empty() { tried.split_off(tried.len().min(1)) } else { Vec::new() };
+        for (id, request) in revoked {
+            self.withdraw_attempt(id, request);
+        }
+        for attempt in slowest {
+            self.fail_body_request(attempt.peer, attempt.id, Failure::Timeout);
+        }
+    }
+}

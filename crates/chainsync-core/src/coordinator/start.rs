@@ -1,0 +1,183 @@
+//! Builds a coordinator from the recovered store, and applies a changed anchor.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use super::{Coordinator, IDLE_PASS_INTERVAL, commit, commit_limit, report};
+use crate::dialer::Dialer;
+use crate::meter::Meter;
+use crate::tree::{Node, Result, Tree};
+use crate::window::Window;
+use crate::wire::Capabilities;
+use crate::{
+    Anchor, BlockId, Budget, Chain, Config, Counters, DisconnectCause, LogId, Now, Recovered,
+    Storage, StorageError, Work,
+};
+
+/// More memory for headers gains nothing: it covers 200 ms at 10 Gbit/s.
+const MAX_HEADER_SHARE: usize = 256 << 20;
+
+/// Why a coordinator cannot start.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum StartError {
+    /// Without an anchor, a cheap forged chain looks like the real one.
+    #[error(
+        "no trust anchor: set min_chain_work or checkpoints in [anchor]; `chainsync anchor export` \
+         prints both from a node that you trust"
+    )]
+    EmptyAnchor,
+    /// The budget cannot hold the chain's largest bodies.
+    #[error("memory_budget leaves {actual} bytes for blocks; this chain needs at least {minimum}")]
+    BudgetTooSmall {
+        /// The budget's limit.
+        actual: usize,
+        /// See [`Config::compute_minimum_budget`].
+        minimum: usize,
+    },
+    /// The anchor and the committed chain disagree.
+    #[error(
+        "the checkpoint at height {height} contradicts a committed block, and commits are never \
+         rolled back; correct the checkpoint, or sync into an empty data_directory"
+    )]
+    CheckpointConflict {
+        /// Height of the checkpoint.
+        height: u64,
+    },
+    /// The store failed.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+impl<S: Storage> Coordinator<S> {
+    /// Creates a coordinator. Reads a number of records that does not depend on the chain length,
+    /// plus one for each checkpoint.
+    pub fn new(
+        config: Config,
+        chain: Arc<dyn Chain>,
+        capabilities: Capabilities,
+        budget: Budget,
+        storage: S,
+        recovered: Recovered,
+        now: Now,
+    ) -> std::result::Result<Self, StartError> {
+        if config.anchor.is_empty() {
+            return Err(StartError::EmptyAnchor);
+        }
+        let (actual, minimum) = (budget.limit(), Config::compute_minimum_budget(&*chain));
+        if actual < minimum {
+            return Err(StartError::BudgetTooSmall { actual, minimum });
+        }
+        let mut storage = storage;
+        let main_tip = recover_main_tip(&mut storage, &recovered)?;
+        let mut tree = Tree::new(chain.clone(), storage, &config, main_tip);
+        let mut state = recovered.state;
+        tree.invalid_blocks.clone_from(&state.invalid_blocks);
+        for id in [&mut state.released, &mut state.limit] {
+            if id.height < state.committed.height || matches!(tree.is_on_main(*id), Ok(false)) {
+                *id = state.committed;
+            }
+        }
+        let seconds = now.monotonic.as_secs_f64();
+        let mut coordinator = Self {
+            chain,
+            capabilities,
+            header_share: budget.create_share((actual / 4).min(MAX_HEADER_SHARE)),
+            unproven_share: budget.create_share(actual / 3),
+            suspect_share: budget.create_share(actual / 16),
+            budget,
+            rng: SmallRng::seed_from_u64(config.seed),
+            now: seconds,
+            unix_seconds: now.unix_seconds,
+            passed_at: seconds - IDLE_PASS_INTERVAL,
+            has_pending_work: true,
+            actions: VecDeque::new(),
+            counters: Counters::default(),
+            dialer: Dialer::new(seconds),
+            peers: BTreeMap::new(),
+            connections: Default::default(),
+            tree,
+            headers: Default::default(),
+            limit: commit_limit::State::new(state.limit.height),
+            window: Window::new(state.committed.height),
+            bodies: Default::default(),
+            congestion: Default::default(),
+            commit: commit::State::new(seconds, state),
+            announcer: Default::default(),
+            header_repair: None,
+            progress: report::Progress::new(seconds),
+            download_meter: Meter::new(0.4),
+            config,
+        };
+        coordinator.apply_anchor(coordinator.config.anchor.clone())?;
+        coordinator.dialer.set_addresses(&coordinator.config.addresses, &mut coordinator.rng);
+        if main_tip.work.is_zero() {
+            coordinator.start_header_repair(main_tip.id.height)?;
+        }
+        Ok(coordinator)
+    }
+
+    pub(super) fn reload(&mut self, addresses: &[String], anchor: Anchor) -> Result<()> {
+        for id in self.dialer.set_addresses(addresses, &mut self.rng) {
+            self.disconnect(id, &DisconnectCause::Closed("removed from the config".into()));
+        }
+        if anchor == self.tree.anchor {
+            return Ok(());
+        }
+        match self.apply_anchor(anchor) {
+            Err(StartError::Storage(error)) => return Err(error),
+            Err(error) => tracing::error!("keeping the previous anchor: {error}"),
+            Ok(()) => self.restart_header_sync(),
+        }
+        Ok(())
+    }
+
+    /// Drops the uncommitted headers that may contradict `anchor`.
+    fn apply_anchor(&mut self, anchor: Anchor) -> std::result::Result<(), StartError> {
+        if anchor.is_empty() {
+            return Err(StartError::EmptyAnchor);
+        }
+        let main_tip = self.tree.get_main_tip();
+        let mut kept_height = self.commit.irreversible_height;
+        for (&height, &hash) in anchor.checkpoints.range(..=main_tip.id.height) {
+            match self.tree.is_on_main(BlockId { height, hash }) {
+                Ok(true) => kept_height = kept_height.max(height),
+                Ok(false) if height <= kept_height => {
+                    return Err(StartError::CheckpointConflict { height });
+                }
+                Err(StorageError::Corrupt { .. }) if height <= kept_height => {}
+                Ok(false) | Err(StorageError::Corrupt { .. }) => {
+                    self.cut_main(kept_height)?;
+                    break;
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.tree.anchor = anchor;
+        Ok(self.tree.remove_all_spools()?)
+    }
+}
+
+/// Returns the highest intact record at or above the committed height, and cuts the log there.
+/// If there is none, returns the committed block with zero work until its record is repaired.
+fn recover_main_tip(storage: &mut impl Storage, recovered: &Recovered) -> Result<Node> {
+    let committed = recovered.state.committed;
+    let mut tip = Node { log: LogId::MAIN, id: committed, work: Work::ZERO };
+    for height in (committed.height..recovered.header_count).rev() {
+        match storage.read_headers(LogId::MAIN, height, 1) {
+            Ok(records) => {
+                tip = Node::from_record(LogId::MAIN, height, records.get(0));
+                break;
+            }
+            Err(StorageError::Corrupt { .. }) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    if tip.id.height + 1 < recovered.header_count {
+        storage.truncate_headers(LogId::MAIN, tip.id.height + 1)?;
+    }
+    Ok(tip)
+}

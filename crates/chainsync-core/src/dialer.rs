@@ -1,0 +1,194 @@
+//! Which addresses to dial and when, bans, and admission of inbound connections.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use crate::meter::Seconds;
+use crate::{DisconnectCause, PeerId, PeerState};
+
+/// The first round of dials ends at the latest after this long. Too low lets a near liar win
+/// before a distant honest peer connects; too high delays the first commit when a peer is down.
+const FIRST_ROUND_TIMEOUT: Seconds = 2.5;
+/// Short, because a peer that comes back must be used within a few seconds.
+const MAX_BACKOFF: Seconds = 2.0;
+const INCOMPATIBLE_BACKOFF: Seconds = 60.0;
+const BAN_DURATION: Seconds = 3600.0;
+/// Shorter than an outbound ban, because hosts behind one NAT share an address.
+const INBOUND_BAN_DURATION: Seconds = 120.0;
+const MAX_INBOUND_BANS: usize = 4096;
+const MAX_INBOUND_PER_HOST: usize = 8;
+const MAX_ERROR_LENGTH: usize = 200;
+
+/// A configured address.
+#[derive(Debug)]
+pub(crate) struct Entry {
+    pub(crate) address: String,
+    pub(crate) state: PeerState,
+    /// The current or most recent connection.
+    pub(crate) peer: Option<PeerId>,
+    pub(crate) last_error: Option<String>,
+    /// When it last failed to prove a claim. Outlives the connection.
+    pub(crate) claim_failed_at: Option<Seconds>,
+    retry_at: Seconds,
+    failure_count: u32,
+    is_first_round: bool,
+}
+
+impl Entry {
+    fn is_active(&self) -> bool {
+        matches!(self.state, PeerState::Connecting | PeerState::Connected)
+    }
+
+    fn is_dialable(&self, now: Seconds) -> bool {
+        matches!(self.state, PeerState::Disconnected | PeerState::Banned) && self.retry_at <= now
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Dialer {
+    pub(crate) entries: Vec<Entry>,
+    pub(crate) inbound: BTreeMap<PeerId, SocketAddr>,
+    inbound_bans: BTreeMap<IpAddr, Seconds>,
+    started_at: Seconds,
+    has_dialed: bool,
+    next_peer: u64,
+}
+
+impl Dialer {
+    pub(crate) fn new(now: Seconds) -> Self {
+        Self {
+            entries: Vec::new(),
+            inbound: BTreeMap::new(),
+            inbound_bans: BTreeMap::new(),
+            started_at: now,
+            has_dialed: false,
+            next_peer: 0,
+        }
+    }
+
+    /// Replaces the address list, and returns the connections to addresses that were removed.
+    pub(crate) fn set_addresses(
+        &mut self,
+        addresses: &[String],
+        rng: &mut impl Rng,
+    ) -> Vec<PeerId> {
+        let mut added: BTreeSet<&String> = addresses.iter().collect();
+        let removed = self.entries.extract_if(.., |entry| !added.remove(&entry.address));
+        let removed = removed.filter(Entry::is_active).filter_map(|entry| entry.peer).collect();
+        self.entries.extend(added.into_iter().map(|address| Entry {
+            address: address.clone(),
+            state: PeerState::Disconnected,
+            peer: None,
+            last_error: None,
+            claim_failed_at: None,
+            retry_at: 0.0,
+            failure_count: 0,
+            is_first_round: false,
+        }));
+        self.entries.shuffle(rng);
+        removed
+    }
+
+    /// Fills the free slots with the addresses that have waited longest.
+    pub(crate) fn poll_dials(&mut self, now: Seconds, max_peers: usize) -> Vec<(PeerId, String)> {
+        let active_count = self.count_active_addresses();
+        let mut ready: Vec<_> = self.entries.iter_mut().filter(|e| e.is_dialable(now)).collect();
+        ready.sort_by(|left, right| left.retry_at.total_cmp(&right.retry_at));
+        let is_first_round = !std::mem::replace(&mut self.has_dialed, true);
+        let dial = |entry: &mut Entry| {
+            self.next_peer += 1;
+            let peer = PeerId(self.next_peer);
+            (entry.state, entry.peer) = (PeerState::Connecting, Some(peer));
+            entry.is_first_round = is_first_round;
+            (peer, entry.address.clone())
+        };
+        ready.into_iter().take(max_peers.saturating_sub(active_count)).map(dial).collect()
+    }
+
+    pub(crate) fn count_active_addresses(&self) -> usize {
+        self.entries.iter().filter(|entry| entry.is_active()).count()
+    }
+
+    /// Number of addresses that are waiting only for a free slot.
+    pub(crate) fn count_spare_addresses(&self, now: Seconds) -> usize {
+        self.entries.iter().filter(|entry| entry.is_dialable(now)).count()
+    }
+
+    pub(crate) fn has_first_round_ended(&self, now: Seconds) -> bool {
+        let is_pending = |e: &Entry| e.is_first_round && e.state == PeerState::Connecting;
+        now >= self.started_at + FIRST_ROUND_TIMEOUT
+            || (self.has_dialed && !self.entries.iter().any(is_pending))
+    }
+
+    /// Extends the first round by time in which this process did not run.
+    pub(crate) fn handle_pause(&mut self, now: Seconds, duration: Seconds) {
+        if !self.has_first_round_ended(now - duration) {
+            self.started_at += duration;
+        }
+    }
+
+    pub(crate) fn admit_inbound(
+        &mut self,
+        now: Seconds,
+        address: SocketAddr,
+        max_inbound_peers: usize,
+    ) -> Option<PeerId> {
+        self.inbound_bans.retain(|_, until| *until > now);
+        let host = address.ip();
+        let host_count = self.inbound.values().filter(|other| other.ip() == host).count();
+        // Unrelated local programs share these addresses, so they identify nobody.
+        let is_local = host.to_canonical() == Ipv4Addr::LOCALHOST || host == Ipv6Addr::LOCALHOST;
+        let is_refused =
+            host_count >= MAX_INBOUND_PER_HOST || self.inbound_bans.contains_key(&host);
+        if self.inbound.len() >= max_inbound_peers || (is_refused && !is_local) {
+            return None;
+        }
+        self.next_peer += 1;
+        self.inbound.insert(PeerId(self.next_peer), address);
+        Some(PeerId(self.next_peer))
+    }
+
+    pub(crate) fn find_entry(&mut self, peer: PeerId) -> Option<&mut Entry> {
+        self.entries.iter_mut().find(|entry| entry.peer == Some(peer))
+    }
+
+    /// Records the end of a connection, and returns the address if that bans it. A violation also
+    /// counts after the connection closed, since verification may finish later.
+    pub(crate) fn handle_disconnect(
+        &mut self,
+        now: Seconds,
+        peer: PeerId,
+        cause: &DisconnectCause,
+        was_useful: bool,
+        rng: &mut impl Rng,
+    ) -> Option<String> {
+        let is_violation = matches!(cause, DisconnectCause::Violation(_));
+        if let Some(address) = self.inbound.remove(&peer) {
+            if is_violation && self.inbound_bans.len() < MAX_INBOUND_BANS {
+                self.inbound_bans.insert(address.ip(), now + INBOUND_BAN_DURATION);
+            }
+            return is_violation.then(|| address.to_string());
+        }
+        let entry = self.find_entry(peer).filter(|entry| {
+            entry.is_active() || (is_violation && entry.state == PeerState::Disconnected)
+        })?;
+        entry.failure_count = if was_useful { 0 } else { (entry.failure_count + 1).min(8) };
+        let backoff = (0.1 * f64::from(1 << entry.failure_count)).min(MAX_BACKOFF);
+        let (state, delay, error) = match cause {
+            DisconnectCause::Closed(error) => {
+                (PeerState::Disconnected, backoff * rng.random_range(0.5..1.0), error.as_str())
+            }
+            DisconnectCause::Incompatible(error) => {
+                (PeerState::Disconnected, INCOMPATIBLE_BACKOFF, error.as_str())
+            }
+            DisconnectCause::OwnAddress => (PeerState::OwnAddress, 0.0, "this node's own address"),
+            DisconnectCause::Violation(error) => (PeerState::Banned, BAN_DURATION, error.as_str()),
+        };
+        (entry.state, entry.retry_at) = (state, now + delay);
+        entry.last_error = Some(error.chars().take(MAX_ERROR_LENGTH).collect());
+        is_violation.then(|| entry.address.clone())
+    }
+}

@@ -1,0 +1,229 @@
+//! The ordered request queue of one connection, and the estimates derived from it.
+
+use std::collections::VecDeque;
+
+use crate::RequestId;
+use crate::meter::Seconds;
+use crate::wire::PayloadKind;
+
+/// Rate assumed before the first reply. Low, so that the first header request is small.
+const INITIAL_RATE: f64 = 30_000.0;
+/// Busy time over which rate samples decay.
+const RATE_TIME_CONSTANT: Seconds = 0.5;
+/// Added to the measured busy time, so that a short burst cannot suggest an unbounded rate.
+const BURST_TIME: Seconds = 0.004;
+/// Silence that is normal between progress reports.
+const PROGRESS_INTERVAL: Seconds = 0.05;
+/// Silence after which all requests are withdrawn. Doubles with each consecutive timeout, so that
+/// a peer behind a slow path eventually succeeds.
+const BASE_TIMEOUT: Seconds = 2.0;
+/// A peer controls its handshake time, so its effect on timeouts is capped.
+const MAX_ROUND_TRIP: Seconds = 2.0;
+
+#[derive(Clone, Copy, Debug)]
+struct Pending {
+    id: RequestId,
+    /// `None` for a reply that is not a payload.
+    kind: Option<PayloadKind>,
+    length: usize,
+    received: usize,
+    sent_at: Seconds,
+}
+
+/// The result of a progress report.
+#[derive(Debug)]
+pub(crate) struct Delivery {
+    pub(crate) new_bytes: usize,
+    pub(crate) kind: Option<PayloadKind>,
+    /// Earlier requests of the same kind, which an ordered server will never answer.
+    pub(crate) skipped: Vec<RequestId>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Link {
+    queue: VecDeque<Pending>,
+    next_id: u64,
+    pub(crate) round_trip: Seconds,
+    sample_bytes: f64,
+    sample_time: Seconds,
+    pub(crate) active_at: Seconds,
+    /// Consecutive timeouts.
+    pub(crate) timeout_count: u32,
+    pub(crate) received_bytes: u64,
+    /// Highest rate estimate so far.
+    pub(crate) peak_rate: f64,
+}
+
+impl Link {
+    pub(crate) fn new(now: Seconds, round_trip: Seconds) -> Self {
+        Self {
+            queue: VecDeque::new(),
+            next_id: 1,
+            round_trip: round_trip.min(MAX_ROUND_TRIP),
+            sample_bytes: INITIAL_RATE * BURST_TIME,
+            sample_time: 0.0,
+            active_at: now,
+            timeout_count: 0,
+            received_bytes: 0,
+            peak_rate: 0.0,
+        }
+    }
+
+    /// Records a request whose reply should have about `length` bytes.
+    pub(crate) fn push(
+        &mut self,
+        now: Seconds,
+        kind: Option<PayloadKind>,
+        length: usize,
+    ) -> RequestId {
+        let id = RequestId(self.next_id);
+        self.next_id += 1;
+        self.queue.push_back(Pending { id, kind, length, received: 0, sent_at: now });
+        id
+    }
+
+    pub(crate) fn handle_progress(
+        &mut self,
+        now: Seconds,
+        id: RequestId,
+        received: usize,
+        length: usize,
+    ) -> Delivery {
+        let index = self.queue.iter().position(|pending| pending.id == id).unwrap_or_else(|| {
+            // A withdrawn request is being answered after all, and occupies the connection.
+            let kind = Some(PayloadKind::Bodies);
+            let sent_at = self.active_at - self.round_trip;
+            self.queue.push_front(Pending { id, kind, length, received: 0, sent_at });
+            0
+        });
+        let pending = &mut self.queue[index];
+        let new_bytes = received.saturating_sub(pending.received);
+        (pending.received, pending.length) = (received, length);
+        let Pending { kind, sent_at, .. } = *pending;
+        if new_bytes > 0 || received >= length {
+            self.add_sample(now, sent_at, new_bytes);
+        }
+        let mut skipped = Vec::new();
+        self.queue.retain(|pending| {
+            let is_skipped = pending.id < id && pending.kind == kind;
+            if is_skipped {
+                skipped.push(pending.id);
+            }
+            !is_skipped && (pending.id != id || received < length)
+        });
+        Delivery { new_bytes, kind, skipped }
+    }
+
+    fn add_sample(&mut self, now: Seconds, sent_at: Seconds, bytes: usize) {
+        self.round_trip = self.round_trip.min((now - sent_at).max(0.0));
+        let busy_time = (now - self.active_at.max(sent_at + self.round_trip)).max(0.0);
+        let decay = (-busy_time / RATE_TIME_CONSTANT).exp();
+        self.sample_bytes = self.sample_bytes * decay + bytes as f64;
+        self.sample_time = self.sample_time * decay + busy_time;
+        self.active_at = now;
+        self.received_bytes += bytes as u64;
+        self.peak_rate = self.peak_rate.max(self.get_rate());
+    }
+
+    /// Removes a request that got a reply without payload.
+    pub(crate) fn remove(&mut self, id: RequestId) {
+        self.queue.retain(|pending| pending.id != id);
+    }
+
+    /// Removes a cancelled request unless its reply has started.
+    pub(crate) fn remove_unstarted(&mut self, id: RequestId) {
+        self.queue.retain(|pending| pending.id != id || pending.received > 0);
+    }
+
+    /// Removes and returns all requests if the peer has been silent for too long.
+    pub(crate) fn poll_timeout(&mut self, now: Seconds) -> Vec<RequestId> {
+        let timeout = BASE_TIMEOUT * f64::from(1 << self.timeout_count.min(2)) + self.round_trip;
+        if self.get_silence(now) < timeout {
+            return Vec::new();
+        }
+        self.timeout_count += 1;
+        self.queue.drain(..).map(|pending| pending.id).collect()
+    }
+
+    /// Time for which a reply has been due while nothing arrived.
+    pub(crate) fn get_silence(&self, now: Seconds) -> Seconds {
+        let due_at = |front: &Pending| self.active_at.max(front.sent_at + self.round_trip);
+        self.queue.front().map_or(0.0, |front| (now - due_at(front)).max(0.0))
+    }
+
+    /// Payload bytes per second while the peer has something to send.
+    pub(crate) fn get_rate(&self) -> f64 {
+        (self.sample_bytes / (self.sample_time + BURST_TIME)).max(1.0)
+    }
+
+    /// Bytes in flight that keep the connection busy: its bandwidth-delay product with slack.
+    pub(crate) fn get_credit(&self) -> f64 {
+        self.get_rate() * (1.25 * self.round_trip + 0.06)
+    }
+
+    /// Bytes requested and not yet received.
+    pub(crate) fn get_backlog(&self) -> f64 {
+        self.queue.iter().map(|p| p.length.saturating_sub(p.received)).sum::<usize>() as f64
+    }
+
+    pub(crate) fn get_request_count(&self) -> usize {
+        self.queue.len()
+    }
+
+    /// Time until the reply to `id` is complete; 0 if it already is.
+    pub(crate) fn estimate_arrival(&self, now: Seconds, id: RequestId) -> Seconds {
+        let index = self.queue.iter().position(|pending| pending.id == id);
+        index.map_or(0.0, |index| self.estimate_drain(now, index + 1))
+    }
+
+    /// Time until the first byte of the reply to a request that is sent now.
+    pub(crate) fn estimate_start(&self, now: Seconds) -> Seconds {
+        self.estimate_drain(now, self.queue.len()).max(self.round_trip)
+    }
+
+    /// A silent peer is expected to stay silent for twice as long again.
+    fn estimate_drain(&self, now: Seconds, request_count: usize) -> Seconds {
+        let rate = self.get_rate();
+        let delay = 2.0 * (self.get_silence(now) - PROGRESS_INTERVAL).max(0.0);
+        self.queue.iter().take(request_count).fold(delay, |time, pending| {
+            let remaining = pending.length.saturating_sub(pending.received) as f64;
+            time.max(pending.sent_at + self.round_trip - now) + remaining / rate
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BODIES: Option<PayloadKind> = Some(PayloadKind::Bodies);
+
+    #[test]
+    fn rate_excludes_round_trip_and_idle_time() {
+        let mut link = Link::new(0.0, 0.1);
+        for start in [0.0, 10.0, 20.0] {
+            let id = link.push(start, BODIES, 1_000_000);
+            link.handle_progress(start + 0.3, id, 1_000_000, 1_000_000);
+        }
+        assert!((4.8e6..5.1e6).contains(&link.get_rate()), "{}", link.get_rate());
+    }
+
+    #[test]
+    fn later_reply_reveals_skipped_request_of_same_kind() {
+        let mut link = Link::new(0.0, 0.1);
+        let first = link.push(0.0, BODIES, 100);
+        link.push(0.0, Some(PayloadKind::Headers), 100);
+        let third = link.push(0.0, BODIES, 100);
+        assert_eq!(link.handle_progress(0.2, third, 100, 100).skipped, [first]);
+        assert_eq!(link.get_request_count(), 1);
+    }
+
+    #[test]
+    fn silence_raises_the_estimate_and_then_times_out() {
+        let mut link = Link::new(0.0, 0.1);
+        let id = link.push(0.0, BODIES, 10);
+        assert!(link.estimate_arrival(1.0, id) > 1.5);
+        assert!(link.poll_timeout(2.0).is_empty());
+        assert_eq!(link.poll_timeout(2.3), [id]);
+    }
+}

@@ -1,0 +1,175 @@
+//! What the coordinator knows about one connected peer.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rangemap::RangeInclusiveSet;
+
+use crate::link::Link;
+use crate::meter::Seconds;
+use crate::proof::Proof;
+use crate::wire::Claim;
+use crate::{BlockId, Budget, RequestId, Run};
+
+/// A peer's record of late deliveries is forgiven at this pace.
+const LATENESS_HALF_LIFE: Seconds = 20.0;
+/// Assumed for a peer that has not delivered a body yet, which keeps it off urgent blocks.
+const UNPROVEN_LATENESS: Seconds = 0.2;
+
+/// An unanswered request for a skeleton or for headers.
+#[derive(Debug)]
+pub(crate) struct HeaderJob {
+    pub(crate) kind: HeaderJobKind,
+    pub(crate) locator: Vec<BlockId>,
+    /// The waypoint that the request leads to.
+    pub(crate) end: Option<BlockId>,
+    pub(crate) sent_at: Seconds,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum HeaderJobKind {
+    /// Starts a route.
+    Skeleton,
+    /// Continues the route from its last waypoint.
+    SkeletonRefill,
+    /// Headers that follow a header in the tree.
+    Linked,
+    /// A whole segment between two waypoints, held in memory until its parent arrives.
+    Lookahead,
+    /// Headers whose records in the main log are corrupt.
+    Repair,
+}
+
+/// Progress toward verifying the peer's claim.
+#[derive(Debug)]
+pub(crate) struct HeaderState {
+    /// Unverified waypoints on the peer's chain above its pin, from its skeleton or checkpoints.
+    pub(crate) route: VecDeque<BlockId>,
+    /// The waypoint before the first of `route`.
+    pub(crate) route_start: BlockId,
+    /// Whether the skeleton continues beyond `route`.
+    pub(crate) has_more_route: bool,
+    /// Segments that end at or below this height need no lookahead request from this peer.
+    pub(crate) lookahead_height: u64,
+    pub(crate) lookahead_share: Budget,
+    /// Bytes of its headers that were linked, which earn lookahead memory.
+    pub(crate) linked_bytes: usize,
+    pub(crate) jobs: BTreeMap<RequestId, HeaderJob>,
+    /// Whether the pin is the claimed tip.
+    pub(crate) is_resolved: bool,
+    pub(crate) claimed_at: Seconds,
+    /// When the pin last advanced, or the route started.
+    pub(crate) advanced_at: Seconds,
+    /// The tree version that the route was last compared with.
+    pub(crate) tree_version: u64,
+    pub(crate) retry_at: Seconds,
+    pub(crate) failure_count: u32,
+    pub(crate) failed_at: Option<Seconds>,
+    pub(crate) proof: Option<Proof>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Peer {
+    pub(crate) is_inbound: bool,
+    pub(crate) connected_at: Seconds,
+    pub(crate) link: Link,
+    pub(crate) claim: Claim,
+    pub(crate) headers: HeaderState,
+    /// Highest height of the main log that is verified to be on the peer's chain.
+    pub(crate) common_height: u64,
+    /// Bodies that it announced beyond its contiguous range.
+    pub(crate) announced: RangeInclusiveSet<u64>,
+    /// When it last showed that it is itself downloading.
+    pub(crate) relayed_at: Option<Seconds>,
+    /// First height of the run that each body request asks for.
+    pub(crate) body_requests: BTreeMap<RequestId, u64>,
+    /// Bytes of valid bodies that it delivered.
+    pub(crate) verified_bytes: u64,
+    /// When it last delivered something valid and needed.
+    pub(crate) useful_at: Seconds,
+    /// Body requests that failed since the last success.
+    pub(crate) failure_count: u32,
+    /// It gets no ordinary body request before this time.
+    pub(crate) resume_at: Seconds,
+    lateness: Seconds,
+    late_at: Seconds,
+}
+
+impl Peer {
+    pub(crate) fn new(
+        now: Seconds,
+        is_inbound: bool,
+        link: Link,
+        claim: Claim,
+        lookahead_share: Budget,
+    ) -> Self {
+        let headers = HeaderState {
+            route: VecDeque::new(),
+            route_start: BlockId::default(),
+            has_more_route: false,
+            lookahead_height: 0,
+            lookahead_share,
+            linked_bytes: 0,
+            jobs: BTreeMap::new(),
+            is_resolved: false,
+            claimed_at: now,
+            advanced_at: now,
+            tree_version: 0,
+            retry_at: now,
+            failure_count: 0,
+            failed_at: None,
+            proof: None,
+        };
+        Self {
+            is_inbound,
+            connected_at: now,
+            link,
+            claim,
+            headers,
+            common_height: 0,
+            announced: RangeInclusiveSet::new(),
+            relayed_at: None,
+            body_requests: BTreeMap::new(),
+            verified_bytes: 0,
+            useful_at: now,
+            failure_count: 0,
+            resume_at: now,
+            lateness: 0.0,
+            late_at: now,
+        }
+    }
+
+    /// Whether the peer says that it holds every body of `run`.
+    pub(crate) fn holds(&self, run: Run) -> bool {
+        let (first, last) = (run.first_height, run.last.height);
+        if last > self.common_height || first < self.claim.first_body_height {
+            return false;
+        }
+        let contiguous_height = self.claim.last_body_height.unwrap_or(u64::MAX);
+        last <= contiguous_height
+            || self.announced.get(&last).is_some_and(|range| {
+                *range.start() <= first.max(contiguous_height.saturating_add(1))
+            })
+    }
+
+    /// Delay to add to every arrival estimate because of its record.
+    pub(crate) fn get_lateness(&self, now: Seconds) -> Seconds {
+        let prior = if self.verified_bytes == 0 { UNPROVEN_LATENESS } else { 0.0 };
+        prior + self.lateness * ((self.late_at - now) / LATENESS_HALF_LIFE).exp2()
+    }
+
+    pub(crate) fn add_lateness(&mut self, now: Seconds, lateness: Seconds) {
+        self.lateness = self.get_lateness(now).max(lateness).min(4.0);
+        self.late_at = now;
+    }
+
+    /// Time until a request for `length` bytes, sent now, would be complete.
+    pub(crate) fn estimate_new_arrival(&self, now: Seconds, length: f64) -> Seconds {
+        self.link.estimate_start(now) + self.get_lateness(now) + length / self.link.get_rate()
+    }
+
+    /// Body bytes that it may have in flight. Grows with what it has delivered.
+    pub(crate) fn get_body_credit(&self) -> f64 {
+        let earned = if self.failure_count > 1 { 0.0 } else { 8.0 * self.verified_bytes as f64 };
+        self.link.get_credit().min(earned)
+    }
+}

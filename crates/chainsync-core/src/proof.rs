@@ -1,0 +1,94 @@
+//! Decides whether an unproven claim of more work may hold commits.
+
+use crate::Work;
+use crate::meter::Seconds;
+
+/// A claim must overtake the best chain within this time. With the first-reply timeout, it must
+/// stay well below the 30 s of the progress promise.
+const PROOF_DURATION: Seconds = 20.0;
+/// Time allowed, beyond two round trips, for the first new work and between deliveries.
+const REPLY_TIMEOUT: Seconds = 2.0;
+/// The pace so far includes round trips and slow start, so it understates the pace to come.
+/// Cutting off an honest proof is irreversible, while tolerating a liar costs bounded time.
+const PACE_TOLERANCE: f64 = 3.0;
+
+/// The clock of one claim.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Proof {
+    /// Blocks that were within the commit limit before this time are never held.
+    pub(crate) claimed_at: Seconds,
+    started_at: Seconds,
+    progress_at: Seconds,
+    /// A peer that recently failed a claim holds nothing until it delivers new work.
+    has_grace: bool,
+    new_work: f64,
+    /// Tree version at the last progress; work linked before it earns nothing.
+    pub(crate) tree_version: u64,
+}
+
+impl Proof {
+    pub(crate) fn new(now: Seconds, has_grace: bool, tree_version: u64) -> Self {
+        let (claimed_at, started_at, progress_at) = (now, now, now);
+        Self { claimed_at, started_at, progress_at, has_grace, new_work: 0.0, tree_version }
+    }
+
+    /// Restarts the clock while there is no chain to overtake.
+    pub(crate) fn restart(&mut self, now: Seconds) {
+        (self.started_at, self.progress_at, self.new_work) = (now, now, 0.0);
+    }
+
+    /// Excludes time in which this process did not run.
+    pub(crate) fn handle_pause(&mut self, duration: Seconds) {
+        self.started_at += duration;
+        self.progress_at += duration;
+    }
+
+    pub(crate) fn add_work(&mut self, now: Seconds, work: Work, tree_version: u64) {
+        self.new_work += f64::from(work);
+        (self.progress_at, self.tree_version, self.has_grace) = (now, tree_version, true);
+    }
+
+    /// Whether the claim, which is `deficit` short of the best chain, still holds commits.
+    pub(crate) fn is_holding(&self, now: Seconds, round_trip: Seconds, deficit: Work) -> bool {
+        let timeout = REPLY_TIMEOUT + 2.0 * round_trip;
+        let elapsed = now - self.started_at;
+        let projected_work = PACE_TOLERANCE * self.new_work * (PROOF_DURATION - elapsed) / elapsed;
+        self.has_grace
+            && now - self.progress_at < timeout
+            && (elapsed < timeout || projected_work > f64::from(deficit))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn find_release_time(work_per_second: u64) -> u64 {
+        let mut proof = Proof::new(0.0, true, 0);
+        let is_released = |second: &u64| {
+            let now = *second as Seconds;
+            if work_per_second > 0 {
+                proof.add_work(now, Work::from(work_per_second), 0);
+            }
+            let deficit = 10_000_u64.saturating_sub(work_per_second * second);
+            !proof.is_holding(now, 0.1, Work::from(deficit))
+        };
+        (1..100).find(is_released).unwrap()
+    }
+
+    #[test]
+    fn bare_and_slow_claims_hold_only_for_the_reply_timeout() {
+        assert_eq!(find_release_time(0), 3);
+        assert_eq!(find_release_time(50), 3);
+    }
+
+    #[test]
+    fn claim_on_pace_holds_until_the_deadline() {
+        assert_eq!(find_release_time(500), 20);
+    }
+
+    #[test]
+    fn claim_after_a_failure_gets_no_grace() {
+        assert!(!Proof::new(0.0, false, 0).is_holding(0.1, 0.1, Work::from(1)));
+    }
+}

@@ -1,0 +1,161 @@
+//! Links verified batches into the tree, checking each header in context.
+
+use super::{Node, Result, Tree};
+use crate::{
+    Ancestor, BlockId, HeaderBatch, HeaderError, HeaderRecord, HeaderRecords, LogId, Storage, Work,
+};
+
+/// Why a batch was linked only in part.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Rejection {
+    /// The only case that proves a lie.
+    #[error("header at height {height}: {error}")]
+    Invalid { height: u64, error: HeaderError },
+    #[error("its chain contradicts a checkpoint")]
+    Checkpoint,
+    #[error("its chain contains a block that failed execution")]
+    FailedExecution,
+    #[error("its chain has a timestamp in the future")]
+    FutureTimestamp,
+}
+
+#[derive(Debug)]
+pub(crate) struct Extension {
+    /// The last header of the batch that is now in the tree, or the batch's parent.
+    pub(crate) last: Node,
+    pub(crate) rejection: Option<Rejection>,
+}
+
+impl<S: Storage> Tree<S> {
+    /// Adds `batch`, whose first header is a child of the extendable node `parent`.
+    pub(crate) fn extend(
+        &mut self,
+        parent: Node,
+        batch: &HeaderBatch,
+        unix_seconds: u64,
+    ) -> Result<Extension> {
+        let (known_count, parent) = self.skip_known_headers(parent, batch)?;
+        if known_count == batch.hashes().len() {
+            return Ok(Extension { last: parent, rejection: None });
+        }
+        if parent.id.height < self.anchor.find_checkpoint_height(self.get_main_tip().id.height) {
+            return Ok(Extension { last: parent, rejection: Some(Rejection::Checkpoint) });
+        }
+        let is_tip = parent.log != LogId::MAIN && self.branches[&parent.log].tip == parent;
+        let mut context = match &self.branches[&parent.log].context {
+            context if is_tip && !context.is_empty() => context.clone(),
+            _ => self.read_context(parent)?,
+        };
+        let (records, rejection) =
+            self.check_headers(parent, batch, known_count, &mut context, unix_seconds);
+        let Some(last) = records.iter().next_back() else {
+            return Ok(Extension { last: parent, rejection });
+        };
+        let log = if is_tip { parent.log } else { self.create_branch(parent) };
+        let tip = Node::from_record(log, parent.id.height + records.len() as u64, last);
+        if self.has_quota(log, tip) {
+            self.storage.append_headers(log, &records)?;
+            self.get_branch_mut(log).stored_height = tip.id.height;
+        }
+        self.version += 1;
+        let (version, depth) = (self.version, self.chain.context_depth());
+        let branch = self.get_branch_mut(log);
+        branch.context = context[context.len().saturating_sub(depth)..].to_vec();
+        (branch.tip, branch.extended_version) = (tip, version);
+        Ok(Extension { last: tip, rejection })
+    }
+
+    /// Returns how many leading headers are in the tree, and the last of them or `parent`.
+    fn skip_known_headers(&self, parent: Node, batch: &HeaderBatch) -> Result<(usize, Node)> {
+        let (mut known_count, mut max_count, mut last) = (0, batch.hashes().len(), parent);
+        // Most batches are entirely new, so the search tries the first header first.
+        let mut count = 1;
+        while known_count < max_count {
+            let height = parent.id.height + count as u64;
+            match self.locate(last, BlockId { height, hash: batch.hashes()[count - 1] })? {
+                Some(node) => (known_count, last) = (count, node),
+                None => max_count = count - 1,
+            }
+            count = (known_count + max_count).div_ceil(2);
+        }
+        Ok((known_count, last))
+    }
+
+    /// Reads the ancestors that the child of the stored header `parent` is checked against.
+    fn read_context(&self, parent: Node) -> Result<Vec<Ancestor>> {
+        let depth = self.chain.context_depth() as u64;
+        let lowest_height = (parent.id.height + 1).saturating_sub(depth);
+        let mut context = Vec::new();
+        for top in self.walk_path(parent).take_while(|top| top.id.height >= lowest_height) {
+            let base_height = self.branches[&top.log].base.id.height;
+            let first_own_height = if top.log == LogId::MAIN { 0 } else { base_height + 1 };
+            let first_height = lowest_height.max(first_own_height);
+            let count = (top.id.height + 1 - first_height) as usize;
+            let records = self.read_records(top.log, first_height, count)?;
+            let fields = records.iter().rev().map(|record| self.chain.parse_header(record.header));
+            context.extend(fields.map(Ancestor::from));
+        }
+        context.reverse();
+        Ok(context)
+    }
+
+    /// Checks the headers from `first_index` on, up to the first that is rejected.
+    fn check_headers(
+        &self,
+        parent: Node,
+        batch: &HeaderBatch,
+        first_index: usize,
+        context: &mut Vec<Ancestor>,
+        unix_seconds: u64,
+    ) -> (HeaderRecords, Option<Rejection>) {
+        let (chain, hashes) = (&self.chain, batch.hashes());
+        let mut records = HeaderRecords::with_capacity(chain.header_length(), hashes.len());
+        let max_timestamp = unix_seconds.saturating_add(chain.max_future_drift().as_secs());
+        let depth = chain.context_depth();
+        let mut checkpoints = self.anchor.checkpoints.range(parent.id.height + 1..).peekable();
+        let mut total_work = parent.work;
+        let mut cached_work = (None, Work::ZERO);
+        for (height, index) in (parent.id.height + 1..).zip(first_index..hashes.len()) {
+            let (header, hash) = (batch.header(index), hashes[index]);
+            let fields = chain.parse_header(header);
+            let ancestors = &context[context.len().saturating_sub(depth)..];
+            let checkpoint = checkpoints.next_if(|(at, _)| **at == height);
+            let rejection = if let Err(error) = chain.check_context(height, header, ancestors) {
+                Some(Rejection::Invalid { height, error })
+            } else if checkpoint.is_some_and(|(_, expected)| *expected != hash) {
+                Some(Rejection::Checkpoint)
+            } else if self.invalid_blocks.contains(&BlockId { height, hash }) {
+                Some(Rejection::FailedExecution)
+            } else {
+                (fields.timestamp > max_timestamp).then_some(Rejection::FutureTimestamp)
+            };
+            if rejection.is_some() {
+                return (records, rejection);
+            }
+            if cached_work.0 != Some(fields.difficulty) {
+                cached_work = (Some(fields.difficulty), chain.compute_work(fields.difficulty));
+            }
+            total_work = total_work.saturating_add(cached_work.1);
+            records.push(HeaderRecord { hash, total_work, header });
+            context.push(fields.into());
+        }
+        (records, None)
+    }
+
+    /// Whether `log` may store the headers up to `new_tip`.
+    fn has_quota(&self, log: LogId, new_tip: Node) -> bool {
+        let branch = &self.branches[&log];
+        let new_count = new_tip.id.height - branch.tip.id.height;
+        let spools = self.branches.range(LogId(1)..).map(|(_, spool)| spool);
+        let is_refetch = spools
+            .clone()
+            .any(|spool| spool.is_placeholder && branch.tip.id.height < spool.tip.id.height);
+        let is_winning = self.anchor.is_satisfied_by(new_tip.id.height, new_tip.work)
+            && self.iter_tips().all(|tip| tip.work <= new_tip.work);
+        !branch.is_truncated()
+            && (is_refetch
+                || is_winning
+                || branch.count_records() + new_count <= self.branch_quota
+                || spools.map(|s| s.count_records()).sum::<u64>() + new_count <= self.shared_quota)
+    }
+}

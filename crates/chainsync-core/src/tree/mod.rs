@@ -1,0 +1,265 @@
+//! The tree of verified headers: the main log, and a spool for each competing branch.
+//!
+//! Memory holds only the ends of each branch. Each peer pins the best verified header of its
+//! chain, and a branch lives as long as it is pinned or selected. The main log receives a branch
+//! only once that is anchored, so everything in it is safe to serve and to trust after a restart.
+
+mod extend;
+mod select;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub(crate) use extend::Rejection;
+pub(crate) use select::Selection;
+
+use crate::{
+    Ancestor, Anchor, BlockId, Chain, HeaderRecord, HeaderRecords, LogId, PeerId, Storage,
+    StorageError, Work,
+};
+
+pub(crate) type Result<T> = std::result::Result<T, StorageError>;
+
+/// A verified header and the branch that holds it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Node {
+    pub(crate) log: LogId,
+    pub(crate) id: BlockId,
+    pub(crate) work: Work,
+}
+
+impl Node {
+    pub(crate) fn from_record(log: LogId, height: u64, record: HeaderRecord<'_>) -> Self {
+        Self { log, id: BlockId { height, hash: record.hash }, work: record.total_work }
+    }
+}
+
+#[derive(Debug)]
+struct Branch {
+    /// The header that the branch grows from. For the main log, genesis.
+    base: Node,
+    tip: Node,
+    /// Height of the record at index 0.
+    origin: u64,
+    /// Headers above this height were verified and discarded because of the quota.
+    stored_height: u64,
+    /// The ancestors of the next header; empty until they are needed.
+    context: Vec<Ancestor>,
+    /// [`Tree::version`] at the last extension.
+    extended_version: u64,
+    /// The branch won while its headers were discarded. It now only stands for their work.
+    is_placeholder: bool,
+}
+
+impl Branch {
+    fn new(log: LogId, base: Node) -> Self {
+        Self {
+            base,
+            tip: Node { log, ..base },
+            origin: base.id.height + 1,
+            stored_height: base.id.height,
+            context: Vec::new(),
+            extended_version: 0,
+            is_placeholder: false,
+        }
+    }
+
+    fn count_records(&self) -> u64 {
+        self.stored_height + 1 - self.origin
+    }
+
+    fn is_truncated(&self) -> bool {
+        self.stored_height < self.tip.id.height
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Tree<S> {
+    pub(crate) storage: S,
+    chain: Arc<dyn Chain>,
+    pub(crate) anchor: Anchor,
+    pub(crate) invalid_blocks: Vec<BlockId>,
+    branches: BTreeMap<LogId, Branch>,
+    pins: BTreeMap<PeerId, Node>,
+    /// Peers whose pin moved backward, so that they must prove their chain again.
+    pub(crate) reset_peers: Vec<PeerId>,
+    /// Increases whenever a header is added, moved or removed.
+    pub(crate) version: u64,
+    next_log: u64,
+    /// Spooled records that all branches share, and that each may use regardless.
+    shared_quota: u64,
+    branch_quota: u64,
+}
+
+impl<S: Storage> Tree<S> {
+    /// Creates a tree whose main log ends at `main_tip`.
+    pub(crate) fn new(
+        chain: Arc<dyn Chain>,
+        storage: S,
+        config: &crate::Config,
+        main_tip: Node,
+    ) -> Self {
+        let header = chain.genesis_header();
+        let id = BlockId { height: 0, hash: chain.hash_header(header) };
+        let work = chain.compute_work(chain.parse_header(header).difficulty);
+        let mut main = Branch::new(LogId::MAIN, Node { log: LogId::MAIN, id, work });
+        (main.origin, main.stored_height, main.tip) = (0, main_tip.id.height, main_tip);
+        let record_length = HeaderRecords::PREFIX_LENGTH + header.len();
+        let shared_quota = config.header_spool_quota / record_length as u64;
+        Self {
+            storage,
+            chain,
+            anchor: config.anchor.clone(),
+            invalid_blocks: Vec::new(),
+            branches: BTreeMap::from([(LogId::MAIN, main)]),
+            pins: BTreeMap::new(),
+            reset_peers: Vec::new(),
+            version: 1,
+            next_log: 1,
+            shared_quota,
+            branch_quota: shared_quota
+                / (config.max_peers + config.max_inbound_peers).max(1) as u64,
+        }
+    }
+
+    pub(crate) fn get_genesis(&self) -> Node {
+        self.branches[&LogId::MAIN].base
+    }
+
+    pub(crate) fn get_main_tip(&self) -> Node {
+        self.branches[&LogId::MAIN].tip
+    }
+
+    /// The best verified header on the peer's chain.
+    pub(crate) fn get_pin(&self, peer: PeerId) -> Node {
+        self.pins.get(&peer).copied().unwrap_or_else(|| self.get_genesis())
+    }
+
+    pub(crate) fn set_pin(&mut self, peer: PeerId, node: Node) {
+        self.pins.insert(peer, node);
+    }
+
+    pub(crate) fn remove_pin(&mut self, peer: PeerId) {
+        self.pins.remove(&peer);
+    }
+
+    /// `node`, then the base of each branch on the way to the main log.
+    fn walk_path(&self, node: Node) -> impl Iterator<Item = Node> {
+        let get_base =
+            |node: &Node| (node.log != LogId::MAIN).then(|| self.branches[&node.log].base);
+        std::iter::successors(Some(node), get_base)
+    }
+
+    /// The highest ancestor of `node` in the main log, possibly `node` itself.
+    pub(crate) fn find_fork(&self, node: Node) -> Node {
+        self.walk_path(node).last().unwrap_or(node)
+    }
+
+    /// Whether `ancestor` is `node` or one of its ancestors.
+    pub(crate) fn is_ancestor(&self, ancestor: Node, node: Node) -> bool {
+        self.walk_path(node).any(|n| n.log == ancestor.log && n.id.height >= ancestor.id.height)
+    }
+
+    /// Whether `node` is the tip of a branch that was extended after `version`.
+    pub(crate) fn is_new_tip(&self, node: Node, version: u64) -> bool {
+        let branch = &self.branches[&node.log];
+        branch.tip == node && branch.extended_version > version
+    }
+
+    /// Whether a header reply can be linked to `node`.
+    pub(crate) fn is_extendable(&self, node: Node) -> bool {
+        let branch = &self.branches[&node.log];
+        node.id.height <= branch.stored_height || (branch.tip == node && !branch.is_placeholder)
+    }
+
+    fn read_records(&self, log: LogId, first_height: u64, count: usize) -> Result<HeaderRecords> {
+        self.storage.read_headers(log, first_height - self.branches[&log].origin, count)
+    }
+
+    pub(crate) fn read_main(&self, first_height: u64, count: usize) -> Result<HeaderRecords> {
+        self.storage.read_headers(LogId::MAIN, first_height, count)
+    }
+
+    /// The ancestor of `node` at `height`, unless it was discarded.
+    pub(crate) fn read_ancestor(&self, node: Node, height: u64) -> Result<Option<Node>> {
+        let Some(top) = self.walk_path(node).take_while(|n| n.id.height >= height).last() else {
+            return Ok(None);
+        };
+        if top.id.height == height {
+            return Ok(Some(top));
+        }
+        if height > self.branches[&top.log].stored_height {
+            return Ok(None);
+        }
+        Ok(Some(Node::from_record(top.log, height, self.read_records(top.log, height, 1)?.get(0))))
+    }
+
+    /// The id of the main log's header at `height`, which is at most its tip.
+    pub(crate) fn read_main_id(&self, height: u64) -> Result<BlockId> {
+        let node = self.read_ancestor(self.get_main_tip(), height)?;
+        Ok(node.expect("the main log stores every height up to its tip").id)
+    }
+
+    /// Whether the main log has `id`.
+    pub(crate) fn is_on_main(&self, id: BlockId) -> Result<bool> {
+        Ok(self.read_ancestor(self.get_main_tip(), id.height)?.is_some_and(|node| node.id == id))
+    }
+
+    /// Finds `id` among `ancestor` and its descendants.
+    pub(crate) fn locate(&self, ancestor: Node, id: BlockId) -> Result<Option<Node>> {
+        if id.height <= ancestor.id.height {
+            return Ok((id == ancestor.id).then_some(ancestor));
+        }
+        for branch in self.branches.values() {
+            let is_in_range =
+                branch.base.id.height < id.height && id.height <= branch.tip.id.height;
+            if is_in_range && !branch.is_placeholder && self.is_ancestor(ancestor, branch.tip) {
+                let node = self.read_ancestor(branch.tip, id.height)?;
+                if node.is_some_and(|node| node.id == id) {
+                    return Ok(node);
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// The tips of all branches that can be extended.
+    pub(crate) fn iter_tips(&self) -> impl Iterator<Item = Node> {
+        self.branches.values().filter(|branch| !branch.is_placeholder).map(|branch| branch.tip)
+    }
+
+    /// Replaces the main tip's work after its record was repaired.
+    pub(crate) fn reload_main_tip(&mut self) -> Result<()> {
+        let height = self.get_main_tip().id.height;
+        let tip = Node::from_record(LogId::MAIN, height, self.read_main(height, 1)?.get(0));
+        self.get_branch_mut(LogId::MAIN).tip = tip;
+        self.version += 1;
+        Ok(())
+    }
+
+    fn get_branch_mut(&mut self, log: LogId) -> &mut Branch {
+        self.branches.get_mut(&log).expect("a node refers only to a live branch")
+    }
+
+    fn create_branch(&mut self, base: Node) -> LogId {
+        let log = LogId(self.next_log);
+        self.next_log += 1;
+        self.branches.insert(log, Branch::new(log, base));
+        log
+    }
+
+    /// Checks that every pin and base refers to a height that its branch covers.
+    pub(crate) fn check_invariants(&self) -> std::result::Result<(), String> {
+        let bases = self.branches.values().map(|branch| &branch.base);
+        for node in self.pins.values().chain(bases) {
+            let is_covered = self.branches.get(&node.log).is_some_and(|branch| {
+                node.id.height <= branch.tip.id.height
+                    && (node.log == LogId::MAIN || node.id.height > branch.base.id.height)
+            });
+            if !is_covered {
+                return Err(format!("{node:?} is outside its branch"));
+            }
+        }
+        Ok(())
+    }
+}

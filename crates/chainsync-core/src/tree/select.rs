@@ -1,0 +1,220 @@
+//! Fork choice: moves the winning branch into the main log, and removes branches that lost.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Branch, Node, Result, Tree};
+use crate::{LogId, Storage};
+
+/// Records copied in one step, which bounds both memory and the time between events.
+const COPY_COUNT: u64 = 4096;
+/// Branches beyond one per pin that may exist before spools are merged.
+const SPARE_BRANCH_COUNT: usize = 32;
+
+/// What one step of fork choice did.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Selection {
+    /// The main log holds all that is available of the winning chain.
+    Complete,
+    /// The main log grew; call again.
+    Extended,
+    /// The main log was cut back to this height; call again.
+    Reorg(u64),
+    /// The winning chain forks at this height, below the irreversible one.
+    DeepFork(u64),
+}
+
+impl<S: Storage> Tree<S> {
+    fn is_anchored(&self, node: Node) -> bool {
+        self.anchor.is_satisfied_by(node.id.height, node.work)
+    }
+
+    /// The tip with the most work that satisfies the anchor. On a tie, the main log wins.
+    pub(crate) fn find_best(&self) -> Option<Node> {
+        let anchored = self.branches.values().filter(|branch| self.is_anchored(branch.tip));
+        let rank =
+            |branch: &&Branch| (branch.tip.work, !branch.is_truncated(), Reverse(branch.tip.log));
+        anchored.max_by_key(rank).map(|branch| branch.tip)
+    }
+
+    /// The tip with the most work, anchored or not, that can be extended.
+    pub(crate) fn find_leader(&self) -> Node {
+        let rank = |tip: &Node| (self.is_anchored(*tip), tip.work, Reverse(tip.log));
+        self.iter_tips().max_by_key(rank).unwrap_or_else(|| self.get_main_tip())
+    }
+
+    /// The tip whose chain belongs in the main log, and the height up to which it does.
+    fn find_target(&self) -> (Node, u64) {
+        if let Some(best) = self.find_best() {
+            return (best, best.id.height);
+        }
+        let reach = |branch: &Branch| self.anchor.find_checkpoint_height(branch.tip.id.height);
+        let rank =
+            |branch: &&Branch| (reach(branch), !branch.is_truncated(), Reverse(branch.tip.log));
+        let branch = self.branches.values().max_by_key(rank).expect("the main log always exists");
+        (branch.tip, reach(branch))
+    }
+
+    /// Takes one bounded step toward the winning chain. Never replaces `irreversible_height`.
+    pub(crate) fn select(&mut self, irreversible_height: u64) -> Result<Selection> {
+        let (target, target_height) = self.find_target();
+        let fork = self.find_fork(target);
+        let spooled = self.walk_path(target).take_while(|node| node.log != LogId::MAIN).last();
+        let Some(top) = spooled.filter(|_| fork.id.height < target_height) else {
+            return Ok(Selection::Complete);
+        };
+        if fork.id.height < irreversible_height {
+            return Ok(Selection::DeepFork(fork.id.height));
+        }
+        let stored_height = self.branches[&top.log].stored_height;
+        let last_height = top.id.height.min(target_height).min(stored_height);
+        if last_height == fork.id.height {
+            self.convert_to_placeholder(top.log);
+            return Ok(Selection::Complete);
+        }
+        if fork.id.height < self.get_main_tip().id.height {
+            self.spool_main_suffix(fork)?;
+            return Ok(Selection::Reorg(fork.id.height));
+        }
+        self.move_to_parent(top.log, last_height.min(fork.id.height + COPY_COUNT))?;
+        Ok(Selection::Extended)
+    }
+
+    /// Makes the peers on a winning branch send its discarded headers again.
+    fn convert_to_placeholder(&mut self, log: LogId) {
+        let branch = self.get_branch_mut(log);
+        if !std::mem::replace(&mut branch.is_placeholder, true) {
+            let base = branch.base;
+            self.reset_pins(base, |pin| pin.log == log);
+        }
+    }
+
+    fn reset_pins(&mut self, node: Node, is_affected: impl Fn(&Node) -> bool) {
+        for (peer, pin) in self.pins.iter_mut().filter(|(_, pin)| is_affected(pin)) {
+            *pin = node;
+            self.reset_peers.push(*peer);
+        }
+        self.version += 1;
+    }
+
+    /// Redirects the pins and bases in `from` at matching heights to `to`.
+    fn relabel_nodes(&mut self, from: LogId, to: LogId, is_moved: impl Fn(u64) -> bool) {
+        let bases = self.branches.values_mut().map(|branch| &mut branch.base);
+        for node in self.pins.values_mut().chain(bases) {
+            if node.log == from && is_moved(node.id.height) {
+                node.log = to;
+            }
+        }
+        self.version += 1;
+    }
+
+    /// Moves the headers of `log` up to `last_height` onto its parent, which ends at its base.
+    fn move_to_parent(&mut self, log: LogId, last_height: u64) -> Result<()> {
+        let base = self.branches[&log].base;
+        let count = (last_height - base.id.height) as usize;
+        let records = self.read_records(log, base.id.height + 1, count)?;
+        self.storage.append_headers(base.log, &records)?;
+        let last = Node::from_record(base.log, last_height, records.get(count - 1));
+        let parent = self.get_branch_mut(base.log);
+        (parent.tip, parent.stored_height) = (last, last_height);
+        parent.context.clear();
+        self.get_branch_mut(log).base = last;
+        self.relabel_nodes(log, base.log, |height| height <= last_height);
+        if self.branches[&log].tip.id.height == last_height {
+            self.remove_branch(log)?;
+        }
+        Ok(())
+    }
+
+    /// Turns the main log above `fork` into an ordinary branch, which may still win later.
+    fn spool_main_suffix(&mut self, fork: Node) -> Result<()> {
+        let old_tip = self.get_main_tip();
+        let log = self.create_branch(fork);
+        for first_height in (fork.id.height + 1..=old_tip.id.height).step_by(COPY_COUNT as usize) {
+            let count = COPY_COUNT.min(old_tip.id.height + 1 - first_height) as usize;
+            match self.read_main(first_height, count) {
+                Ok(records) => self.storage.append_headers(log, &records)?,
+                // Peers can send the losing branch again if it ever wins.
+                Err(crate::StorageError::Corrupt { .. }) => return self.cut_branch(fork),
+                Err(error) => return Err(error),
+            }
+        }
+        let branch = self.get_branch_mut(log);
+        (branch.tip, branch.stored_height) = (Node { log, ..old_tip }, old_tip.id.height);
+        self.relabel_nodes(LogId::MAIN, log, |height| height > fork.id.height);
+        self.cut_branch(fork)
+    }
+
+    /// Makes the stored header `last` the tip of its branch, and drops all that grew above it.
+    pub(crate) fn cut_branch(&mut self, last: Node) -> Result<()> {
+        let is_above = |node: &Node| node.log == last.log && node.id.height > last.id.height;
+        let children = self.branches.iter().filter(|(_, branch)| is_above(&branch.base));
+        for log in children.map(|(log, _)| *log).collect::<Vec<_>>() {
+            self.remove_branch(log)?;
+        }
+        self.reset_pins(last, is_above);
+        let branch = self.get_branch_mut(last.log);
+        (branch.tip, branch.stored_height, branch.is_placeholder) = (last, last.id.height, false);
+        branch.context.clear();
+        let count = branch.count_records();
+        self.storage.truncate_headers(last.log, count)
+    }
+
+    /// Removes the spool `log` and its descendants.
+    pub(crate) fn remove_branch(&mut self, log: LogId) -> Result<()> {
+        let mut removed = BTreeSet::new();
+        for branch in self.branches.values() {
+            if self.walk_path(branch.tip).any(|node| node.log == log) {
+                removed.insert(branch.tip.log);
+            }
+        }
+        if let Some(base) = self.branches.get(&log).map(|branch| branch.base) {
+            self.reset_pins(base, |pin| removed.contains(&pin.log));
+        }
+        for log in removed {
+            self.branches.remove(&log);
+            self.storage.truncate_headers(log, 0)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn remove_all_spools(&mut self) -> Result<()> {
+        while let Some((log, _)) = self.branches.range(LogId(1)..).next() {
+            self.remove_branch(*log)?;
+        }
+        Ok(())
+    }
+
+    /// Removes the branches that nothing refers to, and bounds the number of the others.
+    pub(crate) fn collect_garbage(&mut self) -> Result<()> {
+        let mut needed_heights = BTreeMap::from([(LogId::MAIN, u64::MAX)]);
+        let roots = self.pins.values().copied().chain([self.find_target().0]);
+        for node in roots.flat_map(|root| self.walk_path(root)) {
+            let height = needed_heights.entry(node.log).or_default();
+            *height = node.id.height.max(*height);
+        }
+        let unused = self.branches.keys().filter(|log| !needed_heights.contains_key(log));
+        for log in unused.copied().collect::<Vec<_>>() {
+            self.remove_branch(log)?;
+        }
+        if self.branches.len() <= self.pins.len() + SPARE_BRANCH_COUNT {
+            return Ok(());
+        }
+        // Forking from one's own branch again and again leaves a chain of abandoned tails.
+        let is_mergeable = |branch: &&Branch| {
+            needed_heights[&branch.base.log] == branch.base.id.height && !branch.is_truncated()
+        };
+        let smallest =
+            self.branches.values().filter(is_mergeable).min_by_key(|b| b.count_records());
+        if let Some((base, tip)) = smallest.map(|branch| (branch.base, branch.tip)) {
+            self.cut_branch(base)?;
+            while let Some(branch) = self.branches.get(&tip.log) {
+                self.move_to_parent(
+                    tip.log,
+                    tip.id.height.min(branch.base.id.height + COPY_COUNT),
+                )?;
+            }
+        }
+        Ok(())
+    }
+}
