@@ -7,7 +7,7 @@ use bytes::Bytes;
 use chainsync_core::{Anchor, BlockId, Chain, Event, PeerStatus, Work};
 use tokio::sync::{broadcast, watch};
 
-use crate::driver::{Control, Request};
+use crate::driver::{Control, Input};
 use crate::{NodeError, NodeStatus, ReadError};
 
 /// A header of the selected chain.
@@ -38,7 +38,7 @@ struct Owner(Arc<Control>);
 
 impl Drop for Owner {
     fn drop(&mut self) {
-        self.0.send(Request::Shutdown);
+        self.0.shared.inputs.send(Input::Shutdown);
     }
 }
 
@@ -47,7 +47,6 @@ impl Drop for Owner {
 pub struct NodeHandle(Arc<Owner>);
 
 impl NodeHandle {
-    #[allow(dead_code)]
     pub(crate) fn new(control: Arc<Control>) -> Self {
         Self(Arc::new(Owner(control)))
     }
@@ -58,7 +57,7 @@ impl NodeHandle {
 
     /// The chain that the node syncs.
     pub fn chain(&self) -> &Arc<dyn Chain> {
-        &self.control().chain
+        &self.control().shared.chain
     }
 
     /// The bound listen address, which tells the port if 0 was configured.
@@ -103,23 +102,23 @@ impl NodeHandle {
         if anchor.is_empty() {
             return Err(NodeError::EmptyAnchor);
         }
-        self.control().send(Request::Event(Event::Reload { addresses, anchor }));
+        self.control().shared.inputs.send(Event::Reload { addresses, anchor });
         Ok(())
     }
 
     /// Clears the marks of blocks that failed execution, so that they are executed again.
     pub fn clear_invalid_blocks(&self) {
-        self.control().send(Request::Event(Event::ClearInvalidBlocks));
+        self.control().shared.inputs.send(Event::ClearInvalidBlocks);
     }
 
     /// Keeps the bodies from `height` up, whatever `retain_blocks` says, until the next call.
     pub fn retain_from(&self, height: u64) {
-        self.control().send(Request::Event(Event::RetainFrom { height }));
+        self.control().shared.inputs.send(Event::RetainFrom { height });
     }
 
     /// Asks the node to stop. [`NodeHandle::wait`] tells when it has.
     pub fn shutdown(&self) {
-        self.control().send(Request::Shutdown);
+        self.control().shared.inputs.send(Input::Shutdown);
     }
 
     /// Blocks until the node has ended and released its data directory.

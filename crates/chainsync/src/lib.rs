@@ -4,17 +4,25 @@
 //! [`NodeHandle`]. A chain is an implementation of [`Chain`] and of [`wire::Protocol`].
 
 pub mod api;
+mod bodies;
+mod buffer_pool;
+mod cache;
 pub mod config;
 mod driver;
 mod error;
 mod executor;
 mod handle;
+mod net;
 mod node;
 pub mod offline;
+mod reader;
+mod serving;
+mod shared;
 mod socket_executor;
 mod status;
 pub mod toml_file;
 pub mod units;
+mod worker_pool;
 
 pub use chainsync_core::{
     Anchor, BlockHash, BlockId, Chain, Config, PeerState, PeerStatus, StallReason, Status,

@@ -6,6 +6,8 @@ use std::sync::Arc;
 
 use chainsync_core::wire::Protocol;
 use chainsync_core::{Chain, Config};
+use chainsync_store::Options;
+use chainsync_store::fs::FileSystem;
 
 use crate::{Executor, NodeError, NodeHandle};
 
@@ -22,7 +24,8 @@ pub struct Node {
     pub(crate) memory_budget: usize,
     pub(crate) listen_address: Option<SocketAddr>,
     pub(crate) upload_limit: Option<u64>,
-    pub(crate) buffered_writes: bool,
+    pub(crate) retain_from: Option<u64>,
+    pub(crate) store_options: Options,
 }
 
 impl Node {
@@ -46,7 +49,8 @@ impl Node {
             memory_budget: Self::DEFAULT_MEMORY_BUDGET,
             listen_address: None,
             upload_limit: None,
-            buffered_writes: false,
+            retain_from: None,
+            store_options: Options::default(),
         }
     }
 
@@ -70,9 +74,21 @@ impl Node {
 
     /// Writes bodies through the page cache instead of with direct I/O. Off by default because it
     /// costs several times the CPU; it helps only on a filesystem whose direct I/O is slow. See
-    /// `journal/store.md`.
+    /// `journal/store_writes.md`.
     pub fn buffered_writes(mut self, is_enabled: bool) -> Self {
-        self.buffered_writes = is_enabled;
+        self.store_options.direct_io = !is_enabled;
+        self
+    }
+
+    /// Keeps the bodies from `height` up, from the start; see [`NodeHandle::retain_from`].
+    pub fn retain_from(mut self, height: impl Into<Option<u64>>) -> Self {
+        self.retain_from = height.into();
+        self
+    }
+
+    /// Replaces the filesystem that the store uses, such as with one that injects faults.
+    pub fn file_system(mut self, file_system: Arc<dyn FileSystem>) -> Self {
+        self.store_options.file_system = file_system;
         self
     }
 

@@ -1,49 +1,265 @@
-//! Runs the coordinator on real sockets, threads and disks.
-#![allow(dead_code, reason = "the coordinator and the store have not landed yet")]
+//! Runs the coordinator on real sockets, threads and disks. See `journal/threading.md`.
+//!
+//! A *session* is one coordinator on one opened store, with its connections. A storage fault ends
+//! the session, and the next one recovers from the disk as a new process would. Threads, the
+//! budget and the executor outlive sessions.
 
-use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock};
+mod control;
+mod input;
+mod session;
+mod startup;
 
-use chainsync_core::{Chain, Event, PeerStatus};
-use parking_lot::Mutex;
-use tokio::sync::{broadcast, watch};
+use std::io;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use crate::{
-    Executor, Node, NodeError, NodeHandle, NodeStatus, ReadError, StoredBody, StoredHeader,
-};
+use chainsync_core::{Bottleneck, Event, StallReason, Status, SyncState};
+use chainsync_store::{Store, is_disk_full};
+use crossbeam_channel::Receiver;
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
 
-#[derive(Debug)]
-pub(crate) enum Request {
-    Event(Event),
-    Shutdown,
+use crate::shared::{Shared, add_to_total};
+use crate::{Node, NodeError, NodeStatus};
+pub(crate) use control::Control;
+use control::build_status;
+use input::Envelope;
+pub(crate) use input::{Input, InputSender};
+use session::{Interruption, Session};
+pub(crate) use startup::start;
+use startup::{create_session, open_coordinator};
+
+/// Inputs that arrive within this interval share one wakeup and one scheduling pass.
+const MIN_TICK_INTERVAL: Duration = Duration::from_micros(500);
+const MAX_BATCH_COUNT: usize = 1024;
+const STATUS_INTERVAL: Duration = Duration::from_millis(50);
+const PEERS_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_REOPEN_DELAY: Duration = Duration::from_millis(250);
+const MAX_REOPEN_DELAY: Duration = Duration::from_secs(8);
+/// How long shutdown waits for the executor, and again for users of the store.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The state of the driver thread.
+struct Driver {
+    /// Follows reloads, so that a later session starts with the current settings.
+    node: Node,
+    shared: Arc<Shared>,
+    control: Arc<Control>,
+    status: watch::Sender<NodeStatus>,
+    receiver: Receiver<Envelope>,
+    runtime: Runtime,
+    /// Disconnects when the executor's thread ends.
+    executor_exit: Receiver<()>,
+    session_id: u64,
+    /// The last storage fault, until a later session shows that the store works.
+    fault: Option<StallReason>,
+    reopen_delay: Duration,
 }
 
-#[derive(Debug)]
-pub(crate) struct Control {
-    pub(crate) chain: Arc<dyn Chain>,
-    pub(crate) listen_address: Option<SocketAddr>,
-    pub(crate) status: watch::Receiver<NodeStatus>,
-    pub(crate) peers: Mutex<Vec<PeerStatus>>,
-    pub(crate) reorgs: broadcast::Sender<u64>,
-    pub(crate) outcome: OnceLock<Result<(), NodeError>>,
-    requests: crossbeam_channel::Sender<Request>,
+impl Driver {
+    fn run(&mut self, mut session: Session) -> Result<(), NodeError> {
+        loop {
+            let Err(interruption) = self.run_session(&mut session);
+            drop(session);
+            session = match interruption {
+                Interruption::Exit(result) => return result,
+                Interruption::Fault(error) => match self.recover(&error)? {
+                    Some(session) => session,
+                    None => return Ok(()),
+                },
+            };
+        }
+    }
+
+    fn run_session(
+        &mut self,
+        session: &mut Session,
+    ) -> Result<std::convert::Infallible, Interruption> {
+        if let Some(height) = self.node.retain_from {
+            session.handle_input(self.shared.read_clocks(), Event::RetainFrom { height }.into())?;
+        }
+        let (mut status_at, mut peers_at) = (Duration::ZERO, Duration::ZERO);
+        loop {
+            let now = self.shared.read_clocks();
+            session.tick(now)?;
+            if std::mem::take(&mut session.has_committed) || now.monotonic >= status_at {
+                status_at = now.monotonic + STATUS_INTERVAL;
+                session.coordinator.storage().check_health()?;
+                *self.shared.claim.lock() = session.coordinator.get_claim();
+                self.publish_status(session.coordinator.get_status(now));
+            }
+            if now.monotonic >= peers_at {
+                peers_at = now.monotonic + PEERS_INTERVAL;
+                *self.control.peers.lock() = session.coordinator.get_peers(now);
+                self.shared.pool.trim(Instant::now());
+            }
+            let get_delay = |deadline: Duration| deadline.saturating_sub(self.shared.get_uptime());
+            if self.receiver.len() < MAX_BATCH_COUNT {
+                thread::sleep(get_delay(now.monotonic + MIN_TICK_INTERVAL));
+            }
+            let timeout = get_delay(session.next_deadline().min(status_at));
+            let first = self.receiver.recv_timeout(timeout).ok();
+            let now = self.shared.read_clocks();
+            let batch = first.into_iter().chain(self.receiver.try_iter()).take(MAX_BATCH_COUNT);
+            for (session_id, input) in batch {
+                if session_id.is_none_or(|id| id == self.session_id) {
+                    self.node.remember_settings(&input);
+                    session.handle_input(now, input)?;
+                }
+            }
+        }
+    }
+
+    fn publish_status(&mut self, mut status: Status) {
+        let has_advanced = status.committed.height > self.status.borrow().sync.committed.height;
+        // A session that can store bodies but not commit them would otherwise flap.
+        let is_writing = status.downloaded_height > status.committed.height;
+        let has_own_state = status.state != SyncState::Syncing;
+        if (has_advanced || (has_own_state && !is_writing) || status.state == SyncState::Synced)
+            && self.fault.take().is_some()
+        {
+            tracing::info!(height = status.committed.height, "the store works again");
+            self.reopen_delay = MIN_REOPEN_DELAY;
+        }
+        if let Some(fault) = &self.fault {
+            status.state = SyncState::Stalled;
+            status.stall_reason = Some(fault.clone());
+            status.bottleneck = Bottleneck::Disk;
+        }
+        self.status.send_replace(build_status(&self.shared, status));
+    }
+
+    /// Shows the fault with the heights that were last reported.
+    fn report_fault(&mut self, error: &io::Error) {
+        let mut status = self.status.borrow().sync.clone();
+        let (height, detail) = (status.committed.height + 1, error.to_string());
+        let fault = match is_disk_full(error) {
+            true => StallReason::DiskFull { height, detail },
+            false => StallReason::DiskError { height, detail },
+        };
+        if self.fault.as_ref() != Some(&fault) {
+            tracing::warn!(%error, "a store operation failed; the store will be reopened");
+        }
+        self.fault = Some(fault);
+        (status.state, status.peer_count, status.download_rate) = (SyncState::Syncing, 0, 0.0);
+        self.control.peers.lock().clear();
+        self.publish_status(status);
+    }
+
+    /// Starts the next session once the store opens. Returns `None` at shutdown.
+    fn recover(&mut self, error: &io::Error) -> Result<Option<Session>, NodeError> {
+        add_to_total(&self.shared.totals.storage_faults, 1);
+        self.report_fault(error);
+        let mut is_full = is_disk_full(error);
+        let mut deferred_inputs = Vec::new();
+        loop {
+            if !self.wait_for_retry(&mut deferred_inputs)? {
+                return Ok(None);
+            }
+            // Until then the failed store stays open, which keeps its lock and its reads.
+            let (options, directory) = (&self.node.store_options, &self.node.data_directory);
+            if is_full && !options.has_space_to_resume(directory).unwrap_or(true) {
+                continue;
+            }
+            self.reopen_delay = (self.reopen_delay * 2).min(MAX_REOPEN_DELAY);
+            let Some(mut store) = self.shared.store.try_write_for(SHUTDOWN_TIMEOUT) else {
+                continue;
+            };
+            *store = None;
+            drop(store);
+            match open_coordinator(&self.node, &self.shared) {
+                Ok(coordinator) => {
+                    let reported_height = self.status.borrow().sync.committed.height;
+                    check_recovered_height(coordinator.storage(), reported_height, &self.node)?;
+                    self.session_id += 1;
+                    deferred_inputs.into_iter().for_each(|input| self.shared.inputs.send(input));
+                    // Headers that were not yet durable are gone, and may come back changed.
+                    self.control.reorgs.send(reported_height).ok();
+                    let (runtime, id) = (self.runtime.handle(), self.session_id);
+                    return Ok(Some(create_session(coordinator, &self.control, runtime, id)));
+                }
+                Err(Interruption::Exit(result)) => return result.map(|()| None),
+                Err(Interruption::Fault(error)) => {
+                    is_full = is_disk_full(&error);
+                    self.report_fault(&error);
+                }
+            }
+        }
+    }
+
+    /// Drops inputs for the reopen delay. Returns false at shutdown.
+    fn wait_for_retry(&mut self, deferred_inputs: &mut Vec<Input>) -> Result<bool, NodeError> {
+        let deadline = Instant::now() + self.reopen_delay;
+        while let Ok((_, input)) = self.receiver.recv_deadline(deadline) {
+            self.node.remember_settings(&input);
+            match input {
+                Input::Shutdown => return Ok(false),
+                Input::Panic { thread_name } => return Err(describe_panic(thread_name)),
+                Input::Event(Event::ClearInvalidBlocks) => *deferred_inputs = vec![input],
+                _ if Instant::now() >= deadline => break,
+                _ => {}
+            }
+        }
+        self.shared.pool.trim(Instant::now());
+        let status = self.status.borrow().sync.clone();
+        self.status.send_replace(build_status(&self.shared, status));
+        Ok(true)
+    }
+
+    /// Stops the executor, closes the store, and then tells the handles.
+    fn finish(self, result: Result<(), NodeError>) {
+        let Self { shared, control, receiver, runtime, executor_exit, status, .. } = self;
+        shared.executor.stop();
+        // Not waiting for threads that resolve host names, which cannot be interrupted.
+        runtime.shutdown_timeout(STATUS_INTERVAL);
+        drop(receiver);
+        if executor_exit.recv_timeout(SHUTDOWN_TIMEOUT).is_err_and(|error| error.is_timeout()) {
+            tracing::warn!(timeout = ?SHUTDOWN_TIMEOUT, "the executor is blocked; abandoning it");
+        }
+        // The committer runs its jobs in order, so no commit outlives this one.
+        let store = shared.store.try_write_for(SHUTDOWN_TIMEOUT).and_then(|mut store| store.take());
+        let (sender, flushed) = crossbeam_channel::bounded(1);
+        shared.workers.committer.submit(move || {
+            sender.send(store.map(|store| store.flush())).ok();
+        });
+        if let Ok(Some(Err(error))) = flushed.recv() {
+            tracing::warn!(%error, "staged blocks were not synced, and will be downloaded again");
+        }
+        control.outcome.get_or_init(|| result);
+        drop(status);
+    }
 }
 
-impl Control {
-    pub(crate) fn send(&self, request: Request) {
-        self.requests.send(request).ok();
-    }
-
-    pub(crate) fn read_header(&self, _height: u64) -> Result<StoredHeader, ReadError> {
-        Err(ReadError::Unavailable { reason: "it is not open".into() })
-    }
-
-    pub(crate) fn read_body(&self, _height: u64) -> Result<StoredBody, ReadError> {
-        Err(ReadError::Unavailable { reason: "it is not open".into() })
+impl Node {
+    fn remember_settings(&mut self, input: &Input) {
+        match input {
+            Input::Event(Event::Reload { addresses, anchor }) => {
+                (self.config.addresses, self.config.anchor) = (addresses.clone(), anchor.clone());
+            }
+            Input::Event(Event::RetainFrom { height }) => self.retain_from = Some(*height),
+            _ => {}
+        }
     }
 }
 
-pub(crate) fn start(node: Node, _executor: Box<dyn Executor>) -> Result<NodeHandle, NodeError> {
-    let reason = format!("this build has no driver for {:?}", node.protocol.capabilities());
-    Err(NodeError::Store { path: node.data_directory, reason })
+fn describe_panic(thread_name: &str) -> NodeError {
+    NodeError::Internal { reason: format!("the {thread_name} thread panicked") }
+}
+
+/// A disk that lost synced data, or a replaced directory, must not lower the reported height.
+fn check_recovered_height(
+    store: &Store,
+    reported_height: u64,
+    node: &Node,
+) -> Result<(), NodeError> {
+    let height = store.get_commit_state().committed.height;
+    if height >= reported_height {
+        return Ok(());
+    }
+    let reason = format!(
+        "its committed height is {height} after reopening, below the reported height \
+         {reported_height}; check the disk, then start the node again"
+    );
+    Err(NodeError::Store { path: node.data_directory.clone(), reason })
 }

@@ -1,10 +1,15 @@
 //! The interface to the engine that executes blocks.
 
 mod builtin;
+mod feed;
+mod link;
+mod worker;
 
 use chainsync_core::{BlockHash, BlockId};
 
 pub use builtin::{BuiltinExecutor, ExecutionRate};
+pub(crate) use link::ExecutorLink;
+pub(crate) use worker::run_executor;
 
 /// A verified, durable block within the commit limit.
 #[derive(Clone, Copy, Debug)]

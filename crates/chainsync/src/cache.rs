@@ -1,0 +1,134 @@
+//! Written bodies that stay in memory until the executor takes them. See `journal/cache.md`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use chainsync_core::Budget;
+
+use crate::bodies::Bodies;
+
+/// Keeps the number of mappings far below the kernel's default limit of 65,530.
+const MAX_RUN_COUNT: usize = 16_384;
+/// Bounds the per-block bookkeeping that no reservation covers to 4 MiB.
+const MAX_BLOCK_COUNT: usize = 262_144;
+
+/// Runs of the selected chain by first height. They may overlap after a repair.
+#[derive(Debug, Default)]
+pub(crate) struct BodyCache {
+    runs: BTreeMap<u64, Arc<Bodies>>,
+    bytes: usize,
+    block_count: usize,
+    /// The executor has taken every block up to this height.
+    taken_height: u64,
+    /// The executor is so far behind that a new run would occupy memory for seconds.
+    is_backlogged: bool,
+}
+
+impl BodyCache {
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Keeps `bodies` if the executor is likely to need them soon.
+    pub(crate) fn insert(&mut self, bodies: Bodies) {
+        if self.is_backlogged || bodies.last_height() <= self.taken_height {
+            return;
+        }
+        self.remove(bodies.first_height);
+        self.bytes += bodies.reservation.bytes();
+        self.block_count += bodies.ranges.len();
+        self.runs.insert(bodies.first_height, Arc::new(bodies));
+        self.evict_while(|cache| {
+            cache.runs.len() > MAX_RUN_COUNT || cache.block_count > MAX_BLOCK_COUNT
+        });
+    }
+
+    /// Returns the run that contains `height`.
+    pub(crate) fn get(&self, height: u64) -> Option<Arc<Bodies>> {
+        let (_, bodies) = self.runs.range(..=height).next_back()?;
+        (height <= bodies.last_height()).then(|| bodies.clone())
+    }
+
+    /// Returns the first height of the next run above `height`.
+    pub(crate) fn find_next_height(&self, height: u64) -> Option<u64> {
+        self.runs.range(height + 1..).next().map(|(first_height, _)| *first_height)
+    }
+
+    /// Drops the runs that the executor has taken in full.
+    pub(crate) fn advance(&mut self, taken_height: u64, is_backlogged: bool) {
+        (self.taken_height, self.is_backlogged) = (taken_height, is_backlogged);
+        while let Some((&first_height, bodies)) = self.runs.first_key_value()
+            && bodies.last_height() <= taken_height
+        {
+            self.remove(first_height);
+        }
+    }
+
+    /// Drops every run with a block above `height`.
+    pub(crate) fn truncate(&mut self, height: u64) {
+        let stale_runs = self.runs.values().filter(|bodies| bodies.last_height() > height);
+        let first_heights: Vec<_> = stale_runs.map(|bodies| bodies.first_height).collect();
+        first_heights.into_iter().for_each(|first_height| self.remove(first_height));
+    }
+
+    /// Drops the highest runs until `budget` has `free_bytes` available.
+    pub(crate) fn make_room(&mut self, budget: &Budget, free_bytes: usize) {
+        self.evict_while(|_| budget.available() < free_bytes);
+    }
+
+    fn evict_while(&mut self, should_evict: impl Fn(&Self) -> bool) {
+        while let Some((&first_height, _)) = self.runs.last_key_value()
+            && should_evict(self)
+        {
+            self.remove(first_height);
+        }
+    }
+
+    fn remove(&mut self, first_height: u64) {
+        if let Some(bodies) = self.runs.remove(&first_height) {
+            self.bytes -= bodies.reservation.bytes();
+            self.block_count -= bodies.ranges.len();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chainsync_core::HeaderRecords;
+
+    use super::*;
+    use crate::buffer_pool::BufferPool;
+
+    /// Caches runs of 10 blocks and 100 bytes that start at heights 1, 11, 21 and 31.
+    fn fill_cache(cache: &mut BodyCache, budget: &Budget) {
+        for first_height in [21, 1, 31, 11] {
+            cache.insert(Bodies {
+                first_height,
+                headers: HeaderRecords::with_capacity(1, 0),
+                ranges: vec![0..0; 10],
+                buffer: BufferPool::new(0).allocate(0).unwrap(),
+                reservation: budget.try_reserve(100, 0).unwrap(),
+            });
+        }
+    }
+
+    #[test]
+    fn highest_taken_and_stale_runs_are_dropped() {
+        let (mut cache, budget) = (BodyCache::default(), Budget::new(400));
+        fill_cache(&mut cache, &budget);
+        cache.make_room(&budget, 50);
+        assert!(cache.get(30).is_some() && cache.get(31).is_none());
+        cache.advance(15, false);
+        cache.truncate(25);
+        assert_eq!(cache.runs.keys().collect::<Vec<_>>(), [&11]);
+        assert_eq!((cache.bytes(), budget.used()), (100, 100));
+    }
+
+    #[test]
+    fn nothing_is_cached_for_a_backlogged_executor() {
+        let (mut cache, budget) = (BodyCache::default(), Budget::new(400));
+        cache.advance(0, true);
+        fill_cache(&mut cache, &budget);
+        assert_eq!(budget.used(), 0);
+    }
+}

@@ -1,0 +1,101 @@
+//! What a [`crate::NodeHandle`] refers to, and the driver's side of it.
+
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use chainsync_core::{BlockId, HeaderRecord, PeerStatus, Status};
+use parking_lot::Mutex;
+use tokio::sync::{broadcast, watch};
+
+use crate::reader::{Lease, LoadError, read_headers};
+use crate::shared::Shared;
+use crate::{NodeError, NodeStatus, ReadError, StoredBody, StoredHeader};
+
+const MEMORY_TIMEOUT: Duration = Duration::from_secs(1);
+const MEMORY_RETRY_DELAY: Duration = Duration::from_millis(2);
+
+#[derive(Debug)]
+pub(crate) struct Control {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) listen_address: Option<SocketAddr>,
+    pub(crate) status: watch::Receiver<NodeStatus>,
+    pub(crate) peers: Mutex<Vec<PeerStatus>>,
+    pub(crate) reorgs: broadcast::Sender<u64>,
+    pub(crate) outcome: OnceLock<Result<(), NodeError>>,
+}
+
+impl Control {
+    pub(crate) fn read_header(&self, height: u64) -> Result<StoredHeader, ReadError> {
+        let committed_height = self.get_committed_height();
+        let records = read_headers(&self.shared, height, 1);
+        let records = records.map_err(|error| self.convert_error(error, height))?;
+        Ok(describe_header(records.get(0), height, committed_height))
+    }
+
+    pub(crate) fn read_body(&self, height: u64) -> Result<StoredBody, ReadError> {
+        let committed_height = self.get_committed_height();
+        let deadline = Instant::now() + MEMORY_TIMEOUT;
+        let lease = loop {
+            match Lease::acquire(&self.shared, height, (1, 0), 0) {
+                Err(LoadError::NoMemory) if Instant::now() < deadline => {
+                    thread::sleep(MEMORY_RETRY_DELAY);
+                }
+                result => break result.map_err(|error| self.convert_error(error, height))?,
+            }
+        };
+        let record = lease.bodies.headers.get((height - lease.bodies.first_height) as usize);
+        let header = describe_header(record, height, committed_height);
+        Ok(StoredBody { header, bytes: lease.into_body(height) })
+    }
+
+    /// Read before the data, so that a block that a reorg then replaces is not called committed.
+    fn get_committed_height(&self) -> u64 {
+        self.status.borrow().sync.committed.height
+    }
+
+    fn convert_error(&self, error: LoadError, height: u64) -> ReadError {
+        error.report(&self.shared);
+        match error {
+            LoadError::Missing { .. } => ReadError::NotFound { height },
+            LoadError::CorruptHeader { .. } | LoadError::CorruptBody { .. } => {
+                ReadError::Corrupt { height }
+            }
+            LoadError::NoMemory => ReadError::Busy,
+            LoadError::Closed => ReadError::Unavailable { reason: "it is closed".into() },
+            LoadError::Io(error) => ReadError::Unavailable { reason: error.to_string() },
+        }
+    }
+}
+
+fn describe_header(record: HeaderRecord<'_>, height: u64, committed_height: u64) -> StoredHeader {
+    StoredHeader {
+        id: BlockId { height, hash: record.hash },
+        total_work: record.total_work,
+        bytes: record.header.to_vec(),
+        is_committed: height <= committed_height,
+    }
+}
+
+/// Adds the driver's own figures to the coordinator's status.
+pub(super) fn build_status(shared: &Shared, sync: Status) -> NodeStatus {
+    let totals = &shared.totals;
+    let (execution, buffered_bytes) =
+        (*shared.executor.acknowledgement.lock(), shared.budget.used());
+    NodeStatus {
+        sync,
+        execution,
+        buffered_bytes,
+        peak_buffered_bytes: shared.budget.peak().max(buffered_bytes),
+        memory_budget_bytes: shared.budget.limit(),
+        cached_bytes: shared.cache.lock().bytes(),
+        executed_bytes: totals.executed_bytes.load(Relaxed),
+        read_back_bytes: totals.read_back_bytes.load(Relaxed),
+        served_bytes: totals.served_bytes.load(Relaxed),
+        served_height: totals.served_height.load(Relaxed),
+        busy_replies: totals.busy_replies.load(Relaxed),
+        storage_faults: totals.storage_faults.load(Relaxed),
+    }
+}

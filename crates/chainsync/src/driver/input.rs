@@ -1,0 +1,79 @@
+//! The driver thread's queue.
+
+use std::io;
+use std::net::SocketAddr;
+
+use chainsync_core::{Event, Reservation, Run};
+use chainsync_store::Extent;
+use crossbeam_channel::{Receiver, Sender};
+use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::bodies::Bodies;
+
+/// The queue has no cap of its own. Whatever a peer causes either answers a request, or holds a
+/// reservation or a permit until it is handled.
+#[derive(Debug)]
+pub(crate) enum Input {
+    Event(Event),
+    /// An event that a peer can cause without a request.
+    PeerEvent {
+        event: Event,
+        reservations: [Option<Reservation>; 2],
+    },
+    /// An event after which the executor waits for a new grant.
+    ExecutorInterrupt(Event),
+    Inbound {
+        stream: TcpStream,
+        address: SocketAddr,
+        permit: OwnedSemaphorePermit,
+    },
+    Written {
+        run: Run,
+        length: usize,
+        extent: Extent,
+        bodies: Bodies,
+    },
+    /// A store operation failed.
+    Fault(io::Error),
+    Panic {
+        thread_name: &'static str,
+    },
+    Shutdown,
+}
+
+impl From<Event> for Input {
+    fn from(event: Event) -> Self {
+        Self::Event(event)
+    }
+}
+
+/// An input, and the only session that it is valid in, if any.
+pub(super) type Envelope = (Option<u64>, Input);
+
+#[derive(Clone, Debug)]
+pub(crate) struct InputSender {
+    sender: Sender<Envelope>,
+    session: Option<u64>,
+}
+
+impl InputSender {
+    pub(super) fn create_channel() -> (Self, Receiver<Envelope>) {
+        let (sender, receiver) = crossbeam_channel::unbounded();
+        (Self { sender, session: None }, receiver)
+    }
+
+    /// Returns a sender whose inputs are dropped once `session` has ended.
+    pub(crate) fn bind_to_session(&self, session: u64) -> Self {
+        Self { sender: self.sender.clone(), session: Some(session) }
+    }
+
+    pub(crate) fn session(&self) -> Option<u64> {
+        self.session
+    }
+
+    /// Does nothing after the node has ended.
+    pub(crate) fn send(&self, input: impl Into<Input>) {
+        self.sender.send((self.session, input.into())).ok();
+    }
+}

@@ -1,0 +1,196 @@
+//! One coordinator on one opened store: passes inputs in and carries out its actions.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chainsync_core::wire::Message;
+use chainsync_core::{Action, CommitState, Coordinator, Event, Now, PeerId};
+use chainsync_store::Store;
+use tokio::runtime::Handle;
+use tokio::sync::broadcast;
+
+use super::{Input, InputSender, describe_panic};
+use crate::NodeError;
+use crate::net::{Command, ConnectionHandle, Origin};
+use crate::shared::Shared;
+
+/// A cancelled request's memory is released on another thread, and usable after this delay.
+const RELEASE_DELAY: Duration = Duration::from_millis(1);
+
+/// Why a session ends.
+#[derive(Debug)]
+pub(super) enum Interruption {
+    Fault(io::Error),
+    Exit(Result<(), NodeError>),
+}
+
+impl From<io::Error> for Interruption {
+    fn from(error: io::Error) -> Self {
+        Self::Fault(error)
+    }
+}
+
+pub(super) struct Session {
+    pub(super) coordinator: Coordinator<Store>,
+    pub(super) inputs: InputSender,
+    /// Whether the status has changed in a way that is reported at once.
+    pub(super) has_committed: bool,
+    shared: Arc<Shared>,
+    runtime: Handle,
+    reorgs: broadcast::Sender<u64>,
+    connections: HashMap<PeerId, ConnectionHandle>,
+    released_at: Option<Duration>,
+}
+
+impl Session {
+    pub(super) fn new(
+        coordinator: Coordinator<Store>,
+        shared: Arc<Shared>,
+        id: u64,
+        runtime: Handle,
+        reorgs: broadcast::Sender<u64>,
+    ) -> Self {
+        *shared.claim.lock() = coordinator.get_claim();
+        *shared.store.write() = Some(coordinator.storage().clone());
+        shared.executor.attach(Some(id));
+        Self {
+            coordinator,
+            inputs: shared.inputs.bind_to_session(id),
+            has_committed: false,
+            shared,
+            runtime,
+            reorgs,
+            connections: HashMap::new(),
+            released_at: None,
+        }
+    }
+
+    /// The uptime at which [`Session::tick`] is due.
+    pub(super) fn next_deadline(&self) -> Duration {
+        self.coordinator.next_deadline().min(self.released_at.unwrap_or(Duration::MAX))
+    }
+
+    pub(super) fn handle_input(&mut self, now: Now, input: Input) -> Result<(), Interruption> {
+        match input {
+            Input::Event(event) => self.handle_event(now, event)?,
+            Input::PeerEvent { event, reservations } => {
+                self.handle_event(now, event)?;
+                drop(reservations);
+            }
+            Input::ExecutorInterrupt(event) => {
+                // Grants from before the event must be seen as stale.
+                self.run_actions(now)?;
+                self.shared.executor.finish_interrupt(&event);
+                self.handle_event(now, event)?;
+            }
+            Input::Inbound { stream, address, permit } => {
+                if let Some(peer) = self.coordinator.handle_inbound(now, address) {
+                    self.connect(peer, Origin::Accepted(stream));
+                }
+                drop(permit);
+            }
+            Input::Written { run, length, extent, bodies } => {
+                // A pending reorg must be applied to the cache before a run of its new branch.
+                self.run_actions(now)?;
+                if self.coordinator.handle_bodies_written(now, run, length) {
+                    let lengths: Vec<_> =
+                        bodies.ranges.iter().map(|range| range.len() as u32).collect();
+                    self.coordinator.storage().publish_run(extent, &bodies.headers, &lengths)?;
+                    self.shared.cache.lock().insert(bodies);
+                }
+            }
+            Input::Fault(error) => return Err(error.into()),
+            Input::Panic { thread_name } => {
+                return Err(Interruption::Exit(Err(describe_panic(thread_name))));
+            }
+            Input::Shutdown => return Err(Interruption::Exit(Ok(()))),
+        }
+        Ok(())
+    }
+
+    fn handle_event(&mut self, now: Now, event: Event) -> io::Result<()> {
+        match event {
+            Event::Disconnected { peer, .. } => drop(self.connections.remove(&peer)),
+            Event::Committed => self.has_committed = true,
+            _ => {}
+        }
+        self.coordinator.handle_event(now, event)
+    }
+
+    /// Runs timers and scheduling, and then the actions.
+    pub(super) fn tick(&mut self, now: Now) -> Result<(), Interruption> {
+        self.released_at.take_if(|released_at| *released_at <= now.monotonic);
+        // Requests have priority over the cache, which only saves a read.
+        let Shared { budget, headroom, .. } = &*self.shared;
+        let free_bytes = 2 * headroom + (budget.limit() / 16).max(2 << 20);
+        self.shared.cache.lock().make_room(budget, free_bytes);
+        self.coordinator.handle_tick(now)?;
+        self.run_actions(now)
+    }
+
+    fn run_actions(&mut self, now: Now) -> Result<(), Interruption> {
+        while let Some(action) = self.coordinator.poll_action() {
+            if matches!(action, Action::Cancel { .. } | Action::Disconnect { .. }) {
+                self.released_at.get_or_insert(now.monotonic + RELEASE_DELAY);
+            }
+            match action {
+                Action::Dial { peer, address } => self.connect(peer, Origin::Dial(address)),
+                Action::Disconnect { peer } => drop(self.connections.remove(&peer)),
+                Action::Send { peer, message: Message::Claim(claim) } => {
+                    // The peer's next request must find at least what the claim announces.
+                    *self.shared.claim.lock() = claim;
+                    self.send(peer, Command::Send(Message::Claim(claim)));
+                }
+                Action::Send { peer, message } => self.send(peer, Command::Send(message)),
+                Action::RequestHeaders { peer, id, message, request } => {
+                    self.send(peer, Command::RequestHeaders { id, message, request });
+                }
+                Action::RequestBodies { peer, id, request } => {
+                    self.send(peer, Command::RequestBodies { id, request });
+                }
+                Action::Cancel { peer, id } => self.send(peer, Command::Cancel(id)),
+                Action::Commit(state) => self.commit(state),
+                Action::Execute { height, epoch } => self.shared.executor.grant(height, epoch),
+                Action::Reorg { height } => {
+                    self.shared.cache.lock().truncate(height);
+                    self.reorgs.send(height).ok();
+                }
+                Action::Abort { reason } => {
+                    return Err(Interruption::Exit(Err(NodeError::Aborted { reason })));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn connect(&mut self, peer: PeerId, origin: Origin) {
+        let (shared, inputs) = (self.shared.clone(), self.inputs.clone());
+        let connection = ConnectionHandle::spawn(&self.runtime, shared, inputs, peer, origin);
+        self.connections.insert(peer, connection);
+    }
+
+    fn send(&self, peer: PeerId, command: Command) {
+        if let Some(connection) = self.connections.get(&peer) {
+            connection.send(command);
+        }
+    }
+
+    fn commit(&self, state: CommitState) {
+        // The clone ties the job to this session's store, and delays reopening until it is done.
+        let (store, inputs) = (self.coordinator.storage().clone(), self.inputs.clone());
+        self.shared.workers.committer.submit(move || {
+            let result = store.commit(&state);
+            drop(store);
+            inputs.send(result.map_or_else(Input::Fault, |()| Event::Committed.into()));
+        });
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.shared.executor.attach(None);
+        self.shared.cache.lock().truncate(0);
+    }
+}

@@ -1,0 +1,131 @@
+//! Opens the store and starts the threads of a node.
+
+use std::io;
+use std::net::TcpListener;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, OnceLock};
+use std::thread;
+
+use chainsync_core::{Coordinator, StartError, StorageError};
+use chainsync_store::{Genesis, OpenError, Store};
+use tokio::runtime::{self, Handle, Runtime};
+use tokio::sync::{broadcast, watch};
+
+use super::session::{Interruption, Session};
+use super::{Control, Driver, InputSender, MIN_REOPEN_DELAY, build_status, describe_panic};
+use crate::executor::run_executor;
+use crate::net::{accept_connections, bind_listener};
+use crate::shared::{Shared, count_cores};
+use crate::worker_pool::spawn_thread;
+use crate::{Executor, Node, NodeError, NodeHandle};
+
+/// One thread receives about 4 GB/s.
+const MAX_NETWORK_THREAD_COUNT: usize = 4;
+const MAX_RESOLVER_THREAD_COUNT: usize = 16;
+const REORG_QUEUE_LENGTH: usize = 64;
+
+pub(crate) fn start(mut node: Node, executor: Box<dyn Executor>) -> Result<NodeHandle, NodeError> {
+    node.config.is_serving = node.listen_address.is_some();
+    if node.config.seed == 0 {
+        node.config.seed = rand::random();
+    }
+    let internal = |error: io::Error| NodeError::Internal { reason: error.to_string() };
+    let (inputs, receiver) = InputSender::create_channel();
+    let shared = Arc::new(Shared::new(&node, inputs.clone()).map_err(internal)?);
+    let coordinator = open_coordinator(&node, &shared).map_err(|error| match error {
+        Interruption::Exit(Err(error)) => error,
+        Interruption::Exit(Ok(())) => unreachable!("opening is never shut down"),
+        Interruption::Fault(error) => describe_store_error(&node, error),
+    })?;
+    let listener = node.listen_address.map(|address| {
+        bind_listener(address)
+            .map_err(|error| NodeError::Listen { address, reason: error.to_string() })
+    });
+    let listener = listener.transpose()?;
+    let initial_status = build_status(&shared, coordinator.get_status(shared.read_clocks()));
+    let (status, status_receiver) = watch::channel(initial_status);
+    let control = Arc::new(Control {
+        shared: shared.clone(),
+        listen_address: listener.as_ref().and_then(|listener| listener.local_addr().ok()),
+        status: status_receiver,
+        peers: coordinator.get_peers(shared.read_clocks()).into(),
+        reorgs: broadcast::Sender::new(REORG_QUEUE_LENGTH),
+        outcome: OnceLock::new(),
+    });
+    let runtime = start_runtime(listener, inputs.clone()).map_err(internal)?;
+    let session = create_session(coordinator, &control, runtime.handle(), 0);
+    let (exit_sender, executor_exit) = crossbeam_channel::bounded(0);
+    let handle = NodeHandle::new(control.clone());
+    let mut driver = Driver {
+        node,
+        shared: shared.clone(),
+        control,
+        status,
+        receiver,
+        runtime,
+        executor_exit,
+        session_id: 0,
+        fault: None,
+        reopen_delay: MIN_REOPEN_DELAY,
+    };
+    let run_driver = move || {
+        let result = catch_unwind(AssertUnwindSafe(|| driver.run(session)));
+        driver.finish(result.unwrap_or_else(|_| Err(describe_panic("coordinator"))));
+    };
+    thread::Builder::new().name("coordinator".into()).spawn(run_driver).map_err(internal)?;
+    spawn_thread("executor", inputs, move || {
+        run_executor(&shared, executor);
+        drop(exit_sender);
+    })
+    .map_err(internal)?;
+    Ok(handle)
+}
+
+fn start_runtime(listener: Option<TcpListener>, inputs: InputSender) -> io::Result<Runtime> {
+    let runtime = runtime::Builder::new_multi_thread()
+        .worker_threads((count_cores() / 2).clamp(1, MAX_NETWORK_THREAD_COUNT))
+        .max_blocking_threads(MAX_RESOLVER_THREAD_COUNT)
+        .thread_name("network")
+        .enable_all()
+        .build()?;
+    if let Some(listener) = listener {
+        let _context = runtime.enter();
+        runtime.spawn(accept_connections(listener.try_into()?, inputs));
+    }
+    Ok(runtime)
+}
+
+fn describe_store_error(node: &Node, error: impl ToString) -> NodeError {
+    NodeError::Store { path: node.data_directory.clone(), reason: error.to_string() }
+}
+
+/// Opens the store and recovers a coordinator from it. Only a fault is worth a retry.
+pub(super) fn open_coordinator(
+    node: &Node,
+    shared: &Shared,
+) -> Result<Coordinator<Store>, Interruption> {
+    let genesis = Genesis::from_chain(&*node.chain);
+    let opened = Store::open(&node.data_directory, &genesis, &node.store_options);
+    let (store, recovered) = opened.map_err(|error| match error {
+        OpenError::Io(error) => Interruption::Fault(error),
+        OpenError::Locked { .. } => Interruption::Fault(io::Error::other(error)),
+        error => Interruption::Exit(Err(describe_store_error(node, error))),
+    })?;
+    let (config, chain, budget) = (node.config.clone(), node.chain.clone(), shared.budget.clone());
+    let now = shared.read_clocks();
+    Coordinator::new(config, chain, shared.capabilities, budget, store, recovered, now).map_err(
+        |error| match error {
+            StartError::Storage(StorageError::Io(error)) => Interruption::Fault(error),
+            error => Interruption::Exit(Err(NodeError::Aborted { reason: error.to_string() })),
+        },
+    )
+}
+
+pub(super) fn create_session(
+    coordinator: Coordinator<Store>,
+    control: &Control,
+    runtime: &Handle,
+    id: u64,
+) -> Session {
+    Session::new(coordinator, control.shared.clone(), id, runtime.clone(), control.reorgs.clone())
+}

@@ -1,0 +1,135 @@
+//! Loads the blocks that the executor needs next, from the cache or ahead of time from the store.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chainsync_core::wire::MAX_RUN_COUNT;
+use crossbeam_channel::Receiver;
+
+use crate::Block;
+use crate::bodies::Bodies;
+use crate::reader::{LoadError, LoadPlan};
+use crate::shared::{Shared, add_to_total};
+
+/// Covers a read latency of 40 ms at 3 GB/s.
+const MAX_PREFETCH_BYTES: usize = 128 << 20;
+/// Small bodies are read back together up to this length.
+const MAX_READ_LENGTH: usize = 1 << 20;
+/// The memory of a batch is released only after the executor returns, so a batch is short.
+const MAX_BATCH_BYTES: usize = 8 << 20;
+const MAX_BATCH_COUNT: usize = 4096;
+
+#[derive(Debug)]
+enum Content {
+    Ready(Arc<Bodies>),
+    Loading(Receiver<Result<Bodies, LoadError>>),
+}
+
+/// The blocks above those of the previous slot, up to `last_height`.
+#[derive(Debug)]
+struct Slot {
+    last_height: u64,
+    bytes: usize,
+    content: Content,
+}
+
+/// A queue of consecutive blocks that starts above the last one that the executor has taken.
+#[derive(Debug)]
+pub(super) struct Feed {
+    shared: Arc<Shared>,
+    slots: VecDeque<Slot>,
+    queued_bytes: usize,
+    taken_height: u64,
+    /// Blocks to locate for the next read; follows the body size.
+    lookup_count: usize,
+}
+
+impl Feed {
+    pub(super) fn new(shared: Arc<Shared>, taken_height: u64) -> Self {
+        Self { shared, slots: VecDeque::new(), queued_bytes: 0, taken_height, lookup_count: 16 }
+    }
+
+    pub(super) fn taken_height(&self) -> u64 {
+        self.taken_height
+    }
+
+    /// Drops the blocks up to `taken_height`.
+    pub(super) fn advance(&mut self, taken_height: u64) {
+        self.taken_height = taken_height;
+        while let Some(slot) = self.slots.pop_front_if(|slot| slot.last_height <= taken_height) {
+            self.queued_bytes -= slot.bytes;
+        }
+    }
+
+    /// Queues blocks up to `max_height`, and waits up to `timeout` for the first. An error
+    /// concerns the first slot, so that every block before a lost one is executed.
+    pub(super) fn fill(&mut self, max_height: u64, timeout: Duration) -> Result<(), LoadError> {
+        let max_bytes = MAX_PREFETCH_BYTES.min(self.shared.budget.limit() / 8);
+        while self.queued_bytes < max_bytes {
+            let height = self.slots.back().map_or(self.taken_height, |slot| slot.last_height) + 1;
+            if height > max_height {
+                break;
+            }
+            match self.create_slot(height, max_height) {
+                Ok(slot) => {
+                    self.queued_bytes += slot.bytes;
+                    self.slots.push_back(slot);
+                }
+                Err(error) if self.slots.is_empty() => return Err(error),
+                Err(_) => break,
+            }
+        }
+        if let Some(slot) = self.slots.front_mut()
+            && let Content::Loading(receiver) = &slot.content
+            && let Ok(result) = receiver.recv_timeout(timeout)
+        {
+            slot.content = Content::Ready(Arc::new(result?));
+        }
+        Ok(())
+    }
+
+    fn create_slot(&mut self, height: u64, max_height: u64) -> Result<Slot, LoadError> {
+        let cache = self.shared.cache.lock();
+        if let Some(bodies) = cache.get(height) {
+            // The part of a run above `max_height` may still be replaced by a reorg.
+            let last_height = bodies.last_height().min(max_height);
+            let bytes = bodies.reservation.bytes();
+            return Ok(Slot { last_height, bytes, content: Content::Ready(bodies) });
+        }
+        let end_height = cache.find_next_height(height).unwrap_or(u64::MAX).min(max_height + 1);
+        drop(cache);
+        let max_count = self.lookup_count.min((end_height - height) as usize);
+        let plan = LoadPlan::new(&self.shared, height, max_count, MAX_READ_LENGTH)?;
+        self.lookup_count = (2 * plan.block_count()).min(MAX_RUN_COUNT as usize);
+        let bytes = plan.compute_capacity();
+        self.shared.cache.lock().make_room(&self.shared.budget, bytes);
+        let reservation = self.shared.budget.try_reserve(bytes, 0).ok_or(LoadError::NoMemory)?;
+        let last_height = height + plan.block_count() as u64 - 1;
+        let (sender, receiver) = crossbeam_channel::bounded(1);
+        let shared = self.shared.clone();
+        self.shared.workers.executor_readers.submit(move || {
+            let result = plan.load(&shared, reservation);
+            let ranges = result.iter().flat_map(|bodies| &bodies.ranges);
+            add_to_total(&shared.totals.read_back_bytes, ranges.map(|range| range.len()).sum());
+            sender.send(result).ok();
+        });
+        Ok(Slot { last_height, bytes, content: Content::Loading(receiver) })
+    }
+
+    /// Returns the next blocks that are in memory, up to `max_height`.
+    pub(super) fn get_batch(&self, max_height: u64) -> Vec<Block<'_>> {
+        let (mut blocks, mut bytes) = (Vec::new(), 0);
+        for slot in &self.slots {
+            let Content::Ready(bodies) = &slot.content else { break };
+            let first_height = self.taken_height + 1 + blocks.len() as u64;
+            let heights = first_height..=slot.last_height.min(max_height);
+            blocks.extend(heights.map(|height| bodies.get_block(height)));
+            bytes += slot.bytes;
+            if bytes >= MAX_BATCH_BYTES || blocks.len() >= MAX_BATCH_COUNT {
+                break;
+            }
+        }
+        blocks
+    }
+}

@@ -1,0 +1,99 @@
+//! The state through which the driver directs the executor's thread.
+
+use std::time::Duration;
+
+use chainsync_core::Event;
+use parking_lot::{Condvar, Mutex};
+
+use crate::Acknowledgement;
+use crate::driver::{Input, InputSender};
+
+/// The content of an `Action::Execute`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Grant {
+    pub(super) height: u64,
+    pub(super) epoch: u64,
+}
+
+/// What the executor's thread is to do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Directive {
+    /// The session whose coordinator is running.
+    pub(super) session: Option<u64>,
+    pub(super) grant: Option<Grant>,
+    pub(super) is_stopping: bool,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    directive: Directive,
+    /// Interrupts that the coordinator has not handled yet. Its grants until then are stale.
+    pending_interrupt_count: usize,
+    last_epoch: u64,
+    min_epoch: u64,
+}
+
+/// Holds only the latest grant, so nothing queues up while the executor is blocked.
+#[derive(Debug, Default)]
+pub(crate) struct ExecutorLink {
+    state: Mutex<State>,
+    changed: Condvar,
+    pub(crate) acknowledgement: Mutex<Acknowledgement>,
+}
+
+impl ExecutorLink {
+    fn update(&self, change: impl FnOnce(&mut State)) {
+        change(&mut self.state.lock());
+        self.changed.notify_one();
+    }
+
+    /// Restarts the executor for the coordinator of `session`, or pauses it.
+    pub(crate) fn attach(&self, session: Option<u64>) {
+        let directive = Directive { session, ..Directive::default() };
+        self.update(|state| *state = State { directive, ..State::default() });
+    }
+
+    pub(crate) fn stop(&self) {
+        self.update(|state| state.directive = Directive { is_stopping: true, ..<_>::default() });
+    }
+
+    pub(crate) fn grant(&self, height: u64, epoch: u64) {
+        self.update(|state| {
+            state.last_epoch = epoch;
+            if state.pending_interrupt_count == 0 && epoch >= state.min_epoch {
+                state.directive.grant = Some(Grant { height, epoch });
+            }
+        });
+    }
+
+    /// Called by the driver just before the coordinator handles the interrupt `event`.
+    pub(crate) fn finish_interrupt(&self, event: &Event) {
+        let mut state = self.state.lock();
+        state.pending_interrupt_count = state.pending_interrupt_count.saturating_sub(1);
+        match event {
+            Event::ExecutionRejected { .. } => state.min_epoch = state.last_epoch + 1,
+            Event::ExecutorReady { .. } => state.min_epoch = 0,
+            _ => {}
+        }
+    }
+
+    /// Sends an event after which the executor waits for a new grant.
+    pub(super) fn interrupt(&self, inputs: &InputSender, event: Event) {
+        let mut state = self.state.lock();
+        if state.directive.session == inputs.session() {
+            state.directive.grant = None;
+            state.pending_interrupt_count += 1;
+            inputs.send(Input::ExecutorInterrupt(event));
+        }
+    }
+
+    pub(super) fn get_directive(&self) -> Directive {
+        self.state.lock().directive
+    }
+
+    /// Waits until the directive differs from `previous`, for at most `timeout`.
+    pub(super) fn wait_for_change(&self, previous: Directive, timeout: Duration) {
+        let is_unchanged = |state: &mut State| state.directive == previous;
+        self.changed.wait_while_for(&mut self.state.lock(), is_unchanged, timeout);
+    }
+}

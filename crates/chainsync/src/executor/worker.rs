@@ -1,0 +1,210 @@
+//! The thread that calls the executor.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use chainsync_core::{BlockId, Event};
+use chainsync_store::Genesis;
+
+use super::feed::Feed;
+use super::link::Directive;
+use super::{Acknowledgement, Executor, ExecutorError};
+use crate::driver::{Input, InputSender};
+use crate::reader::LoadError;
+use crate::shared::{Shared, add_to_total};
+
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PIPELINE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const RESTART_DELAY: Duration = Duration::from_millis(250);
+const RATE_WINDOW: Duration = Duration::from_millis(500);
+/// New bodies are not cached while the executor needs longer than this for the granted ones.
+const MAX_CACHE_WAIT: Duration = Duration::from_secs(1);
+
+/// Runs `executor` until the node stops.
+pub(crate) fn run_executor(shared: &Arc<Shared>, mut executor: Box<dyn Executor>) {
+    let link = &shared.executor;
+    let mut last_failure = None;
+    loop {
+        let directive = link.get_directive();
+        if directive.is_stopping {
+            break;
+        }
+        let Some(session) = directive.session else {
+            link.wait_for_change(directive, IDLE_POLL_INTERVAL);
+            continue;
+        };
+        let inputs = shared.inputs.bind_to_session(session);
+        let result = Attachment::start(shared, &mut *executor, inputs.clone());
+        if result.is_ok() {
+            last_failure = None;
+        }
+        if let Err(error) = result.and_then(Attachment::run) {
+            let reason = error.to_string();
+            if last_failure.replace(reason.clone()).as_ref() != Some(&reason) {
+                tracing::warn!(?reason, "the executor is unavailable; starting it again");
+            }
+            link.interrupt(&inputs, Event::ExecutorFailed { reason });
+            link.wait_for_change(Directive { grant: None, ..directive }, RESTART_DELAY);
+        }
+    }
+    if let Err(error) = executor.stop() {
+        tracing::warn!(reason = ?error.to_string(), "the executor did not stop cleanly");
+    }
+}
+
+/// Measures how fast the executor takes blocks while it has any.
+#[derive(Debug, Default)]
+struct Throughput {
+    blocks_per_second: Option<f64>,
+    busy_time: Duration,
+    block_count: u64,
+}
+
+impl Throughput {
+    fn record(&mut self, block_count: u64, busy_time: Duration) {
+        self.block_count += block_count;
+        self.busy_time += busy_time;
+        if self.busy_time >= RATE_WINDOW {
+            let blocks_per_second = Some(self.block_count as f64 / self.busy_time.as_secs_f64());
+            *self = Self { blocks_per_second, ..Self::default() };
+        }
+    }
+
+    fn is_backlogged(&self, granted_count: u64) -> bool {
+        let limit = self.blocks_per_second.map(|rate| rate * MAX_CACHE_WAIT.as_secs_f64());
+        limit.is_some_and(|limit| granted_count as f64 > limit)
+    }
+}
+
+/// The time from one successful [`Executor::start`] until a failure or the end of the session.
+struct Attachment<'a> {
+    shared: &'a Arc<Shared>,
+    executor: &'a mut dyn Executor,
+    inputs: InputSender,
+    feed: Feed,
+    acknowledged: Acknowledgement,
+    epoch: Option<u64>,
+    throughput: Throughput,
+}
+
+impl<'a> Attachment<'a> {
+    fn start(
+        shared: &'a Arc<Shared>,
+        executor: &'a mut dyn Executor,
+        inputs: InputSender,
+    ) -> Result<Self, ExecutorError> {
+        let genesis = || Genesis::from_chain(&*shared.chain).to_block_id();
+        let position = executor.start()?.unwrap_or_else(genesis);
+        let acknowledged = Acknowledgement::durable_at(position.height);
+        *shared.executor.acknowledgement.lock() = acknowledged;
+        shared.cache.lock().advance(position.height, false);
+        shared.executor.interrupt(&inputs, Event::ExecutorReady { position });
+        let feed = Feed::new(shared.clone(), position.height);
+        let throughput = Throughput::default();
+        Ok(Self { shared, executor, inputs, feed, acknowledged, epoch: None, throughput })
+    }
+
+    fn run(mut self) -> Result<(), ExecutorError> {
+        loop {
+            let directive = self.shared.executor.get_directive();
+            if directive.session != self.inputs.session() {
+                return Ok(());
+            }
+            if let Some(grant) = directive.grant
+                && self.epoch.replace(grant.epoch) != Some(grant.epoch)
+            {
+                self.reset_feed(self.feed.taken_height());
+            }
+            let max_height = directive.grant.map_or(0, |grant| grant.height);
+            if let Err(error) = self.feed.fill(max_height, 10 * PIPELINE_POLL_INTERVAL) {
+                self.handle_load_error(error, directive);
+            }
+            match self.offer_batch(max_height) {
+                Err(ExecutorError::InvalidBlock { block, reason }) => self.reject(block, reason)?,
+                result => result?,
+            }
+            if self.feed.taken_height() >= max_height {
+                let is_idle = self.acknowledged.executed_height == self.feed.taken_height();
+                let timeout = if is_idle { IDLE_POLL_INTERVAL } else { PIPELINE_POLL_INTERVAL };
+                self.shared.executor.wait_for_change(directive, timeout);
+            }
+        }
+    }
+
+    fn reset_feed(&mut self, taken_height: u64) {
+        self.feed = Feed::new(self.shared.clone(), taken_height);
+    }
+
+    fn handle_load_error(&mut self, error: LoadError, directive: Directive) {
+        self.reset_feed(self.feed.taken_height());
+        let link = &self.shared.executor;
+        match error {
+            LoadError::Missing { height } | LoadError::CorruptBody { height } => {
+                link.interrupt(&self.inputs, Event::BodyLost { height });
+            }
+            LoadError::CorruptHeader { height } => {
+                link.interrupt(&self.inputs, Event::HeaderLost { height });
+            }
+            LoadError::NoMemory | LoadError::Closed => {
+                link.wait_for_change(directive, PIPELINE_POLL_INTERVAL);
+            }
+            LoadError::Io(error) => {
+                self.inputs.send(Input::Fault(error));
+                link.wait_for_change(directive, RESTART_DELAY);
+            }
+        }
+    }
+
+    fn offer_batch(&mut self, max_height: u64) -> Result<(), ExecutorError> {
+        let (previous_height, blocks) = (self.feed.taken_height(), self.feed.get_batch(max_height));
+        let started_at = Instant::now();
+        let acknowledgement = self.executor.execute(&blocks)?;
+        let Acknowledgement { received_height, executed_height, durable_height, .. } =
+            acknowledgement;
+        let offered_height = previous_height + blocks.len() as u64;
+        let is_consistent = (previous_height..=offered_height).contains(&received_height)
+            && (self.acknowledged.executed_height..=received_height).contains(&executed_height)
+            && durable_height <= executed_height;
+        if !is_consistent {
+            return Err(ExecutorError::Failure(format!(
+                "{acknowledgement:?} contradicts the earlier {:?} or the last offered height \
+                 {offered_height}",
+                self.acknowledged
+            )));
+        }
+        let taken_count = received_height - previous_height;
+        let taken_bytes = blocks[..taken_count as usize].iter().map(|block| block.body.len());
+        add_to_total(&self.shared.totals.executed_bytes, taken_bytes.sum());
+        if !blocks.is_empty() {
+            self.throughput.record(taken_count, started_at.elapsed());
+        }
+        self.feed.advance(received_height);
+        let granted_count = max_height.saturating_sub(received_height);
+        let is_backlogged = self.throughput.is_backlogged(granted_count);
+        self.shared.cache.lock().advance(received_height, is_backlogged);
+        let previous = std::mem::replace(&mut self.acknowledged, acknowledgement);
+        *self.shared.executor.acknowledgement.lock() = acknowledgement;
+        if (executed_height, durable_height) != (previous.executed_height, previous.durable_height)
+        {
+            self.inputs.send(Event::Executed { height: executed_height, durable_height });
+        }
+        Ok(())
+    }
+
+    /// A verdict marks a branch durably, so it counts only for a block that was offered.
+    fn reject(&mut self, block: BlockId, reason: String) -> Result<(), ExecutorError> {
+        let offered_count = self.feed.get_batch(u64::MAX).len() as u64;
+        let heights =
+            self.acknowledged.executed_height + 1..=self.feed.taken_height() + offered_count;
+        if !heights.contains(&block.height) {
+            return Err(ExecutorError::Failure(format!(
+                "the verdict {reason:?} is for height {}, expected a height in {heights:?}",
+                block.height
+            )));
+        }
+        self.reset_feed(block.height - 1);
+        self.acknowledged.received_height = block.height - 1;
+        self.shared.executor.interrupt(&self.inputs, Event::ExecutionRejected { block, reason });
+        Ok(())
+    }
+}

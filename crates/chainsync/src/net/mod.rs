@@ -1,0 +1,148 @@
+//! Connections to peers: one tokio task each.
+
+mod connection;
+mod limiter;
+mod outbox;
+mod payload;
+mod receive;
+mod requests;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chainsync_core::wire::Message;
+use chainsync_core::{BodyRequest, DisconnectCause, Event, HeaderRequest, PeerId, RequestId};
+use rand::seq::SliceRandom;
+use socket2::{Domain, Socket, Type};
+use tokio::net::{TcpListener, TcpStream, lookup_host};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+
+use crate::driver::{Input, InputSender};
+use crate::shared::Shared;
+use connection::Connection;
+
+/// Allows two retransmissions of the SYN, which follow after 1 and 3 seconds.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+const RESOLVE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Addresses of one host name that a dial tries.
+const MAX_DIAL_ATTEMPT_COUNT: usize = 3;
+const LISTEN_BACKLOG: i32 = 1024;
+/// Accepted sockets that may wait for the coordinator's decision.
+const MAX_PENDING_INBOUND_COUNT: usize = 16;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// What the driver asks of a connection.
+#[derive(Debug)]
+pub(crate) enum Command {
+    Send(Message),
+    RequestHeaders { id: RequestId, message: Message, request: HeaderRequest },
+    RequestBodies { id: RequestId, request: BodyRequest },
+    Cancel(RequestId),
+}
+
+/// How a connection starts.
+#[derive(Debug)]
+pub(crate) enum Origin {
+    Dial(String),
+    Accepted(TcpStream),
+}
+
+/// The driver's end of a connection. Dropping it closes the connection.
+#[derive(Debug)]
+pub(crate) struct ConnectionHandle {
+    commands: mpsc::UnboundedSender<Command>,
+    task: AbortHandle,
+}
+
+impl ConnectionHandle {
+    /// Starts a task that ends by sending [`Event::Disconnected`].
+    pub(crate) fn spawn(
+        runtime: &Handle,
+        shared: Arc<Shared>,
+        inputs: InputSender,
+        peer: PeerId,
+        origin: Origin,
+    ) -> Self {
+        let (commands, receiver) = mpsc::unbounded_channel();
+        let task_inputs = inputs.clone();
+        let task = runtime.spawn(async move {
+            let (stream, is_outbound) = match origin {
+                Origin::Dial(address) => (dial(&address).await.map_err(describe_close)?, true),
+                Origin::Accepted(stream) => (stream, false),
+            };
+            Connection::new(shared, task_inputs, peer, stream, is_outbound)?.run(receiver).await
+        });
+        let handle = Self { commands, task: task.abort_handle() };
+        // Awaiting the task orders the event after the drop of its reservations, even on a panic.
+        runtime.spawn(async move {
+            let cause = task.await.map_or_else(describe_close, |Err(cause)| cause);
+            inputs.send(Event::Disconnected { peer, cause });
+        });
+        handle
+    }
+
+    pub(crate) fn send(&self, command: Command) {
+        // If the task has ended, its `Disconnected` event is on the way.
+        self.commands.send(command).ok();
+    }
+}
+
+impl Drop for ConnectionHandle {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+fn describe_close(reason: impl ToString) -> DisconnectCause {
+    DisconnectCause::Closed(reason.to_string())
+}
+
+async fn dial(address: &str) -> io::Result<TcpStream> {
+    let mut candidates: Vec<_> = timeout(RESOLVE_TIMEOUT, lookup_host(address)).await??.collect();
+    // A DNS seed returns many nodes, and each dial should reach another one.
+    candidates.shuffle(&mut rand::rng());
+    let mut result = Err(io::Error::other("the host name has no address"));
+    for candidate in candidates.into_iter().take(MAX_DIAL_ATTEMPT_COUNT) {
+        let attempt = timeout(CONNECT_TIMEOUT, TcpStream::connect(candidate)).await;
+        result = attempt.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
+        if result.is_ok() {
+            break;
+        }
+    }
+    // A dial to an unused local port can connect the socket to itself, which would otherwise be
+    // taken for this node's own address and never dialed again.
+    let stream = result?;
+    if stream.local_addr()? == stream.peer_addr()? {
+        return Err(io::ErrorKind::ConnectionRefused.into());
+    }
+    Ok(stream)
+}
+
+/// Binds `address`, even while connections of an earlier process linger.
+pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(LISTEN_BACKLOG)?;
+    Ok(socket.into())
+}
+
+/// Passes every accepted socket to the driver.
+pub(crate) async fn accept_connections(listener: TcpListener, inputs: InputSender) {
+    let permits = Arc::new(Semaphore::new(MAX_PENDING_INBOUND_COUNT));
+    while let Ok(permit) = permits.clone().acquire_owned().await {
+        match listener.accept().await {
+            Ok((stream, address)) => inputs.send(Input::Inbound { stream, address, permit }),
+            Err(error) => {
+                tracing::debug!(%error, "cannot accept a connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}

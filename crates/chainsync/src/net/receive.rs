@@ -1,0 +1,309 @@
+//! The input side of a connection: reads, decodes and checks what the peer sends.
+
+use std::cell::RefCell;
+use std::io::{self, IoSliceMut};
+use std::time::{Duration, Instant};
+
+use chainsync_core::wire::{Claim, Decoded, MAX_CONTROL_LENGTH, Message, PayloadKind, WireError};
+use chainsync_core::{DisconnectCause, Event, RequestId, Reservation};
+use tokio::io::Interest;
+use tokio::net::TcpStream;
+
+use super::connection::{Connection, ConnectionResult};
+use super::describe_close;
+use super::payload::Payload;
+use super::requests::{Pending, UnknownId};
+use crate::driver::Input;
+use crate::serving::QueueOverflow;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
+/// Decoding pauses while events of this size wait for the coordinator.
+const MAX_INBOX_BYTES: usize = 8 * 1024;
+const INBOX_RETRY_DELAY: Duration = Duration::from_millis(1);
+/// A longer message needs a reservation of its own while it waits for the coordinator.
+const MAX_SMALL_MESSAGE_BYTES: usize = 1024;
+const DISCARD_LENGTH: usize = 256 * 1024;
+
+thread_local! {
+    static DISCARD_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; DISCARD_LENGTH]);
+}
+
+/// Bytes that were read and not yet decoded.
+#[derive(Debug)]
+pub(super) struct InputBuffer {
+    bytes: Box<[u8]>,
+    start: usize,
+    end: usize,
+}
+
+impl Default for InputBuffer {
+    fn default() -> Self {
+        Self { bytes: vec![0; MAX_CONTROL_LENGTH].into(), start: 0, end: 0 }
+    }
+}
+
+impl InputBuffer {
+    fn unread(&self) -> &[u8] {
+        &self.bytes[self.start..self.end]
+    }
+
+    /// Fills `destination` and then this buffer with one system call. Returns how many bytes went
+    /// to each.
+    fn read(&mut self, stream: &TcpStream, destination: &mut [u8]) -> io::Result<(usize, usize)> {
+        self.bytes.copy_within(self.start..self.end, 0);
+        (self.start, self.end) = (0, self.end - self.start);
+        let (destination_length, mut length) = (destination.len(), 0);
+        let capacity = destination_length + self.bytes.len() - self.end;
+        let mut slices = [destination, &mut self.bytes[self.end..]].map(IoSliceMut::new);
+        let result = stream.try_io(Interest::READABLE, || {
+            length = rustix::io::readv(stream, &mut slices)?;
+            match length {
+                0 => Err(io::Error::other("closed by the peer")),
+                // A short read has emptied the socket, which saves the call that would say so.
+                length if length < capacity => Err(io::ErrorKind::WouldBlock.into()),
+                _ => Ok(()),
+            }
+        });
+        result.or_else(|error| {
+            (error.kind() == io::ErrorKind::WouldBlock).then_some(()).ok_or(error)
+        })?;
+        let buffered_length = length.saturating_sub(destination_length);
+        self.end += buffered_length;
+        Ok((length - buffered_length, buffered_length))
+    }
+}
+
+fn convert_error(error: WireError) -> DisconnectCause {
+    match error {
+        WireError::Incompatible(reason) => DisconnectCause::Incompatible(reason),
+        WireError::Violation(reason) => DisconnectCause::Violation(reason),
+    }
+}
+
+impl Connection {
+    /// Reads once, a payload straight into its buffer. Returns the number of bytes read.
+    pub(super) fn read(&mut self) -> ConnectionResult<usize> {
+        let (input, stream) = (&mut self.input, &self.stream);
+        let remaining_length = self.payload.as_ref().map_or(0, Payload::count_remaining);
+        let result = match self.payload.as_mut().and_then(Payload::get_destination) {
+            Some(destination) => input.read(stream, destination),
+            None => DISCARD_BUFFER.with_borrow_mut(|buffer| {
+                input.read(stream, &mut buffer[..remaining_length.min(DISCARD_LENGTH)])
+            }),
+        };
+        let (payload_length, buffered_length) = result.map_err(describe_close)?;
+        if let Some(payload) = &mut self.payload {
+            payload.received += payload_length;
+        }
+        if payload_length + buffered_length > 0 && self.is_ready {
+            self.silent_seconds = 0;
+        }
+        Ok(payload_length + buffered_length)
+    }
+
+    /// Consumes the input buffer until it holds no complete item, or decoding must pause.
+    pub(super) fn decode_input(&mut self) -> ConnectionResult {
+        let now = Instant::now();
+        loop {
+            if let Some(payload) = &mut self.payload {
+                self.input.start += payload.copy_from(self.input.unread());
+                if payload.count_remaining() > 0 {
+                    return Ok(());
+                }
+                self.finish_payload(now);
+            }
+            let pause = self.limiter.take_pause(now);
+            let pause = pause.map_err(|_| describe_close("the peer floods the connection"))?;
+            let is_inbox_full = self.inbox.used() >= MAX_INBOX_BYTES;
+            if let Some(pause) = pause.or(is_inbox_full.then_some(INBOX_RETRY_DELAY)) {
+                self.resume_at = Some(now + pause);
+                return Ok(());
+            }
+            let result = self.codec.decode(self.input.unread(), &mut self.outbox.control);
+            let Some((length, decoded)) = result.map_err(convert_error)? else {
+                return match self.input.unread().len() {
+                    MAX_CONTROL_LENGTH.. => Err(describe_close("a message exceeds the buffer")),
+                    _ => Ok(()),
+                };
+            };
+            self.input.start += length;
+            match decoded {
+                Decoded::Ready { nonce, claim } => self.finish_handshake(nonce, claim, now)?,
+                Decoded::Message(message) => self.handle_message(message, length, now)?,
+                Decoded::Payload { id, kind, length } => self.start_payload(id, kind, length)?,
+                Decoded::Skip { length: skipped_length } => self.skip(length, skipped_length),
+            }
+        }
+    }
+
+    fn skip(&mut self, consumed_length: usize, skipped_length: usize) {
+        self.limiter.charge(consumed_length + skipped_length);
+        self.payload = (skipped_length > 0).then(|| Payload::skip(skipped_length));
+    }
+
+    fn finish_handshake(&mut self, nonce: u64, claim: Claim, now: Instant) -> ConnectionResult {
+        if nonce == self.shared.nonce {
+            // The dialing end needs this end's handshake to reach the same conclusion.
+            self.outbox.write(&self.stream).ok();
+            return Err(DisconnectCause::OwnAddress);
+        }
+        (self.is_ready, self.silent_seconds) = (true, 0);
+        let round_trip = now - self.started_at;
+        self.inputs.send(Event::Connected { peer: self.peer, claim, round_trip });
+        Ok(())
+    }
+
+    /// Returns the request that a reply answers, or `None` if the reply is to be ignored.
+    fn take_request(
+        &mut self,
+        id: RequestId,
+        is_payload: bool,
+    ) -> ConnectionResult<Option<Pending>> {
+        let has_ids = self.shared.capabilities.answers_every_request;
+        match self.requests.take(id) {
+            Ok(request) => Ok(Some(request)),
+            // A refusal may answer a `Cancel` that crossed the reply, so a second one is no proof.
+            Err(error @ (UnknownId::NeverSent | UnknownId::Answered))
+                if has_ids && (is_payload || error == UnknownId::NeverSent) =>
+            {
+                let reason = format!("reply to request {}, which is not outstanding", id.0);
+                Err(DisconnectCause::Violation(reason))
+            }
+            Err(_) => Ok(None),
+        }
+    }
+
+    fn start_payload(
+        &mut self,
+        id: Option<RequestId>,
+        kind: PayloadKind,
+        length: usize,
+    ) -> ConnectionResult {
+        let request = id.map_or(Ok(None), |id| self.take_request(id, true))?;
+        let (Some(id), Some(request)) = (id, request) else {
+            self.skip(0, length);
+            return Ok(());
+        };
+        let limit = request.get_payload_limit();
+        let is_exact = matches!(&request, Pending::Bodies(request)
+            if self.shared.chain.parse_header(request.headers.get(0).header).body_length.is_some());
+        let is_valid = limit.is_some_and(|(expected_kind, max_length)| {
+            kind == expected_kind
+                && if is_exact { length == max_length } else { length <= max_length }
+        });
+        if !is_valid {
+            let reason = format!(
+                "reply to request {} has {length} bytes of {kind:?}, expected {limit:?}",
+                id.0
+            );
+            // Without ids the codec may have matched the reply to the wrong request.
+            let has_ids = self.shared.capabilities.answers_every_request;
+            return Err(
+                if has_ids { DisconnectCause::Violation } else { DisconnectCause::Closed }(reason),
+            );
+        }
+        let payload = Payload::allocate(&self.shared, id, request, length);
+        self.payload = Some(payload.map_err(describe_close)?);
+        Ok(())
+    }
+
+    fn finish_payload(&mut self, now: Instant) {
+        self.send_progress(now);
+        if let Some(payload) = self.payload.take().filter(|payload| payload.id.is_some()) {
+            self.limiter.credit_transfer();
+            payload.submit(&self.shared, &self.inputs, self.peer);
+        }
+    }
+
+    /// Reports a partial payload if it is due. Returns when the next report is.
+    pub(super) fn report_progress(&mut self, now: Instant) -> Option<Instant> {
+        let payload = self.payload.as_ref()?;
+        if payload.id.is_none() || payload.received == payload.reported {
+            return None;
+        }
+        if now < self.progress_at + PROGRESS_INTERVAL {
+            return Some(self.progress_at + PROGRESS_INTERVAL);
+        }
+        if self.inbox.used() < MAX_INBOX_BYTES {
+            self.send_progress(now);
+        }
+        None
+    }
+
+    fn send_progress(&mut self, now: Instant) {
+        let Some(Payload { id: Some(request), length, received, reported, .. }) = &mut self.payload
+        else {
+            return;
+        };
+        let (request, length, received) = (*request, *length, *received);
+        (*reported, self.progress_at) = (received, now);
+        let event = Event::Progress { peer: self.peer, request, received, length };
+        // The last report of each payload is bounded by the number of requests.
+        if received == length { self.inputs.send(event) } else { self.forward(event, None) }
+    }
+
+    fn forward(&self, event: Event, memory: Option<Reservation>) {
+        let bytes = size_of::<Input>() + memory.as_ref().map_or(0, Reservation::bytes);
+        let reservations = [self.inbox.try_reserve(bytes, 0), memory];
+        self.inputs.send(Input::PeerEvent { event, reservations });
+    }
+
+    fn handle_message(
+        &mut self,
+        message: Message,
+        length: usize,
+        now: Instant,
+    ) -> ConnectionResult {
+        match message {
+            Message::GetHeaders { id, .. }
+            | Message::GetSkeleton { id, .. }
+            | Message::GetBodies { id, .. } => {
+                let overflow = |QueueOverflow| describe_close("the peer has too many requests");
+                if let Some(reply) = self.server.push(id, message).map_err(overflow)? {
+                    self.send_reply(reply, now);
+                }
+            }
+            Message::Cancel(id) => {
+                self.limiter.charge(length);
+                if self.server.cancel(id) {
+                    self.encode(&Message::NotFound(id));
+                }
+            }
+            Message::Claim(_) | Message::Have(_) => {
+                self.limiter.charge(length);
+                self.forward_message(message);
+            }
+            Message::NotFound(id) | Message::Busy(id) | Message::Skeleton { id, .. } => {
+                let is_skeleton = matches!(message, Message::Skeleton { .. });
+                match self.take_request(id, is_skeleton)? {
+                    None => self.limiter.charge(length),
+                    Some(request) if is_skeleton && request.get_payload_limit().is_some() => {
+                        let reason = format!("reply to request {} is a skeleton", id.0);
+                        return Err(DisconnectCause::Violation(reason));
+                    }
+                    Some(request) => {
+                        drop(request);
+                        self.forward_message(message);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn forward_message(&self, message: Message) {
+        let heap_bytes = match &message {
+            Message::Have(ranges) => size_of_val(&ranges[..]),
+            Message::Skeleton { hashes, .. } => size_of_val(&hashes[..]),
+            _ => 0,
+        };
+        let memory = self.shared.budget.try_reserve(heap_bytes, 0);
+        let message = match message {
+            _ if memory.is_some() || heap_bytes <= MAX_SMALL_MESSAGE_BYTES => message,
+            // Both are only hints, so they may be dropped when the budget is exhausted.
+            Message::Skeleton { id, .. } => Message::Busy(id),
+            _ => return,
+        };
+        self.forward(Event::Message { peer: self.peer, message }, memory);
+    }
+}

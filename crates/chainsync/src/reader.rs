@@ -1,0 +1,186 @@
+//! Reads headers and verified bodies from the store, and reports what is corrupt.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use chainsync_core::{Event, HeaderRecords, Reservation, StorageError, round_up_capacity};
+use chainsync_store::{ReadPlan, Store};
+
+use crate::bodies::Bodies;
+use crate::driver::Input;
+use crate::shared::Shared;
+
+/// Why stored data was not loaded.
+#[derive(Debug)]
+pub(crate) enum LoadError {
+    /// The main log or the body index has no entry at `height`.
+    Missing {
+        height: u64,
+    },
+    CorruptHeader {
+        height: u64,
+    },
+    CorruptBody {
+        height: u64,
+    },
+    /// The budget or the operating system has no memory now.
+    NoMemory,
+    /// The store is being reopened, or the node has ended.
+    Closed,
+    Io(io::Error),
+}
+
+impl From<StorageError> for LoadError {
+    fn from(error: StorageError) -> Self {
+        match error {
+            StorageError::Corrupt { index, .. } => Self::CorruptHeader { height: index },
+            StorageError::Io(error) => Self::Io(error),
+        }
+    }
+}
+
+impl LoadError {
+    /// Makes the coordinator repair the cause. For readers other than the executor, to which a
+    /// missing body is an error only if it is committed and not pruned.
+    pub(crate) fn report(&self, shared: &Shared) {
+        let is_retained = |store: &Store, height| {
+            let state = store.get_commit_state();
+            (state.first_body_height..=state.committed.height).contains(&height)
+        };
+        let input = match *self {
+            Self::Missing { height }
+                if shared.with_store(|store| is_retained(store, height)) == Some(true) =>
+            {
+                Input::from(Event::BodyLost { height })
+            }
+            Self::CorruptBody { height } => Event::BodyLost { height }.into(),
+            Self::CorruptHeader { height } => Event::HeaderLost { height }.into(),
+            Self::Io(ref error) => Input::Fault(io::Error::new(error.kind(), error.to_string())),
+            Self::Missing { .. } | Self::NoMemory | Self::Closed => return,
+        };
+        shared.inputs.send(input);
+    }
+}
+
+/// Runs `operation` on the open store.
+pub(crate) fn read_store<T>(
+    shared: &Shared,
+    operation: impl FnOnce(&Store) -> Result<T, LoadError>,
+) -> Result<T, LoadError> {
+    shared.with_store(operation).unwrap_or(Err(LoadError::Closed))
+}
+
+/// Reads exactly `count` records of the main log.
+pub(crate) fn read_headers(
+    shared: &Shared,
+    first_height: u64,
+    count: usize,
+) -> Result<HeaderRecords, LoadError> {
+    read_store(shared, |store| {
+        let records = store.read_main_headers(first_height, count)?;
+        records.ok_or(LoadError::Missing { height: first_height })
+    })
+}
+
+/// Stored bodies that are located, but not yet read.
+#[derive(Debug)]
+pub(crate) struct LoadPlan {
+    first_height: u64,
+    headers: HeaderRecords,
+    reads: ReadPlan,
+}
+
+impl LoadPlan {
+    /// Locates from 1 to `max_count` bodies, which fit in `max_buffer_length` if there are several.
+    pub(crate) fn new(
+        shared: &Shared,
+        first_height: u64,
+        max_count: usize,
+        max_buffer_length: usize,
+    ) -> Result<Self, LoadError> {
+        let headers = read_headers(shared, first_height, max_count)?;
+        let locations = read_store(shared, |store| {
+            store.locate_bodies(first_height, &headers).map_err(LoadError::Io)
+        })?;
+        let reads = ReadPlan::new(locations.into_iter().map_while(|body| body), max_buffer_length);
+        let header_bytes = match reads.get_body_ranges().len() {
+            0 => return Err(LoadError::Missing { height: first_height }),
+            count => headers.as_bytes()[..count * headers.record_length()].to_vec(),
+        };
+        let headers = HeaderRecords::from_bytes(shared.chain.header_length(), header_bytes);
+        Ok(Self { first_height, headers, reads })
+    }
+
+    pub(crate) fn block_count(&self) -> usize {
+        self.headers.len()
+    }
+
+    /// Returns the size of the reservation that [`LoadPlan::load`] needs.
+    pub(crate) fn compute_capacity(&self) -> usize {
+        round_up_capacity(self.reads.get_buffer_length()) + self.headers.as_bytes().len()
+    }
+
+    /// Reads the bodies and verifies each against its header.
+    pub(crate) fn load(
+        self,
+        shared: &Shared,
+        reservation: Reservation,
+    ) -> Result<Bodies, LoadError> {
+        let Self { first_height, headers, reads } = self;
+        let buffer = shared.pool.allocate(reads.get_buffer_length());
+        let mut buffer = buffer.map_err(|_| LoadError::NoMemory)?;
+        // After an incomplete read, verification finds the first body that is affected.
+        read_store(shared, |store| store.read_bodies(&reads, &mut buffer).map_err(LoadError::Io))?;
+        let ranges = reads.get_body_ranges().to_vec();
+        let bodies = Bodies { first_height, headers, ranges, buffer, reservation };
+        for height in first_height..=bodies.last_height() {
+            let block = bodies.get_block(height);
+            let result = shared.chain.verify_body(height, block.header, block.body);
+            result.map_err(|_| LoadError::CorruptBody { height })?;
+        }
+        Ok(bodies)
+    }
+}
+
+/// Bodies that a peer or an API caller holds, counted against the serving quota.
+#[derive(Debug)]
+pub(crate) struct Lease {
+    pub(crate) bodies: Arc<Bodies>,
+    _quota: Reservation,
+}
+
+impl Lease {
+    /// Returns bodies that include `height`, from the cache or else from the store. Loads at most
+    /// what [`LoadPlan::new`] allows, and leaves `spare_quota` bytes of the serving quota free.
+    pub(crate) fn acquire(
+        shared: &Shared,
+        height: u64,
+        (max_count, max_buffer_length): (usize, usize),
+        spare_quota: usize,
+    ) -> Result<Self, LoadError> {
+        let reserve_quota =
+            |bytes| shared.uplink.quota.try_reserve(bytes, spare_quota).ok_or(LoadError::NoMemory);
+        let cached = shared.cache.lock().get(height);
+        if let Some(bodies) = cached {
+            return Ok(Self { _quota: reserve_quota(bodies.reservation.bytes())?, bodies });
+        }
+        let plan = LoadPlan::new(shared, height, max_count, max_buffer_length)?;
+        let quota = reserve_quota(plan.compute_capacity())?;
+        let reservation = shared.budget.try_reserve(plan.compute_capacity(), shared.headroom);
+        let bodies = plan.load(shared, reservation.ok_or(LoadError::NoMemory)?)?;
+        Ok(Self { bodies: Arc::new(bodies), _quota: quota })
+    }
+
+    /// Returns the body at `height` without a copy. It holds the lease until it is dropped.
+    pub(crate) fn into_body(self, height: u64) -> Bytes {
+        let range = self.bodies.ranges[(height - self.bodies.first_height) as usize].clone();
+        Bytes::from_owner(self).slice(range)
+    }
+}
+
+impl AsRef<[u8]> for Lease {
+    fn as_ref(&self) -> &[u8] {
+        &self.bodies.buffer
+    }
+}

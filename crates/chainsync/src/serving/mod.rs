@@ -1,0 +1,61 @@
+//! Answers the requests of peers.
+
+mod queue;
+mod reply;
+
+use std::time::{Duration, Instant};
+
+use chainsync_core::{Budget, UploadScheduler};
+use parking_lot::Mutex;
+
+pub(crate) use queue::{Loaded, QueueOverflow, ServeQueue};
+pub(crate) use reply::Reply;
+
+const MAX_QUOTA_BYTES: usize = 256 << 20;
+/// Room for a header reply, or for a run with the buffers that it is assembled from.
+const MIN_QUOTA_BYTES: usize = 4 << 20;
+/// Unused upload rate that is carried over, so that timer delays do not lower the mean rate.
+const MAX_BURST: Duration = Duration::from_millis(20);
+
+/// The limits that all connections share when they serve.
+#[derive(Debug)]
+pub(crate) struct Uplink {
+    /// Caps the memory that replies hold. It is not a share of the budget, because a reply from
+    /// the cache holds memory that is reserved there already.
+    pub(crate) quota: Budget,
+    /// Covers queued requests beyond those that fit in a connection's own reservation.
+    queue_budget: Budget,
+    pub(crate) scheduler: Mutex<UploadScheduler>,
+    bytes_per_second: Option<u64>,
+    /// The time at which the upload limit allows the next byte.
+    next_send_time: Mutex<Instant>,
+}
+
+impl Uplink {
+    pub(crate) fn new(
+        budget: &Budget,
+        max_body_capacity: usize,
+        bytes_per_second: Option<u64>,
+    ) -> Self {
+        // Read-ahead may use half, and the other half must hold the largest reply.
+        let min_quota = 2 * (max_body_capacity + MIN_QUOTA_BYTES / 2);
+        Self {
+            quota: Budget::new((budget.limit() / 4).min(MAX_QUOTA_BYTES).max(min_quota)),
+            queue_budget: budget.create_share(budget.limit() / 64),
+            scheduler: Mutex::default(),
+            bytes_per_second,
+            next_send_time: Mutex::new(Instant::now()),
+        }
+    }
+
+    /// Takes a turn under the upload limit: returns how many of `length` bytes may be sent, and
+    /// from when. Turns are short and in order of arrival, so connections share the rate equally.
+    pub(crate) fn acquire_turn(&self, length: usize, now: Instant) -> (usize, Instant) {
+        let Some(rate) = self.bytes_per_second else { return (length, now) };
+        let length = length.min((rate / 100).clamp(1, 1 << 20) as usize);
+        let mut next_send_time = self.next_send_time.lock();
+        let start = (*next_send_time).max(now.checked_sub(MAX_BURST).unwrap_or(now));
+        *next_send_time = start + Duration::from_secs_f64(length as f64 / rate as f64);
+        (length, start)
+    }
+}

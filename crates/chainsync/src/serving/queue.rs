@@ -1,0 +1,225 @@
+//! The requests of one connection, answered in order with read-ahead.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use chainsync_core::wire::{BlockReference, Message, PayloadKind};
+use chainsync_core::{Budget, PeerId, RequestId, Reservation};
+use tokio::sync::mpsc::UnboundedSender;
+
+use super::reply::{Reply, Responder, build_empty_reply};
+use crate::shared::{Shared, add_to_total};
+
+/// Replies that are loaded or being loaded ahead of the one in transfer.
+const READ_AHEAD_COUNT: usize = 4;
+/// Memory for queued requests that is part of the connection's own reservation.
+const OWN_QUEUE_BYTES: usize = 4096;
+/// Holds a Bitcoin `getdata` of 1,000 entries, and 256 pipelined requests of any other client.
+const MAX_QUEUE_BYTES: usize = 512 * 1024;
+const RETRY_DELAY: Duration = Duration::from_millis(10);
+/// Loads that find no memory before the request is answered with `Busy`.
+const MAX_ATTEMPT_COUNT: u32 = 20;
+
+/// The result of a reader thread.
+#[derive(Debug)]
+pub(crate) struct Loaded {
+    sequence: u64,
+    /// `None` if there was no memory.
+    reply: Option<Reply>,
+    hint_height: Option<u64>,
+}
+
+/// The queue is full, and the protocol has no `Busy`.
+#[derive(Debug)]
+pub(crate) struct QueueOverflow;
+
+#[derive(Debug)]
+enum Stage {
+    Waiting,
+    Loading,
+    Ready(Box<Reply>),
+}
+
+#[derive(Debug)]
+struct Entry {
+    /// The peer chooses `id` and may repeat it; this number is unique.
+    sequence: u64,
+    id: RequestId,
+    request: Arc<Message>,
+    stage: Stage,
+    attempt_count: u32,
+    _reservation: Reservation,
+}
+
+#[derive(Debug)]
+pub(crate) struct ServeQueue {
+    shared: Arc<Shared>,
+    peer: PeerId,
+    entries: VecDeque<Entry>,
+    next_sequence: u64,
+    /// Jobs on reader threads, including those of cancelled requests.
+    job_count: usize,
+    results: UnboundedSender<Loaded>,
+    budgets: [Budget; 2],
+    hint_height: Option<u64>,
+    retry_at: Option<Instant>,
+}
+
+impl ServeQueue {
+    pub(crate) fn new(shared: Arc<Shared>, peer: PeerId, results: UnboundedSender<Loaded>) -> Self {
+        let share = shared.uplink.queue_budget.create_share(MAX_QUEUE_BYTES);
+        Self {
+            shared,
+            peer,
+            entries: VecDeque::new(),
+            next_sequence: 0,
+            job_count: 0,
+            results,
+            budgets: [Budget::new(OWN_QUEUE_BYTES), share],
+            hint_height: None,
+            retry_at: None,
+        }
+    }
+
+    /// The time at which [`ServeQueue::start_loads`] retries a load.
+    pub(crate) fn retry_at(&self) -> Option<Instant> {
+        self.retry_at
+    }
+
+    /// Queues `request`, or returns the reply that declines it.
+    pub(crate) fn push(
+        &mut self,
+        id: RequestId,
+        request: Message,
+    ) -> Result<Option<Reply>, QueueOverflow> {
+        if !self.shared.is_serving {
+            return Ok(Some(build_empty_reply(id, &request)));
+        }
+        let locator_length = match &request {
+            Message::GetHeaders { locator, .. } | Message::GetSkeleton { locator, .. } => {
+                locator.capacity()
+            }
+            _ => 0,
+        };
+        let bytes = size_of::<(Entry, Message)>() + locator_length * size_of::<BlockReference>();
+        let Some(reservation) = self.budgets.iter().find_map(|budget| budget.try_reserve(bytes, 0))
+        else {
+            return self.has_busy_reply().then(|| Some(self.refuse(id))).ok_or(QueueOverflow);
+        };
+        if self.is_scheduled(&request)
+            && !self.shared.uplink.scheduler.lock().try_admit(self.shared.get_uptime(), self.peer)
+        {
+            return Ok(Some(self.refuse(id)));
+        }
+        self.next_sequence += 1;
+        self.entries.push_back(Entry {
+            sequence: self.next_sequence,
+            id,
+            request: Arc::new(request),
+            stage: Stage::Waiting,
+            attempt_count: 0,
+            _reservation: reservation,
+        });
+        Ok(None)
+    }
+
+    /// Withdraws the request `id`. Returns whether it was still queued.
+    pub(crate) fn cancel(&mut self, id: RequestId) -> bool {
+        let index = self.entries.iter().position(|entry| entry.id == id);
+        let Some(entry) = index.and_then(|index| self.entries.remove(index)) else { return false };
+        if self.is_scheduled(&entry.request) {
+            self.finish_upload(None);
+        }
+        true
+    }
+
+    /// Hands the first waiting requests to reader threads.
+    pub(crate) fn start_loads(&mut self, now: Instant) {
+        self.retry_at.take_if(|retry_at| *retry_at <= now);
+        for (index, entry) in self.entries.iter_mut().take(READ_AHEAD_COUNT).enumerate() {
+            if self.retry_at.is_some() || self.job_count >= READ_AHEAD_COUNT {
+                return;
+            }
+            // Read-ahead that found no memory is retried only when its turn comes.
+            if !matches!(entry.stage, Stage::Waiting) || (index > 0 && entry.attempt_count > 0) {
+                continue;
+            }
+            entry.stage = Stage::Loading;
+            entry.attempt_count += 1;
+            self.job_count += 1;
+            let spare_quota = if index == 0 { 0 } else { self.shared.uplink.quota.limit() / 2 };
+            let (shared, results) = (self.shared.clone(), self.results.clone());
+            let (sequence, id, request) = (entry.sequence, entry.id, entry.request.clone());
+            let hint_height = self.hint_height;
+            self.shared.workers.peer_readers.submit(move || {
+                let mut responder = Responder::new(&shared, spare_quota, hint_height);
+                let reply = responder.build_reply(id, &request);
+                results.send(Loaded { sequence, reply, hint_height: responder.hint_height }).ok();
+            });
+        }
+    }
+
+    pub(crate) fn handle_loaded(&mut self, loaded: Loaded, now: Instant) {
+        self.job_count -= 1;
+        let Ok(index) = self.entries.binary_search_by_key(&loaded.sequence, |entry| entry.sequence)
+        else {
+            return;
+        };
+        if let Some(Reply::Payload { kind: PayloadKind::Bodies, .. }) = loaded.reply {
+            self.hint_height = loaded.hint_height;
+            self.shared.totals.served_height.fetch_max(loaded.hint_height.unwrap_or(0), Relaxed);
+        }
+        let Entry { id, attempt_count, .. } = self.entries[index];
+        let is_expired = self.has_busy_reply() && attempt_count >= MAX_ATTEMPT_COUNT;
+        let reply = loaded.reply.or_else(|| is_expired.then(|| self.refuse(id)));
+        if reply.is_none() && index == 0 {
+            self.retry_at = Some(now + RETRY_DELAY);
+            // The memory of later replies may be what the first one lacks.
+            let later_entries = self.entries.iter_mut().take(READ_AHEAD_COUNT);
+            (later_entries.filter(|entry| matches!(entry.stage, Stage::Ready(_))))
+                .for_each(|entry| entry.stage = Stage::Waiting);
+        }
+        self.entries[index].stage =
+            reply.map_or(Stage::Waiting, |reply| Stage::Ready(reply.into()));
+    }
+
+    /// Returns the next reply if it is loaded. After a body payload is sent, the caller calls
+    /// [`ServeQueue::finish_upload`].
+    pub(crate) fn pop_reply(&mut self) -> Option<Reply> {
+        let entry = self.entries.pop_front_if(|entry| matches!(entry.stage, Stage::Ready(_)))?;
+        let Stage::Ready(reply) = entry.stage else { return None };
+        if self.is_scheduled(&entry.request) && matches!(*reply, Reply::Message(_)) {
+            self.finish_upload(None);
+        }
+        if self.entries.is_empty() {
+            self.entries.shrink_to(4 * READ_AHEAD_COUNT);
+        }
+        Some(*reply)
+    }
+
+    pub(crate) fn finish_upload(&self, reply_length: Option<usize>) {
+        let now = self.shared.get_uptime();
+        self.shared.uplink.scheduler.lock().finish(now, self.peer, reply_length);
+    }
+
+    fn has_busy_reply(&self) -> bool {
+        self.shared.capabilities.answers_every_request
+    }
+
+    fn is_scheduled(&self, request: &Message) -> bool {
+        self.has_busy_reply() && matches!(request, Message::GetBodies { .. })
+    }
+
+    fn refuse(&self, id: RequestId) -> Reply {
+        add_to_total(&self.shared.totals.busy_replies, 1);
+        Reply::Message(Message::Busy(id))
+    }
+}
+
+impl Drop for ServeQueue {
+    fn drop(&mut self) {
+        self.shared.uplink.scheduler.lock().remove(self.peer);
+    }
+}
