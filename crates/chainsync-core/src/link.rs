@@ -92,7 +92,7 @@ impl Link {
         let index = self.queue.iter().position(|pending| pending.id == id).unwrap_or_else(|| {
             // A withdrawn request is being answered after all, and occupies the connection.
             let kind = Some(PayloadKind::Bodies);
-            let sent_at = self.active_at - self.round_trip;
+            let sent_at = now - self.round_trip - PROGRESS_INTERVAL / 2.0;
             self.queue.push_front(Pending { id, kind, length, received: 0, sent_at });
             0
         });

@@ -251,7 +251,9 @@ impl<S: Storage> Coordinator<S> {
         let commit = &self.commit;
         let consumed_height = commit.get_consumed_height();
         let committed_height = consumed_height.max(commit.durable.committed.height);
-        let is_attaching = matches!(commit.executor, ExecutorState::Attaching(_));
+        // An empty store stays empty until the executor has said from which height it needs bodies.
+        let is_attaching = matches!(commit.executor, ExecutorState::Attaching(_))
+            || (commit.irreversible_height == 0 && commit.executor != ExecutorState::Ready);
         let allowed_height = if is_attaching { 0 } else { self.limit.height };
         let allowed_height = allowed_height.max(commit.irreversible_height);
         let executable_height = self.window.get_written_height(consumed_height).min(allowed_height);
