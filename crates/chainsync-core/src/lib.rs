@@ -7,6 +7,8 @@
 mod anchor;
 mod budget;
 mod chain;
+#[cfg(feature = "test-utils")]
+pub mod codec_harness;
 mod config;
 mod coordinator;
 mod dialer;

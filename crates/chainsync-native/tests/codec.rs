@@ -1,0 +1,161 @@
+//! Round trips, limits and fuzzing of the wire protocol.
+
+use chainsync_core::codec_harness::{Endpoint, Received, fuzz_stream};
+use chainsync_core::wire::{
+    BlockReference, Claim, Decoded, Hello, Message, PayloadKind, WireError,
+};
+use chainsync_core::{BlockHash, RequestId, Work};
+use chainsync_native::{ChainSpec, HEADER_LENGTH, NativeChain, NativeProtocol};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+const ID: RequestId = RequestId(5);
+
+fn create_endpoint(spec: ChainSpec) -> Endpoint {
+    let hello = Hello { nonce: 3, is_outbound: false, unix_seconds: 0, claim: Claim::default() };
+    Endpoint::new(&NativeProtocol::new(&NativeChain::new(spec).unwrap()), hello)
+}
+
+/// Returns an endpoint that has completed a handshake with itself.
+fn connect_endpoint() -> Endpoint {
+    let mut endpoint = create_endpoint(ChainSpec::default());
+    let hello = endpoint.take_output();
+    let ready = Decoded::Ready { nonce: 3, claim: Claim::default() };
+    assert_eq!(endpoint.receive_bytes(&hello), Ok(vec![(ready, vec![])]));
+    endpoint
+}
+
+fn build_frame(frame_type: u8, length: u32, content: &[u8]) -> Vec<u8> {
+    [&[frame_type][..], &length.to_le_bytes(), content].concat()
+}
+
+/// Generates one message of each type. `get_length` maps a list's limit to its length.
+fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> Vec<Message> {
+    let hashes: Vec<_> = (0..get_length(512)).map(|_| BlockHash(rng.random())).collect();
+    let last = BlockReference { hash: BlockHash(rng.random()), height: Some(rng.random()) };
+    let (id, locator) = (RequestId(rng.random()), vec![last; get_length(101)]);
+    let stop = rng.random::<bool>().then_some(last.hash);
+    vec![
+        Message::Claim(Claim {
+            height: rng.random(),
+            hash: stop,
+            work: stop.map(|hash| Work::from_le_bytes(hash.0)),
+            first_body_height: rng.random(),
+            last_body_height: rng.random::<bool>().then(|| rng.random()),
+        }),
+        Message::Have(vec![9..=rng.random_range(9..u64::MAX); get_length(1024)]),
+        Message::GetHeaders {
+            id,
+            locator: locator.clone(),
+            stop,
+            max_count: get_length(2000) as u32,
+        },
+        Message::GetSkeleton { id, locator, stride: rng.random_range(1..=u32::MAX) },
+        Message::Skeleton { id, base_height: rng.random(), hashes },
+        Message::GetBodies { id, last, count: get_length(1024) as u32 },
+        Message::Cancel(id),
+        Message::NotFound(id),
+        Message::Busy(id),
+    ]
+}
+
+fn send_everything(sender: &mut Endpoint, messages: Vec<Message>) -> Vec<Received> {
+    messages.iter().for_each(|message| sender.send_message(message));
+    let mut expected: Vec<_> =
+        messages.into_iter().map(|message| (Decoded::Message(message), vec![])).collect();
+    sender.codec.encode_ping(&mut sender.output);
+    for (kind, length) in
+        [(PayloadKind::Headers, HEADER_LENGTH), (PayloadKind::Headers, 0), (PayloadKind::Bodies, 9)]
+    {
+        sender.send_payload(ID, kind, &vec![7; length]);
+        expected.push((Decoded::Payload { id: Some(ID), kind, length }, vec![7; length]));
+    }
+    expected
+}
+
+#[test]
+fn messages_round_trip_at_any_split() {
+    for seed in 0..200 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (mut sender, mut receiver) = (connect_endpoint(), connect_endpoint());
+        let messages = generate_messages(&mut rng, |limit| limit.div_ceil(1 << (seed % 12)));
+        let expected = send_everything(&mut sender, messages);
+        assert_eq!(
+            receiver.receive_fragments(&sender.output, &mut rng),
+            Ok(expected),
+            "seed {seed}"
+        );
+        assert_eq!(receiver.output, build_frame(2, 8, &1u64.to_le_bytes()));
+    }
+}
+
+#[test]
+fn counts_above_their_limit_are_violations() {
+    let messages = generate_messages(&mut StdRng::seed_from_u64(1), |limit| limit + 1);
+    for message in &messages[1..6] {
+        let mut sender = connect_endpoint();
+        sender.send_message(message);
+        let result = connect_endpoint().receive_bytes(&sender.output);
+        assert!(matches!(result, Err(WireError::Violation(_))), "{result:?}");
+    }
+}
+
+#[test]
+fn malformed_frames_are_rejected_before_their_content_arrives() {
+    let reversed_range =
+        [&1u32.to_le_bytes()[..], &2u64.to_le_bytes(), &1u64.to_le_bytes()].concat();
+    for frame in [
+        build_frame(0, 132, &[]),
+        build_frame(3, 20_472, &[]),
+        build_frame(200, u32::MAX, &[]),
+        build_frame(6, 7, &[]),
+        build_frame(6, 8 + 249, &[]),
+        build_frame(6, 8 + 2001 * 250, &[]),
+        build_frame(10, 8 + 8_000_001, &[]),
+        build_frame(1, 0, &[]),
+        build_frame(4, 20, &reversed_range),
+        build_frame(7, 56, &[0; 56]),
+        build_frame(9, 52, &[0; 52]),
+    ] {
+        let result = connect_endpoint().receive_bytes(&frame);
+        assert!(matches!(result, Err(WireError::Violation(_))), "{frame:?}: {result:?}");
+    }
+    assert_eq!(
+        connect_endpoint().receive_bytes(&build_frame(10, 8 + 8_000_000, &[0; 8])),
+        Ok(vec![])
+    );
+}
+
+#[test]
+fn unknown_types_and_appended_fields_are_skipped() {
+    let longer_busy = [&ID.0.to_le_bytes()[..], b"more"].concat();
+    let stream =
+        [build_frame(200, 20_471, &[9; 20_471]), build_frame(13, 12, &longer_busy)].concat();
+    let expected = vec![(Decoded::Message(Message::Busy(ID)), vec![])];
+    assert_eq!(connect_endpoint().receive_bytes(&stream), Ok(expected));
+}
+
+#[test]
+fn other_chain_version_or_protocol_is_incompatible() {
+    let receive_hello = |bytes: &[u8]| create_endpoint(ChainSpec::default()).receive_bytes(bytes);
+    let other_chain = create_endpoint(ChainSpec { name: "other".into(), ..Default::default() });
+    let mut hello = create_endpoint(ChainSpec::default()).output;
+    hello[11] = 9;
+    assert_eq!(receive_hello(&hello).map(|received| received.len()), Ok(1), "versions 1 to 9");
+    hello[9] = 2;
+    for stream in [&hello[..], &other_chain.output, b"GET / HTTP/1.1\r\n"] {
+        assert!(matches!(receive_hello(stream), Err(WireError::Incompatible(_))));
+    }
+    let early_ping = [&b"CSYN"[..], &build_frame(1, 8, &[0; 8])].concat();
+    assert!(matches!(receive_hello(&early_ping), Err(WireError::Violation(_))));
+}
+
+#[test]
+fn mutated_streams_never_panic_or_depend_on_the_split() {
+    let mut rng = StdRng::seed_from_u64(2);
+    let mut sender = create_endpoint(ChainSpec::default());
+    send_everything(&mut sender, generate_messages(&mut rng, |_| 2));
+    let rejected_count =
+        fuzz_stream(|| create_endpoint(ChainSpec::default()), &sender.output, 30_000, &mut rng);
+    assert!((3000..27_000).contains(&rejected_count), "{rejected_count}");
+}
