@@ -9,14 +9,16 @@ use crate::AlignedBuffer;
 use crate::directory::run_operation;
 use crate::fs::{File, FileSystem, OpenMode, OsFileSystem};
 
-const WRITE_LENGTH: u64 = 4 << 20;
+/// Below the segment limit of one block request, so the kernel does not split a write.
+const WRITE_LENGTH: u64 = 960 << 10;
 const THREAD_COUNT: usize = 4;
 
-/// Returns the rate in bytes per second of concurrent 4 MiB direct writes of `total_bytes` to one
-/// preallocated file in `directory`, the final sync included. Leaves no file behind.
+/// Returns the rate in bytes per second of concurrent direct writes to one preallocated file in
+/// `directory`, the final sync included. Writes half of `total_bytes`, overwrites it as a pruned
+/// store does, and returns the faster pass, because the result is a bound. Leaves no file behind.
 pub fn measure_direct_write_rate(directory: &Path, total_bytes: u64) -> io::Result<f64> {
     let path = directory.join(format!("write-rate-{}", std::process::id()));
-    let length = total_bytes.max(1).next_multiple_of(WRITE_LENGTH);
+    let length = (total_bytes / 2).max(1).next_multiple_of(WRITE_LENGTH);
     run_operation("measure the write rate of", directory, || {
         let file = OsFileSystem.open_file(&path, OpenMode::Create, true)?;
         OsFileSystem.remove_file(&path)?;
@@ -24,10 +26,13 @@ pub fn measure_direct_write_rate(directory: &Path, total_bytes: u64) -> io::Resu
         // Zero pages would let a compressing or sparse backend skip the write.
         let mut buffer = AlignedBuffer::new(WRITE_LENGTH as usize);
         rand::fill(&mut buffer[..]);
-        let start = Instant::now();
-        write_concurrently(&*file, &buffer, length)?;
-        file.sync_data()?;
-        Ok(length as f64 / start.elapsed().as_secs_f64())
+        let measure_pass = || -> io::Result<f64> {
+            let start = Instant::now();
+            write_concurrently(&*file, &buffer, length)?;
+            file.sync_data()?;
+            Ok(length as f64 / start.elapsed().as_secs_f64())
+        };
+        Ok(measure_pass()?.max(measure_pass()?))
     })
 }
 

@@ -11,6 +11,8 @@ use crate::error::build_input_error;
 
 /// Records encoded per write. Keeps the scratch buffer within the CPU cache.
 const WRITE_CHUNK_RECORDS: usize = 1024;
+/// The largest unit of the page cache.
+const MAX_FOLIO_LENGTH: u64 = 2 << 20;
 
 /// One thread mutates a log; any number read it without a lock.
 #[derive(Debug)]
@@ -137,6 +139,13 @@ impl HeaderLog {
             return Ok(());
         }
         self.file.evict_cache(self.compute_offset(start), self.compute_offset(end - start))
+    }
+
+    /// Drops from the page cache the `count` records from `first_index`, and those just before
+    /// them, which the previous call kept if they shared a large page with later records.
+    pub(crate) fn evict_records(&self, first_index: u64, count: usize) -> io::Result<()> {
+        let start = self.compute_offset(first_index).saturating_sub(MAX_FOLIO_LENGTH);
+        self.file.evict_cache(start, self.compute_offset(first_index + count as u64) - start)
     }
 
     pub(crate) fn sync(&self) -> io::Result<()> {

@@ -18,6 +18,9 @@ pub(crate) const SPOOL_DIRECTORY: &str = "spools";
 
 /// Writeback starts whenever this many bytes have been appended to all logs together.
 const WRITEBACK_THRESHOLD_BYTES: usize = 4 << 20;
+/// A read of this many records below the tip of a spool is taken for a copy to the main log. Its
+/// pages are evicted so that the main log reuses them; see `journal/store_headers.md`.
+const BULK_READ_RECORDS: usize = 256;
 const KEY_LENGTH: usize = 4;
 /// Keys read per step of a scan of the hash column.
 const SCAN_CHUNK_KEYS: u64 = 16_384;
@@ -114,8 +117,13 @@ impl Headers {
         if count == 0 {
             return Ok(HeaderRecords::with_capacity(self.header_length, 0));
         }
-        let records = self.get_log(id).map_or(Ok(None), |log| log.read(first_index, count))?;
-        Ok(records.ok_or_else(|| build_range_error(id, first_index, count))?)
+        let build_error = || build_range_error(id, first_index, count);
+        let log = self.get_log(id).ok_or_else(build_error)?;
+        let records = log.read(first_index, count)?.ok_or_else(build_error)?;
+        if id != LogId::MAIN && count >= BULK_READ_RECORDS && log.contains(first_index, count + 1) {
+            log.evict_records(first_index, count)?;
+        }
+        Ok(records)
     }
 
     pub(crate) fn truncate_spool(&self, id: LogId, count: u64) -> io::Result<()> {

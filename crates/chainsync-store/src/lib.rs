@@ -27,6 +27,7 @@ mod read_plan;
 mod recovery;
 mod segments;
 mod store;
+mod write_gate;
 
 pub use aligned_buffer::{ALIGNMENT, AlignedBuffer};
 pub use body_index::BodyLocation;

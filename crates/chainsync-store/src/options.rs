@@ -61,8 +61,11 @@ pub struct Options {
     pub direct_io: bool,
     /// Bytes after which a new segment file starts. It is the unit of pruning and preallocation.
     pub segment_length: u32,
+    /// Most pruned segments that are kept to be overwritten, which is faster than allocating new
+    /// ones; see `journal/store_writes.md`. Default: 4.
+    pub max_spare_segments: usize,
     /// Whether a thread of the store calls [`crate::Store::prune`] after each commit, and
-    /// [`crate::Store::flush`] when commits pause. Default: `true`; deterministic tests turn it off.
+    /// [`crate::Store::flush`] twice a second. Default: `true`; deterministic tests turn it off.
     pub background_maintenance: bool,
     /// Default: [`OsFileSystem`].
     pub file_system: Arc<dyn FileSystem>,
@@ -74,6 +77,7 @@ impl Default for Options {
             access: Access::ReadWrite,
             direct_io: true,
             segment_length: 64 << 20,
+            max_spare_segments: 4,
             background_maintenance: true,
             file_system: Arc::new(OsFileSystem),
         }

@@ -14,6 +14,7 @@ use crate::fs::{DirectoryLock, OpenMode};
 use crate::headers::{Headers, SPOOL_DIRECTORY};
 use crate::segments::{SEGMENT_DIRECTORY, Segments};
 use crate::store::Shared;
+use crate::write_gate::WriteGate;
 use crate::{Access, Genesis, OpenError, Options, is_disk_full};
 
 pub(crate) const COMMIT_FILE: &str = "commit";
@@ -59,6 +60,7 @@ pub(crate) fn open_store(
         index: BodyIndex::open(index_file)?,
         segments: Segments::new(&root, options, &record.segments),
         poison: root.poison.clone(),
+        write_gate: WriteGate::default(),
         commit_file: Mutex::new(commit_file),
         record: Mutex::new(record),
         _lock: lock,

@@ -6,11 +6,11 @@
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
 
 use chainsync_core::Run;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::checksum::{verify_checksum, write_checksum};
 use crate::directory::{Directory, Handle};
@@ -59,7 +59,7 @@ impl Segment {
     }
 
     /// Fills `buffer`, or returns `false` if the file is too short.
-    pub(crate) fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
         let length = self.file.read_at(offset, buffer)?;
         if !self.file.is_direct() {
             self.file.evict_cache(offset, buffer.len() as u64)?;
@@ -104,6 +104,11 @@ pub(crate) struct Segments {
     directory: Directory,
     direct_io: bool,
     segment_length: u32,
+    max_spare_count: usize,
+    /// Pruned segments that are kept to be renamed and overwritten, in ascending order.
+    spares: Mutex<VecDeque<u32>>,
+    /// Segments that were open for writing. One that is still referenced cannot be a spare.
+    written: Mutex<Vec<Weak<Segment>>>,
     /// The lowest segment that is not pruned.
     first_number: AtomicU32,
     next_number: AtomicU32,
@@ -122,6 +127,9 @@ impl Segments {
             directory: root.join(SEGMENT_DIRECTORY),
             direct_io: options.direct_io,
             segment_length: options.segment_length,
+            max_spare_count: options.max_spare_segments,
+            spares: Mutex::default(),
+            written: Mutex::default(),
             first_number: numbers.start.into(),
             next_number: numbers.end.into(),
             end_height: u64::MAX.into(),
@@ -139,6 +147,8 @@ impl Segments {
         while allow_missing(self.open(self.next_number.load(SeqCst), OpenMode::Read))?.is_some() {
             self.next_number.fetch_add(1, SeqCst);
         }
+        // A rename must be durable before the file can be renamed again.
+        self.directory.sync()?;
         for number in self.get_numbers().rev() {
             match allow_missing(self.open(number, OpenMode::Write))? {
                 Some(segment) if segment.read_seal()?.is_none() => {
@@ -150,8 +160,11 @@ impl Segments {
         Ok(())
     }
 
+    /// Returns a range that contains the number of every segment file, spares included.
     pub(crate) fn get_numbers(&self) -> Range<u32> {
-        self.first_number.load(SeqCst)..self.next_number.load(SeqCst)
+        let spares = self.spares.lock();
+        let start = spares.front().copied().unwrap_or(self.first_number.load(SeqCst));
+        start..self.next_number.load(SeqCst)
     }
 
     /// Whether `extent` was written through this instance, and not before a reopen.
@@ -168,8 +181,15 @@ impl Segments {
         Ok(Arc::new(Segment { number, file, dirty_bytes: 0.into() }))
     }
 
+    /// Fills `buffer`, or returns `false` if the segment is pruned, missing or too short.
+    pub(crate) fn read(&self, number: u32, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        let Some(segment) = self.get(number)? else { return Ok(false) };
+        // A segment that is pruned during the read may already hold other bodies.
+        Ok(segment.read(offset, buffer)? && number >= self.first_number.load(SeqCst))
+    }
+
     /// Returns a segment for reading, or `None` if it does not exist.
-    pub(crate) fn get(&self, number: u32) -> io::Result<Option<Arc<Segment>>> {
+    fn get(&self, number: u32) -> io::Result<Option<Arc<Segment>>> {
         let cached = self.cache.lock().iter().find(|segment| segment.number == number).cloned();
         let open = || self.open(number, OpenMode::Read);
         let Some(segment) = allow_missing(cached.map_or_else(open, Ok))? else { return Ok(None) };
@@ -212,15 +232,28 @@ impl Segments {
 
     fn create_tail(&self, padded_length: u32) -> io::Result<Tail> {
         let number = self.next_number.load(SeqCst);
-        let segment = self.open(number, OpenMode::Create)?;
+        let mode = if self.rename_spare(number)? { OpenMode::Write } else { OpenMode::Create };
+        let segment = self.open(number, mode)?;
         let length = self.segment_length.max(DATA_OFFSET + padded_length);
         if let Err(error) = segment.file.preallocate(length.into()) {
             // A failed allocation keeps the blocks that it got, which may be all that were free.
             self.directory.remove_file(&format_name(number))?;
             return Err(error);
         }
+        let mut written = self.written.lock();
+        written.retain(|segment| segment.strong_count() > 0);
+        written.push(Arc::downgrade(&segment));
         self.next_number.store(number + 1, SeqCst);
         Ok(Tail { segment, length: DATA_OFFSET, end_height: 0 })
+    }
+
+    /// Gives `number` to the lowest spare. Returns `false` if there is none.
+    fn rename_spare(&self, number: u32) -> io::Result<bool> {
+        let mut spares = self.spares.lock();
+        let Some(spare) = spares.front() else { return Ok(false) };
+        self.directory.rename_file(&format_name(*spare), &format_name(number))?;
+        spares.pop_front();
+        Ok(true)
     }
 
     /// Seals the segment that receives writes.
@@ -228,30 +261,44 @@ impl Segments {
         self.tail.lock().take().map_or(Ok(()), Tail::close)
     }
 
-    /// Removes segments from the first up to `end_number`, exclusive, for as long as all their
+    /// Retires segments from the first up to `end_number`, exclusive, for as long as all their
     /// bodies are below `first_body_height`. None of them may be the tail.
     pub(crate) fn prune(&self, first_body_height: u64, end_number: u32) -> io::Result<()> {
         let mut first_end_height = self.first_end_height.lock();
         for number in self.first_number.load(SeqCst)..end_number {
-            let end_height = match *first_end_height {
-                Some(end_height) => end_height,
-                None => match self.get(number)? {
-                    Some(segment) => segment.read_seal()?.unwrap_or(self.end_height.load(SeqCst)),
-                    None => 0,
-                },
-            };
-            *first_end_height = (end_height > first_body_height).then_some(end_height);
-            if first_end_height.is_some() {
+            if first_end_height.is_some_and(|end_height| end_height > first_body_height) {
                 break;
             }
-            self.directory.remove_file(&format_name(number))?;
-            self.first_number.store(number + 1, SeqCst);
-            let mut cache = self.cache.lock();
-            let index = cache.iter().position(|segment| segment.number == number);
-            let removed = index.and_then(|index| cache.remove(index));
-            drop(cache);
-            drop(removed);
+            let segment = self.get(number)?;
+            if let (None, Some(segment)) = (*first_end_height, &segment) {
+                let end_height = segment.read_seal()?.unwrap_or(self.end_height.load(SeqCst));
+                if *first_end_height.insert(end_height) > first_body_height {
+                    break;
+                }
+            }
+            self.retire(number, segment.is_some())?;
+            *first_end_height = None;
+            // `segment` outlives the lock, because the last close of a removed file is slow.
+            self.cache.lock().retain(|segment| segment.number != number);
         }
+        Ok(())
+    }
+
+    /// Keeps the first segment as a spare if one is needed, and removes it otherwise.
+    fn retire(&self, number: u32, exists: bool) -> io::Result<()> {
+        let is_referenced = self
+            .written
+            .lock()
+            .iter()
+            .filter_map(Weak::upgrade)
+            .any(|other| other.number == number);
+        let mut spares = self.spares.lock();
+        if exists && !is_referenced && spares.len() < self.max_spare_count {
+            spares.push_back(number);
+        } else {
+            MutexGuard::unlocked(&mut spares, || self.directory.remove_file(&format_name(number)))?;
+        }
+        self.first_number.store(number + 1, SeqCst);
         Ok(())
     }
 }

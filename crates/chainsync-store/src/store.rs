@@ -18,6 +18,7 @@ use crate::fs::DirectoryLock;
 use crate::headers::Headers;
 use crate::maintenance::{MAX_PENDING_ENTRIES, Maintenance};
 use crate::segments::{MAX_RUN_LENGTH, Segments};
+use crate::write_gate::WriteGate;
 use crate::{
     ALIGNMENT, AlignedBuffer, BodyLocation, Extent, Genesis, OpenError, Options, ReadPlan,
 };
@@ -94,7 +95,8 @@ impl Store {
         }
         let padded_length = length.next_multiple_of(ALIGNMENT);
         check_buffer(buffer, padded_length)?;
-        self.shared.segments.write(run, &buffer[..padded_length], length)
+        let write = || self.shared.segments.write(run, &buffer[..padded_length], length);
+        self.shared.write_gate.run_write(padded_length, write)
     }
 
     /// Puts a written run in the index, replacing any entries at its heights. `headers` and
@@ -144,8 +146,8 @@ impl Store {
     pub fn read_bodies(&self, plan: &ReadPlan, buffer: &mut [u8]) -> io::Result<bool> {
         check_buffer(buffer, plan.get_buffer_length())?;
         for read in &plan.reads {
-            let Some(segment) = self.shared.segments.get(read.segment)? else { return Ok(false) };
-            if !segment.read(read.offset as u64, &mut buffer[read.buffer_range.clone()])? {
+            let target = &mut buffer[read.buffer_range.clone()];
+            if !self.shared.segments.read(read.segment, read.offset as u64, target)? {
                 return Ok(false);
             }
         }
@@ -238,6 +240,7 @@ pub(crate) struct Shared {
     pub(crate) index: BodyIndex,
     pub(crate) segments: Segments,
     pub(crate) poison: Poison,
+    pub(crate) write_gate: WriteGate,
     /// Locked for the whole of a commit or a truncation of the main log, and by nothing else.
     pub(crate) commit_file: Mutex<Handle>,
     /// The last durable record. Never locked during I/O.
@@ -280,13 +283,15 @@ impl Shared {
         // The batch is taken first, so that the numbers include each of its segments.
         let batch = self.index.start_flush();
         record.segments = self.segments.get_numbers();
-        batch.segments.values().try_for_each(|segment| segment.sync())?;
-        if record.segments != previous.segments {
-            self.segments.sync_directory()?;
-        }
-        self.index.finish_flush(&batch)?;
-        self.headers.sync_main()?;
-        if record == previous { Ok(()) } else { self.write_record(commit_file, record) }
+        self.write_gate.run_commit(|| {
+            batch.segments.values().try_for_each(|segment| segment.sync())?;
+            if record.segments != previous.segments {
+                self.segments.sync_directory()?;
+            }
+            self.index.finish_flush(&batch)?;
+            self.headers.sync_main()?;
+            if record == previous { Ok(()) } else { self.write_record(commit_file, record) }
+        })
     }
 
     /// Durably writes `record` as the successor of the one whose sequence number it has.
@@ -331,7 +336,8 @@ impl Shared {
             for block in [&mut record.state.released, &mut record.state.limit] {
                 *block = if block.height < count { *block } else { tip };
             }
-            self.write_record(&commit_file, CommitRecord { header_count: count, ..record })?;
+            record.header_count = count;
+            self.write_gate.run_commit(|| self.write_record(&commit_file, record))?;
         }
         self.headers.trim_main()
     }

@@ -6,7 +6,6 @@ use clap::{Parser, Subcommand};
 
 mod chain;
 mod headers;
-mod recycling;
 mod scale;
 mod write;
 

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
@@ -11,7 +10,6 @@ use chainsync_store::{AlignedBuffer, Options, Store};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::chain::{Timings, build_genesis, commit_height, derive_records, store_run};
-use crate::recycling::RecyclingFileSystem;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
@@ -34,9 +32,8 @@ pub(crate) struct Arguments {
     /// Uses the fallback for filesystems without direct I/O.
     #[arg(long)]
     buffered: bool,
-    /// Overwrites pruned segments instead of removing them.
-    #[arg(long)]
-    recycle: bool,
+    #[arg(long, default_value_t = Options::default().max_spare_segments)]
+    max_spare_segments: usize,
 }
 
 fn get_cpu_seconds() -> f64 {
@@ -45,12 +42,12 @@ fn get_cpu_seconds() -> f64 {
 }
 
 pub(crate) fn run_benchmark(directory: &Path, arguments: &Arguments) -> anyhow::Result<()> {
-    let segment_length = arguments.segment_mebibytes << 20;
-    let mut options =
-        Options { direct_io: !arguments.buffered, segment_length, ..Options::default() };
-    if arguments.recycle {
-        options.file_system = Arc::new(RecyclingFileSystem::default());
-    }
+    let options = Options {
+        direct_io: !arguments.buffered,
+        segment_length: arguments.segment_mebibytes << 20,
+        max_spare_segments: arguments.max_spare_segments,
+        ..Options::default()
+    };
     let (mut store, _) = Store::open(directory, &build_genesis(), &options)?;
     let block_count = arguments.run_count * arguments.blocks_per_run;
     for height in (1..=block_count).step_by(1000) {

@@ -58,7 +58,8 @@ fn stale_entry_is_not_taken_for_the_new_block() {
 
 #[test]
 fn republished_body_outlives_the_pruning_of_older_segments() {
-    let (disk, chain) = Disk::with_chain(0, 200);
+    let (mut disk, chain) = Disk::with_chain(0, 200);
+    disk.options.max_spare_segments = 0;
     let store = disk.open();
     let segment_count = disk.list("segments").len();
     chain.store_run(&store, 150..=160);
@@ -119,4 +120,23 @@ fn invalid_runs_are_refused_without_poisoning() {
     store.check_health().unwrap();
     drop(store);
     assert!(written.publish(&disk.open()).unwrap_err().to_string().contains("reopened"));
+}
+
+#[test]
+fn pruned_segment_is_reused_unless_a_write_refers_to_it() {
+    for has_unpublished_run in [false, true] {
+        let (disk, chain) = (Disk::new(0), TestChain::generate(0, 100));
+        let mut store = disk.open();
+        let _unpublished = has_unpublished_run.then(|| chain.write_run(&store, 1..=1).unwrap());
+        chain.populate(&mut store);
+        store.commit(&chain.build_state(100, 90)).unwrap();
+        store.prune().unwrap();
+        let spare = disk.list("segments").remove(0);
+        assert_eq!(spare, if has_unpublished_run { "0000000001" } else { "0000000000" });
+        let rename_count = disk.file_system.get_operation_count(Operation::Rename);
+        chain.store_run(&store, 60..=100);
+        assert_eq!(disk.file_system.get_operation_count(Operation::Rename), rename_count + 1);
+        assert!(!disk.list("segments").contains(&spare));
+        assert!((90..=100).all(|height| chain.has_intact_body(&store, height)));
+    }
 }

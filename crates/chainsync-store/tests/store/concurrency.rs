@@ -107,7 +107,7 @@ fn background_thread_flushes_staged_bodies_and_prunes() {
     disk.options.background_maintenance = true;
     let mut store = disk.open();
     store.commit(&chain.build_state(100, 100)).unwrap();
-    wait_until(|| disk.list("segments").len() == 1);
+    wait_until(|| disk.list("segments").len() == 1 + disk.options.max_spare_segments);
     let longer_chain = TestChain::generate(0, 104);
     store.append_headers(LogId::MAIN, &longer_chain.get_records(101..105)).unwrap();
     longer_chain.store_run(&store, 103..=104);

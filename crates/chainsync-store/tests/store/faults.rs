@@ -114,6 +114,7 @@ impl Trial {
         self.disk.file_system.corrupt_file(&build_path("commit"), |bytes| {
             bytes.get_mut(offset).into_iter().for_each(|byte| *byte ^= 1);
         })?;
+        self.disk.options.max_spare_segments = 0;
         let store = self.open_store(false)?.context("open failed")?;
         self.check_pruning(&store)
     }
@@ -222,6 +223,8 @@ fn workload_reaches_every_kind_of_mutation() {
     {
         assert!(trial.disk.file_system.get_operation_count(operation) > 0, "no {operation:?}");
     }
+    let rename_count = trial.disk.file_system.get_operation_count(Rename);
+    assert!(rename_count > 1, "no segment was reused");
     assert_ne!(trial.disk.list("segments")[0], "0000000000", "no segment was pruned");
 }
 

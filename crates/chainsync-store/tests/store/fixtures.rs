@@ -138,6 +138,7 @@ impl Disk {
         let file_system = MemoryFileSystem::new(seed, seed.is_multiple_of(2));
         let options = Options {
             segment_length: 6 * 4096,
+            max_spare_segments: 1,
             background_maintenance: false,
             file_system: Arc::new(file_system.clone()),
             ..Options::default()

@@ -5,6 +5,7 @@ mod concurrency;
 mod corruption;
 mod faults;
 mod fixtures;
+mod full_disk;
 mod headers;
 mod opening;
 mod workload;
