@@ -192,8 +192,11 @@ impl Connection {
                 && if is_exact { length == max_length } else { length <= max_length }
         });
         if !is_valid {
+            let expected = limit.map_or("a skeleton".into(), |(kind, max_length)| {
+                format!("{}{max_length} bytes of {kind:?}", if is_exact { "" } else { "at most " })
+            });
             let reason = format!(
-                "reply to request {} has {length} bytes of {kind:?}, expected {limit:?}",
+                "reply to request {} has {length} bytes of {kind:?}, expected {expected}",
                 id.0
             );
             // Without ids the codec may have matched the reply to the wrong request.

@@ -128,7 +128,13 @@ impl<'a> Responder<'a> {
         }
         let stride = self.shared.capabilities.header_stride;
         let mut assembly = self.allocate(count * stride)?;
-        let (records, _reservations) = self.read_records(first_height, count)?;
+        let (records, _reservations) = match self.read_records(first_height, count) {
+            Err(error @ LoadError::CorruptHeader { height }) if height > first_height => {
+                error.report(self.shared);
+                self.read_records(first_height, (height - first_height) as usize)?
+            }
+            result => result?,
+        };
         for (index, record) in records.iter().enumerate() {
             assembly.bytes.extend_from_slice(record.header);
             assembly.bytes.resize((index + 1) * stride, 0);

@@ -1,0 +1,149 @@
+//! Executors that are slow, blocked, pipelined or failing.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use chainsync::{Acknowledgement, Block, BlockId, Executor, ExecutorError, NodeError};
+
+use crate::fixture::{
+    TestChain, create_directory, create_executor, get_stall_code, stop_node, wait_for_status,
+    wait_until,
+};
+use crate::mock::start_honest_peer;
+
+/// Starts empty, and passes each batch to a closure.
+struct ClosureExecutor<F>(F);
+
+impl<F> Executor for ClosureExecutor<F>
+where
+    F: FnMut(&[Block<'_>]) -> Result<Acknowledgement, ExecutorError> + Send + 'static,
+{
+    fn start(&mut self) -> Result<Option<BlockId>, ExecutorError> {
+        Ok(None)
+    }
+
+    fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
+        self.0(blocks)
+    }
+}
+
+#[test]
+fn blocked_executor_stalls_and_then_reads_back() {
+    let (chain, directory) = (TestChain::generate_mixed(), create_directory());
+    let executor = create_executor(directory.path());
+    let rate = executor.rate();
+    rate.set(Some(0));
+    let node = chain.describe_server(directory.path(), &[start_honest_peer(&chain)]);
+    let node = node.clone().memory_budget(node.compute_minimum_budget()).start(executor).unwrap();
+    let status = wait_for_status(&node, |status| get_stall_code(status) == Some("executor"));
+    assert_eq!((status.sync.committed.height, status.sync.downloaded_height), (0, 2500));
+    rate.set(None);
+    assert!(chain.wait_for_tip(&node).read_back_bytes > 10_000_000);
+}
+
+#[test]
+fn execution_rate_is_not_exceeded() {
+    let (chain, directory) = (TestChain::generate(100, |_| 100_000), create_directory());
+    let (executor, started_at) = (create_executor(directory.path()), Instant::now());
+    executor.rate().set(Some(10_000_000));
+    let node = chain.describe_server(directory.path(), &[start_honest_peer(&chain)]);
+    chain.wait_for_tip(&node.start(executor).unwrap());
+    assert!(started_at.elapsed() >= Duration::from_secs(1));
+}
+
+#[test]
+fn shutdown_abandons_an_executor_that_never_returns() {
+    let (chain, directory) = (TestChain::generate(10, |_| 5000), create_directory());
+    let is_blocked = Arc::new(AtomicBool::new(false));
+    let flag = is_blocked.clone();
+    let executor = ClosureExecutor(move |blocks: &[Block<'_>]| {
+        while !blocks.is_empty() {
+            flag.store(true, Relaxed);
+            thread::park();
+        }
+        Ok(Acknowledgement::default())
+    });
+    let peers = [start_honest_peer(&chain)];
+    let node = chain.describe_server(directory.path(), &peers).start(executor).unwrap();
+    assert!(wait_until(|| is_blocked.load(Relaxed)));
+    stop_node(&node);
+    chain.wait_for_tip(&chain.start_node(directory.path(), &peers));
+}
+
+#[test]
+fn executor_panic_ends_the_node_with_an_error() {
+    let (chain, directory) = (TestChain::generate(10, |_| 0), create_directory());
+    let executor = ClosureExecutor(|_: &[Block<'_>]| panic!("injected by the test"));
+    let node = chain.describe_server(directory.path(), &[]).start(executor).unwrap();
+    assert!(matches!(node.wait(), Err(NodeError::Internal { .. })));
+}
+
+/// Takes up to 7 blocks per call, acknowledges one call late, and fails once above height 50.
+struct PipelinedExecutor {
+    chain: Arc<TestChain>,
+    received_height: u64,
+    start_count: u64,
+}
+
+impl Executor for PipelinedExecutor {
+    fn start(&mut self) -> Result<Option<BlockId>, ExecutorError> {
+        self.received_height = 20 * self.start_count;
+        self.start_count += 1;
+        let height = self.received_height;
+        Ok(Some(BlockId { height, hash: self.chain.hashes[height as usize] }))
+    }
+
+    fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
+        let executed_height = self.received_height;
+        if executed_height > 50 && self.start_count == 1 {
+            return Err(ExecutorError::Failure("disconnected".into()));
+        }
+        for block in blocks.iter().take(7) {
+            self.received_height += 1;
+            assert_eq!(block.height, self.received_height);
+            assert!(block.body == self.chain.bodies[block.height as usize]);
+        }
+        Ok(Acknowledgement {
+            received_height: self.received_height,
+            executed_height,
+            durable_height: executed_height.min(20),
+            state_digest: Some(self.chain.digests[executed_height as usize]),
+        })
+    }
+}
+
+#[test]
+fn pipelined_executor_resumes_at_a_lower_position() {
+    let (chain, directory) = (TestChain::generate(100, |_| 5000), create_directory());
+    let executor = PipelinedExecutor { chain: chain.clone(), received_height: 0, start_count: 0 };
+    let node = chain.describe_server(directory.path(), &[start_honest_peer(&chain)]);
+    let status = chain.wait_for_tip(&node.start(executor).unwrap());
+    assert!(status.executed_bytes > 130 * 5000);
+}
+
+#[test]
+fn rejected_block_is_executed_again_after_its_mark_is_cleared() {
+    let (chain, directory) = (TestChain::generate(100, |_| 5000), create_directory());
+    let (mut height, mut has_rejected) = (0, false);
+    let executor = ClosureExecutor(move |blocks: &[Block<'_>]| {
+        for block in blocks {
+            assert_eq!(block.height, height + 1);
+            if block.height == 40 && !std::mem::replace(&mut has_rejected, true) {
+                let reason = "faulty rule".into();
+                return Err(ExecutorError::InvalidBlock { block: block.id(), reason });
+            }
+            height += 1;
+        }
+        Ok(Acknowledgement::durable_at(height))
+    });
+    let node = chain.describe_server(directory.path(), &[start_honest_peer(&chain)]);
+    let node = node.start(executor).unwrap();
+    let status = wait_for_status(&node, |status| !status.sync.invalid_blocks.is_empty());
+    assert_eq!(status.sync.invalid_blocks[0].hash, chain.hashes[40]);
+    assert!(status.sync.committed.height < 40);
+    node.clear_invalid_blocks();
+    let status = wait_for_status(&node, |status| status.sync.committed.height == 100);
+    assert_eq!(status.sync.counters.bans, 0);
+}

@@ -1,0 +1,140 @@
+//! Peers that break the protocol, flood or fall silent.
+
+use std::io::{self, Write};
+use std::net::{SocketAddr, TcpListener};
+use std::thread;
+
+use chainsync::wire::PayloadKind;
+use chainsync::{NodeHandle, PeerState, PeerStatus};
+use chainsync_core::RequestId;
+
+use crate::fixture::{TestChain, create_directory, wait_until};
+use crate::mock::{MockConnection, start_honest_peer, start_mock_peer};
+
+/// Returns the peer at `address` once its last error contains `text`.
+#[track_caller]
+fn wait_for_error(node: &NodeHandle, address: SocketAddr, text: &str) -> PeerStatus {
+    let is_match = |peer: &PeerStatus| {
+        peer.address == address.to_string()
+            && peer.last_error.as_ref().is_some_and(|error| error.contains(text))
+    };
+    let mut peer = None;
+    let is_found = wait_until(|| {
+        peer = node.get_peers().into_iter().find(is_match);
+        peer.is_some()
+    });
+    assert!(is_found, "no error with {text:?} in {:#?}", node.get_peers());
+    peer.unwrap()
+}
+
+/// Checks that a peer whose `send_bodies` misbehaves gets the error `text`, and that the node then
+/// syncs from an honest one. Returns the state of the first peer at its error.
+#[track_caller]
+fn run_against(
+    text: &str,
+    send_bodies: fn(&mut MockConnection, RequestId, Vec<u8>) -> io::Result<()>,
+) -> PeerState {
+    let (chain, directory) = (TestChain::generate(20, |_| 300_000), create_directory());
+    let address = start_mock_peer(&chain, send_bodies);
+    let node = chain.start_node(directory.path(), &[address]);
+    let state = wait_for_error(&node, address, text).state;
+    let addresses = [address, start_honest_peer(&chain)].map(|address| address.to_string());
+    node.reload(addresses.into(), chain.anchor.clone()).unwrap();
+    chain.wait_for_tip(&node);
+    state
+}
+
+#[test]
+fn reply_to_an_unknown_id_is_banned() {
+    let state = run_against("not outstanding", |connection, _, payload| {
+        connection.send_payload(RequestId(u64::MAX), PayloadKind::Bodies, &payload)
+    });
+    assert_eq!(state, PeerState::Banned);
+}
+
+#[test]
+fn second_reply_is_banned() {
+    let state = run_against("not outstanding", |connection, id, payload| {
+        (0..2).try_for_each(|_| connection.send_payload(id, PayloadKind::Bodies, &payload))
+    });
+    assert_eq!(state, PeerState::Banned);
+}
+
+#[test]
+fn wrong_length_or_kind_is_banned() {
+    let state = run_against("expected 300000 bytes", |connection, id, payload| {
+        connection.send_payload(id, PayloadKind::Bodies, &payload[1..])
+    });
+    assert_eq!(state, PeerState::Banned);
+    let state = run_against("of Headers, expected", |connection, id, _| {
+        connection.send_payload(id, PayloadKind::Headers, &[])
+    });
+    assert_eq!(state, PeerState::Banned);
+}
+
+#[test]
+fn corrupt_body_is_banned() {
+    let state = run_against("body at height", |connection, id, mut payload| {
+        payload[1000] ^= 1;
+        connection.send_payload(id, PayloadKind::Bodies, &payload)
+    });
+    assert_eq!(state, PeerState::Banned);
+}
+
+#[test]
+fn ping_flood_is_disconnected_without_a_ban() {
+    let state = run_against("flood", |connection, _, _| {
+        let (mut pings, mut reader) = (Vec::new(), connection.stream.try_clone()?);
+        thread::spawn(move || io::copy(&mut reader, &mut io::sink()));
+        (0..1000).for_each(|_| connection.codec.encode_ping(&mut pings));
+        loop {
+            connection.stream.write_all(&pings)?;
+        }
+    });
+    assert_ne!(state, PeerState::Banned);
+}
+
+#[test]
+fn silence_in_mid_payload_is_disconnected_without_a_ban() {
+    let state = run_against("no input for", |connection, id, payload| {
+        let mut output = Vec::new();
+        connection.codec.encode_payload_prefix(id, PayloadKind::Bodies, &payload, &mut output);
+        connection.stream.write_all(&[&output, &payload[..1000]].concat())?;
+        io::copy(&mut connection.stream, &mut io::sink()).map(drop)
+    });
+    assert_ne!(state, PeerState::Banned);
+}
+
+#[test]
+fn missing_handshake_times_out() {
+    let (chain, directory) = (TestChain::generate(1, |_| 0), create_directory());
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let node = chain.start_node(directory.path(), &[address]);
+    assert_ne!(wait_for_error(&node, address, "no handshake").state, PeerState::Banned);
+}
+
+#[test]
+fn late_reply_to_a_cancelled_request_costs_nothing() {
+    let (chain, directory) = (TestChain::generate(20, |_| 300_000), create_directory());
+    let (requested, request_receiver) = crossbeam_channel::unbounded();
+    let (release, release_receiver) = crossbeam_channel::bounded::<()>(0);
+    let slow_address = start_mock_peer(&chain, move |connection, id, payload| {
+        let mut output = Vec::new();
+        connection.codec.encode_payload_prefix(id, PayloadKind::Bodies, &payload, &mut output);
+        connection.stream.write_all(&[&output, &payload[..1000]].concat())?;
+        requested.send(()).ok();
+        release_receiver.recv().ok();
+        connection.stream.write_all(&payload[1000..])
+    });
+    let node = chain.start_node(directory.path(), &[slow_address]);
+    request_receiver.recv().unwrap();
+    let addresses = [slow_address, start_honest_peer(&chain)].map(|address| address.to_string());
+    node.reload(addresses.into(), chain.anchor.clone()).unwrap();
+    let body_bytes = chain.wait_for_tip(&node).sync.counters.body_bytes;
+    // Only the connections' buffers stay reserved, although a payload is incomplete.
+    assert!(wait_until(|| node.get_status().buffered_bytes < 150 * 32 * 1024 + 100_000));
+    drop(release);
+    assert!(wait_until(|| node.get_status().sync.counters.body_bytes >= body_bytes + 299_000));
+    assert!(node.get_peers().iter().all(|peer| peer.state == PeerState::Connected));
+}

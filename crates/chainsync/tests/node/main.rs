@@ -1,0 +1,9 @@
+//! Tests of the library: real nodes and mock peers in one process, on loopback.
+
+mod execution;
+mod fixture;
+mod hostile;
+mod mock;
+mod serving;
+mod storage;
+mod sync;

@@ -1,0 +1,177 @@
+//! A blocking peer of the native protocol.
+
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use chainsync::wire::{
+    BlockReference, Claim, Codec, Decoded, Hello, Message, PayloadKind, Protocol,
+};
+use chainsync_core::{RequestId, serve};
+use chainsync_native::NativeProtocol;
+
+use crate::fixture::TestChain;
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Incoming {
+    Message(Message),
+    Payload(RequestId, Vec<u8>),
+}
+
+/// One end of a connection.
+pub(crate) struct MockConnection {
+    chain: Arc<TestChain>,
+    pub(crate) stream: TcpStream,
+    pub(crate) codec: Box<dyn Codec>,
+    input: Vec<u8>,
+}
+
+impl MockConnection {
+    fn start(chain: &Arc<TestChain>, mut stream: TcpStream, claim: Claim) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        stream.set_read_timeout(Some(Duration::from_secs(60)))?;
+        let hello = Hello { nonce: 1, is_outbound: false, unix_seconds: 0, claim };
+        let mut output = Vec::new();
+        let codec = NativeProtocol::new(&*chain.rules).create_codec(hello, &mut output);
+        stream.write_all(&output)?;
+        Ok(Self { chain: chain.clone(), stream, codec, input: Vec::new() })
+    }
+
+    /// Connects as a client that has no blocks.
+    pub(crate) fn connect(chain: &Arc<TestChain>, address: SocketAddr) -> Self {
+        Self::start(chain, TcpStream::connect(address).unwrap(), Claim::default()).unwrap()
+    }
+
+    pub(crate) fn send(&mut self, message: &Message) -> io::Result<()> {
+        let mut output = Vec::new();
+        self.codec.encode(message, &mut output);
+        self.stream.write_all(&output)
+    }
+
+    pub(crate) fn send_payload(
+        &mut self,
+        id: RequestId,
+        kind: PayloadKind,
+        payload: &[u8],
+    ) -> io::Result<()> {
+        let mut output = Vec::new();
+        self.codec.encode_payload_prefix(id, kind, payload, &mut output);
+        output.extend_from_slice(payload);
+        self.stream.write_all(&output)
+    }
+
+    /// Requests the `count` bodies that end at `height`, with `height` as the request id.
+    pub(crate) fn request_bodies(&mut self, height: u64, count: u32) -> io::Result<()> {
+        let last =
+            BlockReference { hash: self.chain.hashes[height as usize], height: Some(height) };
+        self.send(&Message::GetBodies { id: RequestId(height), last, count })
+    }
+
+    fn read_more(&mut self) -> io::Result<()> {
+        let mut buffer = [0; 65536];
+        let length = self.stream.read(&mut buffer)?;
+        self.input.extend_from_slice(&buffer[..length]);
+        if length == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
+    }
+
+    /// Returns the next request or reply.
+    pub(crate) fn receive(&mut self) -> io::Result<Incoming> {
+        loop {
+            let mut output = Vec::new();
+            let Some((length, decoded)) = self.codec.decode(&self.input, &mut output).unwrap()
+            else {
+                self.read_more()?;
+                continue;
+            };
+            self.input.drain(..length);
+            self.stream.write_all(&output)?;
+            match decoded {
+                Decoded::Message(Message::Claim(_) | Message::Have(_)) => {}
+                Decoded::Message(message) => return Ok(Incoming::Message(message)),
+                Decoded::Payload { id, length, .. } => {
+                    while self.input.len() < length {
+                        self.read_more()?;
+                    }
+                    return Ok(Incoming::Payload(
+                        id.unwrap(),
+                        self.input.drain(..length).collect(),
+                    ));
+                }
+                Decoded::Ready { .. } | Decoded::Skip { .. } => {}
+            }
+        }
+    }
+
+    /// Returns the next reply, and ignores the node's own requests.
+    pub(crate) fn receive_reply(&mut self) -> Incoming {
+        loop {
+            match self.receive().unwrap() {
+                Incoming::Message(Message::GetHeaders { .. } | Message::GetSkeleton { .. }) => {}
+                reply => return reply,
+            }
+        }
+    }
+
+    fn serve(&mut self, send_bodies: &SendBodies) -> io::Result<()> {
+        let chain = self.chain.clone();
+        let source = &chain.hashes[..];
+        loop {
+            let Incoming::Message(message) = self.receive()? else { continue };
+            match message {
+                Message::GetHeaders { id, locator, stop, max_count } => {
+                    let heights = serve::resolve_headers(source, &locator, stop, max_count);
+                    let headers = &chain.headers[heights.start as usize..heights.end as usize];
+                    self.send_payload(id, PayloadKind::Headers, &headers.concat())?;
+                }
+                Message::GetSkeleton { id, locator, stride } => {
+                    self.send(&serve::resolve_skeleton(source, id, &locator, stride))?;
+                }
+                Message::GetBodies { id, last, count } => {
+                    let heights = serve::resolve_bodies(source, last, count).unwrap();
+                    let bodies = &chain.bodies[*heights.start() as usize..=*heights.end() as usize];
+                    send_bodies(self, id, bodies.concat())?;
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+type SendBodies = dyn Fn(&mut MockConnection, RequestId, Vec<u8>) -> io::Result<()> + Send + Sync;
+
+/// Serves `chain` until the process ends. `send_bodies` gets the correct reply to each request.
+pub(crate) fn start_mock_peer(
+    chain: &Arc<TestChain>,
+    send_bodies: impl Fn(&mut MockConnection, RequestId, Vec<u8>) -> io::Result<()>
+    + Send
+    + Sync
+    + 'static,
+) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, chain) = (listener.local_addr().unwrap(), chain.clone());
+    let claim = Claim {
+        height: chain.tip_height(),
+        hash: chain.hashes.last().copied(),
+        work: Some(chain.anchor.min_chain_work),
+        first_body_height: 1,
+        last_body_height: None,
+    };
+    let send_bodies = Arc::new(send_bodies);
+    thread::spawn(move || {
+        for stream in listener.incoming() {
+            let (chain, send_bodies) = (chain.clone(), send_bodies.clone());
+            thread::spawn(move || {
+                MockConnection::start(&chain, stream?, claim)?.serve(&*send_bodies)
+            });
+        }
+    });
+    address
+}
+
+pub(crate) fn start_honest_peer(chain: &Arc<TestChain>) -> SocketAddr {
+    start_mock_peer(chain, |connection, id, payload| {
+        connection.send_payload(id, PayloadKind::Bodies, &payload)
+    })
+}

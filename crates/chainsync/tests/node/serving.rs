@@ -1,0 +1,82 @@
+//! A node as a server.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use chainsync::NodeHandle;
+use chainsync::wire::Message;
+use chainsync_core::RequestId;
+use tempfile::TempDir;
+
+use crate::fixture::{MAX_BODY_LENGTH, TestChain, create_directory, create_executor, wait_until};
+use crate::mock::{Incoming, MockConnection, start_honest_peer};
+
+fn start_server(chain: &Arc<TestChain>, upload_limit: Option<u64>) -> (NodeHandle, TempDir) {
+    let directory = create_directory();
+    let node = chain.describe_server(directory.path(), &[start_honest_peer(chain)]);
+    let node = node.upload_limit(upload_limit).start(create_executor(directory.path())).unwrap();
+    chain.wait_for_tip(&node);
+    (node, directory)
+}
+
+fn connect(chain: &Arc<TestChain>, node: &NodeHandle) -> MockConnection {
+    MockConnection::connect(chain, node.listen_address().unwrap())
+}
+
+#[test]
+fn replies_are_in_order_and_oversized_runs_are_not_found() {
+    let chain = TestChain::generate_mixed();
+    let (node, _directory) = start_server(&chain, None);
+    let mut client = connect(&chain, &node);
+    let requests = [(200, 1), (99, 99), (10, 1), (2500, 1), (130, 20), (100, 1)];
+    requests.iter().for_each(|(height, count)| client.request_bodies(*height, *count).unwrap());
+    client.request_bodies(300, 2).unwrap();
+    for (height, count) in requests {
+        let expected = chain.bodies[..=height as usize].rchunks(count as usize).next().unwrap();
+        assert!(client.receive_reply() == Incoming::Payload(RequestId(height), expected.concat()));
+    }
+    assert_eq!(client.receive_reply(), Incoming::Message(Message::NotFound(RequestId(300))));
+}
+
+#[test]
+fn upload_limit_holds_and_a_cancelled_request_is_answered_once() {
+    let chain = TestChain::generate(4, |_| MAX_BODY_LENGTH);
+    let (node, _directory) = start_server(&chain, Some(2_000_000));
+    let (mut client, started_at) = (connect(&chain, &node), Instant::now());
+    (1..=4).for_each(|height| client.request_bodies(height, 1).unwrap());
+    client.send(&Message::Cancel(RequestId(3))).unwrap();
+    let mut replies: Vec<_> = (1..=4).map(|_| client.receive_reply()).collect();
+    assert!(started_at.elapsed() >= Duration::from_millis(1400));
+    replies.retain(|reply| *reply != Incoming::Message(Message::NotFound(RequestId(3))));
+    let build_reply =
+        |height: usize| Incoming::Payload(RequestId(height as u64), chain.bodies[height].clone());
+    assert!(replies == [1, 2, 4].map(build_reply));
+}
+
+#[test]
+fn loaded_server_answers_busy() {
+    let chain = TestChain::generate(10, |_| MAX_BODY_LENGTH);
+    let (node, _directory) = start_server(&chain, Some(1_000_000));
+    let mut clients: Vec<_> = (0..8).map(|_| connect(&chain, &node)).collect();
+    for client in &mut clients {
+        (1..=10).for_each(|height| client.request_bodies(height, 1).unwrap());
+    }
+    assert!(wait_until(|| node.get_status().busy_replies >= 30));
+}
+
+#[test]
+fn clients_that_never_read_do_not_block_another_and_are_disconnected() {
+    let chain = TestChain::generate(30, |_| MAX_BODY_LENGTH);
+    let (node, _directory) = start_server(&chain, None);
+    let idle_bytes = 150 * 32 * 1024 + 100_000;
+    let mut clients: Vec<_> = (0..4).map(|_| connect(&chain, &node)).collect();
+    for client in &mut clients {
+        (1..=30).for_each(|height| client.request_bodies(height, 1).unwrap());
+    }
+    assert!(wait_until(|| node.get_status().buffered_bytes > idle_bytes + 4 * MAX_BODY_LENGTH));
+    let directory = create_directory();
+    let other = chain.start_node(directory.path(), &[node.listen_address().unwrap()]);
+    chain.wait_for_tip(&other);
+    assert!(node.get_status().buffered_bytes > idle_bytes, "the clients still hold memory");
+    assert!(wait_until(|| node.get_status().buffered_bytes < idle_bytes));
+}

@@ -1,0 +1,96 @@
+//! Corrupt data and disk faults.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use chainsync::ReadError;
+use chainsync::wire::{BlockReference, Message};
+use chainsync_core::RequestId;
+use chainsync_store::fs::memory::{Fault, MemoryFileSystem};
+use tempfile::TempDir;
+
+use crate::fixture::{
+    TestChain, create_directory, create_executor, get_stall_code, stop_node, wait_for_status,
+    wait_until,
+};
+use crate::mock::{Incoming, MockConnection, start_honest_peer};
+
+/// Flips a bit in each copy of `content` under `directory`. Returns the number of copies.
+fn corrupt_content(directory: &Path, content: &[u8]) -> usize {
+    let corrupt_entry = |path: &Path| {
+        if path.is_dir() {
+            return corrupt_content(path, content);
+        }
+        let mut bytes = fs::read(path).unwrap();
+        let offset = bytes.windows(content.len()).position(|window| window == content);
+        let Some(offset) = offset else { return 0 };
+        bytes[offset + content.len() / 2] ^= 1;
+        fs::write(path, bytes).unwrap();
+        1
+    };
+    fs::read_dir(directory).unwrap().map(|entry| corrupt_entry(&entry.unwrap().path())).sum()
+}
+
+/// Returns a synced directory in which the body at height 30 and the header at 60 are corrupt.
+fn create_corrupt_store() -> (Arc<TestChain>, TempDir) {
+    let (chain, directory) = (TestChain::generate(100, |_| 5000), create_directory());
+    let node = chain.start_node(directory.path(), &[start_honest_peer(&chain)]);
+    chain.wait_for_tip(&node);
+    stop_node(&node);
+    assert_eq!(corrupt_content(directory.path(), &chain.bodies[30]), 1);
+    assert_eq!(corrupt_content(directory.path(), &chain.headers[60]), 1);
+    (chain, directory)
+}
+
+#[test]
+fn corrupt_data_is_never_served_and_is_refetched() {
+    let (chain, directory) = create_corrupt_store();
+    let node = chain.start_node(directory.path(), &[]);
+    let mut client = MockConnection::connect(&chain, node.listen_address().unwrap());
+    for (height, count) in [(30, 1), (35, 10), (60, 1), (65, 10)] {
+        client.request_bodies(height, count).unwrap();
+        assert_eq!(client.receive_reply(), Incoming::Message(Message::NotFound(RequestId(height))));
+    }
+    let locator = vec![BlockReference { hash: chain.hashes[0], height: Some(0) }];
+    let id = RequestId(100);
+    client.send(&Message::GetHeaders { id, locator, stop: None, max_count: 100 }).unwrap();
+    assert!(client.receive_reply() == Incoming::Payload(id, chain.headers[1..60].concat()));
+    assert_eq!(node.read_body(30), Err(ReadError::Corrupt { height: 30 }));
+    assert_eq!(node.read_header(60), Err(ReadError::Corrupt { height: 60 }));
+    node.reload(vec![start_honest_peer(&chain).to_string()], chain.anchor.clone()).unwrap();
+    assert!(wait_until(|| node.read_body(30).is_ok_and(|body| body.bytes == chain.bodies[30])));
+    assert!(wait_until(|| node.read_header(60).is_ok_and(|it| it.bytes == chain.headers[60])));
+}
+
+#[test]
+fn corrupt_data_is_never_executed_and_is_refetched() {
+    let (chain, directory) = create_corrupt_store();
+    let (peers, executor_directory) = ([start_honest_peer(&chain)], create_directory());
+    let node = chain.describe_server(directory.path(), &peers);
+    let node = node.start(create_executor(executor_directory.path())).unwrap();
+    assert_eq!(chain.wait_for_tip(&node).sync.counters.repairs, 2);
+}
+
+#[test]
+fn disk_fault_stalls_and_resumes_unaided() {
+    for (fault, stall_code) in [(Fault::DiskFull, "disk_full"), (Fault::Halt, "disk_error")] {
+        let (chain, executor_directory) = (TestChain::generate_mixed(), create_directory());
+        let file_system = MemoryFileSystem::new(1, true);
+        let executor = create_executor(executor_directory.path());
+        let rate = executor.rate();
+        rate.set(Some(5_000_000));
+        let node = chain.describe_server(Path::new("/data"), &[start_honest_peer(&chain)]);
+        let node = node.file_system(Arc::new(file_system.clone())).start(executor).unwrap();
+        let before = wait_for_status(&node, |status| status.sync.committed.height > 100);
+        file_system.schedule_fault(0, fault);
+        let stalled = wait_for_status(&node, |status| get_stall_code(status) == Some(stall_code));
+        assert!(stalled.sync.committed.height >= before.sync.committed.height);
+        assert!(stalled.sync.committed.height < chain.tip_height());
+        rate.set(None);
+        file_system.clear_faults();
+        let status = chain.wait_for_tip(&node);
+        assert_eq!((status.sync.stall_reason, status.sync.counters.bans), (None, 0));
+        assert!(status.storage_faults >= 1);
+    }
+}
