@@ -1,1 +1,73 @@
-fn main() {}
+//! Single-thread cost of each step: `cargo bench -p chainsync-bitcoin`. The mainnet cases need
+//! `CHAINSYNC_BITCOIN_DATA` and `-- --include-ignored`.
+
+use chainsync_bitcoin::{
+    BitcoinChain, HEADER_LENGTH, Preset, build_regtest_header, compute_merkle_root,
+    make_block_valid,
+};
+use chainsync_core::{BlockHash, Chain};
+use divan::counter::BytesCount;
+use divan::{Bencher, black_box};
+
+const MAINNET_HEIGHTS: [u64; 2] = [481_815, 481_829];
+
+fn main() {
+    divan::main();
+}
+
+fn read_mainnet_block(height: u64) -> Vec<u8> {
+    let directory =
+        std::env::var("CHAINSYNC_BITCOIN_DATA").expect("CHAINSYNC_BITCOIN_DATA must be set");
+    std::fs::read(format!("{directory}/mainnet_block_{height}.bin")).unwrap()
+}
+
+fn measure_verification(bencher: Bencher<'_, '_>, height: u64, block: &[u8]) {
+    let chain = BitcoinChain::new(&Preset::BITCOIN);
+    let verify_block =
+        || chain.verify_body(height, &block[..HEADER_LENGTH], black_box(block)).unwrap();
+    bencher.counter(BytesCount::of_slice(block)).bench(verify_block);
+}
+
+#[divan::bench]
+fn verify_generated_block(bencher: Bencher<'_, '_>) {
+    let mut block = vec![0; 1_000_000];
+    make_block_valid(&mut block, 1);
+    let header =
+        build_regtest_header(&BlockHash::default(), &compute_merkle_root(&block).unwrap(), 0);
+    block[..HEADER_LENGTH].copy_from_slice(&header);
+    measure_verification(bencher, 1, &block);
+}
+
+#[divan::bench(args = MAINNET_HEIGHTS, ignore)]
+fn verify_mainnet_block(bencher: Bencher<'_, '_>, height: u64) {
+    measure_verification(bencher, height, &read_mainnet_block(height));
+}
+
+/// The alternative to hashing in place.
+#[divan::bench(args = MAINNET_HEIGHTS, ignore)]
+fn decode_and_verify_mainnet_block(bencher: Bencher<'_, '_>, height: u64) {
+    let bytes = read_mainnet_block(height);
+    bencher.counter(BytesCount::of_slice(&bytes)).bench(|| {
+        let block: bitcoin::Block = bitcoin::consensus::deserialize(&bytes).unwrap();
+        assert!(
+            block.check_merkle_root() && (height < 481_824 || block.check_witness_commitment())
+        );
+    });
+}
+
+#[divan::bench(args = MAINNET_HEIGHTS, ignore)]
+fn execute_mainnet_block(bencher: Bencher<'_, '_>, height: u64) {
+    let (chain, block) = (BitcoinChain::new(&Preset::BITCOIN), read_mainnet_block(height));
+    bencher
+        .counter(BytesCount::of_slice(&block))
+        .bench(|| chain.digest_body(black_box(&block)).unwrap());
+}
+
+/// Each header is new, so the scrypt cache never hits.
+#[divan::bench(args = ["bitcoin-regtest", "litecoin-regtest"])]
+fn hash_and_check_header(bencher: Bencher<'_, '_>, name: &str) {
+    let chain = BitcoinChain::new(Preset::find_by_name(name).unwrap());
+    bencher
+        .with_inputs(|| build_regtest_header(&BlockHash(rand::random()), &[0; 32], 0))
+        .bench_refs(|header| chain.check_header(header, &chain.hash_header(header)));
+}
