@@ -2,5 +2,6 @@
 
 pub mod behavior;
 pub mod chain;
+pub mod commands;
 pub mod peer;
 pub mod shaping;

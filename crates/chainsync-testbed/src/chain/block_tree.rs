@@ -1,19 +1,25 @@
 //! The honest chain of a run over time, and the hostile branches that fork from it.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
+use chainsync::units::ByteSize;
+use chainsync_bitcoin::Preset;
 use chainsync_core::wire::MAX_HEADER_COUNT;
 
 use super::branch::Branch;
-use super::description::{ChainPlan, DEFAULT_TIP_TIME, ProtocolKind};
+use super::description::{
+    BodySize, ChainDescription, ChainPlan, DEFAULT_TIP_TIME, Distribution, ProtocolKind,
+};
 use super::generator::{Backend, SegmentRecipe, compute_duration, extend_branch};
 use super::lengths::{BodyLengths, NEAR_EMPTY_LENGTH};
-use super::native;
 use super::random::derive_seed;
+use super::recording::read_recording;
 use super::rules::{HeaderFault, Rules};
 use super::segment::BodySeed;
+use super::{bitcoin, native};
 
 /// Separates the seeds of hostile branches from those of honest ones.
 const HOSTILE_SEED_INDEX: u64 = u64::MAX - 1;
@@ -24,7 +30,8 @@ const HOSTILE_SEED_INDEX: u64 = u64::MAX - 1;
 #[derive(Debug)]
 pub struct BlockTree {
     plan: ChainPlan,
-    backend: Backend,
+    /// `None` for a recorded chain, on which nothing can be mined.
+    backend: Option<Backend>,
     lengths: BodyLengths,
     honest_branches: Vec<Arc<Branch>>,
 }
@@ -36,12 +43,18 @@ impl BlockTree {
         description.validate()?;
         let rules = match description.protocol {
             ProtocolKind::Native => native::create_rules(description)?,
-            ProtocolKind::Bitcoin | ProtocolKind::Litecoin => bail!("protocol is not available"),
+            ProtocolKind::Bitcoin => {
+                bitcoin::create_rules(&Preset::BITCOIN_REGTEST, description.blocks)
+            }
+            ProtocolKind::Litecoin => {
+                bitcoin::create_rules(&Preset::LITECOIN_REGTEST, description.blocks)
+            }
         };
         let genesis = Arc::new(Branch::create_genesis(Arc::new(rules)));
         let (lengths, final_height) =
             (BodyLengths::new(description), description.compute_final_height());
-        let mut tree = Self { plan, backend, lengths, honest_branches: vec![genesis] };
+        let mut tree =
+            Self { plan, backend: Some(backend), lengths, honest_branches: vec![genesis] };
         let mut recipe = tree.create_recipe(derive_seed(tree.plan.seed, 0), 0, final_height);
         recipe.base_timestamp = tree.find_start_time(final_height, false, "chain.blocks")?;
         tree.honest_branches = vec![tree.build_branch(0, &recipe)?];
@@ -57,6 +70,25 @@ impl BlockTree {
             tree.honest_branches.push(branch);
         }
         Ok(tree)
+    }
+
+    /// Loads a recorded chain of the network `preset`. `headers_path` holds 80-byte headers from
+    /// genesis. `blocks_path` holds blocks in any order, each after the magic and its length.
+    pub fn open_recording(
+        preset: &'static Preset,
+        headers_path: &Path,
+        blocks_path: Option<&Path>,
+    ) -> anyhow::Result<Self> {
+        let branch = read_recording(preset, headers_path, blocks_path)?;
+        let body_size =
+            BodySize { distribution: Distribution::Fixed, mean: ByteSize(0), max: None };
+        let chain = ChainDescription::new(ProtocolKind::Bitcoin, branch.tip_height(), body_size);
+        Ok(Self {
+            lengths: BodyLengths::new(&chain),
+            plan: ChainPlan { seed: 0, chain, reorgs: Vec::new() },
+            backend: None,
+            honest_branches: vec![Arc::new(branch)],
+        })
     }
 
     /// The plan that the tree was built from.
@@ -124,7 +156,11 @@ impl BlockTree {
         reorg_count: usize,
         recipe: &SegmentRecipe,
     ) -> anyhow::Result<Arc<Branch>> {
-        extend_branch(&self.honest_branches[reorg_count], recipe, &self.backend).map(Arc::new)
+        let backend = self
+            .backend
+            .as_ref()
+            .context("a recorded chain allows no behavior that mines its own headers")?;
+        extend_branch(&self.honest_branches[reorg_count], recipe, backend).map(Arc::new)
     }
 
     /// Builds a valid branch of `count` blocks on top of `base_height`. If it is as long as the

@@ -34,7 +34,7 @@ impl Branch {
     pub(super) fn create_genesis(rules: Arc<Rules>) -> Self {
         let (chain, layout) = (&rules.chain, Layout::new(&rules, 1));
         let header = chain.genesis_header();
-        let work = chain.compute_work(chain.parse_header(header).difficulty).to::<u64>();
+        let work = chain.compute_work(chain.parse_header(header).difficulty).to::<u128>();
         let mut storage = vec![0; layout.compute_length()];
         storage[..header.len()].copy_from_slice(header);
         storage[layout.locate_entry(Column::TotalWork, 0)].copy_from_slice(&work.to_le_bytes());
@@ -100,7 +100,7 @@ impl Branch {
 
     /// Returns the work from genesis through `height`.
     pub fn get_total_work(&self, height: u64) -> Work {
-        Work::from(u64::from_le_bytes(self.read_entry(Column::TotalWork, height)))
+        Work::from(u128::from_le_bytes(self.read_entry(Column::TotalWork, height)))
     }
 
     /// Returns the length of the bodies from height 1 through `height`.
@@ -150,8 +150,8 @@ impl Branch {
         }
     }
 
-    /// Writes the part of the body at `height` that starts at `offset`. The part starts at a
-    /// multiple of [`super::BODY_ALIGNMENT`], and ends at one or with the body.
+    /// Writes the whole body at `height`, or its part at `offset`. See
+    /// [`Rules::body_part_length`].
     pub fn write_body(&self, height: u64, offset: usize, output: &mut [u8]) {
         let segment = self.find_segment(height);
         match &segment.bodies {

@@ -3,7 +3,6 @@
 use std::cell::RefCell;
 use std::ops::Range;
 
-use chainsync_core::{Ancestor, BlockHash};
 use chainsync_native::StateDigest;
 use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
@@ -13,7 +12,8 @@ use super::cache::Cache;
 use super::lengths::BodyLengths;
 use super::random::{derive_seed, fill_random};
 use super::rules::{BodyRecipe, BodySummary, HeaderDraft, HeaderFault, Rules};
-use super::segment::{BodySeed, BodySource, Column, Layout, Segment};
+use super::segment::{BodySeed, BodySource, Layout, Segment};
+use super::segment_writer::SegmentWriter;
 
 /// Changes whenever equal inputs give a different segment.
 const FORMAT_VERSION: u32 = 1;
@@ -87,15 +87,6 @@ fn create_progress_bar(count: u64) -> ProgressBar {
     ProgressBar::new(count).with_style(style)
 }
 
-/// The values that each block takes from its parent.
-struct Tip {
-    hash: BlockHash,
-    ancestors: Vec<Ancestor>,
-    total_body_bytes: u64,
-    total_work: u64,
-    state: StateDigest,
-}
-
 struct Generator<'a> {
     parent: &'a Branch,
     rules: &'a Rules,
@@ -157,88 +148,52 @@ impl Generator<'_> {
         })
     }
 
-    fn read_base(&self) -> Tip {
-        let (parent, height, chain) = (self.parent, self.recipe.base_height, &self.rules.chain);
-        let context = (height + 1).saturating_sub(chain.context_depth().max(1) as u64)..=height;
-        let parse_ancestor = |height| chain.parse_header(parent.get_header(height)).into();
-        Tip {
-            hash: parent.get_hash(height),
-            ancestors: context.map(parse_ancestor).collect(),
-            total_body_bytes: parent.get_total_body_bytes(height),
-            total_work: parent.get_total_work(height).to(),
-            state: StateDigest(parent.get_state_digest(height)),
-        }
-    }
-
     fn write_segment(&self, storage: &mut [u8], progress_bar: &ProgressBar) {
-        let (mut tip, count) = (self.read_base(), self.layout.count);
-        for start in (0..count).step_by(BATCH_LENGTH) {
-            let indexes = start..count.min(start + BATCH_LENGTH);
-            let batch = self.summarize_batch(indexes.clone());
-            for (index, (body, summary)) in indexes.clone().zip(&batch) {
-                self.write_block(storage, &mut tip, index, body, summary);
+        let mut writer =
+            SegmentWriter::new(self.parent, self.recipe.base_height, self.layout, storage);
+        for start in (0..self.layout.count).step_by(BATCH_LENGTH) {
+            let indexes = start..self.layout.count.min(start + BATCH_LENGTH);
+            for (body, summary) in self.summarize_batch(indexes.clone()) {
+                self.mine_block(&mut writer, body, summary);
             }
-            let context_depth = self.rules.chain.context_depth().max(1);
-            tip.ancestors.drain(..tip.ancestors.len().saturating_sub(context_depth));
-            self.write_checksums(storage, indexes);
-            progress_bar.inc(batch.len() as u64);
+            self.write_checksums(&mut writer, indexes.clone());
+            progress_bar.inc(indexes.len() as u64);
         }
         progress_bar.finish_and_clear();
     }
 
-    fn write_block(
-        &self,
-        storage: &mut [u8],
-        tip: &mut Tip,
-        index: usize,
-        body: &BodyRecipe,
-        summary: &BodySummary,
-    ) {
-        let (chain, recipe) = (&self.rules.chain, self.recipe);
-        let duration = compute_duration(self.rules, index as u64 + 1, recipe.is_slow);
-        let mut draft = HeaderDraft {
-            body: *body,
-            root: summary.root,
-            parent: tip.hash,
-            ancestors: &tip.ancestors,
-            timestamp: recipe.base_timestamp + duration,
-            fault: recipe.fault.filter(|_| index == 0),
-        };
-        match draft.fault {
-            Some(HeaderFault::Link) => {
-                fill_random(derive_seed(body.seed, 2), 0, &mut draft.parent.0)
+    fn mine_block(&self, writer: &mut SegmentWriter<'_>, body: BodyRecipe, summary: BodySummary) {
+        let (recipe, block_count) = (self.recipe, body.height - self.recipe.base_height);
+        let duration = compute_duration(self.rules, block_count, recipe.is_slow);
+        writer.append_block(body.length, summary.digest, |parent, ancestors, header| {
+            let mut draft = HeaderDraft {
+                body,
+                root: summary.root,
+                parent,
+                ancestors,
+                timestamp: recipe.base_timestamp + duration,
+                fault: recipe.fault.filter(|_| block_count == 1),
+            };
+            match draft.fault {
+                Some(HeaderFault::Link) => {
+                    fill_random(derive_seed(body.seed, 2), 0, &mut draft.parent.0)
+                }
+                Some(HeaderFault::Timestamp) => draft.timestamp = 0,
+                _ => {}
             }
-            Some(HeaderFault::Timestamp) => draft.timestamp = 0,
-            _ => {}
-        }
-        let entry = &mut storage[self.layout.locate_entry(Column::Header, index)];
-        let header = &mut entry[..chain.header_length()];
-        tip.hash = self.rules.builder.mine_header(&draft, header);
-        let fields = chain.parse_header(header);
-        tip.ancestors.push(fields.into());
-        tip.total_body_bytes += body.length as u64;
-        tip.total_work += chain.compute_work(fields.difficulty).to::<u64>();
-        tip.state = tip.state.fold_block(&tip.hash, summary.digest);
-        self.layout.write_hash(storage, index, &tip.hash);
-        let mut write_entry = |column, entry: &[u8]| {
-            storage[self.layout.locate_entry(column, index)].copy_from_slice(entry);
-        };
-        write_entry(Column::TotalBodyBytes, &tip.total_body_bytes.to_le_bytes());
-        write_entry(Column::TotalWork, &tip.total_work.to_le_bytes());
-        write_entry(Column::StateDigest, &tip.state.0);
+            self.rules.builder.mine_header(&draft, header)
+        });
     }
 
     /// A checksum covers the header, so it needs a second pass over the bodies after mining.
-    fn write_checksums(&self, storage: &mut [u8], indexes: Range<usize>) {
+    fn write_checksums(&self, writer: &mut SegmentWriter<'_>, indexes: Range<usize>) {
         let function = self.rules.builder.get_checksum_function();
         let Some(compute_checksum) = function.filter(|_| self.has_bodies) else { return };
         let checksums = map_with_buffer(indexes.clone(), |index, buffer| {
-            let entry = &storage[self.layout.locate_entry(Column::Header, index)];
-            let header = &entry[..self.rules.chain.header_length()];
-            compute_checksum(self.derive_body(&self.create_body_recipe(index), header, buffer))
+            let recipe = self.create_body_recipe(index);
+            compute_checksum(self.derive_body(&recipe, writer.get_header(index), buffer))
         });
-        let range = self.layout.locate_entries(Column::Checksum, indexes);
-        storage[range].copy_from_slice(checksums.as_flattened());
+        writer.write_checksums(indexes.start, &checksums);
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Only headers and a few values per block are stored. Bodies are derived from the seed on demand.
 
+mod bitcoin;
 mod block_tree;
 mod branch;
 mod cache;
@@ -10,8 +11,10 @@ mod generator;
 mod lengths;
 mod native;
 pub(crate) mod random;
+mod recording;
 mod rules;
 mod segment;
+mod segment_writer;
 
 pub use block_tree::BlockTree;
 pub use branch::Branch;
@@ -22,4 +25,4 @@ pub use description::{
     ProtocolKind, Reorg,
 };
 pub use generator::Backend;
-pub use rules::{BODY_ALIGNMENT, ChainSelector, HeaderFault, Rules};
+pub use rules::{ChainSelector, HeaderFault, Rules};

@@ -14,12 +14,12 @@ use memmap2::MmapMut;
 use super::description::{ChainDescription, DEFAULT_TIP_TIME};
 use super::random::fill_random;
 use super::rules::{
-    BlockBuilder, BodyFrame, BodyRecipe, BodySummary, ChainSelector, HeaderDraft, HeaderFault,
-    Rules,
+    BlockBuilder, BodyFrame, BodyRecipe, BodySummary, ChainSelector, ChecksumFunction, HeaderDraft,
+    HeaderFault, MAX_BLOCK_SPACING, Rules,
 };
 
-/// Longest spacing of timestamps. With it, a chain one block behind the tip is measurably older.
-const MAX_BLOCK_SPACING: u64 = 600;
+/// Fits in a core's cache between its derivation and its copy into the socket.
+const BODY_PART_LENGTH: usize = 1024 * TRANSACTION_LENGTH;
 /// The time from genesis to the tip fits a chain this many times as long as the honest one.
 const LOW_WORK_LENGTH_FACTOR: u64 = 8;
 
@@ -40,6 +40,7 @@ pub(super) fn create_rules(description: &ChainDescription) -> anyhow::Result<Rul
         protocol: Arc::new(NativeProtocol::new(&chain)),
         chain: Arc::new(chain.clone()),
         selector,
+        body_part_length: BODY_PART_LENGTH,
         block_spacing,
         builder: Box::new(NativeBuilder { chain, placeholder }),
     })
@@ -96,7 +97,7 @@ impl BlockBuilder for NativeBuilder {
         hash
     }
 
-    fn get_checksum_function(&self) -> Option<fn(&[u8]) -> [u8; 4]> {
+    fn get_checksum_function(&self) -> Option<ChecksumFunction> {
         None
     }
 

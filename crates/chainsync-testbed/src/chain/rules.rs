@@ -7,8 +7,11 @@ use chainsync_core::wire::{Codec, Protocol};
 use chainsync_core::{Ancestor, BlockHash, Chain, RequestId};
 use serde::{Deserialize, Serialize};
 
-/// A part of a body starts at a multiple of this.
-pub const BODY_ALIGNMENT: usize = 256;
+/// Computes the checksum in the frame of a body.
+pub(super) type ChecksumFunction = fn(&[u8]) -> [u8; 4];
+
+/// Longest spacing of timestamps. With it, a chain one block behind the tip is measurably older.
+pub(super) const MAX_BLOCK_SPACING: u64 = 600;
 
 /// The rule that an invalid header breaks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,8 +62,7 @@ pub(super) trait BlockBuilder: Debug + Send + Sync {
     /// Least length of a valid body, or of one that fails execution.
     fn get_min_body_length(&self, fails_execution: bool) -> usize;
 
-    /// Writes the part of a body at `offset`. The part starts at a multiple of
-    /// [`BODY_ALIGNMENT`], and ends at one or with the body.
+    /// Writes a whole body, or its part at `offset`. See [`Rules::body_part_length`].
     fn write_body(&self, recipe: &BodyRecipe, header: &[u8], offset: usize, output: &mut [u8]);
 
     /// Summarizes a body, ignoring any header in it.
@@ -70,7 +72,7 @@ pub(super) trait BlockBuilder: Debug + Send + Sync {
     fn mine_header(&self, draft: &HeaderDraft<'_>, header: &mut [u8]) -> BlockHash;
 
     /// Returns the function that computes a body's frame checksum, if the protocol has one.
-    fn get_checksum_function(&self) -> Option<fn(&[u8]) -> [u8; 4]>;
+    fn get_checksum_function(&self) -> Option<ChecksumFunction>;
 
     /// Encodes the bytes that precede a body, without reading it. The length is at most
     /// [`BlockBuilder::get_oversized_length`].
@@ -97,6 +99,8 @@ pub struct Rules {
     pub protocol: Arc<dyn Protocol>,
     /// How a node's config selects the chain.
     pub selector: ChainSelector,
+    /// A body can be derived in parts of this length, of which the last may be shorter.
+    pub body_part_length: usize,
     /// Seconds between honest timestamps.
     pub(super) block_spacing: u64,
     pub(super) builder: Box<dyn BlockBuilder>,

@@ -38,7 +38,7 @@ impl Layout {
         let capabilities = rules.protocol.capabilities();
         // A protocol with skeletons sends heights in its requests, so it needs no table.
         let slot_count = if capabilities.skeletons { 0 } else { (2 * count).next_power_of_two() };
-        Self { count, widths: [capabilities.header_stride, 32, 8, 8, 32, 4], slot_count }
+        Self { count, widths: [capabilities.header_stride, 32, 8, 16, 32, 4], slot_count }
     }
 
     /// Returns the byte range of the entries `indexes` of `column`.

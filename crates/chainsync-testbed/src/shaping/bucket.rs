@@ -11,13 +11,16 @@ use std::time::Duration;
 
 /// Link time per charge. Longer quanta save wake-ups but lengthen the round-robin cycle.
 const QUANTUM_TIME: Duration = Duration::from_micros(500);
+/// A slow link sends packets of this length, unless one would take longer than
+/// [`MAX_QUANTUM_TIME`].
 const MIN_QUANTUM: usize = 1024;
+const MAX_QUANTUM_TIME: Duration = Duration::from_millis(20);
 const MAX_QUANTUM: usize = 512 * 1024;
 /// Most link time that a backlogged connection recovers after a late timer or a preemption. Also
 /// the bound on any burst.
 const MAX_LAG: Duration = Duration::from_millis(40);
 /// How often a connection rechecks a link that passes nothing.
-pub const BLOCKED_POLL_INTERVAL: Duration = Duration::from_millis(10);
+pub(super) const BLOCKED_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 const UNLIMITED: u64 = u64::MAX;
 
@@ -62,7 +65,9 @@ impl Bucket {
 
     fn compute_quantum(&self) -> usize {
         self.get_rate().map_or(MAX_QUANTUM, |rate| {
-            ((rate as f64 * QUANTUM_TIME.as_secs_f64()) as usize).clamp(MIN_QUANTUM, MAX_QUANTUM)
+            let compute_length = |time: Duration| (rate as f64 * time.as_secs_f64()) as usize;
+            let min_quantum = compute_length(MAX_QUANTUM_TIME).clamp(1, MIN_QUANTUM);
+            compute_length(QUANTUM_TIME).clamp(min_quantum, MAX_QUANTUM)
         })
     }
 

@@ -1,7 +1,11 @@
 //! Link shaping in user space, shared between processes.
 
 mod bucket;
+mod delay_line;
 mod endpoint;
+mod flow;
 
-pub use bucket::{Allowance, BLOCKED_POLL_INTERVAL, Bucket, Meter};
+pub use bucket::{Allowance, Bucket, Meter};
+pub(crate) use delay_line::DelayLine;
 pub use endpoint::{Endpoint, PeerCounters, read_clock};
+pub use flow::Flow;

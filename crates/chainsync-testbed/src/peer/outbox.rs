@@ -1,0 +1,120 @@
+//! Turns one [`Output`] at a time into bytes.
+
+use std::io::IoSlice;
+use std::ops::Range;
+
+use chainsync_core::wire::{Codec, PayloadKind};
+
+use crate::behavior::{Content, Output, Payload};
+use crate::chain::Rules;
+use crate::chain::random::fill_random;
+
+/// The frame that a connection is sending: a prefix, then a payload. A large body is derived one
+/// part at a time, so that memory per connection does not depend on body length.
+#[derive(Debug, Default)]
+pub(super) struct Outbox {
+    prefix: Vec<u8>,
+    sent_prefix_length: usize,
+    /// Keeps its length between frames, which saves zeroing it.
+    part: Vec<u8>,
+    unsent_part: Range<usize>,
+    /// The offsets in the body that are not derived yet.
+    underived: Range<usize>,
+    payload: Option<Payload>,
+    garbage_count: u64,
+}
+
+impl Outbox {
+    pub(super) fn is_empty(&self) -> bool {
+        self.sent_prefix_length == self.prefix.len() && self.unsent_part.is_empty()
+    }
+
+    /// The payload of the latest frame.
+    pub(super) fn payload(&self) -> Option<&Payload> {
+        self.payload.as_ref()
+    }
+
+    /// Starts a frame of encoded bytes, which it takes from `bytes`. The outbox must be empty.
+    pub(super) fn load_bytes(&mut self, bytes: &mut Vec<u8>) {
+        self.clear_frame();
+        self.prefix.append(bytes);
+    }
+
+    /// Starts the frame of `output`. The outbox must be empty.
+    pub(super) fn load_output(&mut self, output: Output, rules: &Rules, codec: &mut dyn Codec) {
+        self.clear_frame();
+        match output {
+            Output::Message(message) => codec.encode(&message, &mut self.prefix),
+            Output::Payload(payload) => self.load_payload(payload, codec),
+            Output::Pings(count) => (0..count).for_each(|_| codec.encode_ping(&mut self.prefix)),
+            Output::OversizedFrame => rules.encode_oversized_prefix(codec, &mut self.prefix),
+            Output::Garbage(length) => {
+                self.garbage_count += 1;
+                self.prefix.resize(length, 0);
+                fill_random(self.garbage_count, 0, &mut self.prefix);
+            }
+        }
+    }
+
+    fn clear_frame(&mut self) {
+        self.prefix.clear();
+        self.sent_prefix_length = 0;
+        self.payload = None;
+    }
+
+    fn load_payload(&mut self, payload: Payload, codec: &mut dyn Codec) {
+        let length = payload.compute_length();
+        match &payload.content {
+            Content::Bodies(heights)
+                if heights.start() == heights.end()
+                    && payload.corrupt_height.is_none()
+                    && payload.truncated_length.is_none() =>
+            {
+                let height = *heights.start();
+                payload.branch.encode_body_prefix(codec, payload.id, height, &mut self.prefix);
+                self.underived = 0..length;
+            }
+            _ => {
+                self.part.clear();
+                payload.append_bytes(&mut self.part);
+                let (id, kind) = (payload.id, payload.kind());
+                codec.encode_payload_prefix(id, kind, &self.part, &mut self.prefix);
+                self.unsent_part = 0..payload.truncated_length.unwrap_or(length);
+            }
+        }
+        self.payload = Some(payload);
+        self.derive_next_part();
+    }
+
+    fn derive_next_part(&mut self) {
+        if let Some(Payload { branch, content: Content::Bodies(heights), .. }) = &self.payload
+            && self.unsent_part.is_empty()
+        {
+            let length = self.underived.len().min(branch.rules().body_part_length);
+            self.part.resize(self.part.len().max(length), 0);
+            branch.write_body(*heights.start(), self.underived.start, &mut self.part[..length]);
+            self.underived.start += length;
+            self.unsent_part = 0..length;
+        }
+    }
+
+    /// Returns the next bytes to send, at most `max_length` of them.
+    pub(super) fn get_slices(&self, max_length: usize) -> [IoSlice<'_>; 2] {
+        let prefix = &self.prefix[self.sent_prefix_length..];
+        let prefix = &prefix[..prefix.len().min(max_length)];
+        let part = self.part.get(self.unsent_part.clone()).unwrap_or_default();
+        [IoSlice::new(prefix), IoSlice::new(&part[..part.len().min(max_length - prefix.len())])]
+    }
+
+    /// Removes `length` sent bytes, and returns how many of them were body bytes.
+    pub(super) fn consume_bytes(&mut self, length: usize) -> usize {
+        let prefix_length = length.min(self.prefix.len() - self.sent_prefix_length);
+        self.sent_prefix_length += prefix_length;
+        self.unsent_part.start += length - prefix_length;
+        self.derive_next_part();
+        match self.payload.as_ref().map(Payload::kind) {
+            Some(PayloadKind::Bodies) => length - prefix_length,
+            _ => 0,
+        }
+    }
+}

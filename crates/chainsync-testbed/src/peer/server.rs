@@ -1,0 +1,179 @@
+//! The listeners and dialers of one scripted peer.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use tokio::net::TcpSocket;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use super::connection::{Link, serve_connection};
+use super::spec::PeerSpec;
+use super::system::{
+    CONTROL_POLL_INTERVAL, accept_connection, bind_socket, bind_source, build_runtime,
+    open_endpoint, run_while_parent_lives, start_listening,
+};
+use crate::behavior::{Behavior, ScriptedPeer};
+use crate::chain::{Backend, BlockTree, Cache};
+use crate::shaping::{Endpoint, read_clock};
+
+/// Concurrent connections that a `flood` peer opens to each node.
+const FLOOD_DIALER_COUNT: usize = 6;
+const FLOOD_REDIAL_DELAY: Duration = Duration::from_millis(250);
+
+/// One address of a peer, and the node behind it.
+#[derive(Clone, Debug)]
+pub struct Listener {
+    /// Address to listen on. Port 0 selects a free one.
+    pub address: SocketAddr,
+    /// The downlink and the partition flag of whoever connects.
+    pub node_endpoint: Endpoint,
+    /// The address that a `flood` peer dials.
+    pub node_address: Option<SocketAddr>,
+}
+
+/// A scripted peer on real sockets.
+#[derive(Debug)]
+pub struct PeerServer {
+    peer: Arc<ScriptedPeer>,
+    endpoint: Endpoint,
+    latency: Duration,
+    listeners: Vec<(Listener, TcpSocket)>,
+}
+
+impl PeerServer {
+    /// Binds `listeners`. `endpoint` needs one counter set for each; its uplink is the peer's
+    /// bandwidth. `latency` is the round-trip time.
+    pub fn bind(
+        peer: Arc<ScriptedPeer>,
+        endpoint: Endpoint,
+        latency: Duration,
+        listeners: Vec<Listener>,
+    ) -> anyhow::Result<Self> {
+        let (expected, actual) = (listeners.len(), endpoint.counters().len());
+        ensure!(actual >= expected, "the endpoint has {actual} counter sets, expected {expected}");
+        let bind_listener = |mut listener: Listener| {
+            let address = listener.address;
+            let socket = bind_socket(address).with_context(|| format!("cannot bind {address}"))?;
+            listener.address = socket.local_addr()?;
+            Ok((listener, socket))
+        };
+        let listeners = listeners.into_iter().map(bind_listener).collect::<anyhow::Result<_>>()?;
+        Ok(Self { peer, endpoint, latency, listeners })
+    }
+
+    /// Loads the chain of `spec` and binds its listeners.
+    pub fn from_spec(spec: &PeerSpec) -> anyhow::Result<Self> {
+        let backend = Backend::Cache(Cache::new(&spec.cache_directory));
+        let tree = Arc::new(BlockTree::open(spec.plan.clone(), backend)?);
+        let mut listeners = Vec::new();
+        for listener in &spec.listeners {
+            let node_endpoint = match &listener.node_endpoint {
+                Some(path) => open_endpoint(path)?,
+                None => Endpoint::create_private(0)?,
+            };
+            let (address, node_address) = (listener.address, listener.node_address);
+            listeners.push(Listener { address, node_endpoint, node_address });
+        }
+        let peer = ScriptedPeer::new(&tree, spec.script)?;
+        Self::bind(peer, open_endpoint(&spec.endpoint)?, spec.latency.0, listeners)
+    }
+
+    /// Returns the bound address of each listener.
+    pub fn get_addresses(&self) -> Vec<SocketAddr> {
+        self.listeners.iter().map(|(listener, _)| listener.address).collect()
+    }
+
+    /// Serves on `thread_count` threads until `parent_process_id` is no longer the parent.
+    pub fn run(self, thread_count: usize, parent_process_id: Option<u32>) -> anyhow::Result<()> {
+        build_runtime(thread_count)?
+            .block_on(run_while_parent_lives(parent_process_id, self.serve()))
+    }
+
+    /// Serves until the future is dropped, and marks the endpoint ready. Before `start_at`,
+    /// connections are refused.
+    pub async fn serve(self) -> anyhow::Result<()> {
+        let Self { peer, endpoint, latency, listeners } = self;
+        for counters in endpoint.counters() {
+            counters.open_connection_count.store(0, Relaxed);
+        }
+        if let Some(start_at) = peer.script().start_at {
+            endpoint.mark_ready();
+            wait_until_elapsed(&endpoint, start_at.0).await;
+        }
+        peer.set_reorg_count(endpoint.get_reorg_count());
+        let (run_state, mut tasks) = (watch::Sender::new((false, 0)), JoinSet::new());
+        for (listener_index, (listener, socket)) in listeners.into_iter().enumerate() {
+            let Listener { address, node_endpoint, node_address } = listener;
+            let link = Arc::new(Link {
+                peer: Arc::clone(&peer),
+                endpoint: endpoint.clone(),
+                node_endpoint,
+                listener_index,
+                latency,
+                run_state: run_state.subscribe(),
+            });
+            let listener =
+                start_listening(socket).with_context(|| format!("cannot listen on {address}"))?;
+            tasks.spawn(accept_connections(Arc::clone(&link), listener));
+            if let (Behavior::Flood {}, Some(target)) = (peer.script().behavior, node_address) {
+                for _ in 0..FLOOD_DIALER_COUNT {
+                    tasks.spawn(dial_repeatedly(Arc::clone(&link), address, target));
+                }
+            }
+        }
+        endpoint.mark_ready();
+        loop {
+            let state =
+                (!endpoint.compute_elapsed(read_clock()).is_zero(), endpoint.get_reorg_count());
+            peer.set_reorg_count(state.1);
+            run_state.send_if_modified(|old_state| std::mem::replace(old_state, state) != state);
+            tokio::time::sleep(CONTROL_POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// Waits until the run has started and lasted for `duration`.
+async fn wait_until_elapsed(endpoint: &Endpoint, duration: Duration) {
+    loop {
+        match endpoint.compute_elapsed(read_clock()) {
+            Duration::ZERO => tokio::time::sleep(CONTROL_POLL_INTERVAL).await,
+            elapsed => return tokio::time::sleep(duration.saturating_sub(elapsed)).await,
+        }
+    }
+}
+
+async fn accept_connections(link: Arc<Link>, listener: tokio::net::TcpListener) {
+    let mut connections = JoinSet::new();
+    loop {
+        let stream = accept_connection(&listener).await;
+        while connections.try_join_next().is_some() {}
+        let link = Arc::clone(&link);
+        connections.spawn(async move {
+            let counters = &link.endpoint.counters()[link.listener_index];
+            counters.accept_count.fetch_add(1, Relaxed);
+            counters.open_connection_count.fetch_add(1, Relaxed);
+            counters.last_accept_nanoseconds.store(read_clock().as_nanos() as u64, Relaxed);
+            serve_connection(&link, stream, false).await;
+            counters.open_connection_count.fetch_sub(1, Relaxed);
+        });
+    }
+}
+
+async fn dial_repeatedly(link: Arc<Link>, source: SocketAddr, target: SocketAddr) {
+    let honest_until = link.peer.script().honest_until.unwrap_or_default();
+    wait_until_elapsed(&link.endpoint, honest_until.0).await;
+    loop {
+        if !link.endpoint.is_partitioned()
+            && !link.node_endpoint.is_partitioned()
+            && let Ok(socket) = bind_source(source.ip())
+            && let Ok(stream) = socket.connect(target).await
+        {
+            serve_connection(&link, stream, true).await;
+        }
+        tokio::time::sleep(FLOOD_REDIAL_DELAY).await;
+    }
+}

@@ -1,0 +1,58 @@
+//! One direction of one connection, across the sender's uplink and the receiver's downlink.
+
+use std::time::Duration;
+
+use super::bucket::{Allowance, BLOCKED_POLL_INTERVAL, Meter};
+use super::endpoint::{Endpoint, read_clock};
+
+/// Paces the bytes from one endpoint to another. Times are [`read_clock`] values.
+#[derive(Debug)]
+pub struct Flow {
+    sender: Endpoint,
+    receiver: Endpoint,
+    uplink_meter: Meter,
+    downlink_meter: Meter,
+}
+
+impl Flow {
+    /// Creates a flow that was idle until `now`.
+    pub fn new(sender: Endpoint, receiver: Endpoint, now: Duration) -> Self {
+        let mut meter = Meter::default();
+        meter.mark_idle_until(now);
+        Self { sender, receiver, uplink_meter: meter, downlink_meter: meter }
+    }
+
+    /// Waits while either endpoint is partitioned.
+    pub async fn wait_until_reachable(&mut self) {
+        while self.sender.is_partitioned() || self.receiver.is_partitioned() {
+            tokio::time::sleep(BLOCKED_POLL_INTERVAL).await;
+            self.mark_idle_until(read_clock());
+        }
+    }
+
+    /// See [`Meter::mark_idle_until`].
+    pub fn mark_idle_until(&mut self, now: Duration) {
+        self.uplink_meter.mark_idle_until(now);
+        self.downlink_meter.mark_idle_until(now);
+    }
+
+    /// Returns what both links allow at `now`.
+    pub fn get_allowance(&self, now: Duration) -> Allowance {
+        let uplink = self.uplink_meter.get_allowance(self.sender.uplink(), now);
+        uplink.intersect(self.downlink_meter.get_allowance(self.receiver.downlink(), now))
+    }
+
+    /// Records `length` sent bytes on both links.
+    pub fn record_sent(&mut self, length: usize, now: Duration) {
+        self.uplink_meter.record_sent(self.sender.uplink(), length, now);
+        self.downlink_meter.record_sent(self.receiver.downlink(), length, now);
+    }
+}
+
+impl Drop for Flow {
+    fn drop(&mut self) {
+        let now = read_clock();
+        self.uplink_meter.flush(self.sender.uplink(), now);
+        self.downlink_meter.flush(self.receiver.downlink(), now);
+    }
+}
