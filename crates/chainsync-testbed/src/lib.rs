@@ -3,5 +3,9 @@
 pub mod behavior;
 pub mod chain;
 pub mod commands;
+pub mod check;
 pub mod peer;
+pub mod report;
+pub mod run;
+pub mod scenario;
 pub mod shaping;

@@ -1,0 +1,100 @@
+//! A scenario's own expectations, beyond the promises.
+
+use chainsync::units::TimeSpan;
+use serde::Deserialize;
+
+use super::Report;
+
+/// The `[assertions]` table. `docs/testbed.md` defines each key.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+#[allow(missing_docs, reason = "docs/testbed.md is the reference for the scenario's keys")]
+pub struct Assertions {
+    pub min_efficiency: Option<f64>,
+    pub min_blocks_per_second: Option<f64>,
+    pub min_last_tenth_ratio: Option<f64>,
+    pub min_hostile_peers_banned: Option<f64>,
+    pub min_repairs: Option<f64>,
+    pub min_event_count: Option<f64>,
+    pub max_commit_gap: Option<TimeSpan>,
+    pub max_first_commit: Option<TimeSpan>,
+    pub max_recovery: Option<TimeSpan>,
+    pub max_late_peer_delay: Option<TimeSpan>,
+    pub max_stall_delay: Option<TimeSpan>,
+    pub max_stalled_cpu_cores: Option<f64>,
+    pub max_cpu_seconds_per_gb: Option<f64>,
+    pub max_redundant_ratio: Option<f64>,
+    pub max_source_egress_ratio: Option<f64>,
+    pub max_p95_finish_ratio: Option<f64>,
+    pub max_finish_ratio: Option<f64>,
+    pub stall_codes: Option<Vec<String>>,
+}
+
+impl Assertions {
+    /// Describes each assertion that `report` fails. A figure that was not measured, such as the
+    /// delay of a stall that never happened, fails its assertion.
+    pub(super) fn list_failures(&self, report: &Report) -> Vec<String> {
+        let figures = &report.worst;
+        let stall = figures.longest_stall.as_ref();
+        let seconds = |span: Option<TimeSpan>| span.map(|span| span.0.as_secs_f64());
+        let mut events: Vec<usize> = report.steps.iter().map(|step| step.event_index).collect();
+        events.sort_unstable();
+        events.dedup();
+        let recovery = (figures.restart_count > 0).then_some(figures.max_recovery_seconds);
+        let finish = &report.finish_seconds;
+        let limit = figures.limit_seconds;
+
+        let bounds = [
+            ("min_efficiency", self.min_efficiency, Some(figures.efficiency)),
+            ("min_blocks_per_second", self.min_blocks_per_second, Some(figures.blocks_per_second)),
+            ("min_last_tenth_ratio", self.min_last_tenth_ratio, figures.last_tenth_ratio),
+            (
+                "min_hostile_peers_banned",
+                self.min_hostile_peers_banned,
+                Some(figures.hostile_peers_banned as f64),
+            ),
+            ("min_repairs", self.min_repairs, Some(figures.repair_count as f64)),
+            ("min_event_count", self.min_event_count, Some(events.len() as f64)),
+            ("max_commit_gap", seconds(self.max_commit_gap), Some(figures.max_commit_gap_seconds)),
+            ("max_first_commit", seconds(self.max_first_commit), figures.first_commit_seconds),
+            ("max_recovery", seconds(self.max_recovery), recovery),
+            (
+                "max_late_peer_delay",
+                seconds(self.max_late_peer_delay),
+                report.late_peer_delay_seconds,
+            ),
+            ("max_stall_delay", seconds(self.max_stall_delay), stall.map(|it| it.delay_seconds)),
+            ("max_stalled_cpu_cores", self.max_stalled_cpu_cores, stall.map(|it| it.cpu_cores)),
+            ("max_cpu_seconds_per_gb", self.max_cpu_seconds_per_gb, figures.cpu_seconds_per_gb),
+            ("max_redundant_ratio", self.max_redundant_ratio, Some(figures.redundant_ratio)),
+            (
+                "max_source_egress_ratio",
+                self.max_source_egress_ratio,
+                Some(figures.source_egress_ratio),
+            ),
+            ("max_p95_finish_ratio", self.max_p95_finish_ratio, Some(finish.p95 / limit)),
+            ("max_finish_ratio", self.max_finish_ratio, Some(finish.max / limit)),
+        ];
+        let mut failures: Vec<String> = bounds
+            .into_iter()
+            .filter_map(|(key, bound, actual)| check_bound(key, bound?, actual))
+            .collect();
+
+        let code = stall.and_then(|stall| stall.code.as_ref());
+        if let Some(codes) = &self.stall_codes
+            && !code.is_some_and(|code| codes.contains(code))
+        {
+            failures.push(format!("stall_codes = {codes:?}, but the longest stall has {code:?}"));
+        }
+        failures
+    }
+}
+
+/// The prefix of `key` says whether `bound` is a minimum or a maximum.
+fn check_bound(key: &str, bound: f64, actual: Option<f64>) -> Option<String> {
+    let Some(actual) = actual else {
+        return Some(format!("{key} = {bound}, but the run has no such measurement"));
+    };
+    let is_met = if key.starts_with("min_") { actual >= bound } else { actual <= bound };
+    (!is_met).then(|| format!("{key} = {bound}, but the run measured {actual:.3}"))
+}

@@ -1,0 +1,136 @@
+//! The measurements of one node, and the worst of several.
+
+use serde::Serialize;
+
+use crate::check::{HonestChain, NodeRecord, Sample, Stall, compute_percentile};
+
+/// The measurements of one node. `docs/testbed.md` defines each field.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+#[allow(missing_docs, reason = "docs/testbed.md is the reference for the report's fields")]
+pub struct Figures {
+    pub elapsed_seconds: f64,
+    pub limit_seconds: f64,
+    pub efficiency: f64,
+    pub goodput_bytes_per_second: f64,
+    pub blocks_per_second: f64,
+    pub last_tenth_ratio: Option<f64>,
+    pub first_commit_seconds: Option<f64>,
+    pub max_commit_gap_seconds: f64,
+    pub p99_commit_gap_seconds: f64,
+    pub max_recovery_seconds: f64,
+    pub restart_count: usize,
+    pub longest_stall: Option<Stall>,
+    pub peak_rss_bytes: u64,
+    pub peak_cgroup_bytes: Option<u64>,
+    pub cpu_seconds: f64,
+    pub cpu_seconds_per_gb: Option<f64>,
+    pub peak_disk_bytes: u64,
+    pub peak_buffered_bytes: u64,
+    pub redundant_ratio: f64,
+    pub hostile_bytes: u64,
+    pub source_egress_ratio: f64,
+    pub honest_peers_banned: usize,
+    pub hostile_peers_banned: usize,
+    pub repair_count: u64,
+    pub committed_height: u64,
+    pub committed_hash: String,
+    pub expected_hash: Option<String>,
+}
+
+/// Returns `None` if `denominator` is zero.
+fn divide(numerator: f64, denominator: u64) -> Option<f64> {
+    (denominator > 0).then(|| numerator / denominator as f64)
+}
+
+fn get_max(first: Option<f64>, second: Option<f64>) -> Option<f64> {
+    first.into_iter().chain(second).reduce(f64::max)
+}
+
+impl Figures {
+    /// Derives the figures from `record`. `chain_bytes` is the length of all honest bodies. The
+    /// efficiency is zero unless the node reached the tip.
+    pub(super) fn compute(
+        record: &NodeRecord,
+        chain: &dyn HonestChain,
+        chain_bytes: u64,
+        limit_seconds: f64,
+        has_reached_tip: bool,
+    ) -> Self {
+        let status = record.get_measured_samples().last().map(|sample| &sample.status);
+        let height = status.map_or(0, |status| status.committed_height);
+        let branch = status.and_then(|status| chain.find_branch(status)).unwrap_or(0);
+        let sum_bytes = |height: u64| chain.sum_body_bytes(branch, height).unwrap_or(0);
+        let (committed_bytes, elapsed_seconds) = (sum_bytes(height), record.end_seconds);
+        let gaps = record.compute_gaps();
+        let compute_gap = |fraction: f64| {
+            compute_percentile(gaps[1..].iter().map(|gap| gap.counted_seconds), fraction)
+        };
+        let first_commit = record.samples.iter().find(|it| it.status.committed_height > 0);
+        let is_same_process = |a: &Sample, b: &Sample| a.restart_count == b.restart_count;
+        let last_samples = record.samples.chunk_by(is_same_process).filter_map(<[Sample]>::last);
+        Self {
+            elapsed_seconds,
+            limit_seconds,
+            efficiency: if has_reached_tip { limit_seconds / elapsed_seconds } else { 0.0 },
+            goodput_bytes_per_second: committed_bytes as f64 / elapsed_seconds,
+            blocks_per_second: height as f64 / elapsed_seconds,
+            last_tenth_ratio: record.compute_last_tenth_ratio(sum_bytes),
+            first_commit_seconds: first_commit.map(|sample| sample.seconds),
+            max_commit_gap_seconds: compute_gap(1.0).unwrap_or(0.0),
+            p99_commit_gap_seconds: compute_gap(0.99).unwrap_or(0.0),
+            max_recovery_seconds: record.compute_max_recovery().unwrap_or(0.0),
+            restart_count: record.restart_times.len(),
+            longest_stall: record.find_longest_stall(),
+            peak_rss_bytes: record.peak_rss_bytes,
+            peak_cgroup_bytes: record.peak_cgroup_bytes,
+            cpu_seconds: record.cpu_seconds,
+            cpu_seconds_per_gb: divide(record.cpu_seconds * 1e9, committed_bytes),
+            peak_disk_bytes: record.peak_disk_bytes,
+            peak_buffered_bytes: record.compute_peak_buffered_bytes(),
+            redundant_ratio: divide(record.redundant_body_bytes as f64, committed_bytes)
+                .unwrap_or(0.0),
+            hostile_bytes: record.hostile_bytes,
+            source_egress_ratio: divide(record.honest_body_bytes as f64, chain_bytes)
+                .unwrap_or(0.0),
+            honest_peers_banned: record.banned_honest_peers.len(),
+            hostile_peers_banned: record.banned_hostile_peers.len(),
+            repair_count: last_samples.map(|sample| sample.status.counters.repairs).sum(),
+            committed_height: height,
+            committed_hash: status.map(|it| it.committed_hash.clone()).unwrap_or_default(),
+            expected_hash: chain.get_hash(branch, height),
+        }
+    }
+
+    /// Returns the worse value of each field. The time, speed and position are all those of the
+    /// node that finished last or got least far, and `source_egress_ratio` is the sum.
+    pub(super) fn merge_worst(self, other: Self) -> Self {
+        let is_slower = (other.elapsed_seconds, self.committed_height)
+            > (self.elapsed_seconds, other.committed_height);
+        let (slow, fast) = if is_slower { (other, self) } else { (self, other) };
+        let stalls = [&slow.longest_stall, &fast.longest_stall].into_iter().flatten();
+        let first_commits = slow.first_commit_seconds.zip(fast.first_commit_seconds);
+        Self {
+            first_commit_seconds: first_commits.map(|(first, second)| first.max(second)),
+            max_commit_gap_seconds: slow.max_commit_gap_seconds.max(fast.max_commit_gap_seconds),
+            p99_commit_gap_seconds: slow.p99_commit_gap_seconds.max(fast.p99_commit_gap_seconds),
+            max_recovery_seconds: slow.max_recovery_seconds.max(fast.max_recovery_seconds),
+            restart_count: slow.restart_count.max(fast.restart_count),
+            longest_stall: stalls
+                .max_by(|first, second| first.duration_seconds.total_cmp(&second.duration_seconds))
+                .cloned(),
+            peak_rss_bytes: slow.peak_rss_bytes.max(fast.peak_rss_bytes),
+            peak_cgroup_bytes: slow.peak_cgroup_bytes.max(fast.peak_cgroup_bytes),
+            cpu_seconds: slow.cpu_seconds.max(fast.cpu_seconds),
+            cpu_seconds_per_gb: get_max(slow.cpu_seconds_per_gb, fast.cpu_seconds_per_gb),
+            peak_disk_bytes: slow.peak_disk_bytes.max(fast.peak_disk_bytes),
+            peak_buffered_bytes: slow.peak_buffered_bytes.max(fast.peak_buffered_bytes),
+            redundant_ratio: slow.redundant_ratio.max(fast.redundant_ratio),
+            hostile_bytes: slow.hostile_bytes.max(fast.hostile_bytes),
+            source_egress_ratio: slow.source_egress_ratio + fast.source_egress_ratio,
+            honest_peers_banned: slow.honest_peers_banned.max(fast.honest_peers_banned),
+            hostile_peers_banned: slow.hostile_peers_banned.min(fast.hostile_peers_banned),
+            repair_count: slow.repair_count.max(fast.repair_count),
+            ..slow
+        }
+    }
+}

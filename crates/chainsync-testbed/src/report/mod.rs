@@ -1,0 +1,199 @@
+//! The report of a run: a pure function of the plan and of what was observed.
+
+mod assertions;
+mod figures;
+mod summary;
+#[cfg(test)]
+mod tests;
+
+use chainsync_core::Bottleneck;
+use serde::Serialize;
+
+pub use assertions::Assertions;
+pub use figures::Figures;
+
+use crate::check::{HonestChain, NodeRecord, Sample, Violation, check_node, compute_percentile};
+use crate::scenario::{Action, Host, Outcome, Plan, Step};
+
+/// No node can beat the bound; the margin is for the burst of a token bucket.
+const MAX_EFFICIENCY: f64 = 1.02;
+
+/// Most points in the time series of one node.
+const MAX_SERIES_LENGTH: usize = 1000;
+
+/// What a run observed.
+#[derive(Clone, Debug)]
+pub struct Observations {
+    /// The outcome of all nodes together.
+    pub outcome: Outcome,
+    /// The steps that were carried out, in order.
+    pub steps: Vec<Step>,
+    /// Each node's own outcome and record.
+    pub nodes: Vec<(Outcome, NodeRecord)>,
+    /// Header and body bytes that a node needs for the outcome `tip`.
+    pub needed_bytes: u64,
+    /// The length of all honest bodies.
+    pub chain_bytes: u64,
+    /// The disk's direct write rate, if the bound needs it.
+    pub disk_rate: Option<u64>,
+    /// Faults that could not be injected.
+    pub errors: Vec<String>,
+}
+
+/// The report file. `docs/testbed.md` defines each field.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs, reason = "docs/testbed.md is the reference for the report's fields")]
+pub struct Report {
+    pub seed: u64,
+    pub expect: Outcome,
+    pub outcome: Outcome,
+    pub violations: Vec<Violation>,
+    pub failed_assertions: Vec<String>,
+    pub testbed_errors: Vec<String>,
+    #[serde(flatten)]
+    pub worst: Figures,
+    pub disk_bytes_per_second: Option<u64>,
+    pub late_peer_delay_seconds: Option<f64>,
+    pub finish_seconds: Percentiles,
+    pub steps: Vec<StepReport>,
+    pub nodes: Vec<NodeReport>,
+}
+
+/// The distribution of the nodes' `elapsed_seconds`.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs, reason = "the names are the definitions")]
+pub struct Percentiles {
+    pub min: f64,
+    pub p50: f64,
+    pub p95: f64,
+    pub max: f64,
+}
+
+/// An entry of `steps`.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs, reason = "see `Step`")]
+pub struct StepReport {
+    pub seconds: f64,
+    pub event_index: usize,
+    pub action: Action,
+    pub is_undo: bool,
+    pub targets: Vec<String>,
+}
+
+/// An entry of `nodes`.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs, reason = "docs/testbed.md is the reference for the report's fields")]
+pub struct NodeReport {
+    pub outcome: Outcome,
+    #[serde(flatten)]
+    pub figures: Figures,
+    pub series: Vec<SeriesPoint>,
+}
+
+/// One point of a node's time series.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs, reason = "see `Sample`")]
+pub struct SeriesPoint {
+    pub seconds: f64,
+    pub committed_height: u64,
+    pub downloaded_height: u64,
+    pub header_height: u64,
+    pub rss_bytes: u64,
+    pub buffered_bytes: u64,
+    pub cpu_seconds: f64,
+    pub bottleneck: Bottleneck,
+}
+
+impl Report {
+    /// Checks the promises and the scenario's assertions, and computes the figures.
+    pub fn build(plan: &Plan, observations: &Observations, chain: &dyn HonestChain) -> Self {
+        let Observations { steps, needed_bytes, chain_bytes, disk_rate, .. } = observations;
+        let records = || observations.nodes.iter().map(|(_, record)| record);
+        let build_node = |(index, (outcome, record)): (usize, &(Outcome, NodeRecord))| {
+            let limit = plan.compute_limit_seconds(index, *needed_bytes, steps, *disk_rate);
+            let figures =
+                Figures::compute(record, chain, *chain_bytes, limit, *outcome == Outcome::Tip);
+            NodeReport { outcome: *outcome, figures, series: build_series(&record.samples) }
+        };
+        let nodes: Vec<NodeReport> =
+            observations.nodes.iter().enumerate().map(build_node).collect();
+        let figures = nodes.iter().map(|node| node.figures.clone());
+        let finish_times = || nodes.iter().map(|node| node.figures.elapsed_seconds);
+        let [min, p50, p95, max] =
+            [0.0, 0.5, 0.95, 1.0].map(|it| compute_percentile(finish_times(), it).unwrap_or(0.0));
+        let checks = records().enumerate().map(|(index, record)| check_node(index, record, chain));
+        let mut report = Self {
+            seed: plan.scenario.seed,
+            expect: plan.scenario.expect,
+            outcome: observations.outcome,
+            violations: checks.flatten().collect(),
+            failed_assertions: Vec::new(),
+            testbed_errors: observations.errors.clone(),
+            worst: figures.reduce(Figures::merge_worst).unwrap_or_default(),
+            disk_bytes_per_second: *disk_rate,
+            late_peer_delay_seconds: measure_late_peer_delay(plan, records()),
+            finish_seconds: Percentiles { min, p50, p95, max },
+            steps: steps.iter().map(|step| describe_step(plan, step)).collect(),
+            nodes,
+        };
+        report.failed_assertions = plan.scenario.assertions.list_failures(&report);
+        report.testbed_errors.extend(report.find_impossible_efficiency());
+        report
+    }
+
+    /// Whether the outcome is the expected one and nothing else went wrong.
+    pub fn is_success(&self) -> bool {
+        self.outcome == self.expect
+            && self.violations.is_empty()
+            && self.failed_assertions.is_empty()
+            && self.testbed_errors.is_empty()
+    }
+
+    fn find_impossible_efficiency(&self) -> Option<String> {
+        // A node downloads ahead of a slow executor, so it beats the bound if that speeds up.
+        let has_bound = self.steps.iter().all(|step| step.action != Action::SetExecutionRate);
+        let best = self.nodes.iter().map(|node| node.figures.efficiency).fold(0.0, f64::max);
+        (has_bound && best > MAX_EFFICIENCY).then(|| {
+            format!("efficiency {best:.3} exceeds {MAX_EFFICIENCY}, so limit_seconds is no bound")
+        })
+    }
+}
+
+fn describe_step(plan: &Plan, step: &Step) -> StepReport {
+    StepReport {
+        seconds: step.time.as_secs_f64(),
+        event_index: step.event_index,
+        action: plan.scenario.events[step.event_index].action,
+        is_undo: step.is_undo,
+        targets: step.targets.iter().map(|host| plan.format_host(*host)).collect(),
+    }
+}
+
+/// Returns the longest time from the first `start_at` of an honest peer to a node's next commit.
+fn measure_late_peer_delay<'a>(
+    plan: &Plan,
+    mut records: impl Iterator<Item = &'a NodeRecord>,
+) -> Option<f64> {
+    let honest_peers = (0..plan.peers.len()).filter(|peer| plan.is_honest(Host::Peer(*peer)));
+    let start = honest_peers.filter_map(|peer| plan.get_group(peer).start_at).min()?;
+    records.try_fold(0.0, |longest, record| {
+        Some(record.measure_time_to_commit(start.0.as_secs_f64())?.max(longest))
+    })
+}
+
+/// Keeps evenly spaced samples, the last one included.
+fn build_series(samples: &[Sample]) -> Vec<SeriesPoint> {
+    let stride = samples.len().div_ceil(MAX_SERIES_LENGTH).max(1);
+    let build_point =
+        |Sample { seconds, rss_bytes, cpu_seconds, status, .. }: &Sample| SeriesPoint {
+            seconds: (seconds * 1000.0).round() / 1000.0,
+            committed_height: status.committed_height,
+            downloaded_height: status.downloaded_height,
+            header_height: status.header_height,
+            rss_bytes: *rss_bytes,
+            buffered_bytes: status.buffered_bytes,
+            cpu_seconds: *cpu_seconds,
+            bottleneck: status.bottleneck,
+        };
+    samples.chunks(stride).filter_map(<[Sample]>::last).map(build_point).collect()
+}

@@ -1,0 +1,126 @@
+//! Reads back what a node committed. Runs after the outcome, so it is outside the measurement.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use chainsync_core::BlockId;
+use chainsync_store::{Access, Genesis, Options, Store};
+use rayon::prelude::*;
+
+use super::api::ApiClient;
+use super::monitor::record_disk_use;
+use super::node::Node;
+use super::{read_log_tail, wait_until};
+use crate::check::{BodyObservation, HeaderObservation, MAX_COMMIT_GAP_SECONDS};
+use crate::scenario::Host;
+
+/// Blocks read through the API, and from the store, over all nodes.
+const API_BLOCK_COUNT: u64 = 200;
+const STORE_BLOCK_COUNT: u64 = 20_000;
+
+/// Returns the heights of the bodies that `node` must hold at `committed_height`.
+fn get_retained_heights(node: &Node<'_>, committed_height: u64) -> RangeInclusive<u64> {
+    let retain_blocks = node.layout.plan.scenario.node.retain_blocks.unwrap_or(u64::MAX);
+    committed_height.saturating_sub(retain_blocks) + 1..=committed_height
+}
+
+/// Returns evenly spaced retained heights, and every retained height that an event corrupts.
+fn select_heights(node: &Node<'_>, committed_height: u64, total_count: u64) -> BTreeSet<u64> {
+    let scenario = &node.layout.plan.scenario;
+    let heights = get_retained_heights(node, committed_height);
+    let retained_count = committed_height + 1 - heights.start();
+    let count = (total_count / scenario.node.count as u64).max(10);
+    let spaced = heights.clone().rev().step_by(retained_count.div_ceil(count).max(1) as usize);
+    let corrupted =
+        scenario.events.iter().flat_map(|event| event.heights.iter().flatten().copied());
+    spaced.chain(corrupted.filter(|height| heights.contains(height))).collect()
+}
+
+/// Requests committed headers and bodies from the running node. Failures are retried, because the
+/// node must first fetch a corrupt block again.
+pub(super) fn audit_api(node: &Node<'_>) {
+    if !node.lock_state().is_responsive() {
+        return;
+    }
+    let client = ApiClient::new(node.layout.get_api_address(node.index));
+    let deadline = Instant::now() + Duration::from_secs_f64(MAX_COMMIT_GAP_SECONDS);
+    let committed_height = node.lock_state().get_committed_height();
+    for height in select_heights(node, committed_height, API_BLOCK_COUNT) {
+        let is_complete = wait_until(deadline.saturating_duration_since(Instant::now()), || {
+            let (header, body) = (client.observe_header(height), client.observe_body(height));
+            let mut state = node.lock_state();
+            let is_pruned =
+                height < *get_retained_heights(node, state.get_committed_height()).start();
+            let is_complete = header.hash.is_ok() && (body.fingerprint.is_ok() || is_pruned);
+            state.record.headers.extend(Some(header).filter(|it| it.hash.is_ok()));
+            state.record.bodies.extend(Some(body).filter(|it| it.fingerprint.is_ok()));
+            is_complete
+        });
+        if !is_complete {
+            let (header, body) = (client.observe_header(height), client.observe_body(height));
+            let record = &mut node.lock_state().record;
+            record.headers.push(header);
+            record.bodies.push(body);
+            return;
+        }
+    }
+}
+
+/// Runs `chainsync verify` on the stopped node, then reads its store directly.
+pub(super) fn audit_store(node: &Node<'_>) -> Result<()> {
+    record_disk_use(node);
+    if node.lock_state().get_current_samples().is_empty() {
+        return Ok(());
+    }
+    let layout = node.layout;
+    let log_path = layout.get_log_path(Host::Node(node.index), "verify.log");
+    let status =
+        layout.sandbox.spawn_process(node.build_command("verify", None), &log_path)?.wait()?;
+    let mut errors = Vec::new();
+    if !status.success() {
+        errors.push(format!("chainsync verify ended with {status}: {}", read_log_tail(&log_path)));
+    }
+    // The binary of another commit may have another store format.
+    if layout.plan.scenario.node.binary.is_none() {
+        errors.extend(read_store(node).err().map(|error| format!("{error:#}")));
+    }
+    node.lock_state().record.store_errors = errors;
+    Ok(())
+}
+
+fn read_store(node: &Node<'_>) -> Result<()> {
+    let chain = &*node.layout.tree.rules().chain;
+    let directory = node.layout.get_data_directory(node.index);
+    let options = Options::with_access(Access::ReadOnly);
+    let (store, recovered) = Store::open(&directory, &Genesis::from_chain(chain), &options)?;
+    let committed = recovered.state.committed;
+    let read_block = |height: u64| {
+        let records = store.read_main_headers(height, 1)?;
+        let records =
+            records.with_context(|| format!("the header at height {height} is missing"))?;
+        let hash = chain.hash_header(records.get(0).header);
+        let body = store.read_body(BlockId { height, hash })?;
+        let fingerprint = body.map(|body| blake3::hash(&body)).ok_or("not in the index".into());
+        Ok((
+            HeaderObservation { source: "the store", height, hash: Ok(chain.format_hash(&hash)) },
+            BodyObservation { source: "the store", height, fingerprint },
+        ))
+    };
+    let heights = select_heights(node, committed.height, STORE_BLOCK_COUNT);
+    let (headers, bodies): (Vec<_>, Vec<_>) =
+        heights.into_par_iter().map(read_block).collect::<Result<_>>()?;
+
+    let record = &mut node.lock_state().record;
+    record.stored_height = Some(committed.height);
+    let hash = Ok(chain.format_hash(&committed.hash));
+    record.headers.push(HeaderObservation {
+        source: "the commit record",
+        height: committed.height,
+        hash,
+    });
+    record.headers.extend(headers);
+    record.bodies.extend(bodies);
+    Ok(())
+}

@@ -1,0 +1,172 @@
+//! The addresses and files of a run, and the spec or config that each process gets.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use chainsync::config::{AnchorTable, ConfigFile};
+use chainsync::units::{ByteRate, TimeSpan};
+use serde::Serialize;
+
+use super::sandbox::Sandbox;
+use crate::chain::{BlockTree, ChainSelector};
+use crate::peer::{ListenerSpec, PeerSpec, RelaySpec, RouteSpec};
+use crate::scenario::{Host, Plan};
+
+/// Every host has its own address, so ports are constant. They are below the ephemeral range.
+const NODE_PORT: u16 = 23_998;
+const API_PORT: u16 = 23_999;
+/// Node `n` dials every host on this port plus `n`, which tells the host whose link to shape.
+const FIRST_LINK_PORT: u16 = 24_000;
+
+/// Time allowed, beyond `timeout`, for the checks that follow the outcome.
+const AUDIT_ALLOWANCE: Duration = Duration::from_secs(120);
+
+/// Everything about a run that is constant.
+#[derive(Debug)]
+pub(super) struct Layout<'a> {
+    pub(super) plan: &'a Plan,
+    pub(super) tree: &'a BlockTree,
+    pub(super) sandbox: &'a Sandbox,
+    pub(super) testbed_binary: PathBuf,
+    pub(super) node_binary: PathBuf,
+    pub(super) cache_directory: PathBuf,
+    pub(super) log_directory: PathBuf,
+}
+
+/// Replaces the file at `path` atomically, because a running node may read it.
+pub(super) fn write_toml_file(path: PathBuf, value: &impl Serialize) -> Result<PathBuf> {
+    let temporary_path = path.with_extension("new");
+    fs::write(&temporary_path, toml::to_string(value)?)
+        .and_then(|()| fs::rename(&temporary_path, &path))
+        .with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(path)
+}
+
+impl Layout<'_> {
+    /// Returns the path of the host's file with `extension` in the run's directory.
+    pub(super) fn get_path(&self, host: Host, extension: &str) -> PathBuf {
+        self.sandbox.get_directory().join(format!("{}.{extension}", self.format_file_stem(host)))
+    }
+
+    pub(super) fn get_endpoint_path(&self, host: Host) -> PathBuf {
+        self.get_path(host, "endpoint")
+    }
+
+    pub(super) fn get_data_directory(&self, node: usize) -> PathBuf {
+        self.get_path(Host::Node(node), "data")
+    }
+
+    pub(super) fn get_config_path(&self, node: usize) -> PathBuf {
+        self.get_path(Host::Node(node), "toml")
+    }
+
+    pub(super) fn get_log_path(&self, host: Host, extension: &str) -> PathBuf {
+        self.log_directory.join(format!("{}.{extension}", self.format_file_stem(host)))
+    }
+
+    /// A group's name may be any text, so it is not part of a file name.
+    fn format_file_stem(&self, host: Host) -> String {
+        match host {
+            Host::Peer(index) => format!("peer-{index}"),
+            Host::Node(_) => self.plan.format_host(host),
+        }
+    }
+
+    pub(super) fn get_address(&self, host: Host, port: u16) -> SocketAddr {
+        (self.sandbox.get_host_address(self.plan.get_host_index(host)), port).into()
+    }
+
+    pub(super) fn get_api_address(&self, node: usize) -> SocketAddr {
+        self.get_address(Host::Node(node), API_PORT)
+    }
+
+    fn get_link_address(&self, node: usize, server: Host) -> SocketAddr {
+        self.get_address(server, FIRST_LINK_PORT + node as u16)
+    }
+
+    /// Returns the nodes that dial `server`, in the order of its listeners.
+    pub(super) fn list_clients(&self, server: Host) -> Vec<usize> {
+        let lists = &self.plan.peer_lists;
+        (0..lists.len()).filter(|node| lists[*node].contains(&server)).collect()
+    }
+
+    pub(super) fn create_peer_spec(&self, index: usize) -> PeerSpec {
+        let (host, peer) = (Host::Peer(index), &self.plan.peers[index]);
+        let create_listener = |node: usize| ListenerSpec {
+            address: self.get_link_address(node, host),
+            node_endpoint: Some(self.get_endpoint_path(Host::Node(node))),
+            node_address: Some(self.get_address(Host::Node(node), NODE_PORT)),
+        };
+        PeerSpec {
+            parent_process_id: Some(std::process::id()),
+            endpoint: self.get_endpoint_path(host),
+            cache_directory: self.cache_directory.clone(),
+            latency: TimeSpan(peer.latency),
+            plan: self.tree.plan().clone(),
+            script: self.plan.get_group(index).create_script(peer.seed),
+            listeners: self.list_clients(host).into_iter().map(create_listener).collect(),
+        }
+    }
+
+    /// Describes the relay that carries the links from other nodes to `node`.
+    pub(super) fn create_relay_spec(&self, node: usize) -> RelaySpec {
+        let server = Host::Node(node);
+        let create_route = |client: usize| RouteSpec {
+            listen_address: self.get_link_address(client, server),
+            server_address: self.get_address(server, NODE_PORT),
+            client_ip: self.get_address(Host::Node(client), 0).ip(),
+            client_endpoint: self.get_endpoint_path(Host::Node(client)),
+            server_endpoint: self.get_endpoint_path(server),
+            latency: self.plan.scenario.node.latency,
+        };
+        RelaySpec {
+            parent_process_id: Some(std::process::id()),
+            ready_endpoint: Some(self.get_endpoint_path(server)),
+            routes: self.list_clients(server).into_iter().map(create_route).collect(),
+        }
+    }
+
+    /// Writes the node's config, and the chain spec that it names.
+    pub(super) fn write_node_config(&self, node: usize, execution_rate: Option<u64>) -> Result<()> {
+        let scenario = &self.plan.scenario;
+        let chain = match &self.tree.rules().selector {
+            ChainSelector::Preset(name) => name.to_string(),
+            ChainSelector::SpecFile(text) => {
+                let path = self.sandbox.get_directory().join("chain.toml");
+                if !path.exists() {
+                    fs::write(&path, text)?;
+                }
+                path.to_str().context("--work-dir must be valid UTF-8")?.into()
+            }
+        };
+        let branch = &self.tree.honest_branches()[0];
+        let anchor = branch.create_anchor(scenario.node.anchor, scenario.get_anchor_height());
+        let end_time = SystemTime::UNIX_EPOCH.elapsed()? + scenario.timeout.0 + AUDIT_ALLOWANCE;
+        let hosts = &self.plan.peer_lists[node];
+        let mut config = toml::Table::try_from(ConfigFile {
+            chain,
+            data_directory: self.get_data_directory(node),
+            memory_budget: Some(scenario.node.memory_budget),
+            peers: hosts
+                .iter()
+                .map(|host| self.get_link_address(node, *host).to_string())
+                .collect(),
+            listen_address: Some(self.get_address(Host::Node(node), NODE_PORT)),
+            api_address: Some(self.get_api_address(node)),
+            retain_blocks: scenario.node.retain_blocks,
+            confirmation_depth: Some(scenario.chain.confirmation_depth),
+            max_tip_age: Some(TimeSpan(self.tree.compute_max_tip_age(end_time.as_secs()))),
+            max_peers: Some(hosts.len()),
+            execution_rate: execution_rate.map(ByteRate),
+            anchor: Some(AnchorTable::from_anchor(&anchor, &*self.tree.rules().chain)),
+            ..ConfigFile::default()
+        })?;
+        // The binary of another commit may not know every switch.
+        config.remove("policy");
+        config.extend(scenario.node.config.clone());
+        write_toml_file(self.get_config_path(node), &config).map(drop)
+    }
+}

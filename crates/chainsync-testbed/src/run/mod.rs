@@ -1,0 +1,257 @@
+//! Runs a scenario on real processes, sockets and disks.
+
+mod api;
+mod audit;
+mod cgroup;
+mod corruption;
+mod layout;
+mod monitor;
+mod network;
+mod node;
+mod process;
+mod progress;
+mod sandbox;
+mod supervisor;
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::{DecimalBytes, HumanCount};
+use rayon::prelude::*;
+use rustix::process::{Resource, getrlimit, setrlimit};
+
+use self::cgroup::Hierarchy;
+use self::layout::Layout;
+use self::monitor::Monitor;
+use self::network::Network;
+use self::node::Node;
+use self::sandbox::Sandbox;
+pub use self::sandbox::{CleanupArguments, run_cleanup};
+use self::supervisor::{Conclusion, Supervisor};
+use crate::chain::{Backend, BlockTree, Cache};
+use crate::check::MEMORY_ALLOWANCE_BYTES;
+use crate::report::{Observations, Report};
+use crate::scenario::{Host, Plan};
+use crate::shaping::read_clock;
+
+const LOG_TAIL_LINE_COUNT: usize = 25;
+const MAX_PRINTED_LOG_COUNT: usize = 3;
+
+/// Where a run keeps its files.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Directories {
+    /// Where to create the run's directory, which is removed afterward [default: $TMPDIR or
+    /// /var/tmp]
+    #[arg(long = "work-dir", value_name = "DIR")]
+    pub work_directory: Option<PathBuf>,
+    /// Keeps the logs of all processes in this directory
+    #[arg(long = "log-dir", value_name = "DIR")]
+    pub log_directory: Option<PathBuf>,
+}
+
+/// Runs `plan` and checks the promises. The current executable must be `chainsync-testbed`.
+///
+/// Progress, and the end of a failed node's log, go to standard error. An error means that the
+/// testbed itself failed.
+pub fn run_scenario(plan: &Plan, directories: &Directories) -> Result<Report> {
+    let settings = &plan.scenario.node;
+    let testbed_binary = env::current_exe()?;
+    let node_binary = find_node_binary(settings.binary.as_deref(), &testbed_binary)?;
+    let hierarchy = settings.cgroup_memory_limit.then(Hierarchy::find).transpose()?;
+    // /tmp is often in memory, which suits neither the size of a chain nor a disk measurement.
+    let default_directory = || env::var_os("TMPDIR").map_or("/var/tmp".into(), PathBuf::from);
+    let work_directory = directories.work_directory.clone().unwrap_or_else(default_directory);
+    let sandbox = Sandbox::create(&testbed_binary, &work_directory, |name| {
+        let list =
+            |it: &Hierarchy| (0..settings.count).map(|node| it.get_path(name, node)).collect();
+        hierarchy.as_ref().map_or(Vec::new(), list)
+    })?;
+    let log_directory = directories.log_directory.as_deref().unwrap_or(sandbox.get_directory());
+    fs::create_dir_all(log_directory)
+        .with_context(|| format!("cannot create --log-dir {}", log_directory.display()))?;
+    raise_file_limit();
+
+    eprintln!("Preparing a chain of {} blocks", HumanCount(plan.scenario.chain.blocks));
+    let cache = Cache::default();
+    let cache_directory = std::path::absolute(&cache.directory)?;
+    let tree = BlockTree::open(plan.scenario.create_chain_plan(), Backend::Cache(cache))?;
+    let layout = Layout {
+        plan,
+        tree: &tree,
+        sandbox: &sandbox,
+        testbed_binary,
+        node_binary,
+        cache_directory,
+        log_directory: log_directory.into(),
+    };
+    let observations = observe_run(&layout, hierarchy.as_ref())?;
+    let report = Report::build(plan, &observations, &tree);
+    print_failed_logs(&layout, &report);
+    Ok(report)
+}
+
+fn observe_run(layout: &Layout<'_>, hierarchy: Option<&Hierarchy>) -> Result<Observations> {
+    let (plan, tree) = (layout.plan, layout.tree);
+    let (branch_index, target_height) = layout.get_target();
+    let branch = &tree.honest_branches()[branch_index];
+    let chain_bytes = branch.get_total_body_bytes(branch.tip_height());
+    let header_bytes = branch.tip_height() * tree.rules().chain.header_length() as u64;
+    check_free_space(layout, chain_bytes, header_bytes)?;
+    let nodes = create_nodes(layout, hierarchy)?;
+
+    let honest_count = (0..plan.peers.len()).filter(|it| plan.is_honest(Host::Peer(*it))).count();
+    eprintln!(
+        "Starting {honest_count} honest and {} hostile peers",
+        plan.peers.len() - honest_count
+    );
+    let mut network = Network::start(layout)?;
+    let measure_disk = || {
+        let length = chain_bytes.clamp(256 << 20, 4 << 30);
+        chainsync_store::measure_direct_write_rate(layout.sandbox.get_directory(), length)
+    };
+    let disk_rate = plan.needs_disk_rate().then(measure_disk).transpose()?;
+
+    eprintln!("Syncing {} on {} node(s)", DecimalBytes(chain_bytes), nodes.len());
+    let conclusion = supervise_nodes(layout, &mut network, &nodes)?;
+    nodes.par_iter().for_each(Node::stop_process);
+    drop(network);
+    eprintln!("Checking the stored blocks against the honest chain");
+    nodes.iter().try_for_each(audit::audit_store)?;
+
+    let Conclusion { outcome, node_outcomes, steps, errors } = conclusion;
+    Ok(Observations {
+        outcome,
+        steps,
+        nodes: node_outcomes.into_iter().zip(nodes.into_iter().map(Node::into_record)).collect(),
+        needed_bytes: header_bytes + branch.get_total_body_bytes(target_height),
+        chain_bytes,
+        disk_rate: disk_rate.map(|rate| rate as u64),
+        errors,
+    })
+}
+
+fn create_nodes<'a>(
+    layout: &'a Layout<'a>,
+    hierarchy: Option<&Hierarchy>,
+) -> Result<Vec<Node<'a>>> {
+    let settings = &layout.plan.scenario.node;
+    let cores =
+        settings.cores.map(|count| process::reserve_cores(settings.count, count)).transpose()?;
+    let create_node = |index: usize| {
+        let cgroup = hierarchy.map(|hierarchy| {
+            let path = hierarchy.get_path(layout.sandbox.get_name(), index);
+            hierarchy.create_cgroup(path, settings.memory_budget.0 + MEMORY_ALLOWANCE_BYTES)
+        });
+        Ok(Node::new(layout, index, cgroup.transpose()?, cores.as_ref().map(|sets| sets[index])))
+    };
+    (0..settings.count).map(create_node).collect()
+}
+
+/// Runs the measured part, then audits the API while the monitors still sample.
+fn supervise_nodes<'a>(
+    layout: &'a Layout<'a>,
+    network: &mut Network<'a>,
+    nodes: &[Node<'a>],
+) -> Result<Conclusion> {
+    let is_stopped = AtomicBool::new(false);
+    let start = Instant::now();
+    network.set_start_time(read_clock());
+    thread::scope(|scope| {
+        for node in nodes {
+            let monitor = Monitor { node, start, is_stopped: &is_stopped };
+            scope.spawn(move || monitor.sample_status());
+            scope.spawn(move || monitor.sample_details());
+        }
+        let conclusion = Supervisor::new(layout, network, nodes, start).run_to_outcome();
+        nodes.iter().for_each(Node::resume_process);
+        if conclusion.is_ok() {
+            nodes.par_iter().for_each(audit::audit_api);
+        }
+        is_stopped.store(true, Relaxed);
+        conclusion
+    })
+}
+
+fn find_node_binary(configured: Option<&Path>, testbed_binary: &Path) -> Result<PathBuf> {
+    if let Some(path) = configured {
+        let describe = || format!("the node binary {} does not exist", path.display());
+        return fs::canonicalize(path).with_context(describe);
+    }
+    let search_path = env::var_os("PATH").unwrap_or_default();
+    let on_path = env::split_paths(&search_path).map(|directory| directory.join("chainsync"));
+    let mut candidates = [testbed_binary.with_file_name("chainsync")].into_iter().chain(on_path);
+    candidates.find(|path| path.is_file()).context(
+        "chainsync is neither beside chainsync-testbed nor on PATH; run `cargo build --release`, \
+         or pass --node-binary",
+    )
+}
+
+/// Refuses a run whose retained blocks alone exceed the free space.
+fn check_free_space(layout: &Layout<'_>, chain_bytes: u64, header_bytes: u64) -> Result<()> {
+    let scenario = &layout.plan.scenario;
+    let mean_bytes = scenario.chain.body_size.mean.0;
+    let retained_bytes = scenario.node.retain_blocks.unwrap_or(u64::MAX).saturating_mul(mean_bytes);
+    let needed = (chain_bytes.min(retained_bytes) + header_bytes) * scenario.node.count as u64;
+    let directory = layout.sandbox.get_directory();
+    let filesystem = rustix::fs::statvfs(directory)?;
+    let free = filesystem.f_bavail * filesystem.f_frsize;
+    ensure!(
+        needed <= free,
+        "the nodes need at least {}, but {} has {} free; pass another --work-dir",
+        DecimalBytes(needed),
+        directory.display(),
+        DecimalBytes(free)
+    );
+    Ok(())
+}
+
+/// A fleet needs more sockets than the usual soft limit of 1,024. Children inherit the new limit.
+fn raise_file_limit() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    // If this fails, the process that runs out of descriptors reports it.
+    let _ = setrlimit(Resource::Nofile, limit);
+}
+
+fn print_failed_logs(layout: &Layout<'_>, report: &Report) {
+    let has_failed = |index: &usize| {
+        report.nodes[*index].outcome != report.expect
+            || report.violations.iter().any(|violation| violation.node == *index)
+    };
+    let mut indexes: Vec<usize> = (0..report.nodes.len()).filter(has_failed).collect();
+    if indexes.is_empty() && !report.is_success() {
+        indexes.push(0);
+    }
+    for index in indexes.into_iter().take(MAX_PRINTED_LOG_COUNT) {
+        let tail = read_log_tail(&layout.get_log_path(Host::Node(index), "log"));
+        eprintln!("End of the log of node-{index}:\n{tail}\n");
+    }
+}
+
+/// Returns the last lines of a log, indented and without control characters.
+fn read_log_tail(path: &Path) -> String {
+    let bytes = fs::read(path).unwrap_or_else(|error| error.to_string().into());
+    let text = String::from_utf8_lossy(&bytes);
+    let format_line = |line: &str| format!("  {}", line.replace(char::is_control, " "));
+    let mut lines: Vec<String> =
+        text.lines().rev().take(LOG_TAIL_LINE_COUNT).map(format_line).collect();
+    lines.reverse();
+    lines.join("\n")
+}
+
+/// Polls `is_done` until it holds or `timeout` has passed, and returns its last result.
+fn wait_until(timeout: Duration, mut is_done: impl FnMut() -> bool) -> bool {
+    const POLL_INTERVAL: Duration = Duration::from_millis(50);
+    let start = Instant::now();
+    while !is_done() {
+        match timeout.checked_sub(start.elapsed()) {
+            Some(remaining) => thread::sleep(remaining.min(POLL_INTERVAL)),
+            None => return false,
+        }
+    }
+    true
+}

@@ -1,0 +1,163 @@
+//! The scripted peers, the relays between nodes, and the links of all hosts.
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+
+use super::layout::{Layout, write_toml_file};
+use super::process::Process;
+use super::{read_log_tail, wait_until};
+use crate::check::NodeRecord;
+use crate::scenario::{Conditions, Host, HostCondition};
+use crate::shaping::{Endpoint, PeerCounters};
+
+/// A scripted peer, or the relay in front of a node.
+#[derive(Debug)]
+struct Server {
+    host: Host,
+    command_name: &'static str,
+    spec_path: PathBuf,
+    log_path: PathBuf,
+    process: Option<Process>,
+}
+
+/// Everything outside the nodes.
+#[derive(Debug)]
+pub(super) struct Network<'a> {
+    layout: &'a Layout<'a>,
+    /// By host index.
+    endpoints: Vec<Endpoint>,
+    /// The peers by index, then the relays.
+    servers: Vec<Server>,
+    /// For each peer, the node of each listener.
+    clients: Vec<Vec<usize>>,
+}
+
+impl<'a> Network<'a> {
+    /// Starts every peer and relay, and waits until they listen.
+    pub(super) fn start(layout: &'a Layout<'a>) -> Result<Self> {
+        let plan = layout.plan;
+        let clients = (0..plan.peers.len()).map(|peer| layout.list_clients(Host::Peer(peer)));
+        let mut network =
+            Self { layout, endpoints: Vec::new(), servers: Vec::new(), clients: clients.collect() };
+        for host in plan.list_hosts() {
+            network.add_host(host)?;
+        }
+        let conditions = Conditions::new(plan);
+        for host in plan.list_hosts() {
+            network.apply_condition(host, conditions.get(host))?;
+        }
+        for relay in &mut network.servers[plan.peers.len()..] {
+            relay.start(layout)?;
+        }
+        // A hostile peer first generates its own branch, which has no useful time limit.
+        wait_until(Duration::MAX, || network.check_health().is_err() || network.is_ready());
+        network.check_health()?;
+        Ok(network)
+    }
+
+    fn add_host(&mut self, host: Host) -> Result<()> {
+        let layout = self.layout;
+        let path = layout.get_endpoint_path(host);
+        let (command_name, spec_path) = match host {
+            Host::Peer(index) => {
+                self.endpoints.push(Endpoint::create(&path, self.clients[index].len())?);
+                let spec = layout.create_peer_spec(index);
+                ("peer", write_toml_file(layout.get_path(host, "toml"), &spec)?)
+            }
+            Host::Node(index) => {
+                let endpoint = Endpoint::create(&path, 0)?;
+                endpoint.uplink().set_rate(layout.plan.scenario.node.uplink.map(|rate| rate.0));
+                self.endpoints.push(endpoint);
+                let spec = layout.create_relay_spec(index);
+                if spec.routes.is_empty() {
+                    return Ok(());
+                }
+                ("relay", write_toml_file(layout.get_path(host, "relay.toml"), &spec)?)
+            }
+        };
+        let log_path = layout.get_log_path(host, &format!("{command_name}.log"));
+        let server = Server { host, command_name, spec_path, log_path, process: None };
+        self.servers.push(server);
+        Ok(())
+    }
+
+    fn get_endpoint(&self, host: Host) -> &Endpoint {
+        &self.endpoints[self.layout.plan.get_host_index(host)]
+    }
+
+    fn is_ready(&self) -> bool {
+        self.servers.iter().all(|server| {
+            let endpoint = self.get_endpoint(server.host);
+            server.process.as_ref().is_none_or(|process| endpoint.is_ready(process.0.id()))
+        })
+    }
+
+    /// Fails if a peer or relay has exited by itself.
+    pub(super) fn check_health(&mut self) -> Result<()> {
+        for server in &mut self.servers {
+            if let Some(status) = server.process.as_mut().and_then(Process::poll_exit) {
+                let (kind, name) = (server.command_name, self.layout.plan.format_host(server.host));
+                bail!("{kind} {name:?} ended with {status}:\n{}", read_log_tail(&server.log_path));
+            }
+        }
+        Ok(())
+    }
+
+    /// Sets the origin of `start_at`, `honest_until` and the chain's growth.
+    pub(super) fn set_start_time(&self, time: Duration) {
+        self.endpoints.iter().for_each(|endpoint| endpoint.set_start_time(time));
+    }
+
+    /// Brings the host's link, and a peer's process, into `condition`.
+    pub(super) fn apply_condition(&mut self, host: Host, condition: &HostCondition) -> Result<()> {
+        let endpoint = self.get_endpoint(host);
+        endpoint.set_partitioned(condition.is_partitioned());
+        let Host::Peer(index) = host else {
+            endpoint.downlink().set_rate(condition.bandwidth.get());
+            return Ok(());
+        };
+        endpoint.uplink().set_rate(condition.bandwidth.get());
+        endpoint.set_reorg_count(condition.reorg_count);
+
+        let peer = &mut self.servers[index];
+        if condition.is_down() || self.clients[index].is_empty() {
+            peer.process = None;
+        } else if peer.process.is_none() {
+            peer.start(self.layout)?;
+        }
+        if let Some(process) = &mut peer.process {
+            process.set_paused(condition.is_paused());
+        }
+        Ok(())
+    }
+
+    /// Iterates over the nodes that dial `peer`, with the counters of their links.
+    pub(super) fn read_links(&self, peer: usize) -> impl Iterator<Item = (usize, PeerCounters)> {
+        self.clients[peer].iter().copied().zip(self.endpoints[peer].read_counters())
+    }
+
+    /// Adds what the peers sent to `node` to its record.
+    pub(super) fn record_traffic(&self, node: usize, record: &mut NodeRecord) {
+        for peer in 0..self.clients.len() {
+            for (_, counters) in self.read_links(peer).filter(|(client, _)| *client == node) {
+                if self.layout.plan.is_honest(Host::Peer(peer)) {
+                    record.honest_body_bytes += counters.sent_body_bytes;
+                } else {
+                    record.hostile_bytes += counters.sent_bytes;
+                }
+            }
+        }
+    }
+}
+
+impl Server {
+    fn start(&mut self, layout: &Layout<'_>) -> Result<()> {
+        let mut command = Command::new(&layout.testbed_binary);
+        command.args([self.command_name, "--spec"]).arg(&self.spec_path);
+        self.process = Some(Process(layout.sandbox.spawn_process(command, &self.log_path)?));
+        Ok(())
+    }
+}

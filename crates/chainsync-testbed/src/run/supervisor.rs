@@ -1,0 +1,237 @@
+//! The loop that injects a scenario's events and waits for its outcome.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+use super::corruption::corrupt_blocks;
+use super::layout::Layout;
+use super::network::Network;
+use super::node::Node;
+use super::progress::Progress;
+use crate::check::{HonestChain, MAX_COMMIT_GAP_SECONDS, find_tip_time, is_stalled};
+use crate::scenario::{Action, Conditions, Host, Outcome, Step, Timeline};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(20);
+/// Checks that visit every process or link run this often.
+const SLOW_TICK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How the measured part of a run ended.
+#[derive(Debug)]
+pub(super) struct Conclusion {
+    pub(super) outcome: Outcome,
+    pub(super) node_outcomes: Vec<Outcome>,
+    pub(super) steps: Vec<Step>,
+    pub(super) errors: Vec<String>,
+}
+
+#[derive(Debug)]
+pub(super) struct Supervisor<'a, 'b> {
+    layout: &'a Layout<'a>,
+    network: &'b mut Network<'a>,
+    nodes: &'b [Node<'a>],
+    start: Instant,
+    conditions: Conditions<'a>,
+    timeline: Timeline<'a>,
+    progress: Progress,
+    steps: Vec<Step>,
+    errors: Vec<String>,
+    /// By peer and node: the accept count, and since when the node could have dialed but has not.
+    idle_links: HashMap<(usize, usize), (u64, Duration)>,
+}
+
+impl Layout<'_> {
+    /// Returns the final honest branch, and the height that the outcome `tip` needs on it.
+    pub(super) fn get_target(&self) -> (usize, u64) {
+        let branch = self.tree.count_branches() - 1;
+        let tip_height = self.tree.compute_tip_height(branch, Duration::MAX);
+        (branch, tip_height.saturating_sub(self.plan.scenario.chain.confirmation_depth))
+    }
+}
+
+impl<'a, 'b> Supervisor<'a, 'b> {
+    pub(super) fn new(
+        layout: &'a Layout<'a>,
+        network: &'b mut Network<'a>,
+        nodes: &'b [Node<'a>],
+        start: Instant,
+    ) -> Self {
+        Self {
+            layout,
+            network,
+            nodes,
+            start,
+            conditions: Conditions::new(layout.plan),
+            timeline: Timeline::new(layout.plan),
+            progress: Progress::new(layout.get_target().1),
+            steps: Vec::new(),
+            errors: Vec::new(),
+            idle_links: HashMap::new(),
+        }
+    }
+
+    /// Starts the nodes and runs until the outcome, the timeout or a node's exit.
+    pub(super) fn run_to_outcome(mut self) -> Result<Conclusion> {
+        let scenario = &self.layout.plan.scenario;
+        self.inject_events(Duration::ZERO)?;
+        for node in self.nodes {
+            node.apply_condition(self.conditions.get(Host::Node(node.index)), 0.0)?;
+        }
+        let (mut previous, mut next_slow_tick) = (Duration::ZERO, Duration::ZERO);
+        loop {
+            std::thread::sleep(TICK_INTERVAL);
+            let elapsed = self.start.elapsed();
+            self.record_exclusions(previous, elapsed);
+            previous = elapsed;
+            if elapsed >= next_slow_tick {
+                next_slow_tick = elapsed + SLOW_TICK_INTERVAL;
+                self.network.check_health()?;
+                self.record_abandoned_peers(elapsed);
+                self.show_progress(elapsed);
+            }
+            let has_exit = self.nodes.iter().any(|node| node.lock_state().poll_exit());
+            let outcome = self.decide_outcome();
+            // A node that is expected to reach the tip may stall on the way.
+            let is_final = outcome == Outcome::Tip || outcome == scenario.expect;
+            if is_final || has_exit || elapsed >= scenario.timeout.0 {
+                return Ok(self.conclude(outcome, elapsed));
+            }
+            self.inject_events(elapsed)?;
+        }
+    }
+
+    fn inject_events(&mut self, elapsed: Duration) -> Result<()> {
+        let heights = self.nodes.iter().map(|node| node.lock_state().get_committed_height());
+        let highest = heights.max().unwrap_or(0);
+        while let Some(step) = self.timeline.poll_step(elapsed, highest) {
+            self.conditions.apply_step(&step);
+            self.print_step(&step);
+            for host in &step.targets {
+                self.network.apply_condition(*host, self.conditions.get(*host))?;
+                if let Host::Node(index) = host {
+                    self.apply_step_to_node(&step, &self.nodes[*index])?;
+                }
+            }
+            self.steps.push(step);
+        }
+        self.nodes.iter().try_for_each(|node| {
+            node.update_execution_rate(
+                self.conditions.get(Host::Node(node.index)).execution_rate.get(),
+            )
+        })
+    }
+
+    fn apply_step_to_node(&mut self, step: &Step, node: &Node<'_>) -> Result<()> {
+        let condition = self.conditions.get(Host::Node(node.index));
+        node.apply_condition(condition, self.start.elapsed().as_secs_f64())?;
+        let event = &self.layout.plan.scenario.events[step.event_index];
+        if let Some(heights) = &event.heights {
+            let branch = &self.layout.tree.honest_branches()[self.conditions.get_reorg_count()];
+            let directory = self.layout.get_data_directory(node.index);
+            if let Err(error) = corrupt_blocks(&directory, branch, event.action, heights) {
+                self.errors.push(format!("events[{}]: {error:#}", step.event_index));
+            }
+        }
+        if event.action == Action::Wipe && !step.is_undo { node.wipe_data() } else { Ok(()) }
+    }
+
+    fn print_step(&self, step: &Step) {
+        let event = &self.layout.plan.scenario.events[step.event_index];
+        let (action, count, target) = (event.action, step.targets.len(), &event.target);
+        let prefix = if step.is_undo { "end of " } else { "" };
+        self.progress
+            .print_line(step.time, &format!("{prefix}{action:?} on {count} of {target:?}"));
+    }
+
+    /// Excludes the time since the previous tick for each node that owed no commit in it.
+    fn record_exclusions(&self, previous: Duration, elapsed: Duration) {
+        let tree = self.layout.tree;
+        let branch = self.conditions.get_reorg_count();
+        let honest_tip = tree.compute_tip_height(branch, previous);
+        for node in self.nodes {
+            let mut state = node.lock_state();
+            let last = state.get_current_samples().last();
+            // Commits are irreversible, so a reorg below them leaves nothing to commit.
+            let is_on_branch = last.is_none_or(|it| tree.has_committed_block(branch, &it.status));
+            let height = state.get_committed_height().saturating_add(1);
+            if !(is_on_branch
+                && self.conditions.is_commit_due(node.index, height, honest_tip, previous))
+            {
+                state.record.exclude_interval(previous.as_secs_f64()..elapsed.as_secs_f64());
+            }
+        }
+    }
+
+    /// Counts a reachable honest peer as banned once a node with a free slot stops dialing it.
+    fn record_abandoned_peers(&mut self, elapsed: Duration) {
+        let plan = self.layout.plan;
+        if plan.scenario.node.config.contains_key("max_peers") {
+            return;
+        }
+        for peer in (0..plan.peers.len()).filter(|peer| plan.is_honest(Host::Peer(*peer))) {
+            let is_peer_online = self.conditions.is_honest_peer_online(peer, elapsed);
+            for (node, counters) in self.network.read_links(peer) {
+                let is_reachable =
+                    is_peer_online && self.conditions.get(Host::Node(node)).is_online();
+                let link = self.idle_links.entry((peer, node)).or_default();
+                if !is_reachable
+                    || counters.open_connection_count > 0
+                    || counters.accept_count != link.0
+                {
+                    *link = (counters.accept_count, elapsed);
+                } else if (elapsed - link.1).as_secs_f64() > MAX_COMMIT_GAP_SECONDS {
+                    let cause = format!("not dialed since {:.1} s", link.1.as_secs_f64());
+                    let banned = &mut self.nodes[node].lock_state().record.banned_honest_peers;
+                    banned.entry(plan.peers[peer].name.clone()).or_insert(cause);
+                }
+            }
+        }
+    }
+
+    fn show_progress(&mut self, elapsed: Duration) {
+        let samples =
+            self.nodes.iter().filter_map(|it| it.lock_state().record.samples.last().cloned());
+        if let Some(sample) = samples.min_by_key(|sample| sample.status.committed_height) {
+            let bytes = self.layout.tree.sum_body_bytes(0, sample.status.committed_height);
+            self.progress.show_status(elapsed, &sample.status, bytes.unwrap_or(0));
+        }
+    }
+
+    /// Returns the node's outcome if the run ended now, and when it reached the tip.
+    fn decide_node_outcome(&self, node: &Node<'_>) -> (Outcome, Option<f64>) {
+        let (branch, height) = self.layout.get_target();
+        let state = node.lock_state();
+        let samples = state.get_current_samples();
+        match find_tip_time(samples, self.layout.tree, branch, height) {
+            Some(seconds) => (Outcome::Tip, Some(seconds)),
+            None if state.is_responsive() && is_stalled(samples) => (Outcome::Stall, None),
+            None => (Outcome::Timeout, None),
+        }
+    }
+
+    /// Returns the outcome that all nodes share, except those that an event killed for good.
+    fn decide_outcome(&self) -> Outcome {
+        let is_remaining = |node: &&Node<'_>| {
+            let host = Host::Node(node.index);
+            !self.conditions.get(host).is_down() || self.timeline.has_pending_restart(host)
+        };
+        let mut outcomes =
+            self.nodes.iter().filter(is_remaining).map(|it| self.decide_node_outcome(it).0);
+        let first = outcomes.next().unwrap_or(Outcome::Timeout);
+        if outcomes.all(|outcome| outcome == first) { first } else { Outcome::Timeout }
+    }
+
+    fn conclude(self, outcome: Outcome, elapsed: Duration) -> Conclusion {
+        let conclude_node = |node: &Node<'_>| {
+            let (outcome, tip_time) = self.decide_node_outcome(node);
+            let mut state = node.lock_state();
+            state.record.end_seconds = tip_time.unwrap_or(elapsed.as_secs_f64());
+            state.record.cpu_seconds = state.update_usage();
+            self.network.record_traffic(node.index, &mut state.record);
+            outcome
+        };
+        let node_outcomes = self.nodes.iter().map(conclude_node).collect();
+        Conclusion { outcome, node_outcomes, steps: self.steps, errors: self.errors }
+    }
+}

@@ -1,0 +1,16 @@
+//! Scenario files and their seeded expansion. Nothing here needs a process or a clock.
+
+mod conditions;
+mod format;
+mod limit;
+mod plan;
+#[cfg(test)]
+pub(crate) mod tests;
+mod timeline;
+mod validation;
+
+pub use conditions::{Conditions, HostCondition, Rate};
+pub use format::{Action, Event, Latency, NODE_TARGET, NodeSettings, Outcome, PeerGroup, Scenario};
+pub use plan::{Host, Plan, PlannedPeer};
+pub use timeline::{Step, Timeline};
+pub use validation::MAX_HOST_COUNT;

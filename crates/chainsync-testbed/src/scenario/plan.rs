@@ -1,0 +1,182 @@
+//! Everything that a scenario leaves to its seed.
+
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+
+use super::{Latency, NODE_TARGET, PeerGroup, Scenario};
+
+/// A process that events can target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Host {
+    /// Index in [`Plan::peers`].
+    Peer(usize),
+    /// Index in [`Plan::peer_lists`].
+    Node(usize),
+}
+
+/// One scripted peer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PlannedPeer {
+    /// The group's name and the index within it, as in `honest-3`.
+    pub name: String,
+    /// Index in [`Scenario::peers`].
+    pub group_index: usize,
+    /// Bytes per second, or `None` for no limit.
+    pub bandwidth: Option<u64>,
+    /// The round trip to any node.
+    pub latency: Duration,
+    /// Seeds the peer's behavior.
+    pub seed: u64,
+}
+
+/// A scenario with its random choices made. The same scenario and seed give the same plan.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The valid scenario.
+    pub scenario: Scenario,
+    /// The scripted peers, in the order of their groups.
+    pub peers: Vec<PlannedPeer>,
+    /// For each node, the hosts that it dials, in the order of its config.
+    pub peer_lists: Vec<Vec<Host>>,
+}
+
+/// Each purpose has its own stream, so that adding an event does not change the peers.
+fn create_rng(seed: u64, purpose: &str) -> StdRng {
+    StdRng::from_seed(blake3::hash(format!("{seed} {purpose}").as_bytes()).into())
+}
+
+impl Plan {
+    /// Validates `scenario` and draws from its seed.
+    pub fn new(scenario: Scenario) -> anyhow::Result<Self> {
+        scenario.validate()?;
+        let groups = scenario.peers.iter().enumerate();
+        let peers = groups.flat_map(|(index, group)| draw_peers(scenario.seed, index, group));
+        let mut plan = Self { peers: peers.collect(), scenario, peer_lists: Vec::new() };
+        plan.draw_peer_lists();
+        Ok(plan)
+    }
+
+    /// Returns the group of scripted peer `index`.
+    pub fn get_group(&self, index: usize) -> &PeerGroup {
+        &self.scenario.peers[self.peers[index].group_index]
+    }
+
+    /// Numbers the peers from 0, then the nodes.
+    pub fn get_host_index(&self, host: Host) -> usize {
+        match host {
+            Host::Peer(index) => index,
+            Host::Node(index) => self.peers.len() + index,
+        }
+    }
+
+    /// Returns the name that logs and reports use.
+    pub fn format_host(&self, host: Host) -> String {
+        match host {
+            Host::Peer(index) => self.peers[index].name.clone(),
+            Host::Node(index) => format!("{NODE_TARGET}-{index}"),
+        }
+    }
+
+    /// Whether `host` is a node or a peer that never misbehaves.
+    pub fn is_honest(&self, host: Host) -> bool {
+        match host {
+            Host::Peer(index) => self.get_group(index).is_honest_at(Duration::MAX),
+            Host::Node(_) => true,
+        }
+    }
+
+    /// Iterates over the peers, then the nodes.
+    pub fn list_hosts(&self) -> impl Iterator<Item = Host> + use<> {
+        (0..self.peers.len()).map(Host::Peer).chain((0..self.scenario.node.count).map(Host::Node))
+    }
+
+    /// Whether `node` dials a peer that satisfies `is_match`, directly or through other nodes.
+    /// Every node on the path, the first included, must satisfy `is_usable`.
+    pub fn can_reach_peer(
+        &self,
+        node: usize,
+        is_usable: impl Fn(Host) -> bool,
+        is_match: impl Fn(usize) -> bool,
+    ) -> bool {
+        let mut is_visited = vec![false; self.peer_lists.len()];
+        let mut stack = vec![node];
+        while let Some(node) = stack.pop() {
+            if std::mem::replace(&mut is_visited[node], true) || !is_usable(Host::Node(node)) {
+                continue;
+            }
+            for host in &self.peer_lists[node] {
+                match *host {
+                    Host::Peer(peer) if is_match(peer) => return true,
+                    Host::Peer(_) => {}
+                    Host::Node(other) => stack.push(other),
+                }
+            }
+        }
+        false
+    }
+
+    fn draw_peer_lists(&mut self) {
+        let mut rng = create_rng(self.scenario.seed, "peer lists");
+        let settings = &self.scenario.node;
+        for node in 0..settings.count {
+            let mut hosts: Vec<Host> =
+                self.list_hosts().filter(|it| *it != Host::Node(node)).collect();
+            hosts.shuffle(&mut rng);
+            hosts.truncate(settings.peer_count.unwrap_or(usize::MAX));
+            self.peer_lists.push(hosts);
+        }
+        let is_honest = |peer: &usize| self.is_honest(Host::Peer(*peer));
+        let honest_peers: Vec<usize> = (0..self.peers.len()).filter(is_honest).collect();
+        for node in 0..settings.count {
+            // The replaced entry led to no honest peer, so no other node loses its path.
+            if !self.can_reach_peer(node, |_| true, |peer| honest_peers.contains(&peer))
+                && let Some(peer) = honest_peers.choose(&mut rng)
+                && let Some(entry) = self.peer_lists[node].last_mut()
+            {
+                *entry = Host::Peer(*peer);
+                self.peer_lists[node].shuffle(&mut rng);
+            }
+        }
+        if !settings.shuffle_peers {
+            self.peer_lists.iter_mut().for_each(|hosts| hosts.sort());
+        }
+    }
+
+    /// Draws the members that one repetition of an event acts on.
+    pub(super) fn draw_targets(&self, event_index: usize, repetition: u32) -> Vec<Host> {
+        let event = &self.scenario.events[event_index];
+        let is_member = |host: &Host| match *host {
+            Host::Peer(index) => self.get_group(index).name == event.target,
+            Host::Node(_) => event.target == NODE_TARGET,
+        };
+        let mut members: Vec<Host> = self.list_hosts().filter(is_member).collect();
+        members
+            .shuffle(&mut create_rng(self.scenario.seed, &format!("{event_index} {repetition}")));
+        members.truncate(event.count.unwrap_or(usize::MAX));
+        members.sort();
+        members
+    }
+}
+
+fn draw_peers(seed: u64, group_index: usize, group: &PeerGroup) -> Vec<PlannedPeer> {
+    let mut rng = create_rng(seed, &format!("group {group_index}"));
+    let compute_weight = |index: usize| (index as f64 + 1.0).powf(-group.bandwidth_skew);
+    let total_weight: f64 = (0..group.count).map(compute_weight).sum();
+    let draw_peer = |index: usize| {
+        let split =
+            |total: u64| (total as f64 * compute_weight(index) / total_weight).round() as u64;
+        let share = group.total_bandwidth.map(|total| split(total.0));
+        let Latency { minimum, maximum } = group.latency;
+        PlannedPeer {
+            name: format!("{}-{index}", group.name),
+            group_index,
+            bandwidth: group.bandwidth.map(|rate| rate.0).or(share),
+            latency: rng.random_range(minimum..=maximum),
+            seed: rng.random::<u32>().into(),
+        }
+    };
+    (0..group.count).map(draw_peer).collect()
+}

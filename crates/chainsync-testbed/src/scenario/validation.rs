@@ -1,0 +1,168 @@
+//! The checks of a scenario that its types do not make. Each error names the key and the fix.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use chainsync::config::ConfigFile;
+
+use super::format::MAX_REORG_COUNT;
+use super::{Action, Event, NODE_TARGET, Outcome, PeerGroup, Scenario};
+
+/// Most nodes, and most scripted peers, in one scenario.
+pub const MAX_HOST_COUNT: usize = 5000;
+
+const MAX_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+const MIN_PERIOD: Duration = Duration::from_millis(50);
+
+/// Config keys that the checker relies on, so that `[node.config]` must not change them.
+const RESERVED_CONFIG_KEYS: [&str; 12] = [
+    "anchor",
+    "anchor_file",
+    "api_address",
+    "chain",
+    "confirmation_depth",
+    "data_directory",
+    "execution_rate",
+    "executor_socket",
+    "listen_address",
+    "memory_budget",
+    "peers",
+    "retain_blocks",
+];
+
+impl Scenario {
+    pub(super) fn validate(&self) -> Result<()> {
+        ensure!(self.expect != Outcome::Timeout, r#"expect must be "tip" or "stall""#);
+        ensure!(self.seed <= i64::MAX as u64, "seed is {}; set it below 2^63", self.seed);
+        let is_in_range = !self.timeout.0.is_zero() && self.timeout.0 <= MAX_TIMEOUT;
+        ensure!(is_in_range, "timeout is {}; set it above 0s and to at most 7d", self.timeout);
+        self.chain.validate()?;
+        self.validate_node()?;
+        let peer_count = self.peers.iter().fold(0, |sum, group| group.count.saturating_add(sum));
+        ensure!(
+            (1..=MAX_HOST_COUNT).contains(&peer_count),
+            "the [[peers]] tables have {peer_count} peers; give them from 1 to {MAX_HOST_COUNT}"
+        );
+        for (index, group) in self.peers.iter().enumerate() {
+            let describe = || format!("peers[{index}] ({:?})", group.name);
+            self.validate_group(group, &self.peers[..index]).with_context(describe)?;
+        }
+        for (index, event) in self.events.iter().enumerate() {
+            let result = validate_event_keys(event).and_then(|()| self.validate_target(event));
+            result.with_context(|| format!("events[{index}]"))?;
+        }
+        ensure!(
+            self.create_chain_plan().reorgs.len() <= MAX_REORG_COUNT,
+            "the events make more than {MAX_REORG_COUNT} reorgs; raise their \"every\""
+        );
+        Ok(())
+    }
+
+    fn validate_node(&self) -> Result<()> {
+        let node = &self.node;
+        ensure!(
+            (1..=MAX_HOST_COUNT).contains(&node.count),
+            "node.count is {}; set it from 1 to {MAX_HOST_COUNT}",
+            node.count
+        );
+        ensure!(node.peer_count != Some(0), "node.peer_count is 0; set it to at least 1");
+        ensure!(node.cores != Some(0), "node.cores is 0; set it to at least 1");
+        let (height, blocks) = (self.get_anchor_height(), self.chain.blocks);
+        ensure!(
+            (1..=blocks).contains(&height),
+            "node.anchor_height is {height}; set it from 1 to chain.blocks = {blocks}"
+        );
+        if let Some(key) = RESERVED_CONFIG_KEYS.iter().find(|key| node.config.contains_key(**key)) {
+            bail!("node.config.{key} is set by the testbed; remove it");
+        }
+        // Another binary may have other keys, and reports them itself.
+        if node.binary.is_none() {
+            node.config.clone().try_into::<ConfigFile>().context("node.config")?;
+        }
+        Ok(())
+    }
+
+    fn validate_group(&self, group: &PeerGroup, earlier_groups: &[PeerGroup]) -> Result<()> {
+        let is_taken =
+            !group.name.is_empty() && earlier_groups.iter().any(|it| it.name == group.name);
+        ensure!(!is_taken && group.name != NODE_TARGET, "name is in use; choose another");
+        ensure!(
+            group.bandwidth.is_none() || group.total_bandwidth.is_none(),
+            "both bandwidth and total_bandwidth are set; remove one"
+        );
+        let skew = group.bandwidth_skew;
+        ensure!(skew.is_finite() && skew >= 0.0, "bandwidth_skew is {skew}; set it to 0 or more");
+        ensure!(
+            skew == 0.0 || group.total_bandwidth.is_some(),
+            "bandwidth_skew splits total_bandwidth, which is not set"
+        );
+        ensure!(
+            group.latency.minimum <= group.latency.maximum,
+            "latency descends; swap its values"
+        );
+        ensure!(
+            group.last_height.is_none_or(|last_height| group.first_height <= last_height),
+            "first_height is {}; lower it to at most last_height",
+            group.first_height
+        );
+        group.behavior.validate(self.chain.blocks)
+    }
+
+    fn validate_target(&self, event: &Event) -> Result<()> {
+        let group = self.peers.iter().find(|group| group.name == event.target);
+        let member_count = match group {
+            Some(group) => group.count,
+            None if event.target == NODE_TARGET => self.node.count,
+            None => {
+                bail!("target is {:?}; set it to \"node\" or a peer group's name", event.target)
+            }
+        };
+        if let Some(count) = event.count {
+            let is_in_range = (1..=member_count).contains(&count);
+            ensure!(is_in_range, "count is {count}; set it from 1 to {member_count}");
+        }
+        match event.action {
+            Action::Kill | Action::Pause | Action::Partition | Action::SetBandwidth => {}
+            Action::Reorg => {
+                ensure!(group.is_some(), "a reorg's target must be a peer group, not \"node\"");
+            }
+            _ => ensure!(group.is_none(), "this action's target must be \"node\""),
+        }
+        let blocks = self.chain.blocks;
+        let mut heights = event.heights.iter().flatten().chain(&event.depth);
+        if let Some(value) =
+            heights.find(|value| !(1..=self.chain.compute_final_height()).contains(value))
+        {
+            bail!("heights or depth has {value}; set it from 1 to chain.blocks = {blocks}");
+        }
+        Ok(())
+    }
+}
+
+fn validate_event_keys(event: &Event) -> Result<()> {
+    ensure!(event.at.is_some() != event.at_height.is_some(), "set exactly one of at and at_height");
+    let is_reorg = event.action == Action::Reorg;
+    let sets_rate = matches!(event.action, Action::SetBandwidth | Action::SetExecutionRate);
+    let corrupts = matches!(event.action, Action::CorruptBodies | Action::CorruptHeaders);
+    for (key, is_set, is_required) in [
+        ("rate", event.rate.is_some(), sets_rate),
+        ("depth", event.depth.is_some(), is_reorg),
+        ("heights", event.heights.is_some(), corrupts),
+    ] {
+        ensure!(is_set || !is_required, "this action needs the key {key}");
+        ensure!(is_required || !is_set, "this action has no key {key}; remove it");
+    }
+    ensure!(
+        !is_reorg || event.at.is_some(),
+        "a reorg is generated in advance; set at, not at_height"
+    );
+    ensure!(
+        event.duration.is_none() || !(is_reorg || corrupts),
+        "this action cannot be undone; remove duration"
+    );
+    for (key, span) in [("at", event.at), ("duration", event.duration), ("every", event.every)] {
+        ensure!(span.is_none_or(|span| span.0 <= MAX_TIMEOUT), "{key} exceeds 7d; lower it");
+    }
+    ensure!(event.every.is_none_or(|span| span.0 >= MIN_PERIOD), "every is below 50ms; raise it");
+    Ok(())
+}
