@@ -2,8 +2,8 @@
 
 pub mod behavior;
 pub mod chain;
-pub mod commands;
 pub mod check;
+pub mod commands;
 pub mod peer;
 pub mod report;
 pub mod run;
