@@ -71,3 +71,20 @@ fn hash_and_check_header(bencher: Bencher<'_, '_>, name: &str) {
         .with_inputs(|| build_regtest_header(&BlockHash(rand::random()), &[0; 32], 0))
         .bench_refs(|header| chain.check_header(header, &chain.hash_header(header)));
 }
+
+/// Every thread checks the same 2,000 new headers, as with equal replies from many peers.
+#[divan::bench(args = [1, 50], sample_count = 5)]
+fn check_scrypt_batch(bencher: Bencher<'_, '_>, thread_count: usize) {
+    let miner = BitcoinChain::new(&Preset::LITECOIN_REGTEST);
+    let build_header = |timestamp| build_regtest_header(&BlockHash::default(), &[0; 32], timestamp);
+    let mut headers: Vec<_> = (0..2000).map(build_header).collect();
+    let hashes: Vec<_> = headers.iter_mut().map(|header| miner.mine_header(header)).collect();
+    bencher.with_inputs(|| BitcoinChain::new(&Preset::LITECOIN_REGTEST)).bench_refs(|chain| {
+        let check_batch = || chain.check_headers(headers.as_flattened(), HEADER_LENGTH, &hashes);
+        std::thread::scope(|scope| {
+            for _ in 0..thread_count {
+                scope.spawn(|| check_batch().unwrap());
+            }
+        });
+    });
+}

@@ -2,6 +2,7 @@
 
 use bitcoin::Target;
 use chainsync_core::{Ancestor, BlockHash, BodyError, Chain, HeaderError, HeaderFields, Work};
+use rayon::prelude::*;
 
 use crate::block::{MAX_BLOCK_WEIGHT, verify_block};
 use crate::difficulty::{RETARGET_INTERVAL, compute_next_bits, compute_work, decode_target};
@@ -107,6 +108,25 @@ impl Chain for BitcoinChain {
             None => meets_target(hash.0),
         };
         if is_valid { Ok(()) } else { Err(HeaderError::ProofOfWork) }
+    }
+
+    fn check_headers(
+        &self,
+        payload: &[u8],
+        stride: usize,
+        hashes: &[BlockHash],
+    ) -> Result<(), HeaderError> {
+        let check_entry =
+            |(entry, hash): (&[u8], _)| self.check_header(&entry[..HEADER_LENGTH], hash);
+        // Header replies come in series, and scrypt takes most of a second for each on one core.
+        match self.preset.proof_of_work {
+            ProofOfWork::Scrypt => {
+                payload.par_chunks_exact(stride).zip(hashes).try_for_each(check_entry)
+            }
+            ProofOfWork::DoubleSha256 => {
+                payload.chunks_exact(stride).zip(hashes).try_for_each(check_entry)
+            }
+        }
     }
 
     fn check_context(

@@ -9,7 +9,7 @@ use bitcoin::opcodes::all::{OP_PUSHDATA4, OP_RETURN};
 use bitcoin::script::Builder;
 use chainsync_core::{BlockHash, Chain};
 
-use crate::chain::NONCE_OFFSET;
+use crate::chain::{NONCE_OFFSET, read_field};
 use crate::merkle::MerkleTree;
 use crate::preset::{BIP9_BASE_VERSION, Preset};
 use crate::reader::ParseError;
@@ -122,7 +122,7 @@ impl BitcoinChain {
             if self.check_header(header, &hash).is_ok() == is_valid {
                 return hash;
             }
-            let nonce = u32::from_le_bytes(crate::chain::read_field(header, NONCE_OFFSET));
+            let nonce = u32::from_le_bytes(read_field(header, NONCE_OFFSET));
             header[NONCE_OFFSET..].copy_from_slice(&nonce.wrapping_add(1).to_le_bytes());
         }
     }

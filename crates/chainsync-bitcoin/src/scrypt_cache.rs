@@ -20,7 +20,7 @@ pub(crate) fn compute_scrypt(header: &[u8]) -> Hash {
 }
 
 /// A set-associative cache of block hashes. Many peers send the same headers at once, and scrypt
-/// is a thousand times slower than the block hash.
+/// is over a thousand times slower than the block hash.
 pub(crate) struct ScryptCache {
     /// Each set is ordered from newest to oldest.
     sets: Box<[Mutex<[BlockHash; SET_LENGTH]>]>,

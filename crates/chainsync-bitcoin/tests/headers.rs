@@ -170,6 +170,23 @@ fn target_must_be_in_range_and_met() {
 }
 
 #[test]
+fn batch_fails_on_one_invalid_proof_of_work() {
+    for preset in [&Preset::BITCOIN_REGTEST, &Preset::LITECOIN_REGTEST] {
+        for invalid_index in [None, Some(0), Some(17), Some(39)] {
+            let (miner, mut payload, mut hashes) =
+                (BitcoinChain::new(preset), Vec::new(), Vec::new());
+            for index in 0..40 {
+                let mut header = build_header(4, index, 0x207f_ffff);
+                hashes.push(miner.search_nonce(&mut header, invalid_index != Some(index)));
+                payload.extend(header.into_iter().chain([0]));
+            }
+            let result = BitcoinChain::new(preset).check_headers(&payload, 81, &hashes);
+            assert_eq!(result.err(), invalid_index.map(|_| HeaderError::ProofOfWork));
+        }
+    }
+}
+
+#[test]
 fn arbitrary_headers_never_panic_and_work_matches_the_bitcoin_crate() {
     let mut rng = StdRng::seed_from_u64(1);
     let ancestors = build_ancestors(HARD_BITS);

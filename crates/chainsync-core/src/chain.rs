@@ -111,6 +111,19 @@ pub trait Chain: Debug + Send + Sync + 'static {
     /// Checks that `body` is the one that `header` commits to. Runs on worker threads.
     fn verify_body(&self, height: u64, header: &[u8], body: &[u8]) -> Result<(), BodyError>;
 
+    /// Applies [`Chain::check_header`] to the headers that start every `stride` bytes of
+    /// `payload`. A chain whose proof of work is slow to check overrides this to use all cores.
+    fn check_headers(
+        &self,
+        payload: &[u8],
+        stride: usize,
+        hashes: &[BlockHash],
+    ) -> Result<(), HeaderError> {
+        let length = self.header_length();
+        let mut entries = payload.chunks_exact(stride).zip(hashes);
+        entries.try_for_each(|(entry, hash)| self.check_header(&entry[..length], hash))
+    }
+
     /// Length of every header.
     fn header_length(&self) -> usize {
         self.genesis_header().len()

@@ -39,10 +39,9 @@ impl HeaderBatch {
             if hashes.last().is_some_and(|parent| *parent != chain.parse_header(header).parent) {
                 return Err(HeaderError::Linkage { index });
             }
-            let hash = chain.hash_header(header);
-            chain.check_header(header, &hash)?;
-            hashes.push(hash);
+            hashes.push(chain.hash_header(header));
         }
+        chain.check_headers(&payload, stride, &hashes)?;
         Ok(Self { payload, stride, header_length, hashes, _reservation: reservation })
     }
 
