@@ -15,6 +15,17 @@ use crate::ALIGNMENT;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OsFileSystem;
 
+/// Unlocks on drop. Closing is not enough: a child that another thread is spawning shares the
+/// descriptor, and so the lock, until its `exec`.
+#[derive(Debug)]
+struct LockedDirectory(std::fs::File);
+
+impl Drop for LockedDirectory {
+    fn drop(&mut self) {
+        self.0.unlock().ok();
+    }
+}
+
 impl FileSystem for OsFileSystem {
     fn create_directory(&self, path: &Path) -> io::Result<()> {
         match std::fs::create_dir(path) {
@@ -36,7 +47,7 @@ impl FileSystem for OsFileSystem {
     fn lock_directory(&self, path: &Path, is_exclusive: bool) -> io::Result<DirectoryLock> {
         let directory = std::fs::File::open(path)?;
         if is_exclusive { directory.try_lock() } else { directory.try_lock_shared() }?;
-        Ok(Box::new(directory))
+        Ok(Box::new(LockedDirectory(directory)))
     }
 
     fn open_file(
