@@ -26,7 +26,13 @@ impl TomlFileError {
 /// Reads and deserializes the file at `path`. An error names the file, the line and the key.
 pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, TomlFileError> {
     let text = read_text(path).map_err(|error| TomlFileError::new(path, error))?;
-    toml::from_str(&text).map_err(|error| TomlFileError::new(path, error))
+    toml::from_str(&text).map_err(|error| {
+        let preceding_text = error.span().and_then(|span| text.get(..span.start)).unwrap_or("");
+        let is_in_table = preceding_text.lines().any(|line| line.trim_start().starts_with('['));
+        let has_hint = is_in_table && error.message().starts_with("unknown field");
+        let hint = if has_hint { "a top-level key must be above the first [table]" } else { "" };
+        TomlFileError::new(path, format!("{error}{hint}"))
+    })
 }
 
 fn read_text(path: &Path) -> io::Result<String> {

@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::path::PathBuf;
 
 use chainsync_core::Policy;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 use super::AnchorTable;
 use crate::units::{ByteRate, ByteSize, TimeSpan};
@@ -27,8 +27,10 @@ pub struct ConfigFile {
     /// `host:port` addresses to dial. If empty, a preset's DNS seeds are used.
     pub peers: Vec<String>,
     /// Where to serve other nodes. If absent, the node accepts no connections.
+    #[serde(deserialize_with = "deserialize_local_address")]
     pub listen_address: Option<SocketAddr>,
     /// Where the HTTP API listens.
+    #[serde(deserialize_with = "deserialize_local_address")]
     pub api_address: Option<SocketAddr>,
     /// Bodies to keep below the committed height. If absent, all are kept.
     pub retain_blocks: Option<u64>,
@@ -56,6 +58,21 @@ pub struct ConfigFile {
     pub anchor: Option<AnchorTable>,
     /// Alternatives that lost a measurement.
     pub policy: PolicyTable,
+}
+
+/// Accepts an IP address or `localhost`, with a port.
+fn deserialize_local_address<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<SocketAddr>, D::Error> {
+    let parse_address = |text: String| {
+        text.trim().to_lowercase().replace("localhost:", "127.0.0.1:").parse().map_err(|_| {
+            de::Error::custom(format!(
+                "invalid value {text:?}; expected an IP address and a port, such as \
+                 \"127.0.0.1:9334\", \"0.0.0.0:9333\" or \"[::]:9333\""
+            ))
+        })
+    };
+    Option::<String>::deserialize(deserializer)?.map(parse_address).transpose()
 }
 
 /// The format of log lines.

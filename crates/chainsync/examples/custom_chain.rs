@@ -1,0 +1,141 @@
+//! Syncs a chain with its own consensus rules over the native wire protocol.
+//!
+//! `cargo run --example custom_chain`
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use chainsync::offline::import_blocks;
+use chainsync::{
+    Anchor, BlockHash, BuiltinExecutor, Chain, Config, Node, NodeError, NodeHandle, SyncState, Work,
+};
+use chainsync_core::{Ancestor, BodyError, HeaderError, HeaderFields};
+use chainsync_native::NativeProtocol;
+
+/// Parent hash (32 bytes), body hash (32), timestamp (8), body length (4) and nonce (4).
+const HEADER_LENGTH: usize = 80;
+/// A valid hash starts with a zero byte, which takes this many attempts on average.
+const DIFFICULTY: u64 = 256;
+const BLOCK_COUNT: u64 = 100;
+
+/// A log of text messages with constant difficulty and increasing timestamps.
+#[derive(Debug)]
+struct MessageChain;
+
+fn read_field<const LENGTH: usize>(header: &[u8], offset: usize) -> [u8; LENGTH] {
+    std::array::from_fn(|index| header[offset + index])
+}
+
+impl Chain for MessageChain {
+    fn genesis_header(&self) -> &[u8] {
+        &[0; HEADER_LENGTH]
+    }
+
+    fn max_body_length(&self) -> usize {
+        1024
+    }
+
+    fn context_depth(&self) -> usize {
+        1
+    }
+
+    fn parse_header(&self, header: &[u8]) -> HeaderFields {
+        HeaderFields {
+            parent: BlockHash(read_field(header, 0)),
+            timestamp: u64::from_le_bytes(read_field(header, 64)),
+            difficulty: DIFFICULTY,
+            body_length: Some(u32::from_le_bytes(read_field(header, 72))),
+        }
+    }
+
+    fn hash_header(&self, header: &[u8]) -> BlockHash {
+        BlockHash(blake3::hash(header).into())
+    }
+
+    fn check_header(&self, header: &[u8], hash: &BlockHash) -> Result<(), HeaderError> {
+        if self.parse_header(header).body_length > Some(self.max_body_length() as u32) {
+            return Err(HeaderError::Rule("body_length exceeds the maximum".into()));
+        }
+        if hash.0[0] == 0 { Ok(()) } else { Err(HeaderError::ProofOfWork) }
+    }
+
+    fn check_context(
+        &self,
+        _height: u64,
+        header: &[u8],
+        ancestors: &[Ancestor],
+    ) -> Result<(), HeaderError> {
+        let actual = self.parse_header(header).timestamp;
+        let minimum = ancestors.last().map_or(0, |parent| parent.timestamp.saturating_add(1));
+        if actual < minimum { Err(HeaderError::Timestamp { actual, minimum }) } else { Ok(()) }
+    }
+
+    fn compute_work(&self, difficulty: u64) -> Work {
+        Work::from(difficulty)
+    }
+
+    fn verify_body(&self, _height: u64, header: &[u8], body: &[u8]) -> Result<(), BodyError> {
+        let is_match = blake3::hash(body) == read_field::<32>(header, 32)
+            && self.parse_header(header).body_length == Some(body.len() as u32);
+        if is_match { Ok(()) } else { Err(BodyError("the hash or length differs".into())) }
+    }
+}
+
+fn mine_header(parent: BlockHash, timestamp: u64, body: &[u8]) -> Vec<u8> {
+    let (root, length) = (blake3::hash(body), (body.len() as u32).to_le_bytes());
+    let prefix = [&parent.0[..], root.as_bytes(), &timestamp.to_le_bytes(), &length].concat();
+    (0..=u32::MAX)
+        .map(|nonce| [&prefix[..], &nonce.to_le_bytes()].concat())
+        .find(|header| MessageChain.hash_header(header).0[0] == 0)
+        .expect("one nonce in 256 is valid")
+}
+
+fn start_node(data_directory: &Path, config: Config) -> Result<NodeHandle, NodeError> {
+    let executor = BuiltinExecutor::new(data_directory, |digest, block| {
+        let message = str::from_utf8(block.body).map_err(|error| error.to_string())?;
+        Ok(blake3::keyed_hash(digest, message.as_bytes()).into())
+    });
+    let protocol = Arc::new(NativeProtocol::new(&MessageChain));
+    Node::new(Arc::new(MessageChain), protocol, data_directory, config)
+        .listen_address("127.0.0.1:0".parse().ok())
+        .start(executor)
+}
+
+#[tokio::main]
+async fn main() -> anyhow::Result<()> {
+    let directory = tempfile::tempdir()?;
+    let first_timestamp = UNIX_EPOCH.elapsed()?.as_secs() - BLOCK_COUNT;
+    let mut parent = MessageChain.hash_header(MessageChain.genesis_header());
+    let blocks = (1..=BLOCK_COUNT).map(|height| {
+        let body = format!("message {height}");
+        let header = mine_header(parent, first_timestamp + height, body.as_bytes());
+        parent = MessageChain.hash_header(&header);
+        (header, body)
+    });
+    let archive_directory = directory.path().join("archive");
+    let tip = import_blocks(&MessageChain, &archive_directory, blocks)?;
+    let anchor = Anchor { checkpoints: [(tip.height, tip.hash)].into(), ..Anchor::default() };
+    let archive = start_node(&archive_directory, Config::new(anchor, Vec::new()))?;
+
+    // This node trusts only an amount of work, so it commits 10 blocks below the tip.
+    let anchor = Anchor { min_chain_work: Work::from(50 * DIFFICULTY), ..Anchor::default() };
+    let peers = archive.listen_address().iter().map(ToString::to_string).collect();
+    let config = Config { confirmation_depth: 10, ..Config::new(anchor, peers) };
+    let node = start_node(&directory.path().join("node"), config)?;
+    node.watch_status().wait_for(|status| status.sync.state == SyncState::Synced).await?;
+    let body = node.read_body(node.get_status().sync.committed.height)?.bytes;
+    println!("last committed body: {}", String::from_utf8_lossy(&body));
+    assert_eq!(body, "message 90");
+
+    for handle in [node, archive] {
+        handle.shutdown();
+        handle.wait_async().await?;
+    }
+    Ok(())
+}
+
+#[test]
+fn example_runs() -> anyhow::Result<()> {
+    main()
+}

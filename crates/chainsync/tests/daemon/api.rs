@@ -1,0 +1,90 @@
+//! The HTTP API.
+
+use std::io::{BufRead, BufReader};
+
+use chainsync::api::{HeaderDocument, ReorgDocument, UnconfirmedDocument};
+use chainsync::{PeerState, PeerStatus};
+
+use crate::fixture::{Archive, Branch, Installation};
+use crate::process::{
+    Daemon, assert_contains, create_agent, create_command, expect_success, wait_until,
+};
+
+#[test]
+fn only_the_unconfirmed_endpoints_serve_uncommitted_blocks() {
+    let branch = Branch::mine(50);
+    let archive = Archive::start(&branch);
+    let installation = Installation::new(&branch, &[&archive]);
+    let daemon = Daemon::start(&installation);
+    daemon.wait_until_synced(40);
+    daemon.wait_for_status("downloaded", |status| status.downloaded_height == 50);
+    let range: UnconfirmedDocument = daemon.get_json("/unconfirmed");
+    assert_eq!((range.committed_height, range.tip.hash), (40, branch.format_hash(50)));
+    for (prefix, height) in [("", 1), ("", 40), ("/unconfirmed", 40), ("/unconfirmed", 41)] {
+        let header: HeaderDocument = daemon.get_json(&format!("{prefix}/headers/{height}"));
+        assert_eq!((&header.hash, header.confirmed), (&branch.format_hash(height), height <= 40));
+        let mut response = daemon.get_response(&format!("{prefix}/blocks/{height}"));
+        assert_eq!(response.headers()["chainsync-block-hash"], header.hash);
+        assert_eq!(response.headers()["chainsync-confirmed"], header.confirmed.to_string());
+        assert_eq!(response.body_mut().read_to_vec().unwrap(), branch.get_body(height));
+    }
+    for (path, expected_code) in [
+        ("/headers/0", 200),
+        ("/headers/41", 404),
+        ("/blocks/41", 404),
+        ("/blocks/0", 404),
+        ("/unconfirmed/blocks/51", 404),
+        ("/unconfirmed/headers/18446744073709551615", 404),
+        ("/unconfirmed/blocks/18446744073709551615", 404),
+        ("/blocks/18446744073709551616", 400),
+        ("/headers/-1", 400),
+        ("/unknown", 404),
+    ] {
+        assert_eq!(daemon.get_response(path).status(), expected_code, "{path}");
+    }
+    wait_until("the peer is listed", || {
+        let peers: Vec<PeerStatus> = daemon.get_json("/peers");
+        (&peers[0].address, peers[0].state) == (&archive.get_address(), PeerState::Connected)
+    });
+}
+
+#[test]
+fn reorg_notice_precedes_the_new_tip() {
+    let trunk = Branch::mine(45);
+    let (old_branch, new_branch) = (trunk.clone().extend(5, 1), trunk.extend(8, 2));
+    let (old_archive, new_archive) = (Archive::start(&old_branch), Archive::start(&new_branch));
+    let mut installation = Installation::new(&old_branch, &[&old_archive]);
+    let daemon = Daemon::start(&installation);
+    daemon.wait_until_synced(40);
+    let stream = daemon.get_response("/unconfirmed/events").into_body().into_reader();
+    let lines = BufReader::new(stream).lines().map(Result::unwrap);
+    let mut events = lines.filter_map(|line| Some(line.strip_prefix("data: ")?.to_owned()));
+    assert_contains(&events.next().unwrap(), &[&old_branch.format_hash(50)]);
+
+    installation.config.peers.push(new_archive.get_address());
+    daemon.reload(&installation);
+    let earlier_events = events.take_while(|data| !data.contains(&new_branch.format_hash(53)));
+    let notices: Vec<ReorgDocument> =
+        earlier_events.filter_map(|data| serde_json::from_str(&data).ok()).collect();
+    assert_eq!(notices, [ReorgDocument { fork_height: 45 }]);
+    daemon.wait_for_status("downloaded", |status| status.downloaded_height == 53);
+    let body = daemon.get_response("/unconfirmed/blocks/46").body_mut().read_to_vec().unwrap();
+    assert_eq!(body, new_branch.get_body(46));
+}
+
+#[test]
+fn web_page_cannot_clear_invalid_marks() {
+    let branch = Branch::mine(20).append_invalid_block().extend(20, 1);
+    let archive = Archive::start(&branch);
+    let installation = Installation::new(&branch, &[&archive]);
+    let daemon = Daemon::start(&installation);
+    daemon.wait_for_status("a block is marked", |status| !status.invalid_blocks.is_empty());
+    let (agent, url) = (create_agent(), format!("http://{}/invalid-blocks", daemon.api_address));
+    let origin = "http://page.example";
+    assert_eq!(agent.post(&url).send_empty().unwrap().status(), 405);
+    assert_eq!(agent.get(&url).call().unwrap().status(), 405);
+    assert_eq!(agent.options(&url).header("origin", origin).call().unwrap().status(), 405);
+    assert_eq!(agent.delete(&url).header("origin", origin).call().unwrap().status(), 403);
+    let mut command = create_command(&["invalid-blocks", "clear", "--api", &daemon.api_address]);
+    assert_contains(&expect_success(&mut command), &[&branch.format_hash(21), "height 21"]);
+}

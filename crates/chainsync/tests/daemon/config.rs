@@ -1,0 +1,116 @@
+//! `init` and `config check`.
+
+use std::fs;
+
+use chainsync::config::{AnchorTable, Settings};
+
+use crate::fixture::{Branch, Installation};
+use crate::process::{assert_contains, create_command, expect_failure, expect_success};
+
+const REGTEST_KEYS: &str = "chain = 'bitcoin-regtest'\ndata_directory = 'data'\n";
+
+#[test]
+fn init_writes_a_config_that_needs_only_an_anchor() {
+    let branch = Branch::mine(1);
+    let installation = Installation::new(&branch, &[]);
+    let create_local_command = |arguments: &[&str]| {
+        let mut command = create_command(arguments);
+        command.current_dir(installation.get_path(""));
+        command
+    };
+    let arguments = ["init", "--chain", "chain.toml", "--role", "validator", "--peer", "a:1,b:2"];
+    assert_contains(&expect_success(&mut create_local_command(&arguments)), &["anchor export"]);
+    assert_contains(&expect_failure(&mut create_local_command(&arguments)), &["exists"]);
+    for command in [&["config", "check"][..], &["run"]] {
+        assert_contains(&expect_failure(&mut create_local_command(command)), &["anchor export"]);
+    }
+    assert!(!installation.get_path("data").exists());
+
+    let path = installation.get_path("chainsync.toml");
+    let anchor = AnchorTable::from_anchor(&branch.create_anchor(1), &*branch.chain);
+    fs::write(&path, format!("{}{anchor}", fs::read_to_string(&path).unwrap())).unwrap();
+    expect_success(&mut create_local_command(&["config", "check"]));
+    let file = Settings::load(&path, []).unwrap().file;
+    assert_eq!((file.retain_blocks, file.listen_address), (Some(10_000), None));
+    assert_eq!(file.peers, ["a:1", "b:2"]);
+    assert_eq!(file.data_directory, installation.get_path("data"));
+}
+
+#[test]
+fn public_preset_ships_an_anchor_and_seeds() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("node.toml");
+    expect_success(create_command(&["init", "--chain", "Bitcoin", "--config"]).arg(&path));
+    let settings = Settings::load(&path, []).unwrap();
+    assert!(!settings.anchor.is_empty() && !settings.dns_seeds().is_empty());
+    assert!(settings.file.listen_address.is_some() && settings.file.retain_blocks.is_none());
+    let variables = [("CHAINSYNC_PEERS".into(), "a:1".into())];
+    assert!(Settings::load(&path, variables).unwrap().dns_seeds().is_empty());
+}
+
+#[test]
+fn invalid_config_names_the_key_and_the_fix() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("node.toml");
+    let anchor = "[anchor]\nmin_chain_work = '0x10'\n";
+    let with_key = |line: &str| format!("{REGTEST_KEYS}{line}\n{anchor}");
+    let with_anchor_key = |line: &str| format!("{REGTEST_KEYS}[anchor]\n{line}");
+    let checkpoint =
+        |height, digit: &str| format!("{{height={height},hash='{}'}}", digit.repeat(64));
+    let conflict = format!("checkpoints = [{}, {}]", checkpoint(5, "a"), checkpoint(5, "b"));
+    let cases = [
+        (String::new(), ["chain is missing", "add a line"]),
+        ("chain = 'bitcon'\ndata_directory = 'd'".into(), ["bitcon", "bitcoin-regtest"]),
+        (with_key("memory_buget = '1GB'"), ["memory_buget", "`memory_budget`"]),
+        (with_key("memory_budget = 2000"), ["memory_budget", "64MiB"]),
+        (with_key("memory_budget = '1MB'"), ["memory_budget", "at least"]),
+        (with_key("peers = ['peer1.example']"), ["peers", "host:port"]),
+        (with_key("api_address = '9334'"), ["api_address", "127.0.0.1:9334"]),
+        (with_key("listen_address = '0.0.0.0:9334'"), ["listen_address", "same port"]),
+        (with_key("upload_rate = '0B/s'"), ["upload_rate", "remove listen_address"]),
+        (with_key("anchor_file = 'missing.toml'"), ["anchor_file", "missing.toml"]),
+        (with_key("[policy]\nfast = true"), ["policy", "`fast`"]),
+        (with_anchor_key("min_chain_work = '12002'"), ["min_chain_work", "\"0x\""]),
+        (with_anchor_key("checkpoints = [{ height = 5, hash = 'ab' }]"), ["height 5", "64 hex"]),
+        (with_anchor_key(&conflict), ["height 5", "remove one"]),
+        (with_anchor_key(&format!("checkpoints = [{}]", checkpoint(0, "a"))), ["height 0", "0f91"]),
+        (with_anchor_key("max_peers = 5"), ["max_peers", "above the first [table]"]),
+    ];
+    for (text, expected_parts) in cases {
+        fs::write(&path, text).unwrap();
+        let output = expect_failure(create_command(&["config", "check", "--config"]).arg(&path));
+        assert_contains(&output, &expected_parts);
+    }
+}
+
+#[test]
+fn config_as_saved_on_windows_equals_the_clean_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("node.toml");
+    let check_text = |text: String| {
+        fs::write(&path, text).unwrap();
+        expect_success(create_command(&["config", "check", "--config"]).arg(&path))
+    };
+    let hash = "ab".repeat(32);
+    let clean = check_text(format!(
+        "{REGTEST_KEYS}memory_budget = '1GB'\npeers = ['a:1']\n[anchor]\n\
+         min_chain_work = '0x2ee2'\ncheckpoints = [{{ height = 5, hash = '{hash}' }}]"
+    ));
+    assert_contains(&clean, &["1GB", "0x2ee2", &hash]);
+    let (hash, work) = (hash.to_uppercase(), format!("{:064X}", 0x2ee2));
+    let typed = check_text(format!(
+        "\u{feff}\r\nchain = ' Bitcoin-Regtest '\r\ndata_directory = 'data'\r\n\
+         memory_budget = '1 gb'\r\npeers = [' A:1 ', 'a:1']\r\n\r\n[anchor]\r\n\
+         min_chain_work = '{work}'\r\ncheckpoints = [{{ height = 5, hash = ' 0X{hash} ' }}]"
+    ));
+    assert_eq!(typed, clean);
+}
+
+#[test]
+fn environment_overrides_the_file() {
+    let installation = Installation::new(&Branch::mine(1), &[]);
+    let mut command = create_command(&["config", "check"]);
+    command.env("CHAINSYNC_CONFIG", installation.write_config());
+    let output = expect_success(command.env("CHAINSYNC_MEMORY_BUDGET", "96MiB"));
+    assert_contains(&output, &["96MiB", "CHAINSYNC_MEMORY_BUDGET"]);
+}

@@ -1,0 +1,213 @@
+//! The executor protocol, against an engine that the test drives frame by frame.
+
+use std::io::{Read, Write};
+use std::os::unix::net::{UnixListener, UnixStream};
+
+use bytes::Buf;
+use chainsync::{Block, BlockHash, BlockId, Executor, ExecutorError, SocketExecutor};
+
+use crate::fixture::{Archive, Branch, Installation};
+use crate::process::{
+    Daemon, TIMEOUT, assert_contains, create_command, expect_success, wait_for_value,
+};
+
+const BLOCKS: u8 = 0x02;
+const RESUME: u8 = 0x03;
+const ACK: u8 = 0x82;
+const INVALID: u8 = 0x83;
+
+struct Engine(UnixStream);
+
+impl Engine {
+    fn accept(listener: &UnixListener, position: BlockId, credit_bytes: u64) -> Self {
+        listener.set_nonblocking(true).unwrap();
+        let mut engine = Self(wait_for_value("the node connects", || listener.accept().ok()).0);
+        engine.0.set_nonblocking(false).unwrap();
+        engine.0.set_read_timeout(Some(TIMEOUT)).unwrap();
+        let (frame_type, payload) = engine.receive_frame();
+        assert_eq!((frame_type, payload.len(), &payload[..4]), (0x01, 44, &[1, 0, 0, 0][..]));
+        let (height, credit_bytes) = (position.height.to_le_bytes(), credit_bytes.to_le_bytes());
+        engine.send_frame(0x81, &[&height, &position.hash.0, &credit_bytes]);
+        engine
+    }
+
+    fn receive_frame(&mut self) -> (u8, Vec<u8>) {
+        let mut prefix = [0; 5];
+        self.0.read_exact(&mut prefix).unwrap();
+        let mut payload = vec![0; (&prefix[..]).get_u32_le() as usize];
+        self.0.read_exact(&mut payload).unwrap();
+        (prefix[4], payload)
+    }
+
+    /// Returns the first and last height of the next frame.
+    fn receive_batch(&mut self) -> (u64, u64) {
+        let (frame_type, payload) = self.receive_frame();
+        assert_eq!(frame_type, BLOCKS);
+        let mut payload = &payload[..];
+        let first_height = payload.get_u64_le();
+        (first_height, first_height + u64::from(payload.get_u32_le()) - 1)
+    }
+
+    /// Checks that the batches cover exactly these heights, in order.
+    fn receive_heights(&mut self, mut first_height: u64, last_height: u64) {
+        while first_height <= last_height {
+            let batch = self.receive_batch();
+            assert!(batch.0 == first_height && batch.1 <= last_height, "{batch:?}");
+            first_height = batch.1 + 1;
+        }
+    }
+
+    fn send_frame(&mut self, frame_type: u8, parts: &[&[u8]]) {
+        let payload = parts.concat();
+        let length = (payload.len() as u32).to_le_bytes();
+        self.0.write_all(&[&length[..], &[frame_type], &payload].concat()).unwrap();
+    }
+
+    fn send_ack(&mut self, executed_height: u64, durable_height: u64) {
+        self.send_frame(ACK, &[&executed_height.to_le_bytes(), &durable_height.to_le_bytes()]);
+    }
+
+    fn send_verdict(&mut self, block: BlockId) {
+        self.send_frame(INVALID, &[&block.height.to_le_bytes(), &block.hash.0, b"rule"]);
+    }
+}
+
+/// Each block of [`create_blocks`] costs 1,000 bytes of credit.
+fn connect_executor(credit_bytes: u64) -> (SocketExecutor, Engine) {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("engine.sock");
+    let mut executor = SocketExecutor::new(&path, Branch::mine(0).chain);
+    assert_contains(&executor.start().unwrap_err().to_string(), &["executor_socket"]);
+    let listener = UnixListener::bind(path).unwrap();
+    let engine =
+        std::thread::spawn(move || Engine::accept(&listener, BlockId::default(), credit_bytes));
+    assert_eq!(executor.start(), Ok(None));
+    (executor, engine.join().unwrap())
+}
+
+fn create_blocks(count: u64) -> Vec<Block<'static>> {
+    let create_block = |height| Block {
+        height,
+        hash: BlockHash([height as u8; 32]),
+        header: &[0; 250],
+        body: &[0; 714],
+    };
+    (1..=count).map(create_block).collect()
+}
+
+#[test]
+fn credit_limits_unacknowledged_bytes_and_acks_are_cumulative() {
+    let (blocks, (mut executor, mut engine)) = (create_blocks(10), connect_executor(3999));
+    assert_eq!(executor.execute(&blocks).unwrap().received_height, 3);
+    assert_eq!(executor.execute(&blocks[3..]).unwrap().received_height, 3);
+    assert_eq!(engine.receive_batch(), (1, 3));
+    engine.send_frame(ACK, &[&2u64.to_le_bytes(), &1u64.to_le_bytes(), &[7; 32]]);
+    let progress = executor.execute(&blocks[3..]).unwrap();
+    assert_eq!((progress.executed_height, progress.durable_height), (2, 1));
+    assert_eq!((progress.state_digest, engine.receive_batch()), (Some([7; 32]), (4, 5)));
+
+    let (mut executor, _engine) = connect_executor(0);
+    assert_eq!(executor.execute(&blocks).unwrap().received_height, 1);
+}
+
+#[test]
+fn verdict_is_followed_by_resume_and_frees_the_credit() {
+    let (blocks, (mut executor, mut engine)) = (create_blocks(10), connect_executor(5000));
+    executor.execute(&blocks).unwrap();
+    engine.send_verdict(blocks[2].id());
+    let verdict = ExecutorError::InvalidBlock { block: blocks[2].id(), reason: "rule".into() };
+    assert_eq!(executor.execute(&blocks[5..]), Err(verdict));
+    assert_eq!(executor.execute(&blocks[2..]).unwrap().executed_height, 2);
+    assert_eq!(engine.receive_batch(), (1, 5));
+    assert_eq!(engine.receive_frame(), (RESUME, Vec::new()));
+    assert_eq!(engine.receive_batch(), (3, 7));
+}
+
+#[test]
+fn malformed_reply_is_a_failure_and_never_a_verdict() {
+    let violations: [fn(&mut Engine); 8] = [
+        |engine| engine.send_ack(6, 0),
+        |engine| engine.send_ack(2, 3),
+        |engine| [3, 2].into_iter().for_each(|height| engine.send_ack(height, 0)),
+        |engine| engine.send_verdict(BlockId { height: 2, hash: BlockHash([9; 32]) }),
+        |engine| engine.send_verdict(BlockId { height: u64::MAX, hash: BlockHash([5; 32]) }),
+        |engine| engine.send_verdict(BlockId::default()),
+        |engine| engine.send_frame(ACK, &[&[0; 3]]),
+        |engine| engine.0.write_all(&[0xff, 0xff, 0xff, 0xff, INVALID]).unwrap(),
+    ];
+    for send_violation in violations {
+        let (mut executor, mut engine) = connect_executor(u64::MAX);
+        executor.execute(&create_blocks(5)).unwrap();
+        send_violation(&mut engine);
+        let Err(ExecutorError::Failure(reason)) = executor.execute(&[]) else { panic!() };
+        assert_contains(&reason, &["protocol violation"]);
+    }
+}
+
+#[test]
+fn engine_that_blocks_on_sending_acks_causes_no_deadlock() {
+    let (mut executor, mut engine) = connect_executor(u64::MAX);
+    let engine = std::thread::spawn(move || {
+        (0..20_000).for_each(|_| engine.send_ack(0, 0));
+        (engine.receive_batch(), engine)
+    });
+    let body = vec![0; 16 << 20];
+    executor.execute(&[Block { body: &body, ..create_blocks(1)[0] }]).unwrap();
+    assert_eq!(engine.join().unwrap().0, (1, 1));
+}
+
+fn start_with_engine(branch: &Branch, archive: &Archive) -> (Daemon, UnixListener, Installation) {
+    let mut installation = Installation::new(branch, &[archive]);
+    installation.config.executor_socket = Some("engine.sock".into());
+    let listener = UnixListener::bind(installation.get_path("engine.sock")).unwrap();
+    (Daemon::start(&installation), listener, installation)
+}
+
+#[test]
+fn engine_attaches_at_its_height_to_an_empty_store() {
+    let branch = Branch::mine(110);
+    let archive = Archive::start(&branch);
+    let (daemon, listener, installation) = start_with_engine(&branch, &archive);
+    let mut engine = Engine::accept(&listener, branch.get_block_id(70), u64::MAX);
+    engine.receive_heights(71, 100);
+    engine.send_ack(100, 100);
+    assert_eq!(daemon.wait_until_synced(100).first_body_height, 71);
+    assert_eq!(daemon.get_response("/blocks/70").status(), 404);
+    daemon.stop();
+    let mut command = create_command(&["verify", "--config", &installation.write_config()]);
+    assert_contains(&expect_success(&mut command), &["30 bodies"]);
+}
+
+#[test]
+fn engine_on_another_branch_is_refused() {
+    let trunk = Branch::mine(50);
+    let (branch, fork) = (trunk.clone().extend(60, 1), trunk.extend(20, 2));
+    let archive = Archive::start(&branch);
+    let (mut daemon, listener, _installation) = start_with_engine(&branch, &archive);
+    let mut engine = Engine::accept(&listener, fork.get_block_id(70), u64::MAX);
+    assert_eq!(daemon.process.wait_for_exit().code(), Some(1));
+    assert_contains(&daemon.process.read_log(), &["executor", "70"]);
+    assert_eq!(engine.0.read(&mut [0]).unwrap(), 0, "no block may be sent");
+}
+
+#[test]
+fn cleared_mark_lets_a_fixed_engine_continue() {
+    let branch = Branch::mine(50);
+    let archive = Archive::start(&branch);
+    let (daemon, listener, installation) = start_with_engine(&branch, &archive);
+    let mut engine = Engine::accept(&listener, BlockId::default(), u64::MAX);
+    engine.receive_heights(1, 40);
+    engine.send_ack(20, 20);
+    engine.send_verdict(branch.get_block_id(21));
+    daemon.wait_until_stalled("invalid_block");
+    daemon.stop();
+
+    let daemon = Daemon::start(&installation);
+    let mut engine = Engine::accept(&listener, branch.get_block_id(20), u64::MAX);
+    let status = daemon.wait_until_stalled("invalid_block");
+    assert_eq!(status.invalid_blocks[0].hash, branch.format_hash(21));
+    expect_success(&mut create_command(&["invalid-blocks", "clear", "--api", &daemon.api_address]));
+    engine.receive_heights(21, 40);
+    engine.send_ack(40, 40);
+    assert_eq!(daemon.wait_until_synced(40).invalid_blocks, []);
+}

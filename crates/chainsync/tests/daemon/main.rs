@@ -1,0 +1,12 @@
+//! Tests of the `chainsync` binary, as an operator uses it.
+
+mod api;
+mod config;
+mod engine_protocol;
+mod fixture;
+mod monitoring;
+mod offline;
+mod process;
+mod python_engine;
+mod run;
+mod status;

@@ -1,0 +1,157 @@
+//! `verify`, `anchor export` and importing.
+
+use std::fs;
+use std::path::Path;
+
+use chainsync::config::{AnchorDocument, AnchorTable};
+use chainsync::offline::{OfflineError, import_blocks};
+use chainsync::{Anchor, BlockId, Chain, Work};
+use chainsync_core::{CommitState, HeaderRecord, HeaderRecords, LogId, Storage};
+use chainsync_native::{Header, hash_header, meets_target};
+use chainsync_store::{Genesis, Options, Store};
+
+use crate::fixture::{Archive, Branch, Installation};
+use crate::process::{Daemon, assert_contains, create_command, expect_failure, expect_success};
+
+/// Imports `branch`, lets `modify` change the store, and commits the last header.
+fn create_store(branch: &Branch, modify: impl FnOnce(&mut Store)) -> Installation {
+    let installation = Installation::new(branch, &[]);
+    let directory = installation.get_path("data");
+    branch.import_into(&directory);
+    let genesis = Genesis::from_chain(&*branch.chain);
+    let (mut store, _) = Store::open(&directory, &genesis, &Options::default()).unwrap();
+    modify(&mut store);
+    let height = store.get_header_count() - 1;
+    let hash = store.read_headers(LogId::MAIN, height, 1).unwrap().get(0).hash;
+    store.commit(&CommitState::at_genesis(BlockId { height, hash })).unwrap();
+    installation
+}
+
+fn run_failing_verify(installation: &Installation) -> String {
+    expect_failure(&mut create_command(&["verify", "--config", &installation.write_config()]))
+}
+
+/// Flips a bit in the one stored copy of `content` under `path`. Returns whether it was found.
+fn corrupt_content(path: &Path, content: &[u8]) -> bool {
+    if path.is_dir() {
+        let mut entries = fs::read_dir(path).unwrap();
+        return entries.any(|entry| corrupt_content(&entry.unwrap().path(), content));
+    }
+    let mut bytes = fs::read(path).unwrap();
+    let Some(offset) = bytes.windows(content.len()).position(|window| window == content) else {
+        return false;
+    };
+    bytes[offset] ^= 1;
+    fs::write(path, bytes).unwrap();
+    true
+}
+
+#[test]
+fn verify_finds_corrupt_and_missing_data() {
+    let branch = Branch::mine(1100);
+    let installation = create_store(&branch, |_| {});
+    let mut command = create_command(&["verify", "--config", &installation.write_config()]);
+    let output = expect_success(&mut command);
+    assert_contains(&output, &["1101 headers and 1100 bodies", &branch.format_hash(1100)]);
+
+    let directory = installation.get_path("data");
+    assert!(corrupt_content(&directory, &branch.get_body(7)[100..200]));
+    assert!(corrupt_content(&directory, &branch.blocks[1029].0));
+    assert_contains(
+        &run_failing_verify(&installation),
+        &["height 7: the body does not match", "height 1030: the header fails", "2 failed checks"],
+    );
+    for entry in fs::read_dir(directory.join("segments")).unwrap() {
+        fs::remove_file(entry.unwrap().path()).unwrap();
+    }
+    assert_contains(&run_failing_verify(&installation), &["height 1: the body", "20 listed"]);
+}
+
+#[test]
+fn verify_applies_consensus_rules_to_records_with_valid_checksums() {
+    let branch = Branch::mine(30);
+    let forge_header = |modify: fn(&mut Header), has_work: bool| {
+        let mut header = branch.miner.build_header(0, 0, chainsync_native::compute_body_root(&[]));
+        modify(&mut header);
+        let difficulty = header.difficulty;
+        header.search_nonce(|hash| meets_target(hash, difficulty) == has_work);
+        header
+    };
+    for (header, extra_work, expected_cause) in [
+        (forge_header(|_| {}, true), 0, "the body is missing"),
+        (forge_header(|_| {}, true), 1, "total work is"),
+        (forge_header(|_| {}, false), 0, "invalid proof of work"),
+        (forge_header(|header| header.parent.0[0] ^= 1, true), 0, "the header does not link"),
+        (forge_header(|header| header.difficulty = 2, true), 0, "difficulty is 0x2"),
+        (forge_header(|header| header.timestamp = 1, true), 0, "timestamp 1 is below"),
+    ] {
+        let total_work = branch.miner.total_work() + Work::from(header.difficulty + extra_work);
+        let header = header.encode();
+        let mut records = HeaderRecords::with_capacity(header.len(), 1);
+        records.push(HeaderRecord { hash: hash_header(&header), total_work, header: &header });
+        let installation =
+            create_store(&branch, |store| store.append_headers(LogId::MAIN, &records).unwrap());
+        assert_contains(&run_failing_verify(&installation), &[&format!("31: {expected_cause}")]);
+    }
+}
+
+#[test]
+fn verify_checks_the_anchor() {
+    let trunk = Branch::mine(10);
+    let (branch, fork) = (trunk.clone().extend(10, 1), trunk.extend(10, 2));
+    let mut installation = create_store(&branch, |_| {});
+    let min_chain_work = branch.miner.total_work() + Work::from(1);
+    for (anchor, expected_cause) in [
+        (fork.create_anchor(15), "height 15: the header contradicts checkpoint"),
+        (Anchor { min_chain_work, ..Anchor::default() }, "nor min_chain_work"),
+    ] {
+        installation.config.anchor = Some(AnchorTable::from_anchor(&anchor, &*branch.chain));
+        assert_contains(&run_failing_verify(&installation), &[expected_cause]);
+    }
+}
+
+#[test]
+fn anchor_from_a_running_node_starts_another_node() {
+    let branch = Branch::mine(60);
+    let archive = Archive::start(&branch);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    installation.config.retain_blocks = Some(5);
+    let daemon = Daemon::start(&installation);
+    daemon.wait_until_synced(50);
+    let config_path = installation.write_config();
+    let arguments = ["anchor", "export", "--config", &config_path, "--interval", "20"];
+    let text = expect_success(&mut create_command(&arguments));
+    let table = toml::from_str::<AnchorDocument>(&text).unwrap().anchor;
+    let anchor = table.to_anchor(&*branch.chain).unwrap();
+    let checkpoints = [20, 40, 50].map(|height| (height, branch.get_block_id(height).hash));
+    let difficulties =
+        branch.blocks[..50].iter().map(|(header, _)| Header::decode(header).difficulty);
+    let genesis_difficulty = Header::decode(branch.chain.genesis_header()).difficulty;
+    let min_chain_work = Work::from(genesis_difficulty + difficulties.sum::<u64>());
+    assert_eq!(anchor, Anchor { min_chain_work, checkpoints: checkpoints.into() });
+    assert_contains(&run_failing_verify(&installation), &["in use by another process"]);
+    daemon.stop();
+    expect_success(&mut create_command(&["verify", "--config", &config_path]));
+
+    let mut installation = Installation::new(&branch, &[&archive]);
+    fs::write(installation.get_path("anchor.toml"), text).unwrap();
+    installation.config.anchor = None;
+    installation.config.anchor_file = Some("anchor.toml".into());
+    installation.config.confirmation_depth = Some(1000);
+    Daemon::start(&installation).wait_until_synced(50);
+}
+
+#[test]
+fn import_refuses_invalid_blocks_and_a_used_store() {
+    let branch = Branch::mine(5);
+    let directory = tempfile::tempdir().unwrap();
+    let import = |blocks| import_blocks(&*branch.chain, directory.path(), blocks);
+    let (mut reordered, mut corrupt) = (branch.blocks.clone(), branch.blocks.clone());
+    reordered.swap(1, 2);
+    corrupt[1].1.push(0);
+    for blocks in [reordered, corrupt] {
+        assert!(matches!(import(blocks), Err(OfflineError::InvalidBlock { height: 2, .. })));
+    }
+    assert_eq!(import(branch.blocks.clone()).unwrap().height, 5);
+    assert!(matches!(import(Vec::new()), Err(OfflineError::NotEmpty { height: 5 })));
+}

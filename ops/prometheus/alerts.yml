@@ -1,0 +1,61 @@
+# Alert rules for nodes that are scraped as the job "chainsync". The remedies are in
+# docs/operations.md. Test them with: promtool test rules alerts_test.yml
+groups:
+  - name: chainsync
+    rules:
+      - alert: ChainsyncDown
+        expr: up{job="chainsync"} == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes"
+
+      # Selects on the state, so that a change of cause does not restart the timer.
+      - alert: ChainsyncStalled
+        expr: chainsync_state{state="stalled"} == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            {{ $labels.instance }} is stalled:
+            {{ with printf "chainsync_stalled{instance=%q}" $labels.instance | query }}{{ . | first | label "code" }}{{ end }}
+
+      - alert: ChainsyncNoProgress
+        expr: >-
+          changes(chainsync_committed_height[5m]) == 0
+          and ignoring (state) chainsync_state{state="syncing"} == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is syncing but commits nothing"
+
+      - alert: ChainsyncHeightDecreased
+        expr: resets(chainsync_committed_height[30m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} started on an older or empty data directory"
+
+      - alert: ChainsyncInvalidBlock
+        expr: delta(chainsync_invalid_blocks[30m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The executor of {{ $labels.instance }} rejected a block with valid proof of work"
+
+      - alert: ChainsyncDiskFaults
+        expr: increase(chainsync_storage_faults_total[30m]) + increase(chainsync_repairs_total[30m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} failed an operation or returned corrupt data"
+
+      - alert: ChainsyncFewPeers
+        expr: chainsync_peers{state="connected"} < 2
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has fewer than 2 peers"
+
+      - alert: ChainsyncReloadFailed
+        expr: chainsync_config_last_reload_successful == 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has an invalid config and would not restart"

@@ -1,0 +1,90 @@
+# For each rule, the node "bad" must fire and the node "good" must not.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="chainsync", instance="bad"}', values: 1 0 0 0 }
+      - { series: 'up{job="chainsync", instance="good"}', values: 1 0 1 0 }
+      - { series: 'up{job="other", instance="good"}', values: 0 0 0 0 }
+    alert_rule_test:
+      - alertname: ChainsyncDown
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { job: chainsync, instance: bad, severity: critical }
+            exp_annotations: { summary: bad does not answer scrapes }
+
+  - interval: 1m
+    input_series:
+      - { series: 'chainsync_state{instance="bad", state="stalled"}', values: 0 1 1 1 }
+      - { series: 'chainsync_stalled{instance="bad", code="no_peers"}', values: _ 1 stale _ }
+      - { series: 'chainsync_stalled{instance="bad", code="below_anchor"}', values: _ _ 1 1 }
+      - { series: 'chainsync_state{instance="good", state="stalled"}', values: 0 1 0 1 }
+    alert_rule_test:
+      - alertname: ChainsyncStalled
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { instance: bad, state: stalled, severity: critical }
+            exp_annotations: { summary: "bad is stalled: below_anchor" }
+
+  - interval: 1m
+    input_series:
+      - { series: 'chainsync_committed_height{instance="bad"}', values: 5+0x20 }
+      - { series: 'chainsync_state{instance="bad", state="syncing"}', values: 1+0x20 }
+      - { series: 'chainsync_committed_height{instance="good"}', values: 5+1x20 }
+      - { series: 'chainsync_state{instance="good", state="syncing"}', values: 1+0x20 }
+      - { series: 'chainsync_committed_height{instance="synced"}', values: 5+0x20 }
+      - { series: 'chainsync_state{instance="synced", state="syncing"}', values: 0+0x20 }
+    alert_rule_test:
+      - alertname: ChainsyncNoProgress
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations: { summary: bad is syncing but commits nothing }
+
+  - interval: 1m
+    input_series:
+      - { series: 'chainsync_committed_height{instance="bad"}', values: 50 60 0 10 }
+      - { series: 'chainsync_committed_height{instance="good"}', values: 50 _ 50 60 }
+      - { series: 'chainsync_invalid_blocks{instance="bad"}', values: 0 0 1 1 }
+      - { series: 'chainsync_invalid_blocks{instance="good"}', values: 1 1 1 0 }
+      - { series: 'chainsync_storage_faults_total{instance="bad"}', values: 0 0 0 0 }
+      - { series: 'chainsync_repairs_total{instance="bad"}', values: 0 0 3 3 }
+      - { series: 'chainsync_storage_faults_total{instance="good"}', values: 2 2 0 0 }
+      - { series: 'chainsync_repairs_total{instance="good"}', values: 0 0 0 0 }
+      - { series: 'chainsync_config_last_reload_successful{instance="bad"}', values: 1 1 1 0 }
+      - { series: 'chainsync_config_last_reload_successful{instance="good"}', values: 1 0 1 1 }
+    alert_rule_test:
+      - alertname: ChainsyncHeightDecreased
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: critical }
+            exp_annotations: { summary: bad started on an older or empty data directory }
+      - alertname: ChainsyncInvalidBlock
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations: { summary: The executor of bad rejected a block with valid proof of work }
+      - alertname: ChainsyncDiskFaults
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations: { summary: The disk of bad failed an operation or returned corrupt data }
+      - alertname: ChainsyncReloadFailed
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations: { summary: bad has an invalid config and would not restart }
+
+  - interval: 1m
+    input_series:
+      - { series: 'chainsync_peers{instance="bad", state="connected"}', values: 1+0x20 }
+      - { series: 'chainsync_peers{instance="good", state="connected"}', values: 2+0x20 }
+      - { series: 'chainsync_peers{instance="good", state="banned"}', values: 0+0x20 }
+    alert_rule_test:
+      - alertname: ChainsyncFewPeers
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: bad, state: connected, severity: warning }
+            exp_annotations: { summary: bad has fewer than 2 peers }
