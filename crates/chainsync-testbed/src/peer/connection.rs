@@ -219,9 +219,23 @@ impl Connection<'_> {
         };
         self.flow.record_sent(length, now);
         self.drip_meter.record_sent(&self.drip_bucket, length, now);
-        let counters = &self.link.endpoint.counters()[self.link.listener_index];
-        counters.sent_bytes.fetch_add(length as u64, Relaxed);
-        counters.sent_body_bytes.fetch_add(self.outbox.consume_bytes(length) as u64, Relaxed);
+        self.count_sent_bytes(length);
         Ok(Pause::Paced(now))
+    }
+
+    fn count_sent_bytes(&mut self, length: usize) {
+        let Link { peer, endpoint, node_endpoint, listener_index, .. } = self.link;
+        let is_honest = peer.script().behavior.is_honest();
+        let height_counters = if is_honest { node_endpoint.body_bytes_by_height() } else { &[] };
+        let mut body_length = 0;
+        self.outbox.consume_bytes(length, |height, length| {
+            body_length += length as u64;
+            if let Some(counter) = height_counters.get(height as usize) {
+                counter.fetch_add(length as u32, Relaxed);
+            }
+        });
+        let counters = &endpoint.counters()[*listener_index];
+        counters.sent_bytes.fetch_add(length as u64, Relaxed);
+        counters.sent_body_bytes.fetch_add(body_length, Relaxed);
     }
 }

@@ -3,7 +3,7 @@
 use std::io::IoSlice;
 use std::ops::Range;
 
-use chainsync_core::wire::{Codec, PayloadKind};
+use chainsync_core::wire::Codec;
 
 use crate::behavior::{Content, Output, Payload};
 use crate::chain::Rules;
@@ -21,6 +21,9 @@ pub(super) struct Outbox {
     /// The offsets in the body that are not derived yet.
     underived: Range<usize>,
     payload: Option<Payload>,
+    /// The sent part of a body payload: whole bodies, and bytes of the next one.
+    sent_body_count: u64,
+    body_offset: usize,
     garbage_count: u64,
 }
 
@@ -60,6 +63,7 @@ impl Outbox {
         self.prefix.clear();
         self.sent_prefix_length = 0;
         self.payload = None;
+        (self.sent_body_count, self.body_offset) = (0, 0);
     }
 
     fn load_payload(&mut self, payload: Payload, codec: &mut dyn Codec) {
@@ -106,15 +110,26 @@ impl Outbox {
         [IoSlice::new(prefix), IoSlice::new(&part[..part.len().min(max_length - prefix.len())])]
     }
 
-    /// Removes `length` sent bytes, and returns how many of them were body bytes.
-    pub(super) fn consume_bytes(&mut self, length: usize) -> usize {
+    /// Removes `length` sent bytes, and reports the body bytes among them by height.
+    pub(super) fn consume_bytes(&mut self, length: usize, mut report: impl FnMut(u64, usize)) {
         let prefix_length = length.min(self.prefix.len() - self.sent_prefix_length);
+        let mut part_length = length - prefix_length;
         self.sent_prefix_length += prefix_length;
-        self.unsent_part.start += length - prefix_length;
+        self.unsent_part.start += part_length;
         self.derive_next_part();
-        match self.payload.as_ref().map(Payload::kind) {
-            Some(PayloadKind::Bodies) => length - prefix_length,
-            _ => 0,
+        let Some(Payload { branch, content: Content::Bodies(heights), .. }) = &self.payload else {
+            return;
+        };
+        while part_length > 0 {
+            let height = heights.start() + self.sent_body_count;
+            let remaining_length = branch.get_body_length(height) - self.body_offset;
+            let step = part_length.min(remaining_length);
+            report(height, step);
+            part_length -= step;
+            self.body_offset += step;
+            if step == remaining_length {
+                (self.sent_body_count, self.body_offset) = (self.sent_body_count + 1, 0);
+            }
         }
     }
 }

@@ -4,8 +4,8 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use memmap2::{MmapMut, MmapRaw};
@@ -18,6 +18,7 @@ pub fn read_clock() -> Duration {
     Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default()
 }
 
+/// The start of the file. One [`SharedCounters`] per listener follows, then one `u32` per height.
 #[repr(C)]
 struct Control {
     uplink: Bucket,
@@ -26,6 +27,7 @@ struct Control {
     start_nanoseconds: AtomicU64,
     reorg_count: AtomicU64,
     ready_process_id: AtomicU64,
+    listener_count: AtomicU64,
 }
 
 /// What a scripted peer did on the connections of one listener.
@@ -62,17 +64,27 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
-    /// Creates the file, with unlimited rates and counters for `listener_count` listeners (0 for
-    /// a node).
+    /// Creates the file, with unlimited rates and counters for `listener_count` listeners.
     pub fn create(path: &Path, listener_count: usize) -> io::Result<Self> {
+        Self::create_file(path, listener_count, 0)
+    }
+
+    /// Creates the file of a node, which counts body bytes at each height below `height_count`.
+    pub fn create_for_node(path: &Path, height_count: usize) -> io::Result<Self> {
+        Self::create_file(path, 0, height_count)
+    }
+
+    fn create_file(path: &Path, listener_count: usize, height_count: usize) -> io::Result<Self> {
         let file = File::options().read(true).write(true).create_new(true).open(path)?;
-        file.set_len(Self::compute_length(listener_count) as u64)?;
-        Ok(Self::initialize(MmapRaw::map_raw(&file)?))
+        let length = Self::compute_length(listener_count) + height_count * size_of::<AtomicU32>();
+        file.set_len(length as u64)?;
+        Ok(Self::initialize(MmapRaw::map_raw(&file)?, listener_count))
     }
 
     /// Like [`Endpoint::create`], but visible to this process only.
     pub fn create_private(listener_count: usize) -> io::Result<Self> {
-        Ok(Self::initialize(MmapMut::map_anon(Self::compute_length(listener_count))?.into()))
+        let mapping = MmapMut::map_anon(Self::compute_length(listener_count))?;
+        Ok(Self::initialize(mapping.into(), listener_count))
     }
 
     /// Opens a file that [`Endpoint::create`] made.
@@ -89,8 +101,9 @@ impl Endpoint {
         size_of::<Control>() + listener_count * size_of::<SharedCounters>()
     }
 
-    fn initialize(mapping: MmapRaw) -> Self {
+    fn initialize(mapping: MmapRaw, listener_count: usize) -> Self {
         let endpoint = Self { mapping: Arc::new(mapping) };
+        endpoint.control().listener_count.store(listener_count as u64, Relaxed);
         endpoint.uplink().set_rate(None);
         endpoint.downlink().set_rate(None);
         endpoint
@@ -106,12 +119,27 @@ impl Endpoint {
     /// The counters of each listener.
     #[expect(unsafe_code, reason = "atomics in shared memory have no safe constructor")]
     pub(crate) fn counters(&self) -> &[SharedCounters] {
-        let count = (self.mapping.len() - size_of::<Control>()) / size_of::<SharedCounters>();
+        let max_count = (self.mapping.len() - size_of::<Control>()) / size_of::<SharedCounters>();
+        let count = max_count.min(self.control().listener_count.load(Relaxed) as usize);
         // SAFETY: as in `control`. Both types have an alignment of 64, and `count` entries fit.
         unsafe {
             let first = self.mapping.as_ptr().add(size_of::<Control>());
             std::slice::from_raw_parts(first.cast(), count)
         }
+    }
+
+    /// The body bytes that honest scripted peers sent to a node, by height.
+    #[expect(unsafe_code, reason = "atomics in shared memory have no safe constructor")]
+    pub(crate) fn body_bytes_by_height(&self) -> &[AtomicU32] {
+        let offset = Self::compute_length(self.counters().len());
+        let count = (self.mapping.len() - offset) / size_of::<AtomicU32>();
+        // SAFETY: as in `control`. `offset` is a multiple of 64, and `count` entries fit after it.
+        unsafe { std::slice::from_raw_parts(self.mapping.as_ptr().add(offset).cast(), count) }
+    }
+
+    /// Reads the body bytes that honest scripted peers sent to a node, from height 0 up.
+    pub fn read_body_bytes_by_height(&self) -> impl ExactSizeIterator<Item = u64> {
+        self.body_bytes_by_height().iter().map(|counter| counter.load(Relaxed).into())
     }
 
     /// What the endpoint sends: a peer's bandwidth or a node's uplink.
