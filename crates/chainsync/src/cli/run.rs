@@ -154,15 +154,24 @@ impl Daemon {
                     if arguments.exit_at_tip && status.state == SyncState::Synced {
                         return Ok(());
                     }
-                    if status.peer_count < MIN_SEEDED_PEER_COUNT
-                        && !self.settings.dns_seeds().is_empty()
-                        && self.addresses_found_at.elapsed() >= SEED_INTERVAL
-                    {
-                        self.apply_settings().await?;
-                    }
+                    self.handle_tick().await?;
                 }
             }
         }
+    }
+
+    async fn handle_tick(&mut self) -> anyhow::Result<()> {
+        let status = self.node.get_status();
+        if let Some(height) = self.settings.compute_retained_height(status.served_height) {
+            self.node.retain_from(height);
+        }
+        if status.sync.peer_count < MIN_SEEDED_PEER_COUNT
+            && !self.settings.dns_seeds().is_empty()
+            && self.addresses_found_at.elapsed() >= SEED_INTERVAL
+        {
+            self.apply_settings().await?;
+        }
+        Ok(())
     }
 
     async fn bind_api(&self) -> anyhow::Result<TcpListener> {

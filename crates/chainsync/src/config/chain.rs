@@ -78,6 +78,15 @@ impl ChainDefinition {
         })
     }
 
+    /// Creates the protocol that a full node syncs from even after pruning.
+    pub(super) fn create_sidecar_protocol(&self) -> Result<Arc<dyn Protocol>, ConfigError> {
+        let Family::Bitcoin(chain) = &self.family else {
+            let cause = "it applies only to Bitcoin-family presets; remove it";
+            return Err(ConfigError::invalid_value("sidecar", cause));
+        };
+        Ok(Arc::new(BitcoinProtocol::new(chain).with_archive_service()))
+    }
+
     /// Creates the chain's built-in executor, which keeps its state in `data_directory`.
     pub fn create_executor(&self, data_directory: &Path) -> BuiltinExecutor {
         let family = self.family.clone();

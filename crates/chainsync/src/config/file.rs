@@ -34,6 +34,8 @@ pub struct ConfigFile {
     pub api_address: Option<SocketAddr>,
     /// Bodies to keep below the committed height. If absent, all are kept.
     pub retain_blocks: Option<u64>,
+    /// Serves a Bitcoin-family full node on `listen_address`, and prunes only what it has fetched.
+    pub sidecar: bool,
     /// Verified headers that must be on top of a block above the last checkpoint.
     pub confirmation_depth: Option<u64>,
     /// The node is synced only while its best header is newer than this.

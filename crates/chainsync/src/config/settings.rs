@@ -12,6 +12,9 @@ use super::{
 };
 use crate::{Node, read_toml_file};
 
+/// A full node requests no block more than this above the last one of its gapless chain.
+const FULL_NODE_WINDOW: u64 = 1024;
+
 /// A config with its chain and anchor loaded.
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -41,7 +44,10 @@ impl Settings {
     pub fn from_file(mut file: ConfigFile) -> Result<Self, ConfigError> {
         check_values(&file)?;
         file.peers = normalize_peers(&file.peers)?;
-        let definition = ChainDefinition::load(&file.chain)?;
+        let mut definition = ChainDefinition::load(&file.chain)?;
+        if file.sidecar {
+            definition.protocol = definition.create_sidecar_protocol()?;
+        }
         let anchor = load_anchor(&file, &definition)?;
         Ok(Self { file, definition, anchor, override_names: Vec::new() })
     }
@@ -60,6 +66,13 @@ impl Settings {
     /// The DNS seeds to resolve, which are none if the config lists peers.
     pub fn dns_seeds(&self) -> &[String] {
         if self.file.peers.is_empty() { &self.definition.dns_seeds } else { &[] }
+    }
+
+    /// For a sidecar, returns the lowest body to keep once its full node has requested the block
+    /// at `served_height`. `retain_blocks` more are kept, for a full node that crashes.
+    pub fn compute_retained_height(&self, served_height: u64) -> Option<u64> {
+        let retain_blocks = self.file.retain_blocks.filter(|_| self.file.sidecar)?;
+        Some(served_height.saturating_sub(FULL_NODE_WINDOW).saturating_sub(retain_blocks))
     }
 
     /// Describes the node that dials `addresses`, and validates it.
@@ -81,6 +94,7 @@ impl Settings {
             .memory_budget(self.memory_budget())
             .listen_address(file.listen_address)
             .upload_limit(file.upload_rate.map(|rate| rate.0))
+            .retain_from(self.compute_retained_height(0))
             .buffered_writes(file.policy.buffered_writes);
         node.validate()?;
         Ok(node)
@@ -132,6 +146,11 @@ fn check_values(file: &ConfigFile) -> Result<(), ConfigError> {
             "execution_rate",
             has_socket && file.execution_rate.is_some(),
             "it throttles only the built-in executor; remove it or executor_socket",
+        ),
+        (
+            "sidecar",
+            file.sidecar && !file.listen_address.is_some_and(|address| address.ip().is_loopback()),
+            "any inbound peer would count as the full node; set listen_address to a loopback address",
         ),
         ("listen_address", is_api_conflict, "api_address has the same port; change one of them"),
     ];

@@ -68,6 +68,7 @@ fn invalid_config_names_the_key_and_the_fix() {
         (with_key("api_address = '9334'"), ["api_address", "127.0.0.1:9334"]),
         (with_key("listen_address = '0.0.0.0:9334'"), ["listen_address", "same port"]),
         (with_key("upload_rate = '0B/s'"), ["upload_rate", "remove listen_address"]),
+        (with_key("sidecar = true"), ["sidecar", "loopback"]),
         (with_key("anchor_file = 'missing.toml'"), ["anchor_file", "missing.toml"]),
         (with_key("[policy]\nfast = true"), ["policy", "`fast`"]),
         (with_anchor_key("min_chain_work = '12002'"), ["min_chain_work", "\"0x\""]),

@@ -9,4 +9,5 @@ mod offline;
 mod process;
 mod python_engine;
 mod run;
+mod sidecar;
 mod status;
