@@ -6,6 +6,8 @@ mod output;
 mod script;
 mod scripted_peer;
 mod session;
+#[cfg(test)]
+mod tests;
 mod view;
 
 pub use output::{Content, Output, Payload};

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 /// Default timestamp of the last honest block: 2025-01-01. It is constant so that a seed gives the
 /// same chain on every machine and day.
 pub const DEFAULT_TIP_TIME: u64 = 1_735_689_600;
+/// Leaves room for later blocks in Bitcoin's 32-bit timestamps.
+const MAX_TIP_TIME: u64 = 4_000_000_000;
 /// Most blocks in one branch. Heights in the index by hash have 32 bits.
 pub(crate) const MAX_BLOCK_COUNT: u64 = 200_000_000;
 /// Largest block without witness data that Bitcoin's weight limit admits.
@@ -152,6 +154,11 @@ impl ChainDescription {
         ensure!(
             final_height <= MAX_BLOCK_COUNT,
             "chain.blocks with growth is {final_height}; lower it to at most {MAX_BLOCK_COUNT}"
+        );
+        let tip_time = self.tip_time.unwrap_or(DEFAULT_TIP_TIME);
+        ensure!(
+            tip_time <= MAX_TIP_TIME,
+            "chain.tip_time is {tip_time}; set it in Unix seconds, at most {MAX_TIP_TIME}"
         );
         let (mean, max) = (self.body_size.mean, ByteSize(self.compute_max_body_length()));
         let limit = ByteSize(self.get_protocol_body_limit());

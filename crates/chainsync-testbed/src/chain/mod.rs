@@ -15,6 +15,8 @@ mod recording;
 mod rules;
 mod segment;
 mod segment_writer;
+#[cfg(test)]
+pub(crate) mod tests;
 
 pub use block_tree::BlockTree;
 pub use branch::Branch;

@@ -4,6 +4,8 @@ mod bucket;
 mod delay_line;
 mod endpoint;
 mod flow;
+#[cfg(test)]
+mod tests;
 
 pub use bucket::{Allowance, Bucket, Meter};
 pub(crate) use delay_line::DelayLine;

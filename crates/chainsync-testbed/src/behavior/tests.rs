@@ -1,0 +1,354 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use chainsync::units::TimeSpan;
+use chainsync_core::wire::{BlockReference, Message};
+use chainsync_core::{HeaderError, RequestId, Work};
+
+use super::hold_head::FAST_REPLY_COUNT;
+use super::*;
+use crate::chain::tests::{create_plan, find_execution_failure, find_header_error};
+use crate::chain::{Backend, BlockTree, Branch, ChainPlan, ProtocolKind, Reorg};
+
+const BLOCKS: u64 = 300;
+const PROTOCOLS: [ProtocolKind; 2] = [ProtocolKind::Native, ProtocolKind::Bitcoin];
+
+/// A client of one session. The id of a body request is its height.
+struct Client {
+    peer: Arc<ScriptedPeer>,
+    honest: Arc<Branch>,
+    session: Session,
+    now: Duration,
+}
+
+fn parse_script(keys: &str) -> Result<Script, toml::de::Error> {
+    toml::from_str(&keys.replace(", ", "\n"))
+}
+
+impl Client {
+    fn new(protocol: ProtocolKind, keys: &str) -> Self {
+        Self::from_plan(create_plan(protocol, BLOCKS), keys)
+    }
+
+    fn from_plan(plan: ChainPlan, keys: &str) -> Self {
+        let tree = Arc::new(BlockTree::open(plan, Backend::Memory).unwrap());
+        let peer = ScriptedPeer::new(&tree, parse_script(keys).unwrap()).unwrap();
+        let (honest, now) = (Arc::clone(&tree.honest_branches()[0]), Duration::ZERO);
+        Self { session: Session::new(&peer, now), peer, honest, now }
+    }
+
+    fn refer_to(&self, height: u64) -> BlockReference {
+        let has_heights = self.peer.tree().plan().chain.protocol == ProtocolKind::Native;
+        BlockReference { hash: self.honest.get_hash(height), height: has_heights.then_some(height) }
+    }
+
+    fn send_body_request(&mut self, height: u64) {
+        let (id, last) = (RequestId(height), self.refer_to(height));
+        self.session.handle_message(self.now, Message::GetBodies { id, last, count: 1 });
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.session.poll_output(self.now)
+    }
+
+    fn poll_message(&mut self) -> Message {
+        match self.poll_output() {
+            Some(Output::Message(message)) => message,
+            other => panic!("output is {other:?}, expected a message"),
+        }
+    }
+
+    /// Returns the ids of the payloads that are available now.
+    fn drain_payloads(&mut self) -> Vec<u64> {
+        std::iter::from_fn(|| self.poll_output())
+            .map(|output| get_payload(Some(output)).id.0)
+            .collect()
+    }
+
+    fn request_body(&mut self, height: u64) -> Option<Output> {
+        self.send_body_request(height);
+        self.poll_output()
+    }
+
+    fn request_headers(&mut self, base_height: u64, max_count: u32) -> Option<Output> {
+        let (id, locator) = (RequestId(0), vec![self.refer_to(base_height), self.refer_to(0)]);
+        let request = Message::GetHeaders { id, locator, stop: None, max_count };
+        self.session.handle_message(self.now, request);
+        self.poll_output()
+    }
+
+    /// Returns the heights whose reply satisfies `is_match`.
+    fn select_heights(&mut self, is_match: impl Fn(u64, Option<Output>) -> bool) -> Vec<u64> {
+        (1..=BLOCKS).filter(|height| is_match(*height, self.request_body(*height))).collect()
+    }
+}
+
+fn get_payload(output: Option<Output>) -> Payload {
+    match output {
+        Some(Output::Payload(payload)) => payload,
+        other => panic!("output is {other:?}, expected a payload"),
+    }
+}
+
+fn is_not_found(output: &Option<Output>) -> bool {
+    matches!(output, Some(Output::Message(Message::NotFound(_))))
+}
+
+#[test]
+fn honest_peer_answers_in_order_and_cancels_only_unstarted_replies() {
+    let mut client = Client::new(ProtocolKind::Native, "behavior = 'honest'");
+    [9, 3, 5, 7].into_iter().for_each(|height| client.send_body_request(height));
+    assert_eq!(get_payload(client.poll_output()).content, Content::Bodies(9..=9));
+    for id in [9, 5] {
+        client.session.handle_message(client.now, Message::Cancel(RequestId(id)));
+    }
+    assert_eq!(client.poll_message(), Message::NotFound(RequestId(5)));
+    assert_eq!(client.drain_payloads(), [3, 7]);
+}
+
+#[test]
+fn missing_body_gets_not_found_on_native_and_silence_on_bitcoin() {
+    for protocol in PROTOCOLS {
+        let keys = "behavior = 'honest', first_height = 10, last_height = 20";
+        let mut client = Client::new(protocol, keys);
+        let claim = client.session.get_claim();
+        assert_eq!((claim.first_body_height, claim.height), (10, 20));
+        assert_eq!(get_payload(client.request_headers(5, 2000)).content, Content::Headers(6..21));
+        let served = client.select_heights(|_, output| matches!(output, Some(Output::Payload(_))));
+        assert_eq!(served, (10..=20).collect::<Vec<_>>());
+        let output = client.request_body(21);
+        assert!(if protocol == ProtocolKind::Native {
+            is_not_found(&output)
+        } else {
+            output.is_none()
+        });
+    }
+}
+
+#[test]
+fn growth_and_reorg_are_announced() {
+    let mut plan = create_plan(ProtocolKind::Native, BLOCKS);
+    let second = Duration::from_secs(1);
+    (plan.chain.block_interval, plan.chain.growth_duration) =
+        (Some(TimeSpan(second)), Some(TimeSpan(second)));
+    plan.reorgs.push(Reorg { at: TimeSpan(2 * second), depth: 5 });
+    let mut client = Client::from_plan(plan, "behavior = 'honest'");
+    assert!(is_not_found(&client.request_body(BLOCKS + 1)));
+    client.now = client.session.next_deadline(client.now).unwrap();
+    assert_eq!((client.now, client.session.next_deadline(client.now)), (second, None));
+    assert!(matches!(client.poll_message(), Message::Claim(claim) if claim.height == BLOCKS + 1));
+    assert_eq!(get_payload(client.request_body(BLOCKS + 1)).id.0, BLOCKS + 1);
+    client.peer.set_reorg_count(1);
+    assert!(matches!(client.poll_message(), Message::Claim(claim) if claim.height == BLOCKS + 2));
+    assert!(is_not_found(&client.request_body(BLOCKS - 3)));
+}
+
+#[test]
+fn fake_tip_invents_a_skeleton_and_raises_its_claim() {
+    let keys = "behavior = 'fake-tip', claimed_height = 1000";
+    let mut client = Client::new(ProtocolKind::Native, keys);
+    let claim = client.session.get_claim();
+    assert!(claim.work.unwrap() > client.honest.get_total_work(BLOCKS) * Work::from(3));
+    let (id, locator) = (RequestId(1), vec![client.refer_to(0)]);
+    client.session.handle_message(client.now, Message::GetSkeleton { id, locator, stride: 100 });
+    let Message::Skeleton { hashes, .. } = client.poll_message() else { panic!("no skeleton") };
+    assert_eq!((hashes.len(), hashes[2]), (10, client.honest.get_hash(BLOCKS)));
+    assert_eq!(Some(hashes[9]), claim.hash);
+    let replies: Vec<_> = (0..40).filter_map(|_| client.request_headers(BLOCKS, 10)).collect();
+    assert!((1..20).contains(&replies.len()));
+    assert!(replies.into_iter().all(|reply| get_payload(Some(reply)).compute_length() == 0));
+    assert_eq!(get_payload(client.request_body(7)).content, Content::Bodies(7..=7));
+    client.now = client.session.next_deadline(client.now).unwrap();
+    assert!(matches!(client.poll_message(), Message::Claim(next) if next.work > claim.work));
+}
+
+#[test]
+fn silent_answers_nothing_and_stall_only_headers() {
+    for protocol in PROTOCOLS {
+        for (keys, serves_headers) in [("behavior = 'silent'", false), ("behavior = 'stall'", true)]
+        {
+            let mut client = Client::new(protocol, keys);
+            client.send_body_request(1);
+            client.session.handle_message(client.now, Message::Cancel(RequestId(1)));
+            assert!(client.request_body(2).is_none());
+            assert_eq!(client.request_headers(0, 10).is_some(), serves_headers);
+        }
+    }
+}
+
+#[test]
+fn behavior_starts_at_honest_until() {
+    let mut client = Client::new(ProtocolKind::Native, "behavior = 'drip', honest_until = '20s'");
+    assert_eq!(get_payload(client.request_body(1)).max_rate, None);
+    client.now = client.session.next_deadline(client.now).unwrap();
+    assert_eq!(client.now, Duration::from_secs(20));
+    assert_eq!(get_payload(client.request_body(1)).max_rate, Some(20_000));
+    assert_eq!(get_payload(client.request_headers(0, 10)).max_rate, Some(20_000));
+}
+
+#[test]
+fn partial_liars_affect_their_fraction_of_heights() {
+    let is_corrupt = |height, output| {
+        let (payload, mut body) = (get_payload(output), Vec::new());
+        payload.append_bytes(&mut body);
+        assert_eq!(body.len(), payload.compute_length());
+        let (chain, header) = (&payload.branch.rules().chain, payload.branch.get_header(height));
+        chain.verify_body(height, header, &body).is_err()
+    };
+    let is_truncated = |_, output| {
+        let payload = get_payload(output);
+        payload.truncated_length.is_some_and(|length| length < payload.compute_length())
+    };
+    type Predicate<'a> = &'a dyn Fn(u64, Option<Output>) -> bool;
+    let cases: [(&str, Predicate<'_>); 4] = [
+        ("withhold", &|_, output| output.is_none()),
+        ("not-found", &|_, output| is_not_found(&output)),
+        ("corrupt-body", &is_corrupt),
+        ("truncate", &is_truncated),
+    ];
+    for protocol in PROTOCOLS {
+        for (name, is_affected) in cases {
+            let mut client =
+                Client::new(protocol, &format!("behavior = '{name}', probability = 0.2"));
+            let heights = client.select_heights(is_affected);
+            assert!((40..80).contains(&heights.len()), "{name} affected {heights:?}");
+            assert_eq!(client.select_heights(is_affected) == heights, name != "truncate");
+        }
+    }
+}
+
+/// Lets `client` earn its score, then returns the delay of the lowest of three requests.
+fn start_hold(client: &mut Client) -> Duration {
+    for height in 1..=u64::from(FAST_REPLY_COUNT) {
+        assert_eq!(get_payload(client.request_body(100 + height)).id.0, 100 + height);
+    }
+    [60, 50].into_iter().for_each(|height| client.send_body_request(height));
+    assert_eq!(client.drain_payloads(), [60]);
+    client.session.next_deadline(client.now).unwrap() - client.now
+}
+
+#[test]
+fn hold_head_adapts_to_cancels_and_disconnects() {
+    let mut client = Client::new(ProtocolKind::Native, "behavior = 'hold-head'");
+    assert_eq!(start_hold(&mut client), Duration::from_secs(10));
+    client.now += Duration::from_secs(2);
+    client.session.handle_message(client.now, Message::Cancel(RequestId(50)));
+    assert_eq!(client.poll_message(), Message::NotFound(RequestId(50)));
+
+    let delay = start_hold(&mut client);
+    assert_eq!(delay, Duration::from_millis(1800));
+    client.now += delay;
+    assert_eq!(client.drain_payloads(), [50]);
+    assert_eq!(start_hold(&mut client), Duration::from_millis(1890));
+
+    client.now += Duration::from_secs(1);
+    client.session.handle_close(client.now);
+    client.session = Session::new(&client.peer, client.now);
+    assert_eq!(start_hold(&mut client), Duration::from_millis(900));
+}
+
+#[test]
+fn bad_header_breaks_exactly_its_rule() {
+    for protocol in PROTOCOLS {
+        for fault in ["pow", "link", "difficulty", "timestamp"] {
+            let keys = format!("behavior = 'bad-header', height = 150, fault = '{fault}'");
+            let mut client = Client::new(protocol, &keys);
+            assert_eq!(client.session.get_claim().hash, Some(client.honest.get_hash(BLOCKS)));
+            assert_eq!(
+                find_header_error(&get_payload(client.request_headers(0, 149)).branch),
+                None
+            );
+            let payload = get_payload(client.request_headers(100, 2000));
+            assert_eq!(payload.content, Content::Headers(101..BLOCKS + 1));
+            let actual = match find_header_error(&payload.branch) {
+                Some((150, HeaderError::ProofOfWork)) => "pow",
+                Some((150, HeaderError::Linkage { .. })) => "link",
+                Some((150, HeaderError::Difficulty { .. })) => "difficulty",
+                Some((150, HeaderError::Timestamp { .. })) => "timestamp",
+                other => panic!("{fault} gave {other:?}"),
+            };
+            assert_eq!(actual, fault);
+        }
+    }
+}
+
+#[test]
+fn fork_is_valid_and_lighter_at_any_length() {
+    for protocol in PROTOCOLS {
+        for fork_blocks in [50, 400] {
+            let keys = format!("behavior = 'fork', fork_height = 100, fork_blocks = {fork_blocks}");
+            let mut client = Client::new(protocol, &keys);
+            let claim = client.session.get_claim();
+            assert!(claim.work.unwrap() < client.honest.get_total_work(BLOCKS));
+            let max_height = if protocol == ProtocolKind::Native { u64::MAX } else { BLOCKS - 1 };
+            assert_eq!(claim.height, max_height.min(100 + fork_blocks));
+            let branch = get_payload(client.request_headers(100, 2000)).branch;
+            assert!(branch.contains_block(client.honest.get_id(100)));
+            assert_ne!(branch.create_body(101), client.honest.create_body(101));
+            assert_eq!(find_header_error(&branch), None);
+            assert_eq!(find_execution_failure(protocol, &branch), None);
+        }
+    }
+    let keys = "behavior = 'fork', fork_height = 100, fork_blocks = 50, inflate_claim = true";
+    let client = Client::new(ProtocolKind::Native, keys);
+    assert!(client.session.get_claim().work.unwrap() > client.honest.get_total_work(BLOCKS));
+}
+
+#[test]
+fn low_work_chains_are_longer_lighter_and_distinct() {
+    let mut client = Client::new(ProtocolKind::Native, "behavior = 'low-work', seed = 1");
+    let claim = client.session.get_claim();
+    assert_eq!(claim.height, 2 * BLOCKS);
+    assert!(claim.work.unwrap() * Work::from(5) < client.honest.get_total_work(BLOCKS));
+    let branch = get_payload(client.request_headers(0, 2000)).branch;
+    assert_eq!(find_header_error(&branch), None);
+    assert_eq!(find_execution_failure(ProtocolKind::Native, &branch), None);
+    let other = Client::new(ProtocolKind::Native, "behavior = 'low-work', seed = 2");
+    assert!(!other.peer.own_branch().unwrap().contains_block(branch.get_id(1)));
+}
+
+#[test]
+fn invalid_block_outweighs_the_honest_chain_and_fails_only_execution() {
+    for protocol in PROTOCOLS {
+        let keys = "behavior = 'invalid-block', fork_height = 290, fork_blocks = 30";
+        let mut client = Client::new(protocol, keys);
+        assert!(client.session.get_claim().work.unwrap() > client.honest.get_total_work(BLOCKS));
+        let branch = get_payload(client.request_headers(290, 2000)).branch;
+        assert_eq!(find_header_error(&branch), None);
+        assert_eq!(find_execution_failure(protocol, &branch), Some(291));
+        assert_eq!(branch.find_invalid_height(), Some(291));
+    }
+}
+
+#[test]
+fn flood_never_pauses_or_reads_and_uses_every_kind_of_output() {
+    let mut client = Client::new(ProtocolKind::Native, "behavior = 'flood'");
+    let mut kinds = std::collections::BTreeSet::new();
+    for _ in 0..6 {
+        assert!(!client.session.is_reading(client.now));
+        kinds.extend((0..10).map(|_| match client.poll_output().unwrap() {
+            Output::Payload(Payload { content: Content::Bodies(_), .. }) => "bodies",
+            Output::Payload(_) => "headers",
+            Output::Message(Message::GetBodies { .. } | Message::GetHeaders { .. }) => "request",
+            Output::Message(_) => "announcement",
+            Output::Pings(_) => "pings",
+            Output::OversizedFrame => "oversized",
+            Output::Garbage(_) => "garbage",
+        }));
+        client.session = Session::new(&client.peer, client.now);
+    }
+    assert_eq!(kinds.len(), 7, "{kinds:?}");
+}
+
+#[test]
+fn invalid_script_names_the_key() {
+    let get_error = |keys| match parse_script(keys) {
+        Ok(script) => script.behavior.validate(BLOCKS).unwrap_err().to_string(),
+        Err(error) => error.to_string(),
+    };
+    assert!(get_error("behavior = 'honest', probability = 0.5").contains("probability"));
+    assert!(get_error("behavior = 'withhold', probability = 2").contains("probability is 2"));
+    assert!(get_error("behavior = 'fork', fork_height = 5").contains("fork_blocks"));
+    assert!(get_error("behavior = 'bad-header', height = 301").contains("height is 301"));
+    assert!(get_error("behavior = 'fake-tip', claimed_height = 5").contains("claimed_height"));
+}
