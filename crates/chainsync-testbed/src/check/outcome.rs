@@ -7,15 +7,11 @@ use super::{HonestChain, NodeRecord, Sample};
 /// How long a stall must be reported for the outcome `stall`.
 const STALL_SECONDS: f64 = 10.0;
 
-/// Returns the time since which `samples` are at or above `height` on `branch`. A forged chain
+/// Returns the time since which `samples` are at or above `height` on the final branch. A forged chain
 /// counts too, so that the run ends and reports it; a replaced honest branch does not.
-pub fn find_tip_time(
-    samples: &[Sample],
-    chain: &dyn HonestChain,
-    branch: usize,
-    height: u64,
-) -> Option<f64> {
+pub fn find_tip_time(samples: &[Sample], chain: &dyn HonestChain, height: u64) -> Option<f64> {
     let last = &samples.last()?.status;
+    let branch = chain.count_branches() - 1;
     let is_replaced =
         || !chain.has_committed_block(branch, last) && chain.find_branch(last).is_some();
     if last.committed_height < height || is_replaced() {

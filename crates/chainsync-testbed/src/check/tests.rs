@@ -236,3 +236,22 @@ fn percentile_uses_the_nearest_rank() {
     let compute = |fraction| compute_percentile((1..=20).rev().map(f64::from), fraction);
     assert_eq!([0.5, 0.95, 0.99].map(compute), [10.0, 19.0, 20.0].map(Some));
 }
+
+#[test]
+fn tip_needs_the_final_branch() {
+    let mut samples = build_record(&[(1.0, 40), (2.0, 50), (3.0, 50)]).samples;
+    assert_eq!(find_tip_time(&samples, &FakeChain, 50), Some(2.0));
+    assert_eq!(find_tip_time(&samples, &FakeChain, 51), None);
+    samples.extend(build_record(&[(4.0, 60)]).samples);
+    assert_eq!(find_tip_time(&samples, &FakeChain, 51), None);
+}
+
+#[test]
+fn stall_needs_a_reason_for_ten_seconds_on_end() {
+    let mut samples = build_record(&[(1.0, 0), (2.0, 0), (11.0, 0)]).samples;
+    samples.iter_mut().for_each(mark_stalled);
+    assert!(is_stalled(&samples));
+    assert!(!is_stalled(&samples[1..]));
+    samples[1].status.stall_reason = None;
+    assert!(!is_stalled(&samples));
+}

@@ -28,6 +28,8 @@ pub struct Observations {
     pub outcome: Outcome,
     /// The steps that were carried out, in order.
     pub steps: Vec<Step>,
+    /// What each scripted peer sent.
+    pub peers: Vec<PeerTraffic>,
     /// Each node's own outcome and record.
     pub nodes: Vec<(Outcome, NodeRecord)>,
     /// Header and body bytes that a node needs for the outcome `tip`.
@@ -56,6 +58,7 @@ pub struct Report {
     pub late_peer_delay_seconds: Option<f64>,
     pub finish_seconds: Percentiles,
     pub steps: Vec<StepReport>,
+    pub peers: Vec<PeerTraffic>,
     pub nodes: Vec<NodeReport>,
 }
 
@@ -78,6 +81,16 @@ pub struct StepReport {
     pub action: Action,
     pub is_undo: bool,
     pub targets: Vec<String>,
+}
+
+/// An entry of `peers`: the totals over all nodes.
+#[derive(Clone, Debug, Default, Serialize)]
+#[allow(missing_docs, reason = "see `PeerCounters`")]
+pub struct PeerTraffic {
+    pub name: String,
+    pub sent_bytes: u64,
+    pub sent_body_bytes: u64,
+    pub accept_count: u64,
 }
 
 /// An entry of `nodes`.
@@ -134,10 +147,11 @@ impl Report {
             late_peer_delay_seconds: measure_late_peer_delay(plan, records()),
             finish_seconds: Percentiles { min, p50, p95, max },
             steps: steps.iter().map(|step| describe_step(plan, step)).collect(),
+            peers: observations.peers.clone(),
             nodes,
         };
         report.failed_assertions = plan.scenario.assertions.list_failures(&report);
-        report.testbed_errors.extend(report.find_impossible_efficiency());
+        report.testbed_errors.extend(report.find_impossible_efficiency(plan, *needed_bytes));
         report
     }
 
@@ -149,11 +163,16 @@ impl Report {
             && self.testbed_errors.is_empty()
     }
 
-    fn find_impossible_efficiency(&self) -> Option<String> {
-        // A node downloads ahead of a slow executor, so it beats the bound if that speeds up.
-        let has_bound = self.steps.iter().all(|step| step.action != Action::SetExecutionRate);
+    /// A correct node beats the bound in two cases, which are no error: it downloads ahead of an
+    /// executor that speeds up later, or gets valid bodies from a provable liar before the proof.
+    fn find_impossible_efficiency(&self, plan: &Plan, needed_bytes: u64) -> Option<String> {
+        let has_rate_change = self.steps.iter().any(|it| it.action == Action::SetExecutionRate);
+        let is_excluded = |index: &usize| plan.get_group(*index).is_excluded_from_limit();
+        let excluded = (0..self.peers.len()).filter(is_excluded);
+        let excluded_bytes: u64 = excluded.map(|index| self.peers[index].sent_body_bytes).sum();
+        let counted_share = 1.0 - excluded_bytes as f64 / needed_bytes as f64;
         let best = self.nodes.iter().map(|node| node.figures.efficiency).fold(0.0, f64::max);
-        (has_bound && best > MAX_EFFICIENCY).then(|| {
+        (!has_rate_change && best * counted_share > MAX_EFFICIENCY).then(|| {
             format!("efficiency {best:.3} exceeds {MAX_EFFICIENCY}, so limit_seconds is no bound")
         })
     }

@@ -11,7 +11,7 @@ use chainsync::units::{ByteRate, TimeSpan};
 use serde::Serialize;
 
 use super::sandbox::Sandbox;
-use crate::chain::{BlockTree, ChainSelector};
+use crate::chain::{BlockTree, Branch, ChainSelector};
 use crate::peer::{ListenerSpec, PeerSpec, RelaySpec, RouteSpec};
 use crate::scenario::{Host, Plan};
 
@@ -46,6 +46,18 @@ pub(super) fn write_toml_file(path: PathBuf, value: &impl Serialize) -> Result<P
 }
 
 impl Layout<'_> {
+    /// Returns the honest chain after all growth and reorgs.
+    pub(super) fn get_final_branch(&self) -> &Branch {
+        &self.tree.honest_branches()[self.tree.plan().reorgs.len()]
+    }
+
+    /// Returns the height on the final branch that the outcome `tip` needs.
+    pub(super) fn get_target_height(&self) -> u64 {
+        self.get_final_branch()
+            .tip_height()
+            .saturating_sub(self.plan.scenario.chain.confirmation_depth)
+    }
+
     /// Returns the path of the host's file with `extension` in the run's directory.
     pub(super) fn get_path(&self, host: Host, extension: &str) -> PathBuf {
         self.sandbox.get_directory().join(format!("{}.{extension}", self.format_file_stem(host)))

@@ -96,8 +96,7 @@ pub fn run_scenario(plan: &Plan, directories: &Directories) -> Result<Report> {
 
 fn observe_run(layout: &Layout<'_>, hierarchy: Option<&Hierarchy>) -> Result<Observations> {
     let (plan, tree) = (layout.plan, layout.tree);
-    let (branch_index, target_height) = layout.get_target();
-    let branch = &tree.honest_branches()[branch_index];
+    let branch = layout.get_final_branch();
     let chain_bytes = branch.get_total_body_bytes(branch.tip_height());
     let header_bytes = branch.tip_height() * tree.rules().chain.header_length() as u64;
     check_free_space(layout, chain_bytes, header_bytes)?;
@@ -122,12 +121,13 @@ fn observe_run(layout: &Layout<'_>, hierarchy: Option<&Hierarchy>) -> Result<Obs
     eprintln!("Checking the stored blocks against the honest chain");
     nodes.iter().try_for_each(audit::audit_store)?;
 
-    let Conclusion { outcome, node_outcomes, steps, errors } = conclusion;
+    let Conclusion { outcome, node_outcomes, steps, peers, errors } = conclusion;
     Ok(Observations {
         outcome,
         steps,
+        peers,
         nodes: node_outcomes.into_iter().zip(nodes.into_iter().map(Node::into_record)).collect(),
-        needed_bytes: header_bytes + branch.get_total_body_bytes(target_height),
+        needed_bytes: header_bytes + branch.get_total_body_bytes(layout.get_target_height()),
         chain_bytes,
         disk_rate: disk_rate.map(|rate| rate as u64),
         errors,

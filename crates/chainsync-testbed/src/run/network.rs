@@ -10,7 +10,8 @@ use super::layout::{Layout, write_toml_file};
 use super::process::Process;
 use super::{read_log_tail, wait_until};
 use crate::check::NodeRecord;
-use crate::scenario::{Conditions, Host, HostCondition};
+use crate::report::PeerTraffic;
+use crate::scenario::{Conditions, Host, HostCondition, PlannedPeer};
 use crate::shaping::{Endpoint, PeerCounters};
 
 /// A scripted peer, or the relay in front of a node.
@@ -68,7 +69,10 @@ impl<'a> Network<'a> {
                 ("peer", write_toml_file(layout.get_path(host, "toml"), &spec)?)
             }
             Host::Node(index) => {
-                let endpoint = Endpoint::create(&path, 0)?;
+                let endpoint = Endpoint::create_for_node(
+                    &path,
+                    layout.get_final_branch().tip_height() as usize + 1,
+                )?;
                 endpoint.uplink().set_rate(layout.plan.scenario.node.uplink.map(|rate| rate.0));
                 self.endpoints.push(endpoint);
                 let spec = layout.create_relay_spec(index);
@@ -139,8 +143,26 @@ impl<'a> Network<'a> {
         self.clients[peer].iter().copied().zip(self.endpoints[peer].read_counters())
     }
 
+    /// Returns what each peer sent to all nodes together.
+    pub(super) fn sum_traffic(&self) -> Vec<PeerTraffic> {
+        let sum_links = |(index, peer): (usize, &PlannedPeer)| PeerTraffic {
+            name: peer.name.clone(),
+            sent_bytes: self.read_links(index).map(|(_, it)| it.sent_bytes).sum(),
+            sent_body_bytes: self.read_links(index).map(|(_, it)| it.sent_body_bytes).sum(),
+            accept_count: self.read_links(index).map(|(_, it)| it.accept_count).sum(),
+        };
+        self.layout.plan.peers.iter().enumerate().map(sum_links).collect()
+    }
+
     /// Adds what the peers sent to `node` to its record.
     pub(super) fn record_traffic(&self, node: usize, record: &mut NodeRecord) {
+        let branch = self.layout.get_final_branch();
+        for (height, sent_bytes) in
+            (0..).zip(self.get_endpoint(Host::Node(node)).read_body_bytes_by_height())
+        {
+            record.redundant_body_bytes +=
+                sent_bytes.saturating_sub(branch.get_body_length(height) as u64);
+        }
         for peer in 0..self.clients.len() {
             for (_, counters) in self.read_links(peer).filter(|(client, _)| *client == node) {
                 if self.layout.plan.is_honest(Host::Peer(peer)) {

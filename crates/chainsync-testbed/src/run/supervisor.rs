@@ -11,6 +11,7 @@ use super::network::Network;
 use super::node::Node;
 use super::progress::Progress;
 use crate::check::{HonestChain, MAX_COMMIT_GAP_SECONDS, find_tip_time, is_stalled};
+use crate::report::PeerTraffic;
 use crate::scenario::{Action, Conditions, Host, Outcome, Step, Timeline};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
@@ -23,6 +24,7 @@ pub(super) struct Conclusion {
     pub(super) outcome: Outcome,
     pub(super) node_outcomes: Vec<Outcome>,
     pub(super) steps: Vec<Step>,
+    pub(super) peers: Vec<PeerTraffic>,
     pub(super) errors: Vec<String>,
 }
 
@@ -41,15 +43,6 @@ pub(super) struct Supervisor<'a, 'b> {
     idle_links: HashMap<(usize, usize), (u64, Duration)>,
 }
 
-impl Layout<'_> {
-    /// Returns the final honest branch, and the height that the outcome `tip` needs on it.
-    pub(super) fn get_target(&self) -> (usize, u64) {
-        let branch = self.tree.count_branches() - 1;
-        let tip_height = self.tree.compute_tip_height(branch, Duration::MAX);
-        (branch, tip_height.saturating_sub(self.plan.scenario.chain.confirmation_depth))
-    }
-}
-
 impl<'a, 'b> Supervisor<'a, 'b> {
     pub(super) fn new(
         layout: &'a Layout<'a>,
@@ -64,7 +57,7 @@ impl<'a, 'b> Supervisor<'a, 'b> {
             start,
             conditions: Conditions::new(layout.plan),
             timeline: Timeline::new(layout.plan),
-            progress: Progress::new(layout.get_target().1),
+            progress: Progress::new(layout.get_target_height()),
             steps: Vec::new(),
             errors: Vec::new(),
             idle_links: HashMap::new(),
@@ -200,10 +193,9 @@ impl<'a, 'b> Supervisor<'a, 'b> {
 
     /// Returns the node's outcome if the run ended now, and when it reached the tip.
     fn decide_node_outcome(&self, node: &Node<'_>) -> (Outcome, Option<f64>) {
-        let (branch, height) = self.layout.get_target();
         let state = node.lock_state();
         let samples = state.get_current_samples();
-        match find_tip_time(samples, self.layout.tree, branch, height) {
+        match find_tip_time(samples, self.layout.tree, self.layout.get_target_height()) {
             Some(seconds) => (Outcome::Tip, Some(seconds)),
             None if state.is_responsive() && is_stalled(samples) => (Outcome::Stall, None),
             None => (Outcome::Timeout, None),
@@ -232,6 +224,12 @@ impl<'a, 'b> Supervisor<'a, 'b> {
             outcome
         };
         let node_outcomes = self.nodes.iter().map(conclude_node).collect();
-        Conclusion { outcome, node_outcomes, steps: self.steps, errors: self.errors }
+        Conclusion {
+            outcome,
+            node_outcomes,
+            steps: self.steps,
+            peers: self.network.sum_traffic(),
+            errors: self.errors,
+        }
     }
 }

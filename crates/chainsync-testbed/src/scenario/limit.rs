@@ -63,6 +63,11 @@ impl Plan {
 }
 
 impl PeerGroup {
+    /// Whether the bound counts the group's bandwidth as zero once its behavior has started.
+    pub fn is_excluded_from_limit(&self) -> bool {
+        self.get_valid_body_limit(Duration::MAX) == Some(0)
+    }
+
     /// Returns the rate of valid bodies that the behavior allows, if it limits that rate.
     fn get_valid_body_limit(&self, time: Duration) -> Option<u64> {
         match self.behavior {

@@ -1,0 +1,75 @@
+//! The short scenarios in `scenarios/ci/`, one test each.
+
+use std::path::{Path, PathBuf};
+
+use chainsync_testbed::scenario::{Plan, Scenario};
+use walkdir::WalkDir;
+
+use crate::{assert_exit_code, build_run_command};
+
+fn get_scenario_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")
+}
+
+fn run_short_scenario(name: &str) {
+    let path = get_scenario_directory().join(format!("ci/{name}.toml"));
+    assert_exit_code(&build_run_command(&path).output().unwrap(), 0);
+}
+
+macro_rules! define_scenario_tests {
+    ($($(#[$attribute:meta])* $name:ident,)*) => {
+        const TESTED_NAMES: &[&str] = &[$(stringify!($name)),*];
+        $(
+            #[test]
+            $(#[$attribute])*
+            fn $name() {
+                run_short_scenario(stringify!($name));
+            }
+        )*
+    };
+}
+
+define_scenario_tests! {
+    bitcoin_liars,
+    blocked_executor,
+    fleet,
+    forged_tip_and_bad_bodies,
+    fork_above_anchor,
+    fork_below_committed,
+    held_head_block,
+    invalid_branch,
+    kills_and_pauses,
+    late_honest_peer,
+    litecoin_liars,
+    main_job,
+    one_honest_peer,
+    only_forged_chains,
+    only_liars,
+    partition,
+    pruned_and_lagging_peers,
+    reorg_and_follow,
+    small_budget,
+    #[ignore = "needs root, to create a cgroup"]
+    small_budget_cgroup,
+    starvation,
+    store_corruption,
+    throttled_link,
+    wipe,
+}
+
+#[test]
+fn every_scenario_is_valid_and_every_short_one_has_a_test() {
+    let mut short_names = Vec::new();
+    for entry in WalkDir::new(get_scenario_directory()).sort_by_file_name() {
+        let path = entry.unwrap().into_path();
+        if path.extension().is_some_and(|extension| extension == "toml") {
+            let result = Scenario::read_file(&path).and_then(Plan::new);
+            let plan = result.unwrap_or_else(|error| panic!("{}: {error:#}", path.display()));
+            if path.parent().unwrap().ends_with("ci") {
+                assert_eq!(plan.scenario.assertions.min_efficiency, None, "{}", path.display());
+                short_names.push(path.file_stem().unwrap().to_str().unwrap().to_owned());
+            }
+        }
+    }
+    assert_eq!(short_names, TESTED_NAMES);
+}
