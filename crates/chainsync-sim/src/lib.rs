@@ -1,1 +1,20 @@
-//! Deterministic simulator for the chainsync core.
+//! Runs the real coordinator on a virtual clock, network, disk and executor, against the
+//! testbed's scripted peers, and checks the promises after every step.
+
+pub mod chaos;
+mod check;
+mod endpoint;
+mod environment;
+mod network;
+mod node;
+mod oracle;
+mod peer;
+pub mod scenario;
+mod timeline;
+mod world;
+
+pub use check::{Rule, Violation};
+pub use environment::create_address;
+pub use network::{Attachment, HostId};
+pub use node::{Node, NodeFault, NodeMetrics, NodeSettings};
+pub use world::{Fault, Setup, World, compute_max_tip_age};

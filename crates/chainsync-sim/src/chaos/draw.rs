@@ -1,0 +1,304 @@
+//! Draws the chain, the peers and the nodes of one seed.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chainsync::units::{ByteRate, ByteSize, TimeSpan};
+use chainsync_core::{Anchor, Config};
+use chainsync_testbed::behavior::{Behavior, Script, ScriptedPeer};
+use chainsync_testbed::chain::{
+    AnchorKind, Backend, BlockTree, BodySize, ChainDescription, ChainPlan, Distribution,
+    HeaderFault, ProtocolKind, Reorg,
+};
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use crate::{Attachment, NodeSettings, Setup, compute_max_tip_age, create_address};
+
+/// The host of the honest peer that the liveness phase relies on.
+pub(super) const RELIABLE_PEER: usize = 0;
+/// An adequately fast peer delivers the headers and one body in this time.
+const ADEQUATE_SECONDS: f64 = 20.0;
+/// Round trips that connecting and asking for those headers may take.
+const ROUND_TRIP_ALLOWANCE: f64 = 16.0;
+const MAX_ROUND_TRIP_SECONDS: f64 = 0.3;
+
+/// Draws from `range` so that each order of magnitude is equally likely.
+pub(super) fn draw_logarithmic(rng: &mut SmallRng, range: RangeInclusive<f64>) -> f64 {
+    rng.random_range(range.start().ln()..=range.end().ln()).exp()
+}
+
+pub(super) fn draw_duration(rng: &mut SmallRng, seconds: RangeInclusive<f64>) -> Duration {
+    Duration::from_millis((1000.0 * draw_logarithmic(rng, seconds)) as u64)
+}
+
+fn draw_item<T: Copy>(rng: &mut SmallRng, items: &[T]) -> T {
+    items[rng.random_range(0..items.len())]
+}
+
+/// What the phases of a seed need beyond its [`Setup`].
+#[derive(Debug)]
+pub(super) struct Parameters {
+    pub tree: Arc<BlockTree>,
+    pub chaos_duration: Duration,
+    /// Whether liars have forks that meet the anchor and the confirmation depth. The promises then
+    /// assume that the reliable peer is never cut off, so no fault does that.
+    pub is_contested: bool,
+    /// Bytes per second at which the reliable peer is adequately fast for one node.
+    pub rate: f64,
+    pub anchor: Anchor,
+    /// The highest block that no honest reorg replaces.
+    stable_height: u64,
+    has_small_spool: bool,
+    node_count: usize,
+}
+
+pub(super) fn draw_seed(seed: u64, rng: &mut SmallRng) -> anyhow::Result<(Parameters, Setup)> {
+    let chaos_duration = draw_duration(rng, 3.0..=60.0);
+    let plan = draw_chain(seed, rng, chaos_duration);
+    let ChainDescription { blocks, confirmation_depth, .. } = plan.chain;
+    let stable_height = if plan.reorgs.is_empty() { blocks } else { blocks - confirmation_depth };
+    let tree = Arc::new(BlockTree::open(plan, Backend::MemoryWithoutBodies)?);
+    let is_contested = rng.random_bool(0.2);
+    let mut parameters = Parameters {
+        anchor: draw_anchor(rng, &tree, stable_height),
+        tree,
+        chaos_duration,
+        is_contested,
+        rate: 0.0,
+        stable_height,
+        has_small_spool: rng.random_bool(0.2),
+        node_count: if is_contested || rng.random_bool(0.8) { 1 } else { rng.random_range(2..=4) },
+    };
+    let peers = parameters.draw_scripts(rng)?;
+    parameters.rate = parameters.draw_rate(rng, &peers);
+    let peers: Vec<_> = (peers.into_iter().enumerate())
+        .map(|(host, peer)| (parameters.draw_attachment(rng, host, &peer), peer))
+        .map(|(attachment, peer)| (peer, attachment))
+        .collect();
+    let nodes =
+        (0..parameters.node_count).map(|_| parameters.draw_node(rng, peers.len())).collect();
+    let step = Duration::from_millis(draw_item(rng, &[2, 5, 10, 10, 20, 20, 20, 20]));
+    let tree = parameters.tree.clone();
+    Ok((parameters, Setup { tree, peers, nodes, step, checks_every_step: true }))
+}
+
+fn draw_chain(seed: u64, rng: &mut SmallRng, chaos_duration: Duration) -> ChainPlan {
+    let protocol = if rng.random_bool(0.7) { ProtocolKind::Native } else { ProtocolKind::Bitcoin };
+    let blocks = if rng.random_bool(0.85) { 20.0..=1500.0 } else { 1900.0..=7000.0 };
+    let blocks = draw_logarithmic(rng, blocks) as u64;
+    let max_mean = if protocol == ProtocolKind::Native { 1e6 } else { 5e5 };
+    let distributions =
+        [Distribution::Fixed, Distribution::Lognormal, Distribution::Ramp, Distribution::Step];
+    let body_size = BodySize {
+        distribution: draw_item(rng, &distributions),
+        mean: ByteSize(draw_logarithmic(rng, 300.0..=max_mean) as u64),
+        max: None,
+    };
+    let mut chain = ChainDescription::new(protocol, blocks, body_size);
+    chain.confirmation_depth = draw_item(rng, &[0, 1, 6, 6, 20, 100, 100]).min(blocks / 2);
+    if rng.random_bool(0.3) {
+        chain.block_interval = Some(TimeSpan(draw_duration(rng, 0.2..=10.0)));
+        chain.growth_duration = Some(TimeSpan(chaos_duration.mul_f64(rng.random_range(0.2..2.0))));
+    }
+    let reorg_count = if rng.random_bool(0.3) { rng.random_range(1..=3) } else { 0 };
+    let mut draw_reorg = |_| Reorg {
+        at: TimeSpan(chaos_duration.mul_f64(rng.random())),
+        depth: rng.random_range(0..=chain.confirmation_depth),
+    };
+    let mut reorgs: Vec<_> = (0..reorg_count).map(&mut draw_reorg).collect();
+    reorgs.sort_by_key(|reorg| reorg.at.0);
+    ChainPlan { seed, chain, reorgs }
+}
+
+fn draw_anchor(rng: &mut SmallRng, tree: &BlockTree, stable_height: u64) -> Anchor {
+    let branch = &tree.honest_branches()[0];
+    let heights = [stable_height * 9 / 10, stable_height, rng.random_range(1..=stable_height)];
+    let height = draw_item(rng, &heights);
+    let kinds = [AnchorKind::MinWork, AnchorKind::MinWork, AnchorKind::Checkpoint];
+    let mut anchor = branch.create_anchor(draw_item(rng, &kinds), height);
+    if rng.random_bool(0.3) {
+        let stride = draw_item(rng, &[7, 100, 500, 2000]).max(height as usize / 50);
+        let heights = (0..=rng.random_range(height / 2..=height)).step_by(stride).skip(1);
+        anchor.checkpoints.extend(heights.map(|height| (height, branch.get_hash(height))));
+    }
+    anchor
+}
+
+impl Parameters {
+    fn draw_scripts(&self, rng: &mut SmallRng) -> anyhow::Result<Vec<Arc<ScriptedPeer>>> {
+        let max_count = if rng.random_bool(0.9) { 14.0 } else { 50.0 };
+        let count = draw_logarithmic(rng, 1.5..=max_count) as usize;
+        let honest_fraction = draw_item(rng, &[0.0, 0.3, 0.7]);
+        // A few kinds in one seed find more bugs than all kinds in every seed.
+        let kinds: Vec<_> =
+            (0..draw_item(rng, &[1, 2, 4, 14])).map(|_| rng.random_range(0..14)).collect();
+        let mut peers = vec![ScriptedPeer::new(&self.tree, Script::new(0, Behavior::Honest {}))?];
+        for seed in 1..count as u64 {
+            let is_invalid = |peer: &&Arc<ScriptedPeer>| is_invalid_block(peer);
+            let kind = match draw_item(rng, &kinds) {
+                _ if self.is_contested && seed == 1 => 10,
+                _ if rng.random_bool(honest_fraction) => usize::MAX,
+                12 if peers.iter().filter(is_invalid).count() >= 2 => 2,
+                kind => kind,
+            };
+            let mut script = self.draw_script(rng, seed, kind);
+            let mut peer = ScriptedPeer::new(&self.tree, script)?;
+            if !self.is_contested && self.can_forge_commit(&peer) {
+                let Behavior::Fork { fork_blocks, .. } = &mut script.behavior else { continue };
+                *fork_blocks = self.tree.plan().chain.confirmation_depth;
+                if *fork_blocks == 0 {
+                    continue;
+                }
+                peer = ScriptedPeer::new(&self.tree, script)?;
+            }
+            peers.push(peer);
+        }
+        Ok(peers)
+    }
+
+    /// Whether a node that reaches only `peer` is right to commit a block of its branch.
+    fn can_forge_commit(&self, peer: &ScriptedPeer) -> bool {
+        let fork_height = match peer.script().behavior {
+            Behavior::Fork { fork_height, .. } => fork_height,
+            Behavior::LowWork { .. } => 0,
+            _ => return false,
+        };
+        let ChainDescription { blocks, confirmation_depth, .. } = self.tree.plan().chain;
+        let Some(branch) = peer.own_branch() else { return false };
+        let honest_work = self.tree.honest_branches()[0].get_total_work(blocks);
+        let is_served = |height: &u64| branch.get_total_work(*height) < honest_work;
+        let tip_height = (0..=branch.tip_height()).rfind(is_served).unwrap_or(0);
+        fork_height >= self.anchor.last_checkpoint_height()
+            && tip_height > fork_height + confirmation_depth
+            && self.anchor.is_satisfied_by(tip_height, branch.get_total_work(tip_height))
+    }
+
+    fn draw_script(&self, rng: &mut SmallRng, seed: u64, kind: usize) -> Script {
+        let mut script = Script::new(seed, self.draw_behavior(rng, kind));
+        let blocks = self.tree.plan().chain.blocks;
+        let draw_time = |rng: &mut SmallRng| TimeSpan(self.chaos_duration.mul_f64(rng.random()));
+        script.start_at = rng.random_bool(0.15).then(|| draw_time(rng));
+        if !script.behavior.is_honest() {
+            script.honest_until = rng.random_bool(0.25).then(|| draw_time(rng));
+        }
+        if !matches!(script.behavior, Behavior::InvalidBlock { .. }) {
+            script.first_height = rng.random_bool(0.15).then(|| rng.random_range(0..=blocks));
+            script.last_height = rng.random_bool(0.15).then(|| rng.random_range(0..=blocks));
+        }
+        script
+    }
+
+    fn draw_behavior(&self, rng: &mut SmallRng, kind: usize) -> Behavior {
+        let ChainDescription { blocks, protocol, .. } = self.tree.plan().chain;
+        let probability = draw_item(rng, &[0.02, 0.02, 0.2, 1.0]);
+        let depth = draw_logarithmic(rng, 1.0..=self.stable_height as f64 + 1.0) as u64 - 1;
+        let fork_heights = [self.stable_height - depth, rng.random_range(0..=self.stable_height)];
+        let fork_height = draw_item(rng, &fork_heights);
+        let fork_blocks =
+            1 + ((blocks - fork_height + 8) as f64 * rng.random_range(0.0..1.3)) as u64;
+        let faults =
+            [HeaderFault::Pow, HeaderFault::Link, HeaderFault::Difficulty, HeaderFault::Timestamp];
+        match kind {
+            0 => {
+                let heights = [blocks + 1, 2 * blocks, 1 << 40, i64::MAX as u64 - 100_000];
+                Behavior::FakeTip { claimed_height: Some(draw_item(rng, &heights)) }
+            }
+            1 => Behavior::Silent {},
+            2 => Behavior::Stall {},
+            3 => Behavior::Drip { drip_rate: ByteRate(draw_logarithmic(rng, 100.0..=1e5) as u64) },
+            4 => Behavior::Withhold { probability },
+            5 => Behavior::HoldHead {},
+            6 => Behavior::NotFound { probability },
+            7 => Behavior::CorruptBody { probability },
+            8 => Behavior::Truncate { probability },
+            9 => {
+                let height = Some(rng.random_range(1..=blocks));
+                Behavior::BadHeader { height, fault: draw_item(rng, &faults) }
+            }
+            11 if protocol == ProtocolKind::Native => {
+                Behavior::LowWork { fork_blocks: Some(rng.random_range(1..=3 * blocks)) }
+            }
+            10 | 11 => Behavior::Fork { fork_height, fork_blocks, inflate_claim: rng.random() },
+            12 => Behavior::InvalidBlock { fork_height, fork_blocks },
+            13 => Behavior::Flood {},
+            _ => Behavior::Honest {},
+        }
+    }
+
+    /// Draws a rate that is adequate, and that moves the whole chain in at most 40 s.
+    fn draw_rate(&self, rng: &mut SmallRng, peers: &[Arc<ScriptedPeer>]) -> f64 {
+        let (branch, rules) = (&self.tree.honest_branches()[0], self.tree.rules());
+        // A heavier branch must be fetched and executed before the honest one may win.
+        let invalid_branches = peers.iter().filter(|peer| is_invalid_block(peer));
+        let branches = invalid_branches.filter_map(|peer| peer.own_branch()).chain([branch]);
+        let stride = rules.protocol.capabilities().header_stride as u64;
+        let fetch_count = if self.has_small_spool { 2 } else { 1 };
+        let max_length = rules.chain.max_body_length() as u64;
+        let bytes: u64 =
+            branches.map(|it| it.tip_height() * stride * fetch_count + max_length).sum();
+        let seconds = ADEQUATE_SECONDS - ROUND_TRIP_ALLOWANCE * MAX_ROUND_TRIP_SECONDS;
+        let total_bytes = branch.get_total_body_bytes(branch.tip_height()) as f64;
+        (bytes as f64 / seconds).max(total_bytes / draw_logarithmic(rng, 1.0..=40.0))
+    }
+
+    /// Returns the uplink at which a peer is adequately fast for all nodes at once.
+    pub(super) fn compute_adequate_uplink(&self) -> f64 {
+        self.rate * self.node_count as f64
+    }
+
+    /// Returns the downlink at which the fair share of each of `host_count` hosts is adequate.
+    pub(super) fn compute_adequate_downlink(&self, host_count: usize) -> f64 {
+        self.rate * 2.0 * host_count as f64
+    }
+
+    fn draw_attachment(&self, rng: &mut SmallRng, host: usize, peer: &ScriptedPeer) -> Attachment {
+        let rate = match peer.script().behavior {
+            _ if host == RELIABLE_PEER => self.compute_adequate_uplink(),
+            Behavior::Flood {} => (self.rate * draw_logarithmic(rng, 0.1..=10.0)).min(1e6),
+            Behavior::Honest {} => self.rate * draw_logarithmic(rng, 0.01..=3.0),
+            _ => self.rate * draw_logarithmic(rng, 0.03..=100.0),
+        };
+        let round_trip = draw_duration(rng, 0.002..=MAX_ROUND_TRIP_SECONDS);
+        Attachment { downlink: 1e8, ..Attachment::new(rate, round_trip) }
+    }
+
+    fn draw_node(&self, rng: &mut SmallRng, peer_count: usize) -> (NodeSettings, Attachment) {
+        let (chain, host_count) = (&*self.tree.rules().chain, peer_count + self.node_count);
+        let listed_count = if self.node_count > 1 { host_count } else { peer_count };
+        let addresses = (0..listed_count).map(|host| create_address(host).to_string()).collect();
+        let mut config = Config::new(self.anchor.clone(), addresses);
+        config.confirmation_depth = self.tree.plan().chain.confirmation_depth;
+        config.max_tip_age = compute_max_tip_age(&self.tree);
+        config.is_serving = self.node_count > 1 || rng.random_bool(0.3);
+        config.retain_blocks = rng.random_bool(0.3).then(|| draw_item(rng, &[0, 1, 10, 300]));
+        config.seed = rng.random();
+        config.max_peers = config.max_peers.max(listed_count);
+        if !self.is_contested && rng.random_bool(0.15) {
+            config.max_peers = rng.random_range(listed_count.div_ceil(2)..=listed_count);
+        }
+        if rng.random_bool(0.3) {
+            config.staging_quota = chain.max_body_length() as u64 * draw_item(rng, &[2, 8, 64]);
+        }
+        if self.has_small_spool {
+            config.header_spool_quota = draw_item(rng, &[0, 20_000, 200_000]);
+        }
+        let mut settings = NodeSettings::new(config);
+        let factor = draw_item(rng, &[1, 1, 2, 8, 100]);
+        settings.memory_budget = settings.compute_minimum_budget(chain) * factor;
+        settings.execution_rate = self.rate * draw_logarithmic(rng, 3.0..=1000.0);
+        settings.disk_rate = self.rate * draw_logarithmic(rng, 30.0..=1000.0);
+        settings.persist_interval = draw_duration(rng, 0.0005..=2.0);
+        settings.commit_latency = draw_duration(rng, 0.001..=0.2);
+        settings.worker_jitter = draw_duration(rng, 0.0005..=0.05);
+        let downlink = self.compute_adequate_downlink(host_count);
+        let uplink = (self.rate * draw_logarithmic(rng, 0.3..=10.0)).max(1e6);
+        let mesh_round_trip = Some(draw_duration(rng, 0.002..=0.1));
+        (settings, Attachment { uplink, downlink, round_trip: Duration::ZERO, mesh_round_trip })
+    }
+}
+
+pub(super) fn is_invalid_block(peer: &ScriptedPeer) -> bool {
+    matches!(peer.script().behavior, Behavior::InvalidBlock { .. })
+}

@@ -1,0 +1,255 @@
+//! Seeded runs: a chaos phase with random faults, then a liveness phase with one honest peer.
+
+mod draw;
+mod faults;
+
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use chainsync_core::{StallReason, SyncState};
+use chainsync_testbed::behavior::ScriptedPeer;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use self::draw::{Parameters, RELIABLE_PEER, draw_duration, draw_seed, is_invalid_block};
+pub use self::faults::FaultKind;
+use self::faults::{Injection, Target, draw_injection};
+use crate::check::{Verdict, require};
+use crate::timeline::Timeline;
+use crate::{Attachment, Fault, HostId, Node, NodeFault, NodeSettings, Rule, Violation, World};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A node must report `synced` within this time of its last commit.
+const SYNCED_TIMEOUT: Duration = Duration::from_secs(30);
+/// The reliable peer moves the chain in 40 s, so a node that needs this long is crawling.
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(900);
+/// Long enough for the coordinator to drop what departed peers left.
+const DRAIN_DURATION: Duration = Duration::from_secs(12);
+
+/// What seeds exercised.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Statistics {
+    /// Seeds that ran.
+    pub seed_count: u64,
+    /// Those on the Bitcoin protocol.
+    pub bitcoin_seed_count: u64,
+    /// Simulated time.
+    pub virtual_time: Duration,
+    /// Events that coordinators handled.
+    pub event_count: u64,
+    /// Final committed heights, summed over nodes.
+    pub committed_count: u64,
+    /// Injected faults.
+    pub fault_counts: BTreeMap<FaultKind, u64>,
+}
+
+impl Statistics {
+    /// Adds `other` to these totals.
+    pub fn add(&mut self, other: &Self) {
+        self.seed_count += other.seed_count;
+        self.bitcoin_seed_count += other.bitcoin_seed_count;
+        self.virtual_time += other.virtual_time;
+        self.event_count += other.event_count;
+        self.committed_count += other.committed_count;
+        for (kind, count) in &other.fault_counts {
+            *self.fault_counts.entry(*kind).or_default() += count;
+        }
+    }
+}
+
+/// Runs one seed. The same seed and code give the same result.
+pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
+    catch_unwind(AssertUnwindSafe(|| Run::new(seed)?.run_phases())).unwrap_or_else(|payload| {
+        let text = payload.downcast_ref::<String>().map(String::as_str);
+        let evidence = text.or(payload.downcast_ref::<&str>().copied()).unwrap_or_default().into();
+        Err(Violation { rule: Rule::Panic, evidence })
+    })
+}
+
+#[derive(Debug)]
+struct Run {
+    rng: SmallRng,
+    parameters: Parameters,
+    peers: Vec<Arc<ScriptedPeer>>,
+    peer_attachments: Vec<Attachment>,
+    nodes: Vec<(NodeSettings, Attachment)>,
+    world: World,
+    /// Undos and reorgs.
+    scheduled: Timeline<(HostId, Fault)>,
+    statistics: Statistics,
+}
+
+impl Run {
+    fn new(seed: u64) -> Verdict<Self> {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let (parameters, setup) = draw_seed(seed, &mut rng)
+            .map_err(|error| Violation { rule: Rule::Contract, evidence: format!("{error:#}") })?;
+        tracing::debug!("{:?}\n{parameters:?}\nstep {:?}", setup.tree.plan(), setup.step);
+        for (host, (peer, attachment)) in setup.peers.iter().enumerate() {
+            tracing::debug!("host {host}: {:?} {attachment:?}", peer.script());
+        }
+        for (host, node) in (setup.peers.len()..).zip(&setup.nodes) {
+            tracing::debug!("host {host}: {node:?}");
+        }
+        let (peers, peer_attachments) = setup.peers.iter().cloned().unzip();
+        let is_bitcoin = !setup.tree.rules().protocol.capabilities().skeletons;
+        let bitcoin_seed_count = is_bitcoin.into();
+        Ok(Self {
+            rng,
+            parameters,
+            peers,
+            peer_attachments,
+            nodes: setup.nodes.clone(),
+            world: World::new(setup),
+            scheduled: Timeline::default(),
+            statistics: Statistics { seed_count: 1, bitcoin_seed_count, ..Statistics::default() },
+        })
+    }
+
+    fn run_phases(mut self) -> Verdict<Statistics> {
+        self.run_chaos_phase()?;
+        self.restore_one_peer()?;
+        self.run_liveness_phase()?;
+        for host in 0..self.peers.len() + self.nodes.len() {
+            self.world.apply_fault(host, Fault::SetPartition(host))?;
+            self.world.apply_fault(host, Fault::Node(NodeFault::ResetConnections))?;
+        }
+        self.world.run_until(self.world.now() + DRAIN_DURATION)?;
+        self.statistics.virtual_time = self.world.now();
+        for node in self.world.nodes() {
+            self.statistics.event_count += node.metrics().event_count;
+            self.statistics.committed_count += node.get_committed().height;
+        }
+        Ok(self.statistics)
+    }
+
+    fn run_chaos_phase(&mut self) -> Verdict {
+        for (reorg_count, reorg) in (1..).zip(&self.parameters.tree.plan().reorgs) {
+            *self.statistics.fault_counts.entry(FaultKind::Reorg).or_default() += 1;
+            for host in 0..self.peers.len() {
+                self.scheduled.push(reorg.at.0, (host, Fault::SetReorgCount(reorg_count)));
+            }
+        }
+        let probability = self.rng.random_range(0.05..0.6);
+        let is_allowed =
+            |kind: &FaultKind| !self.parameters.is_contested || !kind.hides_honest_chain();
+        let kinds = FaultKind::DRAWN.into_iter().filter(is_allowed);
+        let kinds: Vec<_> = kinds.filter(|_| self.rng.random_bool(probability)).collect();
+        let end = self.parameters.chaos_duration;
+        let max_gap = end.div_f64(draw::draw_logarithmic(&mut self.rng, 1.0..=30.0));
+        let mut fault_at = max_gap.mul_f64(self.rng.random());
+        while self.world.now() < end {
+            self.world.run_until(end.min(fault_at).min(self.scheduled.next_time()))?;
+            while let Some((_, (host, fault))) = self.scheduled.pop_due(self.world.now()) {
+                self.world.apply_fault(host, fault)?;
+            }
+            if fault_at <= self.world.now() {
+                fault_at += max_gap.mul_f64(self.rng.random());
+                kinds.choose(&mut self.rng).map_or(Ok(()), |kind| self.inject_fault(*kind))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn inject_fault(&mut self, kind: FaultKind) -> Verdict {
+        let index = self.rng.random_range(0..self.nodes.len());
+        let (settings, attachment) = (&self.nodes[index].0, self.nodes[index].1);
+        let committed_height = self.world.nodes()[index].get_committed().height;
+        let target =
+            Target { host: self.peers.len() + index, settings, attachment, committed_height };
+        let (parameters, peers) = (&self.parameters, &self.peer_attachments);
+        let injection = draw_injection(&mut self.rng, kind, parameters, peers, &target);
+        let Some(Injection { host, fault, undo }) = injection else { return Ok(()) };
+        *self.statistics.fault_counts.entry(kind).or_default() += 1;
+        let undo_at = self.world.now() + draw_duration(&mut self.rng, 0.02..=20.0);
+        undo.into_iter().for_each(|undo| self.scheduled.push(undo_at, (host, undo)));
+        self.world.apply_fault(host, fault)
+    }
+
+    /// Repairs the nodes and the reliable peer, and stops most other honest peers. Liars stay as
+    /// they are, except that a heavier branch must be available: a node stalls without its bodies.
+    fn restore_one_peer(&mut self) -> Verdict {
+        let is_needed = |host: HostId| {
+            host == RELIABLE_PEER || self.peers.get(host).is_none_or(|peer| is_invalid_block(peer))
+        };
+        while let Some((_, (host, fault))) = self.scheduled.pop_due(Duration::MAX / 2) {
+            if is_needed(host) || matches!(fault, Fault::SetReorgCount(_)) {
+                self.world.apply_fault(host, fault)?;
+            }
+        }
+        let keeps_honest_peers = self.rng.random_bool(0.2);
+        for (host, peer) in self.peers.iter().enumerate() {
+            if is_needed(host) {
+                let uplink = self.parameters.compute_adequate_uplink();
+                let uplink = uplink.max(self.peer_attachments[host].uplink);
+                self.world.apply_fault(host, Fault::SetUplink(uplink))?;
+            } else if peer.script().behavior.is_honest() && !keeps_honest_peers {
+                self.world.apply_fault(host, Fault::SetDown(true))?;
+            }
+        }
+        // A node that was down missed the operator's last command.
+        self.world.run_until(self.world.now() + POLL_INTERVAL)?;
+        if self.statistics.fault_counts.contains_key(&FaultKind::RejectValidBlock) {
+            for host in (self.peers.len()..).take(self.nodes.len()) {
+                self.world.apply_fault(host, Fault::Node(NodeFault::ClearInvalidBlocks))?;
+            }
+        }
+        tracing::debug!("{:.3?} liveness phase", self.world.now());
+        Ok(())
+    }
+
+    fn compute_due_height(&self, time: Duration) -> u64 {
+        let (tree, anchor) = (&self.parameters.tree, &self.parameters.anchor);
+        let tip_height = tree.compute_tip_height(tree.plan().reorgs.len(), time);
+        (tip_height - tree.plan().chain.confirmation_depth).max(anchor.last_checkpoint_height())
+    }
+
+    fn run_liveness_phase(&mut self) -> Verdict {
+        let (start, final_height) = (self.world.now(), self.compute_due_height(Duration::MAX));
+        let mut finished_at = vec![None; self.nodes.len()];
+        let mut is_synced = vec![false; self.nodes.len()];
+        while is_synced.contains(&false) {
+            let (now, due_height) = (self.world.now(), self.compute_due_height(self.world.now()));
+            for index in 0..self.nodes.len() {
+                self.resolve_deep_fork(index)?;
+                let node = &mut self.world.nodes_mut()[index];
+                node.set_due_height(due_height);
+                let status = node.status();
+                require!(now < start + LIVENESS_TIMEOUT, Progress, "not at the tip: {status:?}");
+                if node.get_committed().height >= final_height {
+                    is_synced[index] |= status.is_some_and(|it| it.state == SyncState::Synced);
+                    let is_late = now > *finished_at[index].get_or_insert(now) + SYNCED_TIMEOUT;
+                    require!(is_synced[index] || !is_late, Status, "not synced: {status:?}");
+                }
+            }
+            self.world.run_until(now + POLL_INTERVAL)?;
+        }
+        Ok(())
+    }
+
+    /// Acts as the operator of a node that rightly stalls: a branch with more work than the honest
+    /// chain forks below its committed height. The remedy is a checkpoint above the fork.
+    fn resolve_deep_fork(&mut self, index: usize) -> Verdict {
+        let node: &Node = &self.world.nodes()[index];
+        let stall_reason = node.status().and_then(|status| status.stall_reason.as_ref());
+        let Some(&StallReason::DeepFork { fork_height, .. }) = stall_reason else { return Ok(()) };
+        let tree = &self.parameters.tree;
+        let reorg_count = tree.plan().reorgs.len();
+        let honest = &tree.honest_branches()[reorg_count];
+        let honest_work =
+            honest.get_total_work(tree.compute_tip_height(reorg_count, self.world.now()));
+        let mut branches = self.peers.iter().filter_map(|peer| peer.own_branch());
+        let is_justified = branches.any(|branch| {
+            branch.find_invalid_height() == Some(fork_height + 1)
+                && branch.get_total_work(branch.tip_height()) > honest_work
+        });
+        if !is_justified {
+            return Ok(());
+        }
+        let fault = NodeFault::AddCheckpoint(honest.get_id(fork_height + 1));
+        self.world.apply_fault(self.peers.len() + index, Fault::Node(fault))
+    }
+}

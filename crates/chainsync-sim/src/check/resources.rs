@@ -1,0 +1,87 @@
+//! Limits on memory, disk and requests.
+
+use chainsync_core::wire::{Capabilities, MAX_PIPELINED_REQUESTS, MAX_RUN_COUNT};
+use chainsync_core::{BodyRequest, Budget, Config, round_up_capacity, serve};
+
+use super::{Verdict, require};
+use crate::node::MemoryStore;
+use crate::oracle::Oracle;
+
+/// Checks that a body request is well-formed, and that its reservation covers its reply.
+pub(crate) fn check_body_request(
+    oracle: &Oracle,
+    capabilities: Capabilities,
+    request: &BodyRequest,
+) -> Verdict {
+    let BodyRequest { run, headers, max_length, reservation } = request;
+    let max_count = if capabilities.body_runs { MAX_RUN_COUNT as usize } else { 1 };
+    let blocks = headers.iter().zip(run.heights()).filter_map(|(record, height)| {
+        oracle.get(&record.hash).filter(|facts| facts.height == height)
+    });
+    let lengths: Vec<_> = blocks.map(|facts| facts.body_length as usize).collect();
+    let length = lengths.iter().sum();
+    require!(
+        lengths.len() == run.block_count()
+            && headers.iter().next_back().map(|record| record.hash) == Some(run.last.hash)
+            && lengths.len() <= max_count
+            && serve::is_valid_run_length(lengths.len() as u32, length)
+            && length <= *max_length,
+        RequestLimits,
+        "{run:?} has {} matching headers, length {length} and max_length {max_length}",
+        lengths.len()
+    );
+    let capacity = round_up_capacity(*max_length) + headers.as_bytes().len();
+    let bytes = reservation.bytes();
+    require!(bytes >= capacity, MemoryBudget, "{run:?} needs {capacity} bytes, reserved {bytes}");
+    Ok(())
+}
+
+/// Checks the number of unanswered requests on one connection.
+pub(crate) fn check_request_count(request_count: usize) -> Verdict {
+    require!(
+        request_count <= MAX_PIPELINED_REQUESTS,
+        RequestLimits,
+        "{request_count} requests are outstanding on one connection"
+    );
+    Ok(())
+}
+
+/// Checks the ledger against the `buffered_bytes` that the driver holds. A node without
+/// connections or pending work must have returned everything else.
+pub(crate) fn check_memory(budget: &Budget, buffered_bytes: usize, is_quiescent: bool) -> Verdict {
+    let (used, limit) = (budget.used(), budget.limit());
+    require!(
+        buffered_bytes <= used && budget.peak() <= limit,
+        MemoryBudget,
+        "{buffered_bytes} bytes are buffered and {used} reserved, with a budget of {limit}"
+    );
+    require!(
+        !is_quiescent || used == buffered_bytes,
+        ReservationLeak,
+        "{used} bytes are reserved without any peer, expected {buffered_bytes}"
+    );
+    Ok(())
+}
+
+/// Checks the bodies of the main chain above `executed_height`, and the spools. `spool_allowance`
+/// is the size of the headers of the chains that may win, which no quota limits.
+pub(crate) fn check_disk_usage(
+    config: &Config,
+    store: &MemoryStore,
+    executed_height: u64,
+    (staging_allowance, spool_allowance): (u64, u64),
+) -> Verdict {
+    let (staged, quota) = (store.count_body_bytes_above(executed_height), config.staging_quota);
+    require!(
+        staged <= quota + staging_allowance,
+        DiskQuota,
+        "{staged} bytes are staged above height {executed_height}, with a quota of {quota}"
+    );
+    let (spooled, quota) = (store.count_spool_bytes(), config.header_spool_quota);
+    require!(
+        spooled <= 2 * quota + spool_allowance,
+        DiskQuota,
+        "{spooled} bytes of headers are spooled, with a quota of {quota}"
+    );
+    Ok(())
+}

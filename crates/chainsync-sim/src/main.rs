@@ -1,0 +1,141 @@
+//! The simulator's command line.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use chainsync::units::TimeSpan;
+use chainsync_sim::chaos::{Statistics, run_seed};
+use chainsync_sim::scenario::{choose_step, run_scenario};
+use chainsync_testbed::scenario::Scenario;
+use clap::{Args, Parser, Subcommand};
+use rayon::prelude::*;
+use tracing_subscriber::EnvFilter;
+
+/// Runs the chainsync coordinator on a virtual clock, network, disk and executor.
+#[derive(Debug, Parser)]
+#[command(version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Print the setup, every fault, every event and every action. RUST_LOG narrows it.
+    #[arg(long, global = true)]
+    trace: bool,
+    /// Worker threads [default: one per core].
+    #[arg(long, global = true)]
+    threads: Option<usize>,
+}
+
+#[derive(Debug, Subcommand)]
+enum Command {
+    /// Run seeds with random faults, and check the promises after every step.
+    Chaos {
+        /// One seed, or a range such as 0..1000 that excludes its end.
+        #[arg(long, value_parser = parse_seeds, default_value = "0..1000")]
+        seeds: Range<u64>,
+    },
+    /// Run a testbed scenario, and print its figures.
+    Run(RunArguments),
+}
+
+#[derive(Debug, Args)]
+struct RunArguments {
+    /// The scenario file.
+    scenario: PathBuf,
+    /// Overrides the scenario's seed.
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Resolution of the virtual clock [default: 1ms, or 10ms above 20 nodes].
+    #[arg(long, value_parser = parse_step)]
+    step: Option<Duration>,
+    /// Print heights and rates for each virtual second; in a fleet as min/median/max.
+    #[arg(long)]
+    progress: bool,
+    /// Print the figures as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+fn parse_step(text: &str) -> anyhow::Result<Duration> {
+    let (TimeSpan(step), range) =
+        (text.parse()?, Duration::from_micros(100)..=Duration::from_millis(100));
+    anyhow::ensure!(range.contains(&step), "expected a duration in {range:?}");
+    Ok(step)
+}
+
+fn run_scenario_file(arguments: &RunArguments) -> anyhow::Result<bool> {
+    let mut scenario = Scenario::read_file(&arguments.scenario)?;
+    scenario.seed = arguments.seed.unwrap_or(scenario.seed);
+    let (expected, step) = (scenario.expect, arguments.step.unwrap_or(choose_step(&scenario)));
+    let report = run_scenario(scenario, step)?;
+    if arguments.json {
+        println!("{}", serde_json::to_string(&report)?);
+    } else {
+        print!("{report}");
+    }
+    Ok(report.outcome == expected && report.violation.is_none())
+}
+
+fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
+    let parse = |text: &str| {
+        text.trim().parse::<u64>().context("expected a seed such as 7, or a range such as 0..1000")
+    };
+    let seeds = match text.split_once("..") {
+        Some((start, end)) => parse(start)?..parse(end)?,
+        None => parse(text)?..parse(text)?.saturating_add(1),
+    };
+    anyhow::ensure!(!seeds.is_empty(), "the range is empty; its end must exceed its start");
+    Ok(seeds)
+}
+
+fn run_chaos(seeds: Range<u64>) -> bool {
+    let (started_at, seed_count) = (Instant::now(), seeds.end - seeds.start);
+    let run_and_report =
+        |seed| run_seed(seed).inspect_err(|violation| println!("seed {seed}: {violation}")).ok();
+    let totals = seeds.into_par_iter().filter_map(run_and_report).reduce(
+        Statistics::default,
+        |mut totals, statistics| {
+            totals.add(&statistics);
+            totals
+        },
+    );
+    let failure_count = seed_count - totals.seed_count;
+    println!(
+        "{} seeds passed and {failure_count} failed in {:.1?}",
+        totals.seed_count,
+        started_at.elapsed()
+    );
+    println!(
+        "{} on the Bitcoin protocol, {:.1} simulated hours, {} events, {} blocks committed",
+        totals.bitcoin_seed_count,
+        totals.virtual_time.as_secs_f64() / 3600.0,
+        totals.event_count,
+        totals.committed_count
+    );
+    println!("{} faults: {:?}", totals.fault_counts.values().sum::<u64>(), totals.fault_counts);
+    if failure_count > 0 {
+        println!("replay a seed with: chainsync-sim chaos --seeds SEED --trace");
+    }
+    failure_count == 0
+}
+
+fn main() -> anyhow::Result<ExitCode> {
+    let arguments = Arguments::parse();
+    if arguments.trace
+        || matches!(arguments.command, Command::Run(RunArguments { progress: true, .. }))
+    {
+        let default = if arguments.trace { "trace" } else { "chainsync_sim=info" };
+        let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new(default));
+        let format = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
+        format.with_env_filter(filter).init();
+    }
+    let thread_count = if arguments.trace { 1 } else { arguments.threads.unwrap_or(0) };
+    rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global()?;
+    let has_passed = match arguments.command {
+        Command::Chaos { seeds } => run_chaos(seeds),
+        Command::Run(arguments) => run_scenario_file(&arguments)?,
+    };
+    Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

@@ -1,0 +1,108 @@
+use super::*;
+
+const STEP: Duration = Duration::from_millis(5);
+const MEGABYTE: usize = 1_000_000;
+
+struct Fixture {
+    now: Duration,
+    network: Network,
+    ports: Vec<Port>,
+}
+
+impl Fixture {
+    /// Creates hosts with these uplinks and downlinks in MB/s, and round trips of 40 ms.
+    fn new(rates: &[(f64, f64)]) -> Self {
+        let attachments = rates.iter().map(|(uplink, downlink)| Attachment {
+            uplink: uplink * 1e6,
+            downlink: downlink * 1e6,
+            round_trip: Duration::from_millis(20),
+            mesh_round_trip: None,
+        });
+        let ports = (0..rates.len()).map(Port::new).collect();
+        Self { now: Duration::ZERO, network: Network::new(STEP, attachments), ports }
+    }
+
+    fn send_payload(&mut self, source: HostId, target: HostId, length: usize) -> Socket {
+        let mut socket = self.ports[source].connect(target);
+        let frame = Frame::Payload { length, content: Content::Corrupt };
+        socket.send(&mut self.ports[source], frame);
+        socket
+    }
+
+    fn run_for(&mut self, seconds: u64) {
+        let end = self.now + Duration::from_secs(seconds);
+        while self.now < end {
+            self.network.apply_outputs(self.now, &mut self.ports);
+            self.now += STEP;
+            self.network.advance(self.now, &mut self.ports);
+        }
+    }
+
+    fn take_frames(&mut self, host: HostId) -> Vec<(f64, Frame)> {
+        std::iter::from_fn(|| self.ports[host].inputs.pop_due(self.now))
+            .filter_map(|(time, (_, input))| match input {
+                Input::Frame(Frame::Open { .. }) => None,
+                Input::Frame(frame) => Some((time.as_secs_f64(), frame)),
+                _ => None,
+            })
+            .collect()
+    }
+
+    fn assert_arrivals(&mut self, host: HostId, expected: &[f64]) {
+        let actual: Vec<f64> = self.take_frames(host).iter().map(|(time, _)| *time).collect();
+        assert_eq!(actual.len(), expected.len(), "{actual:?}");
+        let is_close = actual.iter().zip(expected).all(|(a, b)| (a - b).abs() < 0.02);
+        assert!(is_close, "arrivals at {actual:?}, expected {expected:?}");
+    }
+}
+
+#[test]
+fn downlink_is_shared_max_min_fairly() {
+    let mut fixture = Fixture::new(&[(10.0, 10.0), (2.0, 10.0), (100.0, 10.0), (100.0, 10.0)]);
+    fixture.send_payload(1, 0, 2 * MEGABYTE);
+    fixture.send_payload(2, 0, 9 * MEGABYTE);
+    fixture.send_payload(3, 0, 19 * MEGABYTE);
+    fixture.run_for(4);
+    fixture.assert_arrivals(0, &[1.02, 2.02, 3.02]);
+}
+
+#[test]
+fn slow_receiver_leaves_the_uplink_to_other_flows() {
+    let mut fixture = Fixture::new(&[(10.0, 10.0), (10.0, 1.0), (10.0, 100.0)]);
+    fixture.send_payload(0, 1, 3 * MEGABYTE);
+    fixture.send_payload(0, 2, 9 * MEGABYTE);
+    fixture.run_for(4);
+    fixture.assert_arrivals(1, &[3.02]);
+    fixture.assert_arrivals(2, &[1.02]);
+    assert_eq!(fixture.network.get_sent_body_bytes(0), 12 * MEGABYTE as u64);
+}
+
+#[test]
+fn message_waits_behind_a_rate_limited_payload() {
+    let mut fixture = Fixture::new(&[(10.0, 10.0), (10.0, 10.0)]);
+    let mut socket = fixture.send_payload(0, 1, MEGABYTE);
+    fixture.ports[0].limit_rate(socket.id, 0.5e6);
+    socket.send(&mut fixture.ports[0], Frame::Bytes(vec![0; 10]));
+    assert!(!socket.is_writable());
+    fixture.run_for(3);
+    fixture.assert_arrivals(1, &[2.02, 2.02]);
+}
+
+#[test]
+fn short_partition_delays_and_long_partition_closes() {
+    let mut fixture = Fixture::new(&[(1.0, 1.0), (1.0, 1.0)]);
+    fixture.send_payload(0, 1, 2 * MEGABYTE);
+    fixture.run_for(1);
+    fixture.network.set_partition(1, 1);
+    fixture.run_for(10);
+    fixture.network.set_partition(1, 0);
+    fixture.run_for(2);
+    fixture.assert_arrivals(1, &[12.02]);
+    fixture.network.set_partition(1, 1);
+    fixture.run_for(14);
+    fixture.assert_arrivals(0, &[]);
+    fixture.run_for(2);
+    for host in 0..2 {
+        assert!(matches!(fixture.take_frames(host)[..], [(_, Frame::Close)]));
+    }
+}

@@ -1,0 +1,343 @@
+//! One process of a node: passes events to the coordinator and carries out its actions.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+
+use chainsync_core::wire::{BlockReference, Message};
+use chainsync_core::{
+    Action, BodyRequest, Budget, CommitState, Config, Coordinator, DisconnectCause, Event, Now,
+    PeerId, RequestId, Reservation, UploadScheduler, round_up_capacity,
+};
+use rand::Rng;
+use rustc_hash::FxHashMap;
+
+use super::cache::BodyCache;
+use super::connection::{Connection, Pending};
+use super::executor::ExecutorThread;
+use super::{Machine, MemoryStore};
+use crate::check::{Rule, Violation, check_body_request, check_request_count, require};
+use crate::environment::{Environment, parse_address};
+use crate::network::{ConnectionId, HostId, Port};
+use crate::timeline::Timeline;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Why a process cannot continue.
+#[derive(Debug)]
+pub(super) enum Halt {
+    Violation(Violation),
+    /// An injected I/O error. The driver reopens the store.
+    StorageFault,
+}
+
+pub(super) type Outcome<T = ()> = Result<T, Halt>;
+
+impl From<Violation> for Halt {
+    fn from(violation: Violation) -> Self {
+        Self::Violation(violation)
+    }
+}
+
+impl From<io::Error> for Halt {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull => Self::StorageFault,
+            _ => Violation { rule: Rule::Contract, evidence: error.to_string() }.into(),
+        }
+    }
+}
+
+/// Work on another thread, by the time at which it ends.
+#[derive(Debug)]
+pub(super) enum Job {
+    VerifyHeaders { event: Box<Event>, reserved_bytes: usize },
+    VerifyBodies { peer: PeerId, id: RequestId, bodies: BodyRequest, length: usize, is_valid: bool },
+    WriteBodies,
+    PublishBodies { bodies: BodyRequest, length: usize },
+    Commit,
+    ExpireDial(ConnectionId),
+    RetryServing(ConnectionId),
+}
+
+/// Everything that a crash destroys.
+#[derive(Debug)]
+pub(super) struct Process {
+    pub coordinator: Coordinator<MemoryStore>,
+    pub budget: Budget,
+    pub connection_reservation: Reservation,
+    /// Caps the memory of replies to peers.
+    pub serving_quota: Budget,
+    pub uploads: UploadScheduler,
+    pub connections: FxHashMap<ConnectionId, Box<Connection>>,
+    pub connection_ids: FxHashMap<PeerId, ConnectionId>,
+    pub jobs: Timeline<Job>,
+    pub cache: BodyCache,
+    pub executor: ExecutorThread,
+    /// Verified bodies and their length; the disk is writing the first.
+    pub writes: VecDeque<(BodyRequest, usize)>,
+    /// Whether the committed height may have changed since the last check.
+    pub has_committed: bool,
+    /// Whether any hostile peer has been connected.
+    pub has_met_hostile_peer: bool,
+}
+
+impl Process {
+    /// Sums the reservations that the driver holds, as opposed to the coordinator.
+    pub(super) fn count_reserved_bytes(&self) -> usize {
+        let count_job_bytes = |job: &Job| match job {
+            Job::VerifyHeaders { reserved_bytes, .. } => *reserved_bytes,
+            Job::VerifyBodies { bodies, .. } | Job::PublishBodies { bodies, .. } => {
+                bodies.reservation.bytes()
+            }
+            _ => 0,
+        };
+        self.connection_reservation.bytes()
+            + self.connections.values().map(|it| it.count_reserved_bytes()).sum::<usize>()
+            + self.jobs.iter().map(count_job_bytes).sum::<usize>()
+            + self.writes.iter().map(|(bodies, _)| bodies.reservation.bytes()).sum::<usize>()
+            + self.cache.count_reserved_bytes()
+            + self.executor.count_reserved_bytes()
+    }
+}
+
+/// A process, with what it needs to run during one step.
+pub(super) struct Driver<'a> {
+    pub now: Duration,
+    pub process: &'a mut Process,
+    pub machine: &'a mut Machine,
+    pub port: &'a mut Port,
+    pub environment: &'a Environment,
+}
+
+impl Driver<'_> {
+    pub(super) fn read_clocks(&self) -> Now {
+        self.environment.read_clocks(self.now)
+    }
+
+    /// Bytes that requests of peers leave free for the head block.
+    pub(super) fn compute_headroom(&self) -> usize {
+        round_up_capacity(self.environment.chain.max_body_length())
+    }
+
+    /// Handles the inputs and jobs up to `end` as one batch, and then ticks.
+    pub(super) fn run_step(&mut self, end: Duration) -> Outcome {
+        loop {
+            let input_time = self.port.inputs.next_time();
+            if let Some((time, job)) = self.process.jobs.pop_due(end.min(input_time)) {
+                self.now = self.now.max(time);
+                self.finish_job(job)?;
+            } else if let Some((time, (id, input))) = self.port.inputs.pop_due(end) {
+                self.now = self.now.max(time);
+                self.handle_input(id, input)?;
+            } else {
+                break;
+            }
+        }
+        self.now = end;
+        self.run_actions()?;
+        self.run_executor()?;
+        let budget = &self.process.budget;
+        let free_bytes = 2 * self.compute_headroom() + (budget.limit() / 16).max(2 << 20);
+        self.process.cache.make_room(budget, free_bytes);
+        self.process.coordinator.handle_tick(self.environment.read_clocks(end))?;
+        self.run_actions()?;
+        self.run_executor()
+    }
+
+    pub(super) fn emit(&mut self, event: Event) -> Outcome {
+        tracing::trace!("{:.3?} {} <- {}", self.now, self.port.host(), describe_event(&event));
+        self.machine.event_count += 1;
+        Ok(self.process.coordinator.handle_event(self.environment.read_clocks(self.now), event)?)
+    }
+
+    pub(super) fn reload_config(&mut self) -> Outcome {
+        let Config { addresses, anchor, .. } = self.machine.settings.config.clone();
+        self.emit(Event::Reload { addresses, anchor })
+    }
+
+    /// Runs `job` on a worker thread, which takes `duration` and a random scheduling delay.
+    pub(super) fn submit_job(&mut self, duration: Duration, job: Job) {
+        let jitter = self.machine.settings.worker_jitter.mul_f32(self.machine.rng.random());
+        self.process.jobs.push(self.now + duration + jitter, job);
+    }
+
+    fn finish_job(&mut self, job: Job) -> Outcome {
+        match job {
+            Job::VerifyHeaders { event, .. } => self.emit(*event),
+            Job::VerifyBodies { peer, id, bodies, length, is_valid } => {
+                let error = || chainsync_core::BodyError("root mismatch".into());
+                let (run, result) = (bodies.run, is_valid.then_some(()).ok_or_else(error));
+                if is_valid {
+                    self.process.writes.push_back((bodies, length));
+                    if self.process.writes.len() == 1 {
+                        self.start_write();
+                    }
+                }
+                self.emit(Event::BodiesVerified { peer, request: id, run, result })
+            }
+            Job::WriteBodies => {
+                if let Some((bodies, length)) = self.process.writes.pop_front() {
+                    self.submit_job(Duration::ZERO, Job::PublishBodies { bodies, length });
+                }
+                self.start_write();
+                Ok(())
+            }
+            Job::PublishBodies { bodies, length } => self.publish_bodies(bodies, length),
+            Job::Commit => {
+                self.process.coordinator.storage_mut().finish_commit();
+                self.process.has_committed = true;
+                self.emit(Event::Committed)
+            }
+            Job::ExpireDial(id) => match self.process.connections.get(&id) {
+                Some(connection) if !connection.is_ready => {
+                    self.close_connection(id, DisconnectCause::Closed("timed out".into()))
+                }
+                _ => Ok(()),
+            },
+            Job::RetryServing(id) => self.with_connection(id, Self::retry_serving),
+        }
+    }
+
+    fn start_write(&mut self) {
+        if let Some((_, length)) = self.process.writes.front() {
+            let duration =
+                Duration::from_secs_f64(*length as f64 / self.machine.settings.disk_rate);
+            self.process.jobs.push(self.now + duration, Job::WriteBodies);
+        }
+    }
+
+    fn publish_bodies(&mut self, bodies: BodyRequest, length: usize) -> Outcome {
+        self.run_actions()?;
+        let (now, coordinator) = (self.read_clocks(), &mut self.process.coordinator);
+        let is_needed = coordinator.handle_bodies_written(now, bodies.run, length);
+        let heights = bodies.run.heights();
+        tracing::trace!("{:.3?} {} <- Written {heights:?} {is_needed}", self.now, self.port.host());
+        if is_needed {
+            for (height, record) in heights.zip(bodies.headers.iter()) {
+                let block = chainsync_core::BlockId { height, hash: record.hash };
+                let length = self.environment.oracle[&block.hash].body_length;
+                coordinator.storage_mut().insert_body(block, length);
+            }
+            self.process.cache.insert(bodies);
+        }
+        Ok(())
+    }
+
+    fn run_actions(&mut self) -> Outcome {
+        while let Some(action) = self.process.coordinator.poll_action() {
+            tracing::trace!(
+                "{:.3?} {} -> {}",
+                self.now,
+                self.port.host(),
+                describe_action(&action)
+            );
+            match action {
+                Action::Dial { peer, address } => self.dial(peer, parse_address(&address))?,
+                Action::Disconnect { peer } => {
+                    if let Some(&id) = self.process.connection_ids.get(&peer) {
+                        self.remove_connection(id);
+                    }
+                }
+                Action::Send { peer, message } => {
+                    let skeleton = match message {
+                        Message::GetSkeleton { id, .. } => Some((id, Pending::Skeleton)),
+                        _ => None,
+                    };
+                    self.send(peer, &message, skeleton)?;
+                }
+                Action::RequestHeaders { peer, id, message, request } => {
+                    self.send(peer, &message, Some((id, Pending::Headers(request))))?;
+                }
+                Action::RequestBodies { peer, id, request } => {
+                    let Environment { oracle, capabilities, .. } = self.environment;
+                    check_body_request(oracle, *capabilities, &request)?;
+                    let last = BlockReference::from(request.run.last);
+                    let count = request.run.block_count() as u32;
+                    let message = Message::GetBodies { id, last, count };
+                    self.send(peer, &message, Some((id, Pending::Bodies(request))))?;
+                }
+                Action::Cancel { peer, id } => {
+                    if self.process.find_connection(peer).is_some_and(|it| it.cancel_request(id)) {
+                        self.send(peer, &Message::Cancel(id), None)?;
+                    }
+                }
+                Action::Commit(state) => self.begin_commit(state)?,
+                Action::Execute { height, epoch } => self.process.executor.grant(height, epoch),
+                Action::Reorg { height } => self.process.cache.truncate(height),
+                Action::Abort { reason } => require!(false, Contract, "the node exits: {reason}"),
+            }
+        }
+        Ok(())
+    }
+
+    fn dial(&mut self, peer: PeerId, target: HostId) -> Outcome {
+        if target == self.port.host() {
+            return self.emit(Event::Disconnected { peer, cause: DisconnectCause::OwnAddress });
+        }
+        let socket = self.port.connect(target);
+        self.process.jobs.push(self.now + CONNECT_TIMEOUT, Job::ExpireDial(socket.id));
+        self.open_connection(peer, target, socket, true);
+        Ok(())
+    }
+
+    fn send(
+        &mut self,
+        peer: PeerId,
+        message: &Message,
+        request: Option<(RequestId, Pending)>,
+    ) -> Outcome {
+        let Some(connection) = self.process.find_connection(peer) else { return Ok(()) };
+        require!(connection.is_ready, Contract, "{message:?} precedes the handshake of {peer:?}");
+        connection.endpoint.send_message(self.port, message);
+        if let Some((id, request)) = request {
+            check_request_count(connection.insert_request(id, request))?;
+        }
+        Ok(())
+    }
+
+    fn begin_commit(&mut self, state: CommitState) -> Outcome {
+        let Machine { safety, settings, position, .. } = self.machine;
+        let store = self.process.coordinator.storage_mut();
+        require!(!store.is_committing(), Contract, "{state:?} overlaps the previous commit");
+        safety.check_main_log(&settings.config, &self.environment.oracle, store)?;
+        safety.check_commit(&settings.config, store, *position, &state)?;
+        store.begin_commit(state);
+        self.submit_job(self.machine.settings.commit_latency, Job::Commit);
+        Ok(())
+    }
+}
+
+fn describe_event(event: &Event) -> String {
+    match event {
+        Event::HeadersVerified { peer, request, result: Ok(batch) } => {
+            let (count, last) = (batch.hashes().len(), batch.hashes().last());
+            format!("HeadersVerified {peer:?} {request:?}: {count} up to {last:?}")
+        }
+        _ => format!("{event:?}"),
+    }
+}
+
+fn describe_action(action: &Action) -> String {
+    let list_heights = |locator: &[BlockReference]| {
+        locator.iter().take(4).filter_map(|entry| entry.height).collect::<Vec<_>>()
+    };
+    match action {
+        Action::RequestBodies { peer, id, request } => {
+            let (heights, length) = (request.run.heights(), request.max_length);
+            format!("RequestBodies {peer:?} {id:?}: {heights:?}, max_length {length}")
+        }
+        Action::RequestHeaders {
+            peer,
+            message: Message::GetHeaders { id, locator, stop, max_count },
+            ..
+        } => {
+            let heights = list_heights(locator);
+            format!("RequestHeaders {peer:?} {id:?}: {max_count} after {heights:?} until {stop:?}")
+        }
+        Action::Send { peer, message: Message::GetSkeleton { id, locator, .. } } => {
+            format!("GetSkeleton {peer:?} {id:?}: after {:?}", list_heights(locator))
+        }
+        _ => format!("{action:?}"),
+    }
+}

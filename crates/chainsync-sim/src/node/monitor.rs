@@ -1,0 +1,170 @@
+//! Applies the checkers to a running node, and measures it.
+
+use std::time::Duration;
+
+use chainsync_core::wire::MAX_RUN_BYTES;
+use chainsync_core::{Counters, Status, SyncState};
+
+use super::Machine;
+use super::driver::Process;
+use crate::check::{
+    ProgressChecker, Rule, Verdict, Violation, check_bans, check_disk_usage, check_memory,
+    check_status, require,
+};
+use crate::environment::{Environment, parse_address};
+
+/// Time between checks of a node that has not committed, unless every step is checked.
+const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+/// Time between the checks that read every stored body or reservation.
+const AUDIT_INTERVAL: Duration = Duration::from_millis(200);
+/// The coordinator may keep a departed peer's headers for this long.
+const QUIESCENCE_DELAY: Duration = Duration::from_secs(11);
+
+/// Measurements over all processes of one node.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct NodeMetrics {
+    /// When the committed height first rose.
+    pub first_commit_at: Option<Duration>,
+    /// When the committed height last rose.
+    pub last_commit_at: Duration,
+    /// The longest wait for a commit that was due, after the first commit.
+    pub max_commit_gap: Duration,
+    /// High-water mark of the memory ledger.
+    pub peak_buffered_bytes: usize,
+    /// Body bytes that honest hosts sent beyond one copy.
+    pub redundant_body_bytes: u64,
+    /// Bytes of distinct bodies written.
+    pub stored_bytes: u64,
+    /// Peers banned.
+    pub ban_count: u64,
+    /// Requests of peers that it answered with `Busy`.
+    pub busy_reply_count: u64,
+    /// Events that its coordinators handled.
+    pub event_count: u64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Monitor {
+    pub metrics: NodeMetrics,
+    pub status: Option<Status>,
+    pub due_height: u64,
+    progress: ProgressChecker,
+    /// The counters of the current process that `metrics` includes.
+    counters: Counters,
+    changed_at: Duration,
+    connected_at: Duration,
+    checked_at: Duration,
+    audited_at: Duration,
+}
+
+impl Monitor {
+    pub(super) fn handle_start(&mut self, now: Duration) {
+        self.counters = Counters::default();
+        self.handle_resume(now);
+    }
+
+    /// Excludes the time before `now` from every timeout.
+    pub(super) fn handle_resume(&mut self, now: Duration) {
+        (self.changed_at, self.connected_at) = (now, now);
+        self.progress.restart(now);
+    }
+
+    pub(super) fn check(
+        &mut self,
+        now: Duration,
+        environment: &Environment,
+        machine: &mut Machine,
+        process: &mut Process,
+    ) -> Verdict {
+        let has_committed = std::mem::take(&mut process.has_committed);
+        if !(has_committed
+            || environment.checks_every_step
+            || now >= self.checked_at + STATUS_INTERVAL)
+        {
+            return Ok(());
+        }
+        self.checked_at = now;
+        let (config, oracle) = (&machine.settings.config, &environment.oracle);
+        machine.safety.check_main_log(config, oracle, process.coordinator.storage_mut())?;
+        let status = process.coordinator.get_status(environment.read_clocks(now));
+        machine.safety.check_report(oracle, process.coordinator.storage(), status.committed)?;
+        if status.counters.bans > self.counters.bans {
+            let peers = process.coordinator.get_peers(environment.read_clocks(now));
+            check_bans(&peers, |address| environment.is_honest[parse_address(address)])?;
+            let is_explained = process.has_met_hostile_peer;
+            require!(is_explained, HonestBan, "an inbound peer is banned, but none is hostile");
+        }
+        self.record_status(now, machine, process, &status);
+        let is_executing = !machine.is_executor_down && machine.settings.execution_rate > 0.0;
+        let height = status.committed.height;
+        self.progress.check(now, height, is_executing && height < self.due_height)?;
+        self.metrics.max_commit_gap = self.progress.max_gap;
+        let header = process.coordinator.storage().get_main_header(status.main_tip.height);
+        let timestamp = environment.chain.parse_header(header).timestamp;
+        let tip_age = environment.read_clocks(now).unix_seconds.saturating_sub(timestamp);
+        check_status(config, &status, now - self.changed_at, Duration::from_secs(tip_age))?;
+        self.status = Some(status);
+        let is_audit_due = now >= self.audited_at + AUDIT_INTERVAL;
+        if is_audit_due || environment.checks_every_step {
+            let result = process.coordinator.check_invariants();
+            result.map_err(|evidence| Violation { rule: Rule::Invariant, evidence })?;
+        }
+        if is_audit_due {
+            self.audit_resources(now, environment, machine, process)?;
+        }
+        Ok(())
+    }
+
+    fn record_status(
+        &mut self,
+        now: Duration,
+        machine: &Machine,
+        process: &Process,
+        status: &Status,
+    ) {
+        let summarize = |status: &Status| {
+            let heights = [status.executed_height, status.downloaded_height, status.header_height];
+            (
+                status.committed,
+                status.state == SyncState::Synced,
+                heights,
+                status.counters.stored_bytes,
+            )
+        };
+        if self.status.as_ref().map(summarize) != Some(summarize(status)) {
+            self.changed_at = now;
+        }
+        let metrics = &mut self.metrics;
+        if status.committed.height > self.status.as_ref().map_or(0, |it| it.committed.height) {
+            metrics.first_commit_at.get_or_insert(now);
+            metrics.last_commit_at = now;
+        }
+        let previous = std::mem::replace(&mut self.counters, status.counters);
+        metrics.redundant_body_bytes = machine.redundant_body_bytes;
+        metrics.stored_bytes += status.counters.stored_bytes - previous.stored_bytes;
+        metrics.ban_count += status.counters.bans - previous.bans;
+        metrics.peak_buffered_bytes = metrics.peak_buffered_bytes.max(process.budget.peak());
+        metrics.event_count = machine.event_count;
+        metrics.busy_reply_count = machine.busy_reply_count;
+    }
+
+    fn audit_resources(
+        &mut self,
+        now: Duration,
+        environment: &Environment,
+        machine: &Machine,
+        process: &Process,
+    ) -> Verdict {
+        self.audited_at = now;
+        if process.connections.values().any(|connection| connection.is_ready) {
+            self.connected_at = now;
+        }
+        let is_quiescent = now >= self.connected_at + QUIESCENCE_DELAY;
+        check_memory(&process.budget, process.count_reserved_bytes(), is_quiescent)?;
+        let store = process.coordinator.storage();
+        let staging_allowance = 2 * environment.chain.max_body_length().max(MAX_RUN_BYTES) as u64;
+        let allowances = (staging_allowance, environment.spool_allowance);
+        let executed_height = machine.position.max_executed_height;
+        check_disk_usage(&machine.settings.config, store, executed_height, allowances)
+    }
+}

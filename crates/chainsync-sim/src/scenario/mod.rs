@@ -1,0 +1,221 @@
+//! Runs a testbed scenario on the virtual clock.
+
+mod report;
+mod setup;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use chainsync_core::SyncState;
+use chainsync_testbed::chain::BlockTree;
+use chainsync_testbed::scenario::{
+    Action, Conditions, Host, Outcome, Plan, Scenario, Step, Timeline,
+};
+
+pub use self::report::{Percentiles, Report};
+use self::setup::{convert_execution_rate, convert_link_rate, create_setup};
+use crate::check::Verdict;
+use crate::{Fault, Node, NodeFault, NodeMetrics, NodeSettings, Violation, World};
+
+/// Resolution of events that wait for a height, and of the periods in which a commit is due.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(1);
+/// A stall counts as the outcome after this long.
+const STALL_DURATION: Duration = Duration::from_secs(10);
+
+/// Returns a step that resolves the round trips of `scenario`, and is coarser for a fleet.
+pub fn choose_step(scenario: &Scenario) -> Duration {
+    Duration::from_millis(if scenario.node.count > 20 { 10 } else { 1 })
+}
+
+/// Runs `scenario` until its outcome, its timeout or the first violation.
+pub fn run_scenario(scenario: Scenario, step: Duration) -> anyhow::Result<Report> {
+    let plan = Plan::new(scenario)?;
+    let setup = create_setup(&plan, step)?;
+    let mut run = Run {
+        plan: &plan,
+        tree: setup.tree.clone(),
+        world: World::new(setup),
+        conditions: Conditions::new(&plan),
+        steps: Vec::new(),
+        finish_times: vec![None; plan.peer_lists.len()],
+    };
+    let result = run.run_to_outcome();
+    Ok(run.build_report(result))
+}
+
+#[derive(Debug)]
+struct Run<'a> {
+    plan: &'a Plan,
+    tree: Arc<BlockTree>,
+    world: World,
+    conditions: Conditions<'a>,
+    steps: Vec<Step>,
+    finish_times: Vec<Option<Duration>>,
+}
+
+impl Run<'_> {
+    /// Returns the height that nodes must commit once the honest tip is that of `time`.
+    fn compute_target_height(&self, reorg_count: usize, time: Duration) -> u64 {
+        let depth = self.plan.scenario.chain.confirmation_depth;
+        self.tree.compute_tip_height(reorg_count, time).saturating_sub(depth)
+    }
+
+    fn compute_final_height(&self) -> u64 {
+        self.compute_target_height(self.tree.plan().reorgs.len(), Duration::MAX)
+    }
+
+    fn run_to_outcome(&mut self) -> Verdict<Outcome> {
+        let (scenario, mut timeline) = (&self.plan.scenario, Timeline::new(self.plan));
+        let (mut unstalled_at, mut logged_at) = (Duration::ZERO, Duration::ZERO);
+        while self.world.now() < scenario.timeout.0 {
+            let now = self.world.now();
+            let heights = self.world.nodes().iter().map(|node| node.get_committed().height);
+            let max_height = heights.max().unwrap_or(0);
+            while let Some(step) = timeline.poll_step(now, max_height) {
+                self.apply_step(step)?;
+            }
+            self.update_nodes();
+            let is_stalled =
+                |node: &Node| node.status().is_some_and(|it| it.state == SyncState::Stalled);
+            if !self.finish_times.contains(&None) && scenario.expect != Outcome::Stall {
+                return Ok(Outcome::Tip);
+            } else if !self.world.nodes().iter().all(is_stalled) {
+                unstalled_at = now;
+            } else if scenario.expect == Outcome::Stall && now >= unstalled_at + STALL_DURATION {
+                return Ok(Outcome::Stall);
+            }
+            if now >= logged_at + PROGRESS_LOG_INTERVAL {
+                logged_at = now;
+                self.log_progress();
+            }
+            let step_time = timeline.get_next_time().unwrap_or(Duration::MAX);
+            self.world.run_until(step_time.min(now + POLL_INTERVAL))?;
+        }
+        Ok(if self.finish_times.contains(&None) { Outcome::Timeout } else { Outcome::Tip })
+    }
+
+    fn log_progress(&self) {
+        let statuses = || self.world.nodes().iter().filter_map(Node::status);
+        let summarize = |select: fn(&chainsync_core::Status) -> f64| {
+            let Percentiles { min, p50, max, .. } = Percentiles::compute(statuses().map(select));
+            if min < max { format!("{min:.0}/{p50:.0}/{max:.0}") } else { format!("{min:.0}") }
+        };
+        let Some(first) = statuses().next() else { return };
+        tracing::info!(
+            "{:.0?}: committed {}, downloaded {}, headers {}, {} Mbit/s, {} peers, limited by {:?}",
+            self.world.now(),
+            summarize(|status| status.committed.height as f64),
+            summarize(|status| status.downloaded_height as f64),
+            summarize(|status| status.header_height as f64),
+            summarize(|status| status.download_rate * 8e-6),
+            summarize(|status| status.peer_count as f64),
+            first.bottleneck,
+        );
+    }
+
+    /// Records which nodes have finished, and which must commit.
+    fn update_nodes(&mut self) {
+        let (now, reorg_count) = (self.world.now(), self.conditions.get_reorg_count());
+        let (final_height, due_height) =
+            (self.compute_final_height(), self.compute_target_height(reorg_count, now));
+        let honest_tip = self.tree.compute_tip_height(reorg_count, now);
+        let expects_tip = self.plan.scenario.expect == Outcome::Tip;
+        for (index, node) in self.world.nodes_mut().iter_mut().enumerate() {
+            let height = node.get_committed().height;
+            self.finish_times[index] =
+                (height >= final_height).then(|| node.metrics().last_commit_at);
+            let is_due = expects_tip
+                && height < due_height
+                && self.conditions.is_commit_due(index, height + 1, honest_tip, now);
+            node.set_due_height(if is_due { due_height } else { 0 });
+        }
+    }
+
+    fn apply_step(&mut self, step: Step) -> Verdict {
+        self.conditions.apply_step(&step);
+        let event = &self.plan.scenario.events[step.event_index];
+        for target in &step.targets {
+            let (host, condition) =
+                (self.plan.get_host_index(*target), self.conditions.get(*target));
+            let (rate, heights) =
+                (convert_link_rate(condition.bandwidth.get()), event.heights.iter().flatten());
+            let faults = match (event.action, target) {
+                (Action::Wipe, _) if !step.is_undo => {
+                    vec![
+                        Fault::SetDown(true),
+                        Fault::Node(NodeFault::Wipe { keeps_executor: false }),
+                    ]
+                }
+                (Action::Kill | Action::Wipe, _) => vec![Fault::SetDown(condition.is_down())],
+                (Action::Pause, _) => vec![Fault::SetPaused(condition.is_paused())],
+                (Action::Partition, _) => {
+                    vec![Fault::SetPartition(if condition.is_partitioned() { host + 1 } else { 0 })]
+                }
+                (Action::SetBandwidth, Host::Peer(_)) => vec![Fault::SetUplink(rate)],
+                (Action::SetBandwidth, Host::Node(_)) => vec![Fault::SetDownlink(rate)],
+                (Action::SetExecutionRate, _) => {
+                    let rate = convert_execution_rate(condition.execution_rate.get());
+                    vec![Fault::Node(NodeFault::SetExecutionRate(rate))]
+                }
+                (Action::Reorg, _) => vec![Fault::SetReorgCount(condition.reorg_count)],
+                (Action::CorruptBodies, _) => {
+                    heights.map(|&height| Fault::Node(NodeFault::CorruptBody { height })).collect()
+                }
+                (Action::CorruptHeaders, _) => heights
+                    .map(|&height| Fault::Node(NodeFault::CorruptHeader { height }))
+                    .collect(),
+            };
+            faults.into_iter().try_for_each(|fault| self.world.apply_fault(host, fault))?;
+        }
+        self.steps.push(step);
+        Ok(())
+    }
+
+    fn build_report(&self, result: Result<Outcome, Violation>) -> Report {
+        let (plan, nodes) = (self.plan, self.world.nodes());
+        let branch = self.tree.honest_branches().last().expect("the initial branch always exists");
+        let body_bytes = branch.get_total_body_bytes(self.compute_final_height());
+        let header_bytes = branch.tip_height() * branch.get_header(0).len() as u64;
+        let disk_rate = Some(NodeSettings::DEFAULT_DISK_RATE as u64);
+        let limit_seconds =
+            plan.compute_limit_seconds(0, header_bytes + body_bytes, &self.steps, disk_rate);
+        let finish_times = self.finish_times.iter().map(|time| time.unwrap_or(self.world.now()));
+        let finish_seconds = Percentiles::compute(finish_times.map(|time| time.as_secs_f64()));
+        let sources = (0..plan.peers.len()).filter(|index| plan.is_honest(Host::Peer(*index)));
+        let source_bytes: u64 = sources.map(|host| self.world.get_sent_body_bytes(host)).sum();
+        let metrics = || nodes.iter().map(Node::metrics);
+        let find_max = |select: fn(&NodeMetrics) -> f64| metrics().map(select).fold(0.0, f64::max);
+        let first_commits: Option<Vec<_>> = metrics().map(|it| it.first_commit_at).collect();
+        let stall_reason = nodes.iter().find_map(|node| node.status()?.stall_reason.as_ref());
+        let outcome = result.clone().unwrap_or(Outcome::Timeout);
+        Report {
+            outcome,
+            violation: result.err().map(|violation| violation.to_string()),
+            elapsed_seconds: finish_seconds.max,
+            limit_seconds,
+            efficiency: if outcome == Outcome::Tip {
+                limit_seconds / finish_seconds.max
+            } else {
+                0.0
+            },
+            first_commit_seconds: first_commits
+                .into_iter()
+                .flatten()
+                .max()
+                .map(|it| it.as_secs_f64()),
+            max_commit_gap_seconds: find_max(|it| it.max_commit_gap.as_secs_f64()),
+            redundant_ratio: find_max(|it| it.redundant_body_bytes as f64)
+                / body_bytes.max(1) as f64,
+            source_egress_ratio: source_bytes as f64
+                / branch.get_total_body_bytes(branch.tip_height()).max(1) as f64,
+            finish_seconds,
+            peak_buffered_bytes: metrics().map(|it| it.peak_buffered_bytes).max().unwrap_or(0),
+            committed_height: nodes.iter().map(|it| it.get_committed().height).min().unwrap_or(0),
+            stall_reason: stall_reason.map(ToString::to_string),
+            busy_reply_count: metrics().map(|it| it.busy_reply_count).sum(),
+            ban_count: metrics().map(|it| it.ban_count).sum(),
+            event_count: metrics().map(|it| it.event_count).sum(),
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Translates a testbed plan into hosts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use chainsync::config::ConfigFile;
+use chainsync::units::ByteRate;
+use chainsync_core::Config;
+use chainsync_testbed::behavior::ScriptedPeer;
+use chainsync_testbed::chain::{Backend, BlockTree};
+use chainsync_testbed::scenario::Plan;
+use rayon::prelude::*;
+
+use crate::{Attachment, NodeSettings, Setup, compute_max_tip_age, create_address};
+
+/// Bytes per second of a link without a limit: one TCP stream on loopback.
+const UNSHAPED_RATE: u64 = 5_800_000_000;
+
+pub(super) fn convert_link_rate(bytes_per_second: Option<u64>) -> f64 {
+    bytes_per_second.unwrap_or(UNSHAPED_RATE) as f64
+}
+
+pub(super) fn convert_execution_rate(bytes_per_second: Option<u64>) -> f64 {
+    bytes_per_second.map_or(NodeSettings::DEFAULT_EXECUTION_RATE, |rate| rate as f64)
+}
+
+pub(super) fn create_setup(plan: &Plan, step: Duration) -> anyhow::Result<Setup> {
+    let chain_plan = plan.scenario.create_chain_plan();
+    let tree = Arc::new(BlockTree::open(chain_plan, Backend::MemoryWithoutBodies)?);
+    let create_peer = |index: usize| {
+        let peer = &plan.peers[index];
+        let script = plan.get_group(index).create_script(peer.seed);
+        let unshaped = Attachment::new(convert_link_rate(None), peer.latency);
+        let attachment = Attachment { uplink: convert_link_rate(peer.bandwidth), ..unshaped };
+        Ok((ScriptedPeer::new(&tree, script)?, attachment))
+    };
+    let peers =
+        (0..plan.peers.len()).into_par_iter().map(create_peer).collect::<anyhow::Result<_>>()?;
+    let file = plan.scenario.node.config.clone().try_into().context("invalid node.config")?;
+    let nodes = (0..plan.peer_lists.len()).map(|index| create_node(plan, &tree, &file, index));
+    Ok(Setup { nodes: nodes.collect(), tree, peers, step, checks_every_step: false })
+}
+
+fn create_node(
+    plan: &Plan,
+    tree: &BlockTree,
+    file: &ConfigFile,
+    index: usize,
+) -> (NodeSettings, Attachment) {
+    let (scenario, node, hosts) = (&plan.scenario, &plan.scenario.node, &plan.peer_lists[index]);
+    let anchor = tree.honest_branches()[0].create_anchor(node.anchor, scenario.get_anchor_height());
+    let addresses = hosts.iter().map(|host| create_address(plan.get_host_index(*host)).to_string());
+    let defaults = Config::new(anchor, addresses.collect());
+    let config = Config {
+        confirmation_depth: scenario.chain.confirmation_depth,
+        max_tip_age: compute_max_tip_age(tree),
+        max_peers: file.max_peers.unwrap_or(hosts.len()),
+        max_inbound_peers: file.max_inbound_peers.unwrap_or(defaults.max_inbound_peers),
+        staging_quota: file.staging_quota.map_or(defaults.staging_quota, |size| size.0),
+        policy: file.policy.scheduling,
+        retain_blocks: node.retain_blocks,
+        is_serving: true,
+        seed: scenario.seed.rotate_left(32) ^ index as u64,
+        ..defaults
+    };
+    let unwrap_rate = |rate: Option<ByteRate>| rate.map(|rate| rate.0);
+    let settings = NodeSettings {
+        memory_budget: node.memory_budget.0 as usize,
+        execution_rate: convert_execution_rate(unwrap_rate(node.execution_rate)),
+        ..NodeSettings::new(config)
+    };
+    let attachment = Attachment {
+        uplink: convert_link_rate(unwrap_rate(
+            node.uplink.into_iter().chain(file.upload_rate).min(),
+        )),
+        downlink: convert_link_rate(unwrap_rate(node.downlink)),
+        round_trip: Duration::ZERO,
+        mesh_round_trip: Some(node.latency.0),
+    };
+    (settings, attachment)
+}
