@@ -86,7 +86,7 @@ impl Connection {
         let (results, loaded_replies) = mpsc::unbounded_channel();
         let now = Instant::now();
         Ok(Self {
-            server: ServeQueue::new(shared.clone(), peer, results),
+            server: ServeQueue::new(shared.clone(), peer, is_outbound, results),
             shared,
             inputs,
             peer,

@@ -57,6 +57,7 @@ struct Entry {
 pub(crate) struct ServeQueue {
     shared: Arc<Shared>,
     peer: PeerId,
+    is_outbound: bool,
     entries: VecDeque<Entry>,
     next_sequence: u64,
     /// Jobs on reader threads, including those of cancelled requests.
@@ -68,11 +69,17 @@ pub(crate) struct ServeQueue {
 }
 
 impl ServeQueue {
-    pub(crate) fn new(shared: Arc<Shared>, peer: PeerId, results: UnboundedSender<Loaded>) -> Self {
+    pub(crate) fn new(
+        shared: Arc<Shared>,
+        peer: PeerId,
+        is_outbound: bool,
+        results: UnboundedSender<Loaded>,
+    ) -> Self {
         let share = shared.uplink.queue_budget.create_share(MAX_QUEUE_BYTES);
         Self {
             shared,
             peer,
+            is_outbound,
             entries: VecDeque::new(),
             next_sequence: 0,
             job_count: 0,
@@ -169,7 +176,8 @@ impl ServeQueue {
         };
         if let Some(Reply::Payload { kind: PayloadKind::Bodies, .. }) = loaded.reply {
             self.hint_height = loaded.hint_height;
-            self.shared.totals.served_height.fetch_max(loaded.hint_height.unwrap_or(0), Relaxed);
+            let height = loaded.hint_height.filter(|_| !self.is_outbound);
+            self.shared.totals.served_height.fetch_max(height.unwrap_or(0), Relaxed);
         }
         let Entry { id, attempt_count, .. } = self.entries[index];
         let is_expired = self.has_busy_reply() && attempt_count >= MAX_ATTEMPT_COUNT;
