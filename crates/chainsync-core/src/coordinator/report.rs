@@ -27,11 +27,18 @@ pub(super) struct Progress {
     anchor_fraction: f64,
     /// Height and timestamp of the main tip.
     tip: Option<(crate::BlockId, u64)>,
+    stall_reason: Option<StallReason>,
 }
 
 impl Progress {
     pub(super) fn new(now: Seconds) -> Self {
-        Self { advanced_at: now, synced_at: None, anchor_fraction: 0.0, tip: None }
+        Self {
+            advanced_at: now,
+            synced_at: None,
+            anchor_fraction: 0.0,
+            tip: None,
+            stall_reason: None,
+        }
     }
 
     pub(super) fn handle_commit(&mut self, now: Seconds) {
@@ -84,6 +91,17 @@ impl<S: Storage> Coordinator<S> {
         if is_synced {
             (self.progress.synced_at, self.progress.advanced_at) = (Some(self.now), self.now);
         }
+        // A stall ends with progress, not with a transfer that looks promising.
+        let has_advanced = self.now - self.progress.advanced_at < STALL_TIME;
+        let previous =
+            self.progress.stall_reason.take().filter(|_| !has_advanced && !self.is_replaying());
+        self.progress.stall_reason = self.find_stall_reason().or(previous);
+    }
+
+    fn is_replaying(&self) -> bool {
+        let commit = &self.commit;
+        commit.executed_height < commit.durable.committed.height
+            && self.now - commit.executed_at < STALL_TIME
     }
 
     /// Whether the main chain ends just below a block that failed execution.
@@ -98,16 +116,19 @@ impl<S: Storage> Coordinator<S> {
         if let Some(fork_height) = self.limit.deep_fork_height {
             return Some(StallReason::DeepFork { fork_height, height: commit.irreversible_height });
         }
-        let is_replaying =
-            commit.executed_height + 1 < height && self.now - commit.executed_at < STALL_TIME;
-        if self.now - self.progress.advanced_at < STALL_TIME || is_replaying {
+        if self.now - self.progress.advanced_at < STALL_TIME || self.is_replaying() {
             return None;
         }
         let executor_detail = match &commit.executor {
             ExecutorState::Unavailable(reason) | ExecutorState::Retrying { reason, .. } => {
                 Some(&**reason)
             }
-            _ if commit.executed_height < commit.executable_height => Some("it is not responding"),
+            _ if commit.executed_height < commit.executable_height => {
+                if self.now - commit.executed_at < STALL_TIME / 2.0 {
+                    return None;
+                }
+                Some("it is not responding")
+            }
             _ => None,
         };
         let head = self.window.get_head(commit.get_consumed_height());
@@ -181,7 +202,7 @@ impl<S: Storage> Coordinator<S> {
 
     /// Returns a snapshot as of the last `handle_*` call.
     pub fn get_status(&self, now: Now) -> Status {
-        let stall_reason = self.find_stall_reason();
+        let stall_reason = self.progress.stall_reason.clone();
         let committed = self.commit.durable.committed;
         let is_near_tip = self.limit.unheld_height <= committed.height + 16;
         let was_synced = self.progress.synced_at.is_some_and(|at| self.now - at < SYNCED_MEMORY);
