@@ -165,9 +165,25 @@ impl Window {
         self.written.range(..=height).map(|(_, bytes)| bytes).sum()
     }
 
-    /// Last height of the highest run that is written and not yet executed, or 0.
-    pub(crate) fn get_highest_written(&self) -> u64 {
-        self.written.keys().next_back().map_or(0, |height| *height)
+    /// Returns the highest height at which a requested run may start, so that it and all that is
+    /// written or missing below it fit in `quota`. Far runs thus never keep a gap from being
+    /// filled, and the run after `executed_height` fits whatever its length.
+    pub(crate) fn find_quota_height(&self, executed_height: u64, quota: u64) -> u64 {
+        let Some(head) = self.get_head(executed_height) else { return u64::MAX };
+        let head_height = head.run.first_height;
+        let mut written = self.written.range(head_height..).peekable();
+        let written_above: u64 = written.clone().map(|(_, bytes)| bytes).sum();
+        let mut bytes = (self.written_bytes - written_above) as f64;
+        for (height, slot) in self.slots.range(head_height..) {
+            while let Some((_, written_bytes)) = written.next_if(|(last, _)| *last < height) {
+                bytes += *written_bytes as f64;
+            }
+            bytes += self.estimate_length(slot);
+            if bytes > quota as f64 {
+                return (height - 1).max(executed_height + 1);
+            }
+        }
+        u64::MAX
     }
 
     /// Forgets everything above `height`, and returns the slots that reach above it. The window

@@ -12,7 +12,7 @@ use crate::check::{Verdict, Violation};
 use crate::environment::Environment;
 use crate::network::{Attachment, HostId, Network, Port};
 use crate::node::{Node, NodeFault, NodeSettings};
-use crate::oracle::{Oracle, insert_branch};
+use crate::oracle::Oracle;
 use crate::peer::PeerHost;
 
 /// The wall clock at virtual time 0: a year after the honest tip, so that no header of a longer
@@ -219,19 +219,16 @@ impl World {
 
 fn create_environment(setup: &Setup, peers: &[Arc<ScriptedPeer>]) -> Environment {
     let (rules, mut oracle) = (setup.tree.rules(), Oracle::default());
-    for branch in setup.tree.honest_branches() {
-        insert_branch(&mut oracle, branch, true);
-    }
-    let mut selectable_count = oracle.len();
+    let honest_branches = setup.tree.honest_branches().iter();
+    let mut selectable_count: usize =
+        honest_branches.map(|it| oracle.insert_branch(it, true)).sum();
     for peer in peers {
-        let (behavior, known_count) = (peer.script().behavior, oracle.len());
-        if let Some(branch) =
-            peer.own_branch().filter(|_| !matches!(behavior, Behavior::BadHeader { .. }))
-        {
-            insert_branch(&mut oracle, branch, false);
-        }
-        if matches!(behavior, Behavior::InvalidBlock { .. }) {
-            selectable_count += oracle.len() - known_count;
+        match (peer.script().behavior, peer.own_branch()) {
+            (Behavior::BadHeader { .. }, _) | (_, None) => {}
+            (Behavior::InvalidBlock { .. }, Some(branch)) => {
+                selectable_count += oracle.insert_branch(branch, false);
+            }
+            (_, Some(branch)) => drop(oracle.insert_branch(branch, false)),
         }
     }
     let is_honest = peers.iter().map(|peer| peer.script().behavior.is_honest());

@@ -149,25 +149,15 @@ impl<S: Storage> Coordinator<S> {
     /// Returns the queued runs within the staging quota, and the bytes waiting to be written.
     fn collect_candidates(&self) -> (Vec<Candidate>, f64) {
         let mut clock = self.start_due_clock();
-        let mut quota = self.get_staging_quota() as f64 - self.window.written_bytes as f64;
         let head_height = self.get_head_run().map_or(0, |run| run.first_height);
         // Blocks that cannot be committed yet must not slow down the last ones that can.
         let limit = self.limit.unheld_height;
         let max_height = if head_height <= limit { limit } else { u64::MAX };
+        let max_height = max_height.min(self.find_quota_height());
         let (mut candidates, mut unwritten_bytes) = (Vec::new(), 0.0);
-        let mut quota_height = None;
         for slot in self.window.slots.range(..=max_height).map(|(_, slot)| slot) {
             let length = self.window.estimate_length(slot);
             let due = clock.advance(length);
-            quota -= length;
-            // Gaps below written runs are exempt, or far runs could use up the quota.
-            if quota < 0.0
-                && slot.run.first_height
-                    > *quota_height
-                        .get_or_insert_with(|| self.window.get_highest_written().max(head_height))
-            {
-                break;
-            }
             if slot.is_verified {
                 unwritten_bytes += length;
             } else if slot.is_queued() {

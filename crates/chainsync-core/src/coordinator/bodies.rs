@@ -110,7 +110,12 @@ impl<S: Storage> Coordinator<S> {
         Ok(())
     }
 
-    pub(super) fn get_staging_quota(&self) -> u64 {
+    /// Highest first height of a run that the staging quota allows to request.
+    pub(super) fn find_quota_height(&self) -> u64 {
+        self.window.find_quota_height(self.commit.get_consumed_height(), self.get_staging_quota())
+    }
+
+    fn get_staging_quota(&self) -> u64 {
         if self.config.policy.memory_window {
             return self.config.staging_quota.min(self.budget.limit() as u64 * 3 / 4);
         }

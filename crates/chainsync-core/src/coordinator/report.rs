@@ -104,10 +104,15 @@ impl<S: Storage> Coordinator<S> {
             && self.now - commit.executed_at < STALL_TIME
     }
 
-    /// Whether the main chain ends just below a block that failed execution.
+    /// Whether the main chain ends just below a block that failed execution, and no outbound
+    /// peer's chain ends there too. One invalid block on the real tip thus stalls nothing.
     fn is_blocked_by_invalid_block(&self) -> bool {
-        let next_height = self.tree.get_main_tip().id.height + 1;
-        self.tree.invalid_blocks.iter().any(|block| block.height == next_height)
+        let tip = self.tree.get_main_tip();
+        let is_at_tip = |(id, peer): (&PeerId, &Peer)| {
+            !peer.is_inbound && peer.headers.is_resolved && self.tree.get_pin(*id) == tip
+        };
+        self.tree.invalid_blocks.iter().any(|block| block.height == tip.id.height + 1)
+            && !self.peers.iter().any(is_at_tip)
     }
 
     fn find_stall_reason(&self) -> Option<StallReason> {
@@ -204,14 +209,17 @@ impl<S: Storage> Coordinator<S> {
     pub fn get_status(&self, now: Now) -> Status {
         let stall_reason = self.progress.stall_reason.clone();
         let committed = self.commit.durable.committed;
-        let is_near_tip = self.limit.unheld_height <= committed.height + 16;
+        let main_tip = self.tree.get_main_tip();
+        let is_near_tip = self.limit.unheld_height <= committed.height + 16
+            && self.tree.anchor.is_satisfied_by(main_tip.id.height, main_tip.work)
+            && self.progress.tip.is_some_and(|(id, _)| id == main_tip.id)
+            && self.get_tip_age() <= self.config.max_tip_age.as_secs();
         let was_synced = self.progress.synced_at.is_some_and(|at| self.now - at < SYNCED_MEMORY);
         let state = match stall_reason {
             Some(_) => SyncState::Stalled,
             None if was_synced && is_near_tip => SyncState::Synced,
             None => SyncState::Syncing,
         };
-        let main_tip = self.tree.get_main_tip();
         let written_height = self.window.get_written_height(self.commit.get_consumed_height());
         Status {
             state,

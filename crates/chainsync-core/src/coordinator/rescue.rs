@@ -70,7 +70,8 @@ impl<S: Storage> Coordinator<S> {
                 break;
             }
         }
-        for run in late_runs {
+        let quota_height = if late_runs.is_empty() { 0 } else { self.find_quota_height() };
+        for run in late_runs.into_iter().filter(|run| run.first_height <= quota_height) {
             while self.add_attempt(run, Some(run) == head)? {}
         }
         self.control_congestion();

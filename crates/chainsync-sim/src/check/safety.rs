@@ -1,6 +1,9 @@
 //! What may be stored, released, executed, committed and pruned.
 
-use chainsync_core::{BlockId, CommitState, Config};
+use std::collections::BTreeMap;
+
+use chainsync_core::{BlockHash, BlockId, CommitState, Config};
+use rangemap::RangeInclusiveSet;
 
 use super::{Verdict, require};
 use crate::node::{ExecutorPosition, MemoryStore};
@@ -12,12 +15,23 @@ pub(crate) struct SafetyChecker {
     reported: BlockId,
     /// The main log is checked up to this height.
     checked_height: u64,
-    /// Highest block of the main log that was ever within the commit limit, by the anchor and
-    /// the confirmation depth alone.
-    limit_height: u64,
+    /// The heights of all valid headers that peers have delivered, on any branch.
+    delivered_heights: RangeInclusiveSet<u64>,
+    /// The highest delivered header of each branch, by its index in the oracle.
+    delivered_tips: BTreeMap<usize, u64>,
 }
 
 impl SafetyChecker {
+    /// Records consecutive headers that the coordinator is given.
+    pub(crate) fn record_headers(&mut self, oracle: &Oracle, hashes: &[BlockHash]) {
+        let mut blocks = hashes.iter().filter_map(|hash| oracle.get(hash));
+        let Some(first) = blocks.next() else { return };
+        let last = blocks.next_back().unwrap_or(first);
+        self.delivered_heights.insert(first.height..=last.height);
+        let tip_height = self.delivered_tips.entry(last.branch_index).or_default();
+        *tip_height = last.height.max(*tip_height);
+    }
+
     /// Checks the headers that were appended to the main log since the last call.
     pub(crate) fn check_main_log(
         &mut self,
@@ -25,9 +39,7 @@ impl SafetyChecker {
         oracle: &Oracle,
         store: &mut MemoryStore,
     ) -> Verdict {
-        for (old_tip, count) in store.truncations.drain(..) {
-            self.raise_limit(config, oracle, old_tip);
-            self.limit_height = self.limit_height.min(count - 1);
+        if let Some(count) = store.min_header_count.take() {
             self.checked_height = self.checked_height.min(count - 1);
         }
         let tip = store.get_main_tip();
@@ -41,29 +53,35 @@ impl SafetyChecker {
             let is_allowed = config.anchor.checkpoints.get(&height).is_none_or(|at| *at == hash);
             require!(is_allowed, MainLog, "header {height} contradicts a checkpoint");
         }
-        if self.checked_height != tip.height {
-            self.checked_height = tip.height;
-            self.raise_limit(config, oracle, tip);
-        }
+        self.checked_height = tip.height;
         Ok(())
     }
 
-    fn raise_limit(&mut self, config: &Config, oracle: &Oracle, tip: BlockId) {
-        let Some(facts) = oracle.get(&tip.hash) else { return };
-        let anchor = &config.anchor;
-        let checkpoint_height = anchor.checkpoints.keys().rfind(|height| **height <= tip.height);
-        let is_anchored = facts.total_work >= anchor.min_chain_work
-            && anchor.checkpoints.keys().all(|height| *height <= tip.height);
-        let confirmed_height = tip.height.saturating_sub(config.confirmation_depth);
-        self.limit_height = (self.limit_height)
-            .max(checkpoint_height.copied().unwrap_or(0))
-            .max(if is_anchored { confirmed_height } else { 0 });
+    /// Whether delivered headers link `block` to a checkpoint above it, or put the confirmation
+    /// depth of an anchored chain on top of it.
+    fn is_within_limit(&self, config: &Config, oracle: &Oracle, block: BlockId) -> bool {
+        let linked_height = self.delivered_heights.get(&1).map_or(0, |heights| *heights.end());
+        self.delivered_tips.iter().any(|(branch_index, height)| {
+            let (branch, height) = (&oracle.branches[*branch_index], linked_height.min(*height));
+            let is_reached = |(&at, &hash): (&u64, &BlockHash)| {
+                at <= height && branch.contains_block(BlockId { height: at, hash })
+            };
+            let checkpoints = &config.anchor.checkpoints;
+            let is_confirmed = || {
+                height >= block.height + config.confirmation_depth
+                    && branch.get_total_work(height) >= config.anchor.min_chain_work
+                    && checkpoints.iter().all(is_reached)
+            };
+            branch.contains_block(block)
+                && (checkpoints.range(block.height..).any(is_reached) || is_confirmed())
+        })
     }
 
     /// Checks a commit record that the coordinator wants written.
     pub(crate) fn check_commit(
         &self,
         config: &Config,
+        oracle: &Oracle,
         store: &MemoryStore,
         executor: ExecutorPosition,
         state: &CommitState,
@@ -73,9 +91,12 @@ impl SafetyChecker {
         let is_monotonic = committed.height >= previous.committed.height;
         require!(is_monotonic, CommitRegression, "{state:?} follows {previous:?}");
         require!(store.is_on_main(committed), Contract, "{committed:?} is not in the main log");
+        let previous_limit = Some(previous.limit).filter(|limit| store.is_on_main(*limit));
+        let known_height = previous_limit.unwrap_or(previous.committed).height;
         for block in [committed, released, limit] {
-            let is_allowed = block.height <= self.limit_height || !store.is_on_main(block);
-            require!(is_allowed, CommitLimit, "{state:?} exceeds height {}", self.limit_height);
+            let is_allowed =
+                block.height <= known_height || self.is_within_limit(config, oracle, block);
+            require!(is_allowed, CommitLimit, "{block:?} is above the limit: {state:?}");
         }
         let executed_height = executor.max_executed_height.max(previous.committed.height);
         require!(

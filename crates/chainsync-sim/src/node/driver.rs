@@ -164,7 +164,12 @@ impl Driver<'_> {
 
     fn finish_job(&mut self, job: Job) -> Outcome {
         match job {
-            Job::VerifyHeaders { event, .. } => self.emit(*event),
+            Job::VerifyHeaders { event, .. } => {
+                if let Event::HeadersVerified { result: Ok(batch), .. } = &*event {
+                    self.machine.safety.record_headers(&self.environment.oracle, batch.hashes());
+                }
+                self.emit(*event)
+            }
             Job::VerifyBodies { peer, id, bodies, length, is_valid } => {
                 let error = || chainsync_core::BodyError("root mismatch".into());
                 let (run, result) = (bodies.run, is_valid.then_some(()).ok_or_else(error));
@@ -301,7 +306,13 @@ impl Driver<'_> {
         let store = self.process.coordinator.storage_mut();
         require!(!store.is_committing(), Contract, "{state:?} overlaps the previous commit");
         safety.check_main_log(&settings.config, &self.environment.oracle, store)?;
-        safety.check_commit(&settings.config, store, *position, &state)?;
+        safety.check_commit(
+            &settings.config,
+            &self.environment.oracle,
+            store,
+            *position,
+            &state,
+        )?;
         store.begin_commit(state);
         self.submit_job(self.machine.settings.commit_latency, Job::Commit);
         Ok(())

@@ -97,7 +97,12 @@ impl Monitor {
         self.record_status(now, machine, process, &status);
         let is_executing = !machine.is_executor_down && machine.settings.execution_rate > 0.0;
         let height = status.committed.height;
-        self.progress.check(now, height, is_executing && height < self.due_height)?;
+        let result = self.progress.check(now, height, is_executing && height < self.due_height);
+        result.map_err(|Violation { rule, evidence }| {
+            let peers = || process.coordinator.get_peers(environment.read_clocks(now));
+            tracing::debug!("{status:?}\n{:?}", peers());
+            Violation { rule, evidence: format!("{evidence}: {:?}", status.stall_reason) }
+        })?;
         self.metrics.max_commit_gap = self.progress.max_gap;
         let header = process.coordinator.storage().get_main_header(status.main_tip.height);
         let timestamp = environment.chain.parse_header(header).timestamp;
@@ -162,7 +167,11 @@ impl Monitor {
         let is_quiescent = now >= self.connected_at + QUIESCENCE_DELAY;
         check_memory(&process.budget, process.count_reserved_bytes(), is_quiescent)?;
         let store = process.coordinator.storage();
-        let staging_allowance = 2 * environment.chain.max_body_length().max(MAX_RUN_BYTES) as u64;
+        // The next run is exempt from the quota, and so are bodies of unknown length in flight.
+        let run_length = environment.chain.max_body_length().max(MAX_RUN_BYTES);
+        let has_lengths = environment.capabilities.body_runs;
+        let staging_allowance =
+            if has_lengths { run_length } else { process.budget.limit() } as u64;
         let allowances = (staging_allowance, environment.spool_allowance);
         let executed_height = machine.position.max_executed_height;
         check_disk_usage(&machine.settings.config, store, executed_height, allowances)

@@ -56,8 +56,8 @@ pub(crate) struct MemoryStore {
     record: Option<CommitState>,
     synced: SyncPoint,
     pending_sync: Option<(SyncPoint, CommitState)>,
-    /// The main log's tip before, and its length after, each truncation.
-    pub truncations: Vec<(BlockId, u64)>,
+    /// The fewest records that the main log was cut to since a checker last took this value.
+    pub min_header_count: Option<u64>,
     /// Makes every append fail.
     pub is_full: bool,
 }
@@ -217,7 +217,6 @@ impl MemoryStore {
         let counts = [self.synced.header_count, self.count_headers(LogId::MAIN)];
         let counts = [counts[0], counts[1], rng.random_range(counts[0]..=counts[1])];
         self.synced.header_count = counts[rng.random_range(0..counts.len())];
-        self.truncations.push((self.get_main_tip(), self.synced.header_count));
         self.truncate_log(LogId::MAIN, self.synced.header_count);
         if !is_power_loss {
             return;
@@ -260,6 +259,9 @@ impl MemoryStore {
 
     fn truncate_log(&mut self, log: LogId, count: u64) {
         let length = count as usize * self.get_record_length();
+        if log == LogId::MAIN {
+            self.min_header_count = Some(self.min_header_count.unwrap_or(count).min(count));
+        }
         match self.logs.get_mut(&log) {
             Some(bytes) if count > 0 => bytes.truncate(length),
             _ => drop(self.logs.remove(&log)),
@@ -325,7 +327,6 @@ impl Storage for MemoryStore {
             for point in pending.into_iter().chain([&mut self.synced]) {
                 point.header_count = point.header_count.min(count);
             }
-            self.truncations.push((self.get_main_tip(), count));
             self.truncate_log(log, count);
             let tip = self.get_main_tip();
             if let Some(CommitState { released, limit, .. }) = &mut self.record {
