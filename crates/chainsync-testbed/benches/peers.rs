@@ -101,7 +101,7 @@ fn measure_throughput(case: Case) {
     let owner = if case.is_relayed { &origin } else { &fixture };
     let peers: Vec<_> =
         (0..case.peer_count).map(|_| owner.start_honest_peer(Duration::ZERO)).collect();
-    let start_relay = |peer: &Peer| fixture.start_relay(peer.address, Duration::from_millis(4));
+    let start_relay = |peer: &Peer| fixture.start_relay(peer.address, Duration::from_millis(2));
     let relays: Vec<_> = peers.iter().filter(|_| case.is_relayed).map(start_relay).collect();
     let shapers = if case.is_relayed { &relays } else { &peers };
     shapers.iter().for_each(|shaper| shaper.endpoint.uplink().set_rate(case.bandwidth));

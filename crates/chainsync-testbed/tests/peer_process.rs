@@ -85,7 +85,7 @@ fn handshake_takes_two_round_trips_and_a_request_one() {
         let mut client = Client::connect(fixture.branch(), address);
         let handshake_time = start.elapsed();
         client.fetch_body(1).unwrap();
-        assert!(handshake_time > latency.mul_f64(1.4), "handshake took {handshake_time:?}");
+        assert!(handshake_time > latency.mul_f64(1.9), "handshake took {handshake_time:?}");
         assert!(start.elapsed() - handshake_time > latency.mul_f64(0.95));
     }
 }

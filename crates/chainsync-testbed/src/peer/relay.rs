@@ -23,8 +23,10 @@ use crate::shaping::{Allowance, DelayLine, Endpoint, Flow, read_clock};
 /// the link's backpressure from the sending node.
 const SOCKET_BUFFER_LENGTH: u32 = 128 * 1024;
 const MAX_READ_LENGTH: usize = 120 * 1024;
-/// Most bytes in transit in one direction: 10 Gbit/s at a round trip of 100 ms.
+/// Most bytes in transit in one direction: 5 Gbit/s at a round trip of 100 ms.
 const MAX_TRANSIT_LENGTH: usize = 64 << 20;
+/// A wait this short is the turnover of a small socket buffer, not an idle link.
+const MAX_REFILL_TIME: Duration = Duration::from_millis(1);
 const ROUTES_PER_THREAD: usize = 64;
 
 #[derive(Debug)]
@@ -107,15 +109,16 @@ async fn accept_connections(route: Arc<Route>, listener: TcpListener) {
 
 async fn relay_connection(route: Arc<Route>, client: TcpStream) -> io::Result<()> {
     let Route { spec, client: client_endpoint, server: server_endpoint } = &*route;
-    // The server accepts 1.5 round trips after the client dials. The delay line adds the last half.
-    tokio::time::sleep(compensate_timer(spec.latency.0)).await;
+    // One round trip is the TCP handshake, which loopback has completed at once.
+    let delay = compensate_timer(spec.latency.0);
+    tokio::time::sleep(delay).await;
     let mut upstream = Flow::new(client_endpoint.clone(), server_endpoint.clone(), read_clock());
     let downstream = Flow::new(server_endpoint.clone(), client_endpoint.clone(), read_clock());
     upstream.wait_until_reachable().await;
     let server = limit_buffers(bind_source(spec.client_ip)?)?.connect(spec.server_address).await?;
-    let delay = compensate_timer(spec.latency.0 / 2);
+    // One direction has the whole delay, since half of 2 ms is below the timer's resolution.
     tokio::try_join!(
-        forward_bytes(&client, &server, upstream, delay),
+        forward_bytes(&client, &server, upstream, Duration::ZERO),
         forward_bytes(&server, &client, downstream, delay)
     )?;
     Ok(())
@@ -129,11 +132,11 @@ async fn forward_bytes(
     delay: Duration,
 ) -> io::Result<()> {
     let mut delay_line = DelayLine::new(delay);
-    let mut is_backlogged = false;
+    let (mut is_backlogged, mut now) = (false, Duration::ZERO);
     loop {
         flow.wait_until_reachable().await;
-        let now = read_clock();
-        if !is_backlogged {
+        let previous_time = std::mem::replace(&mut now, read_clock());
+        if !is_backlogged && now - previous_time > MAX_REFILL_TIME {
             flow.mark_idle_until(now);
         }
         let mut is_destination_full = false;

@@ -13,8 +13,8 @@ use tokio::task::JoinSet;
 use super::connection::{Link, serve_connection};
 use super::spec::PeerSpec;
 use super::system::{
-    CONTROL_POLL_INTERVAL, accept_connection, bind_socket, bind_source, build_runtime,
-    open_endpoint, run_while_parent_lives, start_listening,
+    CONTROL_POLL_INTERVAL, LISTEN_BACKLOG, accept_connection, bind_socket, bind_source,
+    build_runtime, open_endpoint, run_while_parent_lives, start_listening,
 };
 use crate::behavior::{Behavior, ScriptedPeer};
 use crate::chain::{Backend, BlockTree, Cache};
@@ -59,6 +59,10 @@ impl PeerServer {
             let address = listener.address;
             let socket = bind_socket(address).with_context(|| format!("cannot bind {address}"))?;
             listener.address = socket.local_addr()?;
+            if peer.script().start_at.is_none() {
+                // Clients may then connect before `serve` runs, which repeats this call.
+                rustix::net::listen(&socket, LISTEN_BACKLOG as i32)?;
+            }
             Ok((listener, socket))
         };
         let listeners = listeners.into_iter().map(bind_listener).collect::<anyhow::Result<_>>()?;
@@ -131,6 +135,9 @@ impl PeerServer {
                 (!endpoint.compute_elapsed(read_clock()).is_zero(), endpoint.get_reorg_count());
             peer.set_reorg_count(state.1);
             run_state.send_if_modified(|old_state| std::mem::replace(old_state, state) != state);
+            if state == (true, peer.tree().plan().reorgs.len()) {
+                return std::future::pending().await;
+            }
             tokio::time::sleep(CONTROL_POLL_INTERVAL).await;
         }
     }

@@ -12,11 +12,12 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::shaping::{Endpoint, read_clock};
 
-/// How often a process looks at its parent and at its endpoint's run state.
+/// How often a process reads its endpoint's run state, while that may still change.
 pub(super) const CONTROL_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const PARENT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Mean time by which a tokio timer fires late, since it rounds up to a millisecond twice.
 const TIMER_LATENESS: Duration = Duration::from_millis(1);
-const LISTEN_BACKLOG: u32 = 1024;
+pub(super) const LISTEN_BACKLOG: u32 = 1024;
 
 /// Returns the delay to request from a timer so that the mean delay is `latency`.
 pub(super) fn compensate_timer(latency: Duration) -> Duration {
@@ -101,7 +102,7 @@ pub(super) async fn run_while_parent_lives(
 ) -> anyhow::Result<()> {
     let wait_for_parent_exit = async {
         while parent_process_id == Some(std::os::unix::process::parent_id()) {
-            tokio::time::sleep(4 * CONTROL_POLL_INTERVAL).await;
+            tokio::time::sleep(PARENT_POLL_INTERVAL).await;
         }
     };
     tokio::select! {

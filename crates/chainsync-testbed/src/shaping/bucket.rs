@@ -5,16 +5,20 @@
 //! charge. That yields round-robin order among backlogged connections and no delay for sparse
 //! ones. See `journal/shaping.md`.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-/// Link time per charge. Longer quanta save wake-ups but lengthen the round-robin cycle.
-const QUANTUM_TIME: Duration = Duration::from_micros(500);
-/// A slow link sends packets of this length, unless one would take longer than
-/// [`MAX_QUANTUM_TIME`].
-const MIN_QUANTUM: usize = 1024;
-const MAX_QUANTUM_TIME: Duration = Duration::from_millis(20);
+/// Link time per charge on a link with many connections or a high rate.
+const MIN_QUANTUM_TIME: Duration = Duration::from_micros(500);
+/// A link with few connections uses longer quanta, which save wake-ups and small writes. They
+/// grow until one round-robin cycle takes `CYCLE_TIME`, or until they reach either other limit.
+const CYCLE_TIME: Duration = Duration::from_millis(25);
+const MAX_QUANTUM_TIME: Duration = Duration::from_millis(5);
+const EFFICIENT_QUANTUM: usize = 64 * 1024;
+/// A slow link sends packets of this length, unless one would take longer than `MAX_PACKET_TIME`.
+const PACKET_LENGTH: usize = 1024;
+const MAX_PACKET_TIME: Duration = Duration::from_millis(20);
 const MAX_QUANTUM: usize = 512 * 1024;
 /// Most link time that a backlogged connection recovers after a late timer or a preemption. Also
 /// the bound on any burst.
@@ -36,6 +40,8 @@ pub struct Bucket {
     bytes_per_second: AtomicU64,
     idle_at_nanoseconds: AtomicU64,
     charged_bytes: AtomicU64,
+    /// Too high after a process is killed, which only shortens the quantum.
+    pub(super) flow_count: AtomicU32,
 }
 
 impl Bucket {
@@ -45,6 +51,7 @@ impl Bucket {
             bytes_per_second: AtomicU64::new(rate.unwrap_or(UNLIMITED)),
             idle_at_nanoseconds: AtomicU64::new(0),
             charged_bytes: AtomicU64::new(0),
+            flow_count: AtomicU32::new(0),
         }
     }
 
@@ -66,8 +73,11 @@ impl Bucket {
     fn compute_quantum(&self) -> usize {
         self.get_rate().map_or(MAX_QUANTUM, |rate| {
             let compute_length = |time: Duration| (rate as f64 * time.as_secs_f64()) as usize;
-            let min_quantum = compute_length(MAX_QUANTUM_TIME).clamp(1, MIN_QUANTUM);
-            compute_length(QUANTUM_TIME).clamp(min_quantum, MAX_QUANTUM)
+            let flow_count = self.flow_count.load(Relaxed).max(1);
+            let shared_time = (CYCLE_TIME / flow_count).min(MAX_QUANTUM_TIME);
+            (compute_length(MIN_QUANTUM_TIME).min(MAX_QUANTUM))
+                .max(compute_length(shared_time).min(EFFICIENT_QUANTUM))
+                .max(compute_length(MAX_PACKET_TIME).clamp(1, PACKET_LENGTH))
         })
     }
 

@@ -1,5 +1,6 @@
 //! One direction of one connection, across the sender's uplink and the receiver's downlink.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::bucket::{Allowance, BLOCKED_POLL_INTERVAL, Meter};
@@ -17,6 +18,8 @@ pub struct Flow {
 impl Flow {
     /// Creates a flow that was idle until `now`.
     pub fn new(sender: Endpoint, receiver: Endpoint, now: Duration) -> Self {
+        sender.uplink().flow_count.fetch_add(1, Relaxed);
+        receiver.downlink().flow_count.fetch_add(1, Relaxed);
         let mut meter = Meter::default();
         meter.mark_idle_until(now);
         Self { sender, receiver, uplink_meter: meter, downlink_meter: meter }
@@ -54,5 +57,7 @@ impl Drop for Flow {
         let now = read_clock();
         self.uplink_meter.flush(self.sender.uplink(), now);
         self.downlink_meter.flush(self.receiver.downlink(), now);
+        self.sender.uplink().flow_count.fetch_sub(1, Relaxed);
+        self.receiver.downlink().flow_count.fetch_sub(1, Relaxed);
     }
 }
