@@ -4,6 +4,7 @@ pub mod behavior;
 pub mod chain;
 pub mod check;
 pub mod commands;
+pub mod litecoind;
 pub mod peer;
 pub mod report;
 pub mod run;

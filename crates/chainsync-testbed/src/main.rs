@@ -6,7 +6,10 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use chainsync_testbed::commands::{GenerateArguments, PeerArguments, RelayArguments};
+use chainsync_testbed::chain::ProtocolKind;
+use chainsync_testbed::commands::{
+    CompareArguments, GenerateArguments, PeerArguments, RelayArguments,
+};
 use chainsync_testbed::run::{CleanupArguments, Directories, run_cleanup, run_scenario};
 use chainsync_testbed::scenario::{Plan, Scenario};
 use clap::Parser;
@@ -27,6 +30,8 @@ enum Command {
     },
     /// Syncs 3 GB from 34 honest and 16 hostile peers, in about a minute
     Demo(RunOptions),
+    /// Times chainsync, litecoind, and litecoind behind a chainsync sidecar on the same peers
+    Compare(CompareArguments),
     /// Builds a synthetic chain, its chain spec and its anchors
     Generate(GenerateArguments),
     /// Runs one shaped, scripted peer
@@ -45,6 +50,10 @@ struct RunOptions {
     /// Replaces the scenario's seed
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    /// Replaces the scenario's chain.protocol. On Bitcoin and Litecoin, bodies are capped at 1 MB
+    /// and a low-work peer serves a short fork from genesis
+    #[arg(long)]
+    protocol: Option<ProtocolKind>,
     /// Replaces the scenario's node.binary [default: chainsync beside this program or on PATH]
     #[arg(long, value_name = "FILE")]
     node_binary: Option<PathBuf>,
@@ -59,6 +68,7 @@ fn main() -> ExitCode {
         Command::Demo(options) => toml::from_str(DEMO_SCENARIO)
             .map_err(anyhow::Error::from)
             .and_then(|scenario| run_and_report(scenario, "demo", options)),
+        Command::Compare(arguments) => arguments.run().map(|()| ExitCode::SUCCESS),
         Command::Generate(arguments) => arguments.run().map(|()| ExitCode::SUCCESS),
         Command::Peer(arguments) => arguments.run().map(|()| ExitCode::SUCCESS),
         Command::Relay(arguments) => arguments.run().map(|()| ExitCode::SUCCESS),
@@ -73,6 +83,9 @@ fn main() -> ExitCode {
 fn run_and_report(mut scenario: Scenario, name: &str, options: RunOptions) -> Result<ExitCode> {
     scenario.seed = options.seed.unwrap_or(scenario.seed);
     scenario.node.binary = options.node_binary.or(scenario.node.binary);
+    if let Some(protocol) = options.protocol {
+        scenario.convert_protocol(protocol);
+    }
     let plan = Plan::new(scenario).context(name.to_owned())?;
     // A path that cannot be written must fail before a long run, not after it.
     let create_file = |path: &Path| {

@@ -100,7 +100,7 @@ impl ChainDescription {
         }
     }
 
-    fn get_protocol_body_limit(&self) -> u64 {
+    pub(crate) fn get_protocol_body_limit(&self) -> u64 {
         match self.protocol {
             ProtocolKind::Native => MAX_NATIVE_BODY_LENGTH,
             ProtocolKind::Bitcoin | ProtocolKind::Litecoin => MAX_BITCOIN_BODY_LENGTH,

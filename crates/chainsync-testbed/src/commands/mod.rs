@@ -1,7 +1,9 @@
 //! The arguments and entry points of the `generate`, `peer` and `relay` commands.
 
+mod compare;
 mod generate;
 mod peer;
 
+pub use compare::CompareArguments;
 pub use generate::GenerateArguments;
 pub use peer::{PeerArguments, RelayArguments};

@@ -16,7 +16,7 @@ use crate::peer::{ListenerSpec, PeerSpec, RelaySpec, RouteSpec};
 use crate::scenario::{Host, Plan};
 
 /// Every host has its own address, so ports are constant. They are below the ephemeral range.
-const NODE_PORT: u16 = 23_998;
+pub(super) const NODE_PORT: u16 = 23_998;
 const API_PORT: u16 = 23_999;
 /// Node `n` dials every host on this port plus `n`, which tells the host whose link to shape.
 const FIRST_LINK_PORT: u16 = 24_000;
@@ -95,7 +95,7 @@ impl Layout<'_> {
         self.get_address(Host::Node(node), API_PORT)
     }
 
-    fn get_link_address(&self, node: usize, server: Host) -> SocketAddr {
+    pub(super) fn get_link_address(&self, node: usize, server: Host) -> SocketAddr {
         self.get_address(server, FIRST_LINK_PORT + node as u16)
     }
 

@@ -4,6 +4,7 @@ mod api;
 mod audit;
 mod cgroup;
 mod corruption;
+mod full_node;
 mod layout;
 mod monitor;
 mod network;
@@ -25,6 +26,7 @@ use rayon::prelude::*;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 use self::cgroup::Hierarchy;
+pub use self::full_node::{SyncFigures, run_litecoind};
 use self::layout::Layout;
 use self::monitor::Monitor;
 use self::network::Network;
@@ -58,6 +60,19 @@ pub struct Directories {
 /// Progress, and the end of a failed node's log, go to standard error. An error means that the
 /// testbed itself failed.
 pub fn run_scenario(plan: &Plan, directories: &Directories) -> Result<Report> {
+    run_in_sandbox(plan, directories, |layout, hierarchy| {
+        let report = Report::build(plan, &observe_run(layout, hierarchy)?, layout.tree);
+        print_failed_logs(layout, &report);
+        Ok(report)
+    })
+}
+
+/// Creates the chain and the resources of one run, and removes the latter after `observe`.
+fn run_in_sandbox<T>(
+    plan: &Plan,
+    directories: &Directories,
+    observe: impl FnOnce(&Layout<'_>, Option<&Hierarchy>) -> Result<T>,
+) -> Result<T> {
     let settings = &plan.scenario.node;
     let testbed_binary = env::current_exe()?;
     let node_binary = find_node_binary(settings.binary.as_deref(), &testbed_binary)?;
@@ -88,10 +103,7 @@ pub fn run_scenario(plan: &Plan, directories: &Directories) -> Result<Report> {
         cache_directory,
         log_directory: log_directory.into(),
     };
-    let observations = observe_run(&layout, hierarchy.as_ref())?;
-    let report = Report::build(plan, &observations, &tree);
-    print_failed_logs(&layout, &report);
-    Ok(report)
+    observe(&layout, hierarchy.as_ref())
 }
 
 fn observe_run(layout: &Layout<'_>, hierarchy: Option<&Hierarchy>) -> Result<Observations> {

@@ -4,6 +4,7 @@ mod conditions;
 mod format;
 mod limit;
 mod plan;
+mod protocol;
 #[cfg(test)]
 pub(crate) mod tests;
 mod timeline;

@@ -1,0 +1,36 @@
+//! Runs a scenario on another protocol than its file names.
+
+use chainsync::units::ByteSize;
+
+use super::Scenario;
+use crate::behavior::Behavior;
+use crate::chain::{Distribution, ProtocolKind};
+
+impl Scenario {
+    /// Replaces `chain.protocol`, and whatever `protocol` cannot express.
+    pub fn convert_protocol(&mut self, protocol: ProtocolKind) {
+        let requested_max = self.chain.compute_max_body_length();
+        self.chain.protocol = protocol;
+        let max = requested_max.min(self.chain.get_protocol_body_limit());
+        let size = &mut self.chain.body_size;
+        size.max = Some(ByteSize(max));
+        // The mean stays if it can, so that the run lasts as long and its events still happen.
+        match size.distribution {
+            _ if max == requested_max => {}
+            Distribution::Ramp | Distribution::Step => size.mean.0 = size.mean.0.min(max / 2),
+            _ if size.mean.0 < max => {}
+            _ => (size.distribution, size.mean.0) = (Distribution::Fixed, max),
+        }
+        if protocol == ProtocolKind::Native {
+            return;
+        }
+        // Regtest difficulty is constant, so only a shorter chain has less work.
+        let fork_blocks = (self.get_anchor_height() / 2).max(1);
+        for group in &mut self.peers {
+            if matches!(group.behavior, Behavior::LowWork { .. }) {
+                group.behavior =
+                    Behavior::Fork { fork_height: 0, fork_blocks, inflate_claim: true };
+            }
+        }
+    }
+}
