@@ -43,6 +43,8 @@ pub(crate) struct Delivery {
 pub(crate) struct Link {
     queue: VecDeque<Pending>,
     next_id: u64,
+    /// The request whose payload arrived last.
+    active_id: RequestId,
     pub(crate) round_trip: Seconds,
     sample_bytes: f64,
     sample_time: Seconds,
@@ -59,6 +61,7 @@ impl Link {
         Self {
             queue: VecDeque::new(),
             next_id: 1,
+            active_id: RequestId(0),
             round_trip: round_trip.min(MAX_ROUND_TRIP),
             sample_bytes: INITIAL_RATE * BURST_TIME,
             sample_time: 0.0,
@@ -96,6 +99,7 @@ impl Link {
             self.queue.push_front(Pending { id, kind, length, received: 0, sent_at });
             0
         });
+        self.active_id = id;
         let pending = &mut self.queue[index];
         let new_bytes = received.saturating_sub(pending.received);
         (pending.received, pending.length) = (received, length);
@@ -174,6 +178,12 @@ impl Link {
     pub(crate) fn estimate_arrival(&self, now: Seconds, id: RequestId) -> Seconds {
         let index = self.queue.iter().position(|pending| pending.id == id);
         index.map_or(0.0, |index| self.estimate_drain(now, index + 1))
+    }
+
+    /// Whether payload bytes have arrived within `timeout` that belong to the reply to `id`, or
+    /// that it is queued behind.
+    pub(crate) fn is_delivering(&self, now: Seconds, id: RequestId, timeout: Seconds) -> bool {
+        self.received_bytes > 0 && self.active_id <= id && now - self.active_at < timeout
     }
 
     /// Time until the first byte of the reply to a request that is sent now.

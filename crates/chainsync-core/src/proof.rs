@@ -7,7 +7,7 @@ use crate::meter::Seconds;
 /// stay well below the 30 s of the progress promise.
 const PROOF_DURATION: Seconds = 20.0;
 /// Time allowed, beyond two round trips, for the first new work and between deliveries.
-const REPLY_TIMEOUT: Seconds = 2.0;
+pub(crate) const REPLY_TIMEOUT: Seconds = 2.0;
 /// The pace so far includes round trips and slow start, so it understates the pace to come.
 /// Cutting off an honest proof is irreversible, while tolerating a liar costs bounded time.
 const PACE_TOLERANCE: f64 = 3.0;
@@ -46,6 +46,19 @@ impl Proof {
     pub(crate) fn add_work(&mut self, now: Seconds, work: Work, tree_version: u64) {
         self.new_work += f64::from(work);
         (self.progress_at, self.tree_version, self.has_grace) = (now, tree_version, true);
+    }
+
+    /// Whether the claim holds commits while a reply is still arriving. Work counts only once a
+    /// reply is complete, which on a slow link takes longer than the reply timeout. `work_rate` is
+    /// what the link would carry in headers like those of the best chain.
+    pub(crate) fn is_holding_in_transfer(
+        &self,
+        now: Seconds,
+        work_rate: f64,
+        deficit: Work,
+    ) -> bool {
+        let remaining_time = PROOF_DURATION - (now - self.started_at);
+        self.has_grace && PACE_TOLERANCE * work_rate * remaining_time > f64::from(deficit)
     }
 
     /// Whether the claim, which is `deficit` short of the best chain, still holds commits.

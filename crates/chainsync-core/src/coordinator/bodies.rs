@@ -21,6 +21,8 @@ const MAX_WINDOW_BLOCKS: u64 = 512 * 1024;
 /// Headers read in one step of filling the window.
 const FILL_COUNT: u64 = MAX_RUN_COUNT as u64;
 const FILL_STEP_COUNT: usize = 8;
+/// A run of several blocks is split if its transfer would take longer than this.
+const MAX_RUN_DURATION: Seconds = 4.0;
 /// Block counts of [`crate::Policy::low_water_refill`].
 const LOW_WATER_MARK: u64 = 2000;
 const HIGH_WATER_MARK: u64 = 4000;
@@ -147,6 +149,22 @@ impl<S: Storage> Coordinator<S> {
         self.insert_blocks(run.first_height, height - run.first_height, false)
     }
 
+    /// Shortens a run that would occupy a slow peer for longer than the largest body does, which
+    /// is all that the progress promise allows for. Returns whether it did.
+    fn split_slow_run(&mut self, id: PeerId, first_height: u64) -> Result<bool> {
+        let slot = &self.window.slots[&first_height];
+        let max_length = (self.peers[&id].link.get_rate() * MAX_RUN_DURATION) as usize;
+        let max_length = max_length.max(self.chain.max_body_length());
+        let (run, length) = (slot.run, slot.length.unwrap_or(0));
+        if length <= max_length {
+            return Ok(false);
+        }
+        for attempt in slot.attempts.clone() {
+            self.withdraw_attempt(attempt.peer, attempt.id);
+        }
+        self.split_run(run, first_height + run.block_count() as u64 / 2).map(|()| true)
+    }
+
     pub(super) fn handle_body_lost(&mut self, height: u64) {
         if height > self.commit.executed_height {
             self.commit.lower_executable_height(height - 1);
@@ -180,6 +198,7 @@ impl<S: Storage> Coordinator<S> {
         share: &Budget,
         headroom: usize,
     ) -> Result<bool> {
+        while self.split_slow_run(id, first_height)? {}
         let slot = &self.window.slots[&first_height];
         let (run, length) = (slot.run, self.window.estimate_length(slot));
         let max_length = slot.length.unwrap_or(self.chain.max_body_length());

@@ -4,13 +4,17 @@ use std::collections::VecDeque;
 
 use super::Coordinator;
 use crate::meter::Seconds;
+use crate::proof::REPLY_TIMEOUT;
 use crate::tree::{Result, Selection};
-use crate::{Action, Storage};
+use crate::{Action, RequestId, Storage};
 
 /// Steps of fork choice in one pass, which keeps the coordinator responsive during a long copy.
 const SELECTION_STEP_COUNT: usize = 4;
 /// Candidates within this time share an entry, which bounds their number.
 const CANDIDATE_INTERVAL: Seconds = 0.1;
+/// A peer gets no body request until this long after its claim held commits, because a body would
+/// delay the headers of its proof.
+const BODY_DELAY: Seconds = 0.01;
 const COLLECTION_INTERVAL: Seconds = 0.05;
 
 #[derive(Debug, Default)]
@@ -141,8 +145,15 @@ impl<S: Storage> Coordinator<S> {
             if pin == best && peer.headers.advanced_at > self.passed_at - 0.1 {
                 proof.restart(self.now);
             }
-            if proof.is_holding(self.now, peer.link.round_trip, best.work.saturating_sub(pin.work))
+            let (link, deficit) = (&peer.link, best.work.saturating_sub(pin.work));
+            let is_delivering = |id: &RequestId| link.is_delivering(self.now, *id, REPLY_TIMEOUT);
+            let header_rate = link.get_rate() / self.capabilities.header_stride as f64;
+            let work_rate = header_rate * f64::from(best.work) / best.id.height as f64;
+            if proof.is_holding(self.now, link.round_trip, deficit)
+                || (peer.headers.jobs.keys().any(is_delivering)
+                    && proof.is_holding_in_transfer(self.now, work_rate, deficit))
             {
+                peer.resume_at = peer.resume_at.max(self.now + BODY_DELAY);
                 holds.push((proof.claimed_at, peer.common_height));
                 self.limit.is_proof_pending |= peer.claim.height > best.id.height + 2;
             }

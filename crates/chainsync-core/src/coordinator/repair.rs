@@ -10,6 +10,9 @@ use crate::{BlockId, HeaderBatch, HeaderRecord, HeaderRecords, LogId, Storage, S
 /// The number of peers asked doubles at this interval.
 const ROUND_INTERVAL: Seconds = 0.5;
 
+/// Rounds after which the records are taken to be on a branch that every peer has left.
+const MAX_ROUND_COUNT: u32 = 8;
+
 /// Corrupt records between two known hashes.
 #[derive(Debug)]
 pub(super) struct HeaderRepair {
@@ -55,6 +58,11 @@ impl<S: Storage> Coordinator<S> {
         let parent = (1..height).rev().find_map(read).transpose()?.unwrap_or(genesis);
         let last =
             (height + 1..=tip.height).find_map(read).transpose()?.map_or(tip, |node| node.id);
+        // Peers may have replaced the blocks above this one, but not the block itself.
+        let released = self.commit.durable.released;
+        let is_split = (height..last.height).contains(&released.height)
+            && released.height <= self.commit.irreversible_height;
+        let last = if is_split { released } else { last };
         if last.height - parent.id.height > MAX_HEADER_COUNT.into() {
             if parent.id.height >= self.commit.irreversible_height {
                 return self.cut_main(parent.id.height);
@@ -75,6 +83,9 @@ impl<S: Storage> Coordinator<S> {
         let Some(repair) = repair.filter(|_| !self.peers.is_empty()) else { return Ok(()) };
         let (parent, last, peer_count) = (repair.parent.id, repair.last, 2 << repair.round.min(10));
         (repair.round, repair.next_round_at) = (repair.round + 1, self.now + ROUND_INTERVAL);
+        if repair.round > MAX_ROUND_COUNT && parent.height >= self.commit.irreversible_height {
+            return self.cut_main(parent.height);
+        }
         let has_repair = |job: &HeaderJob| job.kind == HeaderJobKind::Repair;
         let available = self.peers.iter().filter(|(_, peer)| {
             let jobs = &peer.headers.jobs;

@@ -69,7 +69,7 @@ impl<S: Storage> Tree<S> {
         let stored_height = self.branches[&top.log].stored_height;
         let last_height = top.id.height.min(target_height).min(stored_height);
         if last_height == fork.id.height {
-            self.convert_to_placeholder(top.log);
+            self.convert_to_placeholder(top.log)?;
             return Ok(Selection::Complete);
         }
         if fork.id.height < self.get_main_tip().id.height {
@@ -81,12 +81,18 @@ impl<S: Storage> Tree<S> {
     }
 
     /// Makes the peers on a winning branch send its discarded headers again.
-    fn convert_to_placeholder(&mut self, log: LogId) {
+    fn convert_to_placeholder(&mut self, log: LogId) -> Result<()> {
         let branch = self.get_branch_mut(log);
-        if !std::mem::replace(&mut branch.is_placeholder, true) {
-            let base = branch.base;
-            self.reset_pins(base, |pin| pin.log == log);
+        if std::mem::replace(&mut branch.is_placeholder, true) {
+            return Ok(());
         }
+        let base = branch.base;
+        self.reset_pins(base, |pin| pin.log == log);
+        // Discarded headers cannot be compared, so another such branch may be a copy of this one.
+        // Peers would extend that copy and discard the headers again.
+        let copies = self.branches.values().filter(|it| it.is_truncated() && !it.is_placeholder);
+        let logs: Vec<_> = copies.map(|branch| branch.tip.log).collect();
+        logs.into_iter().try_for_each(|log| self.remove_branch(log))
     }
 
     fn reset_pins(&mut self, node: Node, is_affected: impl Fn(&Node) -> bool) {

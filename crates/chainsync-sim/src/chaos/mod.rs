@@ -134,8 +134,12 @@ impl Run {
             }
         }
         let probability = self.rng.random_range(0.05..0.6);
-        let is_allowed =
-            |kind: &FaultKind| !self.parameters.is_contested || !kind.hides_honest_chain();
+        // A node rightly refuses an executor that is not on the heaviest chain that it knows.
+        let has_heavier_branch = self.peers.iter().any(|peer| is_invalid_block(peer));
+        let is_allowed = |kind: &FaultKind| match kind {
+            FaultKind::WipeKeepingExecutor => !has_heavier_branch,
+            _ => !self.parameters.is_contested || !kind.hides_honest_chain(),
+        };
         let kinds = FaultKind::DRAWN.into_iter().filter(is_allowed);
         let kinds: Vec<_> = kinds.filter(|_| self.rng.random_bool(probability)).collect();
         let end = self.parameters.chaos_duration;
