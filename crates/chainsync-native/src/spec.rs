@@ -33,6 +33,9 @@ pub enum SpecError {
     /// The text is not TOML, or a key is missing, unknown or of the wrong type.
     #[error("invalid chain spec: {0}")]
     Syntax(#[from] toml::de::Error),
+    /// Other text has spellings that look equal but give another genesis hash.
+    #[error("invalid chain spec: name is {0:?}; use only printable ASCII characters")]
+    Name(String),
     /// A value is out of range.
     #[error("invalid chain spec: {key} is {value}; set it to a value from {} to {}", range.start(), range.end())]
     Range {
@@ -77,6 +80,9 @@ impl ChainSpec {
     /// Checks the range of every value.
     pub fn validate(&self) -> Result<(), SpecError> {
         const MAX_INTEGER: u64 = i64::MAX as u64;
+        if !self.name.bytes().all(|byte| byte == b' ' || byte.is_ascii_graphic()) {
+            return Err(SpecError::Name(self.name.clone()));
+        }
         let constraints = [
             ("genesis_timestamp", self.genesis_timestamp, 0..=MAX_INTEGER),
             ("block_interval_ms", self.block_interval_ms, 1..=86_400_000),

@@ -27,12 +27,26 @@ impl TomlFileError {
 pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, TomlFileError> {
     let text = read_text(path).map_err(|error| TomlFileError::new(path, error))?;
     toml::from_str(&text).map_err(|error| {
-        let preceding_text = error.span().and_then(|span| text.get(..span.start)).unwrap_or("");
-        let is_in_table = preceding_text.lines().any(|line| line.trim_start().starts_with('['));
-        let has_hint = is_in_table && error.message().starts_with("unknown field");
-        let hint = if has_hint { "a top-level key must be above the first [table]" } else { "" };
-        TomlFileError::new(path, format!("{error}{hint}"))
+        TomlFileError::new(path, format!("{error}{}", suggest_fix(&error, &text).unwrap_or("")))
     })
+}
+
+/// Explains the mistakes whose cause the parser's message does not show.
+fn suggest_fix(error: &toml::de::Error, text: &str) -> Option<&'static str> {
+    let (before, after) = text.split_at_checked(error.span()?.start)?;
+    let mut line = before.rsplit('\n').next()?.chars().chain(after.split('\n').next()?.chars());
+    let is_in_table = before.lines().any(|line| line.trim_start().starts_with('['));
+    let message = error.message();
+    if line.any(|character| "\u{a0}\u{200b}\u{3000}“”‘’".contains(character)) {
+        Some("the line has a typographic space or quote; type it again in ASCII")
+    } else if is_in_table && message.starts_with("unknown field") {
+        Some("a top-level key must be above the first [table]")
+    } else if message.starts_with("invalid type: string") && message.ends_with(char::is_numeric) {
+        // The message ends with the expected type, such as u64 or f64.
+        Some("write the number without quotes")
+    } else {
+        None
+    }
 }
 
 fn read_text(path: &Path) -> io::Result<String> {

@@ -9,9 +9,12 @@ use serde::de::DeserializeOwned;
 use ureq::Agent;
 use ureq::http::{Method, Request};
 
-/// Accepts `host:port`, a host with the default port, or either as an `http://` URL.
+/// Accepts `host:port`, an `http://` URL, a host with the default port, or a loopback port.
 pub(super) fn parse_api_address(text: &str) -> Result<String, String> {
     let text = text.trim();
+    if let Ok(port) = text.parse::<u64>() {
+        return normalize_address(&format!("{}:{port}", DEFAULT_API_ADDRESS.ip()));
+    }
     let address = text.strip_prefix("http://").unwrap_or(text).trim_end_matches('/');
     normalize_address(&format!("{address}:{}", DEFAULT_API_ADDRESS.port()))
         .or_else(|_| normalize_address(address))

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use chainsync::api::Api;
 use chainsync::config::{ConfigFile, LogFormat, Settings};
-use chainsync::{ExecutionRate, Executor, NodeHandle, SocketExecutor, SyncState};
+use chainsync::{Anchor, ExecutionRate, Executor, NodeHandle, SocketExecutor, SyncState};
 use indicatif::ProgressBar;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
@@ -21,6 +21,8 @@ use super::progress::{ProgressReporter, create_bar};
 use super::seeds::find_addresses;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// Exiting without closing the store loses no commit.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 /// Threads for the API's disk reads and for DNS lookups.
 const MAX_BLOCKING_THREADS: usize = 16;
 /// With fewer peers than this, DNS seeds are resolved again every `SEED_INTERVAL`.
@@ -87,10 +89,8 @@ async fn supervise_node(
     let result = daemon.serve(arguments, signals, bar).await;
     let node = daemon.node;
     node.shutdown();
-    tokio::select! {
-        outcome = node.wait_async() => outcome?,
-        _ = signals.interrupt.recv() => anyhow::bail!("interrupted during the shutdown"),
-    }
+    let outcome = tokio::time::timeout(SHUTDOWN_TIMEOUT, node.wait_async()).await;
+    outcome.with_context(|| format!("the store did not close within {SHUTDOWN_TIMEOUT:?}"))??;
     tracing::info!(committed_height = node.get_status().sync.committed.height, "stopped");
     result
 }
@@ -198,6 +198,8 @@ impl Daemon {
             loaded.definition.chain.genesis_header() == self.node.chain().genesis_header(),
             "chain now names another chain; restore it, or restart with a new data_directory"
         );
+        let (node, anchor) = (self.node.clone(), loaded.anchor.clone());
+        tokio::task::spawn_blocking(move || check_committed_checkpoints(&node, &anchor)).await??;
         let ConfigFile { peers, anchor, anchor_file, execution_rate, .. } = loaded.file.clone();
         let file = self.settings.file.clone();
         self.settings.file = ConfigFile { peers, anchor, anchor_file, execution_rate, ..file };
@@ -220,6 +222,19 @@ impl Daemon {
         }
         Ok(())
     }
+}
+
+/// Refuses an anchor that the next start would refuse.
+fn check_committed_checkpoints(node: &NodeHandle, anchor: &Anchor) -> anyhow::Result<()> {
+    for (height, hash) in anchor.checkpoints.range(..=node.get_status().sync.committed.height) {
+        // An unreadable header is being repaired, and proves no conflict.
+        ensure!(
+            node.read_header(*height).ok().is_none_or(|header| header.id.hash == *hash),
+            "anchor.checkpoints contradicts the committed block at height {height}; correct the \
+             checkpoint, or sync into a new data_directory"
+        );
+    }
+    Ok(())
 }
 
 fn list_changed_keys(old: &ConfigFile, new: &ConfigFile) -> serde_json::Result<Vec<String>> {

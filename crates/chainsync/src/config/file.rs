@@ -79,15 +79,25 @@ fn deserialize_local_address<'de, D: Deserializer<'de>>(
 
 /// The format of log lines.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case", try_from = "String")]
 pub enum LogFormat {
     /// For people.
     #[default]
-    #[serde(alias = "Text", alias = "TEXT")]
     Text,
     /// One JSON object per line.
-    #[serde(alias = "Json", alias = "JSON")]
     Json,
+}
+
+impl TryFrom<String> for LogFormat {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        match text.trim().to_lowercase().as_str() {
+            "text" => Ok(Self::Text),
+            "json" => Ok(Self::Json),
+            _ => Err(format!("invalid value {text:?}; expected \"text\" or \"json\"")),
+        }
+    }
 }
 
 /// The `[policy]` table.

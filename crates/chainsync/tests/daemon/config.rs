@@ -68,6 +68,9 @@ fn invalid_config_names_the_key_and_the_fix() {
         (with_key("api_address = '9334'"), ["api_address", "127.0.0.1:9334"]),
         (with_key("listen_address = '0.0.0.0:9334'"), ["listen_address", "same port"]),
         (with_key("upload_rate = '0B/s'"), ["upload_rate", "remove listen_address"]),
+        (with_key("retain_blocks = '10'"), ["retain_blocks", "without quotes"]),
+        (with_key("max_peers\u{a0}= 10"), ["max_peers", "typographic space"]),
+        (with_key("log_format = 'xml'"), ["log_format", "\"json\""]),
         (with_key("sidecar = true"), ["sidecar", "loopback"]),
         (with_key("anchor_file = 'missing.toml'"), ["anchor_file", "missing.toml"]),
         (with_key("[policy]\nfast = true"), ["policy", "`fast`"]),
@@ -105,6 +108,15 @@ fn config_as_saved_on_windows_equals_the_clean_one() {
          min_chain_work = '{work}'\r\ncheckpoints = [{{ height = 5, hash = ' 0X{hash} ' }}]"
     ));
     assert_eq!(typed, clean);
+}
+
+#[test]
+fn chain_name_with_several_spellings_is_refused() {
+    let installation = Installation::new(&Branch::mine(1), &[]);
+    let path = installation.get_path("chain.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("synthetic", "e\u{308}")).unwrap();
+    let mut command = create_command(&["config", "check", "-c", &installation.write_config()]);
+    assert_contains(&expect_failure(&mut command), &["chain.toml", "name", "ASCII"]);
 }
 
 #[test]

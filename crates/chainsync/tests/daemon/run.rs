@@ -78,6 +78,24 @@ fn reload_applies_rate_and_anchor_and_survives_a_bad_file() {
     assert_eq!(daemon.process.wait_for_log("these changes need a restart")["keys"], "max_peers");
 }
 
+#[test]
+fn reload_refuses_an_anchor_that_contradicts_a_commit() {
+    let trunk = Branch::mine(10);
+    let (branch, fork) = (trunk.clone().extend(40, 1), trunk.extend(10, 2));
+    let archive = Archive::start(&branch);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    let daemon = Daemon::start(&installation);
+    daemon.wait_until_synced(40);
+    installation.config.anchor =
+        Some(AnchorTable::from_anchor(&fork.create_anchor(15), &*fork.chain));
+    daemon.reload(&installation);
+    assert_contains(&daemon.process.wait_for_log("reload failed").to_string(), &["height 15"]);
+    // A wrapper such as sudo can forward one Ctrl-C a second time.
+    daemon.process.send_signal(Signal::INT);
+    daemon.process.send_signal(Signal::INT);
+    daemon.stop();
+}
+
 /// The config is a FIFO, so the signal arrives while the process has yet to read it.
 #[test]
 fn sighup_before_the_config_is_read_does_not_kill_the_node() {
