@@ -221,15 +221,19 @@ impl<S: Storage> Coordinator<S> {
             }
             headers.route_start = end;
         }
-        let is_passed = |job: &HeaderJob| {
-            job.kind != HeaderJobKind::Repair && job.end.is_some_and(|e| e.height <= node.id.height)
-        };
+        self.cancel_header_jobs(id, |job| job.end.is_some_and(|end| end.height <= node.id.height));
+    }
+
+    /// Withdraws requests that are no longer needed, except repairs.
+    fn cancel_header_jobs(&mut self, id: PeerId, is_obsolete: impl Fn(&HeaderJob) -> bool) {
         // Without cancel and request ids, the reply must arrive before the next request.
-        if self.capabilities.skeletons {
-            let passed = headers.jobs.extract_if(.., |_, job| is_passed(job));
-            for request in passed.map(|(request, _)| request).collect::<Vec<_>>() {
-                self.cancel_request(id, request);
-            }
+        let Some(peer) = self.peers.get_mut(&id).filter(|_| self.capabilities.skeletons) else {
+            return;
+        };
+        let is_match = |job: &HeaderJob| job.kind != HeaderJobKind::Repair && is_obsolete(job);
+        let obsolete = peer.headers.jobs.extract_if(.., |_, job| is_match(job));
+        for request in obsolete.map(|(request, _)| request).collect::<Vec<_>>() {
+            self.cancel_request(id, request);
         }
     }
 
@@ -241,6 +245,9 @@ impl<S: Storage> Coordinator<S> {
         (headers.has_more_route, headers.failure_count) = (false, 0);
         if headers.claimed_at <= claimed_at {
             (headers.is_resolved, headers.proof, headers.advanced_at) = (true, None, self.now);
+            // A late reply would move the pin away from the claimed tip, and nothing would move it
+            // back.
+            self.cancel_header_jobs(id, |_| true);
         }
     }
 

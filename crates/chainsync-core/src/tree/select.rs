@@ -141,7 +141,10 @@ impl<S: Storage> Tree<S> {
             match self.read_main(first_height, count) {
                 Ok(records) => self.storage.append_headers(log, &records)?,
                 // Peers can send the losing branch again if it ever wins.
-                Err(crate::StorageError::Corrupt { .. }) => return self.cut_branch(fork),
+                Err(crate::StorageError::Corrupt { .. }) => {
+                    self.remove_branch(log)?;
+                    return self.cut_branch(fork);
+                }
                 Err(error) => return Err(error),
             }
         }
