@@ -1,140 +1,233 @@
-//! Page-aligned buffers for bodies, reused by size class. See `journal/buffer_pool.md`.
+//! Page-aligned buffers for bodies, cut from one mapping of huge pages. See
+//! `journal/buffer_pool.md`.
+#![allow(unsafe_code, reason = "hands out disjoint parts of one mapping as slices")]
 
-use std::collections::{BTreeMap, VecDeque};
-use std::io;
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use std::{io, slice};
 
 use chainsync_core::round_up_capacity;
-use memmap2::{MmapMut, MmapOptions};
+use memmap2::{Advice, MmapMut, MmapOptions, MmapRaw, UncheckedAdvice};
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 
-/// A buffer that stays unused for this long is returned to the operating system.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const HUGE_PAGE_LENGTH: usize = 2 << 20;
+/// Memory that stays unused for a whole interval is returned to the operating system.
+const TRIM_INTERVAL: Duration = Duration::from_secs(5);
 
-#[derive(Debug, Default)]
+/// Ranges are offsets in the arena.
+#[derive(Debug)]
 struct State {
-    /// By capacity; each queue is in the order of release and is never empty.
-    idle: BTreeMap<usize, VecDeque<(Instant, MmapMut)>>,
-    /// Bytes of live and idle buffers.
-    mapped_bytes: usize,
+    /// What no buffer owns.
+    free: RangeSet<usize>,
+    /// What may be resident.
+    touched: RangeSet<usize>,
+    /// Bytes of the live buffers that are separate mappings.
+    overflow_bytes: usize,
+    /// The highest end of an allocation since `trimmed_at`.
+    recent_end: usize,
+    trimmed_at: Instant,
 }
 
 impl State {
-    fn pop(&mut self, capacity: usize, is_oldest: bool) -> Option<MmapMut> {
-        let queue = self.idle.get_mut(&capacity)?;
-        let (_, memory) = if is_oldest { queue.pop_front() } else { queue.pop_back() }?;
-        if queue.is_empty() {
-            self.idle.remove(&capacity);
-        }
-        Some(memory)
+    fn count_resident_bytes(&self) -> usize {
+        self.overflow_bytes + self.touched.iter().map(Range::len).sum::<usize>()
     }
 
-    /// Removes idle buffers, least recently used first, while `should_evict` accepts the mapped
-    /// bytes and the time of release. The caller unmaps them after it unlocks the state.
-    fn evict(&mut self, should_evict: impl Fn(usize, Instant) -> bool) -> Vec<MmapMut> {
-        let mut evicted = Vec::new();
-        while let Some((released_at, capacity)) =
-            self.idle.iter().map(|(capacity, queue)| (queue[0].0, *capacity)).min()
-            && should_evict(self.mapped_bytes, released_at)
-        {
-            evicted.extend(self.pop(capacity, true));
-            self.mapped_bytes -= capacity;
+    /// Returns the ranges that are free and may be resident, in ascending order.
+    fn find_idle_ranges(&self) -> Vec<Range<usize>> {
+        self.free.intersection(&self.touched).collect()
+    }
+}
+
+#[derive(Debug)]
+struct Arena {
+    mapping: MmapRaw,
+    limit: usize,
+    state: Mutex<State>,
+}
+
+impl Arena {
+    /// Returns `range`, which must be free, to the operating system.
+    fn discard(&self, state: &mut State, range: Range<usize>) {
+        // SAFETY: no slice refers to a free range, and `state` is locked, so it stays free.
+        let result = unsafe {
+            self.mapping.unchecked_advise_range(UncheckedAdvice::DontNeed, range.start, range.len())
+        };
+        if result.is_ok() {
+            state.touched.remove(range);
         }
-        evicted
+    }
+
+    /// Discards the highest idle memory until the resident bytes are within the limit.
+    fn enforce_limit(&self, state: &mut State) {
+        // The arena alone never exceeds it.
+        if state.overflow_bytes == 0 {
+            return;
+        }
+        let mut excess = state.count_resident_bytes().saturating_sub(self.limit);
+        let mut idle_ranges = if excess > 0 { state.find_idle_ranges() } else { Vec::new() };
+        while let Some(range) = idle_ranges.pop().filter(|_| excess > 0) {
+            let length = range.len().min(excess);
+            self.discard(state, range.end - length..range.end);
+            excess -= length;
+        }
     }
 }
 
 /// Callers reserve a buffer's capacity from the budget before they allocate it. The pool adds
-/// that idle buffers never raise the total above its limit.
+/// that idle memory never raises the total above its limit.
 #[derive(Debug)]
-pub(crate) struct BufferPool {
-    limit: usize,
-    state: Arc<Mutex<State>>,
-}
+pub(crate) struct BufferPool(Arc<Arena>);
 
 impl BufferPool {
-    pub(crate) fn new(limit: usize) -> Self {
-        Self { limit, state: Arc::default() }
+    /// Maps `limit` bytes of address space. Memory is used only when a buffer is.
+    pub(crate) fn new(limit: usize) -> io::Result<Self> {
+        let limit = limit.max(HUGE_PAGE_LENGTH) / HUGE_PAGE_LENGTH * HUGE_PAGE_LENGTH;
+        let mapping =
+            MmapOptions::new().len(limit + HUGE_PAGE_LENGTH).no_reserve_swap().map_anon()?;
+        // Without transparent huge pages, the pool only costs more CPU time.
+        mapping.advise(Advice::HugePage).ok();
+        let start = mapping.as_ptr().align_offset(HUGE_PAGE_LENGTH);
+        let mut free = RangeSet::new();
+        free.insert(start..start + limit);
+        let (touched, trimmed_at) = (RangeSet::new(), Instant::now());
+        let state = State { free, touched, overflow_bytes: 0, recent_end: 0, trimmed_at };
+        Ok(Self(Arc::new(Arena { mapping: mapping.into(), limit, state: state.into() })))
     }
 
-    /// Returns a buffer of `round_up_capacity(length)` bytes with arbitrary content.
+    /// Returns a buffer of `round_up_capacity(length)` bytes with arbitrary content. The lowest
+    /// free range that fits is used, so the same pages are reused whatever the lengths are.
     pub(crate) fn allocate(&self, length: usize) -> io::Result<Buffer> {
-        let capacity = round_up_capacity(length);
-        let mut state = self.state.lock();
-        if let Some(memory) = state.pop(capacity, false) {
-            return Ok(Buffer { memory: Some(memory), state: self.state.clone() });
-        }
-        state.mapped_bytes += capacity;
-        let evicted = state.evict(|mapped_bytes, _| mapped_bytes > self.limit);
-        drop(state);
-        drop(evicted);
-        let memory = MmapOptions::new().len(capacity).populate().map_anon();
-        let memory = memory.inspect_err(|_| self.state.lock().mapped_bytes -= capacity)?;
-        Ok(Buffer { memory: Some(memory), state: self.state.clone() })
+        let (arena, capacity) = (self.0.clone(), round_up_capacity(length));
+        let mut state = self.0.state.lock();
+        let start =
+            state.free.iter().find(|range| range.len() >= capacity).map(|range| range.start);
+        let memory = if let Some(start) = start {
+            let end = start + capacity;
+            state.free.remove(start..end);
+            state.recent_end = state.recent_end.max(end);
+            let base = arena.mapping.as_ptr().addr();
+            let page_start = (base + start) / HUGE_PAGE_LENGTH * HUGE_PAGE_LENGTH - base;
+            state
+                .touched
+                .insert(page_start..(base + end).next_multiple_of(HUGE_PAGE_LENGTH) - base);
+            Memory::Arena(start..end)
+        } else {
+            let mapping = MmapMut::map_anon(capacity)?;
+            state.overflow_bytes += capacity;
+            Memory::Overflow(mapping)
+        };
+        arena.enforce_limit(&mut state);
+        Ok(Buffer { memory, arena })
     }
 
-    /// Unmaps the buffers that have been idle for [`IDLE_TIMEOUT`] at `now`.
+    /// Once per [`TRIM_INTERVAL`], discards the idle memory above all allocations of the interval.
     pub(crate) fn trim(&self, now: Instant) {
-        let evicted = self.state.lock().evict(|_, released_at| released_at + IDLE_TIMEOUT <= now);
-        drop(evicted);
+        let mut state = self.0.state.lock();
+        if now < state.trimmed_at + TRIM_INTERVAL {
+            return;
+        }
+        let recent_end = std::mem::take(&mut state.recent_end).next_multiple_of(HUGE_PAGE_LENGTH);
+        state.trimmed_at = now;
+        for range in state.find_idle_ranges().into_iter().filter(|range| range.end > recent_end) {
+            self.0.discard(&mut state, range.start.max(recent_end)..range.end);
+        }
     }
+}
+
+#[derive(Debug)]
+enum Memory {
+    Arena(Range<usize>),
+    /// The arena was too fragmented or too full.
+    Overflow(MmapMut),
 }
 
 /// Memory of a [`BufferPool`], returned on drop.
 #[derive(Debug)]
 pub(crate) struct Buffer {
-    memory: Option<MmapMut>,
-    state: Arc<Mutex<State>>,
+    memory: Memory,
+    arena: Arc<Arena>,
 }
 
 impl Deref for Buffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        self.memory.as_deref().unwrap_or_default()
+        match &self.memory {
+            // SAFETY: the range is in the mapping, which `arena` keeps alive and the kernel has
+            // initialized, and only this buffer owns it until it is dropped.
+            Memory::Arena(range) => unsafe {
+                slice::from_raw_parts(self.arena.mapping.as_ptr().add(range.start), range.len())
+            },
+            Memory::Overflow(mapping) => mapping,
+        }
     }
 }
 
 impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
-        self.memory.as_deref_mut().unwrap_or_default()
+        match &mut self.memory {
+            // SAFETY: as in `deref`, and `self` is borrowed exclusively.
+            Memory::Arena(range) => unsafe {
+                let start = self.arena.mapping.as_mut_ptr().add(range.start);
+                slice::from_raw_parts_mut(start, range.len())
+            },
+            Memory::Overflow(mapping) => mapping,
+        }
     }
 }
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        if let Some(memory) = self.memory.take() {
-            let mut state = self.state.lock();
-            state.idle.entry(memory.len()).or_default().push_back((Instant::now(), memory));
+        let mut state = self.arena.state.lock();
+        match &self.memory {
+            Memory::Arena(range) => state.free.insert(range.clone()),
+            Memory::Overflow(mapping) => state.overflow_bytes -= mapping.len(),
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
     use super::*;
 
     #[test]
     fn buffers_are_aligned_reused_and_trimmed() {
-        let pool = BufferPool::new(1 << 20);
-        let address = pool.allocate(100_000).unwrap().as_ptr();
+        let pool = BufferPool::new(8 << 20).unwrap();
+        let address = pool.allocate(3_000_000).unwrap().as_ptr();
         assert!(address.addr().is_multiple_of(4096));
-        assert_eq!(pool.allocate(100_001).unwrap().as_ptr(), address);
-        pool.trim(Instant::now());
-        assert_eq!(pool.state.lock().mapped_bytes, round_up_capacity(100_000));
-        pool.trim(Instant::now() + IDLE_TIMEOUT);
-        assert_eq!(pool.state.lock().mapped_bytes, 0);
+        assert_eq!(pool.allocate(5000).unwrap().as_ptr(), address);
+        pool.trim(Instant::now() + TRIM_INTERVAL);
+        assert_eq!(pool.0.state.lock().count_resident_bytes(), 2 * HUGE_PAGE_LENGTH);
+        pool.trim(Instant::now() + 3 * TRIM_INTERVAL);
+        assert_eq!(pool.0.state.lock().count_resident_bytes(), 0);
     }
 
     #[test]
-    fn idle_buffers_never_exceed_the_limit() {
-        let pool = BufferPool::new(1 << 20);
-        let _live = pool.allocate(400_000).unwrap();
-        for length in (4096..500_000).step_by(30_000) {
-            assert_eq!(pool.allocate(length).unwrap().len(), round_up_capacity(length));
-            assert!(pool.state.lock().mapped_bytes <= 1 << 20);
+    fn fragmentation_keeps_buffers_intact_and_memory_within_the_limit() {
+        let (limit, mut rng) = (4 << 20, SmallRng::seed_from_u64(1));
+        let pool = BufferPool::new(limit).unwrap();
+        let (mut buffers, mut overflow_count) = (Vec::<(u8, Buffer)>::new(), 0);
+        for step in 0..2000 {
+            let length = rng.random_range(0..2_000_000) >> rng.random_range(0..6);
+            let mut live_bytes: usize = buffers.iter().map(|(_, buffer)| buffer.len()).sum();
+            while live_bytes + round_up_capacity(length) > limit {
+                let (value, buffer) = buffers.swap_remove(rng.random_range(0..buffers.len()));
+                assert!(buffer.iter().all(|byte| *byte == value));
+                live_bytes -= buffer.len();
+            }
+            let (value, mut buffer) = (step as u8 | 1, pool.allocate(length).unwrap());
+            buffer.fill(value);
+            overflow_count += usize::from(matches!(buffer.memory, Memory::Overflow(_)));
+            buffers.push((value, buffer));
+            pool.trim(Instant::now() + step / 50 * TRIM_INTERVAL);
+            assert!(pool.0.state.lock().count_resident_bytes() <= limit);
         }
+        assert!(overflow_count > 0);
     }
 }

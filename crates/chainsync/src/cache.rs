@@ -106,7 +106,7 @@ mod tests {
                 first_height,
                 headers: HeaderRecords::with_capacity(1, 0),
                 ranges: vec![0..0; 10],
-                buffer: BufferPool::new(0).allocate(0).unwrap(),
+                buffer: BufferPool::new(0).unwrap().allocate(0).unwrap(),
                 reservation: budget.try_reserve(100, 0).unwrap(),
             });
         }

@@ -94,7 +94,7 @@ pub(crate) struct Shared {
     pub(crate) totals: Totals,
     /// Reaches whichever session is current.
     pub(crate) inputs: InputSender,
-    started_at: Instant,
+    pub(crate) started_at: Instant,
 }
 
 impl Shared {
@@ -114,7 +114,7 @@ impl Shared {
             headroom,
             connection_budget: Budget::new(connection_bytes),
             _connection_reservation: budget.try_reserve(connection_bytes, 0),
-            pool: BufferPool::new(pool_limit),
+            pool: BufferPool::new(pool_limit)?,
             cache: Mutex::default(),
             store: RwLock::default(),
             claim: Mutex::default(),

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::Instant;
 
 use chainsync_core::{Event, Reservation, Run};
 use chainsync_store::Extent;
@@ -48,8 +49,14 @@ impl From<Event> for Input {
     }
 }
 
-/// An input, and the only session that it is valid in, if any.
-pub(super) type Envelope = (Option<u64>, Input);
+#[derive(Debug)]
+pub(super) struct Envelope {
+    pub(super) input: Input,
+    /// The only session that `input` is valid in, if any.
+    pub(super) session: Option<u64>,
+    /// The coordinator sees this time, so that batching does not distort its estimates.
+    pub(super) sent_at: Instant,
+}
 
 #[derive(Clone, Debug)]
 pub(crate) struct InputSender {
@@ -74,6 +81,8 @@ impl InputSender {
 
     /// Does nothing after the node has ended.
     pub(crate) fn send(&self, input: impl Into<Input>) {
-        self.sender.send((self.session, input.into())).ok();
+        let envelope =
+            Envelope { input: input.into(), session: self.session, sent_at: Instant::now() };
+        self.sender.send(envelope).ok();
     }
 }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use chainsync_core::{Bottleneck, Event, StallReason, Status, SyncState};
+use chainsync_core::{Bottleneck, Event, Now, StallReason, Status, SyncState};
 use chainsync_store::{Store, is_disk_full};
 use crossbeam_channel::Receiver;
 use tokio::runtime::Runtime;
@@ -30,9 +30,10 @@ use session::{Interruption, Session};
 pub(crate) use startup::start;
 use startup::{create_session, open_coordinator};
 
-/// Inputs that arrive within this interval share one wakeup and one scheduling pass.
-const MIN_TICK_INTERVAL: Duration = Duration::from_micros(500);
-const MAX_BATCH_COUNT: usize = 1024;
+/// Inputs that arrive within this interval share one wakeup. The coordinator schedules no more
+/// often than this anyway.
+const BATCH_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_BATCH_COUNT: usize = 4096;
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 const PEERS_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_REOPEN_DELAY: Duration = Duration::from_millis(250);
@@ -94,21 +95,32 @@ impl Driver {
                 *self.control.peers.lock() = session.coordinator.get_peers(now);
                 self.shared.pool.trim(Instant::now());
             }
-            let get_delay = |deadline: Duration| deadline.saturating_sub(self.shared.get_uptime());
-            if self.receiver.len() < MAX_BATCH_COUNT {
-                thread::sleep(get_delay(now.monotonic + MIN_TICK_INTERVAL));
-            }
-            let timeout = get_delay(session.next_deadline().min(status_at));
-            let first = self.receiver.recv_timeout(timeout).ok();
-            let now = self.shared.read_clocks();
-            let batch = first.into_iter().chain(self.receiver.try_iter()).take(MAX_BATCH_COUNT);
-            for (session_id, input) in batch {
-                if session_id.is_none_or(|id| id == self.session_id) {
-                    self.node.remember_settings(&input);
-                    session.handle_input(now, input)?;
-                }
+            let deadline = session.coordinator.next_deadline().min(status_at);
+            self.handle_batch(session, now, deadline)?;
+        }
+    }
+
+    /// Waits for inputs until `deadline`, and handles them. `now` is the time of the last tick.
+    fn handle_batch(
+        &mut self,
+        session: &mut Session,
+        mut now: Now,
+        deadline: Duration,
+    ) -> Result<(), Interruption> {
+        let started_at = self.shared.started_at;
+        if self.receiver.len() < MAX_BATCH_COUNT {
+            let batch_end = started_at + now.monotonic + BATCH_INTERVAL;
+            thread::sleep(batch_end.saturating_duration_since(Instant::now()));
+        }
+        let first = self.receiver.recv_deadline(started_at + deadline).ok();
+        for envelope in first.into_iter().chain(self.receiver.try_iter()).take(MAX_BATCH_COUNT) {
+            if envelope.session.is_none_or(|id| id == self.session_id) {
+                now.monotonic = now.monotonic.max(envelope.sent_at.duration_since(started_at));
+                self.node.remember_settings(&envelope.input);
+                session.handle_input(now, envelope.input)?;
             }
         }
+        Ok(())
     }
 
     fn publish_status(&mut self, mut status: Status) {
@@ -191,7 +203,7 @@ impl Driver {
     /// Drops inputs for the reopen delay. Returns false at shutdown.
     fn wait_for_retry(&mut self, deferred_inputs: &mut Vec<Input>) -> Result<bool, NodeError> {
         let deadline = Instant::now() + self.reopen_delay;
-        while let Ok((_, input)) = self.receiver.recv_deadline(deadline) {
+        while let Ok(Envelope { input, .. }) = self.receiver.recv_deadline(deadline) {
             self.node.remember_settings(&input);
             match input {
                 Input::Shutdown => return Ok(false),

@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use chainsync_core::wire::Message;
 use chainsync_core::{Action, CommitState, Coordinator, Event, Now, PeerId};
@@ -15,9 +14,6 @@ use super::{Input, InputSender, describe_panic};
 use crate::NodeError;
 use crate::net::{Command, ConnectionHandle, Origin};
 use crate::shared::Shared;
-
-/// A cancelled request's memory is released on another thread, and usable after this delay.
-const RELEASE_DELAY: Duration = Duration::from_millis(1);
 
 /// Why a session ends.
 #[derive(Debug)]
@@ -41,7 +37,6 @@ pub(super) struct Session {
     runtime: Handle,
     reorgs: broadcast::Sender<u64>,
     connections: HashMap<PeerId, ConnectionHandle>,
-    released_at: Option<Duration>,
 }
 
 impl Session {
@@ -63,13 +58,7 @@ impl Session {
             runtime,
             reorgs,
             connections: HashMap::new(),
-            released_at: None,
         }
-    }
-
-    /// The uptime at which [`Session::tick`] is due.
-    pub(super) fn next_deadline(&self) -> Duration {
-        self.coordinator.next_deadline().min(self.released_at.unwrap_or(Duration::MAX))
     }
 
     pub(super) fn handle_input(&mut self, now: Now, input: Input) -> Result<(), Interruption> {
@@ -81,7 +70,7 @@ impl Session {
             }
             Input::ExecutorInterrupt(event) => {
                 // Grants from before the event must be seen as stale.
-                self.run_actions(now)?;
+                self.run_actions()?;
                 self.shared.executor.finish_interrupt(&event);
                 self.handle_event(now, event)?;
             }
@@ -93,7 +82,7 @@ impl Session {
             }
             Input::Written { run, length, extent, bodies } => {
                 // A pending reorg must be applied to the cache before a run of its new branch.
-                self.run_actions(now)?;
+                self.run_actions()?;
                 if self.coordinator.handle_bodies_written(now, run, length) {
                     let lengths: Vec<_> =
                         bodies.ranges.iter().map(|range| range.len() as u32).collect();
@@ -121,20 +110,16 @@ impl Session {
 
     /// Runs timers and scheduling, and then the actions.
     pub(super) fn tick(&mut self, now: Now) -> Result<(), Interruption> {
-        self.released_at.take_if(|released_at| *released_at <= now.monotonic);
         // Requests have priority over the cache, which only saves a read.
         let Shared { budget, headroom, .. } = &*self.shared;
         let free_bytes = 2 * headroom + (budget.limit() / 16).max(2 << 20);
         self.shared.cache.lock().make_room(budget, free_bytes);
         self.coordinator.handle_tick(now)?;
-        self.run_actions(now)
+        self.run_actions()
     }
 
-    fn run_actions(&mut self, now: Now) -> Result<(), Interruption> {
+    fn run_actions(&mut self) -> Result<(), Interruption> {
         while let Some(action) = self.coordinator.poll_action() {
-            if matches!(action, Action::Cancel { .. } | Action::Disconnect { .. }) {
-                self.released_at.get_or_insert(now.monotonic + RELEASE_DELAY);
-            }
             match action {
                 Action::Dial { peer, address } => self.connect(peer, Origin::Dial(address)),
                 Action::Disconnect { peer } => drop(self.connections.remove(&peer)),

@@ -13,8 +13,8 @@ use tokio::sync::mpsc::{self, UnboundedReceiver};
 use super::limiter::Limiter;
 use super::outbox::Outbox;
 use super::payload::Payload;
-use super::receive::InputBuffer;
 use super::requests::{Pending, Requests};
+use super::socket_reader::SocketReader;
 use super::{Command, describe_close};
 use crate::driver::InputSender;
 use crate::node::CONNECTION_BYTES;
@@ -48,7 +48,7 @@ pub(super) struct Connection {
     pub(super) codec: Box<dyn Codec>,
     pub(super) started_at: Instant,
     pub(super) is_ready: bool,
-    pub(super) input: InputBuffer,
+    pub(super) input: SocketReader,
     pub(super) payload: Option<Payload>,
     pub(super) requests: Requests,
     pub(super) outbox: Outbox,
@@ -58,7 +58,7 @@ pub(super) struct Connection {
     pub(super) inbox: Budget,
     /// Reading and decoding are paused until then.
     pub(super) resume_at: Option<Instant>,
-    pub(super) progress_at: Instant,
+    pub(super) report_at: Option<Instant>,
     pub(super) silent_seconds: u32,
     loaded_replies: UnboundedReceiver<Loaded>,
     _reservation: Reservation,
@@ -94,14 +94,14 @@ impl Connection {
             codec,
             started_at: now,
             is_ready: false,
-            input: InputBuffer::default(),
+            input: SocketReader::default(),
             payload: None,
             requests: Requests::default(),
             outbox,
             limiter: Limiter::new(now),
             inbox: Budget::new(usize::MAX),
             resume_at: None,
-            progress_at: now,
+            report_at: None,
             silent_seconds: 0,
             loaded_replies,
             _reservation: reservation,
@@ -124,7 +124,7 @@ impl Connection {
             if self.resume_at.take_if(|resume_at| *resume_at <= now).is_some() {
                 self.decode_input()?;
             }
-            let report_at = self.report_progress(now);
+            let report_at = self.report_progress(now)?;
             self.advance_server(now)?;
             let write_at = self.outbox.schedule_write(&self.shared.uplink, now);
             let can_write = write_at.is_some_and(|write_at| write_at <= now);
@@ -144,8 +144,7 @@ impl Connection {
                 Some(loaded) = self.loaded_replies.recv() => self.server.handle_loaded(loaded, now),
                 _ = self.stream.writable(), if can_write => work_bytes += self.write()?,
                 _ = self.stream.readable(), if self.resume_at.is_none() => {
-                    work_bytes += self.read()?;
-                    self.decode_input()?;
+                    work_bytes += self.read(false)?;
                 }
                 () = &mut timer => {}
             }

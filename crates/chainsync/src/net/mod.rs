@@ -6,6 +6,7 @@ mod outbox;
 mod payload;
 mod receive;
 mod requests;
+mod socket_reader;
 
 use std::io;
 use std::net::SocketAddr;

@@ -1,13 +1,9 @@
 //! The input side of a connection: reads, decodes and checks what the peer sends.
 
-use std::cell::RefCell;
-use std::io::{self, IoSliceMut};
 use std::time::{Duration, Instant};
 
 use chainsync_core::wire::{Claim, Decoded, MAX_CONTROL_LENGTH, Message, PayloadKind, WireError};
 use chainsync_core::{DisconnectCause, Event, RequestId, Reservation};
-use tokio::io::Interest;
-use tokio::net::TcpStream;
 
 use super::connection::{Connection, ConnectionResult};
 use super::describe_close;
@@ -22,56 +18,6 @@ const MAX_INBOX_BYTES: usize = 8 * 1024;
 const INBOX_RETRY_DELAY: Duration = Duration::from_millis(1);
 /// A longer message needs a reservation of its own while it waits for the coordinator.
 const MAX_SMALL_MESSAGE_BYTES: usize = 1024;
-const DISCARD_LENGTH: usize = 256 * 1024;
-
-thread_local! {
-    static DISCARD_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; DISCARD_LENGTH]);
-}
-
-/// Bytes that were read and not yet decoded.
-#[derive(Debug)]
-pub(super) struct InputBuffer {
-    bytes: Box<[u8]>,
-    start: usize,
-    end: usize,
-}
-
-impl Default for InputBuffer {
-    fn default() -> Self {
-        Self { bytes: vec![0; MAX_CONTROL_LENGTH].into(), start: 0, end: 0 }
-    }
-}
-
-impl InputBuffer {
-    fn unread(&self) -> &[u8] {
-        &self.bytes[self.start..self.end]
-    }
-
-    /// Fills `destination` and then this buffer with one system call. Returns how many bytes went
-    /// to each.
-    fn read(&mut self, stream: &TcpStream, destination: &mut [u8]) -> io::Result<(usize, usize)> {
-        self.bytes.copy_within(self.start..self.end, 0);
-        (self.start, self.end) = (0, self.end - self.start);
-        let (destination_length, mut length) = (destination.len(), 0);
-        let capacity = destination_length + self.bytes.len() - self.end;
-        let mut slices = [destination, &mut self.bytes[self.end..]].map(IoSliceMut::new);
-        let result = stream.try_io(Interest::READABLE, || {
-            length = rustix::io::readv(stream, &mut slices)?;
-            match length {
-                0 => Err(io::Error::other("closed by the peer")),
-                // A short read has emptied the socket, which saves the call that would say so.
-                length if length < capacity => Err(io::ErrorKind::WouldBlock.into()),
-                _ => Ok(()),
-            }
-        });
-        result.or_else(|error| {
-            (error.kind() == io::ErrorKind::WouldBlock).then_some(()).ok_or(error)
-        })?;
-        let buffered_length = length.saturating_sub(destination_length);
-        self.end += buffered_length;
-        Ok((length - buffered_length, buffered_length))
-    }
-}
 
 fn convert_error(error: WireError) -> DisconnectCause {
     match error {
@@ -81,24 +27,20 @@ fn convert_error(error: WireError) -> DisconnectCause {
 }
 
 impl Connection {
-    /// Reads once, a payload straight into its buffer. Returns the number of bytes read.
-    pub(super) fn read(&mut self) -> ConnectionResult<usize> {
-        let (input, stream) = (&mut self.input, &self.stream);
-        let remaining_length = self.payload.as_ref().map_or(0, Payload::count_remaining);
-        let result = match self.payload.as_mut().and_then(Payload::get_destination) {
-            Some(destination) => input.read(stream, destination),
-            None => DISCARD_BUFFER.with_borrow_mut(|buffer| {
-                input.read(stream, &mut buffer[..remaining_length.min(DISCARD_LENGTH)])
-            }),
-        };
-        let (payload_length, buffered_length) = result.map_err(describe_close)?;
-        if let Some(payload) = &mut self.payload {
-            payload.received += payload_length;
-        }
-        if payload_length + buffered_length > 0 && self.is_ready {
+    /// Reads once and decodes. `is_forced` also takes bytes below the low-water mark. Returns the
+    /// number of bytes read.
+    pub(super) fn read(&mut self, is_forced: bool) -> ConnectionResult<usize> {
+        let result = self.input.read(&self.stream, self.payload.as_mut(), is_forced);
+        let length = result.map_err(describe_close)?;
+        if length > 0 && self.is_ready {
             self.silent_seconds = 0;
         }
-        Ok(payload_length + buffered_length)
+        self.decode_input()?;
+        // A peer that sent nothing for a whole interval is not worth polling.
+        let awaited = self.payload.as_ref().filter(|_| length > 0 || !is_forced);
+        let awaited_length = awaited.map_or(0, Payload::count_remaining);
+        self.input.set_awaited_length(&self.stream, awaited_length).map_err(describe_close)?;
+        Ok(length)
     }
 
     /// Consumes the input buffer until it holds no complete item, or decoding must pause.
@@ -106,11 +48,11 @@ impl Connection {
         let now = Instant::now();
         loop {
             if let Some(payload) = &mut self.payload {
-                self.input.start += payload.copy_from(self.input.unread());
+                self.input.consume(payload.copy_from(self.input.unread()));
                 if payload.count_remaining() > 0 {
                     return Ok(());
                 }
-                self.finish_payload(now);
+                self.finish_payload();
             }
             let pause = self.limiter.take_pause(now);
             let pause = pause.map_err(|_| describe_close("the peer floods the connection"))?;
@@ -126,7 +68,7 @@ impl Connection {
                     _ => Ok(()),
                 };
             };
-            self.input.start += length;
+            self.input.consume(length);
             match decoded {
                 Decoded::Ready { nonce, claim } => self.finish_handshake(nonce, claim, now)?,
                 Decoded::Message(message) => self.handle_message(message, length, now)?,
@@ -210,8 +152,8 @@ impl Connection {
         Ok(())
     }
 
-    fn finish_payload(&mut self, now: Instant) {
-        self.send_progress(now);
+    fn finish_payload(&mut self) {
+        self.send_progress();
         if let Some(payload) = self.payload.take().filter(|payload| payload.id.is_some()) {
             self.limiter.credit_transfer();
             payload.submit(&self.shared, &self.inputs, self.peer);
@@ -219,27 +161,34 @@ impl Connection {
     }
 
     /// Reports a partial payload if it is due. Returns when the next report is.
-    pub(super) fn report_progress(&mut self, now: Instant) -> Option<Instant> {
-        let payload = self.payload.as_ref()?;
-        if payload.id.is_none() || payload.received == payload.reported {
-            return None;
+    pub(super) fn report_progress(&mut self, now: Instant) -> ConnectionResult<Option<Instant>> {
+        let has_news = |connection: &Self| {
+            let payload = connection.payload.as_ref();
+            payload.is_some_and(|it| it.id.is_some() && it.received > it.reported)
+        };
+        if self.report_at.take_if(|report_at| *report_at <= now).is_some() {
+            if self.input.is_batching() && self.resume_at.is_none() {
+                self.read(true)?;
+            }
+            if has_news(self) && self.inbox.used() < MAX_INBOX_BYTES {
+                self.send_progress();
+            }
         }
-        if now < self.progress_at + PROGRESS_INTERVAL {
-            return Some(self.progress_at + PROGRESS_INTERVAL);
+        if self.report_at.is_none() && (self.input.is_batching() || has_news(self)) {
+            // All connections report at the same instants, and so share one wakeup.
+            let phase = self.shared.get_uptime().as_nanos() % PROGRESS_INTERVAL.as_nanos();
+            self.report_at = Some(now + PROGRESS_INTERVAL - Duration::from_nanos(phase as u64));
         }
-        if self.inbox.used() < MAX_INBOX_BYTES {
-            self.send_progress(now);
-        }
-        None
+        Ok(self.report_at)
     }
 
-    fn send_progress(&mut self, now: Instant) {
+    fn send_progress(&mut self) {
         let Some(Payload { id: Some(request), length, received, reported, .. }) = &mut self.payload
         else {
             return;
         };
         let (request, length, received) = (*request, *length, *received);
-        (*reported, self.progress_at) = (received, now);
+        *reported = received;
         let event = Event::Progress { peer: self.peer, request, received, length };
         // The last report of each payload is bounded by the number of requests.
         if received == length { self.inputs.send(event) } else { self.forward(event, None) }
