@@ -156,12 +156,15 @@ impl<'a> Network<'a> {
 
     /// Adds what the peers sent to `node` to its record.
     pub(super) fn record_traffic(&self, node: usize, record: &mut NodeRecord) {
-        let branch = self.layout.get_final_branch();
-        for (height, sent_bytes) in
-            (0..).zip(self.get_endpoint(Host::Node(node)).read_body_bytes_by_height())
-        {
-            record.redundant_body_bytes +=
-                sent_bytes.saturating_sub(branch.get_body_length(height) as u64);
+        let branches = self.layout.tree.honest_branches();
+        let sent_bytes_by_height = self.get_endpoint(Host::Node(node)).read_body_bytes_by_height();
+        for (height, sent_bytes) in (0..).zip(sent_bytes_by_height) {
+            // After a reorg, one height has several honest bodies.
+            let mut owners: Vec<_> =
+                branches.iter().filter(|it| height <= it.tip_height()).collect();
+            owners.dedup_by_key(|branch| branch.get_hash(height));
+            let copy_bytes: usize = owners.iter().map(|it| it.get_body_length(height)).sum();
+            record.redundant_body_bytes += sent_bytes.saturating_sub(copy_bytes as u64);
         }
         for peer in 0..self.clients.len() {
             for (_, counters) in self.read_links(peer).filter(|(client, _)| *client == node) {

@@ -46,6 +46,7 @@ define_scenario_tests! {
     only_forged_chains,
     only_liars,
     partition,
+    partition_with_drip,
     pruned_and_lagging_peers,
     reorg_and_follow,
     small_budget,
