@@ -46,6 +46,8 @@ impl Subscription {
                         Err(RecvError::Lagged(_)) => self.safe_height,
                         Err(RecvError::Closed) => return None,
                     };
+                    // The current snapshot may still show the old branch.
+                    self.statuses.mark_unchanged();
                     self.last_tip = None;
                     let document = ReorgDocument { fork_height };
                     return Some(Event::default().event("reorg").json_data(document));
@@ -56,9 +58,7 @@ impl Subscription {
             let chain = &**self.node.chain();
             let tip = UnconfirmedDocument::new(&self.statuses.borrow_and_update().sync, chain);
             // The notice of a reorg precedes the first tip of the new branch.
-            if !self.reorgs.is_empty() {
-                self.statuses.mark_changed();
-            } else if self.last_tip.as_ref() != Some(&tip) {
+            if self.reorgs.is_empty() && self.last_tip.as_ref() != Some(&tip) {
                 self.safe_height = tip.committed_height;
                 return Some(Event::default().event("tip").json_data(self.last_tip.insert(tip)));
             }

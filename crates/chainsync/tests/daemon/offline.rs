@@ -11,7 +11,9 @@ use chainsync_native::{Header, hash_header, meets_target};
 use chainsync_store::{Genesis, Options, Store};
 
 use crate::fixture::{Archive, Branch, Installation};
-use crate::process::{Daemon, assert_contains, create_command, expect_failure, expect_success};
+use crate::process::{
+    Daemon, assert_contains, create_command, expect_failure, expect_success, wait_for_value,
+};
 
 /// Imports `branch`, lets `modify` change the store, and commits the last header.
 fn create_store(branch: &Branch, modify: impl FnOnce(&mut Store)) -> Installation {
@@ -65,6 +67,29 @@ fn verify_finds_corrupt_and_missing_data() {
         fs::remove_file(entry.unwrap().path()).unwrap();
     }
     assert_contains(&run_failing_verify(&installation), &["height 1: the body", "20 listed"]);
+}
+
+#[test]
+fn request_for_a_corrupt_block_repairs_it() {
+    let branch = Branch::mine(50);
+    let archive = Archive::start(&branch);
+    let installation = Installation::new(&branch, &[&archive]);
+    let config_path = installation.write_config();
+    expect_success(&mut create_command(&["run", "--config", &config_path, "--exit-at-tip"]));
+    assert!(corrupt_content(&installation.get_path("data"), &branch.get_body(7)[100..200]));
+    assert!(corrupt_content(&installation.get_path("data"), &branch.blocks[19].0));
+    assert_contains(&run_failing_verify(&installation), &["height 7", "height 20"]);
+
+    let daemon = Daemon::start(&installation);
+    for height in [7, 20] {
+        let response = wait_for_value("the block is repaired", || {
+            let response = daemon.get_response(&format!("/blocks/{height}"));
+            Some(response).filter(|response| response.status() == 200)
+        });
+        assert_eq!(response.into_body().read_to_vec().unwrap(), branch.get_body(height));
+    }
+    daemon.stop();
+    expect_success(&mut create_command(&["verify", "--config", &config_path]));
 }
 
 #[test]
