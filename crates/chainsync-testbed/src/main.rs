@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use chainsync_testbed::chain::ProtocolKind;
 use chainsync_testbed::commands::{
-    CompareArguments, GenerateArguments, PeerArguments, RelayArguments,
+    CompareArguments, ExportArguments, GenerateArguments, PeerArguments, RelayArguments,
 };
 use chainsync_testbed::run::{CleanupArguments, Directories, run_cleanup, run_scenario};
 use chainsync_testbed::scenario::{Plan, Scenario};
@@ -34,6 +34,8 @@ enum Command {
     Compare(CompareArguments),
     /// Builds a synthetic chain, its chain spec and its anchors
     Generate(GenerateArguments),
+    /// Writes a scenario's chain, node config and peers to files, for a run on several hosts
+    Export(ExportArguments),
     /// Runs one shaped, scripted peer
     Peer(PeerArguments),
     /// Carries shaped links between nodes
@@ -70,6 +72,7 @@ fn main() -> ExitCode {
             .and_then(|scenario| run_and_report(scenario, "demo", options)),
         Command::Compare(arguments) => arguments.run().map(|()| ExitCode::SUCCESS),
         Command::Generate(arguments) => arguments.run().map(|()| ExitCode::SUCCESS),
+        Command::Export(arguments) => arguments.run().map(|()| ExitCode::SUCCESS),
         Command::Peer(arguments) => arguments.run().map(|()| ExitCode::SUCCESS),
         Command::Relay(arguments) => arguments.run().map(|()| ExitCode::SUCCESS),
         Command::Cleanup(arguments) => run_cleanup(&arguments).map(|()| ExitCode::SUCCESS),

@@ -19,8 +19,8 @@ const ANCHOR_FILES: [(AnchorKind, &str); 3] = [
     (AnchorKind::Checkpoint, "anchor-checkpoint.toml"),
     (AnchorKind::CheckpointList, "anchor-checkpoint-list.toml"),
 ];
-const PLAN_FILE: &str = "plan.toml";
-const SPEC_FILE: &str = "chain.toml";
+pub(super) const PLAN_FILE: &str = "plan.toml";
+pub(super) const SPEC_FILE: &str = "chain.toml";
 const SECONDS_PER_DAY: u64 = 24 * 60 * 60;
 
 /// Build a synthetic chain, its chain spec and its anchors
@@ -72,7 +72,7 @@ fn parse_tip_time(text: &str) -> anyhow::Result<u64> {
     text.parse().context("expected Unix seconds or \"now\"")
 }
 
-fn write_file(path: &Path, text: &str) -> anyhow::Result<()> {
+pub(super) fn write_file(path: &Path, text: &str) -> anyhow::Result<()> {
     fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
 }
 

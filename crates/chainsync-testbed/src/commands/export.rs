@@ -1,0 +1,113 @@
+//! `chainsync-testbed export`.
+
+use std::fmt::Write;
+use std::fs;
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result};
+use chainsync::config::{AnchorTable, ConfigFile};
+use chainsync::units::TimeSpan;
+use serde_json::{Value, json};
+
+use super::generate::{PLAN_FILE, SPEC_FILE, write_file};
+use crate::behavior::Behavior;
+use crate::chain::{Backend, BlockTree, Cache, ChainSelector};
+use crate::scenario::{Host, Plan, Scenario};
+
+/// How long after the export a node still accepts the chain's tip as recent.
+const VALIDITY_SECONDS: u64 = 30 * 24 * 60 * 60;
+
+/// Write a scenario's chain, node config and peers to files, for a run on several hosts
+#[derive(Debug, clap::Args)]
+pub struct ExportArguments {
+    /// The scenario file. Its events are not exported
+    scenario: PathBuf,
+    /// Directory for the files
+    #[arg(long, value_name = "DIRECTORY")]
+    output: PathBuf,
+    /// Replaces the scenario's seed
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+}
+
+impl ExportArguments {
+    /// Writes `plan.toml`, `chain.toml`, `node.toml` (without addresses), `scenario.json` (the
+    /// drawn peers and the target) and `blocks.csv` (the honest chain).
+    pub fn run(&self) -> Result<()> {
+        let mut scenario = Scenario::read_file(&self.scenario)?;
+        scenario.seed = self.seed.unwrap_or(scenario.seed);
+        let plan = Plan::new(scenario)?;
+        let backend = Backend::Cache(Cache::default());
+        let tree = BlockTree::open(plan.scenario.create_chain_plan(), backend)?;
+        fs::create_dir_all(&self.output)
+            .with_context(|| format!("cannot create --output {}", self.output.display()))?;
+        let write_output = |name: &str, text: &str| write_file(&self.output.join(name), text);
+        let chain = match &tree.rules().selector {
+            ChainSelector::Preset(name) => *name,
+            ChainSelector::SpecFile(text) => write_output(SPEC_FILE, text).map(|()| SPEC_FILE)?,
+        };
+        write_output(PLAN_FILE, &toml::to_string(tree.plan())?)?;
+        write_output("node.toml", &format_config(&plan.scenario, &tree, chain)?)?;
+        write_output("scenario.json", &format!("{:#}\n", describe_plan(&plan, &tree)?))?;
+        write_output("blocks.csv", &format_blocks(&tree)?)
+    }
+}
+
+fn format_config(scenario: &Scenario, tree: &BlockTree, chain: &str) -> Result<String> {
+    let (node, branch) = (&scenario.node, &tree.honest_branches()[0]);
+    let anchor = branch.create_anchor(node.anchor, scenario.get_anchor_height());
+    let end_seconds = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() + VALIDITY_SECONDS;
+    let mut config = toml::Table::try_from(ConfigFile {
+        chain: chain.into(),
+        data_directory: "data".into(),
+        memory_budget: Some(node.memory_budget),
+        retain_blocks: node.retain_blocks,
+        confirmation_depth: Some(scenario.chain.confirmation_depth),
+        max_tip_age: Some(TimeSpan(tree.compute_max_tip_age(end_seconds))),
+        max_peers: node.peer_count,
+        execution_rate: node.execution_rate,
+        anchor: Some(AnchorTable::from_anchor(&anchor, &*tree.rules().chain)),
+        ..ConfigFile::default()
+    })?;
+    config.remove("peers");
+    config.remove("policy");
+    config.extend(node.config.clone());
+    Ok(toml::to_string(&config)?)
+}
+
+fn describe_plan(plan: &Plan, tree: &BlockTree) -> Result<Value> {
+    let mut peers = Vec::new();
+    for (index, peer) in plan.peers.iter().enumerate() {
+        let group = plan.get_group(index);
+        let script = toml::Value::try_from(group.create_script(peer.seed))?.to_string();
+        let is_drip = matches!(group.behavior, Behavior::Drip { .. });
+        peers.push(json!({
+            "name": peer.name,
+            "script": script.trim_matches(['{', '}', ' ']),
+            "is_honest": plan.is_honest(Host::Peer(index)),
+            "is_counted_in_limit": !group.is_excluded_from_limit() && !is_drip,
+            "bytes_per_second": peer.bandwidth,
+            "round_trip_seconds": peer.latency.as_secs_f64(),
+        }));
+    }
+    let Scenario { chain, node, timeout, .. } = &plan.scenario;
+    let target_height = chain.blocks.saturating_sub(chain.confirmation_depth);
+    Ok(json!({
+        "target_height": target_height,
+        "target_body_bytes": tree.honest_branches()[0].get_total_body_bytes(target_height),
+        "downlink_bytes_per_second": node.downlink.map(|rate| rate.0),
+        "timeout_seconds": timeout.0.as_secs_f64(),
+        "peers": peers,
+    }))
+}
+
+fn format_blocks(tree: &BlockTree) -> Result<String> {
+    let (branch, chain) = (&tree.honest_branches()[0], &tree.rules().chain);
+    let mut text = String::from("height,hash,state_digest\n");
+    for height in 0..=branch.tip_height() {
+        let hash = chain.format_hash(&branch.get_hash(height));
+        writeln!(text, "{height},{hash},{}", hex::encode(branch.get_state_digest(height)))?;
+    }
+    Ok(text)
+}

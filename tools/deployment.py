@@ -1,0 +1,97 @@
+"""A scenario whose peers and nodes are placed on hosts, stored as a directory of files."""
+
+import json
+import subprocess
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+NODE_PORT = 9333
+FIRST_PEER_PORT = 10000
+# A peer's iperf3 server listens this far above the peer's own port.
+IPERF_PORT_OFFSET = 2000
+
+
+@dataclass(frozen=True)
+class Peer:
+    """One peer, as `chainsync-testbed export` drew it, and where it listens."""
+
+    name: str
+    script: str
+    is_honest: bool
+    is_counted_in_limit: bool
+    bytes_per_second: int | None
+    round_trip_seconds: float
+    host: str
+    port: int
+
+
+@dataclass(frozen=True)
+class Deployment:
+    """Everything that the hosts of one run must agree on."""
+
+    directory: Path
+    target_height: int
+    target_body_bytes: int
+    downlink_bytes_per_second: int | None
+    timeout_seconds: float
+    peers: list[Peer]
+    node_hosts: list[str]
+
+
+def read_deployment(directory: Path) -> Deployment:
+    """Reads the directory that create_deployment wrote."""
+    fields = json.loads((directory / "deployment.json").read_text())
+    fields["peers"] = [Peer(**peer) for peer in fields["peers"]]
+    return Deployment(directory=directory, **fields)
+
+
+def create_deployment(
+    directory: Path,
+    binary_directory: Path,
+    scenario: Path,
+    seed: int,
+    honest_hosts: Sequence[str],
+    hostile_hosts: Sequence[str],
+    node_hosts: Sequence[str],
+) -> Deployment:
+    """Exports scenario, places its peers round-robin, and writes the config of all nodes."""
+    export = ["export", str(scenario), "--seed", str(seed), "--output", str(directory)]
+    subprocess.run([binary_directory / "chainsync-testbed", *export], check=True)
+    fields = json.loads((directory / "scenario.json").read_text())
+    peers = []
+    for index, peer in enumerate(fields["peers"]):
+        hosts = honest_hosts if peer["is_honest"] else hostile_hosts
+        peers.append(
+            Peer(**peer, host=hosts[index % len(hosts)], port=FIRST_PEER_PORT + index)
+        )
+    fields.update(peers=[asdict(peer) for peer in peers], node_hosts=list(node_hosts))
+    (directory / "deployment.json").write_text(json.dumps(fields))
+
+    addresses = [f"{peer.host}:{peer.port}" for peer in peers]
+    if len(node_hosts) > 1:
+        addresses += [f"{host}:{NODE_PORT}" for host in node_hosts]
+    config = directory / "node.toml"
+    prefix = (
+        f'listen_address = "0.0.0.0:{NODE_PORT}"\npeers = {json.dumps(addresses)}\n'
+    )
+    config.write_text(prefix + config.read_text())
+    return read_deployment(directory)
+
+
+@contextmanager
+def run_processes(
+    commands: Sequence[Sequence[str]], stdout: int | None = None
+) -> Iterator[list[subprocess.Popen[str]]]:
+    """Starts commands, and terminates those that still run when the context exits."""
+    processes: list[subprocess.Popen[str]] = []
+    try:
+        for command in commands:
+            processes.append(subprocess.Popen(command, stdout=stdout, text=True))
+        yield processes
+    finally:
+        for process in processes:
+            process.terminate()
+        for process in processes:
+            process.wait()

@@ -1,0 +1,235 @@
+#!/usr/bin/env python3
+"""Runs a testbed scenario on real hosts, one step per invocation. See docs/networks.md.
+
+`prepare` writes a directory that is then copied to every host. `serve` runs on the peers' hosts,
+`measure-tcp` and `record` on the nodes' hosts, and `report` wherever the traces were collected.
+"""
+
+import argparse
+import json
+import math
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from dataclasses import asdict
+from pathlib import Path
+
+from deployment import (
+    IPERF_PORT_OFFSET,
+    NODE_PORT,
+    Deployment,
+    Peer,
+    create_deployment,
+    read_deployment,
+    run_processes,
+)
+from node_trace import TraceChecker, read_trace, record_node
+
+DEFAULT_BINARY_DIRECTORY = Path(__file__).resolve().parent.parent / "target" / "release"
+
+
+def prepare_directory(arguments: argparse.Namespace) -> int:
+    """Places the scenario's peers on hosts and writes the config that all nodes share."""
+    create_deployment(
+        arguments.directory,
+        arguments.binary_directory,
+        arguments.scenario,
+        arguments.seed,
+        arguments.honest_hosts,
+        arguments.hostile_hosts or arguments.honest_hosts,
+        arguments.node_hosts,
+    )
+    return 0
+
+
+def build_peer_command(
+    arguments: argparse.Namespace, deployment: Deployment, peer: Peer
+) -> list[str]:
+    """Returns the command line of one scripted peer."""
+    flood_target = deployment.node_hosts[peer.port % len(deployment.node_hosts)]
+    command = [str(arguments.binary_directory / "chainsync-testbed"), "peer"]
+    command += [
+        "--plan",
+        str(deployment.directory / "plan.toml"),
+        "--script",
+        peer.script,
+    ]
+    command += ["--listen", f"0.0.0.0:{peer.port}"]
+    command += ["--node-address", f"{socket.gethostbyname(flood_target)}:{NODE_PORT}"]
+    if peer.bytes_per_second and not arguments.unpaced:
+        command += ["--bandwidth", f"{peer.bytes_per_second}B/s"]
+    if arguments.add_latency:
+        command += ["--latency", f"{round(peer.round_trip_seconds * 1000)}ms"]
+    return command
+
+
+def serve_peers(arguments: argparse.Namespace) -> int:
+    """Runs the scripted peers of --host until SIGTERM, and prints "ready" once all listen."""
+    deployment = read_deployment(arguments.directory)
+    peers = [peer for peer in deployment.peers if peer.host == arguments.host]
+    if not peers:
+        sys.exit(
+            f"--host is {arguments.host!r}, which has no peer in {arguments.directory}"
+        )
+    commands = [build_peer_command(arguments, deployment, peer) for peer in peers]
+    if arguments.iperf:
+        server = ["iperf3", "--server", "--logfile", os.devnull, "--port"]
+        commands += [[*server, str(peer.port + IPERF_PORT_OFFSET)] for peer in peers]
+    with run_processes(commands, subprocess.PIPE) as processes:
+        for peer, process in zip(peers, processes, strict=False):
+            if not (process.stdout and process.stdout.readline()):
+                sys.exit(
+                    f"peer {peer.name} exited before it listened on port {peer.port}"
+                )
+        print("ready", flush=True)
+        signal.pause()
+    return 0
+
+
+def measure_tcp(arguments: argparse.Namespace) -> int:
+    """Prints the goodput of one iperf3 stream from each peer that counts in the lower bound."""
+    commands = []
+    for peer in read_deployment(arguments.directory).peers:
+        command = [
+            "iperf3",
+            "--client",
+            peer.host,
+            "--port",
+            str(peer.port + IPERF_PORT_OFFSET),
+        ]
+        command += ["--reverse", "--json", "--time", str(arguments.seconds)]
+        if peer.bytes_per_second and not arguments.unpaced:
+            command += ["--bitrate", str(8 * peer.bytes_per_second)]
+        if peer.is_counted_in_limit:
+            commands.append(command)
+    with run_processes(commands, subprocess.PIPE) as clients:
+        results = [json.loads(client.communicate()[0]) for client in clients]
+    if errors := {result["error"] for result in results if "error" in result}:
+        sys.exit(f"iperf3 failed: {'; '.join(errors)}; start `serve` with --iperf")
+    rate = (
+        sum(result["end"]["sum_received"]["bits_per_second"] for result in results) / 8
+    )
+    retransmit_count = sum(
+        result["end"]["sum_sent"]["retransmits"] for result in results
+    )
+    figures = {"stream_count": len(results), "retransmit_count": retransmit_count}
+    print(json.dumps({"bytes_per_second": rate, **figures}))
+    return 0
+
+
+def run_node(arguments: argparse.Namespace) -> int:
+    """Runs the node and appends to its trace. CHAINSYNC_<KEY> variables override the config."""
+    deployment = read_deployment(arguments.directory)
+    command = [str(arguments.binary_directory / "chainsync"), "run"]
+    command += ["--config", str(deployment.directory / "node.toml")]
+    os.environ["CHAINSYNC_DATA_DIRECTORY"] = str(arguments.data_directory.resolve())
+    time.sleep(max(arguments.start_at - time.time(), 0))
+    with run_processes([command]) as (node,), arguments.trace.open("a") as trace:
+        is_finished = record_node(node, deployment, trace)
+        if arguments.keep_serving:
+            node.wait()
+    return 0 if is_finished else 1
+
+
+def print_report(arguments: argparse.Namespace) -> int:
+    """Checks the promises on the traces and prints JSON. Fails unless every node is correct."""
+    deployment = read_deployment(arguments.directory)
+    checker = TraceChecker(deployment)
+    nodes = [
+        checker.summarize_trace(str(path), read_trace(path), arguments.outage)
+        for path in arguments.traces
+    ]
+    times = sorted(
+        node.finish_seconds for node in nodes if node.finish_seconds is not None
+    )
+    ranks = {
+        "min": 1,
+        "p50": len(nodes) / 2,
+        "p95": len(nodes) * 0.95,
+        "max": len(nodes),
+    }
+    indices = {name: math.ceil(rank) - 1 for name, rank in ranks.items()}
+    violations = [f"{node.name}: {text}" for node in nodes for text in node.violations]
+    report = {
+        "finished_count": len(times),
+        "target_body_bytes": deployment.target_body_bytes,
+        "finish_seconds": {
+            name: times[i] for name, i in indices.items() if i < len(times)
+        },
+        "violations": violations,
+        "nodes": [asdict(node) for node in nodes],
+    }
+    print(json.dumps(report, indent=2))
+    return 0 if len(times) == len(nodes) and not violations else 1
+
+
+def build_parser() -> argparse.ArgumentParser:
+    """Returns the parser of all steps."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    steps = parser.add_subparsers(required=True)
+
+    def add_step(
+        name: str, run: Callable[[argparse.Namespace], int]
+    ) -> argparse.ArgumentParser:
+        step = steps.add_parser(name, help=run.__doc__, description=run.__doc__)
+        step.set_defaults(run=run)
+        step.add_argument(
+            "directory", type=Path, help="the directory that `prepare` writes"
+        )
+        step.add_argument(
+            "--binary-directory", type=Path, default=DEFAULT_BINARY_DIRECTORY
+        )
+        return step
+
+    prepare = add_step("prepare", prepare_directory)
+    prepare.add_argument("--scenario", type=Path, required=True)
+    prepare.add_argument("--seed", type=int, default=1)
+    prepare.add_argument("--honest-hosts", nargs="+", required=True)
+    prepare.add_argument("--hostile-hosts", nargs="+", help="default: --honest-hosts")
+    prepare.add_argument("--node-hosts", nargs="+", required=True)
+    serve = add_step("serve", serve_peers)
+    serve.add_argument(
+        "--host", required=True, help="this host's name as given to `prepare`"
+    )
+    serve.add_argument(
+        "--add-latency", action="store_true", help="delay replies in the peer"
+    )
+    serve.add_argument("--iperf", action="store_true", help="also serve `measure-tcp`")
+    measure = add_step("measure-tcp", measure_tcp)
+    measure.add_argument("--seconds", type=int, default=30)
+    for step in (serve, measure):
+        step.add_argument(
+            "--unpaced", action="store_true", help="the network limits each peer"
+        )
+    record = add_step("record", run_node)
+    record.add_argument("--data-directory", type=Path, required=True)
+    record.add_argument("--trace", type=Path, required=True)
+    record.add_argument("--start-at", type=float, default=0, metavar="UNIX_SECONDS")
+    record.add_argument(
+        "--keep-serving", action="store_true", help="run on after the target"
+    )
+    report = add_step("report", print_report)
+    report.add_argument("traces", type=Path, nargs="+")
+    report.add_argument(
+        "--outage",
+        type=float,
+        nargs=2,
+        action="append",
+        default=[],
+        metavar=("START", "END"),
+        help="Unix seconds between which the nodes could reach no honest peer",
+    )
+    return parser
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    parsed_arguments = build_parser().parse_args()
+    try:
+        sys.exit(parsed_arguments.run(parsed_arguments))
+    except KeyboardInterrupt:
+        sys.exit(130)

@@ -1,0 +1,194 @@
+"""Records a running node as JSON lines, and checks the promises on such a trace."""
+
+import csv
+import json
+import subprocess
+import time
+import urllib.request
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, TextIO
+
+from deployment import Deployment
+
+API_URL = "http://127.0.0.1:9334"
+SAMPLE_INTERVAL_SECONDS = 0.1
+# An unchanged height and the peer list are written at these intervals.
+IDLE_INTERVAL_SECONDS = 1.0
+PEER_INTERVAL_SECONDS = 10.0
+MAX_COMMIT_GAP_SECONDS = 30.0
+RSS_ALLOWANCE_BYTES = 64 << 20
+
+Record = dict[str, Any]
+
+
+def fetch_json(path: str) -> Any:
+    """Returns the local node's reply to GET path, or None if it does not answer."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(API_URL + path, timeout=5) as response:
+            return json.load(response)
+    except OSError:
+        return None
+
+
+def read_peak_rss_bytes(process_id: int) -> int:
+    """Returns the kernel's high-water mark, or 0 once the process has exited."""
+    lines = Path(f"/proc/{process_id}/status").read_text().splitlines()
+    return next(
+        (int(line.split()[1]) * 1024 for line in lines if line.startswith("VmHWM")), 0
+    )
+
+
+def write_record(trace: TextIO, kind: str, **fields: Any) -> None:
+    """Appends one line to trace."""
+    print(
+        json.dumps({"kind": kind, "time": time.time(), **fields}),
+        file=trace,
+        flush=True,
+    )
+
+
+def record_node(
+    node: subprocess.Popen[str], deployment: Deployment, trace: TextIO
+) -> bool:
+    """Samples node until it commits the target height (True), exits or times out (False)."""
+    write_record(trace, "start")
+    deadline = time.monotonic() + deployment.timeout_seconds
+    height, status_due, peers_due = None, 0.0, 0.0
+    while node.poll() is None and (now := time.monotonic()) < deadline:
+        status = fetch_json("/status")
+        if status and (status["committed_height"] != height or now >= status_due):
+            height, status_due = status["committed_height"], now + IDLE_INTERVAL_SECONDS
+            write_record(
+                trace, "status", **status, peak_rss_bytes=read_peak_rss_bytes(node.pid)
+            )
+            is_finished = height >= deployment.target_height
+            if is_finished or now >= peers_due:
+                peers_due = now + PEER_INTERVAL_SECONDS
+                peers = fetch_json("/peers") or []
+                peers = [
+                    peer for peer in peers if peer["state"] in ("connected", "banned")
+                ]
+                write_record(trace, "peers", peers=peers)
+            if is_finished:
+                return True
+        time.sleep(SAMPLE_INTERVAL_SECONDS)
+    write_record(
+        trace, "timeout" if node.returncode is None else "exit", code=node.returncode
+    )
+    return False
+
+
+@dataclass
+class NodeSummary:
+    """The figures of one trace. Times count from the node's first start."""
+
+    name: str
+    finish_seconds: float | None = None
+    first_commit_seconds: float | None = None
+    max_commit_gap_seconds: float = 0.0
+    peak_rss_bytes: int = 0
+    redundant_ratio: float = 0.0
+    restart_count: int = 0
+    hostile_peers_banned: int = 0
+    violations: list[str] = field(default_factory=list)
+
+
+class TraceChecker:
+    """Compares traces with the honest chain of a deployment."""
+
+    def __init__(self, deployment: Deployment) -> None:
+        self.target_height = deployment.target_height
+        with (deployment.directory / "blocks.csv").open() as file:
+            self.blocks = list(csv.DictReader(file))
+        hostile_peers = [peer for peer in deployment.peers if not peer.is_honest]
+        self.hostile_addresses = {f"{peer.host}:{peer.port}" for peer in hostile_peers}
+
+    def check_status(self, status: Record, previous_height: int) -> list[str]:
+        """Returns the names of the rules that one sample breaks."""
+        height, budget = status["committed_height"], status["memory_budget_bytes"]
+        block, executed_block = (
+            self.get_block(height),
+            self.get_block(status["executed_height"]),
+        )
+        has_digest = status["state_digest"] is not None
+        is_broken = {
+            "height_regression": height < previous_height,
+            "wrong_hash": status["committed_hash"] != block.get("hash"),
+            "wrong_state_digest": has_digest
+            and status["state_digest"] != executed_block.get("state_digest"),
+            "buffered_bytes_above_budget": status["peak_buffered_bytes"] > budget,
+            "rss_above_limit": status["peak_rss_bytes"] > budget + RSS_ALLOWANCE_BYTES,
+        }
+        return [rule for rule, value in is_broken.items() if value]
+
+    def get_block(self, height: int) -> dict[str, str]:
+        """Returns the honest block at height; empty above the tip."""
+        return self.blocks[height] if height < len(self.blocks) else {}
+
+    def summarize_trace(
+        self, name: str, records: list[Record], outages: list[tuple[float, float]]
+    ) -> NodeSummary:
+        """Checks records. A wait for a commit excludes outages, given in Unix seconds."""
+        summary, evidence = NodeSummary(name), dict[str, str]()
+        banned_addresses = set[str]()
+        start_time = wait_start = records[0]["time"]
+        height = 0
+        for record in records[1:]:
+            now, rules = record["time"], []
+            if record["kind"] == "start":
+                summary.restart_count += 1
+                wait_start = now
+            elif record["kind"] == "peers":
+                banned = (peer for peer in record["peers"] if peer["state"] == "banned")
+                banned_addresses.update(peer["address"] for peer in banned)
+            elif record["kind"] == "status":
+                rules = self.check_status(record, height)
+                overlaps = (
+                    min(end, now) - max(start, wait_start) for start, end in outages
+                )
+                wait = now - wait_start - sum(max(overlap, 0.0) for overlap in overlaps)
+                if wait > MAX_COMMIT_GAP_SECONDS:
+                    rules.append("commit_gap" if height else "late_first_commit")
+                if height:
+                    summary.max_commit_gap_seconds = max(
+                        summary.max_commit_gap_seconds, wait
+                    )
+                if record["committed_height"] > height:
+                    height, wait_start = record["committed_height"], now
+                    summary.first_commit_seconds = (
+                        summary.first_commit_seconds or now - start_time
+                    )
+                self.update_figures(summary, record, now - start_time)
+            else:
+                rules = ["unexpected_exit" if record["kind"] == "exit" else "timeout"]
+            for rule in rules:
+                evidence.setdefault(
+                    rule, f"at {now - start_time:.1f} s, height {height}"
+                )
+        if honest_addresses := banned_addresses - self.hostile_addresses:
+            evidence["honest_peer_banned"] = ", ".join(sorted(honest_addresses))
+        summary.hostile_peers_banned = len(banned_addresses & self.hostile_addresses)
+        summary.violations = [f"{rule}: {text}" for rule, text in evidence.items()]
+        return summary
+
+    def update_figures(
+        self, summary: NodeSummary, status: Record, elapsed: float
+    ) -> None:
+        """Adds one sample, taken elapsed seconds after the first start, to summary."""
+        summary.peak_rss_bytes = max(summary.peak_rss_bytes, status["peak_rss_bytes"])
+        if stored_bytes := status["counters"]["stored_bytes"]:
+            summary.redundant_ratio = (
+                status["counters"]["body_bytes"] / stored_bytes - 1
+            )
+        if (
+            status["committed_height"] >= self.target_height
+            and summary.finish_seconds is None
+        ):
+            summary.finish_seconds = elapsed
+
+
+def read_trace(path: Path) -> list[Record]:
+    """Returns the records in path."""
+    return [json.loads(line) for line in path.read_text().splitlines()]
