@@ -3,9 +3,9 @@
 use crate::Work;
 use crate::meter::Seconds;
 
-/// A claim must overtake the best chain within this time. With the first-reply timeout, it must
-/// stay well below the 30 s of the progress promise.
-const PROOF_DURATION: Seconds = 20.0;
+/// A claim must overtake the best chain within this time: the 20 s of an adequately fast peer, and
+/// its round trips. It must stay below the 30 s of the progress promise.
+const PROOF_DURATION: Seconds = 25.0;
 /// Time allowed, beyond two round trips, for the first new work and between deliveries.
 pub(crate) const REPLY_TIMEOUT: Seconds = 2.0;
 /// The pace so far includes round trips and slow start, so it understates the pace to come.
@@ -97,7 +97,7 @@ mod tests {
 
     #[test]
     fn claim_on_pace_holds_until_the_deadline() {
-        assert_eq!(find_release_time(500), 20);
+        assert_eq!(find_release_time(400), 25);
     }
 
     #[test]

@@ -235,6 +235,8 @@ impl<S: Storage> Coordinator<S> {
             return Ok(());
         }
         self.cut_main(parent_height)?;
+        // Their discarded headers may include the block.
+        self.tree.remove_truncated_branches(None)?;
         tracing::warn!(height = block.height, ?reason, "a block failed execution");
         let invalid_blocks = &mut self.tree.invalid_blocks;
         invalid_blocks.push(block);

@@ -21,11 +21,16 @@ const SLOW_ROTATION_AGE: Seconds = 20.0;
 /// Without commits for this long, every peer that was useless for as long is replaced.
 const FAST_ROTATION_AGE: Seconds = 4.0;
 
+/// The slowest peer is replaced while the headers up to the anchor would take longer than this.
+const MAX_ANCHOR_TIME: Seconds = 25.0;
+
 #[derive(Debug, Default)]
 pub(super) struct State {
     pub(super) has_requests: bool,
     orphan_pins: VecDeque<(PeerId, Seconds)>,
     dialed_at: Option<Seconds>,
+    /// A time, and the part of the way to the anchor that was verified then.
+    anchor_sample: Option<(Seconds, f64)>,
 }
 
 impl<S: Storage> Coordinator<S> {
@@ -172,9 +177,29 @@ impl<S: Storage> Coordinator<S> {
             }
         };
         let useless = self.peers.iter().filter(|(_, peer)| !peer.is_inbound && is_useless(peer));
-        let spare_count = self.dialer.count_spare_addresses(self.now);
-        for id in useless.map(|(id, _)| *id).take(spare_count).collect::<Vec<_>>() {
+        let mut replaced: Vec<_> = useless.map(|(id, _)| *id).collect();
+        if replaced.is_empty() {
+            replaced.extend(self.poll_slow_header_peer());
+        }
+        replaced.truncate(self.dialer.count_spare_addresses(self.now));
+        for id in replaced {
             self.disconnect(id, &DisconnectCause::Closed("replaced by another peer".into()));
         }
+    }
+
+    /// Returns the slowest outbound peer if the anchor is too far at the recent pace. A trickle of
+    /// headers is useful, so such peers could otherwise fill every slot.
+    fn poll_slow_header_peer(&mut self) -> Option<PeerId> {
+        let fraction = self.progress.anchor_fraction;
+        let sample = self.connections.anchor_sample.get_or_insert((self.now, fraction));
+        let (duration, gain) = (self.now - sample.0, fraction - sample.1);
+        if duration < FAST_ROTATION_AGE || self.tree.find_best().is_some() {
+            return None;
+        }
+        *sample = (self.now, fraction);
+        let is_measured = |peer: &Peer| self.now - peer.connected_at >= FAST_ROTATION_AGE;
+        let peers = self.peers.iter().filter(|(_, peer)| !peer.is_inbound && is_measured(peer));
+        let (id, _) = peers.min_by(|a, b| a.1.link.get_rate().total_cmp(&b.1.link.get_rate()))?;
+        ((1.0 - fraction) * duration > gain * MAX_ANCHOR_TIME).then_some(*id)
     }
 }

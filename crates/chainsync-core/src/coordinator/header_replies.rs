@@ -284,7 +284,9 @@ impl<S: Storage> Coordinator<S> {
     fn restart_claim(&mut self, id: PeerId) {
         self.clear_route(id);
         if let Some(peer) = self.peers.get_mut(&id) {
-            (peer.headers.retry_at, peer.headers.proof) = (self.now, None);
+            peer.headers.retry_at = self.now;
+            // The cause is local, so the claim keeps holding the blocks that it held.
+            peer.headers.proof.iter_mut().for_each(|proof| proof.restart(self.now));
         }
     }
 

@@ -20,8 +20,10 @@ use crate::{
 pub(super) const SKELETON_STRIDE: u64 = 1024;
 /// The first request is this small, so that it measures even a slow peer quickly.
 const MIN_HEADER_COUNT: u64 = 64;
-/// A request is sized to take about this long, which keeps a slow proof within its timeout.
+/// A request is sized to take about this long, so that a slow peer's work counts soon.
 const REQUEST_DURATION: Seconds = 0.5;
+/// It also takes this many round trips, because the link idles for one between two requests.
+const REQUEST_ROUND_TRIPS: f64 = 10.0;
 /// A peer that failed a claim gets no grace for its next one within this time.
 const FAILURE_MEMORY: Seconds = 30.0;
 /// Protocols without work claims announce nothing while the peer syncs, so it is asked again.
@@ -237,7 +239,10 @@ impl<S: Storage> Coordinator<S> {
         let stride = self.capabilities.header_stride;
         let (count, max_height) = match end.filter(|_| self.capabilities.skeletons) {
             Some(end) => {
-                let affordable = (peer.link.get_rate() * REQUEST_DURATION) as u64 / stride as u64;
+                let is_measured = peer.link.received_bytes > 0;
+                let round_trip = if is_measured { peer.link.round_trip } else { 0.0 };
+                let duration = REQUEST_DURATION.max(REQUEST_ROUND_TRIPS * round_trip);
+                let affordable = (peer.link.get_rate() * duration) as u64 / stride as u64;
                 let gap = end.height.saturating_sub(pin.id.height).clamp(1, SKELETON_STRIDE);
                 (affordable.max(MIN_HEADER_COUNT).min(gap), end.height - 1)
             }

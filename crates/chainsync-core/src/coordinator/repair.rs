@@ -84,6 +84,8 @@ impl<S: Storage> Coordinator<S> {
         let (parent, last, peer_count) = (repair.parent.id, repair.last, 2 << repair.round.min(10));
         (repair.round, repair.next_round_at) = (repair.round + 1, self.now + ROUND_INTERVAL);
         if repair.round > MAX_ROUND_COUNT && parent.height >= self.commit.irreversible_height {
+            // If the parent is corrupt by now too, this starts a repair that includes it.
+            self.header_repair = None;
             return self.cut_main(parent.height);
         }
         let has_repair = |job: &HeaderJob| job.kind == HeaderJobKind::Repair;

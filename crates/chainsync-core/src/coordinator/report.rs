@@ -24,7 +24,7 @@ pub(super) struct Progress {
     advanced_at: Seconds,
     synced_at: Option<Seconds>,
     /// Part of the way to the anchor that counted as progress.
-    anchor_fraction: f64,
+    pub(super) anchor_fraction: f64,
     /// Height and timestamp of the main tip.
     tip: Option<(crate::BlockId, u64)>,
     stall_reason: Option<StallReason>,

@@ -97,9 +97,16 @@ impl<S: Storage> Coordinator<S> {
             return Ok(false);
         }
         let (length, current) = (self.window.estimate_length(slot), self.estimate_slot(slot));
+        // The estimate of a reply that has not started is only a promise: if it counted, each new
+        // staller would postpone the next request, and they would be tried in turn.
+        let is_arriving = |attempt: &Attempt| {
+            self.peers[&attempt.peer].link.is_delivering(self.now, attempt.id, DOUBLING_INTERVAL)
+                && self.estimate_attempt(attempt) <= EXPLORATION_AGE
+        };
         let is_exploring = is_head
-            && age.min(self.now - first_sent_at) > EXPLORATION_AGE
-            && current > EXPLORATION_AGE;
+            && age.min(2.0 * (self.now - first_sent_at)) > EXPLORATION_AGE
+            && current > 0.0
+            && !slot.attempts.iter().any(is_arriving);
         let is_better = |peer: &Peer, arrival: Seconds| {
             let is_idle = peer.link.get_request_count() == 0;
             1.5 * arrival + 0.05 < current

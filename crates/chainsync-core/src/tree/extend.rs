@@ -1,9 +1,13 @@
 //! Links verified batches into the tree, checking each header in context.
 
-use super::{Node, Result, Tree};
+use super::{Branch, Node, Result, Tree};
 use crate::{
     Ancestor, BlockId, HeaderBatch, HeaderError, HeaderRecord, HeaderRecords, LogId, Storage, Work,
 };
+
+/// Samples of discarded headers are this fraction of their branch's length apart, so their number
+/// grows with its logarithm. A liar's copy of the branch is found out within that distance.
+const SAMPLE_DENSITY: u64 = 64;
 
 /// Why a batch was linked only in part.
 #[derive(Debug, thiserror::Error)]
@@ -53,9 +57,15 @@ impl<S: Storage> Tree<S> {
         };
         let log = if is_tip { parent.log } else { self.create_branch(parent) };
         let tip = Node::from_record(log, parent.id.height + records.len() as u64, last);
-        if self.has_quota(log, tip) {
+        if self.has_quota(log, tip) || self.is_refetch(log, &records)? {
             self.storage.append_headers(log, &records)?;
             self.get_branch_mut(log).stored_height = tip.id.height;
+        } else {
+            let Branch { samples, base, .. } = self.get_branch_mut(log);
+            let min_distance = (tip.id.height - base.id.height) / SAMPLE_DENSITY;
+            if samples.last().is_none_or(|last| last.height + min_distance <= tip.id.height) {
+                samples.push(tip.id);
+            }
         }
         self.version += 1;
         let (version, depth) = (self.version, self.chain.context_depth());
@@ -142,19 +152,38 @@ impl<S: Storage> Tree<S> {
         (records, None)
     }
 
+    /// Whether `records`, on top of `log`, may be the discarded headers of a branch that won.
+    fn is_refetch(&self, log: LogId, records: &HeaderRecords) -> Result<bool> {
+        let branch = &self.branches[&log];
+        let (tip, last_height) = (branch.tip, branch.tip.id.height + records.len() as u64);
+        let winner = self.branches.values().find(|other| other.is_placeholder);
+        let Some(winner) = winner.filter(|winner| tip.id.height < winner.tip.id.height) else {
+            return Ok(false);
+        };
+        let known = [&winner.base.id].into_iter().chain(&winner.samples).chain([&winner.tip.id]);
+        let hash = match known.rev().find(|id| id.height <= last_height) {
+            Some(id) if id.height > tip.id.height => {
+                let index = (id.height - tip.id.height - 1) as usize;
+                Some(records.get(index).hash).filter(|hash| *hash == id.hash)
+            }
+            Some(id) => {
+                let ancestor = self.read_ancestor(tip, id.height)?;
+                ancestor.map(|node| node.id.hash).filter(|hash| *hash == id.hash)
+            }
+            None => None,
+        };
+        Ok(hash.is_some() && !branch.is_truncated())
+    }
+
     /// Whether `log` may store the headers up to `new_tip`.
     fn has_quota(&self, log: LogId, new_tip: Node) -> bool {
         let branch = &self.branches[&log];
         let new_count = new_tip.id.height - branch.tip.id.height;
         let spools = self.branches.range(LogId(1)..).map(|(_, spool)| spool);
-        let is_refetch = spools
-            .clone()
-            .any(|spool| spool.is_placeholder && branch.tip.id.height < spool.tip.id.height);
         let is_winning = self.anchor.is_satisfied_by(new_tip.id.height, new_tip.work)
             && self.iter_tips().all(|tip| tip.work <= new_tip.work);
         !branch.is_truncated()
-            && (is_refetch
-                || is_winning
+            && (is_winning
                 || branch.count_records() + new_count <= self.branch_quota
                 || spools.map(|s| s.count_records()).sum::<u64>() + new_count <= self.shared_quota)
     }

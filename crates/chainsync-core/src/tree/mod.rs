@@ -45,6 +45,8 @@ struct Branch {
     stored_height: u64,
     /// The ancestors of the next header; empty until they are needed.
     context: Vec<Ancestor>,
+    /// Some of the discarded headers, by which the branch is recognized when it is sent again.
+    samples: Vec<BlockId>,
     /// [`Tree::version`] at the last extension.
     extended_version: u64,
     /// The branch won while its headers were discarded. It now only stands for their work.
@@ -59,6 +61,7 @@ impl Branch {
             origin: base.id.height + 1,
             stored_height: base.id.height,
             context: Vec::new(),
+            samples: Vec::new(),
             extended_version: 0,
             is_placeholder: false,
         }

@@ -90,8 +90,14 @@ impl<S: Storage> Tree<S> {
         self.reset_pins(base, |pin| pin.log == log);
         // Discarded headers cannot be compared, so another such branch may be a copy of this one.
         // Peers would extend that copy and discard the headers again.
-        let copies = self.branches.values().filter(|it| it.is_truncated() && !it.is_placeholder);
-        let logs: Vec<_> = copies.map(|branch| branch.tip.log).collect();
+        self.remove_truncated_branches(Some(log))
+    }
+
+    /// Removes the branches whose headers were discarded, except `kept`.
+    pub(crate) fn remove_truncated_branches(&mut self, kept: Option<LogId>) -> Result<()> {
+        let truncated = self.branches.iter().filter(|(_, branch)| branch.is_truncated());
+        let logs: Vec<_> =
+            truncated.map(|(log, _)| *log).filter(|log| Some(*log) != kept).collect();
         logs.into_iter().try_for_each(|log| self.remove_branch(log))
     }
 
@@ -165,6 +171,7 @@ impl<S: Storage> Tree<S> {
         let branch = self.get_branch_mut(last.log);
         (branch.tip, branch.stored_height, branch.is_placeholder) = (last, last.id.height, false);
         branch.context.clear();
+        branch.samples.clear();
         let count = branch.count_records();
         self.storage.truncate_headers(last.log, count)
     }

@@ -234,8 +234,8 @@ impl Run {
         Ok(())
     }
 
-    /// Acts as the operator of a node that rightly stalls: a branch with more work than the honest
-    /// chain forks below its committed height. The remedy is a checkpoint above the fork.
+    /// Acts as the operator of a node that rightly stalls: a branch with at least the honest chain's
+    /// work forks below its committed height. The remedy is a checkpoint above the fork.
     fn resolve_deep_fork(&mut self, index: usize) -> Verdict {
         let node: &Node = &self.world.nodes()[index];
         let stall_reason = node.status().and_then(|status| status.stall_reason.as_ref());
@@ -248,7 +248,7 @@ impl Run {
         let mut branches = self.peers.iter().filter_map(|peer| peer.own_branch());
         let is_justified = branches.any(|branch| {
             branch.find_invalid_height() == Some(fork_height + 1)
-                && branch.get_total_work(branch.tip_height()) > honest_work
+                && branch.get_total_work(branch.tip_height()) >= honest_work
         });
         if !is_justified {
             return Ok(());

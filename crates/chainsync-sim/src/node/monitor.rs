@@ -128,7 +128,12 @@ impl Monitor {
         status: &Status,
     ) {
         let summarize = |status: &Status| {
-            let heights = [status.executed_height, status.downloaded_height, status.header_height];
+            let heights = [
+                status.executed_height,
+                status.downloaded_height,
+                status.header_height,
+                status.main_tip.height,
+            ];
             (
                 status.committed,
                 status.state == SyncState::Synced,
