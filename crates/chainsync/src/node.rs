@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use chainsync_core::wire::Protocol;
 use chainsync_core::{Chain, Config};
@@ -25,6 +26,7 @@ pub struct Node {
     pub(crate) listen_address: Option<SocketAddr>,
     pub(crate) upload_limit: Option<u64>,
     pub(crate) retain_from: Option<u64>,
+    pub(crate) sidecar_flush_interval: Option<Duration>,
     pub(crate) store_options: Options,
 }
 
@@ -50,6 +52,7 @@ impl Node {
             listen_address: None,
             upload_limit: None,
             retain_from: None,
+            sidecar_flush_interval: None,
             store_options: Options::default(),
         }
     }
@@ -84,6 +87,14 @@ impl Node {
     pub fn retain_from(mut self, height: impl Into<Option<u64>>) -> Self {
         self.retain_from = height.into();
         self
+    }
+
+    /// Treats every inbound peer as a Bitcoin-family full node that has no other peer, and that
+    /// writes its block index at least every `flush_interval`. It gets headers ahead of bodies, and
+    /// no body is pruned until its requests show that it has written that block.
+    pub fn sidecar(mut self, flush_interval: Duration) -> Self {
+        self.sidecar_flush_interval = Some(flush_interval);
+        self.retain_from(0)
     }
 
     /// Replaces the filesystem that the store uses, such as with one that injects faults.

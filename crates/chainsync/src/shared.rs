@@ -35,7 +35,6 @@ pub(crate) struct Totals {
     pub(crate) executed_bytes: AtomicU64,
     pub(crate) read_back_bytes: AtomicU64,
     pub(crate) served_bytes: AtomicU64,
-    pub(crate) served_height: AtomicU64,
     pub(crate) busy_replies: AtomicU64,
     pub(crate) storage_faults: AtomicU64,
 }
@@ -75,6 +74,8 @@ pub(crate) struct Shared {
     pub(crate) protocol: Arc<dyn Protocol>,
     pub(crate) capabilities: Capabilities,
     pub(crate) is_serving: bool,
+    /// See [`Node::sidecar`].
+    pub(crate) sidecar_flush_interval: Option<Duration>,
     /// Identifies this node in handshakes.
     pub(crate) nonce: u64,
     pub(crate) budget: Budget,
@@ -88,6 +89,7 @@ pub(crate) struct Shared {
     /// Users hold the read lock instead of a clone, so that taking the store closes it.
     pub(crate) store: RwLock<Option<Store>>,
     pub(crate) claim: Mutex<Claim>,
+    pub(crate) commit_limit: AtomicU64,
     pub(crate) uplink: Uplink,
     pub(crate) executor: ExecutorLink,
     pub(crate) workers: Workers,
@@ -110,6 +112,7 @@ impl Shared {
             protocol: node.protocol.clone(),
             capabilities: node.protocol.capabilities(),
             is_serving,
+            sidecar_flush_interval: node.sidecar_flush_interval,
             nonce: rand::random(),
             headroom,
             connection_budget: Budget::new(connection_bytes),
@@ -118,6 +121,7 @@ impl Shared {
             cache: Mutex::default(),
             store: RwLock::default(),
             claim: Mutex::default(),
+            commit_limit: AtomicU64::default(),
             uplink: Uplink::new(&budget, headroom, node.upload_limit),
             executor: ExecutorLink::default(),
             workers: Workers::start(is_serving, &inputs)?,

@@ -26,8 +26,6 @@ pub struct NodeStatus {
     pub read_back_bytes: u64,
     /// Header and body bytes sent to peers since start.
     pub served_bytes: u64,
-    /// Highest block whose body was loaded for an inbound peer since start.
-    pub served_height: u64,
     /// Requests that were answered with `Busy` since start.
     pub busy_replies: u64,
     /// Times that a storage fault made the node reopen its store.

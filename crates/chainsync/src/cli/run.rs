@@ -162,9 +162,6 @@ impl Daemon {
 
     async fn handle_tick(&mut self) -> anyhow::Result<()> {
         let status = self.node.get_status();
-        if let Some(height) = self.settings.compute_retained_height(status.served_height) {
-            self.node.retain_from(height);
-        }
         if status.sync.peer_count < MIN_SEEDED_PEER_COUNT
             && !self.settings.dns_seeds().is_empty()
             && self.addresses_found_at.elapsed() >= SEED_INTERVAL

@@ -36,6 +36,8 @@ pub struct ConfigFile {
     pub retain_blocks: Option<u64>,
     /// Serves a Bitcoin-family full node on `listen_address`, and prunes only what it has fetched.
     pub sidecar: bool,
+    /// The longest time between two writes of that full node's block index.
+    pub sidecar_flush_interval: Option<TimeSpan>,
     /// Verified headers that must be on top of a block above the last checkpoint.
     pub confirmation_depth: Option<u64>,
     /// The node is synced only while its best header is newer than this.

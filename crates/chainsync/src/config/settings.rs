@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use chainsync_core::{Anchor, Config};
 
@@ -12,8 +13,8 @@ use super::{
 };
 use crate::{Node, read_toml_file};
 
-/// A full node requests no block more than this above the last one of its gapless chain.
-const FULL_NODE_WINDOW: u64 = 1024;
+/// Bitcoin Core writes its block index every 50 to 70 minutes, and older versions every hour.
+const DEFAULT_SIDECAR_FLUSH_INTERVAL: Duration = Duration::from_secs(75 * 60);
 
 /// A config with its chain and anchor loaded.
 #[derive(Clone, Debug)]
@@ -68,13 +69,6 @@ impl Settings {
         if self.file.peers.is_empty() { &self.definition.dns_seeds } else { &[] }
     }
 
-    /// For a sidecar, returns the lowest body to keep once its full node has requested the block
-    /// at `served_height`. `retain_blocks` more are kept, for a full node that crashes.
-    pub fn compute_retained_height(&self, served_height: u64) -> Option<u64> {
-        let retain_blocks = self.file.retain_blocks.filter(|_| self.file.sidecar)?;
-        Some(served_height.saturating_sub(FULL_NODE_WINDOW).saturating_sub(retain_blocks))
-    }
-
     /// Describes the node that dials `addresses`, and validates it.
     pub fn build_node(&self, addresses: Vec<String>) -> Result<Node, ConfigError> {
         let file = &self.file;
@@ -90,12 +84,15 @@ impl Settings {
             ..defaults
         };
         let ChainDefinition { chain, protocol, .. } = self.definition.clone();
-        let node = Node::new(chain, protocol, &file.data_directory, config)
+        let mut node = Node::new(chain, protocol, &file.data_directory, config)
             .memory_budget(self.memory_budget())
             .listen_address(file.listen_address)
             .upload_limit(file.upload_rate.map(|rate| rate.0))
-            .retain_from(self.compute_retained_height(0))
             .buffered_writes(file.policy.buffered_writes);
+        if file.sidecar {
+            let interval = file.sidecar_flush_interval.map(|span| span.0);
+            node = node.sidecar(interval.unwrap_or(DEFAULT_SIDECAR_FLUSH_INTERVAL));
+        }
         node.validate()?;
         Ok(node)
     }
@@ -151,6 +148,11 @@ fn check_values(file: &ConfigFile) -> Result<(), ConfigError> {
             "sidecar",
             file.sidecar && !file.listen_address.is_some_and(|address| address.ip().is_loopback()),
             "any inbound peer would count as the full node; set listen_address to a loopback address",
+        ),
+        (
+            "sidecar_flush_interval",
+            !file.sidecar && file.sidecar_flush_interval.is_some(),
+            "it applies only to a sidecar; remove it, or set sidecar = true",
         ),
         ("listen_address", is_api_conflict, "api_address has the same port; change one of them"),
     ];

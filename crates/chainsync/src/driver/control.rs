@@ -94,7 +94,6 @@ pub(super) fn build_status(shared: &Shared, sync: Status) -> NodeStatus {
         executed_bytes: totals.executed_bytes.load(Relaxed),
         read_back_bytes: totals.read_back_bytes.load(Relaxed),
         served_bytes: totals.served_bytes.load(Relaxed),
-        served_height: totals.served_height.load(Relaxed),
         busy_replies: totals.busy_replies.load(Relaxed),
         storage_faults: totals.storage_faults.load(Relaxed),
     }

@@ -11,6 +11,7 @@ mod startup;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -88,7 +89,9 @@ impl Driver {
                 status_at = now.monotonic + STATUS_INTERVAL;
                 session.coordinator.storage().check_health()?;
                 *self.shared.claim.lock() = session.coordinator.get_claim();
-                self.publish_status(session.coordinator.get_status(now));
+                let status = session.coordinator.get_status(now);
+                self.shared.commit_limit.store(status.commit_limit, Relaxed);
+                self.publish_status(status);
             }
             if now.monotonic >= peers_at {
                 peers_at = now.monotonic + PEERS_INTERVAL;

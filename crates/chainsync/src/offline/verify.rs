@@ -15,11 +15,13 @@ use chainsync_core::{
 use chainsync_store::{Access, AlignedBuffer, BodyLocation, ReadPlan, Store};
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
+use rayon::prelude::*;
 
 use super::context::{Context, check_work};
 use super::{OfflineError, open_store};
 
 const CHUNK_HEADER_COUNT: usize = 1024;
+const MIN_TASK_HEADER_COUNT: usize = 32;
 const READ_LENGTH: usize = 2 << 20;
 /// Workers also wait for the disk, so even a small machine needs several to keep its queue full.
 const MIN_WORKER_COUNT: usize = 8;
@@ -239,13 +241,17 @@ impl<'a> Verification<'a> {
         }
     }
 
-    fn check_headers(&self, chunk: &Chunk, mut parent_work: Option<Work>) {
-        for (height, record) in (chunk.first_height..).zip(chunk.records.iter()) {
-            if let Err(cause) = self.check_header(height, record, parent_work) {
+    /// Uses all cores, because one chunk of scrypt headers takes 0.4 s on one.
+    fn check_headers(&self, chunk: &Chunk, first_parent_work: Option<Work>) {
+        let records = &chunk.records;
+        (0..records.len()).into_par_iter().with_min_len(MIN_TASK_HEADER_COUNT).for_each(|index| {
+            let height = chunk.first_height + index as u64;
+            let parent_work = index.checked_sub(1).map(|parent| records.get(parent).total_work);
+            let parent_work = parent_work.or(first_parent_work);
+            if let Err(cause) = self.check_header(height, records.get(index), parent_work) {
                 self.record_damage(height, cause);
             }
-            parent_work = Some(record.total_work);
-        }
+        });
         self.report.lock().header_count += chunk.records.len() as u64;
     }
 

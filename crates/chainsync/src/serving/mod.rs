@@ -2,6 +2,7 @@
 
 mod queue;
 mod reply;
+mod sidecar;
 
 use std::time::{Duration, Instant};
 

@@ -2,14 +2,14 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use chainsync_core::wire::{BlockReference, Message, PayloadKind};
-use chainsync_core::{Budget, PeerId, RequestId, Reservation};
+use chainsync_core::{Budget, Event, PeerId, RequestId, Reservation};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::reply::{Reply, Responder, build_empty_reply};
+use super::sidecar::FlushTracker;
 use crate::shared::{Shared, add_to_total};
 
 /// Replies that are loaded or being loaded ahead of the one in transfer.
@@ -26,7 +26,7 @@ const MAX_ATTEMPT_COUNT: u32 = 20;
 #[derive(Debug)]
 pub(crate) struct Loaded {
     sequence: u64,
-    /// `None` if there was no memory.
+    /// `None` if the load is to be retried.
     reply: Option<Reply>,
     hint_height: Option<u64>,
 }
@@ -57,7 +57,8 @@ struct Entry {
 pub(crate) struct ServeQueue {
     shared: Arc<Shared>,
     peer: PeerId,
-    is_outbound: bool,
+    /// Present if the peer is a sidecar's full node.
+    flush_tracker: Option<FlushTracker>,
     entries: VecDeque<Entry>,
     next_sequence: u64,
     /// Jobs on reader threads, including those of cancelled requests.
@@ -76,10 +77,11 @@ impl ServeQueue {
         results: UnboundedSender<Loaded>,
     ) -> Self {
         let share = shared.uplink.queue_budget.create_share(MAX_QUEUE_BYTES);
+        let flush_interval = shared.sidecar_flush_interval.filter(|_| !is_outbound);
         Self {
             shared,
             peer,
-            is_outbound,
+            flush_tracker: flush_interval.map(FlushTracker::new),
             entries: VecDeque::new(),
             next_sequence: 0,
             job_count: 0,
@@ -159,9 +161,9 @@ impl ServeQueue {
             let spare_quota = if index == 0 { 0 } else { self.shared.uplink.quota.limit() / 2 };
             let (shared, results) = (self.shared.clone(), self.results.clone());
             let (sequence, id, request) = (entry.sequence, entry.id, entry.request.clone());
-            let hint_height = self.hint_height;
+            let (hint_height, is_full_node) = (self.hint_height, self.flush_tracker.is_some());
             self.shared.workers.peer_readers.submit(move || {
-                let mut responder = Responder::new(&shared, spare_quota, hint_height);
+                let mut responder = Responder::new(&shared, spare_quota, hint_height, is_full_node);
                 let reply = responder.build_reply(id, &request);
                 results.send(Loaded { sequence, reply, hint_height: responder.hint_height }).ok();
             });
@@ -176,8 +178,11 @@ impl ServeQueue {
         };
         if let Some(Reply::Payload { kind: PayloadKind::Bodies, .. }) = loaded.reply {
             self.hint_height = loaded.hint_height;
-            let height = loaded.hint_height.filter(|_| !self.is_outbound);
-            self.shared.totals.served_height.fetch_max(height.unwrap_or(0), Relaxed);
+            if let (Some(tracker), Some(height)) = (&mut self.flush_tracker, loaded.hint_height)
+                && let Some(height) = tracker.handle_request(self.shared.get_uptime(), height)
+            {
+                self.shared.inputs.send(Event::RetainFrom { height });
+            }
         }
         let Entry { id, attempt_count, .. } = self.entries[index];
         let is_expired = self.has_busy_reply() && attempt_count >= MAX_ATTEMPT_COUNT;

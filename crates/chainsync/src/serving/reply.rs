@@ -1,10 +1,11 @@
 //! Builds the reply to one request from the store. Runs on reader threads.
 
 use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use chainsync_core::serve::{self, HeaderSource};
-use chainsync_core::wire::{BlockReference, MAX_RUN_BYTES, Message, PayloadKind};
+use chainsync_core::wire::{MAX_RUN_BYTES, Message, PayloadKind};
 use chainsync_core::{BlockHash, HeaderRecords, RequestId, Reservation};
 
 use crate::reader::{Lease, LoadError, read_headers, read_store};
@@ -43,6 +44,8 @@ impl AsRef<[u8]> for Assembly {
 pub(super) struct Responder<'a> {
     shared: &'a Shared,
     tip_height: u64,
+    /// A request for a body above this height waits until it is downloaded.
+    downloaded_height: u64,
     /// Bytes of the serving quota to leave free.
     spare_quota: usize,
     /// Where to start a search by hash; afterward, the last height that was served.
@@ -67,16 +70,26 @@ impl HeaderSource for Responder<'_> {
 }
 
 impl<'a> Responder<'a> {
-    pub(super) fn new(shared: &'a Shared, spare_quota: usize, hint_height: Option<u64>) -> Self {
+    pub(super) fn new(
+        shared: &'a Shared,
+        spare_quota: usize,
+        hint_height: Option<u64>,
+        is_full_node: bool,
+    ) -> Self {
         let mut tip_height = shared.with_store(|store| store.get_header_count() - 1).unwrap_or(0);
+        let mut downloaded_height = u64::MAX;
         if !shared.capabilities.answers_every_request {
             // Such a client assumes that a server has the body of every header that it sends.
-            tip_height = tip_height.min(shared.claim.lock().height);
+            downloaded_height = shared.claim.lock().height;
+            // A sidecar's full node can wait for bodies, but requests none before its headers
+            // reach its own minimum chain work.
+            let final_height = if is_full_node { shared.commit_limit.load(Relaxed) } else { 0 };
+            tip_height = tip_height.min(downloaded_height.max(final_height));
         }
-        Self { shared, tip_height, spare_quota, hint_height }
+        Self { shared, tip_height, downloaded_height, spare_quota, hint_height }
     }
 
-    /// Returns the reply to `request`, or `None` if there is no memory for it now.
+    /// Returns the reply to `request`, or `None` if its memory or its body is not there yet.
     pub(super) fn build_reply(&mut self, id: RequestId, request: &Message) -> Option<Reply> {
         let (kind, result) = match request {
             Message::GetSkeleton { locator, stride, .. } => {
@@ -87,7 +100,11 @@ impl<'a> Responder<'a> {
                 (PayloadKind::Headers, self.load_headers(heights.start, heights.count()))
             }
             Message::GetBodies { last, count, .. } => {
-                (PayloadKind::Bodies, self.load_bodies(*last, *count))
+                match serve::resolve_bodies(self, *last, *count) {
+                    Some(heights) if *heights.end() > self.downloaded_height => return None,
+                    Some(heights) => (PayloadKind::Bodies, self.load_bodies(heights, last.hash)),
+                    None => (PayloadKind::Bodies, Ok(None)),
+                }
             }
             _ => return Some(build_empty_reply(id, request)),
         };
@@ -146,17 +163,16 @@ impl<'a> Responder<'a> {
     /// whatever is loaded is compared with the requested hash.
     fn load_bodies(
         &mut self,
-        last: BlockReference,
-        count: u32,
+        heights: RangeInclusive<u64>,
+        last_hash: BlockHash,
     ) -> Result<Option<Bytes>, LoadError> {
-        let Some(heights) = serve::resolve_bodies(self, last, count) else { return Ok(None) };
         let height = *heights.end();
         self.hint_height = Some(height);
-        if count > 1 {
-            return self.assemble_run(heights, last.hash);
+        if *heights.start() < height {
+            return self.assemble_run(heights, last_hash);
         }
         let lease = Lease::acquire(self.shared, height, (1, 0), self.spare_quota)?;
-        Ok((lease.bodies.get_block(height).hash == last.hash).then(|| lease.into_body(height)))
+        Ok((lease.bodies.get_block(height).hash == last_hash).then(|| lease.into_body(height)))
     }
 
     fn assemble_run(

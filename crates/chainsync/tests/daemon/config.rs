@@ -71,6 +71,7 @@ fn invalid_config_names_the_key_and_the_fix() {
         (with_key("retain_blocks = '10'"), ["retain_blocks", "without quotes"]),
         (with_key("max_peers\u{a0}= 10"), ["max_peers", "typographic space"]),
         (with_key("log_format = 'xml'"), ["log_format", "\"json\""]),
+        (with_key("sidecar_flush_interval = '1h'"), ["sidecar_flush_interval", "sidecar = true"]),
         (with_key("sidecar = true"), ["sidecar", "loopback"]),
         (with_key("anchor_file = 'missing.toml'"), ["anchor_file", "missing.toml"]),
         (with_key("[policy]\nfast = true"), ["policy", "`fast`"]),

@@ -9,5 +9,4 @@ mod offline;
 mod process;
 mod python_engine;
 mod run;
-mod sidecar;
 mod status;

@@ -1,0 +1,118 @@
+//! A `chainsync` installation and its process.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use chainsync::api::{HeaderDocument, StatusDocument};
+use chainsync::config::ConfigFile;
+use chainsync::units::{ByteRate, ByteSize};
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+use crate::process::{Process, draw_address, wait_for_value};
+
+pub(crate) const CONFIRMATION_DEPTH: u64 = 6;
+
+pub(crate) struct Daemon {
+    pub(crate) config: ConfigFile,
+    process: Option<Process>,
+    agent: ureq::Agent,
+    directory: TempDir,
+}
+
+impl Daemon {
+    /// `peers` must not be empty, or a public network's DNS seeds would be resolved.
+    pub(crate) fn new(chain: &str, peers: &[SocketAddr], checkpoint: (u64, &str)) -> Self {
+        assert!(!peers.is_empty() && peers.iter().all(|peer| peer.ip().is_loopback()));
+        let (height, hash) = checkpoint;
+        let anchor = format!("checkpoints = [{{ height = {height}, hash = {hash:?} }}]");
+        let config = ConfigFile {
+            chain: chain.into(),
+            data_directory: "data".into(),
+            peers: peers.iter().map(SocketAddr::to_string).collect(),
+            api_address: Some(draw_address()),
+            confirmation_depth: Some(CONFIRMATION_DEPTH),
+            anchor: Some(toml::from_str(&anchor).unwrap()),
+            ..ConfigFile::default()
+        };
+        let agent = ureq::Agent::config_builder().proxy(None).build().into();
+        Self { config, process: None, agent, directory: TempDir::new().unwrap() }
+    }
+
+    fn write_config(&self) -> PathBuf {
+        let path = self.directory.path().join("chainsync.toml");
+        fs::write(&path, toml::to_string(&self.config).unwrap()).unwrap();
+        path
+    }
+
+    fn build_command(&self, subcommand: &str) -> Command {
+        let testbed_binary = Path::new(env!("CARGO_BIN_EXE_chainsync-testbed"));
+        let mut command = Command::new(testbed_binary.with_file_name("chainsync"));
+        command.env_clear().args([subcommand, "--config"]).arg(self.write_config());
+        command
+    }
+
+    /// Starts the process, after SIGKILL of any previous one.
+    pub(crate) fn restart(&mut self) {
+        self.process = None;
+        let log_path = self.directory.path().join("chainsync.log");
+        self.process = Some(Process::spawn(&mut self.build_command("run"), log_path));
+    }
+
+    /// Makes the next process stop downloading after a few dozen blocks.
+    pub(crate) fn block_download(&mut self) {
+        self.config.execution_rate = Some(ByteRate(0));
+        self.config.staging_quota = Some(ByteSize(8_000_000));
+    }
+
+    pub(crate) fn resume_download(&mut self) {
+        self.config.execution_rate = None;
+        self.write_config();
+        self.process.as_ref().unwrap().send_signal(Signal::HUP);
+    }
+
+    /// Stops the process, and checks its store with `chainsync verify`.
+    pub(crate) fn stop_and_verify(&mut self) {
+        let process = self.process.take().unwrap();
+        process.send_signal(Signal::TERM);
+        process.wait_for_success();
+        let output = self.build_command("verify").output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+
+    fn fetch_path(&self, path: &str) -> Option<ureq::Body> {
+        let url = format!("http://{}{path}", self.config.api_address.unwrap());
+        Some(self.agent.get(url).call().ok()?.into_body())
+    }
+
+    pub(crate) fn fetch_hash(&self, height: u64) -> String {
+        let mut body = self.fetch_path(&format!("/unconfirmed/headers/{height}")).unwrap();
+        body.read_json::<HeaderDocument>().unwrap().hash
+    }
+
+    pub(crate) fn fetch_block(&self, height: u64) -> Vec<u8> {
+        self.fetch_path(&format!("/unconfirmed/blocks/{height}")).unwrap().read_to_vec().unwrap()
+    }
+
+    #[track_caller]
+    pub(crate) fn wait_for_status(
+        &self,
+        description: &str,
+        condition: impl Fn(&StatusDocument) -> bool,
+    ) -> StatusDocument {
+        wait_for_value(description, || {
+            self.fetch_path("/status")?.read_json().ok().filter(&condition)
+        })
+    }
+
+    /// Waits until every block up to `tip_height` is stored, and committed if it is confirmed.
+    #[track_caller]
+    pub(crate) fn wait_for_tip(&self, tip_height: u64) -> StatusDocument {
+        self.wait_for_status(&format!("the daemon's tip is {tip_height}"), |status| {
+            (status.downloaded_height, status.committed_height + CONFIRMATION_DEPTH)
+                == (tip_height, tip_height)
+        })
+    }
+}

@@ -1,0 +1,9 @@
+//! The daemon against unmodified `litecoind` processes and recorded mainnet data, on loopback. It
+//! finds the `chainsync` binary beside the testbed's, where `cargo test --workspace` builds it.
+
+mod daemon;
+mod full_node;
+mod mainnet;
+mod process;
+mod sidecar;
+mod sync;

@@ -1,0 +1,72 @@
+//! Child processes and their addresses.
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+const PRINTED_LINE_COUNT: usize = 30;
+
+#[track_caller]
+pub(crate) fn wait_for_value<T>(description: &str, mut poll: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        if let Some(value) = poll() {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "timed out waiting until {description}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[track_caller]
+pub(crate) fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    wait_for_value(description, || condition().then_some(()));
+}
+
+/// Returns one of a million loopback addresses that scenario runs do not use. The port is below
+/// the ephemeral range, so it is still free after a restart.
+pub(crate) fn draw_address() -> SocketAddr {
+    let [second, third, fourth] = [16..32, 0..255, 1..255].map(rand::random_range);
+    ([127, second, third, fourth], rand::random_range(20_000..23_000)).into()
+}
+
+/// A child that gets SIGKILL on drop. The end of its log is printed if the test fails.
+pub(crate) struct Process {
+    child: Child,
+    log_path: PathBuf,
+}
+
+impl Process {
+    pub(crate) fn spawn(command: &mut Command, log_path: PathBuf) -> Self {
+        let log = File::create(&log_path).unwrap();
+        let child = command.stdout(log.try_clone().unwrap()).stderr(log).spawn();
+        Self { child: child.unwrap_or_else(|error| panic!("{command:?}: {error}")), log_path }
+    }
+
+    pub(crate) fn send_signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
+    pub(crate) fn wait_for_success(mut self) {
+        let status = wait_for_value("the process exits", || self.child.try_wait().unwrap());
+        assert!(status.success(), "{status}");
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.child.kill().ok();
+        self.child.wait().ok();
+        if std::thread::panicking() {
+            let log = fs::read_to_string(&self.log_path).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            let tail = lines[lines.len().saturating_sub(PRINTED_LINE_COUNT)..].join("\n");
+            eprintln!("{}:\n{tail}\n", self.log_path.display());
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! The daemon as a client of `litecoind`.
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::daemon::Daemon;
+use crate::full_node::FullNode;
+
+const BLOCK_COUNT: u64 = 400;
+
+/// Compares the blocks from `first_height` up, and returns how many have a witness spend.
+fn compare_blocks(daemon: &Daemon, miner: &FullNode, first_height: u64) -> usize {
+    let has_witness_spend = |height: &u64| {
+        let hash = miner.fetch_hash(*height);
+        assert_eq!(daemon.fetch_hash(*height), hash, "height {height}");
+        let expected: String = miner.call_rpc("getblock", json!([hash, 0]));
+        assert_eq!(hex::encode(daemon.fetch_block(*height)), expected, "height {height}");
+        let block: Value = miner.call_rpc("getblock", json!([hash, 2]));
+        let payments = &block["tx"].as_array().unwrap()[1..];
+        payments.iter().any(|payment| payment["hash"] != payment["txid"])
+    };
+    (first_height..=miner.fetch_height()).filter(has_witness_spend).count()
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn daemon_syncs_while_a_peer_is_killed_and_follows_a_block_and_a_reorg() {
+    let miner = FullNode::start_miner(BLOCK_COUNT);
+    let mut replicas = [(); 2].map(|()| FullNode::start(&[miner.listen_address], &[]));
+    replicas.iter().for_each(|replica| replica.wait_for_height(BLOCK_COUNT));
+    let peers = [&miner, &replicas[0], &replicas[1]].map(|node| node.listen_address);
+    let mut daemon = miner.create_daemon(&peers);
+    daemon.block_download();
+    daemon.restart();
+    let status = daemon.wait_for_status("the download starts", |status| {
+        status.peer_count == peers.len() && status.downloaded_height > 0
+    });
+    assert!(status.downloaded_height < BLOCK_COUNT / 2, "{status:?}");
+
+    // The pause makes the replica die with unanswered requests.
+    replicas[0].process.as_ref().unwrap().send_signal(Signal::STOP);
+    daemon.resume_download();
+    daemon.wait_for_status("a block is committed", |status| status.committed_height > 0);
+    replicas[0].process = None;
+    daemon.wait_for_tip(BLOCK_COUNT);
+    assert!(compare_blocks(&daemon, &miner, 1) >= 10);
+
+    miner.mine_payments();
+    daemon.wait_for_tip(BLOCK_COUNT + 1);
+    compare_blocks(&daemon, &miner, BLOCK_COUNT);
+
+    let replaced_hash = daemon.fetch_hash(BLOCK_COUNT);
+    miner.replace_blocks(2);
+    let status = daemon.wait_for_tip(BLOCK_COUNT + 2);
+    assert_ne!(daemon.fetch_hash(BLOCK_COUNT), replaced_hash);
+    compare_blocks(&daemon, &miner, BLOCK_COUNT - 2);
+    assert_eq!((status.counters.reorgs, status.counters.bans), (1, 0));
+    daemon.stop_and_verify();
+}
