@@ -102,6 +102,15 @@ impl Reservation {
         self.bytes
     }
 
+    /// Raises the size to at least `bytes` if `headroom` bytes of the root budget stay free.
+    pub fn try_grow_to(&mut self, bytes: usize, headroom: usize) -> bool {
+        let has_room = bytes <= self.bytes || self.budget.try_add(bytes - self.bytes, headroom);
+        if has_room {
+            self.bytes = self.bytes.max(bytes);
+        }
+        has_room
+    }
+
     /// Returns everything above `bytes` to the budget.
     pub fn shrink_to(&mut self, bytes: usize) {
         let excess = self.bytes.saturating_sub(bytes);
@@ -119,6 +128,18 @@ impl Drop for Reservation {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reservation_grows_only_within_its_share_and_the_headroom() {
+        let budget = Budget::new(100);
+        let mut reservation = budget.create_share(60).try_reserve(10, 0).unwrap();
+        assert!(!reservation.try_grow_to(61, 0));
+        assert!(!reservation.try_grow_to(60, 41));
+        assert!(reservation.try_grow_to(5, 100));
+        assert_eq!((reservation.bytes(), budget.used()), (10, 10));
+        assert!(reservation.try_grow_to(60, 40));
+        assert_eq!((reservation.bytes(), budget.used()), (60, 60));
+    }
 
     #[test]
     fn share_counts_against_parent_and_respects_headroom() {

@@ -39,12 +39,24 @@ pub struct BodyRequest {
     pub headers: HeaderRecords,
     /// The exact payload length if headers commit to it; otherwise the chain's maximum.
     pub max_length: usize,
-    /// Covers `headers` and a buffer of `round_up_capacity(max_length)` bytes. The driver shrinks
-    /// it once it knows the length, and keeps it for as long as it keeps the buffer.
+    /// Covers `headers` and a buffer, which without an exact length may be of the likely size only.
+    /// The driver calls [`BodyRequest::fit_reservation`] before it allocates the buffer, and keeps
+    /// this for as long as it keeps the buffer.
     pub reservation: Reservation,
+    /// Budget that stays free when `reservation` grows.
+    pub headroom: usize,
 }
 
 impl BodyRequest {
+    /// Resizes the reservation for a reply of `length` bytes. If this returns `false`, the driver
+    /// discards the reply and reports [`Message::Busy`].
+    #[must_use]
+    pub fn fit_reservation(&mut self, length: usize) -> bool {
+        let bytes = crate::round_up_capacity(length) + self.headers.as_bytes().len();
+        self.reservation.shrink_to(bytes);
+        self.reservation.try_grow_to(bytes, self.headroom)
+    }
+
     /// Verifies a reply, and returns the length of each body in it.
     pub fn verify(&self, chain: &dyn Chain, payload: &[u8]) -> Result<Vec<u32>, BodyError> {
         let mut rest = payload;

@@ -27,6 +27,8 @@ pub(crate) struct Slot {
     pub(crate) length: Option<usize>,
     pub(crate) attempts: Vec<Attempt>,
     pub(crate) is_verified: bool,
+    /// Set once a reply may have been discarded for exceeding its reservation.
+    pub(crate) needs_full_reservation: bool,
     exclusions: Vec<(PeerId, Seconds)>,
 }
 
@@ -77,6 +79,16 @@ impl Window {
 
     pub(crate) fn estimate_length(&self, slot: &Slot) -> f64 {
         slot.length.map_or(self.mean_length, |length| length as f64)
+    }
+
+    /// Reply length that a request for `slot` holds memory for. Holding `max_length` for each of
+    /// many small blocks would leave the link idle; see `journal/bitcoin-reservations.md`.
+    pub(crate) fn get_reserved_length(&self, slot: &Slot, max_length: usize) -> usize {
+        match slot.length {
+            Some(length) => length,
+            None if slot.needs_full_reservation => max_length,
+            None => max_length.min((2.0 * self.mean_length) as usize),
+        }
     }
 
     /// Height up to which every body above `executed_height` is written.
@@ -138,7 +150,14 @@ impl Window {
             return self.add_written(run, length.unwrap_or(0));
         }
         let (attempts, exclusions) = (Vec::new(), Vec::new());
-        let slot = Slot { run, length, attempts, is_verified: false, exclusions };
+        let slot = Slot {
+            run,
+            length,
+            attempts,
+            is_verified: false,
+            needs_full_reservation: false,
+            exclusions,
+        };
         self.slots.insert(run.first_height, slot);
     }
 

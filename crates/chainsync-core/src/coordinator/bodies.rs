@@ -203,8 +203,14 @@ impl<S: Storage> Coordinator<S> {
         let (run, length) = (slot.run, self.window.estimate_length(slot));
         let max_length = slot.length.unwrap_or(self.chain.max_body_length());
         let record_length = HeaderRecords::PREFIX_LENGTH + self.chain.header_length();
-        let capacity = round_up_capacity(max_length) + run.block_count() * record_length;
-        let Some(reservation) = share.try_reserve(capacity, headroom) else { return Ok(false) };
+        let header_bytes = run.block_count() * record_length;
+        let capacity = round_up_capacity(max_length) + header_bytes;
+        // Admission at the full capacity leaves room for one reservation to grow back to it.
+        let Some(mut reservation) = share.try_reserve(capacity, headroom) else { return Ok(false) };
+        if self.get_head_run() != Some(run) {
+            let reserved_length = self.window.get_reserved_length(slot, max_length);
+            reservation.shrink_to(round_up_capacity(reserved_length) + header_bytes);
+        }
         let headers = self.tree.read_main(first_height, run.block_count())?;
         let now = self.now;
         let peer = self.get_peer_mut(id);
@@ -215,7 +221,7 @@ impl<S: Storage> Coordinator<S> {
             self.counters.duplicate_requests += u64::from(!slot.attempts.is_empty());
             slot.attempts.push(Attempt { peer: id, id: request, sent_at: now, expected_at });
         }
-        let body_request = BodyRequest { run, headers, max_length, reservation };
+        let body_request = BodyRequest { run, headers, max_length, reservation, headroom };
         self.actions.push_back(Action::RequestBodies {
             peer: id,
             id: request,
@@ -255,6 +261,9 @@ impl<S: Storage> Coordinator<S> {
         self.cancel_request(id, request);
         let (now, Some(peer)) = (self.now, self.peers.get_mut(&id)) else { return };
         if failure == Failure::Busy {
+            if let Some(slot) = self.window.slots.get_mut(&first_height) {
+                slot.needs_full_reservation = true;
+            }
             peer.resume_at = now + 0.05;
             return;
         }

@@ -167,7 +167,7 @@ impl<S: Storage> Coordinator<S> {
             for attempt in &other.attempts {
                 // A request that is about to complete frees its memory sooner by completing.
                 if needed > 0.0 && self.estimate_attempt(attempt) > RESCUE_SLACK {
-                    needed -= other.length.unwrap_or(max_length) as f64;
+                    needed -= self.window.get_reserved_length(other, max_length) as f64;
                     revoked.push((attempt.peer, attempt.id));
                 }
             }

@@ -13,7 +13,7 @@ pub(crate) fn check_body_request(
     capabilities: Capabilities,
     request: &BodyRequest,
 ) -> Verdict {
-    let BodyRequest { run, headers, max_length, reservation } = request;
+    let BodyRequest { run, headers, max_length, reservation, .. } = request;
     let max_count = if capabilities.body_runs { MAX_RUN_COUNT as usize } else { 1 };
     let blocks = headers.iter().zip(run.heights()).filter_map(|(record, height)| {
         oracle.get(&record.hash).filter(|facts| facts.height == height)
@@ -30,7 +30,10 @@ pub(crate) fn check_body_request(
         "{run:?} has {} matching headers, length {length} and max_length {max_length}",
         lengths.len()
     );
-    let capacity = round_up_capacity(*max_length) + headers.as_bytes().len();
+    // Without an exact length, the driver fits the reservation when the reply starts.
+    let is_exact = capabilities.body_runs;
+    let capacity =
+        round_up_capacity(if is_exact { *max_length } else { 0 }) + headers.as_bytes().len();
     let bytes = reservation.bytes();
     require!(bytes >= capacity, MemoryBudget, "{run:?} needs {capacity} bytes, reserved {bytes}");
     Ok(())

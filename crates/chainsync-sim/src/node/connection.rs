@@ -276,10 +276,7 @@ impl Driver<'_> {
         let Some((request, pending)) = &mut connection.incoming else { return Ok(()) };
         let max_length = match pending {
             Pending::Headers(request) => request.max_length,
-            Pending::Bodies(BodyRequest { headers, max_length, reservation, .. }) => {
-                reservation.shrink_to(round_up_capacity(length) + headers.as_bytes().len());
-                *max_length
-            }
+            Pending::Bodies(request) => request.max_length,
             _ => length,
         };
         if length > max_length {
@@ -289,6 +286,12 @@ impl Driver<'_> {
                 if has_ids { DisconnectCause::Violation } else { DisconnectCause::Closed };
             (connection.incoming, connection.close_cause) = (None, Some(create_cause(reason)));
             return Ok(());
+        }
+        if let Pending::Bodies(body_request) = pending
+            && !body_request.fit_reservation(length)
+        {
+            *pending = Pending::Cancelled;
+            self.emit(Event::Message { peer: connection.peer, message: Message::Busy(*request) })?;
         }
         self.emit(Event::Progress { peer: connection.peer, request: *request, received, length })
     }

@@ -251,8 +251,14 @@ impl Session {
                 return Some(not_found);
             }
             Behavior::CorruptBody { probability } => {
-                payload.corrupt_height =
-                    select_heights(probability).find(|height| branch.get_body_length(*height) > 0);
+                // Drawn anew for each request, so that a client that never punishes this peer
+                // still gets the block from it in the end.
+                self.draw_count += 1;
+                let seed = derive_seed(self.seed, self.draw_count);
+                payload.corrupt_height = heights.clone().find(|height| {
+                    derive_fraction(seed, *height) < probability
+                        && branch.get_body_length(*height) > 0
+                });
             }
             Behavior::Truncate { probability } => {
                 let length = payload.compute_length();

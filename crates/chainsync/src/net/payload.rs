@@ -3,9 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use chainsync_core::{
-    BodyRequest, Event, HeaderBatch, HeaderRequest, PeerId, RequestId, Run, round_up_capacity,
-};
+use chainsync_core::{BodyRequest, Event, HeaderBatch, HeaderRequest, PeerId, RequestId, Run};
 
 use super::requests::Pending;
 use crate::bodies::{Bodies, compute_ranges};
@@ -48,11 +46,7 @@ impl Payload {
     ) -> io::Result<Self> {
         let target = match request {
             Pending::Headers(request) => Target::Headers(vec![0; length], request),
-            Pending::Bodies(mut request) => {
-                let excess = round_up_capacity(request.max_length) - round_up_capacity(length);
-                request.reservation.shrink_to(request.reservation.bytes().saturating_sub(excess));
-                Target::Bodies(shared.pool.allocate(length)?, request)
-            }
+            Pending::Bodies(request) => Target::Bodies(shared.pool.allocate(length)?, request),
             Pending::Skeleton | Pending::Cancelled(_) => Target::Discard,
         };
         Ok(Self { id: Some(id), target, ..Self::skip(length) })

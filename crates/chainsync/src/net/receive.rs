@@ -122,7 +122,7 @@ impl Connection {
         length: usize,
     ) -> ConnectionResult {
         let request = id.map_or(Ok(None), |id| self.take_request(id, true))?;
-        let (Some(id), Some(request)) = (id, request) else {
+        let (Some(id), Some(mut request)) = (id, request) else {
             self.skip(0, length);
             return Ok(());
         };
@@ -146,6 +146,12 @@ impl Connection {
             return Err(
                 if has_ids { DisconnectCause::Violation } else { DisconnectCause::Closed }(reason),
             );
+        }
+        if let Pending::Bodies(body_request) = &mut request
+            && !body_request.fit_reservation(length)
+        {
+            request = Pending::Cancelled(limit);
+            self.forward_message(Message::Busy(id));
         }
         let payload = Payload::allocate(&self.shared, id, request, length);
         self.payload = Some(payload.map_err(describe_close)?);
