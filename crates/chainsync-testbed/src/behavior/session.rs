@@ -196,9 +196,9 @@ impl Session {
             return None;
         }
         let mut branch = view.branch;
-        if let Behavior::BadHeader { height, .. } = self.peer.get_behavior(now)
+        if let Behavior::BadHeader { .. } = self.peer.get_behavior(now)
             && let Some(bad_branch) = self.peer.own_branch()
-            && heights.contains(&height.unwrap_or(self.peer.tree().plan().chain.blocks.div_ceil(2)))
+            && heights.contains(&bad_branch.get_first_own_height())
         {
             branch = bad_branch;
             heights.end = heights.end.min(branch.tip_height() + 1);

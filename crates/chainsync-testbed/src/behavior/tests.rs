@@ -217,7 +217,7 @@ fn partial_liars_affect_their_fraction_of_heights() {
     }
 }
 
-/// Lets `client` earn its score, then returns the delay of the lowest of three requests.
+/// Lets `client` earn its score, then returns the delay of the lower of two requests.
 fn start_hold(client: &mut Client) -> Duration {
     for height in 1..=u64::from(FAST_REPLY_COUNT) {
         assert_eq!(get_payload(client.request_body(100 + height)).id.0, 100 + height);

@@ -64,6 +64,7 @@ impl BlockTree {
             let (base_height, reorg_count) = (tip_height - depth, index as u64 + 1);
             let count = final_height + reorg_count - base_height;
             let mut recipe = tree.create_recipe(derive_seed(tree.plan.seed, reorg_count), 0, count);
+            // The base may be above the tip of the initial chain.
             recipe.base_height = base_height;
             recipe.base_timestamp = tree.get_timestamp(index, base_height);
             let branch = tree.build_branch(index, &recipe)?;

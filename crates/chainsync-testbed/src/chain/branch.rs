@@ -63,6 +63,11 @@ impl Branch {
         segment.first_height + segment.layout.count as u64 - 1
     }
 
+    /// Returns the height of the first block that the branch does not share with its parent.
+    pub(crate) fn get_first_own_height(&self) -> u64 {
+        self.find_segment(u64::MAX).first_height
+    }
+
     fn find_segment(&self, height: u64) -> &Segment {
         &self.segments[self.segments.partition_point(|segment| segment.first_height <= height) - 1]
     }
