@@ -112,7 +112,7 @@ impl Connection<'_> {
                 self.read_socket(now)?;
             }
             self.decode_input(now, elapsed)?;
-            if !matches!(pause, Pause::Paced(_)) {
+            if pause == Pause::NoOutput {
                 self.flow.mark_idle_until(now);
                 self.drip_meter.mark_idle_until(now);
             }

@@ -20,8 +20,8 @@ const EFFICIENT_QUANTUM: usize = 64 * 1024;
 const PACKET_LENGTH: usize = 1024;
 const MAX_PACKET_TIME: Duration = Duration::from_millis(20);
 const MAX_QUANTUM: usize = 512 * 1024;
-/// Most link time that a backlogged connection recovers after a late timer or a preemption. Also
-/// the bound on any burst.
+/// Most link time that a backlogged connection recovers after a late timer, a preemption or a
+/// full socket. Also the bound on any burst.
 const MAX_LAG: Duration = Duration::from_millis(40);
 /// How often a connection rechecks a link that passes nothing.
 pub(super) const BLOCKED_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -123,8 +123,7 @@ pub struct Meter {
 }
 
 impl Meter {
-    /// Records that the connection had nothing to send, or a full socket, until `now`. That time
-    /// earns no credit.
+    /// Records that the connection had nothing to send until `now`. That time earns no credit.
     pub fn mark_idle_until(&mut self, now: Duration) {
         self.backlogged_since = now;
     }
