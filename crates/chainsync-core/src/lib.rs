@@ -14,6 +14,7 @@ mod coordinator;
 mod dialer;
 mod event;
 mod headers_batch;
+mod height_set;
 mod link;
 mod median_time;
 mod meter;

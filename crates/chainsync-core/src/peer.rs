@@ -2,8 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rangemap::RangeInclusiveSet;
-
+use crate::height_set::HeightSet;
 use crate::link::Link;
 use crate::meter::Seconds;
 use crate::proof::Proof;
@@ -77,7 +76,7 @@ pub(crate) struct Peer {
     /// Highest height of the main log that is verified to be on the peer's chain.
     pub(crate) common_height: u64,
     /// Bodies that it announced beyond its contiguous range.
-    pub(crate) announced: RangeInclusiveSet<u64>,
+    pub(crate) announced: HeightSet,
     /// When it last showed that it is itself downloading.
     pub(crate) relayed_at: Option<Seconds>,
     /// First height of the run that each body request asks for.
@@ -126,7 +125,7 @@ impl Peer {
             claim,
             headers,
             common_height: 0,
-            announced: RangeInclusiveSet::new(),
+            announced: HeightSet::default(),
             relayed_at: None,
             body_requests: BTreeMap::new(),
             verified_bytes: 0,
@@ -145,10 +144,7 @@ impl Peer {
             return false;
         }
         let contiguous_height = self.claim.last_body_height.unwrap_or(u64::MAX);
-        last <= contiguous_height
-            || self.announced.get(&last).is_some_and(|range| {
-                *range.start() <= first.max(contiguous_height.saturating_add(1))
-            })
+        last <= contiguous_height || self.announced.contains(first.max(contiguous_height + 1), last)
     }
 
     /// Delay to add to every arrival estimate because of its record.

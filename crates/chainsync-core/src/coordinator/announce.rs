@@ -73,8 +73,7 @@ impl<S: Storage> Coordinator<S> {
         for (id, peer) in &self.peers {
             let held_height = peer.claim.last_body_height.unwrap_or(peer.claim.height);
             let is_needed = |range: &&std::ops::RangeInclusive<u64>| {
-                *range.end() > held_height
-                    && peer.announced.get(range.start()).is_none_or(|held| held.end() < range.end())
+                *range.end() > held_height && !peer.announced.contains(*range.start(), *range.end())
             };
             let ranges = unannounced.iter().filter(is_needed).take(MAX_HAVE_RANGES);
             let ranges: Vec<_> = ranges.cloned().collect();

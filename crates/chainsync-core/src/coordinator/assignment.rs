@@ -4,9 +4,6 @@
 //! with the least laxity among those that it can deliver about in time. So fast peers get the
 //! next blocks, slow peers get distant ones, and large bodies start early.
 
-use rand::Rng;
-use rangemap::RangeInclusiveSet;
-
 use super::Coordinator;
 use crate::meter::Seconds;
 use crate::peer::Peer;
@@ -26,18 +23,26 @@ const LOAD_GAIN: f64 = 2.0;
 const MIN_LOAD: f64 = 300e6;
 /// Unwritten bodies count as load that lasts this long.
 const WRITE_QUEUE_TIME: Seconds = 0.1;
-/// A peer counts as a relay for this long after it showed that it is downloading.
-const RELAY_MEMORY: Seconds = 10.0;
-/// A source is asked for a random one of this many runs that no relay holds.
-const SPREAD_COUNT: usize = 256;
+
+/// Queued runs that a pass considers, which bounds its cost.
+const MAX_CANDIDATE_COUNT: usize = 1024;
 
 /// A queued run.
 #[derive(Clone, Copy, Debug)]
-struct Candidate {
-    run: Run,
-    length: f64,
-    due: Seconds,
+pub(super) struct Candidate {
+    pub(super) run: Run,
+    pub(super) length: f64,
+    pub(super) due: Seconds,
+    has_failed: bool,
     is_taken: bool,
+}
+
+/// Whether a pass may go on to the next peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Outcome {
+    Continue,
+    /// Stopping lets memory accumulate for a large body.
+    OutOfMemory,
 }
 
 /// Converts the unwritten bytes before a run into the time until it is due.
@@ -60,15 +65,6 @@ impl<S: Storage> Coordinator<S> {
         let best_rate = self.peers.values().map(|peer| peer.link.get_rate()).fold(1.0, f64::max);
         let rate = if self.counters.stored_bytes < 1 << 24 { best_rate } else { 1.0 };
         DueClock { rate: rate.max(self.bodies.peak_rate), due: 0.0 }
-    }
-
-    pub(super) fn is_relay(&self, peer: &Peer) -> bool {
-        peer.relayed_at.is_some_and(|at| self.now - at < RELAY_MEMORY)
-    }
-
-    /// Whether this node syncs together with others, so that they should share the sources.
-    pub(super) fn is_in_swarm(&self) -> bool {
-        self.config.is_serving && self.peers.values().filter(|p| self.is_relay(p)).nth(1).is_some()
     }
 
     fn has_credit(&self, peer: &Peer) -> bool {
@@ -110,40 +106,52 @@ impl<S: Storage> Coordinator<S> {
         if spare_load <= 0.0 && unwritten_bytes / WRITE_QUEUE_TIME > max_load / 8.0 {
             self.bodies.disk_wait_at = Some(self.now);
         }
-        let is_in_swarm = self.is_in_swarm();
+        if spare_load > 0.0 && self.has_spare_flow() && self.is_in_swarm() {
+            let ids = order.into_iter().map(|(id, _)| id).collect();
+            return self.assign_in_swarm(ids, &mut candidates);
+        }
         for (id, _) in order {
-            if spare_load <= 0.0 || !self.has_spare_flow() {
-                break;
-            }
             let previous_load = self.compute_load(&self.peers[&id]);
-            let relayed = (is_in_swarm && !self.is_relay(&self.peers[&id]))
-                .then(|| self.collect_relayed_heights(&self.peers[&id]));
-            while self.has_credit(&self.peers[&id]) {
-                let index = match &relayed {
-                    Some(relayed) => self.choose_unrelayed_run(id, &candidates, relayed),
-                    None => self.choose_run(id, &candidates, is_in_swarm),
-                };
-                let Some(index) = index else { break };
-                let peer = &self.peers[&id];
-                let (share, is_root) = match (peer.failure_count, peer.verified_bytes) {
-                    (0 | 1, 1..) => (self.budget.clone(), true),
-                    (0, 0) => (self.unproven_share.clone(), false),
-                    _ => (self.suspect_share.clone(), false),
-                };
-                let first_height = candidates[index].run.first_height;
-                if self.request_run(id, first_height, &share, self.get_headroom())? {
-                    candidates[index].is_taken = true;
-                } else if is_root {
-                    // Stopping here lets memory accumulate for a large body.
-                    self.bodies.memory_wait_at = Some(self.now);
-                    return Ok(());
-                } else {
-                    break;
-                }
+            let choose =
+                |this: &mut Self, candidates: &[Candidate]| this.choose_run(id, candidates);
+            if spare_load <= 0.0
+                || !self.has_spare_flow()
+                || self.fill_credit(id, &mut candidates, choose)? == Outcome::OutOfMemory
+            {
+                break;
             }
             spare_load -= self.compute_load(&self.peers[&id]) - previous_load;
         }
         Ok(())
+    }
+
+    /// Requests the runs that `choose` returns until the peer's credit is used.
+    pub(super) fn fill_credit(
+        &mut self,
+        id: PeerId,
+        candidates: &mut [Candidate],
+        choose: impl Fn(&mut Self, &[Candidate]) -> Option<usize>,
+    ) -> Result<Outcome> {
+        while self.has_credit(&self.peers[&id]) {
+            let Some(index) = choose(self, candidates) else { break };
+            let peer = &self.peers[&id];
+            let share = match (peer.failure_count, peer.verified_bytes) {
+                (0 | 1, 1..) => None,
+                (0, 0) => Some(self.unproven_share.clone()),
+                _ => Some(self.suspect_share.clone()),
+            };
+            let budget = share.clone().unwrap_or_else(|| self.budget.clone());
+            let first_height = candidates[index].run.first_height;
+            if self.request_run(id, first_height, &budget, self.get_headroom())? {
+                candidates[index].is_taken = true;
+            } else if share.is_none() {
+                self.bodies.memory_wait_at = Some(self.now);
+                return Ok(Outcome::OutOfMemory);
+            } else {
+                break;
+            }
+        }
+        Ok(Outcome::Continue)
     }
 
     /// Returns the queued runs within the staging quota, and the bytes waiting to be written.
@@ -153,29 +161,33 @@ impl<S: Storage> Coordinator<S> {
         // Blocks that cannot be committed yet must not slow down the last ones that can.
         let limit = self.limit.unheld_height;
         let max_height = if head_height <= limit { limit } else { u64::MAX };
-        let max_height = max_height.min(self.find_quota_height());
-        let (mut candidates, mut unwritten_bytes) = (Vec::new(), 0.0);
+        let max_height = max_height.min(self.get_quota_height());
+        let (mut candidates, mut unwritten_bytes) = (Vec::with_capacity(MAX_CANDIDATE_COUNT), 0.0);
         for slot in self.window.slots.range(..=max_height).map(|(_, slot)| slot) {
             let length = self.window.estimate_length(slot);
             let due = clock.advance(length);
             if slot.is_verified {
                 unwritten_bytes += length;
             } else if slot.is_queued() {
-                candidates.push(Candidate { run: slot.run, length, due, is_taken: false });
+                let (run, has_failed) = (slot.run, slot.has_failed());
+                candidates.push(Candidate { run, length, due, has_failed, is_taken: false });
+                if candidates.len() == MAX_CANDIDATE_COUNT {
+                    break;
+                }
             }
         }
         (candidates, unwritten_bytes)
     }
 
-    fn is_available(&self, id: PeerId, peer: &Peer, candidate: &Candidate) -> bool {
+    pub(super) fn is_available(&self, id: PeerId, peer: &Peer, candidate: &Candidate) -> bool {
         let admits = |slot: &Slot| slot.admits(self.now, id);
         !candidate.is_taken
             && peer.holds(candidate.run)
-            && admits(&self.window.slots[&candidate.run.first_height])
+            && (!candidate.has_failed || admits(&self.window.slots[&candidate.run.first_height]))
     }
 
     /// Returns the index of the run with the least laxity that the peer can deliver in time.
-    fn choose_run(&self, id: PeerId, candidates: &[Candidate], is_in_swarm: bool) -> Option<usize> {
+    pub(super) fn choose_run(&self, id: PeerId, candidates: &[Candidate]) -> Option<usize> {
         let peer = &self.peers[&id];
         let (start, rate) = (peer.estimate_new_arrival(self.now, 0.0), peer.link.get_rate());
         // No run is too urgent for a peer that is about as fast as the best one that holds it.
@@ -187,7 +199,6 @@ impl<S: Storage> Coordinator<S> {
             rivals.map(|(_, peer)| peer).min_by(|a, b| estimate(a).total_cmp(&estimate(b)))?;
         let (best_start, best_rate) =
             (best.estimate_new_arrival(self.now, 0.0), best.link.get_rate());
-        let slack = if is_in_swarm { 4.0 * ASSIGNMENT_SLACK } else { ASSIGNMENT_SLACK };
         let max_transfer_time = self.chain.max_body_length() as f64 / rate;
         let mut choice: Option<(usize, Seconds)> = None;
         for (index, candidate) in candidates.iter().enumerate() {
@@ -197,7 +208,7 @@ impl<S: Storage> Coordinator<S> {
             let arrival = start + candidate.length / rate;
             let best_arrival = best_start + candidate.length / best_rate;
             let laxity = candidate.due - arrival;
-            if (laxity >= -slack || arrival <= 1.25 * best_arrival)
+            if (laxity >= -ASSIGNMENT_SLACK || arrival <= 1.25 * best_arrival)
                 && choice.is_none_or(|(_, least)| laxity < least)
                 && self.is_available(id, peer, candidate)
             {
@@ -211,37 +222,5 @@ impl<S: Storage> Coordinator<S> {
                 |c: &Candidate| c.due > ASSIGNMENT_SLACK && self.is_available(id, peer, c);
             is_idle.then(|| candidates.iter().rposition(is_probe)).flatten()
         })
-    }
-
-    /// Heights that a relay, reliable and not much slower than `source`, says it holds.
-    fn collect_relayed_heights(&self, source: &Peer) -> RangeInclusiveSet<u64> {
-        let mut heights = RangeInclusiveSet::new();
-        for peer in self.peers.values().filter(|peer| self.is_relay(peer)) {
-            let is_fast =
-                peer.verified_bytes == 0 || 8.0 * peer.link.get_rate() > source.link.get_rate();
-            if peer.failure_count == 0 && is_fast {
-                let last_height = peer.claim.last_body_height.unwrap_or(0).min(peer.common_height);
-                let contiguous = peer.claim.first_body_height..=last_height;
-                heights.extend(Some(contiguous).filter(|range| !range.is_empty()));
-                heights.extend(peer.announced.iter().cloned());
-            }
-        }
-        heights
-    }
-
-    /// Picks at random, so that nodes which share a source fetch different blocks from it.
-    fn choose_unrelayed_run(
-        &mut self,
-        id: PeerId,
-        candidates: &[Candidate],
-        relayed: &RangeInclusiveSet<u64>,
-    ) -> Option<usize> {
-        let peer = &self.peers[&id];
-        let is_unrelayed = |candidate: &Candidate| {
-            !relayed.contains(&candidate.run.last.height) && self.is_available(id, peer, candidate)
-        };
-        let indices = (0..candidates.len()).filter(|index| is_unrelayed(&candidates[*index]));
-        let indices: Vec<_> = indices.take(SPREAD_COUNT).collect();
-        (!indices.is_empty()).then(|| indices[self.rng.random_range(0..indices.len())])
     }
 }

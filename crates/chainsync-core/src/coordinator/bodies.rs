@@ -9,7 +9,7 @@ use crate::meter::Seconds;
 use crate::peer::Peer;
 use crate::tree::Result;
 use crate::window::Attempt;
-use crate::wire::{MAX_HAVE_RANGES, MAX_RUN_COUNT, PayloadKind};
+use crate::wire::{MAX_RUN_COUNT, PayloadKind};
 use crate::{
     Action, BodyError, BodyRequest, Budget, DisconnectCause, HeaderRecords, Now, PeerId, RequestId,
     Run, Storage, round_up_capacity,
@@ -20,7 +20,10 @@ const MAX_SLOT_COUNT: usize = 2048;
 const MAX_WINDOW_BLOCKS: u64 = 512 * 1024;
 /// Headers read in one step of filling the window.
 const FILL_COUNT: u64 = MAX_RUN_COUNT as u64;
-const FILL_STEP_COUNT: usize = 8;
+const FILL_STEP_COUNT: usize = 16;
+const QUOTA_INTERVAL: Seconds = 0.1;
+/// A busy server is not asked again for this long. It loses neither credit nor rank.
+const BUSY_DELAY: Seconds = 0.2;
 /// A run of several blocks is split if its transfer would take longer than this.
 const MAX_RUN_DURATION: Seconds = 4.0;
 /// Block counts of [`crate::Policy::low_water_refill`].
@@ -52,6 +55,10 @@ pub(super) struct State {
     /// Heights that were reported lost and are not yet back in the window.
     lost_heights: BTreeSet<u64>,
     refill_height: u64,
+    /// The last result of the quota check, its time, and the window's end at that time.
+    quota_height: u64,
+    quota_checked_at: Seconds,
+    quota_end_height: u64,
 }
 
 impl<S: Storage> Coordinator<S> {
@@ -113,8 +120,20 @@ impl<S: Storage> Coordinator<S> {
     }
 
     /// Highest first height of a run that the staging quota allows to request.
-    pub(super) fn find_quota_height(&self) -> u64 {
-        self.window.find_quota_height(self.commit.get_consumed_height(), self.get_staging_quota())
+    pub(super) fn get_quota_height(&self) -> u64 {
+        self.bodies.quota_height.max(self.commit.get_consumed_height() + 1)
+    }
+
+    /// Walks the whole window, so it runs only when the window has grown or on a timer.
+    pub(super) fn update_quota_height(&mut self) {
+        let is_unchecked = self.bodies.quota_end_height != self.window.end_height;
+        if is_unchecked || self.now - self.bodies.quota_checked_at >= QUOTA_INTERVAL {
+            let consumed_height = self.commit.get_consumed_height();
+            self.bodies.quota_height =
+                self.window.find_quota_height(consumed_height, self.get_staging_quota());
+            (self.bodies.quota_checked_at, self.bodies.quota_end_height) =
+                (self.now, self.window.end_height);
+        }
     }
 
     fn get_staging_quota(&self) -> u64 {
@@ -180,14 +199,8 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn handle_have(&mut self, id: PeerId, ranges: Vec<RangeInclusive<u64>>) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         peer.relayed_at = Some(self.now);
-        let lowest_height = self.window.slots.keys().next().map_or(self.window.end_height, |h| *h);
-        let contiguous_height = peer.claim.last_body_height.unwrap_or(0);
-        peer.announced.remove(0..=lowest_height.saturating_sub(1).max(contiguous_height));
-        for range in ranges.into_iter().filter(|range| !range.is_empty()) {
-            if *range.end() >= lowest_height && peer.announced.len() < MAX_HAVE_RANGES {
-                peer.announced.insert(range);
-            }
-        }
+        peer.announced.raise_floor(self.commit.get_consumed_height());
+        ranges.into_iter().for_each(|range| peer.announced.insert(range));
     }
 
     /// Requests the slot at `first_height` from a peer. Returns `false` if `share` has no room.
@@ -264,7 +277,7 @@ impl<S: Storage> Coordinator<S> {
             if let Some(slot) = self.window.slots.get_mut(&first_height) {
                 slot.needs_full_reservation = true;
             }
-            peer.resume_at = now + 0.05;
+            peer.resume_at = now + BUSY_DELAY;
             return;
         }
         self.counters.failed_requests += 1;

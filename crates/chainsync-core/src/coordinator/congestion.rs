@@ -14,6 +14,9 @@ const SHEDDING_AGE: Seconds = 5.5;
 const MAX_REMAINING_TIME: Seconds = 6.0;
 /// While the link is the limit, the number of flows lets a body arrive in about this time.
 const TARGET_TRANSFER_TIME: Seconds = 2.0;
+/// A head block that is still far from complete after this long is tried on every peer again: the
+/// remaining flow may be a liar's, or faster peers may have come back.
+const MAX_EXCLUSIVE_TIME: Seconds = 9.0;
 /// Time for the rate to settle after flows were closed.
 const SETTLING_TIME: Seconds = 2.0;
 
@@ -54,7 +57,12 @@ impl<S: Storage> Coordinator<S> {
         let rate = self.download_meter.get_rate(self.now);
         let has_settled = self.now - self.congestion.shed_at > SETTLING_TIME;
         if let Some(link_rate) = self.congestion.link_rate.filter(|_| has_settled) {
-            if self.bodies.peak_rate < 0.5 * link_rate {
+            let wait_time = self.now - self.congestion.shed_at.max(self.bodies.head_since);
+            let head = self.window.get_head(self.commit.get_consumed_height());
+            let remaining = head.map_or(0.0, |head| self.estimate_slot(head));
+            if wait_time > MAX_EXCLUSIVE_TIME && remaining > MAX_REMAINING_TIME / 2.0 {
+                self.congestion = State { retry_at: self.now + 3.0, ..State::default() };
+            } else if self.bodies.peak_rate < 0.5 * link_rate {
                 self.congestion = State { retry_at: self.now + 10.0, ..State::default() };
             } else if self.get_max_flow_count() > self.peers.len() as f64 {
                 self.congestion = State::default();
@@ -62,7 +70,9 @@ impl<S: Storage> Coordinator<S> {
         }
         let is_due = self.now - self.bodies.head_since > SHEDDING_AGE
             && self.now >= self.congestion.retry_at
-            && has_settled;
+            && has_settled
+            && (self.congestion.link_rate.is_none()
+                || self.bodies.head_since > self.congestion.shed_at);
         let head = self.window.get_head(self.commit.get_consumed_height());
         let Some(head) = head.filter(|head| is_due && !head.is_verified) else { return };
         let is_sending = |id| self.now - self.peers[id].link.active_at < 1.0;

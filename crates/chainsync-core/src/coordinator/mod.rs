@@ -13,6 +13,7 @@ mod repair;
 mod report;
 mod rescue;
 mod start;
+mod swarm;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -32,7 +33,7 @@ use crate::wire::{Capabilities, Message};
 use crate::{Action, Budget, Chain, Config, Counters, Event, Now, PeerId, Storage, StorageError};
 
 /// Events that arrive within this time share one scheduling pass.
-const MIN_PASS_INTERVAL: Seconds = 0.002;
+const MIN_PASS_INTERVAL: Seconds = 0.005;
 /// Time between passes without events, while requests are outstanding and while none is.
 const BUSY_PASS_INTERVAL: Seconds = 0.02;
 const IDLE_PASS_INTERVAL: Seconds = 0.1;

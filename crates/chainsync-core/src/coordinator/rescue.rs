@@ -13,8 +13,12 @@ const RESCUE_INTERVAL: Seconds = 0.01;
 /// How much later than due a run may be expected before it is duplicated. Lower values shorten
 /// the longest commit gap and raise the redundant bytes.
 const RESCUE_SLACK: Seconds = 0.5;
-/// Nodes in a swarm wait longer, or they would all fetch the head block from the sources.
-const SWARM_RESCUE_SLACK: Seconds = 3.0;
+/// In a swarm, only the head run is rescued: after the first delay from relays, and after the
+/// second from any peer. Sooner, and every node would fetch it from the sources.
+const SWARM_RELAY_DELAY: Seconds = 0.5;
+const SWARM_SOURCE_DELAY: Seconds = 6.0;
+/// The head run fans out in a swarm only if it would otherwise take longer than this in total.
+const SWARM_MAX_WAIT: Seconds = 15.0;
 /// The head block's fan-out doubles at this interval, so 49 stallers cost about 3 s in total.
 const DOUBLING_INTERVAL: Seconds = 0.4;
 /// Most requests in flight for a run that is not the head.
@@ -38,6 +42,7 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn rescue_late_runs(&mut self) -> Result<()> {
+        self.update_quota_height();
         let head = self.get_head_run();
         let head_height = head.map_or(0, |run| run.first_height);
         if head_height != self.bodies.head_height {
@@ -47,8 +52,10 @@ impl<S: Storage> Coordinator<S> {
             return Ok(());
         }
         self.bodies.rescued_at = self.now;
-        let is_in_swarm = self.is_in_swarm();
-        let slack = if is_in_swarm { SWARM_RESCUE_SLACK } else { RESCUE_SLACK };
+        if self.is_in_swarm() {
+            let head = head.filter(|head| head.first_height <= self.get_quota_height());
+            return head.map_or(Ok(()), |head| self.rescue_in_swarm(head));
+        }
         let mut clock = self.start_due_clock();
         let mut late_runs = Vec::new();
         for slot in
@@ -57,11 +64,9 @@ impl<S: Storage> Coordinator<S> {
             let due = clock.advance(self.window.estimate_length(slot));
             let is_head = Some(slot.run) == head;
             let is_late = if slot.is_queued() {
-                let has_waited = !is_in_swarm || self.now - self.bodies.head_since > slack / 2.0;
-                (is_head && has_waited) || (slot.has_failed() && !is_in_swarm && due < slack)
+                is_head || (slot.has_failed() && due < RESCUE_SLACK)
             } else {
-                !self.config.policy.timeouts_only
-                    && self.estimate_slot(slot) > due.min(RESCUE_HORIZON) + slack
+                self.estimate_slot(slot) > due.min(RESCUE_HORIZON) + RESCUE_SLACK
             };
             if is_late {
                 late_runs.push(slot.run);
@@ -70,20 +75,40 @@ impl<S: Storage> Coordinator<S> {
                 break;
             }
         }
-        let quota_height = if late_runs.is_empty() { 0 } else { self.find_quota_height() };
+        let quota_height = self.get_quota_height();
         for run in late_runs.into_iter().filter(|run| run.first_height <= quota_height) {
-            while self.add_attempt(run, Some(run) == head)? {}
+            let head_age = (Some(run) == head).then_some(self.now - self.bodies.head_since);
+            while self.add_attempt(run, head_age, false)? {}
         }
         self.control_congestion();
         Ok(())
     }
 
+    fn rescue_in_swarm(&mut self, head: Run) -> Result<()> {
+        let age = self.now - self.bodies.head_since;
+        let remaining = self.estimate_slot(&self.window.slots[&head.first_height]);
+        if age > SWARM_SOURCE_DELAY && age + remaining > SWARM_MAX_WAIT {
+            while self.add_attempt(head, Some(age - SWARM_SOURCE_DELAY), false)? {}
+        } else if age > SWARM_RELAY_DELAY && remaining > SWARM_SOURCE_DELAY {
+            self.add_attempt(head, Some(0.0), true)?;
+        }
+        if age > 2.0 * SWARM_SOURCE_DELAY {
+            self.control_congestion();
+        }
+        Ok(())
+    }
+
     /// Sends a late run to the peer that will finish it soonest, regardless of credit. Returns
-    /// whether it did.
-    fn add_attempt(&mut self, run: Run, is_head: bool) -> Result<bool> {
+    /// whether it did. `head_age` is present for the head run, and sets its fan-out.
+    fn add_attempt(
+        &mut self,
+        run: Run,
+        head_age: Option<Seconds>,
+        is_relay_only: bool,
+    ) -> Result<bool> {
         let Some(slot) = self.window.slots.get(&run.first_height) else { return Ok(false) };
         let first_sent_at = slot.attempts.first().map_or(self.now, |attempt| attempt.sent_at);
-        let age = self.now - self.bodies.head_since;
+        let (is_head, age) = (head_age.is_some(), head_age.unwrap_or(0.0));
         let max_count = if is_head { (1.0 + age / DOUBLING_INTERVAL).exp2() } else { 0.0 };
         let max_count = (max_count as usize).max(MAX_DISTANT_ATTEMPTS);
         let is_allowed = if slot.attempts.is_empty() {
@@ -114,6 +139,7 @@ impl<S: Storage> Coordinator<S> {
         };
         let holders = self.peers.iter().filter(|(id, peer)| {
             peer.holds(run)
+                && (!is_relay_only || self.is_relay(peer))
                 && slot.admits(self.now, **id)
                 && peer.link.get_request_count() < MAX_PIPELINED_REQUESTS
                 && (peer.resume_at <= self.now || peer.failure_count > 0)
