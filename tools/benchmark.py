@@ -1,0 +1,242 @@
+#!/usr/bin/env python3
+"""Runs the workloads in scenarios/performance/ and prints the table of docs/performance.md.
+
+Each figure is the worst over the seeds. The exit code is 1 if a run with default settings misses
+a target of its scenario's [assertions], and 2 if any run breaks a promise or does not finish.
+"""
+
+import argparse
+import json
+import os
+import re
+import subprocess
+import sys
+from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+SCENARIO_DIRECTORY = REPOSITORY / "scenarios" / "performance"
+TESTBED = REPOSITORY / "target" / "release" / "chainsync-testbed"
+POLICIES = ("memory_window", "timeouts_only", "low_water_refill", "buffered_writes")
+DEFAULT_VARIANT = "default"
+BASELINE_VARIANT = "baseline"
+# The default filter leaves out the workloads that need 2 TB of writes or many minutes.
+DEFAULT_FILTER = "^(?!full_scale|ten_times)"
+# How many of --jobs one run occupies. A workload that is not listed runs alone.
+JOB_WEIGHTS = {
+    "fastest_peer_dies": 1,
+    "hold_head": 1,
+    "liars_with_top_score": 1,
+    "link_1gbit": 1,
+    "one_honest_peer": 1,
+    "peer_limited": 1,
+    "peer_limited_honest_only": 1,
+    "small_budget": 1,
+    "execution_bound": 3,
+    "execution_rate_changes": 3,
+}
+
+Report = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Column:
+    """One figure of the report in the table."""
+
+    title: str
+    field: str
+    decimal_count: int
+    unit: float = 1.0
+    is_higher_better: bool = False
+
+    def format_worst(self, reports: Sequence[Report]) -> str:
+        """Returns the worst value of the field over `reports`, or "-" if none has it."""
+        values = [report[self.field] for report in reports if report[self.field] is not None]
+        if not values:
+            return "-"
+        worst = min(values) if self.is_higher_better else max(values)
+        return f"{worst / self.unit:.{self.decimal_count}f}"
+
+
+COLUMNS = (
+    Column("Efficiency", "efficiency", 3, is_higher_better=True),
+    Column("MB/s", "goodput_bytes_per_second", 0, 1e6, is_higher_better=True),
+    Column("Blocks/s", "blocks_per_second", 0, is_higher_better=True),
+    Column("First commit, s", "first_commit_seconds", 2),
+    Column("Gap, s", "max_commit_gap_seconds", 2),
+    Column("Recovery, s", "max_recovery_seconds", 2),
+    Column("Redundant", "redundant_ratio", 4),
+    Column("CPU s/GB", "cpu_seconds_per_gb", 2),
+    Column("RSS, MB", "peak_rss_bytes", 0, 1e6),
+)
+
+
+@dataclass(frozen=True)
+class Run:
+    """One execution of a workload. `variant` is "default", "baseline" or a policy's name."""
+
+    workload: str
+    variant: str
+    seed: int
+    output_directory: Path
+
+    @property
+    def directory(self) -> Path:
+        """The directory of this run's scenario, logs and report."""
+        return self.output_directory / f"{self.workload}.{self.variant}.{self.seed}"
+
+    def read_report(self) -> Report | None:
+        """Returns the report, or None if the testbed wrote none."""
+        try:
+            report: Report = json.loads((self.directory / "report.json").read_text())
+        except (FileNotFoundError, json.JSONDecodeError):
+            return None
+        return report
+
+
+def execute_run(run: Run, baseline_binary: Path | None) -> None:
+    """Runs the testbed once and logs the seed's own figures to stderr."""
+    run.directory.mkdir(parents=True, exist_ok=True)
+    scenario = (SCENARIO_DIRECTORY / f"{run.workload}.toml").read_text()
+    if run.variant in POLICIES:
+        scenario += f"\n[node.config.policy]\n{run.variant} = true\n"
+    scenario_path = run.directory / "scenario.toml"
+    scenario_path.write_text(scenario)
+    report_path = run.directory / "report.json"
+    report_path.unlink(missing_ok=True)
+    command = [TESTBED, "run", scenario_path, f"--seed={run.seed}", f"--report={report_path}"]
+    command.append(f"--log-dir={run.directory}")
+    if run.variant == BASELINE_VARIANT:
+        command.append(f"--node-binary={baseline_binary}")
+    with (run.directory / "testbed.log").open("w") as log:
+        subprocess.run(map_to_strings(command), stdout=log, stderr=log, check=False)
+    print(f"{run.directory.name} {' '.join(format_figures([run]))}", file=sys.stderr, flush=True)
+
+
+def map_to_strings(values: Iterable[object]) -> list[str]:
+    """Returns the string form of each value."""
+    return [str(value) for value in values]
+
+
+def execute_runs(runs: Sequence[Run], job_count: int, baseline_binary: Path | None) -> None:
+    """Runs workloads of equal weight together, as many at once as `job_count` allows."""
+
+    def compute_concurrency(run: Run) -> int:
+        return max(1, job_count // JOB_WEIGHTS.get(run.workload, job_count))
+
+    for concurrency in sorted({compute_concurrency(run) for run in runs}):
+        group = [run for run in runs if compute_concurrency(run) == concurrency]
+        with ThreadPoolExecutor(concurrency) as pool:
+            list(pool.map(lambda run: execute_run(run, baseline_binary), group))
+
+
+def list_errors(report: Report | None) -> list[str]:
+    """Returns what makes a run invalid, as opposed to slow."""
+    if report is None:
+        return ["no report"]
+    errors = [violation["rule"] for violation in report["violations"]]
+    if report["outcome"] != report["expect"]:
+        errors.append(report["outcome"])
+    if report["testbed_errors"]:
+        errors.append("testbed error")
+    return errors
+
+
+def format_figures(runs: Sequence[Run]) -> list[str]:
+    """Returns the cells of one row: time per seed, worst figures, and the result."""
+    all_reports = [run.read_report() for run in runs]
+    reports = [report for report in all_reports if report is not None]
+    errors = sorted({error for report in all_reports for error in list_errors(report)})
+    miss_count = sum(1 for report in reports if report["failed_assertions"])
+    result = f"missed {miss_count}/{len(runs)}" if miss_count else "met"
+    return [
+        " ".join(f"{report['elapsed_seconds']:.1f}" for report in reports),
+        *(column.format_worst(reports) for column in COLUMNS),
+        f"FAILED: {', '.join(errors)}" if errors else result,
+    ]
+
+
+def format_table(runs: Sequence[Run]) -> str:
+    """Returns a Markdown table with one row for each workload and variant."""
+    groups: dict[str, list[Run]] = {}
+    for run in runs:
+        suffix = "" if run.variant == DEFAULT_VARIANT else f", {run.variant}"
+        groups.setdefault(run.workload + suffix, []).append(run)
+    titles = ["Workload", "Time per seed, s", *(column.title for column in COLUMNS), "Target"]
+    rows = [titles, ["---"] * len(titles)]
+    rows += [[name, *format_figures(group)] for name, group in groups.items()]
+    return "\n".join(f"| {' | '.join(row)} |" for row in rows)
+
+
+def compute_exit_code(runs: Sequence[Run]) -> int:
+    """Returns the exit code that the module's docstring defines."""
+    reports = [(run.variant, run.read_report()) for run in runs]
+    if any(list_errors(report) for _, report in reports):
+        return 2
+    default_reports = [report for variant, report in reports if variant == DEFAULT_VARIANT]
+    return int(any(report and report["failed_assertions"] for report in default_reports))
+
+
+def parse_arguments() -> argparse.Namespace:
+    """Parses and validates the command line, and resolves --filter to `workloads`."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("--seeds", type=int, nargs="+", default=[1, 2, 3], metavar="N", help="default: 1 2 3")
+    add("--filter", default=DEFAULT_FILTER, metavar="REGEX", help="default: %(default)s")
+    add(
+        "--jobs",
+        type=int,
+        default=1,
+        metavar="N",
+        help="concurrent 1 Gbit/s runs; each needs 11 GB of disk and 2 cores (default: 1)",
+    )
+    add("--policy", nargs="+", default=[], choices=POLICIES, help="alternates with these policies")
+    add("--baseline-binary", type=Path, metavar="FILE", help="alternates with this node binary")
+    add(
+        "--output-directory",
+        type=Path,
+        default=REPOSITORY / "target" / "benchmark",
+        metavar="DIR",
+        help="for reports and logs (default: target/benchmark)",
+    )
+    add("--table-only", action="store_true", help="prints the table from existing reports")
+    arguments = parser.parse_args()
+    names = sorted(path.stem for path in SCENARIO_DIRECTORY.glob("*.toml"))
+    try:
+        arguments.workloads = [name for name in names if re.search(arguments.filter, name)]
+    except re.error as error:
+        parser.error(f"--filter {arguments.filter!r} is not a regular expression: {error}")
+    if not arguments.workloads:
+        parser.error(f"--filter {arguments.filter!r} matches none of: {', '.join(names)}")
+    if arguments.jobs < 1:
+        parser.error(f"--jobs is {arguments.jobs}; it must be at least 1")
+    if not arguments.table_only and not os.access(TESTBED, os.X_OK):
+        parser.error(f"{TESTBED} does not exist; run `cargo build --release` first")
+    if arguments.baseline_binary and not os.access(arguments.baseline_binary, os.X_OK):
+        parser.error(f"--baseline-binary {arguments.baseline_binary} is not an executable file")
+    return arguments
+
+
+def main() -> int:
+    """Runs each workload on each seed, with the variants alternating within a seed."""
+    arguments = parse_arguments()
+    variants = [DEFAULT_VARIANT, *dict.fromkeys(arguments.policy)]
+    if arguments.baseline_binary:
+        variants.append(BASELINE_VARIANT)
+    runs = [
+        Run(workload, variant, seed, arguments.output_directory)
+        for workload in arguments.workloads
+        for seed in dict.fromkeys(arguments.seeds)
+        for variant in variants
+    ]
+    if not arguments.table_only:
+        execute_runs(runs, arguments.jobs, arguments.baseline_binary)
+    print(format_table(runs))
+    return compute_exit_code(runs)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
