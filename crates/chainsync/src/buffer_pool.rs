@@ -12,6 +12,7 @@ use memmap2::{Advice, MmapMut, MmapOptions, MmapRaw, UncheckedAdvice};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
+const PAGE_LENGTH: usize = 4096;
 const HUGE_PAGE_LENGTH: usize = 2 << 20;
 /// Memory that stays unused for a whole interval is returned to the operating system.
 const TRIM_INTERVAL: Duration = Duration::from_secs(5);
@@ -25,6 +26,10 @@ struct State {
     touched: RangeSet<usize>,
     /// Bytes of the live buffers that are separate mappings.
     overflow_bytes: usize,
+    /// Bytes of all live buffers.
+    live_bytes: usize,
+    /// Idle memory is discarded while more than this is resident.
+    limit: usize,
     /// The highest end of an allocation since `trimmed_at`.
     recent_end: usize,
     trimmed_at: Instant,
@@ -44,7 +49,6 @@ impl State {
 #[derive(Debug)]
 struct Arena {
     mapping: MmapRaw,
-    limit: usize,
     state: Mutex<State>,
 }
 
@@ -62,11 +66,7 @@ impl Arena {
 
     /// Discards the highest idle memory until the resident bytes are within the limit.
     fn enforce_limit(&self, state: &mut State) {
-        // The arena alone never exceeds it.
-        if state.overflow_bytes == 0 {
-            return;
-        }
-        let mut excess = state.count_resident_bytes().saturating_sub(self.limit);
+        let mut excess = state.count_resident_bytes().saturating_sub(state.limit);
         let mut idle_ranges = if excess > 0 { state.find_idle_ranges() } else { Vec::new() };
         while let Some(range) = idle_ranges.pop().filter(|_| excess > 0) {
             let length = range.len().min(excess);
@@ -93,8 +93,16 @@ impl BufferPool {
         let mut free = RangeSet::new();
         free.insert(start..start + limit);
         let (touched, trimmed_at) = (RangeSet::new(), Instant::now());
-        let state = State { free, touched, overflow_bytes: 0, recent_end: 0, trimmed_at };
-        Ok(Self(Arc::new(Arena { mapping: mapping.into(), limit, state: state.into() })))
+        let state = State {
+            free,
+            touched,
+            overflow_bytes: 0,
+            live_bytes: 0,
+            limit,
+            recent_end: 0,
+            trimmed_at,
+        };
+        Ok(Self(Arc::new(Arena { mapping: mapping.into(), state: state.into() })))
     }
 
     /// Returns a buffer of `round_up_capacity(length)` bytes with arbitrary content. The lowest
@@ -119,8 +127,21 @@ impl BufferPool {
             state.overflow_bytes += capacity;
             Memory::Overflow(mapping)
         };
+        state.live_bytes += capacity;
         arena.enforce_limit(&mut state);
         Ok(Buffer { memory, arena })
+    }
+
+    pub(crate) fn get_live_bytes(&self) -> usize {
+        self.0.state.lock().live_bytes
+    }
+
+    /// Changes the limit of live plus idle memory. Returns the resident bytes under it.
+    pub(crate) fn set_limit(&self, limit: usize) -> usize {
+        let mut state = self.0.state.lock();
+        state.limit = limit / PAGE_LENGTH * PAGE_LENGTH;
+        self.0.enforce_limit(&mut state);
+        state.count_resident_bytes()
     }
 
     /// Once per [`TRIM_INTERVAL`], discards the idle memory above all allocations of the interval.
@@ -182,6 +203,7 @@ impl DerefMut for Buffer {
 impl Drop for Buffer {
     fn drop(&mut self) {
         let mut state = self.arena.state.lock();
+        state.live_bytes -= self.len();
         match &self.memory {
             Memory::Arena(range) => state.free.insert(range.clone()),
             Memory::Overflow(mapping) => state.overflow_bytes -= mapping.len(),
@@ -204,6 +226,7 @@ mod tests {
         assert_eq!(pool.allocate(5000).unwrap().as_ptr(), address);
         pool.trim(Instant::now() + TRIM_INTERVAL);
         assert_eq!(pool.0.state.lock().count_resident_bytes(), 2 * HUGE_PAGE_LENGTH);
+        assert_eq!(pool.set_limit(1 << 20), 1 << 20);
         pool.trim(Instant::now() + 3 * TRIM_INTERVAL);
         assert_eq!(pool.0.state.lock().count_resident_bytes(), 0);
     }

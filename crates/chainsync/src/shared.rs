@@ -85,6 +85,8 @@ pub(crate) struct Shared {
     pub(crate) connection_budget: Budget,
     _connection_reservation: Option<Reservation>,
     pub(crate) pool: BufferPool,
+    /// Counts the reserved bytes of body requests whose replies have not started.
+    pub(crate) unallocated: Budget,
     pub(crate) cache: Mutex<BodyCache>,
     /// Users hold the read lock instead of a clone, so that taking the store closes it.
     pub(crate) store: RwLock<Option<Store>>,
@@ -105,8 +107,6 @@ impl Shared {
         let headroom = round_up_capacity(node.chain.max_body_length());
         let connection_bytes = node.compute_connection_bytes();
         let is_serving = node.listen_address.is_some();
-        // Headers are not in the pool; a sixteenth of the budget is left for them.
-        let pool_limit = (node.memory_budget - connection_bytes) / 16 * 15;
         Ok(Self {
             chain: node.chain.clone(),
             protocol: node.protocol.clone(),
@@ -117,7 +117,8 @@ impl Shared {
             headroom,
             connection_budget: Budget::new(connection_bytes),
             _connection_reservation: budget.try_reserve(connection_bytes, 0),
-            pool: BufferPool::new(pool_limit)?,
+            pool: BufferPool::new(node.memory_budget - connection_bytes)?,
+            unallocated: Budget::new(usize::MAX),
             cache: Mutex::default(),
             store: RwLock::default(),
             claim: Mutex::default(),

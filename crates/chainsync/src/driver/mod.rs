@@ -6,6 +6,7 @@
 
 mod control;
 mod input;
+mod memory;
 mod session;
 mod startup;
 
@@ -27,6 +28,7 @@ pub(crate) use control::Control;
 use control::build_status;
 use input::Envelope;
 pub(crate) use input::{Input, InputSender};
+use memory::MemoryBalancer;
 use session::{Interruption, Session};
 pub(crate) use startup::start;
 use startup::{create_session, open_coordinator};
@@ -37,6 +39,8 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_BATCH_COUNT: usize = 4096;
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 const PEERS_INTERVAL: Duration = Duration::from_millis(250);
+/// A session that commits nothing shows that the store works by lasting this long.
+const FAULT_CLEAR_DELAY: Duration = Duration::from_secs(10);
 const MIN_REOPEN_DELAY: Duration = Duration::from_millis(250);
 const MAX_REOPEN_DELAY: Duration = Duration::from_secs(8);
 /// How long shutdown waits for the executor, and again for users of the store.
@@ -53,7 +57,10 @@ struct Driver {
     runtime: Runtime,
     /// Disconnects when the executor's thread ends.
     executor_exit: Receiver<()>,
+    memory: MemoryBalancer,
     session_id: u64,
+    /// When the session started, unless it has ended.
+    session_start: Option<Instant>,
     /// The last storage fault, until a later session shows that the store works.
     fault: Option<StallReason>,
     reopen_delay: Duration,
@@ -64,6 +71,7 @@ impl Driver {
         loop {
             let Err(interruption) = self.run_session(&mut session);
             drop(session);
+            self.session_start = None;
             session = match interruption {
                 Interruption::Exit(result) => return result,
                 Interruption::Fault(error) => match self.recover(&error)? {
@@ -81,10 +89,12 @@ impl Driver {
         if let Some(height) = self.node.retain_from {
             session.handle_input(self.shared.read_clocks(), Event::RetainFrom { height }.into())?;
         }
+        self.session_start = Some(Instant::now());
         let (mut status_at, mut peers_at) = (Duration::ZERO, Duration::ZERO);
         loop {
             let now = self.shared.read_clocks();
             session.tick(now)?;
+            self.memory.rebalance(&self.shared);
             if std::mem::take(&mut session.has_committed) || now.monotonic >= status_at {
                 status_at = now.monotonic + STATUS_INTERVAL;
                 session.coordinator.storage().check_health()?;
@@ -96,7 +106,6 @@ impl Driver {
             if now.monotonic >= peers_at {
                 peers_at = now.monotonic + PEERS_INTERVAL;
                 *self.control.peers.lock() = session.coordinator.get_peers(now);
-                self.shared.pool.trim(Instant::now());
             }
             let deadline = session.coordinator.next_deadline().min(status_at);
             self.handle_batch(session, now, deadline)?;
@@ -128,12 +137,9 @@ impl Driver {
 
     fn publish_status(&mut self, mut status: Status) {
         let has_advanced = status.committed.height > self.status.borrow().sync.committed.height;
-        // A session that can store bodies but not commit them would otherwise flap.
-        let is_writing = status.downloaded_height > status.committed.height;
-        let has_own_state = status.state != SyncState::Syncing;
-        if (has_advanced || (has_own_state && !is_writing) || status.state == SyncState::Synced)
-            && self.fault.take().is_some()
-        {
+        let has_lasted =
+            self.session_start.is_some_and(|start| start.elapsed() >= FAULT_CLEAR_DELAY);
+        if (has_advanced || has_lasted) && self.fault.take().is_some() {
             tracing::info!(height = status.committed.height, "the store works again");
             self.reopen_delay = MIN_REOPEN_DELAY;
         }
@@ -157,7 +163,7 @@ impl Driver {
             tracing::warn!(%error, "a store operation failed; the store will be reopened");
         }
         self.fault = Some(fault);
-        (status.state, status.peer_count, status.download_rate) = (SyncState::Syncing, 0, 0.0);
+        (status.peer_count, status.download_rate) = (0, 0.0);
         self.control.peers.lock().clear();
         self.publish_status(status);
     }
@@ -216,7 +222,7 @@ impl Driver {
                 _ => {}
             }
         }
-        self.shared.pool.trim(Instant::now());
+        self.memory.rebalance(&self.shared);
         let status = self.status.borrow().sync.clone();
         self.status.send_replace(build_status(&self.shared, status));
         Ok(true)

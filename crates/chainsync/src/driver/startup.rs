@@ -11,6 +11,7 @@ use chainsync_store::{Genesis, OpenError, Store};
 use tokio::runtime::{self, Handle, Runtime};
 use tokio::sync::{broadcast, watch};
 
+use super::memory::MemoryBalancer;
 use super::session::{Interruption, Session};
 use super::{Control, Driver, InputSender, MIN_REOPEN_DELAY, build_status, describe_panic};
 use crate::executor::run_executor;
@@ -64,7 +65,9 @@ pub(crate) fn start(mut node: Node, executor: Box<dyn Executor>) -> Result<NodeH
         receiver,
         runtime,
         executor_exit,
+        memory: MemoryBalancer::new(),
         session_id: 0,
+        session_start: None,
         fault: None,
         reopen_delay: MIN_REOPEN_DELAY,
     };

@@ -175,7 +175,10 @@ impl Connection {
             }
             Command::RequestBodies { id, request } => {
                 let (last, count) = (request.run.last.into(), request.run.block_count() as u32);
-                self.requests.insert(id, Pending::Bodies(request));
+                let capacity =
+                    request.reservation.bytes().saturating_sub(request.headers.as_bytes().len());
+                let _unallocated = self.shared.unallocated.try_reserve(capacity, 0);
+                self.requests.insert(id, Pending::Bodies { request, _unallocated });
                 self.encode(&Message::GetBodies { id, last, count });
             }
             Command::Cancel(id) => {

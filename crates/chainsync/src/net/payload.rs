@@ -46,7 +46,9 @@ impl Payload {
     ) -> io::Result<Self> {
         let target = match request {
             Pending::Headers(request) => Target::Headers(vec![0; length], request),
-            Pending::Bodies(request) => Target::Bodies(shared.pool.allocate(length)?, request),
+            Pending::Bodies { request, .. } => {
+                Target::Bodies(shared.pool.allocate(length)?, request)
+            }
             Pending::Skeleton | Pending::Cancelled(_) => Target::Discard,
         };
         Ok(Self { id: Some(id), target, ..Self::skip(length) })
@@ -92,7 +94,7 @@ impl Payload {
                 let result = HeaderBatch::verify(chain, payload, stride, request.reservation);
                 inputs.send(Event::HeadersVerified { peer, request: id, result });
             }),
-            Target::Bodies(buffer, request) => verifiers.submit(move || {
+            Target::Bodies(buffer, request) => run_now(move || {
                 let (run, result) =
                     (request.run, request.verify(&*shared.chain, &buffer[..length]));
                 let verified = result.map(|lengths| Bodies {
@@ -130,4 +132,7 @@ fn write_bodies(
             None => {}
         }
     });
+}
+fn run_now(f: impl FnOnce()) {
+    f()
 }

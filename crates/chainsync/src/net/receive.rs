@@ -127,7 +127,7 @@ impl Connection {
             return Ok(());
         };
         let limit = request.get_payload_limit();
-        let is_exact = matches!(&request, Pending::Bodies(request)
+        let is_exact = matches!(&request, Pending::Bodies { request, .. }
             if self.shared.chain.parse_header(request.headers.get(0).header).body_length.is_some());
         let is_valid = limit.is_some_and(|(expected_kind, max_length)| {
             kind == expected_kind
@@ -147,7 +147,7 @@ impl Connection {
                 if has_ids { DisconnectCause::Violation } else { DisconnectCause::Closed }(reason),
             );
         }
-        if let Pending::Bodies(body_request) = &mut request
+        if let Pending::Bodies { request: body_request, .. } = &mut request
             && !body_request.fit_reservation(length)
         {
             request = Pending::Cancelled(limit);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use chainsync_core::wire::{MAX_PIPELINED_REQUESTS, PayloadKind};
-use chainsync_core::{BodyRequest, HeaderRequest, RequestId};
+use chainsync_core::{BodyRequest, HeaderRequest, RequestId, Reservation};
 
 /// A server without `Cancel` may never answer, so the oldest tombstones are dropped.
 const MAX_TOMBSTONE_COUNT: usize = 4 * MAX_PIPELINED_REQUESTS;
@@ -12,7 +12,10 @@ const MAX_TOMBSTONE_COUNT: usize = 4 * MAX_PIPELINED_REQUESTS;
 #[derive(Debug)]
 pub(super) enum Pending {
     Headers(HeaderRequest),
-    Bodies(BodyRequest),
+    Bodies {
+        request: BodyRequest,
+        _unallocated: Option<Reservation>,
+    },
     Skeleton,
     /// The payload that a cancelled request may still get.
     Cancelled(Option<(PayloadKind, usize)>),
@@ -23,7 +26,7 @@ impl Pending {
     pub(super) fn get_payload_limit(&self) -> Option<(PayloadKind, usize)> {
         match self {
             Self::Headers(request) => Some((PayloadKind::Headers, request.max_length)),
-            Self::Bodies(request) => Some((PayloadKind::Bodies, request.max_length)),
+            Self::Bodies { request, .. } => Some((PayloadKind::Bodies, request.max_length)),
             Self::Skeleton => None,
             Self::Cancelled(limit) => *limit,
         }

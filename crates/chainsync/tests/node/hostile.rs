@@ -136,5 +136,7 @@ fn late_reply_to_a_cancelled_request_costs_nothing() {
     assert!(wait_until(|| node.get_status().buffered_bytes < 150 * 32 * 1024 + 100_000));
     drop(release);
     assert!(wait_until(|| node.get_status().sync.counters.body_bytes >= body_bytes + 299_000));
-    assert!(node.get_peers().iter().all(|peer| peer.state == PeerState::Connected));
+    let is_healthy =
+        |peer: &&PeerStatus| peer.state == PeerState::Connected && peer.last_error.is_none();
+    assert!(wait_until(|| node.get_peers().iter().filter(is_healthy).count() == 2));
 }

@@ -1,0 +1,52 @@
+//! Keeps idle memory, in the buffer pool and in the allocator, within the budget.
+
+use std::time::{Duration, Instant};
+
+use crate::shared::Shared;
+
+const HEAP_TRIM_INTERVAL: Duration = Duration::from_millis(250);
+/// Each thread's heap keeps its own peak, so the allocator may hold this multiple of the peak of
+/// all heaps together.
+const HEAP_RETENTION_FACTOR: usize = 3;
+
+/// Bodies are in the pool and headers are on the heap. Either can take most of the budget, so
+/// each must return its idle memory when the other grows.
+#[derive(Debug)]
+pub(super) struct MemoryBalancer {
+    /// Since `trimmed_at`.
+    peak_heap_bytes: usize,
+    trimmed_at: Instant,
+}
+
+impl MemoryBalancer {
+    pub(super) fn new() -> Self {
+        Self { peak_heap_bytes: 0, trimmed_at: Instant::now() }
+    }
+
+    pub(super) fn rebalance(&mut self, shared: &Shared) {
+        let (budget, now) = (&shared.budget, Instant::now());
+        let body_bytes = shared.pool.get_live_bytes() + shared.unallocated.used();
+        let heap_bytes = budget.used().saturating_sub(body_bytes);
+        let pool_bytes = shared.pool.set_limit(budget.limit() - heap_bytes);
+        shared.pool.trim(now);
+        let connection_bytes = shared.connection_budget.limit();
+        self.peak_heap_bytes =
+            self.peak_heap_bytes.max(heap_bytes.saturating_sub(connection_bytes));
+        if pool_bytes + HEAP_RETENTION_FACTOR * self.peak_heap_bytes > budget.limit()
+            && now >= self.trimmed_at + HEAP_TRIM_INTERVAL
+        {
+            *self = Self::new();
+            shared.workers.verifiers.submit(trim_heap);
+        }
+    }
+}
+
+/// Returns the allocator's free pages to the operating system. Only glibc keeps them.
+fn trim_heap() {
+    // SAFETY: the function is thread safe and has no preconditions.
+    #[cfg(target_env = "gnu")]
+    #[expect(unsafe_code, reason = "malloc_trim has no safe wrapper")]
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
