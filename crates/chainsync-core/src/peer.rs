@@ -13,6 +13,8 @@ use crate::{BlockId, Budget, RequestId, Run};
 const LATENESS_HALF_LIFE: Seconds = 20.0;
 /// Assumed for a peer that has not delivered a body yet, which keeps it off urgent blocks.
 const UNPROVEN_LATENESS: Seconds = 0.2;
+/// A peer that lacks at most this many bodies below its tip is following that tip.
+const MAX_FOLLOWER_LAG: u64 = 16;
 
 /// An unanswered request for a skeleton or for headers.
 #[derive(Debug)]
@@ -145,6 +147,14 @@ impl Peer {
         }
         let contiguous_height = self.claim.last_body_height.unwrap_or(u64::MAX);
         last <= contiguous_height || self.announced.contains(first.max(contiguous_height + 1), last)
+    }
+
+    /// Whether its claim shows a serving node that is still far from its own tip. A node that
+    /// only follows the tip is an ordinary source.
+    pub(crate) fn is_downloading(&self) -> bool {
+        let Claim { height, first_body_height, last_body_height, .. } = self.claim;
+        let missing_count = last_body_height.map_or(0, |last| height.saturating_sub(last));
+        first_body_height != u64::MAX && (height == 0 || missing_count > MAX_FOLLOWER_LAG)
     }
 
     /// Delay to add to every arrival estimate because of its record.

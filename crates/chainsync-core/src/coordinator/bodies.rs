@@ -198,7 +198,9 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn handle_have(&mut self, id: PeerId, ranges: Vec<RangeInclusive<u64>>) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
-        peer.relayed_at = Some(self.now);
+        if peer.is_downloading() {
+            peer.relayed_at = Some(self.now);
+        }
         peer.announced.raise_floor(self.commit.get_consumed_height());
         ranges.into_iter().for_each(|range| peer.announced.insert(range));
     }

@@ -38,8 +38,7 @@ impl<S: Storage> Coordinator<S> {
         let was_worth_proving = self.is_worth_proving(&previous, self.tree.find_leader());
         let Some(peer) = self.peers.get_mut(&id) else { return };
         peer.claim = claim;
-        let is_partial = claim.last_body_height.is_some_and(|last| last < claim.height);
-        if claim.first_body_height != u64::MAX && (is_partial || claim.height == 0) {
+        if peer.is_downloading() {
             peer.relayed_at = Some(self.now);
         }
         if (previous.height, previous.hash) != (claim.height, claim.hash) {
@@ -87,6 +86,7 @@ impl<S: Storage> Coordinator<S> {
             return Ok(());
         }
         let heights = (base.height / SKELETON_STRIDE + 1..).map(|index| index * SKELETON_STRIDE);
+        headers.route.reserve_exact(hashes.len() + 1);
         headers.route.extend(heights.zip(hashes).map(|(height, &hash)| BlockId { height, hash }));
         headers.has_more_route = hashes.len() == MAX_SKELETON_LENGTH as usize;
         headers.tree_version = 0;
@@ -241,7 +241,7 @@ impl<S: Storage> Coordinator<S> {
     fn resolve_claim(&mut self, id: PeerId, claimed_at: Seconds) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let headers = &mut peer.headers;
-        headers.route.clear();
+        headers.route = Default::default();
         (headers.has_more_route, headers.failure_count) = (false, 0);
         if headers.claimed_at <= claimed_at {
             (headers.is_resolved, headers.proof, headers.advanced_at) = (true, None, self.now);

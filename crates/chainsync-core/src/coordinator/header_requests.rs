@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use super::Coordinator;
 use super::bodies::Failure;
+use super::cheap_branches::{CheapPeers, Throttle};
 use crate::meter::Seconds;
 use crate::peer::{HeaderJob, HeaderJobKind, Peer};
 use crate::proof::Proof;
@@ -28,9 +29,8 @@ const REQUEST_ROUND_TRIPS: f64 = 10.0;
 const FAILURE_MEMORY: Seconds = 30.0;
 /// Protocols without work claims announce nothing while the peer syncs, so it is asked again.
 const POLL_INTERVAL: Seconds = 10.0;
-/// Least bytes per second that all cheap branches share, and their part of the download rate.
-const CHEAP_BRANCH_RATE: f64 = 500_000.0;
-const CHEAP_BRANCH_FRACTION: f64 = 0.005;
+/// A route is extended when it gets this short, which bounds it to 30 KiB.
+const MIN_ROUTE_LENGTH: usize = 256;
 
 /// The requests in flight toward one waypoint.
 #[derive(Clone, Copy, Debug)]
@@ -46,7 +46,7 @@ struct Pass {
     coverage: BTreeMap<BlockHash, Coverage>,
     /// A peer slower than this gets no whole segments.
     min_lookahead_rate: f64,
-    cheap_peer_count: usize,
+    cheap_peers: CheapPeers,
 }
 
 impl Pass {
@@ -69,17 +69,6 @@ impl<S: Storage> Coordinator<S> {
             || anchor.find_checkpoint_height(claim.height) > self.tree.get_main_tip().id.height
     }
 
-    /// Whether `pin` is on a branch with under a quarter of the anchored chain's work per header.
-    /// Such a branch is still verified, but may not compete with bodies for the link.
-    fn is_on_cheap_branch(&self, pin: Node, leader: Node) -> bool {
-        let fork = self.tree.find_fork(pin);
-        let density =
-            f64::from(pin.work.saturating_sub(fork.work)) / (pin.id.height - fork.id.height) as f64;
-        self.tree.anchor.is_satisfied_by(leader.id.height, leader.work)
-            && !self.tree.is_ancestor(pin, leader)
-            && 4.0 * density < f64::from(leader.work) / leader.id.height as f64
-    }
-
     pub(super) fn request_headers(&mut self) -> Result<()> {
         self.expire_header_jobs();
         let is_open = |peer: &Peer| !peer.headers.is_resolved && peer.headers.retry_at <= self.now;
@@ -88,13 +77,12 @@ impl<S: Storage> Coordinator<S> {
         order.sort_by(|left, right| right.1.total_cmp(&left.1));
         let Some(&(_, best_rate)) = order.first() else { return Ok(()) };
         let leader = self.tree.find_leader();
-        let is_cheap = |id: &&PeerId| self.is_on_cheap_branch(self.tree.get_pin(**id), leader);
         let segment_bytes = SKELETON_STRIDE as f64 * self.capabilities.header_stride as f64;
         let mut pass = Pass {
             leader,
             coverage: BTreeMap::new(),
             min_lookahead_rate: (best_rate / 3.0).min(segment_bytes / REQUEST_DURATION),
-            cheap_peer_count: self.peers.keys().filter(is_cheap).count(),
+            cheap_peers: self.find_cheap_peers(leader),
         };
         for peer in self.peers.values().filter(|peer| peer.headers.failure_count == 0) {
             for (request, job) in &peer.headers.jobs {
@@ -146,18 +134,17 @@ impl<S: Storage> Coordinator<S> {
         } else {
             return Ok(());
         }
-        if !is_worth_proving {
+        let throttle = pass.cheap_peers.get_throttle(id);
+        if !is_worth_proving || throttle == Some(Throttle::Paused) {
             return Ok(());
         }
-        let is_cheap = self.is_on_cheap_branch(self.tree.get_pin(id), pass.leader);
         let length = self.request_linked_headers(id, pass)?;
-        if is_cheap {
-            let rate = CHEAP_BRANCH_FRACTION * self.download_meter.get_rate(now);
-            let rate = rate.max(CHEAP_BRANCH_RATE) / pass.cheap_peer_count.max(1) as f64;
+        if let Some(Throttle::Rate(rate)) = throttle {
             self.get_peer_mut(id).headers.retry_at = now + length as f64 / rate;
-        } else {
-            while self.request_lookahead(id, pass) {}
+            return Ok(());
         }
+        let max_used = if throttle.is_some() { self.header_share.limit() / 8 } else { usize::MAX };
+        while self.header_share.used() < max_used && self.request_lookahead(id, pass) {}
         Ok(())
     }
 
@@ -165,7 +152,7 @@ impl<S: Storage> Coordinator<S> {
         let peer = &self.peers[&id];
         let headers = &peer.headers;
         let is_refill = headers.has_more_route && !headers.route.is_empty();
-        let is_due = headers.route.len() < MAX_SKELETON_LENGTH as usize && is_refill;
+        let is_due = headers.route.len() < MIN_ROUTE_LENGTH && is_refill;
         if headers.jobs.values().any(|job| job.end.is_none())
             || !(is_due || headers.route.is_empty())
         {

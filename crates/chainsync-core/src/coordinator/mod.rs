@@ -3,6 +3,7 @@
 mod announce;
 mod assignment;
 mod bodies;
+mod cheap_branches;
 mod commit;
 mod commit_limit;
 mod congestion;

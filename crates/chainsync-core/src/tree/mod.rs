@@ -158,6 +158,14 @@ impl<S: Storage> Tree<S> {
         self.walk_path(node).last().unwrap_or(node)
     }
 
+    /// Mean work per header between the main log and `node`, unless it is in the main log.
+    pub(crate) fn compute_density(&self, node: Node) -> Option<f64> {
+        let fork = self.find_fork(node);
+        let header_count = node.id.height - fork.id.height;
+        (header_count > 0)
+            .then(|| f64::from(node.work.saturating_sub(fork.work)) / header_count as f64)
+    }
+
     /// Whether `ancestor` is `node` or one of its ancestors.
     pub(crate) fn is_ancestor(&self, ancestor: Node, node: Node) -> bool {
         self.walk_path(node).any(|n| n.log == ancestor.log && n.id.height >= ancestor.id.height)

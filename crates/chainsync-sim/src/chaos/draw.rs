@@ -218,7 +218,11 @@ impl Parameters {
                 Behavior::BadHeader { height, fault: draw_item(rng, &faults) }
             }
             11 if protocol == ProtocolKind::Native => {
-                Behavior::LowWork { fork_blocks: Some(rng.random_range(1..=3 * blocks)) }
+                let fork_blocks = Some(rng.random_range(1..=3 * blocks));
+                Behavior::LowWork {
+                    fork_blocks,
+                    inflate_claim: fork_blocks.is_some_and(|count| count % 2 == 0),
+                }
             }
             10 | 11 => Behavior::Fork { fork_height, fork_blocks, inflate_claim: rng.random() },
             12 => Behavior::InvalidBlock { fork_height, fork_blocks },

@@ -76,6 +76,9 @@ pub enum Behavior {
     LowWork {
         /// Length of that chain. Default: twice the honest height.
         fork_blocks: Option<u64>,
+        /// Whether it also claims twice the honest height and work.
+        #[serde(default)]
+        inflate_claim: bool,
     },
     /// Serves a branch with valid headers and roots whose first block fails execution.
     InvalidBlock {
@@ -132,7 +135,7 @@ impl Behavior {
                 check_range("fork_height", fork_height, 0, blocks)?;
                 check_range("fork_blocks", fork_blocks, 1, MAX_BLOCK_COUNT)
             }
-            Self::LowWork { fork_blocks: Some(count) } => {
+            Self::LowWork { fork_blocks: Some(count), .. } => {
                 check_range("fork_blocks", count, 1, MAX_BLOCK_COUNT)
             }
             _ => Ok(()),

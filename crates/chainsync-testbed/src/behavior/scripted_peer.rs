@@ -113,7 +113,8 @@ impl ScriptedPeer {
         let blocks = self.tree.plan().chain.blocks;
         let claimed_height = match self.get_behavior(now) {
             Behavior::FakeTip { claimed_height } => claimed_height.unwrap_or(2 * blocks),
-            Behavior::Fork { inflate_claim: true, .. } => 2 * blocks,
+            Behavior::Fork { inflate_claim: true, .. }
+            | Behavior::LowWork { inflate_claim: true, .. } => 2 * blocks,
             _ => return None,
         };
         let view = self.get_view(now);
@@ -141,7 +142,7 @@ fn build_own_branch(
         Behavior::Fork { fork_height, fork_blocks, .. } => {
             tree.build_fork(seed, fork_height, fork_blocks)?
         }
-        Behavior::LowWork { fork_blocks } => {
+        Behavior::LowWork { fork_blocks, .. } => {
             tree.build_low_work_chain(seed, fork_blocks.unwrap_or(2 * blocks))?
         }
         Behavior::InvalidBlock { fork_height, fork_blocks } => {
