@@ -211,7 +211,7 @@ impl Parameters {
             4 => Behavior::Withhold { probability },
             5 => Behavior::HoldHead {},
             6 => Behavior::NotFound { probability },
-            7 => Behavior::CorruptBody { probability },
+            7 => Behavior::CorruptBody { probability, is_transient: false },
             8 => Behavior::Truncate { probability },
             9 => {
                 let height = Some(rng.random_range(1..=blocks));

@@ -6,7 +6,6 @@ use std::time::Duration;
 use chainsync_core::wire::{Decoded, Message, PayloadKind, WireError};
 use chainsync_core::{
     BodyRequest, DisconnectCause, Event, HeaderBatch, HeaderRequest, PeerId, RequestId,
-    round_up_capacity,
 };
 
 use super::driver::{Driver, Job, Outcome, Process};

@@ -47,6 +47,9 @@ pub enum Behavior {
         /// Fraction of heights.
         #[serde(default = "get_default_probability")]
         probability: f64,
+        /// Whether the heights are drawn anew for each request, so that a retry can succeed.
+        #[serde(default)]
+        is_transient: bool,
     },
     /// Disconnects in the middle of a body.
     Truncate {
@@ -121,7 +124,7 @@ impl Behavior {
             }
             Self::Withhold { probability }
             | Self::NotFound { probability }
-            | Self::CorruptBody { probability }
+            | Self::CorruptBody { probability, .. }
             | Self::Truncate { probability } => {
                 let is_valid = (0.0..=1.0).contains(&probability);
                 ensure!(is_valid, "probability is {probability}; set it from 0 to 1");

@@ -250,11 +250,10 @@ impl Session {
             Behavior::NotFound { probability } if select_heights(probability).next().is_some() => {
                 return Some(not_found);
             }
-            Behavior::CorruptBody { probability } => {
-                // Drawn anew for each request, so that a client that never punishes this peer
-                // still gets the block from it in the end.
-                self.draw_count += 1;
-                let seed = derive_seed(self.seed, self.draw_count);
+            Behavior::CorruptBody { probability, is_transient } => {
+                self.draw_count += u64::from(is_transient);
+                let seed =
+                    if is_transient { derive_seed(self.seed, self.draw_count) } else { seed };
                 payload.corrupt_height = heights.clone().find(|height| {
                     derive_fraction(seed, *height) < probability
                         && branch.get_body_length(*height) > 0

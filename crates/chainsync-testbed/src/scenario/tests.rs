@@ -1,6 +1,8 @@
 use std::time::Duration;
 
 use super::*;
+use crate::behavior::Behavior;
+use crate::chain::{Distribution, ProtocolKind};
 
 const CHAIN: &str =
     r#"chain = { blocks = 1000, body_size = { distribution = "fixed", mean = "1kB" } }"#;
@@ -224,5 +226,26 @@ fn limit_follows_rate_changes_but_not_outages() {
             expected,
             "{keys}"
         );
+    }
+}
+
+#[test]
+fn protocol_conversion_replaces_only_what_the_protocol_cannot_express() {
+    let convert = |body_size: &str| {
+        let chain = format!("chain = {{ blocks = 1000, body_size = {{ {body_size} }} }}");
+        let text = format!("{chain}\npeers = [{{ behavior = 'low-work' }}]");
+        let mut scenario: Scenario = toml::from_str(&text).unwrap();
+        scenario.convert_protocol(ProtocolKind::Bitcoin);
+        let Scenario { chain, peers, .. } = Plan::new(scenario).unwrap().scenario;
+        let fork = Behavior::Fork { fork_height: 0, fork_blocks: 450, inflate_claim: true };
+        assert_eq!(peers[0].behavior, fork);
+        (chain.body_size.distribution, chain.body_size.mean.0, chain.compute_max_body_length())
+    };
+    for (body_size, expected) in [
+        ("distribution = 'lognormal', mean = '2kB'", (Distribution::Lognormal, 2000, 16_000)),
+        ("distribution = 'lognormal', mean = '1MB'", (Distribution::Fixed, 1_000_000, 1_000_000)),
+        ("distribution = 'step', mean = '4MB'", (Distribution::Step, 500_000, 1_000_000)),
+    ] {
+        assert_eq!(convert(body_size), expected);
     }
 }

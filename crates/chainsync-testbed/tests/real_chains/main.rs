@@ -1,6 +1,7 @@
 //! The daemon against unmodified `litecoind` processes and recorded mainnet data, on loopback. It
 //! finds the `chainsync` binary beside the testbed's, where `cargo test --workspace` builds it.
 
+mod compare;
 mod daemon;
 mod full_node;
 mod mainnet;

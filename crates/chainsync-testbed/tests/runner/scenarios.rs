@@ -1,4 +1,4 @@
-//! The short scenarios in `scenarios/ci/`, one test each.
+//! The short scenarios in `scenarios/ci/`, one test for each file and protocol.
 
 use std::path::{Path, PathBuf};
 
@@ -11,27 +11,41 @@ fn get_scenario_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")
 }
 
-fn run_short_scenario(name: &str) {
+fn run_short_scenario(name: &str, protocol: &str) {
     let path = get_scenario_directory().join(format!("ci/{name}.toml"));
-    assert_exit_code(&build_run_command(&path).output().unwrap(), 0);
+    assert_exit_code(&build_run_command(&path).args(["--protocol", protocol]).output().unwrap(), 0);
+}
+
+macro_rules! define_protocol_tests {
+    ($protocol:ident: $($(#[$attribute:meta])* $name:ident,)*) => {
+        mod $protocol {
+            $(
+                #[test]
+                $(#[$attribute])*
+                fn $name() {
+                    super::run_short_scenario(stringify!($name), stringify!($protocol));
+                }
+            )*
+        }
+    };
 }
 
 macro_rules! define_scenario_tests {
     ($($(#[$attribute:meta])* $name:ident,)*) => {
         const TESTED_NAMES: &[&str] = &[$(stringify!($name)),*];
-        $(
-            #[test]
-            $(#[$attribute])*
-            fn $name() {
-                run_short_scenario(stringify!($name));
-            }
-        )*
+        define_protocol_tests! { native: $($(#[$attribute])* $name,)* }
+        define_protocol_tests! { bitcoin: $($(#[$attribute])* $name,)* }
     };
 }
 
+// Litecoin differs from Bitcoin only in its proof of work, so these are the scenarios on headers.
+define_protocol_tests! {
+    litecoin: every_behavior, fork_above_anchor, invalid_branch, only_forged_chains, reorg_and_follow,
+}
+
 define_scenario_tests! {
-    bitcoin_liars,
     blocked_executor,
+    every_behavior,
     fleet,
     forged_tip_and_bad_bodies,
     fork_above_anchor,
@@ -40,7 +54,6 @@ define_scenario_tests! {
     invalid_branch,
     kills_and_pauses,
     late_honest_peer,
-    litecoin_liars,
     main_job,
     one_honest_peer,
     only_forged_chains,
