@@ -94,7 +94,7 @@ impl Payload {
                 let result = HeaderBatch::verify(chain, payload, stride, request.reservation);
                 inputs.send(Event::HeadersVerified { peer, request: id, result });
             }),
-            Target::Bodies(buffer, request) => run_now(move || {
+            Target::Bodies(buffer, request) => verifiers.submit(move || {
                 let (run, result) =
                     (request.run, request.verify(&*shared.chain, &buffer[..length]));
                 let verified = result.map(|lengths| Bodies {
@@ -132,7 +132,4 @@ fn write_bodies(
             None => {}
         }
     });
-}
-fn run_now(f: impl FnOnce()) {
-    f()
 }
