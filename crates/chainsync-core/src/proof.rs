@@ -20,7 +20,7 @@ pub(crate) struct Proof {
     started_at: Seconds,
     progress_at: Seconds,
     /// A peer that recently failed a claim holds nothing until it delivers new work.
-    has_grace: bool,
+    pub(crate) has_grace: bool,
     new_work: f64,
     /// Tree version at the last progress; work linked before it earns nothing.
     pub(crate) tree_version: u64,

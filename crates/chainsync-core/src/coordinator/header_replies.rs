@@ -44,6 +44,8 @@ impl<S: Storage> Coordinator<S> {
         if (previous.height, previous.hash) != (claim.height, claim.hash) {
             let headers = &mut peer.headers;
             (headers.is_resolved, headers.claimed_at, headers.tree_version) = (false, self.now, 0);
+            // A claim that arrives during a poll starts its own clock.
+            headers.proof.take_if(|proof| !proof.has_grace && headers.failure_count == 0);
             if !was_worth_proving && !headers.route.is_empty() {
                 headers.route.clear();
                 headers.retry_at = headers.retry_at.max(self.now + BUSY_RETRY_DELAY);

@@ -112,6 +112,8 @@ impl<S: Storage> Coordinator<S> {
                 && peer.claim.first_body_height != u64::MAX
             {
                 (headers.is_resolved, headers.advanced_at) = (false, self.now);
+                // A poll is no claim, so it holds commits only once it delivers new work.
+                headers.proof = Some(Proof::new(self.now, false, self.tree.version));
             }
         }
         for (id, request) in expired {
