@@ -16,6 +16,11 @@ const ORPHAN_PIN_DURATION: Seconds = 30.0;
 const MAX_ORPHAN_PINS: usize = 64;
 /// The accepting side of a handshake cannot measure the round trip. This is lowered by replies.
 const INBOUND_ROUND_TRIP: Seconds = 0.15;
+/// A connection without a cancel message is closed if its replies would take longer than this,
+/// which is twice the credit at the longest round trip.
+const MAX_BACKLOG_DURATION: Seconds = 5.0;
+/// A slow peer may have a few requests that take long, and must be able to finish them.
+const MIN_OVERLOAD_REQUEST_COUNT: usize = 8;
 /// While commits advance, a peer is replaced after being useless for this long.
 const SLOW_ROTATION_AGE: Seconds = 20.0;
 /// Without commits for this long, every peer that was useless for as long is replaced.
@@ -150,12 +155,28 @@ impl<S: Storage> Coordinator<S> {
         }
         if self.connections.dialed_at.is_none_or(|at| self.now - at >= 0.05) {
             self.connections.dialed_at = Some(self.now);
+            self.close_overloaded_connections();
             self.rotate_peers();
             for (peer, address) in self.dialer.poll_dials(self.now, self.config.max_peers) {
                 self.actions.push_back(Action::Dial { peer, address });
             }
         }
         Ok(())
+    }
+
+    /// Without a cancel message, only closing the connection stops replies. This is needed when
+    /// bodies turn out far longer, or a peer far slower, than when the requests were sent.
+    fn close_overloaded_connections(&mut self) {
+        let is_overloaded = |link: &Link| {
+            let backlog = link.get_request_count() as f64 * self.window.mean_length;
+            !self.capabilities.answers_every_request
+                && link.get_request_count() >= MIN_OVERLOAD_REQUEST_COUNT
+                && backlog > MAX_BACKLOG_DURATION * link.get_rate()
+        };
+        let overloaded = self.peers.iter().filter(|(_, peer)| is_overloaded(&peer.link));
+        for id in overloaded.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.disconnect(id, &DisconnectCause::Closed("closed to cancel its requests".into()));
+        }
     }
 
     /// Replaces useless outbound peers while other addresses are waiting for a slot.
