@@ -14,8 +14,9 @@ use rangemap::RangeSet;
 
 const PAGE_LENGTH: usize = 4096;
 const HUGE_PAGE_LENGTH: usize = 2 << 20;
-/// Memory that stays unused for a whole interval is returned to the operating system.
-const TRIM_INTERVAL: Duration = Duration::from_secs(5);
+/// Memory that stays unused for a whole interval is returned to the operating system. On a VM,
+/// touching it again can cost seconds per GB, so the interval outlasts the gaps between bursts.
+const TRIM_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Ranges are offsets in the arena.
 #[derive(Debug)]
