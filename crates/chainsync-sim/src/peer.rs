@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chainsync_core::wire::Decoded;
+use chainsync_core::wire::{Claim, Decoded, Message};
 use chainsync_testbed::behavior::{self, Output, ScriptedPeer, Session};
 
 use crate::endpoint::Endpoint;
@@ -72,6 +72,12 @@ impl PeerHost {
     pub(crate) fn set_reorg_count(&mut self, reorg_count: usize) {
         self.peer.set_reorg_count(reorg_count);
         self.poll_at = Duration::ZERO;
+    }
+
+    pub(crate) fn send_claim(&mut self, claim: Claim, port: &mut Port) {
+        for connection in self.connections.values_mut().filter(|connection| connection.is_ready) {
+            connection.endpoint.send_message(port, &Message::Claim(claim));
+        }
     }
 
     fn is_listening(&self, now: Duration) -> bool {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chainsync_core::PeerStatus;
+use chainsync_core::wire::Claim;
 use chainsync_testbed::behavior::{Behavior, ScriptedPeer};
 use chainsync_testbed::chain::{BlockTree, DEFAULT_TIP_TIME};
 use rayon::prelude::*;
@@ -60,6 +61,8 @@ pub enum Fault {
     SetDownlink(f64),
     /// Moves a peer to the honest chain as it is after this many reorgs.
     SetReorgCount(usize),
+    /// Makes a peer send this claim on every connection, whatever its script says.
+    SendClaim(Claim),
     /// A change inside a node.
     Node(NodeFault),
 }
@@ -154,8 +157,10 @@ impl World {
             (Fault::SetUplink(rate), _) => self.network.set_uplink(host, rate),
             (Fault::SetDownlink(rate), _) => self.network.set_downlink(host, rate),
             (Fault::SetReorgCount(count), None) => self.peers[host].set_reorg_count(count),
+            (Fault::SendClaim(claim), None) => self.peers[host].send_claim(claim, port),
             (Fault::Node(fault), Some(node)) => node.apply_fault(fault, environment, port)?,
-            (Fault::CutPower | Fault::Node(_), None) | (Fault::SetReorgCount(_), Some(_)) => {}
+            (Fault::CutPower | Fault::Node(_), None)
+            | (Fault::SetReorgCount(_) | Fault::SendClaim(_), Some(_)) => {}
         }
         self.network.apply_outputs(self.now, &mut self.ports);
         Ok(())

@@ -138,6 +138,10 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn clear_invalid_blocks(&mut self) {
         self.tree.invalid_blocks.clear();
+        // A verdict that is waiting for a commit predates the operator's command.
+        if matches!(self.commit.executor, ExecutorState::Rejected { .. }) {
+            self.resume_executor();
+        }
         self.restart_header_sync();
     }
 

@@ -6,14 +6,14 @@ use super::Coordinator;
 use super::bodies::Failure;
 use super::header_requests::SKELETON_STRIDE;
 use crate::meter::Seconds;
-use crate::peer::{HeaderJob, HeaderJobKind};
+use crate::peer::{HeaderJob, HeaderJobKind, Peer};
 use crate::tree::{Node, Rejection, Result};
 use crate::wire::{Claim, MAX_HEADER_COUNT, MAX_SKELETON_LENGTH};
 use crate::{
     BlockHash, BlockId, DisconnectCause, HeaderBatch, HeaderError, PeerId, RequestId, Storage,
 };
 
-/// A lookahead segment whose parent has not arrived after this long is dropped.
+/// A lookahead segment is dropped once its sender's route has not advanced for this long.
 const HELD_SEGMENT_TIMEOUT: Seconds = 10.0;
 /// Short enough that a peer which turns honest is used within the progress promise.
 const MAX_RETRY_DELAY: Seconds = 8.0;
@@ -313,7 +313,13 @@ impl<S: Storage> Coordinator<S> {
             while self.link_held_segment(id)? {}
         }
         let held_count = self.headers.held.len();
-        self.headers.held.retain(|_, held| self.now - held.received_at < HELD_SEGMENT_TIMEOUT);
+        self.headers.held.retain(|key, held| {
+            let is_ahead = |peer: &&Peer| peer.headers.route.iter().any(|end| end.hash == key.1);
+            let is_recent = |time: Seconds| self.now - time < HELD_SEGMENT_TIMEOUT;
+            is_recent(held.received_at)
+                || (self.peers.get(&held.sender).filter(is_ahead))
+                    .is_some_and(|peer| is_recent(peer.headers.advanced_at))
+        });
         if self.headers.held.len() < held_count {
             self.peers.values_mut().for_each(|peer| peer.headers.lookahead_height = 0);
         }

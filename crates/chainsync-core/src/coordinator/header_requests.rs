@@ -214,6 +214,13 @@ impl<S: Storage> Coordinator<S> {
         Ok(locator)
     }
 
+    /// Returns how many headers one linked request may ask of `peer`.
+    fn compute_header_count(&self, peer: &Peer) -> u64 {
+        let round_trip = if peer.link.received_bytes > 0 { peer.link.round_trip } else { 0.0 };
+        let bytes = peer.link.get_rate() * REQUEST_DURATION.max(REQUEST_ROUND_TRIPS * round_trip);
+        (bytes as u64 / self.capabilities.header_stride as u64).max(MIN_HEADER_COUNT)
+    }
+
     /// Asks for the headers that follow the tree on the peer's chain, unless another peer will
     /// deliver them sooner. Returns the expected length of the reply.
     fn request_linked_headers(&mut self, id: PeerId, pass: &mut Pass) -> Result<usize> {
@@ -228,12 +235,8 @@ impl<S: Storage> Coordinator<S> {
         let stride = self.capabilities.header_stride;
         let (count, max_height) = match end.filter(|_| self.capabilities.skeletons) {
             Some(end) => {
-                let is_measured = peer.link.received_bytes > 0;
-                let round_trip = if is_measured { peer.link.round_trip } else { 0.0 };
-                let duration = REQUEST_DURATION.max(REQUEST_ROUND_TRIPS * round_trip);
-                let affordable = (peer.link.get_rate() * duration) as u64 / stride as u64;
                 let gap = end.height.saturating_sub(pin.id.height).clamp(1, SKELETON_STRIDE);
-                (affordable.max(MIN_HEADER_COUNT).min(gap), end.height - 1)
+                (self.compute_header_count(peer).min(gap), end.height - 1)
             }
             // Starting below the peer's tip makes the reply non-empty, which verifies that tip.
             None => {
@@ -293,7 +296,11 @@ impl<S: Storage> Coordinator<S> {
         let (headers, link) = (&peer.headers, &peer.link);
         let has_credit = link.get_backlog() < link.get_credit() && headers.jobs.len() < 128;
         let can_pipeline = self.capabilities.skeletons || headers.jobs.is_empty();
+        // A whole segment would delay the rest of the one that this peer is linking in parts.
+        let is_linking = self.compute_header_count(peer) < SKELETON_STRIDE
+            && headers.jobs.values().any(|job| job.kind == HeaderJobKind::Linked);
         if !has_credit
+            || is_linking
             || !can_pipeline
             || link.received_bytes == 0
             || link.get_rate() < pass.min_lookahead_rate

@@ -1,1 +1,315 @@
+//! Makes each checker fire: every test passes a correct state, and then breaks one thing in it.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use chainsync::units::ByteSize;
+use chainsync_core::{
+    BlockId, BodyRequest, Bottleneck, Budget, CommitState, Config, HeaderRecord, HeaderRecords,
+    LogId, PeerState, PeerStatus, Run, Status, Storage, SyncState, Work,
+};
+use chainsync_testbed::behavior::{Behavior, Script, ScriptedPeer};
+use chainsync_testbed::chain::{
+    AnchorKind, Backend, BlockTree, BodySize, Branch, ChainDescription, ChainPlan, Distribution,
+    ProtocolKind,
+};
+
+use super::*;
+use crate::node::{ExecutorPosition, MemoryStore};
+use crate::oracle::Oracle;
+
+const BODY_LENGTH: u32 = 1000;
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A chain of 40 blocks with the anchor at 20, a confirmation depth of 5 and a fork above 25.
+struct Fixture {
+    honest: Arc<Branch>,
+    fork: Arc<Branch>,
+    oracle: Oracle,
+    config: Config,
+    store: MemoryStore,
+    checker: SafetyChecker,
+}
+
+fn build_records(branch: &Branch, heights: std::ops::RangeInclusive<u64>) -> HeaderRecords {
+    let mut records = HeaderRecords::with_capacity(branch.get_header(0).len(), 0);
+    for height in heights {
+        let (hash, total_work) = (branch.get_hash(height), branch.get_total_work(height));
+        records.push(HeaderRecord { hash, total_work, header: branch.get_header(height) });
+    }
+    records
+}
+
+#[track_caller]
+fn assert_fires(verdict: Verdict, expected: Rule) {
+    assert_eq!(verdict.map_err(|violation| violation.rule), Err(expected));
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let mean = ByteSize(BODY_LENGTH.into());
+        let body_size = BodySize { distribution: Distribution::Fixed, mean, max: None };
+        let chain = ChainDescription::new(ProtocolKind::Native, 40, body_size);
+        let plan = ChainPlan { seed: 1, chain, reorgs: Vec::new() };
+        let tree = Arc::new(BlockTree::open(plan, Backend::MemoryWithoutBodies).unwrap());
+        let behavior = Behavior::Fork { fork_height: 25, fork_blocks: 10, inflate_claim: false };
+        let peer = ScriptedPeer::new(&tree, Script::new(1, behavior)).unwrap();
+        let (honest, fork) =
+            (tree.honest_branches()[0].clone(), peer.own_branch().unwrap().clone());
+        let mut oracle = Oracle::default();
+        oracle.insert_branch(&honest, true);
+        oracle.insert_branch(&fork, false);
+        let mut config = Config::new(honest.create_anchor(AnchorKind::MinWork, 20), Vec::new());
+        config.confirmation_depth = 5;
+        let store = MemoryStore::new(&*tree.rules().chain);
+        Self { honest, fork, oracle, config, store, checker: SafetyChecker::default() }
+    }
+
+    /// Delivers and stores the headers and bodies of `branch` up to `height`.
+    fn download(mut self, select: fn(&Self) -> &Arc<Branch>, height: u64) -> Self {
+        let branch = select(&self).clone();
+        let hashes: Vec<_> = (1..=height).map(|height| branch.get_hash(height)).collect();
+        self.checker.record_headers(&self.oracle, &hashes);
+        self.store.append_headers(LogId::MAIN, &build_records(&branch, 1..=height)).unwrap();
+        (1..=height).for_each(|height| self.store.insert_body(branch.get_id(height), BODY_LENGTH));
+        self
+    }
+
+    fn with_honest_blocks(height: u64) -> Self {
+        Self::new().download(|fixture| &fixture.honest, height)
+    }
+
+    fn get_id(&self, height: u64) -> BlockId {
+        BlockId { height, hash: self.store.find_main_hash(height).unwrap() }
+    }
+
+    fn build_state(&self, committed_height: u64, released_height: u64) -> CommitState {
+        let released = self.get_id(released_height);
+        let committed = self.get_id(committed_height);
+        CommitState { committed, ..CommitState::at_genesis(released) }
+    }
+
+    fn commit(&mut self, committed_height: u64, released_height: u64) {
+        self.store.begin_commit(self.build_state(committed_height, released_height));
+        self.store.finish_commit();
+    }
+
+    fn check_commit(&self, executed_height: u64, state: &CommitState) -> Verdict {
+        let executed = self.get_id(executed_height);
+        let position = ExecutorPosition {
+            max_executed_height: executed_height,
+            ..ExecutorPosition::at_genesis(executed)
+        };
+        self.checker.check_commit(&self.config, &self.oracle, &self.store, position, state)
+    }
+
+    fn check_report(&mut self, height: u64) -> Verdict {
+        let block = self.get_id(height);
+        self.checker.check_report(&self.oracle, &self.store, block)
+    }
+
+    fn check_main_log(&mut self) -> Verdict {
+        self.checker.check_main_log(&self.config, &self.oracle, &mut self.store)
+    }
+}
+
+#[test]
+fn lower_height_is_a_regression() {
+    let mut fixture = Fixture::with_honest_blocks(40);
+    fixture.commit(10, 10);
+    fixture.check_report(10).unwrap();
+    assert_fires(fixture.check_commit(10, &fixture.build_state(9, 10)), Rule::CommitRegression);
+    assert_fires(fixture.check_report(9), Rule::CommitRegression);
+}
+
+#[test]
+fn report_needs_a_durable_record_and_durable_bodies() {
+    let mut fixture = Fixture::with_honest_blocks(40);
+    fixture.store.begin_commit(fixture.build_state(10, 10));
+    assert_fires(fixture.check_report(10), Rule::CommitDurability);
+
+    let mut fixture = Fixture::with_honest_blocks(40);
+    fixture.store.insert_body(fixture.fork.get_id(26), BODY_LENGTH);
+    fixture.commit(30, 30);
+    assert_fires(fixture.check_report(30), Rule::CommitDurability);
+}
+
+#[test]
+fn commit_needs_execution() {
+    let fixture = Fixture::with_honest_blocks(40);
+    fixture.check_commit(10, &fixture.build_state(10, 12)).unwrap();
+    assert_fires(fixture.check_commit(9, &fixture.build_state(10, 12)), Rule::CommitDurability);
+}
+
+#[test]
+fn release_needs_the_anchor_and_confirmations_or_a_checkpoint() {
+    let fixture = Fixture::with_honest_blocks(30);
+    fixture.check_commit(0, &fixture.build_state(0, 25)).unwrap();
+    assert_fires(fixture.check_commit(0, &fixture.build_state(0, 26)), Rule::CommitLimit);
+
+    let mut fixture = Fixture::with_honest_blocks(19);
+    assert_fires(fixture.check_commit(0, &fixture.build_state(0, 1)), Rule::CommitLimit);
+    fixture.config.anchor.checkpoints.insert(18, fixture.honest.get_hash(18));
+    fixture.check_commit(0, &fixture.build_state(0, 18)).unwrap();
+    assert_fires(fixture.check_commit(0, &fixture.build_state(0, 19)), Rule::CommitLimit);
+}
+
+#[test]
+fn block_of_a_fork_is_forged() {
+    let mut fixture = Fixture::new().download(|fixture| &fixture.fork, 35);
+    fixture.commit(26, 26);
+    fixture.check_report(25).unwrap();
+    assert_fires(fixture.check_report(26), Rule::ForgedCommit);
+}
+
+#[test]
+fn main_log_must_be_linked_and_agree_with_checkpoints() {
+    let mut fixture = Fixture::with_honest_blocks(30);
+    fixture.check_main_log().unwrap();
+    fixture.store.append_headers(LogId::MAIN, &build_records(&fixture.fork, 31..=31)).unwrap();
+    assert_fires(fixture.check_main_log(), Rule::MainLog);
+
+    let mut fixture = Fixture::new().download(|fixture| &fixture.fork, 35);
+    fixture.config.anchor.checkpoints.insert(30, fixture.honest.get_hash(30));
+    assert_fires(fixture.check_main_log(), Rule::MainLog);
+}
+
+#[test]
+fn executor_gets_only_the_next_released_block() {
+    let mut fixture = Fixture::with_honest_blocks(40);
+    fixture.commit(0, 10);
+    let check = |position, height| {
+        let (position, block) = (fixture.get_id(position), fixture.get_id(height));
+        check_execution(&fixture.oracle, &fixture.store, position, block)
+    };
+    check(9, 10).unwrap();
+    assert_fires(check(8, 10), Rule::ExecutorOrder);
+    assert_fires(check(10, 10), Rule::ExecutorOrder);
+    assert_fires(check(10, 11), Rule::DurableBeforeExecute);
+}
+
+#[test]
+fn pruning_respects_retention() {
+    let mut fixture = Fixture::with_honest_blocks(40);
+    let state = CommitState { first_body_height: 11, ..fixture.build_state(20, 20) };
+    assert_fires(fixture.check_commit(20, &state), Rule::Pruning);
+    fixture.config.retain_blocks = Some(11);
+    assert_fires(fixture.check_commit(20, &state), Rule::Pruning);
+    fixture.config.retain_blocks = Some(10);
+    fixture.check_commit(20, &state).unwrap();
+}
+
+#[test]
+fn body_request_must_match_its_headers_and_reserve_its_reply() {
+    let fixture = Fixture::new();
+    let check = |last_height, reserved_bytes| {
+        let request = BodyRequest {
+            run: Run { first_height: 1, last: fixture.honest.get_id(last_height) },
+            headers: build_records(&fixture.honest, 1..=2),
+            max_length: 2 * BODY_LENGTH as usize,
+            headroom: 0,
+            reservation: Budget::new(reserved_bytes).try_reserve(reserved_bytes, 0).unwrap(),
+        };
+        check_body_request(
+            &fixture.oracle,
+            fixture.honest.rules().protocol.capabilities(),
+            &request,
+        )
+    };
+    check(2, 5000).unwrap();
+    assert_fires(check(2, 4096), Rule::MemoryBudget);
+    assert_fires(check(3, 5000), Rule::RequestLimits);
+    check_request_count(256).unwrap();
+    assert_fires(check_request_count(257), Rule::RequestLimits);
+}
+
+#[test]
+fn ledger_must_match_the_buffers() {
+    let budget = Budget::new(100);
+    let _reservation = budget.try_reserve(60, 0).unwrap();
+    check_memory(&budget, 60, true).unwrap();
+    check_memory(&budget, 50, false).unwrap();
+    assert_fires(check_memory(&budget, 61, false), Rule::MemoryBudget);
+    assert_fires(check_memory(&budget, 50, true), Rule::ReservationLeak);
+}
+
+#[test]
+fn staged_bodies_and_spools_have_quotas() {
+    let Fixture { mut config, mut store, fork, .. } = Fixture::with_honest_blocks(40);
+    (config.staging_quota, config.header_spool_quota) = (10 * u64::from(BODY_LENGTH), 1000);
+    check_disk_usage(&config, &store, 30, (0, 0)).unwrap();
+    assert_fires(check_disk_usage(&config, &store, 29, (0, 0)), Rule::DiskQuota);
+    store.append_headers(LogId(1), &build_records(&fork, 26..=35)).unwrap();
+    assert_fires(check_disk_usage(&config, &store, 30, (0, 0)), Rule::DiskQuota);
+}
+
+#[test]
+fn gap_counts_only_while_a_commit_is_due() {
+    let mut checker = ProgressChecker::default();
+    checker.check(100 * SECOND, 0, false).unwrap();
+    checker.check(130 * SECOND, 1, true).unwrap();
+    checker.check(160 * SECOND, 1, true).unwrap();
+    assert_fires(checker.check(161 * SECOND, 1, true), Rule::Progress);
+}
+
+#[test]
+fn only_hostile_peers_may_be_banned() {
+    let peers = [PeerStatus {
+        address: "peer".into(),
+        inbound: false,
+        state: PeerState::Banned,
+        last_error: None,
+        claimed_height: 0,
+        verified_height: 0,
+        bytes_per_second: 0.0,
+        round_trip_seconds: 0.0,
+        in_flight_bytes: 0,
+        received_bytes: 0,
+    }];
+    check_bans(&peers, |_| false).unwrap();
+    assert_fires(check_bans(&peers, |_| true), Rule::HonestBan);
+}
+
+#[test]
+fn state_must_be_true() {
+    let Fixture { config, honest, .. } = Fixture::new();
+    let check = |state, main_work, idle_time, tip_age| {
+        let status = Status {
+            state,
+            stall_reason: None,
+            bottleneck: Bottleneck::None,
+            committed: honest.get_id(35),
+            commit_limit: 35,
+            executed_height: 35,
+            downloaded_height: 40,
+            header_height: 40,
+            main_tip: honest.get_id(40),
+            main_work,
+            first_body_height: 1,
+            download_rate: 0.0,
+            peer_count: 1,
+            invalid_blocks: Vec::new(),
+            counters: Default::default(),
+        };
+        check_status(&config, &status, idle_time, tip_age)
+    };
+    let work = honest.get_total_work(40);
+    check(SyncState::Synced, work, 100 * SECOND, SECOND).unwrap();
+    assert_fires(check(SyncState::Synced, work, SECOND, config.max_tip_age + SECOND), Rule::Status);
+    assert_fires(check(SyncState::Synced, Work::from(1), SECOND, SECOND), Rule::Status);
+    assert_fires(check(SyncState::Syncing, work, 31 * SECOND, SECOND), Rule::Status);
+    assert_fires(check(SyncState::Stalled, work, SECOND, SECOND), Rule::Status);
+}
+
+#[test]
+fn store_rejects_calls_that_break_its_contract() {
+    let mut fixture = Fixture::with_honest_blocks(30);
+    fixture.commit(10, 10);
+    fixture.store.truncate_headers(LogId::MAIN, 30).unwrap();
+    let results = [
+        fixture.store.truncate_headers(LogId::MAIN, 10),
+        fixture.store.read_headers(LogId::MAIN, 29, 2).map(drop),
+        fixture.store.repair_headers(26, &build_records(&fixture.fork, 26..=26)),
+    ];
+    assert!(results.iter().all(Result::is_err), "{results:?}");
+}

@@ -13,7 +13,8 @@ use chainsync_testbed::scenario::{
 };
 
 pub use self::report::{Percentiles, Report};
-use self::setup::{convert_execution_rate, convert_link_rate, create_setup};
+pub use self::setup::create_setup;
+use self::setup::{convert_execution_rate, convert_link_rate};
 use crate::check::Verdict;
 use crate::{Fault, Node, NodeFault, NodeMetrics, NodeSettings, Violation, World};
 

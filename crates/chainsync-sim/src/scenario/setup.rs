@@ -25,7 +25,8 @@ pub(super) fn convert_execution_rate(bytes_per_second: Option<u64>) -> f64 {
     bytes_per_second.map_or(NodeSettings::DEFAULT_EXECUTION_RATE, |rate| rate as f64)
 }
 
-pub(super) fn create_setup(plan: &Plan, step: Duration) -> anyhow::Result<Setup> {
+/// Generates the chain of `plan` without its bodies, and describes its hosts.
+pub fn create_setup(plan: &Plan, step: Duration) -> anyhow::Result<Setup> {
     let chain_plan = plan.scenario.create_chain_plan();
     let tree = Arc::new(BlockTree::open(chain_plan, Backend::MemoryWithoutBodies)?);
     let create_peer = |index: usize| {

@@ -1,0 +1,21 @@
+//! A fixed set of chaos seeds.
+
+use chainsync_sim::chaos::{FaultKind, Statistics, run_seed};
+use rayon::prelude::*;
+
+#[test]
+fn fixed_seeds_keep_every_rule_and_inject_every_fault() {
+    let run = |seed| run_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    let mut totals = Statistics::default();
+    (0..300).into_par_iter().map(run).collect::<Vec<_>>().iter().for_each(|it| totals.add(it));
+    assert!(FaultKind::DRAWN.iter().all(|kind| totals.fault_counts.contains_key(kind)));
+    assert!((1..totals.seed_count).contains(&totals.bitcoin_seed_count));
+}
+
+#[test]
+fn seed_replays_exactly() {
+    for seed in 0..10 {
+        assert_eq!(run_seed(seed), run_seed(seed));
+    }
+    assert_ne!(run_seed(1), run_seed(2));
+}

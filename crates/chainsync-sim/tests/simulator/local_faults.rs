@@ -1,0 +1,121 @@
+//! Public failures in which a local cause was blamed on peers or lost commits.
+
+use chainsync_sim::{Fault, NodeFault};
+
+use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
+
+const HONEST: &str = "behavior = 'honest', count = 4, bandwidth = '2MB/s'";
+
+#[test]
+fn empty_bodies_cause_no_disconnects() {
+    for node in ["", "downlink = '400kB/s'"] {
+        let mut fixture = Fixture::new(&describe_chain("native", 20_000, "0B"), node, &[HONEST]);
+        fixture.run_to_tip();
+        fixture.assert_no_disconnects();
+    }
+}
+
+#[test]
+fn slow_own_link_bans_nobody_and_wastes_little() {
+    for protocol in PROTOCOLS {
+        let peers = ["behavior = 'honest', count = 20"];
+        let mut fixture =
+            Fixture::new(&describe_chain(protocol, 50, "1MB"), "downlink = '150kB/s'", &peers);
+        let seconds = fixture.run_to_height(40);
+        assert!(seconds * 150e3 < 1.5 * 40e6, "{seconds} s");
+        assert_eq!(fixture.metrics().ban_count, 0);
+    }
+}
+
+#[test]
+fn late_duplicates_cost_no_penalty_and_no_memory() {
+    for protocol in PROTOCOLS {
+        let peers = [
+            "behavior = 'honest', bandwidth = '20MB/s'",
+            "behavior = 'honest', count = 4, bandwidth = '20MB/s'",
+        ];
+        let mut fixture = Fixture::new(&describe_chain(protocol, 300, "1MB"), "", &peers);
+        fixture.run_to_height(100);
+        (1..5).for_each(|host| fixture.apply_fault(host, Fault::SetUplink(100e3)));
+        fixture.run_to_tip();
+        fixture.run_for(120.0);
+        assert!(fixture.metrics().redundant_body_bytes > 0);
+        fixture.assert_no_disconnects();
+        // Without peers, the simulator checks that every reservation is returned.
+        (0..5).for_each(|host| fixture.apply_fault(host, Fault::SetDown(true)));
+        fixture.run_for(15.0);
+    }
+}
+
+#[test]
+fn failed_or_faulty_executor_blames_no_peer() {
+    let mut fixture = Fixture::new(&describe_chain("native", 400, "200kB"), "", &[HONEST]);
+    fixture.run_to_height(50);
+    fixture.apply_node_fault(NodeFault::SetExecutorDown(true));
+    fixture.run_for(300.0);
+    assert_eq!(fixture.get_stall_code(), Some("executor"));
+    fixture.apply_node_fault(NodeFault::RejectNextBlock);
+    fixture.apply_node_fault(NodeFault::SetExecutorDown(false));
+    fixture.run_for(20.0);
+    assert_eq!(fixture.get_stall_code(), Some("invalid_block"));
+    fixture.apply_node_fault(NodeFault::ClearInvalidBlocks);
+    fixture.run_to_tip();
+    fixture.assert_no_disconnects();
+    assert_eq!(fixture.status().counters.failed_requests, 0);
+}
+
+#[test]
+fn rejection_below_a_checkpoint_is_retried_unaided() {
+    let chain = describe_chain("native", 400, "200kB");
+    let mut fixture = Fixture::new(&chain, "anchor = 'checkpoint'", &[HONEST]);
+    fixture.run_to_height(50);
+    fixture.apply_node_fault(NodeFault::RejectNextBlock);
+    fixture.run_to_tip();
+    assert_eq!(fixture.status().invalid_blocks, []);
+}
+
+#[test]
+fn corrupt_stored_data_is_refetched_without_a_mark_or_a_ban() {
+    for protocol in PROTOCOLS {
+        let mut fixture = Fixture::new(
+            &describe_chain(protocol, 100, "300kB"),
+            "execution_rate = '0B/s'",
+            &[HONEST],
+        );
+        fixture.run_for(10.0);
+        fixture.apply_fault(fixture.node_host, Fault::SetDown(true));
+        fixture.apply_node_fault(NodeFault::CorruptBody { height: 20 });
+        fixture.apply_node_fault(NodeFault::CorruptHeader { height: 60 });
+        fixture.apply_node_fault(NodeFault::SetExecutionRate(1e9));
+        fixture.apply_fault(fixture.node_host, Fault::SetDown(false));
+        fixture.run_to_tip();
+        let status = fixture.status();
+        assert_eq!((status.counters.repairs, &status.invalid_blocks[..]), (2, &[][..]));
+        fixture.assert_no_disconnects();
+    }
+}
+
+#[test]
+fn power_cuts_never_lower_the_height() {
+    let mut fixture = Fixture::new(&describe_chain("native", 3000, "100kB"), "", &[HONEST]);
+    for cut_index in 0..40 {
+        fixture.run_for(0.6 + f64::from(cut_index) * 0.01);
+        let height = fixture.status().committed.height;
+        fixture.apply_fault(fixture.node_host, Fault::CutPower);
+        fixture.apply_fault(fixture.node_host, Fault::SetDown(false));
+        fixture.run_for(0.01);
+        assert!(fixture.status().committed.height >= height);
+    }
+    assert!((1..2990).contains(&fixture.status().committed.height));
+    fixture.run_to_tip();
+}
+
+#[test]
+fn sync_resumes_after_a_full_disk() {
+    let mut fixture = Fixture::new(&describe_chain("native", 200, "100kB"), "", &[HONEST]);
+    fixture.apply_node_fault(NodeFault::SetDiskFull(true));
+    fixture.run_for(20.0);
+    assert_eq!(fixture.status().header_height, 0);
+    fixture.apply_node_fault(NodeFault::SetDiskFull(false));
+    assert!(fixture.run_to_tip() < 5.0);
+}
