@@ -19,8 +19,7 @@ pub struct Config {
     pub max_peers: usize,
     /// Most inbound connections.
     pub max_inbound_peers: usize,
-    /// Most body bytes on disk above the executed height, besides the next run. Where headers do
-    /// not commit to a length, the bodies in flight may exceed their estimate and this quota.
+    /// Most body bytes on disk above the executed height, besides the next run.
     pub staging_quota: u64,
     /// Bytes of unproven headers on disk that peers share. Each peer may also use an equal part
     /// of it when it is exhausted, so the total stays below twice this value.

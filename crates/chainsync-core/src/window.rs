@@ -187,7 +187,13 @@ impl Window {
     /// Returns the highest height at which a requested run may start, so that it and all that is
     /// written or missing below it fit in `quota`. Far runs thus never keep a gap from being
     /// filled, and the run after `executed_height` fits whatever its length.
-    pub(crate) fn find_quota_height(&self, executed_height: u64, quota: u64) -> u64 {
+    /// A body of unknown length counts as `max_length`.
+    pub(crate) fn find_quota_height(
+        &self,
+        executed_height: u64,
+        quota: u64,
+        max_length: usize,
+    ) -> u64 {
         let Some(head) = self.get_head(executed_height) else { return u64::MAX };
         let head_height = head.run.first_height;
         let mut written = self.written.range(head_height..).peekable();
@@ -197,7 +203,7 @@ impl Window {
             while let Some((_, written_bytes)) = written.next_if(|(last, _)| *last < height) {
                 bytes += *written_bytes as f64;
             }
-            bytes += self.estimate_length(slot);
+            bytes += slot.length.unwrap_or(max_length) as f64;
             if bytes > quota as f64 {
                 return (height - 1).max(executed_height + 1);
             }

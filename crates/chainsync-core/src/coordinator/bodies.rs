@@ -129,8 +129,11 @@ impl<S: Storage> Coordinator<S> {
         let is_unchecked = self.bodies.quota_end_height != self.window.end_height;
         if is_unchecked || self.now - self.bodies.quota_checked_at >= QUOTA_INTERVAL {
             let consumed_height = self.commit.get_consumed_height();
-            self.bodies.quota_height =
-                self.window.find_quota_height(consumed_height, self.get_staging_quota());
+            self.bodies.quota_height = self.window.find_quota_height(
+                consumed_height,
+                self.get_staging_quota(),
+                self.chain.max_body_length(),
+            );
             (self.bodies.quota_checked_at, self.bodies.quota_end_height) =
                 (self.now, self.window.end_height);
         }

@@ -142,7 +142,7 @@ impl<S: Storage> Coordinator<S> {
         if matches!(self.commit.executor, ExecutorState::Rejected { .. }) {
             self.resume_executor();
         }
-        self.restart_header_sync();
+        self.peers.values_mut().for_each(|peer| peer.headers.retry_at = self.now);
     }
 
     pub(super) fn handle_committed(&mut self) {

@@ -79,13 +79,16 @@ impl<S: Storage> Coordinator<S> {
         Ok(())
     }
 
-    fn handle_reorg(&mut self, height: u64) {
+    pub(super) fn handle_reorg(&mut self, height: u64) {
         tracing::info!(height, "replacing the uncommitted blocks above this height");
         self.counters.reorgs += 1;
         self.limit.lower_to(height);
         self.truncate_window(height);
         self.announcer.handle_reorg(height);
-        self.header_repair = None;
+        // The executor may be waiting for a header that was to be repaired next.
+        if self.header_repair.take().is_some() {
+            self.commit.wake_executor();
+        }
         self.actions.push_back(Action::Reorg { height });
     }
 

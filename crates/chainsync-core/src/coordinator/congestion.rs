@@ -17,6 +17,8 @@ const TARGET_TRANSFER_TIME: Seconds = 2.0;
 /// A head block that is still far from complete after this long is tried on every peer again: the
 /// remaining flow may be a liar's, or faster peers may have come back.
 const MAX_EXCLUSIVE_TIME: Seconds = 9.0;
+/// While the link is the limit, a head block that takes at most this long in total is left alone.
+const MAX_HEAD_TIME: Seconds = 18.0;
 /// Time for the rate to settle after flows were closed.
 const SETTLING_TIME: Seconds = 2.0;
 
@@ -60,7 +62,7 @@ impl<S: Storage> Coordinator<S> {
             let wait_time = self.now - self.congestion.shed_at.max(self.bodies.head_since);
             let head = self.window.get_head(self.commit.get_consumed_height());
             let remaining = head.map_or(0.0, |head| self.estimate_slot(head));
-            if wait_time > MAX_EXCLUSIVE_TIME && remaining > MAX_REMAINING_TIME / 2.0 {
+            if wait_time > MAX_EXCLUSIVE_TIME && remaining > (MAX_HEAD_TIME - wait_time).max(3.0) {
                 self.congestion = State { retry_at: self.now + 3.0, ..State::default() };
             } else if self.bodies.peak_rate < 0.5 * link_rate {
                 self.congestion = State { retry_at: self.now + 10.0, ..State::default() };
@@ -79,7 +81,12 @@ impl<S: Storage> Coordinator<S> {
         let attempts = head.attempts.iter().filter(|attempt| is_sending(&attempt.peer));
         let estimates = attempts.map(|attempt| (attempt.peer, self.estimate_attempt(attempt)));
         let Some((kept, remaining)) = estimates.min_by(|a, b| a.1.total_cmp(&b.1)) else { return };
-        if remaining < MAX_REMAINING_TIME || self.peers[&kept].link.get_rate() > 0.7 * rate {
+        // Closing the second flow at every block would throw away half of the link.
+        let max_remaining = match self.congestion.link_rate {
+            Some(_) => MAX_REMAINING_TIME.max(MAX_HEAD_TIME - (self.now - self.bodies.head_since)),
+            None => MAX_REMAINING_TIME,
+        };
+        if remaining < max_remaining || self.peers[&kept].link.get_rate() > 0.7 * rate {
             return;
         }
         tracing::info!(rate, "the head block is slow on every peer; closing the other transfers");

@@ -26,6 +26,8 @@ const SLOW_ROTATION_AGE: Seconds = 20.0;
 /// Without commits for this long, every peer that was useless for as long is replaced.
 const FAST_ROTATION_AGE: Seconds = 4.0;
 
+/// If no peer takes the head block for this long, other blocks no longer make a peer useful.
+const HEAD_ROTATION_AGE: Seconds = 10.0;
 /// The slowest peer is replaced while the headers up to the anchor would take longer than this.
 const MAX_ANCHOR_TIME: Seconds = 25.0;
 
@@ -34,8 +36,8 @@ pub(super) struct State {
     pub(super) has_requests: bool,
     orphan_pins: VecDeque<(PeerId, Seconds)>,
     dialed_at: Option<Seconds>,
-    /// A time, and the part of the way to the anchor that was verified then.
-    anchor_sample: Option<(Seconds, f64)>,
+    /// A time, the slowest peer then, and the part of the way to the anchor that it had covered.
+    anchor_sample: Option<(Seconds, PeerId, f64)>,
 }
 
 impl<S: Storage> Coordinator<S> {
@@ -186,9 +188,14 @@ impl<S: Storage> Coordinator<S> {
             return;
         }
         let is_starved = self.get_starvation_time() > FAST_ROTATION_AGE;
+        let head = self.window.get_head(self.commit.get_consumed_height());
+        let is_head_unavailable = self.get_starvation_time() > HEAD_ROTATION_AGE
+            && head.is_some_and(|head| head.is_queued());
         let is_useless = |peer: &Peer| {
             let idle_time = self.now - peer.useful_at;
-            if is_starved {
+            if is_head_unavailable && peer.headers.is_resolved {
+                self.now - peer.connected_at > FAST_ROTATION_AGE
+            } else if is_starved {
                 // A peer that is sending may be the one slow honest peer, so it gets longer.
                 let is_sending = self.now - peer.link.active_at < 1.0;
                 idle_time > if is_sending { SLOW_ROTATION_AGE } else { FAST_ROTATION_AGE }
@@ -211,16 +218,23 @@ impl<S: Storage> Coordinator<S> {
     /// Returns the slowest outbound peer if the anchor is too far at the recent pace. A trickle of
     /// headers is useful, so such peers could otherwise fill every slot.
     fn poll_slow_header_peer(&mut self) -> Option<PeerId> {
-        let fraction = self.progress.anchor_fraction;
-        let sample = self.connections.anchor_sample.get_or_insert((self.now, fraction));
-        let (duration, gain) = (self.now - sample.0, fraction - sample.1);
-        if duration < FAST_ROTATION_AGE || self.tree.find_best().is_some() {
+        let get_fraction = |id| self.compute_anchor_fraction(self.tree.get_pin(id));
+        let sample = self.connections.anchor_sample;
+        if sample.is_some_and(|(at, ..)| self.now - at < FAST_ROTATION_AGE)
+            || self.tree.find_best().is_some()
+        {
             return None;
         }
-        *sample = (self.now, fraction);
-        let is_measured = |peer: &Peer| self.now - peer.connected_at >= FAST_ROTATION_AGE;
-        let peers = self.peers.iter().filter(|(_, peer)| !peer.is_inbound && is_measured(peer));
-        let (id, _) = peers.min_by(|a, b| a.1.link.get_rate().total_cmp(&b.1.link.get_rate()))?;
-        ((1.0 - fraction) * duration > gain * MAX_ANCHOR_TIME).then_some(*id)
+        let slow_peer = sample.filter(|&(at, id, earlier)| {
+            let (duration, fraction) = (self.now - at, get_fraction(id));
+            self.peers.contains_key(&id)
+                && (1.0 - fraction) * duration > (fraction - earlier) * MAX_ANCHOR_TIME
+        });
+        let peers = self.peers.iter().filter(|(_, peer)| !peer.is_inbound);
+        let peers = peers.filter(|(_, peer)| peer.link.received_bytes > 0);
+        let slowest = peers.min_by(|a, b| a.1.link.get_rate().total_cmp(&b.1.link.get_rate()));
+        let next = slowest.filter(|_| slow_peer.is_none());
+        self.connections.anchor_sample = next.map(|(id, _)| (self.now, *id, get_fraction(*id)));
+        slow_peer.map(|(_, id, _)| id)
     }
 }

@@ -143,12 +143,9 @@ impl<S: Storage> Coordinator<S> {
         parent: BlockId,
         batch: &HeaderBatch,
     ) -> Result<()> {
-        let parent = self.tree.locate(self.tree.get_genesis(), parent)?;
-        let Some(parent) = parent.filter(|parent| self.tree.is_extendable(*parent)) else {
-            return Ok(());
-        };
+        let Some(link) = self.tree.find_link(parent, batch)? else { return Ok(()) };
         let previous_height = self.tree.get_pin(id).id.height;
-        let Some(last) = self.link_batch(id, id, parent, batch)? else { return Ok(()) };
+        let Some(last) = self.link_batch(id, id, link, batch)? else { return Ok(()) };
         let is_short = batch.hashes().len() < MAX_HEADER_COUNT as usize;
         if !self.capabilities.skeletons && is_short {
             self.resolve_claim(id, job.sent_at);
@@ -168,11 +165,11 @@ impl<S: Storage> Coordinator<S> {
         &mut self,
         claimant: PeerId,
         sender: PeerId,
-        parent: Node,
+        link: (Node, usize),
         batch: &HeaderBatch,
     ) -> Result<Option<Node>> {
         let version = self.tree.version;
-        let extension = self.tree.extend(parent, batch, self.unix_seconds)?;
+        let extension = self.tree.extend(link, batch, self.unix_seconds)?;
         if let Some(peer) = self.peers.get_mut(&sender) {
             peer.link.timeout_count = 0;
             if self.tree.version > version {
@@ -336,7 +333,7 @@ impl<S: Storage> Coordinator<S> {
         };
         match self.tree.read_ancestor(self.tree.get_pin(id), start.height)? {
             Some(parent) if parent.id == start && self.tree.is_extendable(parent) => {
-                Ok(self.link_batch(id, held.sender, parent, &held.batch)?.is_some())
+                Ok(self.link_batch(id, held.sender, (parent, 0), &held.batch)?.is_some())
             }
             _ => Ok(false),
         }

@@ -60,7 +60,7 @@ impl<S: Storage> Coordinator<S> {
             (height + 1..=tip.height).find_map(read).transpose()?.map_or(tip, |node| node.id);
         // Peers may have replaced the blocks above this one, but not the block itself.
         let released = self.commit.durable.released;
-        let is_split = (height..last.height).contains(&released.height)
+        let is_split = (parent.id.height + 1..last.height).contains(&released.height)
             && released.height <= self.commit.irreversible_height;
         let last = if is_split { released } else { last };
         if last.height - parent.id.height > MAX_HEADER_COUNT.into() {
@@ -83,10 +83,14 @@ impl<S: Storage> Coordinator<S> {
         let Some(repair) = repair.filter(|_| !self.peers.is_empty()) else { return Ok(()) };
         let (parent, last, peer_count) = (repair.parent.id, repair.last, 2 << repair.round.min(10));
         (repair.round, repair.next_round_at) = (repair.round + 1, self.now + ROUND_INTERVAL);
-        if repair.round > MAX_ROUND_COUNT && parent.height >= self.commit.irreversible_height {
-            // If the parent is corrupt by now too, this starts a repair that includes it.
+        if repair.round > MAX_ROUND_COUNT {
+            // More records may be corrupt or irreversible by now, so the range is chosen again.
             self.header_repair = None;
-            return self.cut_main(parent.height);
+            self.commit.wake_executor();
+            return match parent.height >= self.commit.irreversible_height {
+                true => self.cut_main(parent.height),
+                false => self.start_header_repair(parent.height + 1),
+            };
         }
         let has_repair = |job: &HeaderJob| job.kind == HeaderJobKind::Repair;
         let available = self.peers.iter().filter(|(_, peer)| {

@@ -4,6 +4,7 @@ use super::Coordinator;
 use super::commit::ExecutorState;
 use crate::meter::Seconds;
 use crate::peer::Peer;
+use crate::tree::Node;
 use crate::{
     Bottleneck, Now, PeerId, PeerState, PeerStatus, StallReason, Status, Storage, SyncState,
 };
@@ -24,7 +25,7 @@ pub(super) struct Progress {
     advanced_at: Seconds,
     synced_at: Option<Seconds>,
     /// Part of the way to the anchor that counted as progress.
-    pub(super) anchor_fraction: f64,
+    anchor_fraction: f64,
     /// Height and timestamp of the main tip.
     tip: Option<(crate::BlockId, u64)>,
     stall_reason: Option<StallReason>,
@@ -57,6 +58,14 @@ impl<S: Storage> Coordinator<S> {
         if is_executor_busy { 0.0 } else { self.now - self.progress.advanced_at }
     }
 
+    /// Returns the part of the way to the anchor that the chain up to `node` covers.
+    pub(super) fn compute_anchor_fraction(&self, node: Node) -> f64 {
+        match self.tree.anchor.last_checkpoint_height() {
+            height if height > node.id.height => node.id.height as f64 / height as f64,
+            _ => (f64::from(node.work) / f64::from(self.tree.anchor.min_chain_work)).min(1.0),
+        }
+    }
+
     fn get_tip_age(&self) -> u64 {
         self.unix_seconds.saturating_sub(self.progress.tip.map_or(0, |(_, timestamp)| timestamp))
     }
@@ -69,11 +78,7 @@ impl<S: Storage> Coordinator<S> {
             self.progress.tip =
                 Some((tip.id, self.chain.parse_header(records.get(0).header).timestamp));
         }
-        let (anchor, leader) = (&self.tree.anchor, self.tree.find_leader());
-        let fraction = match anchor.last_checkpoint_height() {
-            height if height > leader.id.height => leader.id.height as f64 / height as f64,
-            _ => (f64::from(leader.work) / f64::from(anchor.min_chain_work)).min(1.0),
-        };
+        let fraction = self.compute_anchor_fraction(self.tree.find_leader());
         if fraction >= self.progress.anchor_fraction + MIN_ANCHOR_PROGRESS {
             (self.progress.anchor_fraction, self.progress.advanced_at) = (fraction, self.now);
         }

@@ -114,7 +114,11 @@ impl<S: Storage> Coordinator<S> {
         let is_allowed = if slot.attempts.is_empty() {
             is_head || self.has_spare_flow()
         } else {
+            // While the local link is the limit, a duplicate only halves the rate of the first copy.
+            let is_flowing =
+                |attempt: &Attempt| self.peers[&attempt.peer].link.get_silence(self.now) < 0.5;
             slot.attempts.len() < max_count
+                && !(self.congestion.is_link_limited() && slot.attempts.iter().any(is_flowing))
                 && self.has_spare_flow()
                 && !self.config.policy.timeouts_only
         };

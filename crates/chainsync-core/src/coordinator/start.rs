@@ -135,6 +135,24 @@ impl<S: Storage> Coordinator<S> {
         Ok(())
     }
 
+    /// Cuts the main log at the lowest intact record from `min_height` up to below `end_height`.
+    /// Without one it ends at the released block, whose record is then fetched again.
+    fn cut_main_between(&mut self, min_height: u64, end_height: u64) -> Result<()> {
+        for height in min_height..end_height {
+            match self.cut_main(height) {
+                Err(StorageError::Corrupt { .. }) => {}
+                result => return result,
+            }
+        }
+        let id = self.commit.durable.released;
+        if id.height != min_height {
+            return self.cut_main(min_height);
+        }
+        self.tree.cut_branch(Node { log: LogId::MAIN, id, work: Work::ZERO })?;
+        self.handle_reorg(min_height);
+        self.start_header_repair(min_height)
+    }
+
     /// Drops the uncommitted headers that may contradict `anchor`.
     fn apply_anchor(&mut self, anchor: Anchor) -> std::result::Result<(), StartError> {
         if anchor.is_empty() {
@@ -150,7 +168,7 @@ impl<S: Storage> Coordinator<S> {
                 }
                 Err(StorageError::Corrupt { .. }) if height <= kept_height => {}
                 Ok(false) | Err(StorageError::Corrupt { .. }) => {
-                    self.cut_main(kept_height)?;
+                    self.cut_main_between(kept_height, height)?;
                     break;
                 }
                 Err(error) => return Err(error.into()),

@@ -31,14 +31,31 @@ pub(crate) struct Extension {
 }
 
 impl<S: Storage> Tree<S> {
-    /// Adds `batch`, whose first header is a child of the extendable node `parent`.
+    /// Returns the extendable node that `batch`, which follows `parent`, can be linked to, and the
+    /// index of its child in `batch`. If `parent` was discarded, the batch may hold its branch's
+    /// tip; otherwise a slow peer's small replies would void every larger one.
+    pub(crate) fn find_link(
+        &self,
+        parent: BlockId,
+        batch: &HeaderBatch,
+    ) -> Result<Option<(Node, usize)>> {
+        let node = self.locate(self.get_genesis(), parent)?;
+        let find_index = |tip: Node| {
+            let index = usize::try_from(tip.id.height.checked_sub(parent.height + 1)?).ok()?;
+            (batch.hashes().get(index) == Some(&tip.id.hash)).then_some((tip, index + 1))
+        };
+        let link = node.filter(|node| self.is_extendable(*node)).map(|node| (node, 0));
+        Ok(link.or_else(|| self.iter_tips().find_map(find_index)))
+    }
+
+    /// Adds the headers of `batch` from `first_index` on, which follow the extendable `parent`.
     pub(crate) fn extend(
         &mut self,
-        parent: Node,
+        (parent, first_index): (Node, usize),
         batch: &HeaderBatch,
         unix_seconds: u64,
     ) -> Result<Extension> {
-        let (known_count, parent) = self.skip_known_headers(parent, batch)?;
+        let (known_count, parent) = self.skip_known_headers(parent, first_index, batch)?;
         if known_count == batch.hashes().len() {
             return Ok(Extension { last: parent, rejection: None });
         }
@@ -76,12 +93,18 @@ impl<S: Storage> Tree<S> {
     }
 
     /// Returns how many leading headers are in the tree, and the last of them or `parent`.
-    fn skip_known_headers(&self, parent: Node, batch: &HeaderBatch) -> Result<(usize, Node)> {
-        let (mut known_count, mut max_count, mut last) = (0, batch.hashes().len(), parent);
+    fn skip_known_headers(
+        &self,
+        parent: Node,
+        first_index: usize,
+        batch: &HeaderBatch,
+    ) -> Result<(usize, Node)> {
+        let (mut known_count, mut max_count, mut last) =
+            (first_index, batch.hashes().len(), parent);
         // Most batches are entirely new, so the search tries the first header first.
-        let mut count = 1;
+        let mut count = first_index + 1;
         while known_count < max_count {
-            let height = parent.id.height + count as u64;
+            let height = parent.id.height + (count - first_index) as u64;
             match self.locate(last, BlockId { height, hash: batch.hashes()[count - 1] })? {
                 Some(node) => (known_count, last) = (count, node),
                 None => max_count = count - 1,

@@ -24,8 +24,6 @@ use crate::{Attachment, Fault, HostId, Node, NodeFault, NodeSettings, Rule, Viol
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A node must report `synced` within this time of its last commit.
 const SYNCED_TIMEOUT: Duration = Duration::from_secs(30);
-/// The reliable peer moves the chain in 40 s, so a node that needs this long is crawling.
-const LIVENESS_TIMEOUT: Duration = Duration::from_secs(900);
 /// Long enough for the coordinator to drop what departed peers left.
 const DRAIN_DURATION: Duration = Duration::from_secs(12);
 
@@ -211,8 +209,9 @@ impl Run {
         (tip_height - tree.plan().chain.confirmation_depth).max(anchor.last_checkpoint_height())
     }
 
+    /// Runs until every node is synced. The progress rule bounds the time that this takes.
     fn run_liveness_phase(&mut self) -> Verdict {
-        let (start, final_height) = (self.world.now(), self.compute_due_height(Duration::MAX));
+        let final_height = self.compute_due_height(Duration::MAX);
         let mut finished_at = vec![None; self.nodes.len()];
         let mut is_synced = vec![false; self.nodes.len()];
         while is_synced.contains(&false) {
@@ -222,7 +221,6 @@ impl Run {
                 let node = &mut self.world.nodes_mut()[index];
                 node.set_due_height(due_height);
                 let status = node.status();
-                require!(now < start + LIVENESS_TIMEOUT, Progress, "not at the tip: {status:?}");
                 if node.get_committed().height >= final_height {
                     is_synced[index] |= status.is_some_and(|it| it.state == SyncState::Synced);
                     let is_late = now > *finished_at[index].get_or_insert(now) + SYNCED_TIMEOUT;

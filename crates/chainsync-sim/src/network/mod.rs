@@ -289,15 +289,12 @@ impl Network {
         if std::mem::replace(&mut self.is_idle, true) {
             return;
         }
-        for host in 0..self.interfaces.len() {
-            self.advance_uplink(now, host, &mut ports[host]);
-        }
-        for host in 0..self.interfaces.len() {
-            self.advance_downlink(now, host, &mut ports[host]);
-        }
+        ports.iter_mut().for_each(|port| self.advance_uplink(now, port));
+        ports.iter_mut().for_each(|port| self.advance_downlink(now, port));
     }
 
-    fn advance_uplink(&mut self, now: Duration, host: HostId, port: &mut Port) {
+    fn advance_uplink(&mut self, now: Duration, port: &mut Port) {
+        let host = port.host();
         if self.interfaces[host].uplink.flows.is_empty() {
             self.interfaces[host].uplink.debt = 0.0;
             return;
@@ -324,7 +321,8 @@ impl Network {
         }
     }
 
-    fn advance_downlink(&mut self, now: Duration, host: HostId, port: &mut Port) {
+    fn advance_downlink(&mut self, now: Duration, port: &mut Port) {
+        let host = port.host();
         let step_seconds = self.step.as_secs_f64();
         let downlink = &mut self.interfaces[host].downlink;
         if downlink.flows.is_empty() {

@@ -49,7 +49,7 @@ struct Machine {
 enum State {
     /// No process runs until `start_at`.
     Stopped {
-        store: MemoryStore,
+        store: Box<MemoryStore>,
         start_at: Duration,
     },
     Running(Box<Process>),
@@ -81,7 +81,7 @@ impl Node {
             received_heights: RangeInclusiveSet::new(),
             redundant_body_bytes: 0,
         };
-        let state = State::Stopped { store, start_at: Duration::ZERO };
+        let state = State::Stopped { store: store.into(), start_at: Duration::ZERO };
         Self { machine, state, monitor: Monitor::default(), is_paused: false, now: Duration::ZERO }
     }
 
@@ -184,7 +184,7 @@ impl Node {
         port: &mut Port,
     ) -> Verdict {
         let State::Stopped { store, .. } = &mut self.state else { return Ok(()) };
-        let (store, settings) = (std::mem::take(store), &self.machine.settings);
+        let (store, settings) = (std::mem::take(&mut **store), &self.machine.settings);
         let mut config = settings.config.clone();
         config.seed = self.machine.rng.random();
         let (budget, recovered) = (Budget::new(settings.memory_budget), store.recover());
@@ -231,7 +231,7 @@ impl Node {
         start_at: Duration,
     ) -> Verdict {
         let mut store = match &mut self.state {
-            State::Stopped { store, .. } => std::mem::take(store),
+            State::Stopped { store, .. } => std::mem::take(&mut **store),
             State::Running(process) => {
                 process.list_connections().into_iter().for_each(|id| port.reset(id));
                 std::mem::take(process.coordinator.storage_mut())
@@ -240,7 +240,7 @@ impl Node {
         let Machine { safety, settings, rng, .. } = &mut self.machine;
         safety.check_main_log(&settings.config, &environment.oracle, &mut store)?;
         store.crash(is_power_loss, rng);
-        self.state = State::Stopped { store, start_at };
+        self.state = State::Stopped { store: store.into(), start_at };
         Ok(())
     }
 

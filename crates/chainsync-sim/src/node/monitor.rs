@@ -172,11 +172,8 @@ impl Monitor {
         let is_quiescent = now >= self.connected_at + QUIESCENCE_DELAY;
         check_memory(&process.budget, process.count_reserved_bytes(), is_quiescent)?;
         let store = process.coordinator.storage();
-        // The next run is exempt from the quota, and so are bodies of unknown length in flight.
-        let run_length = environment.chain.max_body_length().max(MAX_RUN_BYTES);
-        let has_lengths = environment.capabilities.body_runs;
-        let staging_allowance =
-            if has_lengths { run_length } else { process.budget.limit() } as u64;
+        // The next run is exempt from the quota.
+        let staging_allowance = environment.chain.max_body_length().max(MAX_RUN_BYTES) as u64;
         let allowances = (staging_allowance, environment.spool_allowance);
         let executed_height = machine.position.max_executed_height;
         check_disk_usage(&machine.settings.config, store, executed_height, allowances)
