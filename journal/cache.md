@@ -29,5 +29,5 @@ With near-empty blocks, the cache's limit of 262,144 blocks is what evicts.
 
 The first runs of `small_budget` reached an efficiency of only 0.65 to 0.76 while reading back every
 body, and I suspected the cache. It was not the cause: with the same policy and the same read-back,
-a later version of the scheduler reached 0.98. At 64 MiB, the memory is better spent on requests in
+a later commit reached 0.97 to 0.98. At 64 MiB, the memory is better spent on requests in
 flight, so no share is set aside for the cache. A fixed share was not built or measured.
