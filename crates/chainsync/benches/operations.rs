@@ -81,7 +81,7 @@ fn create_store(arguments: &Arguments, chain: &NativeChain, directory: &Path) ->
 
 fn time_requests(arguments: &Arguments, node: &NodeHandle) -> Result<()> {
     let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0"))?;
     let address = listener.local_addr()?;
     runtime.spawn(Api::new(node.clone()).serve(listener));

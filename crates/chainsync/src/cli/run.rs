@@ -23,6 +23,8 @@ use super::seeds::find_addresses;
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// Exiting without closing the store loses no commit.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
+/// One thread sends at most about 2 GB/s of bodies; see `journal/operator-tools.md`.
+const API_THREAD_COUNT: usize = 4;
 /// Threads for the API's disk reads and for DNS lookups.
 const MAX_BLOCKING_THREADS: usize = 16;
 /// With fewer peers than this, DNS seeds are resolved again every `SEED_INTERVAL`.
@@ -55,7 +57,8 @@ impl Signals {
 }
 
 pub(super) fn run_node(arguments: &Arguments) -> anyhow::Result<ExitCode> {
-    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.thread_name("api").worker_threads(API_THREAD_COUNT);
     let runtime = builder.max_blocking_threads(MAX_BLOCKING_THREADS).enable_all().build()?;
     let result = runtime.block_on(async {
         // Installed first, so that a signal during a slow start is queued instead of fatal.
