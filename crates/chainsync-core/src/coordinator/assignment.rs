@@ -17,6 +17,10 @@ const ASSIGNMENT_SLACK: Seconds = 0.3;
 /// A peer that is too slow for every queued run gets the farthest one after this idle time,
 /// because only a request can show that it became faster.
 const PROBE_INTERVAL: Seconds = 1.0;
+/// While memory is short, an idle peer is measured again after this long at the latest.
+const MAX_ESTIMATE_AGE: Seconds = 600.0;
+/// The next measurement starts after this long even if the last one has not finished.
+const MAX_PROBE_TIME: Seconds = 5.0;
 /// The peers in use may sum to this multiple of the recent rate. Above 1 so that the rate can
 /// grow; bounded so that a slow disk does not fill the budget with unwritten bodies.
 const LOAD_GAIN: f64 = 2.0;
@@ -99,6 +103,7 @@ impl<S: Storage> Coordinator<S> {
             return Ok(());
         }
         order.sort_by(|left, right| right.1.total_cmp(&left.1));
+        self.prioritize_probe(&mut order);
         let (mut candidates, unwritten_bytes) = self.collect_candidates();
         let peer_load: f64 = self.peers.values().map(|peer| self.compute_load(peer)).sum();
         let max_load = (LOAD_GAIN * self.bodies.peak_rate).max(MIN_LOAD);
@@ -123,6 +128,32 @@ impl<S: Storage> Coordinator<S> {
             spare_load -= self.compute_load(&self.peers[&id]) - previous_load;
         }
         Ok(())
+    }
+
+    /// While memory is short, only the first few peers get requests, and a faster one that was
+    /// measured on a busy link would never be found. So one long-idle peer at a time goes first.
+    fn prioritize_probe(&mut self, order: &mut [(PeerId, f64)]) {
+        let is_memory_short = self.bodies.memory_wait_at.is_some_and(|at| self.now - at < 1.0);
+        let is_busy =
+            |peer: &Peer| !peer.body_requests.is_empty() && peer.link.get_silence(self.now) < 0.2;
+        let probed = self.bodies.probed_peer.and_then(|id| self.peers.get(&id));
+        if !is_memory_short
+            || probed.is_some_and(|peer| {
+                is_busy(peer) && self.now - self.bodies.probed_at < MAX_PROBE_TIME
+            })
+        {
+            return;
+        }
+        let is_stale = |peer: &Peer| {
+            let max_idle_time = (0.75 * (self.now - peer.connected_at)).min(MAX_ESTIMATE_AGE);
+            peer.failure_count == 0
+                && peer.body_requests.is_empty()
+                && self.now - peer.link.active_at > max_idle_time
+        };
+        if let Some(index) = order.iter().position(|(id, _)| is_stale(&self.peers[id])) {
+            (self.bodies.probed_peer, self.bodies.probed_at) = (Some(order[index].0), self.now);
+            order[..=index].rotate_right(1);
+        }
     }
 
     /// Requests the runs that `choose` returns until the peer's credit is used.

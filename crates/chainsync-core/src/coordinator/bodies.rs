@@ -46,6 +46,9 @@ pub(super) struct State {
     pub(super) head_since: Seconds,
     pub(super) rescued_at: Seconds,
     pub(super) revoked_at: Seconds,
+    /// The peer that is being measured while memory is short, and since when.
+    pub(super) probed_peer: Option<PeerId>,
+    pub(super) probed_at: Seconds,
     /// When an ordinary request last had to wait for memory, and for the disk.
     pub(super) memory_wait_at: Option<Seconds>,
     pub(super) disk_wait_at: Option<Seconds>,
