@@ -11,7 +11,7 @@ import os
 import re
 import subprocess
 import sys
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -23,8 +23,8 @@ TESTBED = REPOSITORY / "target" / "release" / "chainsync-testbed"
 POLICIES = ("memory_window", "timeouts_only", "low_water_refill", "buffered_writes")
 DEFAULT_VARIANT = "default"
 BASELINE_VARIANT = "baseline"
-# The default filter leaves out the workloads that need 2 TB of writes or many minutes.
-DEFAULT_FILTER = "^(?!full_scale|ten_times)"
+# Selects the workloads that have a target, except for the 2 TB run.
+DEFAULT_FILTER = "^(?!full_scale|policy_|ten_times_)"
 # How many of --jobs one run occupies. A workload that is not listed runs alone.
 JOB_WEIGHTS = {
     "fastest_peer_dies": 1,
@@ -32,11 +32,14 @@ JOB_WEIGHTS = {
     "liars_with_top_score": 1,
     "link_1gbit": 1,
     "one_honest_peer": 1,
-    "peer_limited": 1,
-    "peer_limited_honest_only": 1,
+    "policy_hold_head": 1,
+    "policy_main": 1,
+    "policy_small_blocks": 1,
     "small_budget": 1,
-    "execution_bound": 3,
-    "execution_rate_changes": 3,
+    "execution_bound": 2,
+    "execution_rate_changes": 2,
+    "peer_limited": 2,
+    "peer_limited_honest_only": 2,
 }
 
 Report = dict[str, Any]
@@ -54,7 +57,9 @@ class Column:
 
     def format_worst(self, reports: Sequence[Report]) -> str:
         """Returns the worst value of the field over `reports`, or "-" if none has it."""
-        values = [report[self.field] for report in reports if report[self.field] is not None]
+        values = [
+            report[self.field] for report in reports if report[self.field] is not None
+        ]
         if not values:
             return "-"
         worst = min(values) if self.is_higher_better else max(values)
@@ -107,22 +112,27 @@ def execute_run(run: Run, baseline_binary: Path | None) -> None:
     scenario_path.write_text(scenario)
     report_path = run.directory / "report.json"
     report_path.unlink(missing_ok=True)
-    command = [TESTBED, "run", scenario_path, f"--seed={run.seed}", f"--report={report_path}"]
-    command.append(f"--log-dir={run.directory}")
+    command = [str(TESTBED), "run", str(scenario_path), f"--seed={run.seed}"]
+    command += [f"--report={report_path}", f"--log-dir={run.directory}"]
     if run.variant == BASELINE_VARIANT:
         command.append(f"--node-binary={baseline_binary}")
     with (run.directory / "testbed.log").open("w") as log:
-        subprocess.run(map_to_strings(command), stdout=log, stderr=log, check=False)
-    print(f"{run.directory.name} {' '.join(format_figures([run]))}", file=sys.stderr, flush=True)
+        subprocess.run(command, stdout=log, stderr=log, check=False)
+    print(
+        f"{run.directory.name} {' '.join(format_figures([run]))}",
+        file=sys.stderr,
+        flush=True,
+    )
 
 
-def map_to_strings(values: Iterable[object]) -> list[str]:
-    """Returns the string form of each value."""
-    return [str(value) for value in values]
+def execute_runs(
+    runs: Sequence[Run], job_count: int, baseline_binary: Path | None
+) -> None:
+    """Runs workloads of equal weight in batches of the size that `job_count` allows.
 
-
-def execute_runs(runs: Sequence[Run], job_count: int, baseline_binary: Path | None) -> None:
-    """Runs workloads of equal weight together, as many at once as `job_count` allows."""
+    A batch starts only after the previous one has ended: a finished run verifies and deletes its
+    store, which saturates the disk and would slow down a run that is still being timed.
+    """
 
     def compute_concurrency(run: Run) -> int:
         return max(1, job_count // JOB_WEIGHTS.get(run.workload, job_count))
@@ -130,7 +140,9 @@ def execute_runs(runs: Sequence[Run], job_count: int, baseline_binary: Path | No
     for concurrency in sorted({compute_concurrency(run) for run in runs}):
         group = [run for run in runs if compute_concurrency(run) == concurrency]
         with ThreadPoolExecutor(concurrency) as pool:
-            list(pool.map(lambda run: execute_run(run, baseline_binary), group))
+            for start in range(0, len(group), concurrency):
+                batch = group[start : start + concurrency]
+                list(pool.map(lambda run: execute_run(run, baseline_binary), batch))
 
 
 def list_errors(report: Report | None) -> list[str]:
@@ -165,7 +177,12 @@ def format_table(runs: Sequence[Run]) -> str:
     for run in runs:
         suffix = "" if run.variant == DEFAULT_VARIANT else f", {run.variant}"
         groups.setdefault(run.workload + suffix, []).append(run)
-    titles = ["Workload", "Time per seed, s", *(column.title for column in COLUMNS), "Target"]
+    titles = [
+        "Workload",
+        "Time per seed, s",
+        *(column.title for column in COLUMNS),
+        "Target",
+    ]
     rows = [titles, ["---"] * len(titles)]
     rows += [[name, *format_figures(group)] for name, group in groups.items()]
     return "\n".join(f"| {' | '.join(row)} |" for row in rows)
@@ -176,16 +193,29 @@ def compute_exit_code(runs: Sequence[Run]) -> int:
     reports = [(run.variant, run.read_report()) for run in runs]
     if any(list_errors(report) for _, report in reports):
         return 2
-    default_reports = [report for variant, report in reports if variant == DEFAULT_VARIANT]
-    return int(any(report and report["failed_assertions"] for report in default_reports))
+    default_reports = [
+        report for variant, report in reports if variant == DEFAULT_VARIANT
+    ]
+    return int(
+        any(report and report["failed_assertions"] for report in default_reports)
+    )
 
 
 def parse_arguments() -> argparse.Namespace:
     """Parses and validates the command line, and resolves --filter to `workloads`."""
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
-    add("--seeds", type=int, nargs="+", default=[1, 2, 3], metavar="N", help="default: 1 2 3")
-    add("--filter", default=DEFAULT_FILTER, metavar="REGEX", help="default: %(default)s")
+    add(
+        "--seeds",
+        type=int,
+        nargs="+",
+        default=[1, 2, 3],
+        metavar="N",
+        help="default: 1 2 3",
+    )
+    add(
+        "--filter", default=DEFAULT_FILTER, metavar="REGEX", help="default: %(default)s"
+    )
     add(
         "--jobs",
         type=int,
@@ -193,8 +223,19 @@ def parse_arguments() -> argparse.Namespace:
         metavar="N",
         help="concurrent 1 Gbit/s runs; each needs 11 GB of disk and 2 cores (default: 1)",
     )
-    add("--policy", nargs="+", default=[], choices=POLICIES, help="alternates with these policies")
-    add("--baseline-binary", type=Path, metavar="FILE", help="alternates with this node binary")
+    add(
+        "--policy",
+        nargs="+",
+        default=[],
+        choices=POLICIES,
+        help="alternates with these policies",
+    )
+    add(
+        "--baseline-binary",
+        type=Path,
+        metavar="FILE",
+        help="alternates with this node binary",
+    )
     add(
         "--output-directory",
         type=Path,
@@ -202,21 +243,33 @@ def parse_arguments() -> argparse.Namespace:
         metavar="DIR",
         help="for reports and logs (default: target/benchmark)",
     )
-    add("--table-only", action="store_true", help="prints the table from existing reports")
+    add(
+        "--table-only",
+        action="store_true",
+        help="prints the table from existing reports",
+    )
     arguments = parser.parse_args()
     names = sorted(path.stem for path in SCENARIO_DIRECTORY.glob("*.toml"))
     try:
-        arguments.workloads = [name for name in names if re.search(arguments.filter, name)]
+        arguments.workloads = [
+            name for name in names if re.search(arguments.filter, name)
+        ]
     except re.error as error:
-        parser.error(f"--filter {arguments.filter!r} is not a regular expression: {error}")
+        parser.error(
+            f"--filter {arguments.filter!r} is not a regular expression: {error}"
+        )
     if not arguments.workloads:
-        parser.error(f"--filter {arguments.filter!r} matches none of: {', '.join(names)}")
+        parser.error(
+            f"--filter {arguments.filter!r} matches none of: {', '.join(names)}"
+        )
     if arguments.jobs < 1:
         parser.error(f"--jobs is {arguments.jobs}; it must be at least 1")
     if not arguments.table_only and not os.access(TESTBED, os.X_OK):
         parser.error(f"{TESTBED} does not exist; run `cargo build --release` first")
     if arguments.baseline_binary and not os.access(arguments.baseline_binary, os.X_OK):
-        parser.error(f"--baseline-binary {arguments.baseline_binary} is not an executable file")
+        parser.error(
+            f"--baseline-binary {arguments.baseline_binary} is not an executable file"
+        )
     return arguments
 
 
