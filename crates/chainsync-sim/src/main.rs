@@ -47,7 +47,7 @@ struct RunArguments {
     /// Overrides the scenario's seed.
     #[arg(long)]
     seed: Option<u64>,
-    /// Resolution of the virtual clock [default: 1ms, or 10ms above 20 nodes].
+    /// Resolution of the virtual clock [default: 1ms; 10ms above 20 nodes, 20ms above 100].
     #[arg(long, value_parser = parse_step)]
     step: Option<Duration>,
     /// Print heights and rates for each virtual second; in a fleet as min/median/max.

@@ -178,7 +178,9 @@ impl<S: Storage> Coordinator<S> {
     /// is all that the progress promise allows for. Returns whether it did.
     fn split_slow_run(&mut self, id: PeerId, first_height: u64) -> Result<bool> {
         let slot = &self.window.slots[&first_height];
-        let max_length = (self.peers[&id].link.get_rate() * MAX_RUN_DURATION) as usize;
+        let link = &self.peers[&id].link;
+        let rate = if link.received_bytes > 0 { link.get_rate() } else { 0.0 };
+        let max_length = (rate * MAX_RUN_DURATION) as usize;
         let max_length = max_length.max(self.chain.max_body_length());
         let (run, length) = (slot.run, slot.length.unwrap_or(0));
         if length <= max_length {

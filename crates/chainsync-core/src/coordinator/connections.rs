@@ -26,6 +26,8 @@ const SLOW_ROTATION_AGE: Seconds = 20.0;
 /// Without commits for this long, every peer that was useless for as long is replaced.
 const FAST_ROTATION_AGE: Seconds = 4.0;
 
+/// At the tip, one peer is replaced whenever none has been new or useful for this long.
+const IDLE_ROTATION_AGE: Seconds = 10.0;
 /// If no peer takes the head block for this long, other blocks no longer make a peer useful.
 const HEAD_ROTATION_AGE: Seconds = 10.0;
 /// The slowest peer is replaced while the headers up to the anchor would take longer than this.
@@ -207,7 +209,7 @@ impl<S: Storage> Coordinator<S> {
         let useless = self.peers.iter().filter(|(_, peer)| !peer.is_inbound && is_useless(peer));
         let mut replaced: Vec<_> = useless.map(|(id, _)| *id).collect();
         if replaced.is_empty() {
-            replaced.extend(self.poll_slow_header_peer());
+            replaced.extend(self.poll_slow_header_peer().or_else(|| self.find_oldest_idle_peer()));
         }
         replaced.truncate(self.dialer.count_spare_addresses(self.now));
         for id in replaced {
@@ -215,14 +217,28 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
+    /// Returns the oldest outbound peer while none has anything new. They may all be withholding
+    /// the newest blocks, and then only another address can show it.
+    fn find_oldest_idle_peer(&self) -> Option<PeerId> {
+        let outbound = || self.peers.iter().filter(|(_, peer)| !peer.is_inbound);
+        let is_idle = outbound().all(|(_, peer)| {
+            self.now - peer.useful_at > IDLE_ROTATION_AGE && peer.body_requests.is_empty()
+        });
+        let is_at_tip = self.get_head_run().is_none() && self.tree.find_best().is_some();
+        outbound().next().filter(|_| is_idle && is_at_tip).map(|(id, _)| *id)
+    }
+
     /// Returns the slowest outbound peer if the anchor is too far at the recent pace. A trickle of
     /// headers is useful, so such peers could otherwise fill every slot.
     fn poll_slow_header_peer(&mut self) -> Option<PeerId> {
         let get_fraction = |id| self.compute_anchor_fraction(self.tree.get_pin(id));
         let sample = self.connections.anchor_sample;
-        if sample.is_some_and(|(at, ..)| self.now - at < FAST_ROTATION_AGE)
-            || self.tree.find_best().is_some()
-        {
+        // A pace needs a complete reply, which may take long.
+        let is_incomplete = |(at, id, earlier): (Seconds, PeerId, f64)| {
+            let has_advanced = get_fraction(id) != earlier || !self.peers.contains_key(&id);
+            self.now - at < if has_advanced { FAST_ROTATION_AGE } else { SLOW_ROTATION_AGE }
+        };
+        if sample.is_some_and(is_incomplete) || self.tree.find_best().is_some() {
             return None;
         }
         let slow_peer = sample.filter(|&(at, id, earlier)| {

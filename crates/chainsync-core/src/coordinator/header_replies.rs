@@ -357,15 +357,15 @@ impl<S: Storage> Coordinator<S> {
                 pin = node;
             }
         }
-        let is_route_done = route.back().is_none_or(|last| last.height <= pin.id.height);
         let claimed = match claim.hash {
             Some(hash) if !self.capabilities.skeletons => {
                 self.tree.iter_tips().find(|tip| tip.id.hash == hash)
             }
-            Some(hash) if version == 0 || is_route_done => {
+            // The route may lead to a tip that the peer has left, so this does not wait for its end.
+            Some(hash) => {
                 self.tree.locate(self.tree.get_genesis(), BlockId { height: claim.height, hash })?
             }
-            _ => None,
+            None => None,
         };
         let pin = claimed.unwrap_or(pin);
         if pin != self.tree.get_pin(id) {

@@ -12,7 +12,9 @@ use crate::meter::Seconds;
 use crate::peer::{HeaderJob, HeaderJobKind, Peer};
 use crate::proof::Proof;
 use crate::tree::{Node, Result};
-use crate::wire::{Claim, MAX_HEADER_COUNT, MAX_SKELETON_LENGTH, Message, PayloadKind};
+use crate::wire::{
+    Claim, MAX_HEADER_COUNT, MAX_PIPELINED_REQUESTS, MAX_SKELETON_LENGTH, Message, PayloadKind,
+};
 use crate::{
     Action, BlockHash, BlockId, HeaderBatch, HeaderRequest, PeerId, RequestId, Reservation, Storage,
 };
@@ -294,7 +296,8 @@ impl<S: Storage> Coordinator<S> {
     fn request_lookahead(&mut self, id: PeerId, pass: &mut Pass) -> bool {
         let peer = &self.peers[&id];
         let (headers, link) = (&peer.headers, &peer.link);
-        let has_credit = link.get_backlog() < link.get_credit() && headers.jobs.len() < 128;
+        let has_credit = link.get_backlog() < link.get_credit()
+            && link.get_request_count() < MAX_PIPELINED_REQUESTS / 2;
         let can_pipeline = self.capabilities.skeletons || headers.jobs.is_empty();
         // A whole segment would delay the rest of the one that this peer is linking in parts.
         let is_linking = self.compute_header_count(peer) < SKELETON_STRIDE

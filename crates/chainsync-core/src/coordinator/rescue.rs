@@ -145,7 +145,7 @@ impl<S: Storage> Coordinator<S> {
             peer.holds(run)
                 && (!is_relay_only || self.is_relay(peer))
                 && slot.admits(self.now, **id)
-                && peer.link.get_request_count() < MAX_PIPELINED_REQUESTS
+                && self.has_queue_room(peer, is_head)
                 && (peer.resume_at <= self.now || peer.failure_count > 0)
         });
         let offers =
@@ -166,6 +166,14 @@ impl<S: Storage> Coordinator<S> {
             self.revoke_reservations(run);
         }
         Ok(false)
+    }
+
+    /// Whether a request beyond its credit may go to `peer`. Only the head run joins a long queue,
+    /// and room remains for header requests.
+    fn has_queue_room(&self, peer: &Peer, is_head: bool) -> bool {
+        let link = &peer.link;
+        link.get_request_count() < MAX_PIPELINED_REQUESTS / 8 * if is_head { 7 } else { 6 }
+            && (is_head || link.estimate_start(self.now) < link.round_trip + RESCUE_HORIZON)
     }
 
     /// Splits a run of which peers hold only the first blocks.

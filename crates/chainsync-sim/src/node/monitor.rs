@@ -15,7 +15,8 @@ use crate::environment::{Environment, parse_address};
 
 /// Time between checks of a node that has not committed, unless every step is checked.
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
-/// Time between the checks that read every stored body or reservation.
+/// Time between the checks that read every stored body or reservation; five times as long unless
+/// every step is checked.
 const AUDIT_INTERVAL: Duration = Duration::from_millis(200);
 /// The coordinator may keep a departed peer's headers for this long.
 const QUIESCENCE_DELAY: Duration = Duration::from_secs(11);
@@ -51,6 +52,7 @@ pub(super) struct Monitor {
     progress: ProgressChecker,
     /// The counters of the current process that `metrics` includes.
     counters: Counters,
+    spool_bytes: u64,
     changed_at: Duration,
     connected_at: Duration,
     checked_at: Duration,
@@ -95,6 +97,13 @@ impl Monitor {
             require!(is_explained, HonestBan, "an inbound peer is banned, but none is hostile");
         }
         self.record_status(now, machine, process, &status);
+        // Fetching discarded headers again is progress that no field of the status shows.
+        if config.header_spool_quota < environment.spool_allowance {
+            let spool_bytes = process.coordinator.storage().count_spool_bytes();
+            if spool_bytes > std::mem::replace(&mut self.spool_bytes, spool_bytes) {
+                self.changed_at = now;
+            }
+        }
         let is_executing = !machine.is_executor_down && machine.settings.execution_rate > 0.0;
         let height = status.committed.height;
         let result = self.progress.check(now, height, is_executing && height < self.due_height);
@@ -109,7 +118,8 @@ impl Monitor {
         let tip_age = environment.read_clocks(now).unix_seconds.saturating_sub(timestamp);
         check_status(config, &status, now - self.changed_at, Duration::from_secs(tip_age))?;
         self.status = Some(status);
-        let is_audit_due = now >= self.audited_at + AUDIT_INTERVAL;
+        let factor = if environment.checks_every_step { 1 } else { 5 };
+        let is_audit_due = now >= self.audited_at + AUDIT_INTERVAL * factor;
         if is_audit_due || environment.checks_every_step {
             let result = process.coordinator.check_invariants();
             result.map_err(|evidence| Violation { rule: Rule::Invariant, evidence })?;

@@ -26,7 +26,11 @@ const STALL_DURATION: Duration = Duration::from_secs(10);
 
 /// Returns a step that resolves the round trips of `scenario`, and is coarser for a fleet.
 pub fn choose_step(scenario: &Scenario) -> Duration {
-    Duration::from_millis(if scenario.node.count > 20 { 10 } else { 1 })
+    Duration::from_millis(match scenario.node.count {
+        ..=20 => 1,
+        21..=100 => 10,
+        _ => 20,
+    })
 }
 
 /// Runs `scenario` until its outcome, its timeout or the first violation.
