@@ -1,0 +1,140 @@
+"""An execution engine for the node's Unix socket, as docs/executor-protocol.md specifies it."""
+
+import json
+import os
+import select
+import socket
+import struct
+import time
+from dataclasses import astuple, dataclass
+from pathlib import Path
+
+from bitcoin import hash_twice
+from native import ZERO_HASH, Header, has_negative_amount, hash_bytes
+from record import Recorder
+
+HELLO, BLOCKS, RESUME, READY, ACK, INVALID = 0x01, 0x02, 0x03, 0x81, 0x82, 0x83
+BITCOIN_HEADER_LENGTH = 80
+CREDIT_BYTES = 4 << 20
+# The durable height lags by this much, so that each crash of the engine forces a replay.
+PERSIST_INTERVAL_SECONDS = 1.0
+
+
+@dataclass(frozen=True)
+class Position:
+    height: int = 0
+    wire_hash: str = ZERO_HASH.hex()
+
+
+def read_position(path: Path) -> Position:
+    return Position(*json.loads(path.read_text())) if path.exists() else Position()
+
+
+def write_position(path: Path, position: Position) -> None:
+    temporary_path = path.with_suffix(".tmp")
+    with temporary_path.open("w") as file:
+        json.dump(astuple(position), file)
+        file.flush()
+        os.fsync(file.fileno())
+    temporary_path.replace(path)
+    directory = os.open(path.parent, os.O_RDONLY)
+    os.fsync(directory)
+    os.close(directory)
+
+
+class EngineConnection:
+    """Starts at the durable position: the work of an earlier connection above it is discarded."""
+
+    def __init__(self, stream: socket.socket, position_path: Path, recorder: Recorder) -> None:
+        self.stream = stream
+        self.position_path = position_path
+        self.recorder = recorder
+        self.durable = self.executed = read_position(position_path)
+        self.header_length = 0
+        self.is_discarding = False
+
+    def receive_bytes(self, length: int) -> bytes:
+        data = self.stream.recv(length, socket.MSG_WAITALL) if length else b""
+        if len(data) < length:
+            raise ConnectionResetError(f"the stream ended after {len(data)} of {length} bytes")
+        return data
+
+    def send_frame(self, frame_type: int, payload: bytes) -> None:
+        self.stream.sendall(struct.pack("<IB", len(payload), frame_type) + payload)
+
+    def send_acknowledgement(self) -> None:
+        self.send_frame(ACK, struct.pack("<QQ", self.executed.height, self.durable.height))
+
+    def run(self) -> None:
+        persist_time = time.monotonic() + PERSIST_INTERVAL_SECONDS
+        while True:
+            if select.select([self.stream], [], [], 0.1)[0]:
+                length, frame_type = struct.unpack("<IB", self.receive_bytes(5))
+                self.handle_frame(frame_type, self.receive_bytes(length))
+            if time.monotonic() > persist_time and self.durable != self.executed:
+                write_position(self.position_path, self.executed)
+                self.durable = self.executed
+                self.send_acknowledgement()
+                persist_time = time.monotonic() + PERSIST_INTERVAL_SECONDS
+
+    def handle_frame(self, frame_type: int, payload: bytes) -> None:
+        if frame_type == HELLO:
+            _, _, self.header_length, _ = struct.unpack("<I32sII", payload)
+            height, wire_hash = self.durable.height, bytes.fromhex(self.durable.wire_hash)
+            self.recorder.write_event("engine_ready", height=height)
+            self.send_frame(READY, struct.pack("<Q32sQ", height, wire_hash, CREDIT_BYTES))
+        elif frame_type == RESUME and self.is_discarding:
+            self.is_discarding = False
+        elif frame_type != BLOCKS:
+            raise ValueError(f"unexpected frame type {frame_type:#x}")
+        elif not self.is_discarding:
+            self.execute_blocks(payload)
+
+    def execute_blocks(self, payload: bytes) -> None:
+        first_height, count = struct.unpack_from("<QI", payload)
+        if not 1 <= count <= 1000 or (count > 1 and len(payload) > (4 << 20) + 12):
+            raise ValueError(f"BLOCKS has {count} blocks in {len(payload)} bytes")
+        entry = struct.Struct(f"<32sI{self.header_length}s")
+        is_bitcoin = self.header_length == BITCOIN_HEADER_LENGTH
+        offset = 12 + count * entry.size
+        blocks: list[tuple[str, str]] = []
+        rejected_hash = None
+        for wire_hash, body_length, header in entry.iter_unpack(payload[12:offset]):
+            body = payload[offset : offset + body_length]
+            offset += body_length
+            height = first_height + len(blocks)
+            if wire_hash != (hash_twice(header) if is_bitcoin else Header.decode(header).hash):
+                raise ValueError(f"the header at height {height} does not match its hash")
+            if not is_bitcoin and has_negative_amount(body):
+                rejected_hash = wire_hash
+                break
+            block_hash = wire_hash[::-1] if is_bitcoin else wire_hash
+            blocks.append((block_hash.hex(), hash_bytes(body).hex()))
+            self.executed = Position(height, wire_hash.hex())
+        self.recorder.write_event(
+            "engine_blocks",
+            first_height=first_height,
+            blocks=blocks,
+            rejected_hash=rejected_hash and rejected_hash.hex(),
+        )
+        if rejected_hash:
+            self.is_discarding = True
+            verdict = struct.pack("<Q32s", first_height + len(blocks), rejected_hash)
+            self.send_frame(INVALID, verdict + b"negative amount")
+        else:
+            self.send_acknowledgement()
+
+
+def run_consumer(socket_path: Path, position_path: Path, recorder: Recorder) -> None:
+    socket_path.unlink(missing_ok=True)
+    with socket.socket(socket.AF_UNIX) as listener:
+        listener.bind(str(socket_path))
+        listener.listen()
+        while True:
+            with listener.accept()[0] as stream:
+                try:
+                    EngineConnection(stream, position_path, recorder).run()
+                except ConnectionError:
+                    continue
+                except (ValueError, struct.error) as error:
+                    recorder.write_event("protocol_error", source="engine", message=str(error))

@@ -1,0 +1,29 @@
+"""The record: append-only files with one JSON event on each line."""
+
+import json
+import time
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+Event = dict[str, Any]
+
+
+class Recorder:
+    """Appends each event with one write call, so threads can share it and SIGKILL loses none."""
+
+    def __init__(self, record_directory: Path, name: str) -> None:
+        record_directory.mkdir(parents=True, exist_ok=True)
+        self.file = (record_directory / f"{name}.jsonl").open("ab", buffering=0)
+
+    def write_event(self, kind: str, **fields: object) -> None:
+        self.file.write(json.dumps({"time": time.time(), "kind": kind, **fields}).encode() + b"\n")
+
+
+def read_events(record_directories: Iterable[Path]) -> list[Event]:
+    """Merge all record files of `record_directories` in time order."""
+    events: list[Event] = []
+    for directory in record_directories:
+        for path in sorted(directory.glob("*.jsonl")):
+            events.extend(json.loads(line) for line in path.read_text().splitlines())
+    return sorted(events, key=lambda event: event["time"])

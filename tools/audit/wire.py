@@ -1,0 +1,89 @@
+"""Frames of the native wire protocol, as docs/protocol.md specifies them."""
+
+import struct
+from collections.abc import Sequence
+from dataclasses import dataclass
+from enum import IntEnum
+
+from native import MAX_U64, ZERO_HASH
+
+MAGIC = b"CSYN"
+FRAME_PREFIX = struct.Struct("<BI")
+MAX_CONTROL_LENGTH = 20_471
+MAX_RUN_LENGTH = 262_144
+
+Locator = Sequence[tuple[int, bytes]]
+
+
+class FrameType(IntEnum):
+    HELLO = 0
+    PING = 1
+    PONG = 2
+    CLAIM = 3
+    HAVE = 4
+    GET_HEADERS = 5
+    HEADERS = 6
+    GET_SKELETON = 7
+    SKELETON = 8
+    GET_BODIES = 9
+    BODIES = 10
+    CANCEL = 11
+    NOT_FOUND = 12
+    BUSY = 13
+
+
+REQUEST_TYPES = (FrameType.GET_HEADERS, FrameType.GET_SKELETON, FrameType.GET_BODIES)
+
+
+@dataclass(frozen=True)
+class Claim:
+    height: int = 0
+    hash: bytes = ZERO_HASH
+    work: int = 0
+    first_body_height: int = MAX_U64
+    last_body_height: int = MAX_U64
+
+    def encode(self) -> bytes:
+        return struct.pack(
+            "<Q32s32sQQ",
+            self.height,
+            self.hash,
+            self.work.to_bytes(32, "little"),
+            self.first_body_height,
+            self.last_body_height,
+        )
+
+
+def encode_frame(frame_type: int, content: bytes) -> bytes:
+    return FRAME_PREFIX.pack(frame_type, len(content)) + content
+
+
+def encode_with_id(frame_type: int, request_id: int, content: bytes = b"") -> bytes:
+    return encode_frame(frame_type, request_id.to_bytes(8, "little") + content)
+
+
+def encode_hello(genesis_hash: bytes, nonce: int, claim: Claim) -> bytes:
+    content = struct.pack("<HH32sQ", 1, 1, genesis_hash, nonce) + claim.encode()
+    return encode_frame(FrameType.HELLO, content)
+
+
+def encode_locator(locator: Locator) -> bytes:
+    entries = (struct.pack("<Q32s", *entry) for entry in locator)
+    return struct.pack("<I", len(locator)) + b"".join(entries)
+
+
+def decode_locator(data: bytes) -> Locator:
+    (entry_count,) = struct.unpack_from("<I", data)
+    if not 1 <= entry_count <= 101:
+        raise ValueError(f"locator count is {entry_count}, expected 1 to 101")
+    return [struct.unpack_from("<Q32s", data, 4 + 40 * index) for index in range(entry_count)]
+
+
+def encode_get_headers(request_id: int, max_count: int, locator: Locator) -> bytes:
+    content = struct.pack("<I32s", max_count, ZERO_HASH) + encode_locator(locator)
+    return encode_with_id(FrameType.GET_HEADERS, request_id, content)
+
+
+def encode_get_bodies(request_id: int, count: int, last_height: int, last_hash: bytes) -> bytes:
+    content = struct.pack("<IQ32s", count, last_height, last_hash)
+    return encode_with_id(FrameType.GET_BODIES, request_id, content)
