@@ -202,12 +202,14 @@ impl<S: Storage> Tree<S> {
     fn has_quota(&self, log: LogId, new_tip: Node) -> bool {
         let branch = &self.branches[&log];
         let new_count = new_tip.id.height - branch.tip.id.height;
+        // Ancestors in other spools count, or each fork from its own branch would earn a new quota.
+        let spooled_count = new_tip.id.height - self.find_fork(new_tip).id.height;
         let spools = self.branches.range(LogId(1)..).map(|(_, spool)| spool);
         let is_winning = self.anchor.is_satisfied_by(new_tip.id.height, new_tip.work)
             && self.iter_tips().all(|tip| tip.work <= new_tip.work);
         !branch.is_truncated()
             && (is_winning
-                || branch.count_records() + new_count <= self.branch_quota
+                || spooled_count <= self.branch_quota
                 || spools.map(|s| s.count_records()).sum::<u64>() + new_count <= self.shared_quota)
     }
 }

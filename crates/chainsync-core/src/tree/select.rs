@@ -203,6 +203,12 @@ impl<S: Storage> Tree<S> {
 
     /// Removes the branches that nothing refers to, and bounds the number of the others.
     pub(crate) fn collect_garbage(&mut self) -> Result<()> {
+        while self.reduce_branches()? {}
+        Ok(())
+    }
+
+    /// Removes unused branches, and merges one if too many remain. Returns whether it merged one.
+    fn reduce_branches(&mut self) -> Result<bool> {
         let mut needed_heights = BTreeMap::from([(LogId::MAIN, u64::MAX)]);
         let roots = self.pins.values().copied().chain([self.find_target().0]);
         for node in roots.flat_map(|root| self.walk_path(root)) {
@@ -214,7 +220,7 @@ impl<S: Storage> Tree<S> {
             self.remove_branch(log)?;
         }
         if self.branches.len() <= self.pins.len() + SPARE_BRANCH_COUNT {
-            return Ok(());
+            return Ok(false);
         }
         // Forking from one's own branch again and again leaves a chain of abandoned tails.
         let is_mergeable = |branch: &&Branch| {
@@ -222,15 +228,13 @@ impl<S: Storage> Tree<S> {
         };
         let smallest =
             self.branches.values().filter(is_mergeable).min_by_key(|b| b.count_records());
-        if let Some((base, tip)) = smallest.map(|branch| (branch.base, branch.tip)) {
-            self.cut_branch(base)?;
-            while let Some(branch) = self.branches.get(&tip.log) {
-                self.move_to_parent(
-                    tip.log,
-                    tip.id.height.min(branch.base.id.height + COPY_COUNT),
-                )?;
-            }
+        let Some((base, tip)) = smallest.map(|branch| (branch.base, branch.tip)) else {
+            return Ok(false);
+        };
+        self.cut_branch(base)?;
+        while let Some(branch) = self.branches.get(&tip.log) {
+            self.move_to_parent(tip.log, tip.id.height.min(branch.base.id.height + COPY_COUNT))?;
         }
-        Ok(())
+        Ok(true)
     }
 }
