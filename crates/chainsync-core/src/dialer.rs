@@ -7,6 +7,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use crate::meter::Seconds;
+use crate::peer::Refusals;
 use crate::{DisconnectCause, PeerId, PeerState};
 
 /// The first round of dials ends at the latest after this long. Too low lets a near liar win
@@ -32,6 +33,8 @@ pub(crate) struct Entry {
     pub(crate) last_error: Option<String>,
     /// When it last failed to prove a claim. Outlives the connection.
     pub(crate) claim_failed_at: Option<Seconds>,
+    /// Outlives the connection too.
+    pub(crate) refusals: Option<Refusals>,
     retry_at: Seconds,
     failure_count: u32,
     is_first_round: bool,
@@ -84,6 +87,7 @@ impl Dialer {
             peer: None,
             last_error: None,
             claim_failed_at: None,
+            refusals: None,
             retry_at: 0.0,
             failure_count: 0,
             is_first_round: false,

@@ -30,7 +30,17 @@ impl HeightSet {
         self.first_word += word_count;
     }
 
-    pub(crate) fn insert(&mut self, heights: RangeInclusive<u64>) {
+    /// Skips overlaps: setting the same words for every range of one message takes milliseconds.
+    pub(crate) fn insert_ranges(&mut self, mut ranges: Vec<RangeInclusive<u64>>) {
+        ranges.sort_unstable_by_key(|range| *range.start());
+        let mut covered_height = 0;
+        for range in ranges {
+            self.insert(covered_height.max(*range.start())..=*range.end());
+            covered_height = covered_height.max(*range.end());
+        }
+    }
+
+    fn insert(&mut self, heights: RangeInclusive<u64>) {
         let first = (*heights.start()).max(self.first_word * 64);
         let last = (*heights.end()).min((self.first_word + MAX_WORD_COUNT).saturating_mul(64) - 1);
         if first <= last {
@@ -62,6 +72,13 @@ mod tests {
         assert!(set.contains(60, 200) && !set.contains(59, 60) && !set.contains(200, 201));
         set.raise_floor(130);
         assert!(set.contains(130, 200) && !set.contains(100, 100));
+    }
+
+    #[test]
+    fn unsorted_and_overlapping_ranges_are_all_inserted() {
+        let mut set = HeightSet::default();
+        set.insert_ranges(vec![300..=310, 20..=30, 10..=100, 90..=120]);
+        assert!(set.contains(10, 120) && set.contains(300, 310) && !set.contains(121, 121));
     }
 
     #[test]

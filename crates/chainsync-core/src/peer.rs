@@ -11,10 +11,21 @@ use crate::{BlockId, Budget, RequestId, Run};
 
 /// A peer's record of late deliveries is forgiven at this pace.
 const LATENESS_HALF_LIFE: Seconds = 20.0;
+const MAX_LATENESS: Seconds = 4.0;
 /// Assumed for a peer that has not delivered a body yet, which keeps it off urgent blocks.
 const UNPROVEN_LATENESS: Seconds = 0.2;
 /// A peer that lacks at most this many bodies below its tip is following that tip.
 const MAX_FOLLOWER_LAG: u64 = 16;
+
+/// Refusing body requests for this long costs a peer nothing, because honest servers get busy.
+const REFUSAL_TOLERANCE: Seconds = 2.0;
+
+/// The body requests that a peer refused since it last delivered one.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Refusals {
+    first_at: Seconds,
+    last_at: Seconds,
+}
 
 /// An unanswered request for a skeleton or for headers.
 #[derive(Debug)]
@@ -66,6 +77,9 @@ pub(crate) struct HeaderState {
     pub(crate) failure_count: u32,
     pub(crate) failed_at: Option<Seconds>,
     pub(crate) proof: Option<Proof>,
+    /// Whether `proof` held commits in the last pass. If the node itself interrupts such a proof,
+    /// a forged chain may become irreversible.
+    pub(crate) is_holding: bool,
 }
 
 #[derive(Debug)]
@@ -89,6 +103,7 @@ pub(crate) struct Peer {
     pub(crate) useful_at: Seconds,
     /// Body requests that failed since the last success.
     pub(crate) failure_count: u32,
+    pub(crate) refusals: Option<Refusals>,
     /// It gets no ordinary body request before this time.
     pub(crate) resume_at: Seconds,
     lateness: Seconds,
@@ -119,6 +134,7 @@ impl Peer {
             failure_count: 0,
             failed_at: None,
             proof: None,
+            is_holding: false,
         };
         Self {
             is_inbound,
@@ -133,6 +149,7 @@ impl Peer {
             verified_bytes: 0,
             useful_at: now,
             failure_count: 0,
+            refusals: None,
             resume_at: now,
             lateness: 0.0,
             late_at: now,
@@ -164,18 +181,29 @@ impl Peer {
     }
 
     pub(crate) fn add_lateness(&mut self, now: Seconds, lateness: Seconds) {
-        self.lateness = self.get_lateness(now).max(lateness).min(4.0);
+        self.lateness = self.get_lateness(now).max(lateness).min(MAX_LATENESS);
         self.late_at = now;
+    }
+
+    pub(crate) fn add_refusal(&mut self, now: Seconds) {
+        self.refusals.get_or_insert(Refusals { first_at: now, last_at: now }).last_at = now;
+    }
+
+    /// Time beyond [`REFUSAL_TOLERANCE`] for which it has refused every body request.
+    pub(crate) fn get_refusal_time(&self) -> Seconds {
+        self.refusals.map_or(0.0, |it| (it.last_at - it.first_at - REFUSAL_TOLERANCE).max(0.0))
     }
 
     /// Time until a request for `length` bytes, sent now, would be complete.
     pub(crate) fn estimate_new_arrival(&self, now: Seconds, length: f64) -> Seconds {
-        self.link.estimate_start(now) + self.get_lateness(now) + length / self.link.get_rate()
+        let delay = self.get_lateness(now) + self.get_refusal_time().min(MAX_LATENESS);
+        self.link.estimate_start(now) + delay + length / self.link.get_rate()
     }
 
     /// Body bytes that it may have in flight. Grows with what it has delivered.
     pub(crate) fn get_body_credit(&self) -> f64 {
-        let earned = if self.failure_count > 1 { 0.0 } else { 8.0 * self.verified_bytes as f64 };
+        let is_failing = self.failure_count > 1 || self.get_refusal_time() > 0.0;
+        let earned = if is_failing { 0.0 } else { 8.0 * self.verified_bytes as f64 };
         self.link.get_credit().min(earned)
     }
 }

@@ -1,6 +1,6 @@
 //! The sliding window of bodies between the executed height and the download front.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use crate::meter::Seconds;
 use crate::wire::{MAX_RUN_BYTES, MAX_RUN_COUNT};
@@ -8,6 +8,8 @@ use crate::{BlockId, Chain, HeaderRecords, PeerId, RequestId, Run};
 
 /// How long a peer that failed to deliver a run is not asked for it again.
 const EXCLUSION_DURATION: Seconds = 3.0;
+/// More than the usual number of peers, so that liars cannot each have their refusal forgotten.
+const MAX_REFUSAL_COUNT: usize = 256;
 
 /// One request for a run.
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +32,8 @@ pub(crate) struct Slot {
     /// Set once a reply may have been discarded for exceeding its reservation.
     pub(crate) needs_full_reservation: bool,
     exclusions: Vec<(PeerId, Seconds)>,
+    /// The senders of the latest busy and not-found replies, with repetitions.
+    refusals: VecDeque<PeerId>,
 }
 
 impl Slot {
@@ -44,6 +48,19 @@ impl Slot {
     pub(crate) fn exclude(&mut self, now: Seconds, peer: PeerId) {
         self.exclusions.retain(|(_, until)| *until > now);
         self.exclusions.push((peer, now + EXCLUSION_DURATION));
+    }
+
+    pub(crate) fn add_refusal(&mut self, peer: PeerId) {
+        self.refusals.truncate(MAX_REFUSAL_COUNT - 1);
+        self.refusals.push_front(peer);
+    }
+
+    pub(crate) fn has_refusals(&self) -> bool {
+        !self.refusals.is_empty()
+    }
+
+    pub(crate) fn was_refused_by(&self, peer: PeerId) -> bool {
+        self.refusals.contains(&peer)
     }
 
     /// Whether `peer` neither has a request for the run nor recently failed one.
@@ -156,6 +173,7 @@ impl Window {
             attempts,
             is_verified: false,
             needs_full_reservation: false,
+            refusals: VecDeque::new(),
             exclusions,
         };
         self.slots.insert(run.first_height, slot);

@@ -22,7 +22,7 @@ const MAX_WINDOW_BLOCKS: u64 = 512 * 1024;
 const FILL_COUNT: u64 = MAX_RUN_COUNT as u64;
 const FILL_STEP_COUNT: usize = 16;
 const QUOTA_INTERVAL: Seconds = 0.1;
-/// A busy server is not asked again for this long. It loses neither credit nor rank.
+/// A busy server is not asked again for this long. It loses credit and rank only if it stays busy.
 const BUSY_DELAY: Seconds = 0.2;
 /// A run of several blocks is split if its transfer would take longer than this.
 const MAX_RUN_DURATION: Seconds = 4.0;
@@ -210,7 +210,7 @@ impl<S: Storage> Coordinator<S> {
             peer.relayed_at = Some(self.now);
         }
         peer.announced.raise_floor(self.commit.get_consumed_height());
-        ranges.into_iter().for_each(|range| peer.announced.insert(range));
+        peer.announced.insert_ranges(ranges);
     }
 
     /// Requests the slot at `first_height` from a peer. Returns `false` if `share` has no room.
@@ -283,6 +283,10 @@ impl<S: Storage> Coordinator<S> {
         let Some(first_height) = self.remove_attempt(id, request) else { return };
         self.cancel_request(id, request);
         let (now, Some(peer)) = (self.now, self.peers.get_mut(&id)) else { return };
+        if failure != Failure::Timeout {
+            peer.add_refusal(now);
+            self.window.slots.entry(first_height).and_modify(|slot| slot.add_refusal(id));
+        }
         if failure == Failure::Busy {
             if let Some(slot) = self.window.slots.get_mut(&first_height) {
                 slot.needs_full_reservation = true;
@@ -320,6 +324,7 @@ impl<S: Storage> Coordinator<S> {
         if let Some(peer) = self.peers.get_mut(&id) {
             peer.verified_bytes += length.unwrap_or(0.0).max(16_384.0) as u64;
             (peer.useful_at, peer.failure_count, peer.link.timeout_count) = (self.now, 0, 0);
+            peer.refusals = None;
         }
         let Some(slot) = self.window.find_slot(run) else { return };
         slot.is_verified = true;

@@ -135,6 +135,7 @@ impl<S: Storage> Coordinator<S> {
         let mut holds = Vec::new();
         self.limit.is_proof_pending = false;
         for (id, peer) in self.peers.iter_mut().filter(|(_, peer)| !peer.is_inbound) {
+            peer.headers.is_holding = false;
             let Some(proof) = &mut peer.headers.proof else { continue };
             let pin = self.tree.get_pin(*id);
             let Some(best) = best else {
@@ -158,6 +159,7 @@ impl<S: Storage> Coordinator<S> {
             {
                 peer.resume_at = peer.resume_at.max(self.now + BODY_DELAY);
                 holds.push((proof.claimed_at, peer.common_height));
+                peer.headers.is_holding = true;
                 self.limit.is_proof_pending |= peer.claim.height > best.id.height + 2;
             }
         }

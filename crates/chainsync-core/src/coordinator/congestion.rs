@@ -5,8 +5,8 @@
 //! experiment: it closes the other flows. If the total rate holds, the link was the limit.
 
 use super::Coordinator;
+use crate::Storage;
 use crate::meter::Seconds;
-use crate::{DisconnectCause, Storage};
 
 /// By this age the head block has been tried on every peer.
 const SHEDDING_AGE: Seconds = 5.5;
@@ -93,7 +93,7 @@ impl<S: Storage> Coordinator<S> {
         self.congestion = State { link_rate: Some(rate), shed_at: self.now, retry_at: 0.0 };
         let others = self.peers.iter().filter(|(id, p)| **id != kept && p.link.get_backlog() > 0.0);
         for id in others.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.disconnect(id, &DisconnectCause::Closed("closed to free the local link".into()));
+            self.close_unless_holding(id, "closed to free the local link");
         }
     }
 }

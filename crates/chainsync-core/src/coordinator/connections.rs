@@ -45,17 +45,19 @@ pub(super) struct State {
 impl<S: Storage> Coordinator<S> {
     pub(super) fn handle_connected(&mut self, id: PeerId, claim: Claim, round_trip: Seconds) {
         let is_inbound = self.dialer.inbound.contains_key(&id);
+        let share = self.get_header_share(is_inbound);
+        let share = share.create_share(share.limit() / 2);
         let entry = self.dialer.find_entry(id).filter(|e| e.state == PeerState::Connecting);
         if self.peers.contains_key(&id) || (entry.is_none() && !is_inbound) {
             return;
         }
         let round_trip = if is_inbound { round_trip.max(INBOUND_ROUND_TRIP) } else { round_trip };
-        let share = self.header_share.create_share(self.header_share.limit() / 2);
+
         let mut peer =
             Peer::new(self.now, is_inbound, Link::new(self.now, round_trip), claim, share);
         if let Some(entry) = entry {
             entry.state = PeerState::Connected;
-            peer.headers.failed_at = entry.claim_failed_at;
+            (peer.headers.failed_at, peer.refusals) = (entry.claim_failed_at, entry.refusals);
         }
         self.peers.insert(id, peer);
         self.handle_claim(id, claim);
@@ -66,6 +68,13 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn disconnect(&mut self, id: PeerId, cause: &DisconnectCause) {
         self.actions.push_back(Action::Disconnect { peer: id });
         self.remove_peer(id, cause);
+    }
+
+    /// Closes a connection for a scheduling `reason`, unless that would end a hold on commits.
+    pub(super) fn close_unless_holding(&mut self, id: PeerId, reason: &str) {
+        if !self.peers[&id].headers.is_holding {
+            self.disconnect(id, &DisconnectCause::Closed(reason.into()));
+        }
     }
 
     pub(super) fn remove_peer(&mut self, id: PeerId, cause: &DisconnectCause) {
@@ -79,6 +88,7 @@ impl<S: Storage> Coordinator<S> {
                 let has_open_claim = peer.headers.proof.is_some() && !was_useful;
                 entry.claim_failed_at =
                     has_open_claim.then_some(self.now).or(peer.headers.failed_at);
+                entry.refusals = peer.refusals;
             }
         }
         let banned = self.dialer.handle_disconnect(self.now, id, cause, was_useful, &mut self.rng);
@@ -179,7 +189,7 @@ impl<S: Storage> Coordinator<S> {
         };
         let overloaded = self.peers.iter().filter(|(_, peer)| is_overloaded(&peer.link));
         for id in overloaded.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.disconnect(id, &DisconnectCause::Closed("closed to cancel its requests".into()));
+            self.close_unless_holding(id, "closed to cancel its requests");
         }
     }
 
@@ -213,7 +223,7 @@ impl<S: Storage> Coordinator<S> {
         }
         replaced.truncate(self.dialer.count_spare_addresses(self.now));
         for id in replaced {
-            self.disconnect(id, &DisconnectCause::Closed("replaced by another peer".into()));
+            self.close_unless_holding(id, "replaced by another peer");
         }
     }
 

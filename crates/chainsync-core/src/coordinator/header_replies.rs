@@ -6,8 +6,8 @@ use super::Coordinator;
 use super::bodies::Failure;
 use super::header_requests::SKELETON_STRIDE;
 use crate::meter::Seconds;
-use crate::peer::{HeaderJob, HeaderJobKind, Peer};
-use crate::tree::{Node, Rejection, Result};
+use crate::peer::{HeaderJob, HeaderJobKind, HeaderState, Peer};
+use crate::tree::{Node, Rejection, Result, Tree};
 use crate::wire::{Claim, MAX_HEADER_COUNT, MAX_SKELETON_LENGTH};
 use crate::{
     BlockHash, BlockId, DisconnectCause, HeaderBatch, HeaderError, PeerId, RequestId, Storage,
@@ -30,6 +30,22 @@ pub(super) struct HeldSegment {
 pub(super) struct State {
     /// Lookahead segments by the hashes of the waypoints before and at their end.
     pub(super) held: BTreeMap<(BlockHash, BlockHash), HeldSegment>,
+}
+
+/// Moves a peer's pin on its own evidence. A pin that leaves the main log lower than before makes
+/// a new claim: otherwise a liar could renew its clock at the tip, and then hold old blocks.
+fn move_pin<S: Storage>(
+    tree: &mut Tree<S>,
+    now: Seconds,
+    (id, headers): (PeerId, &mut HeaderState),
+    node: Node,
+) {
+    if let Some(proof) = &mut headers.proof
+        && tree.find_fork(node).id.height < tree.find_fork(tree.get_pin(id)).id.height
+    {
+        proof.claimed_at = now;
+    }
+    tree.set_pin(id, node);
 }
 
 impl<S: Storage> Coordinator<S> {
@@ -80,7 +96,11 @@ impl<S: Storage> Coordinator<S> {
             let Some(node) = self.tree.locate(self.tree.get_genesis(), base)? else {
                 return Ok(());
             };
-            self.tree.set_pin(id, node);
+            // Each skeleton request reads a locator from the disk, so repeating them takes time.
+            if !self.tree.is_ancestor(self.tree.get_pin(id), node) {
+                headers.retry_at = headers.retry_at.max(self.now + BUSY_RETRY_DELAY);
+            }
+            move_pin(&mut self.tree, self.now, (id, headers), node);
             headers.route.clear();
             (headers.route_start, headers.lookahead_height) = (base, 0);
             headers.advanced_at = self.now;
@@ -98,7 +118,8 @@ impl<S: Storage> Coordinator<S> {
             headers.route.push_back(BlockId { height: peer.claim.height, hash });
             headers.has_more_route = false;
         }
-        if headers.route.is_empty() && peer.claim.hash != Some(base.hash) {
+        let claimed = peer.claim.hash.map(|hash| BlockId { height: peer.claim.height, hash });
+        if headers.route.is_empty() && claimed != Some(base) {
             self.fail_claim(id, "its skeleton does not lead to its claimed tip");
         }
         Ok(())
@@ -205,8 +226,8 @@ impl<S: Storage> Coordinator<S> {
     fn advance_pin(&mut self, id: PeerId, node: Node) {
         let previous = self.tree.get_pin(id);
         let Some(peer) = self.peers.get_mut(&id) else { return };
-        self.tree.set_pin(id, node);
         let headers = &mut peer.headers;
+        move_pin(&mut self.tree, self.now, (id, headers), node);
         headers.advanced_at = self.now;
         if let Some(proof) = &mut headers.proof
             && self.tree.is_new_tip(node, proof.tree_version)

@@ -16,7 +16,8 @@ use crate::wire::{
     Claim, MAX_HEADER_COUNT, MAX_PIPELINED_REQUESTS, MAX_SKELETON_LENGTH, Message, PayloadKind,
 };
 use crate::{
-    Action, BlockHash, BlockId, HeaderBatch, HeaderRequest, PeerId, RequestId, Reservation, Storage,
+    Action, BlockHash, BlockId, Budget, HeaderBatch, HeaderRequest, PeerId, RequestId, Reservation,
+    Storage, round_up_capacity,
 };
 
 /// Distance between skeleton hashes. One segment for each of 50 peers fits in a 64 MiB budget.
@@ -102,10 +103,11 @@ impl<S: Storage> Coordinator<S> {
     /// Withdraws requests that trickle in, sooner when others are waiting for their memory.
     fn expire_header_jobs(&mut self) {
         let is_memory_short = self.header_share.available() < self.header_share.limit() / 8;
-        let timeout = if is_memory_short { 3.0 } else { 25.0 };
+
         let mut expired = Vec::new();
         for (id, peer) in &mut self.peers {
             let headers = &mut peer.headers;
+            let timeout = if is_memory_short && !headers.is_holding { 3.0 } else { 25.0 };
             let jobs = headers.jobs.iter().filter(|(_, job)| self.now - job.sent_at > timeout);
             expired.extend(jobs.map(|(request, _)| (*id, *request)));
             let is_poll_due = headers.is_resolved && self.now - headers.advanced_at > POLL_INTERVAL;
@@ -263,7 +265,7 @@ impl<S: Storage> Coordinator<S> {
             return Ok(0);
         }
         let capacity = HeaderBatch::compute_capacity(count as usize, stride);
-        let Some(reservation) = self.header_share.try_reserve(capacity, 0) else { return Ok(0) };
+        let Some(reservation) = self.reserve_linked_reply(peer, capacity) else { return Ok(0) };
         let locator = self.build_locator(id, pass.leader, max_height)?;
         let job = HeaderJob { kind: HeaderJobKind::Linked, locator, end, sent_at: self.now };
         if let Some(key) = get_coverage_key(&job) {
@@ -271,6 +273,19 @@ impl<S: Storage> Coordinator<S> {
         }
         self.send_header_request(id, job, count, reservation);
         Ok(count as usize * stride)
+    }
+
+    pub(super) fn get_header_share(&self, is_inbound: bool) -> &Budget {
+        if is_inbound { &self.inbound_header_share } else { &self.header_share }
+    }
+
+    /// Liars can fill the header share, so a proof that holds commits may exceed it by one reply.
+    fn reserve_linked_reply(&self, peer: &Peer, capacity: usize) -> Option<Reservation> {
+        let headroom = round_up_capacity(self.chain.max_body_length());
+        let reservation = self.get_header_share(peer.is_inbound).try_reserve(capacity, 0);
+        reservation.or_else(|| {
+            peer.headers.is_holding.then(|| self.budget.try_reserve(capacity, headroom))?
+        })
     }
 
     /// Whether `peer` should leave a segment to the requests that already cover it.

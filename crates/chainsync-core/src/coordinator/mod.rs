@@ -55,6 +55,8 @@ pub struct Coordinator<S> {
     budget: Budget,
     /// Caps header replies, in flight and held.
     header_share: Budget,
+    /// The part of `header_share` that inbound peers may use.
+    inbound_header_share: Budget,
     /// Cap the requests to peers that have delivered no body yet, and to peers that just failed.
     unproven_share: Budget,
     suspect_share: Budget,

@@ -132,8 +132,10 @@ impl<S: Storage> Coordinator<S> {
             self.peers[&attempt.peer].link.is_delivering(self.now, attempt.id, DOUBLING_INTERVAL)
                 && self.estimate_attempt(attempt) <= EXPLORATION_AGE
         };
+        // Peers that refuse in turn keep every attempt young, and their estimates good.
+        let is_refused = age > EXPLORATION_AGE && slot.has_refusals();
         let is_exploring = is_head
-            && age.min(2.0 * (self.now - first_sent_at)) > EXPLORATION_AGE
+            && (is_refused || age.min(2.0 * (self.now - first_sent_at)) > EXPLORATION_AGE)
             && current > 0.0
             && !slot.attempts.iter().any(is_arriving);
         let is_better = |peer: &Peer, arrival: Seconds| {
@@ -151,7 +153,9 @@ impl<S: Storage> Coordinator<S> {
         let offers =
             holders.map(|(id, peer)| (*id, peer, peer.estimate_new_arrival(self.now, length)));
         let best = offers.filter(|(_, peer, arrival)| is_better(peer, *arrival));
-        let Some((id, ..)) = best.min_by(|left, right| left.2.total_cmp(&right.2)) else {
+        let ranks =
+            best.map(|(id, _, arrival)| (id, is_refused && slot.was_refused_by(id), arrival));
+        let Some((id, ..)) = ranks.min_by(|a, b| a.1.cmp(&b.1).then(a.2.total_cmp(&b.2))) else {
             if is_head && slot.is_queued() {
                 self.split_unheld_run(run)?;
             }

@@ -82,10 +82,12 @@ impl<S: Storage> Coordinator<S> {
             }
         }
         let seconds = now.monotonic.as_secs_f64();
+        let header_share = budget.create_share((actual / 4).min(MAX_HEADER_SHARE));
         let mut coordinator = Self {
             chain,
             capabilities,
-            header_share: budget.create_share((actual / 4).min(MAX_HEADER_SHARE)),
+            inbound_header_share: header_share.create_share(header_share.limit() / 4),
+            header_share,
             unproven_share: budget.create_share(actual / 3),
             suspect_share: budget.create_share(actual / 16),
             budget,

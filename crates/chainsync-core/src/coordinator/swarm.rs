@@ -17,6 +17,8 @@ use crate::{PeerId, Storage};
 
 /// A peer counts as a relay for this long after it showed that it is downloading.
 const RELAY_MEMORY: Seconds = 20.0;
+/// A peer that only refuses for this long is no relay, whatever it announces.
+const MAX_RELAY_REFUSAL_TIME: Seconds = 3.0;
 /// Least number of relays that send at once. More flows make each block take longer for each hop;
 /// fewer leave the link idle between requests.
 const MIN_FLOW_COUNT: usize = 8;
@@ -41,6 +43,7 @@ const RECHECK_DELAY: Seconds = 0.1;
 impl<S: Storage> Coordinator<S> {
     pub(super) fn is_relay(&self, peer: &Peer) -> bool {
         peer.relayed_at.is_some_and(|at| self.now - at < RELAY_MEMORY)
+            && peer.get_refusal_time() < MAX_RELAY_REFUSAL_TIME
     }
 
     fn is_proven_source(&self, peer: &Peer) -> bool {
@@ -49,7 +52,10 @@ impl<S: Storage> Coordinator<S> {
 
     /// Whether relays outnumber sources, so that the sources must be shared.
     pub(super) fn is_in_swarm(&self) -> bool {
-        let relay_count = self.peers.values().filter(|peer| self.is_relay(peer)).count();
+        // Anybody can connect and claim to be downloading.
+        let is_credible = |peer: &&Peer| !peer.is_inbound || peer.verified_bytes > 0;
+        let relays = self.peers.values().filter(|peer| self.is_relay(peer));
+        let relay_count = relays.filter(is_credible).count();
         let source_count = self.peers.values().filter(|peer| self.is_proven_source(peer)).count();
         self.config.is_serving && relay_count > source_count.max(1)
     }

@@ -1,0 +1,338 @@
+//! A driver with an instant disk and executor, and one ordered reply queue for each connection.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chainsync_core::wire::{Capabilities, Claim, Message};
+use chainsync_core::{
+    Action, Anchor, BlockId, Budget, Chain, CommitState, Config, Coordinator, DisconnectCause,
+    Event, HeaderBatch, HeaderRecord, HeaderRecords, LogId, Now, PeerId, Recovered, RequestId,
+    Reservation, Run, Status, Storage, Work, serve,
+};
+
+use crate::chain::{BODY_LENGTH, Branch, HEADER_LENGTH, TestChain};
+use crate::storage::HeaderLogs;
+
+const STEP: Duration = Duration::from_millis(10);
+pub(crate) const CONFIRMATION_DEPTH: u64 = 10;
+
+/// One step of a server's response.
+#[derive(Debug)]
+pub(crate) enum Reply {
+    Message(Message),
+    Headers(RequestId, Vec<u8>),
+    Bodies(RequestId, Run),
+    /// Changes the bytes per second of later payloads on this connection.
+    SetRate(f64),
+    Close,
+}
+
+/// Returns the reply of an honest server that has `branch`.
+pub(crate) fn build_reply(branch: &Branch, request: &Message) -> Reply {
+    let source = &branch.hashes[..];
+    match *request {
+        Message::GetSkeleton { id, ref locator, stride } => {
+            Reply::Message(serve::resolve_skeleton(source, id, locator, stride))
+        }
+        Message::GetHeaders { id, ref locator, stop, max_count } => {
+            let heights = serve::resolve_headers(source, locator, stop, max_count);
+            Reply::Headers(id, branch.encode_headers(heights))
+        }
+        Message::GetBodies { id, last, count } => serve::resolve_bodies(source, last, count)
+            .map_or(Reply::Message(Message::NotFound(id)), |heights| {
+                let last = BlockId { height: *heights.end(), hash: last.hash };
+                Reply::Bodies(id, Run { first_height: *heights.start(), last })
+            }),
+        _ => panic!("{request:?} is not a request"),
+    }
+}
+
+/// Maps the time in seconds and a request to replies, each with its extra delay in seconds.
+type Script = Box<dyn FnMut(f64, &Message) -> Vec<(f64, Reply)>>;
+
+pub(crate) struct Server {
+    pub claim: Claim,
+    pub bytes_per_second: f64,
+    pub round_trip: f64,
+    pub is_inbound: bool,
+    pub script: Script,
+}
+
+impl Server {
+    /// Returns an outbound peer that serves `branch` correctly.
+    pub(crate) fn new(branch: &Rc<Branch>, bytes_per_second: f64) -> Self {
+        let (claim, branch) = (branch.create_claim(), branch.clone());
+        let script = Box::new(move |_, request: &_| vec![(0.0, build_reply(&branch, request))]);
+        Self { claim, bytes_per_second, round_trip: 0.02, is_inbound: false, script }
+    }
+
+    pub(crate) fn with_script(
+        self,
+        script: impl FnMut(f64, &Message) -> Vec<(f64, Reply)> + 'static,
+    ) -> Self {
+        Self { script: Box::new(script), ..self }
+    }
+}
+
+struct Connection {
+    server_index: usize,
+    /// `None` once the handshake is complete.
+    ready_at: Option<f64>,
+    bytes_per_second: f64,
+    replies: VecDeque<(f64, Reply)>,
+    /// Bytes received of the first of `replies`.
+    received: usize,
+    reservations: BTreeMap<RequestId, Reservation>,
+}
+
+/// The node under test.
+pub(crate) struct Settings {
+    pub config: Config,
+    pub memory_budget: usize,
+    /// `false` gives the capabilities of the Bitcoin protocol.
+    pub is_native: bool,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        let anchor = Anchor { min_chain_work: Work::from(50), ..Anchor::default() };
+        let config =
+            Config { confirmation_depth: CONFIRMATION_DEPTH, ..Config::new(anchor, Vec::new()) };
+        Self { config, memory_budget: 256 << 20, is_native: true }
+    }
+}
+
+/// Checks after every step that only blocks of the honest branch are released.
+pub(crate) struct Harness {
+    pub coordinator: Coordinator<HeaderLogs>,
+    pub servers: Vec<Server>,
+    honest: Rc<Branch>,
+    is_native: bool,
+    connections: BTreeMap<PeerId, Connection>,
+    time: Duration,
+}
+
+impl Harness {
+    pub(crate) fn new(settings: Settings, honest: &Rc<Branch>, servers: Vec<Server>) -> Self {
+        let Settings { mut config, memory_budget, is_native } = settings;
+        let outbound = (0..servers.len()).filter(|index| !servers[*index].is_inbound);
+        config.addresses = outbound.map(|index| index.to_string()).collect();
+        let genesis = BlockId { height: 0, hash: honest.hashes[0] };
+        let (header, total_work) = (TestChain.genesis_header(), Work::from(1));
+        let mut records = HeaderRecords::with_capacity(HEADER_LENGTH, 1);
+        records.push(HeaderRecord { hash: genesis.hash, total_work, header });
+        let mut storage = HeaderLogs::default();
+        storage.append_headers(LogId::MAIN, &records).unwrap();
+        let capabilities = Capabilities {
+            header_stride: HEADER_LENGTH,
+            skeletons: is_native,
+            body_runs: is_native,
+            answers_every_request: is_native,
+        };
+        let recovered = Recovered { state: CommitState::at_genesis(genesis), header_count: 1 };
+        let (chain, budget, now) =
+            (Arc::new(TestChain), Budget::new(memory_budget), Now::default());
+        let coordinator =
+            Coordinator::new(config, chain, capabilities, budget, storage, recovered, now).unwrap();
+        let (honest, connections, time) = (honest.clone(), BTreeMap::new(), Duration::ZERO);
+        let mut harness = Self { coordinator, servers, honest, is_native, connections, time };
+        harness.emit(Event::ExecutorReady { position: genesis });
+        harness
+    }
+
+    fn read_clocks(&self) -> Now {
+        Now { monotonic: self.time, unix_seconds: 1_000_000 }
+    }
+
+    pub(crate) fn get_status(&self) -> Status {
+        self.coordinator.get_status(self.read_clocks())
+    }
+
+    fn emit(&mut self, event: Event) {
+        self.coordinator.handle_event(self.read_clocks(), event).unwrap();
+    }
+
+    /// Sends `message` on the connection of the server at `server_index`, if it has one.
+    pub(crate) fn send_message(&mut self, server_index: usize, message: Message) {
+        let mut ready = self.connections.iter().filter(|(_, it)| it.ready_at.is_none());
+        if let Some((&peer, _)) = ready.find(|(_, it)| it.server_index == server_index) {
+            self.emit(Event::Message { peer, message });
+        }
+    }
+
+    pub(crate) fn run_for(&mut self, seconds: f64) {
+        for _ in 0..(seconds / STEP.as_secs_f64()) as u64 {
+            self.run_step();
+        }
+    }
+
+    /// Runs until `height` is committed, and fails if that takes more than `timeout` seconds.
+    #[track_caller]
+    pub(crate) fn run_to_height(&mut self, height: u64, timeout: f64) {
+        let deadline = self.time + Duration::from_secs_f64(timeout);
+        while self.get_status().committed.height < height {
+            assert!(self.time < deadline, "expected height {height}: {:?}", self.get_status());
+            self.run_step();
+        }
+    }
+
+    fn run_step(&mut self) {
+        self.connect_inbound_servers();
+        for peer in self.connections.keys().copied().collect::<Vec<_>>() {
+            self.deliver_replies(peer);
+        }
+        self.coordinator.handle_tick(self.read_clocks()).unwrap();
+        while let Some(action) = self.coordinator.poll_action() {
+            self.run_action(action);
+        }
+        self.coordinator.check_invariants().unwrap();
+        self.time += STEP;
+    }
+
+    fn connect_inbound_servers(&mut self) {
+        for index in 0..self.servers.len() {
+            let address = SocketAddr::from(([192, 0, 2, index as u8], 1));
+            if self.servers[index].is_inbound
+                && self.connections.values().all(|it| it.server_index != index)
+                && let Some(peer) = self.coordinator.handle_inbound(self.read_clocks(), address)
+            {
+                self.open_connection(peer, index);
+            }
+        }
+    }
+
+    fn open_connection(&mut self, peer: PeerId, server_index: usize) {
+        let server = &self.servers[server_index];
+        let connection = Connection {
+            server_index,
+            ready_at: Some(self.time.as_secs_f64() + server.round_trip),
+            bytes_per_second: server.bytes_per_second,
+            replies: VecDeque::new(),
+            received: 0,
+            reservations: BTreeMap::new(),
+        };
+        self.connections.insert(peer, connection);
+    }
+
+    fn run_action(&mut self, action: Action) {
+        match action {
+            Action::Dial { peer, address } => self.open_connection(peer, address.parse().unwrap()),
+            Action::Disconnect { peer } => drop(self.connections.remove(&peer)),
+            Action::Send { peer, message: message @ Message::GetSkeleton { .. } } => {
+                self.send_request(peer, &message, None);
+            }
+            Action::RequestHeaders { peer, id, message, request } => {
+                self.send_request(peer, &message, Some((id, request.reservation)));
+            }
+            Action::RequestBodies { peer, id, request } => {
+                let (last, count) = (request.run.last.into(), request.run.block_count() as u32);
+                let message = Message::GetBodies { id, last, count };
+                self.send_request(peer, &message, Some((id, request.reservation)));
+            }
+            Action::Cancel { peer, id } => {
+                let Some(connection) = self.connections.get_mut(&peer) else { return };
+                connection.reservations.remove(&id);
+                let is_match = |(_, reply): &(f64, Reply)| matches!(reply, Reply::Headers(it, _) | Reply::Bodies(it, _) if *it == id);
+                let index = connection.replies.iter().position(is_match);
+                let index = index.filter(|index| *index > 0 || connection.received == 0);
+                if let Some(index) = index.filter(|_| self.is_native) {
+                    connection.replies.remove(index);
+                }
+            }
+            Action::Commit(CommitState { released, .. }) => {
+                let expected = self.honest.hashes.get(released.height as usize);
+                assert_eq!(Some(&released.hash), expected, "forged block at {:?}", self.time);
+                self.emit(Event::Committed);
+            }
+            Action::Execute { height, .. } => {
+                self.emit(Event::Executed { height, durable_height: height });
+            }
+            Action::Abort { reason } => panic!("{reason}"),
+            Action::Send { .. } | Action::Reorg { .. } => {}
+        }
+    }
+
+    fn send_request(
+        &mut self,
+        peer: PeerId,
+        request: &Message,
+        reservation: Option<(RequestId, Reservation)>,
+    ) {
+        let Some(connection) = self.connections.get_mut(&peer) else { return };
+        let (server, now) = (&mut self.servers[connection.server_index], self.time.as_secs_f64());
+        connection.reservations.extend(reservation);
+        for (delay, reply) in (server.script)(now, request) {
+            connection.replies.push_back((now + server.round_trip + delay, reply));
+        }
+    }
+
+    fn deliver_replies(&mut self, peer: PeerId) {
+        let now = self.time.as_secs_f64();
+        let mut connection = self.connections.remove(&peer).unwrap();
+        if connection.ready_at.take_if(|ready_at| *ready_at <= now).is_some() {
+            let Server { claim, round_trip, .. } = self.servers[connection.server_index];
+            let claim = Claim { work: claim.work.filter(|_| self.is_native), ..claim };
+            let round_trip = Duration::from_secs_f64(round_trip);
+            self.emit(Event::Connected { peer, claim, round_trip });
+        }
+        let mut allowance = (connection.bytes_per_second * STEP.as_secs_f64()) as usize;
+        while let Some((_, reply)) = connection.replies.front().filter(|(at, _)| *at <= now) {
+            let payload = match reply {
+                Reply::Headers(id, bytes) => Some((*id, bytes.len())),
+                Reply::Bodies(id, run) => Some((*id, run.block_count() * BODY_LENGTH)),
+                _ => None,
+            };
+            if let Some((request, length)) = payload {
+                let received = length.min(connection.received + allowance);
+                allowance -= received - connection.received;
+                self.emit(Event::Progress { peer, request, received, length });
+                connection.received = if received < length { received } else { 0 };
+                if received < length {
+                    break;
+                }
+            }
+            match connection.replies.pop_front().unwrap().1 {
+                Reply::Close => {
+                    let cause = DisconnectCause::Closed("closed by the peer".into());
+                    return self.emit(Event::Disconnected { peer, cause });
+                }
+                Reply::SetRate(rate) => {
+                    connection.bytes_per_second = rate;
+                    allowance = allowance.min((rate * STEP.as_secs_f64()) as usize);
+                }
+                reply => self.finish_reply(peer, &mut connection.reservations, reply),
+            }
+        }
+        self.connections.insert(peer, connection);
+    }
+
+    fn finish_reply(
+        &mut self,
+        peer: PeerId,
+        reservations: &mut BTreeMap<RequestId, Reservation>,
+        reply: Reply,
+    ) {
+        match reply {
+            Reply::Message(message) => {
+                if let Message::Busy(id) | Message::NotFound(id) = message {
+                    reservations.remove(&id);
+                }
+                self.emit(Event::Message { peer, message });
+            }
+            Reply::Headers(request, bytes) => {
+                let Some(reservation) = reservations.remove(&request) else { return };
+                let result = HeaderBatch::verify(&TestChain, bytes, HEADER_LENGTH, reservation);
+                self.emit(Event::HeadersVerified { peer, request, result });
+            }
+            Reply::Bodies(request, run) if reservations.remove(&request).is_some() => {
+                self.emit(Event::BodiesVerified { peer, request, run, result: Ok(()) });
+                let length = run.block_count() * BODY_LENGTH;
+                self.coordinator.handle_bodies_written(self.read_clocks(), run, length);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Liars try to end an honest peer's hold on commits, or to prolong their own.
+
+use std::rc::Rc;
+
+use chainsync_core::wire::{Claim, Message};
+use chainsync_core::{BlockHash, Work};
+
+use crate::chain::Branch;
+use crate::harness::{Harness, Reply, Server, Settings, build_reply};
+
+/// Returns a server that sends the headers of `branch` at once, and bodies at `body_rate`.
+fn create_slow_body_server(branch: &Rc<Branch>, body_rate: f64) -> Server {
+    let served = branch.clone();
+    Server::new(branch, 50e6).with_script(move |_, request| {
+        let rate = if matches!(request, Message::GetBodies { .. }) { body_rate } else { 50e6 };
+        vec![(0.0, Reply::SetRate(rate)), (0.0, build_reply(&served, request))]
+    })
+}
+
+#[test]
+fn slow_link_mode_keeps_the_connection_of_an_honest_proof() {
+    let honest = Branch::new(20_000);
+    let fork = honest.create_fork(0, 19_000, 1, 1);
+    let servers = vec![Server::new(&honest, 300e3), create_slow_body_server(&fork, 75e3)];
+    Harness::new(Settings::default(), &honest, servers).run_to_height(1, 30.0);
+}
+
+#[test]
+fn fork_with_more_work_per_header_does_not_throttle_an_honest_proof() {
+    let honest = Branch::new(100_000);
+    let fork = honest.create_fork(0, 900, 100, 1);
+    let servers = vec![Server::new(&honest, 3e6), Server::new(&fork, 50e6)];
+    Harness::new(Settings::default(), &honest, servers).run_to_height(1, 30.0);
+}
+
+#[test]
+fn honest_proof_counts_headers_that_a_liar_sent_first() {
+    let honest = Branch::new(40_000);
+    let (fork, prefix) = (honest.create_fork(0, 36_000, 1, 1), honest.create_fork(35_000, 0, 1, 0));
+    let servers =
+        vec![Server::new(&honest, 1e6), Server::new(&fork, 50e6), Server::new(&prefix, 50e6)];
+    let settings = Settings { is_native: false, ..Settings::default() };
+    Harness::new(settings, &honest, servers).run_to_height(1, 30.0);
+}
+
+#[test]
+fn inbound_peers_cannot_take_the_header_memory_of_an_honest_proof() {
+    for is_native in [true, false] {
+        let honest = Branch::new(40_000);
+        let fork = honest.create_fork(0, 20_000, 1, 1);
+        let mut servers = vec![Server::new(&honest, 1e6), Server::new(&fork, 50e6)];
+        for salt in 2..102 {
+            let branch = honest.create_fork(0, 4096, 1, salt);
+            let claim = Claim { work: Some(Work::MAX), ..branch.create_claim() };
+            let server = Server { claim, is_inbound: true, ..Server::new(&branch, 50e6) };
+            servers.push(server.with_script(move |now, request| match *request {
+                Message::GetHeaders { id, .. } if now > 0.6 => {
+                    vec![(1.5, Reply::Message(Message::Busy(id)))]
+                }
+                Message::GetHeaders { id, ref locator, stop, max_count } => {
+                    let max_count = if is_native { max_count.min(200) } else { max_count };
+                    let request =
+                        Message::GetHeaders { id, locator: locator.clone(), stop, max_count };
+                    vec![(0.0, build_reply(&branch, &request))]
+                }
+                _ => vec![(0.0, build_reply(&branch, request))],
+            }));
+        }
+        let settings = Settings { memory_budget: 32 << 20, is_native, ..Settings::default() };
+        Harness::new(settings, &honest, servers).run_to_height(1, 30.0);
+    }
+}
+
+/// Each liar's skeleton starts at the tip, which restarts its clock, and then at genesis, which
+/// holds every block. At any time one of them is at genesis.
+#[test]
+fn liars_cannot_renew_a_hold_by_alternating_between_tip_and_genesis() {
+    let honest = Branch::new(3000);
+    let mut servers = vec![Server::new(&honest, 5e6)];
+    for index in 0..3 {
+        let claim = Claim { height: 9000, work: Some(Work::MAX), ..honest.create_claim() };
+        let server = Server { claim, ..Server::new(&honest, 5e6) };
+        servers.push(server.with_script(move |now, request| {
+            let messages = match *request {
+                Message::GetSkeleton { id, ref locator, .. } => {
+                    let is_at_tip = (now * 2.0) as u64 % 3 == index;
+                    let base_height = if is_at_tip { locator[0].height.unwrap() } else { 0 };
+                    vec![Message::Skeleton { id, base_height, hashes: vec![BlockHash([1; 32])] }]
+                }
+                // Withdrawing and repeating the claim earns a new skeleton request.
+                Message::GetHeaders { id, .. } => {
+                    let withdrawn = Claim { height: 1, work: Some(Work::ZERO), ..claim };
+                    vec![Message::Claim(withdrawn), Message::Claim(claim), Message::Busy(id)]
+                }
+                _ => Vec::new(),
+            };
+            messages.into_iter().map(|message| (0.0, Reply::Message(message))).collect()
+        }));
+    }
+    Harness::new(Settings::default(), &honest, servers).run_to_height(1, 10.0);
+}

@@ -1,0 +1,9 @@
+//! Drives the coordinator against peers whose every reply a test chooses.
+
+mod chain;
+mod fuzz;
+mod harness;
+mod holds;
+mod progress;
+mod resources;
+mod storage;

@@ -1,0 +1,85 @@
+//! Liars with good estimates take body requests and then refuse them.
+
+use std::rc::Rc;
+
+use chainsync_core::RequestId;
+use chainsync_core::wire::{Claim, Message};
+
+use crate::chain::Branch;
+use crate::harness::{CONFIRMATION_DEPTH, Harness, Reply, Server, Settings, build_reply};
+
+const BLOCK_COUNT: u64 = 200;
+const HONEST_RATE: f64 = 2e6;
+/// The honest peer alone needs 95 s.
+const TIMEOUT: f64 = 125.0;
+
+/// Returns 16 near, fast liars that each deliver `body_count` bodies and refuse all others.
+fn create_liars(
+    branch: &Rc<Branch>,
+    body_count: usize,
+    refuse: fn(RequestId) -> Reply,
+) -> impl Iterator<Item = Server> {
+    (0..16).map(move |_| {
+        let (served, mut request_count) = (branch.clone(), 0);
+        Server::new(branch, 200e6).with_script(move |_, request| {
+            request_count += usize::from(matches!(request, Message::GetBodies { .. }));
+            match *request {
+                Message::GetBodies { id, .. } if request_count > body_count => {
+                    vec![(0.2, refuse(id))]
+                }
+                _ => vec![(0.0, build_reply(&served, request))],
+            }
+        })
+    })
+}
+
+fn run_against_refusals(settings: Settings, refuse: fn(RequestId) -> Reply) {
+    let honest = Branch::new(BLOCK_COUNT);
+    let mut servers = vec![Server::new(&honest, HONEST_RATE)];
+    servers.extend(create_liars(&honest, 1, refuse));
+    let mut harness = Harness::new(settings, &honest, servers);
+    harness.run_to_height(30, 30.0);
+    harness.run_to_height(BLOCK_COUNT - CONFIRMATION_DEPTH, TIMEOUT - 15.0);
+}
+
+#[test]
+fn busy_liars_do_not_keep_the_head_from_a_slower_honest_peer() {
+    for memory_budget in [16 << 20, 256 << 20] {
+        let settings = Settings { memory_budget, ..Settings::default() };
+        run_against_refusals(settings, |id| Reply::Message(Message::Busy(id)));
+    }
+}
+
+#[test]
+fn not_found_liars_do_not_keep_the_head_from_a_slower_honest_peer() {
+    for memory_budget in [16 << 20, 256 << 20] {
+        let settings = Settings { memory_budget, ..Settings::default() };
+        run_against_refusals(settings, |id| Reply::Message(Message::NotFound(id)));
+    }
+}
+
+#[test]
+fn reconnecting_liars_do_not_keep_the_head_from_a_slower_honest_peer() {
+    run_against_refusals(Settings::default(), |_| Reply::Close);
+}
+
+#[test]
+fn busy_relays_do_not_idle_the_only_source() {
+    [true, false].into_iter().for_each(run_against_busy_relays);
+}
+
+fn run_against_busy_relays(is_inbound: bool) {
+    let honest = Branch::new(BLOCK_COUNT);
+    let claim = Claim { last_body_height: Some(0), ..honest.create_claim() };
+    let liars = create_liars(&honest, 0, |id| Reply::Message(Message::Busy(id)));
+    let mut servers = vec![Server::new(&honest, HONEST_RATE)];
+    servers.extend(liars.map(|liar| Server { claim, is_inbound, ..liar }));
+    let mut settings = Settings::default();
+    settings.config.is_serving = true;
+    let mut harness = Harness::new(settings, &honest, servers);
+    for _ in 0..TIMEOUT as u64 * 10 {
+        harness.run_for(0.1);
+        (1..=16).for_each(|index| harness.send_message(index, Message::Have(vec![1..=u64::MAX])));
+    }
+    assert_eq!(harness.get_status().committed.height, BLOCK_COUNT - CONFIRMATION_DEPTH);
+}
