@@ -141,6 +141,8 @@ def execute_runs(
         group = [run for run in runs if compute_concurrency(run) == concurrency]
         with ThreadPoolExecutor(concurrency) as pool:
             for start in range(0, len(group), concurrency):
+                # Completes the previous batch's deletions, which can stall the disk for seconds.
+                os.sync()
                 batch = group[start : start + concurrency]
                 list(pool.map(lambda run: execute_run(run, baseline_binary), batch))
 

@@ -38,7 +38,8 @@ fn main() -> anyhow::Result<()> {
     let directory = tempfile::tempdir_in(&arguments.directory)?;
     match arguments.command {
         Command::Disk { total_bytes } => {
-            let rate = chainsync_store::measure_direct_write_rate(directory.path(), total_bytes)?;
+            let rate =
+                chainsync_store::measure_direct_write_rate(directory.path(), total_bytes / 2)?;
             println!("{:.0} MB/s", rate / 1e6);
             Ok(())
         }

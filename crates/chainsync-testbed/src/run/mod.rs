@@ -121,7 +121,7 @@ fn observe_run(layout: &Layout<'_>, hierarchy: Option<&Hierarchy>) -> Result<Obs
     );
     let mut network = Network::start(layout)?;
     let measure_disk = || {
-        let length = chain_bytes.clamp(256 << 20, 4 << 30);
+        let length = (chain_bytes / 8).clamp(32 << 20, 2 << 30);
         chainsync_store::measure_direct_write_rate(layout.sandbox.get_directory(), length)
     };
     let disk_rate = plan.needs_disk_rate().then(measure_disk).transpose()?;
