@@ -121,6 +121,11 @@ impl Dialer {
         self.entries.iter().filter(|entry| entry.is_dialable(now)).count()
     }
 
+    /// Whether an address has never been dialed.
+    pub(crate) fn has_untried_address(&self) -> bool {
+        self.entries.iter().any(|entry| entry.peer.is_none())
+    }
+
     pub(crate) fn has_first_round_ended(&self, now: Seconds) -> bool {
         let is_pending = |e: &Entry| e.is_first_round && e.state == PeerState::Connecting;
         now >= self.started_at + FIRST_ROUND_TIMEOUT

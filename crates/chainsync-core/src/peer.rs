@@ -34,6 +34,8 @@ pub(crate) struct HeaderJob {
     pub(crate) locator: Vec<BlockId>,
     /// The waypoint that the request leads to.
     pub(crate) end: Option<BlockId>,
+    /// Most headers in the reply.
+    pub(crate) count: u64,
     pub(crate) sent_at: Seconds,
 }
 

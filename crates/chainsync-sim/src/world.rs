@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chainsync_core::PeerStatus;
 use chainsync_core::wire::Claim;
+use chainsync_core::{Anchor, BlockId, PeerStatus};
 use chainsync_testbed::behavior::{Behavior, ScriptedPeer};
-use chainsync_testbed::chain::{BlockTree, DEFAULT_TIP_TIME};
+use chainsync_testbed::chain::{BlockTree, Branch, DEFAULT_TIP_TIME};
 use rayon::prelude::*;
 
 use crate::check::{Verdict, Violation};
@@ -227,13 +227,17 @@ fn create_environment(setup: &Setup, peers: &[Arc<ScriptedPeer>]) -> Environment
     let honest_branches = setup.tree.honest_branches().iter();
     let mut selectable_count: usize =
         honest_branches.map(|it| oracle.insert_branch(it, true)).sum();
-    for peer in peers {
-        match (peer.script().behavior, peer.own_branch()) {
-            (Behavior::BadHeader { .. }, _) | (_, None) => {}
-            (Behavior::InvalidBlock { .. }, Some(branch)) => {
-                selectable_count += oracle.insert_branch(branch, false);
-            }
-            (_, Some(branch)) => drop(oracle.insert_branch(branch, false)),
+    let meets_anchor = |branch: &Branch, anchor: &Anchor| {
+        let is_on_branch = |(&height, &hash)| branch.contains_block(BlockId { height, hash });
+        branch.get_total_work(branch.tip_height()) >= anchor.min_chain_work
+            && anchor.checkpoints.iter().all(is_on_branch)
+    };
+    let valid_peers =
+        peers.iter().filter(|it| !matches!(it.script().behavior, Behavior::BadHeader { .. }));
+    for branch in valid_peers.filter_map(|peer| peer.own_branch()) {
+        let count = oracle.insert_branch(branch, false);
+        if setup.nodes.iter().any(|(settings, _)| meets_anchor(branch, &settings.config.anchor)) {
+            selectable_count += count;
         }
     }
     let is_honest = peers.iter().map(|peer| peer.script().behavior.is_honest());

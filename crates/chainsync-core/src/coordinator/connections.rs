@@ -9,7 +9,7 @@ use crate::meter::Seconds;
 use crate::peer::Peer;
 use crate::tree::Result;
 use crate::wire::{Claim, PayloadKind};
-use crate::{Action, DisconnectCause, PeerId, PeerState, RequestId, Storage};
+use crate::{Action, DisconnectCause, PeerId, PeerState, RequestId, Run, Storage};
 
 /// A disconnected peer's unproven headers are kept this long, so that it can resume its proof.
 const ORPHAN_PIN_DURATION: Seconds = 30.0;
@@ -234,7 +234,9 @@ impl<S: Storage> Coordinator<S> {
         let is_idle = outbound().all(|(_, peer)| {
             self.now - peer.useful_at > IDLE_ROTATION_AGE && peer.body_requests.is_empty()
         });
-        let is_at_tip = self.get_head_run().is_none() && self.tree.find_best().is_some();
+        let is_above_limit = |head: Run| head.first_height > self.limit.unheld_height;
+        let is_at_tip =
+            self.get_head_run().is_none_or(is_above_limit) && self.tree.find_best().is_some();
         outbound().next().filter(|_| is_idle && is_at_tip).map(|(id, _)| *id)
     }
 
@@ -243,17 +245,22 @@ impl<S: Storage> Coordinator<S> {
     fn poll_slow_header_peer(&mut self) -> Option<PeerId> {
         let get_fraction = |id| self.compute_anchor_fraction(self.tree.get_pin(id));
         let sample = self.connections.anchor_sample;
-        // A pace needs a complete reply, which may take long.
+        // A pace needs a complete reply, which is worth waiting for once every address was tried.
         let is_incomplete = |(at, id, earlier): (Seconds, PeerId, f64)| {
             let has_advanced = get_fraction(id) != earlier || !self.peers.contains_key(&id);
-            self.now - at < if has_advanced { FAST_ROTATION_AGE } else { SLOW_ROTATION_AGE }
+            let is_ready = has_advanced || self.dialer.has_untried_address();
+            self.now - at < if is_ready { FAST_ROTATION_AGE } else { SLOW_ROTATION_AGE }
         };
-        if sample.is_some_and(is_incomplete) || self.tree.find_best().is_some() {
+        let main_tip = self.tree.get_main_tip();
+        let is_anchored = self.tree.anchor.is_satisfied_by(main_tip.id.height, main_tip.work);
+        if is_anchored || sample.is_some_and(is_incomplete) {
             return None;
         }
         let slow_peer = sample.filter(|&(at, id, earlier)| {
             let (duration, fraction) = (self.now - at, get_fraction(id));
+            // A pin moves back when discarded headers must be sent again, which shows no pace.
             self.peers.contains_key(&id)
+                && fraction >= earlier
                 && (1.0 - fraction) * duration > (fraction - earlier) * MAX_ANCHOR_TIME
         });
         let peers = self.peers.iter().filter(|(_, peer)| !peer.is_inbound);

@@ -89,7 +89,14 @@ impl<S: Storage> Coordinator<S> {
         };
         for peer in self.peers.values().filter(|peer| peer.headers.failure_count == 0) {
             for (request, job) in &peer.headers.jobs {
-                if let Some(key) = get_coverage_key(job) {
+                // A request that the leading chain has passed brings nothing to wait for.
+                let is_passed = job.kind == HeaderJobKind::Linked
+                    && job.end.is_some_and(|end| end.height > leader.id.height)
+                    && job
+                        .locator
+                        .first()
+                        .is_some_and(|top| top.height + job.count <= leader.id.height);
+                if let Some(key) = get_coverage_key(job).filter(|_| !is_passed) {
                     pass.add_coverage(key, peer.link.estimate_arrival(self.now, *request));
                 }
             }
@@ -172,7 +179,9 @@ impl<S: Storage> Coordinator<S> {
         let peer = self.get_peer_mut(id);
         let request = peer.link.push(now, None, 0);
         let references = locator.iter().map(|&entry| entry.into()).collect();
-        peer.headers.jobs.insert(request, HeaderJob { kind, locator, end: None, sent_at: now });
+        peer.headers
+            .jobs
+            .insert(request, HeaderJob { kind, locator, end: None, count: 0, sent_at: now });
         let stride = SKELETON_STRIDE as u32;
         let message = Message::GetSkeleton { id: request, locator: references, stride };
         self.actions.push_back(Action::Send { peer: id, message });
@@ -267,11 +276,11 @@ impl<S: Storage> Coordinator<S> {
         let capacity = HeaderBatch::compute_capacity(count as usize, stride);
         let Some(reservation) = self.reserve_linked_reply(peer, capacity) else { return Ok(0) };
         let locator = self.build_locator(id, pass.leader, max_height)?;
-        let job = HeaderJob { kind: HeaderJobKind::Linked, locator, end, sent_at: self.now };
+        let job = HeaderJob { kind: HeaderJobKind::Linked, locator, end, count, sent_at: self.now };
         if let Some(key) = get_coverage_key(&job) {
             pass.add_coverage(key, arrival);
         }
-        self.send_header_request(id, job, count, reservation);
+        self.send_header_request(id, job, reservation);
         Ok(count as usize * stride)
     }
 
@@ -355,8 +364,9 @@ impl<S: Storage> Coordinator<S> {
             is_allowed.then(|| headers.lookahead_share.try_reserve(capacity, headroom));
         let Some(reservation) = reservation.flatten() else { return false };
         let kind = HeaderJobKind::Lookahead;
-        let job = HeaderJob { kind, locator: vec![start], end: Some(end), sent_at: self.now };
-        let request = self.send_header_request(id, job, count, reservation);
+        let job =
+            HeaderJob { kind, locator: vec![start], end: Some(end), count, sent_at: self.now };
+        let request = self.send_header_request(id, job, reservation);
         let now = self.now;
         let peer = self.get_peer_mut(id);
         peer.headers.lookahead_height = end.height;
@@ -368,9 +378,9 @@ impl<S: Storage> Coordinator<S> {
         &mut self,
         id: PeerId,
         job: HeaderJob,
-        count: u64,
         reservation: Reservation,
     ) -> RequestId {
+        let count = job.count;
         let max_length = count as usize * self.capabilities.header_stride;
         // Without skeletons a short reply marks the peer's tip, so a linked request has no stop.
         let has_stop = self.capabilities.skeletons || job.kind != HeaderJobKind::Linked;

@@ -113,8 +113,14 @@ impl<S: Storage> Coordinator<S> {
         for id in ids {
             let Some(reservation) = self.header_share.try_reserve(capacity, 0) else { break };
             let kind = HeaderJobKind::Repair;
-            let job = HeaderJob { kind, locator: vec![parent], end: Some(last), sent_at: self.now };
-            self.send_header_request(id, job, count, reservation);
+            let job = HeaderJob {
+                kind,
+                locator: vec![parent],
+                end: Some(last),
+                count,
+                sent_at: self.now,
+            };
+            self.send_header_request(id, job, reservation);
         }
         Ok(())
     }

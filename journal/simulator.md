@@ -1,0 +1,72 @@
+# The simulator, and what it found
+
+## Problem
+
+The promises concern rare orderings: a crash between two syncs, a reply that crosses a cancel, a reorg during a repair. Real processes try a few dozen
+of those in a minute. The simulator had to try thousands, replay each exactly, and also run fleets.
+
+## Options
+
+Only the chosen options were built, so the others have estimates, not measurements.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Network | Recompute exact max-min rates at every flow change; simulate packets; advance a fluid in fixed steps | Fixed steps. Exact rates cost a pass over all flows per event, and the coordinator gets a progress event per flow every 20 ms anyway |
+| Fairness on both ends | Iterate rates to a fixed point; or fill uplinks, then downlinks, with one fair share of buffer between them | The buffer. It is always feasible, needs one pass, and tests put it within 20 ms of the max-min finish times |
+| Threads | One event queue; or hosts that share nothing within a step | Hosts in parallel from 24 nodes up. A test compares 1 and 3 threads |
+| Bitcoin | Hide fields of native messages; or use the real codec | The real codec, with the header standing in for the block. Matching replies without ids is where that protocol is hard |
+| Faults | All kinds in every seed; or a random subset | A subset, so that some seeds repeat one fault often. Several repair bugs needed three or more corrupt headers |
+
+In a fleet, most CPU time is the coordinator's scheduling pass, not the model. A profile of 300 nodes had 26% in `assign_runs` and under 4% in the
+network. The step is therefore 20 ms above 100 nodes.
+
+## Bugs in the coordinator
+
+The first 2,000 seeds failed 74 times, 21 of them through a wrong checker. A seed reproduces its bug only on the commit before the fix.
+
+| # | Found by | Effect | Cause and fix |
+| --- | --- | --- | --- |
+| 1 | seed 1793 | **Forged commit** | Work counted only when a reply was complete, so a slow honest proof timed out during its first reply. A reply in transfer now holds commits, and its peer gets no bodies meanwhile |
+| 2 | seed 6284 | **Forged commit** | Serial half-second requests used 68% of a 235 ms link, so a 15 s proof missed the 20 s deadline. Requests now last ten round trips, the deadline is 25 s, and a local restart keeps the hold |
+| 3 | directed test | **Forged commit** | Lookahead segments starved the linked requests of a slow peer, and expired before they could link. No lookahead while linking in parts |
+| 4 | seed 164 | Disk beyond the quota | The head run was always exempt, so a slow executor let every next head in. The quota now counts in height order |
+| 5 | seed 13266 | Disk beyond the quota | Bodies of unknown length counted at the mean. They now count at the maximum |
+| 6 | seed 5102 | Disk beyond the quota | While discarded headers were refetched, every liar's branch was stored too. Samples of the winner now identify it |
+| 7 | seed 258 | Permanent stall | A late skeleton moved a resolved peer's pin back, and it was never asked for a body again |
+| 8 | seed 33219 | Permanent stall | A route to a tip that the peer had left hid its real tip |
+| 9 | seed 38 | Permanent stall | Discarded headers were refetched into a copy of the branch that discarded them again |
+| 10 | seed 5542 | Permanent stall | A branch with discarded headers outlived the invalid block in it |
+| 11 | seed 121 | Permanent stall | A corrupt header of an abandoned branch was requested forever. It is now cut off |
+| 12 | seeds 6415, 23618 | Permanent stall | A repair kept its range after more records rotted or became irreversible |
+| 13 | seed 16894 | Permanent stall | A reorg dropped a repair without waking the executor |
+| 14 | seed 8862 | Permanent stall | A verdict that was waiting for a commit was applied after the operator cleared the marks |
+| 15 | seed 23338 | No start | Two corrupt records, one at a checkpoint, made the coordinator fail at every start |
+| 16 | seed 2078 | Broken invariant | A reorg over a corrupt header left an empty branch |
+| 17 | seed 11311 | Gap above 30 s | Each new staller's optimistic estimate postponed the next request, so they were tried in turn at 0.6 s each |
+| 18 | seeds 122, 30773 | Gap above 30 s | A 256 KiB run took longer than the largest body. Runs are split for slow and unmeasured peers |
+| 19 | seed 12881 | Gap above 30 s | On a discarded branch, a slow peer's small replies voided every larger one |
+| 20 | seed 51516 | Livelock | Retries ignored credit and overfilled a Bitcoin connection, which was then closed for its backlog |
+| 21 | seeds 5326, 15426, 33074, 81827, 83652 | Gap above 30 s | With fewer slots than addresses, a peer kept its slot by trickling headers, by serving all but the head block, or by stopping at a recent tip |
+| 22 | seed 20813 | Gap above 30 s | Clearing invalid marks cancelled every header reply and restarted every liar's hold |
+| 23 | seed 26155 | Protocol violation | Retries plus header requests exceeded 256 on one connection |
+| 24 | directed test | Half the link wasted | On a slow link, the second flow was a duplicate or was closed at every block: 484 s became 274 s, against a bound of 267 s |
+| 25 | seed 368 | Wrong state | `synced` lasted 5 s after the tip was cut back to an old block |
+| 26 | seed 358 | Wrong state | One invalid block on the real tip made a synced node report `stalled` |
+| 27 | seed 70134 | Gap above 30 s | Peers deferred to header requests that the leading chain had already passed |
+
+## Wrong guesses, and checks that were replaced
+
+- **The commit limit from the main log.** The first checker derived the limit from the main log's tip. Headers in a spool also confirm blocks. It now
+  derives the limit from the headers that peers delivered and the oracle, which does not depend on the node's storage at all.
+- **A 900 s limit on the liveness phase.** A staging quota of two bodies, or one peer slot held by a peer that drips a block every few seconds, keeps
+  the 30 s promise and takes longer than that. The phase now has no limit of its own: it runs to the tip, with every gap checked. The second case
+  remains a weakness: a slow peer that keeps committing is not replaced by a faster address.
+- **Progress that the status does not show.** Copying headers to the main log, and refetching discarded ones under a small spool quota, now count as
+  progress for the rule that a stalled node must say so.
+- **Which branches may exceed the spool quota.** The first checker exempted only the honest chain and invalid branches. Any branch that meets the anchor
+  is stored while it leads, so all of those are exempt; each costs its sender the anchor's work.
+- **Stalls that the design requires.** A branch of equal work that forks below the committed height stalls the node like a heavier one, so the simulated
+  operator adds a checkpoint there too. An executor that attaches above the fork of a heavier invalid branch is rightly refused, so that fault is not
+  drawn in seeds with such a branch.
+- **My first rotation of slow header peers** measured the best chain's high-water mark over 4 s. It evicted the only honest peer during a refetch and during
+  a long first reply. It now measures that peer's own progress, over at least one complete reply.
