@@ -93,7 +93,7 @@ impl<S: Storage> Coordinator<S> {
             height,
             hash: Some(tip.id.hash),
             work: Some(tip.work),
-            first_body_height: self.commit.durable.first_body_height,
+            first_body_height: self.commit.first_body_height,
             last_body_height: Some(written_height),
         };
         let state = &mut self.announcer;

@@ -51,8 +51,8 @@ pub(super) struct State {
     epoch: u64,
     /// Bodies from this height up are kept for a consumer.
     pub(super) retained_height: u64,
-    /// Bodies below this height were skipped because the executor attached above them.
-    first_body_height: u64,
+    /// Bodies below this height are pruned, about to be, or skipped by an attached executor.
+    pub(super) first_body_height: u64,
     is_behind: bool,
 }
 
@@ -263,7 +263,7 @@ impl<S: Storage> Coordinator<S> {
         let allowed_height = if is_attaching { 0 } else { self.limit.height };
         let allowed_height = allowed_height.max(commit.irreversible_height);
         let executable_height = self.window.get_written_height(consumed_height).min(allowed_height);
-        let first_body_height = self.find_first_body_height(committed_height);
+        let first_body_height = self.find_first_body_height();
         let has_news = committed_height > commit.durable.committed.height
             || executable_height > commit.executable_height
             || first_body_height > commit.durable.first_body_height
@@ -291,13 +291,14 @@ impl<S: Storage> Coordinator<S> {
         Ok(())
     }
 
+    /// Counts `retain_blocks` from the reported height, which lags the record being written.
     /// Never prunes what the executor has not made durable, or a consumer has yet to fetch.
-    fn find_first_body_height(&self, committed_height: u64) -> u64 {
+    fn find_first_body_height(&self) -> u64 {
         let commit = &self.commit;
         let retained_count = self.config.retain_blocks.unwrap_or(u64::MAX);
         let is_ready = commit.executor == ExecutorState::Ready;
         let executor_height = if is_ready { commit.executor_durable_height + 1 } else { 0 };
-        let height = (committed_height + 1).saturating_sub(retained_count);
+        let height = (commit.durable.committed.height + 1).saturating_sub(retained_count);
         height.min(executor_height).min(commit.retained_height).max(commit.first_body_height)
     }
 }

@@ -246,7 +246,7 @@ impl<S: Storage> Coordinator<S> {
                 .height,
             main_tip: main_tip.id,
             main_work: main_tip.work,
-            first_body_height: self.commit.durable.first_body_height,
+            first_body_height: self.commit.first_body_height,
             download_rate: self.download_meter.get_rate(now.monotonic.as_secs_f64().max(self.now)),
             peer_count: self.peers.len(),
             invalid_blocks: self.tree.invalid_blocks.clone(),

@@ -86,7 +86,9 @@ impl<'a, 'b> Supervisor<'a, 'b> {
             let has_exit = self.nodes.iter().any(|node| node.lock_state().poll_exit());
             let outcome = self.decide_outcome();
             // A node that is expected to reach the tip may stall on the way.
-            let is_final = outcome == Outcome::Tip || outcome == scenario.expect;
+            // One commit may pass both an event's height and the tip; the event still happens.
+            let is_final = (outcome == Outcome::Tip || outcome == scenario.expect)
+                && !self.timeline.has_due_height_event(self.get_highest_committed_height());
             if is_final || has_exit || elapsed >= scenario.timeout.0 {
                 return Ok(self.conclude(outcome, elapsed));
             }
@@ -94,9 +96,12 @@ impl<'a, 'b> Supervisor<'a, 'b> {
         }
     }
 
+    fn get_highest_committed_height(&self) -> u64 {
+        self.nodes.iter().map(|node| node.lock_state().get_committed_height()).max().unwrap_or(0)
+    }
+
     fn inject_events(&mut self, elapsed: Duration) -> Result<()> {
-        let heights = self.nodes.iter().map(|node| node.lock_state().get_committed_height());
-        let highest = heights.max().unwrap_or(0);
+        let highest = self.get_highest_committed_height();
         while let Some(step) = self.timeline.poll_step(elapsed, highest) {
             self.conditions.apply_step(&step);
             self.print_step(&step);

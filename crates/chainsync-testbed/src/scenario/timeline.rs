@@ -71,6 +71,11 @@ impl<'a> Timeline<'a> {
         })
     }
 
+    /// Whether an event waits for a height that is already committed.
+    pub fn has_due_height_event(&self, committed_height: u64) -> bool {
+        self.waiting.iter().any(|(_, height)| *height <= committed_height)
+    }
+
     /// Returns the time of the next step that does not depend on a height.
     pub fn get_next_time(&self) -> Option<Duration> {
         self.queue.first_key_value().map(|(key, _)| key.0)
