@@ -256,7 +256,7 @@ fn read_log_tail(path: &Path) -> String {
 }
 
 /// Polls `is_done` until it holds or `timeout` has passed, and returns its last result.
-fn wait_until(timeout: Duration, mut is_done: impl FnMut() -> bool) -> bool {
+pub fn wait_until(timeout: Duration, mut is_done: impl FnMut() -> bool) -> bool {
     const POLL_INTERVAL: Duration = Duration::from_millis(50);
     let start = Instant::now();
     while !is_done() {

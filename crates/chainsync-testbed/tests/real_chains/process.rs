@@ -4,28 +4,27 @@ use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Child, Command};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use chainsync_testbed::run;
 use rustix::process::{Pid, Signal, kill_process};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const PRINTED_LINE_COUNT: usize = 30;
 
 #[track_caller]
-pub(crate) fn wait_for_value<T>(description: &str, mut poll: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + TIMEOUT;
-    loop {
-        if let Some(value) = poll() {
-            return value;
-        }
-        assert!(Instant::now() < deadline, "timed out waiting until {description}");
-        std::thread::sleep(Duration::from_millis(20));
-    }
+pub(crate) fn wait_until(description: &str, condition: impl FnMut() -> bool) {
+    assert!(run::wait_until(TIMEOUT, condition), "timed out waiting until {description}");
 }
 
 #[track_caller]
-pub(crate) fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    wait_for_value(description, || condition().then_some(()));
+pub(crate) fn wait_for_value<T>(description: &str, mut poll: impl FnMut() -> Option<T>) -> T {
+    let mut value = None;
+    wait_until(description, || {
+        value = poll();
+        value.is_some()
+    });
+    value.unwrap()
 }
 
 /// Returns one of a million loopback addresses that scenario runs do not use. The port is below
