@@ -15,7 +15,10 @@ const MIN_CONNECTION_COUNT: f64 = 4.0;
 /// clients with deep pipelines cannot exclude it.
 const IDLE_CONNECTION_FACTOR: f64 = 1.5;
 const RATE_WINDOW: Duration = Duration::from_millis(250);
-const INITIAL_RATE: f64 = 12.5e6;
+const INITIAL_RATE: f64 = 2.5e6;
+/// A receiver is slow by itself only if its reply takes this many times as long as a typical one.
+/// On a saturated uplink every reply is slow, and each must still count as load.
+const SLOW_RECEIVER_FACTOR: f64 = 4.0;
 /// For this long after a refusal, no connection may queue more than its share.
 const CONTENTION_PERIOD: Duration = Duration::from_secs(1);
 
@@ -31,6 +34,7 @@ struct Queue {
 pub struct UploadScheduler {
     queues: BTreeMap<PeerId, Queue>,
     mean_reply_length: f64,
+    mean_reply_seconds: f64,
     bytes_per_second: f64,
     window_start: Duration,
     window_bytes: usize,
@@ -42,6 +46,7 @@ impl Default for UploadScheduler {
         Self {
             queues: BTreeMap::new(),
             mean_reply_length: 256e3,
+            mean_reply_seconds: MAX_BACKLOG.as_secs_f64(),
             bytes_per_second: INITIAL_RATE,
             window_start: Duration::ZERO,
             window_bytes: 0,
@@ -57,7 +62,9 @@ impl UploadScheduler {
         let backlog_bytes = self.bytes_per_second * MAX_BACKLOG.as_secs_f64();
         let share = (backlog_bytes / MIN_CONNECTION_COUNT / self.mean_reply_length).max(1.0);
         // A receiver far below its share of the rate is slow by itself, and loads no uplink.
-        let slow_seconds = (16.0 * self.mean_reply_length / self.bytes_per_second).clamp(1.0, 10.0);
+        let slow_seconds = (16.0 * self.mean_reply_length / self.bytes_per_second)
+            .max(SLOW_RECEIVER_FACTOR * self.mean_reply_seconds)
+            .clamp(1.0, 10.0);
         let backlog: f64 = (self.queues.values())
             .filter(|queue| now.saturating_sub(queue.advanced_at).as_secs_f64() < slow_seconds)
             .map(|queue| (queue.request_count as f64).min(share))
@@ -96,7 +103,8 @@ impl UploadScheduler {
         let Some(queue) = self.queues.get_mut(&peer) else { return };
         queue.request_count -= 1;
         if let Some(length) = reply_length {
-            queue.advanced_at = now;
+            let reply_time = now.saturating_sub(std::mem::replace(&mut queue.advanced_at, now));
+            self.mean_reply_seconds += (reply_time.as_secs_f64() - self.mean_reply_seconds) / 8.0;
             self.mean_reply_length += (length.max(1) as f64 - self.mean_reply_length) / 16.0;
         }
         if queue.request_count == 0 {
@@ -134,6 +142,18 @@ mod tests {
         assert_eq!((counts[4], counts[49]), (1, 0));
         scheduler.remove(PeerId(0));
         assert!(scheduler.try_admit(Duration::ZERO, PeerId(49)));
+    }
+
+    #[test]
+    fn slow_replies_count_as_load_while_every_reply_is_slow() {
+        let mut scheduler = UploadScheduler::default();
+        for peer in 0..4 {
+            count_admitted(&mut scheduler, 0, peer);
+        }
+        for peer in (0..4).map(PeerId) {
+            scheduler.finish(Duration::from_secs(3), peer, Some(256_000));
+        }
+        assert!(count_admitted(&mut scheduler, 6, 4) <= 1);
     }
 
     #[test]

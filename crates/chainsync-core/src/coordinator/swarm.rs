@@ -116,9 +116,14 @@ impl<S: Storage> Coordinator<S> {
         candidates: &[Candidate],
     ) -> impl Iterator<Item = usize> {
         let peer = &self.peers[&id];
-        let (start, rate) = (peer.estimate_new_arrival(self.now, 0.0), peer.link.get_rate());
-        let arrival = start + 2.0 * self.window.mean_length / rate;
-        let first_index = candidates.partition_point(|candidate| candidate.due + SLACK < arrival);
+        let estimate =
+            |peer: &Peer| peer.estimate_new_arrival(self.now, 2.0 * self.window.mean_length);
+        // If every source is slow, one of them must still get the lowest runs.
+        let sources = self.peers.values().filter(|peer| self.is_proven_source(peer));
+        let best_arrival = sources.map(estimate).min_by(f64::total_cmp);
+        let slack = SLACK + best_arrival.filter(|_| !self.is_relay(peer)).unwrap_or(0.0);
+        let arrival = estimate(peer);
+        let first_index = candidates.partition_point(|candidate| candidate.due + slack < arrival);
         (first_index..candidates.len())
             .filter(move |index| self.is_available(id, peer, &candidates[*index]))
     }
