@@ -14,6 +14,9 @@ const RATE_TIME_CONSTANT: Seconds = 0.5;
 const BURST_TIME: Seconds = 0.004;
 /// Silence that is normal between progress reports.
 const PROGRESS_INTERVAL: Seconds = 0.05;
+/// TCP delivers nothing for a round trip while it retransmits a lost segment, so that much more
+/// silence is normal too. Capped, because a peer controls its round trip.
+const MAX_RETRANSMISSION_TIME: Seconds = 0.2;
 /// Silence after which all requests are withdrawn. Doubles with each consecutive timeout, so that
 /// a peer behind a slow path eventually succeeds.
 const BASE_TIMEOUT: Seconds = 2.0;
@@ -194,7 +197,8 @@ impl Link {
     /// A silent peer is expected to stay silent for twice as long again.
     fn estimate_drain(&self, now: Seconds, request_count: usize) -> Seconds {
         let rate = self.get_rate();
-        let delay = 2.0 * (self.get_silence(now) - PROGRESS_INTERVAL).max(0.0);
+        let normal_silence = PROGRESS_INTERVAL + self.round_trip.min(MAX_RETRANSMISSION_TIME);
+        let delay = 2.0 * (self.get_silence(now) - normal_silence).max(0.0);
         self.queue.iter().take(request_count).fold(delay, |time, pending| {
             let remaining = pending.length.saturating_sub(pending.received) as f64;
             time.max(pending.sent_at + self.round_trip - now) + remaining / rate
@@ -229,10 +233,18 @@ mod tests {
     }
 
     #[test]
+    fn silence_of_one_retransmission_leaves_the_estimate_unchanged() {
+        let mut link = Link::new(0.0, 0.1);
+        let id = link.push(0.0, BODIES, 2_000_000);
+        link.handle_progress(0.5, id, 1_000_000, 2_000_000);
+        assert_eq!(link.estimate_arrival(0.64, id), link.estimate_arrival(0.5, id));
+    }
+
+    #[test]
     fn silence_raises_the_estimate_and_then_times_out() {
         let mut link = Link::new(0.0, 0.1);
         let id = link.push(0.0, BODIES, 10);
-        assert!(link.estimate_arrival(1.0, id) > 1.5);
+        assert!(link.estimate_arrival(1.0, id) > 1.4);
         assert!(link.poll_timeout(2.0).is_empty());
         assert_eq!(link.poll_timeout(2.3), [id]);
     }

@@ -14,6 +14,10 @@ use crate::{PeerId, Run, Storage};
 
 /// How much later than due a run may be expected to arrive.
 const ASSIGNMENT_SLACK: Seconds = 0.3;
+/// A run must be in time even if it takes this multiple of the estimate. Slow start, loss and
+/// competing flows make errors of that size common, and each late run costs a duplicate. See
+/// `journal/real-tcp.md`.
+const ARRIVAL_MARGIN: f64 = 2.0;
 /// A peer that is too slow for every queued run gets the farthest one after this idle time,
 /// because only a request can show that it became faster.
 const PROBE_INTERVAL: Seconds = 1.0;
@@ -230,15 +234,15 @@ impl<S: Storage> Coordinator<S> {
             rivals.map(|(_, peer)| peer).min_by(|a, b| estimate(a).total_cmp(&estimate(b)))?;
         let (best_start, best_rate) =
             (best.estimate_new_arrival(self.now, 0.0), best.link.get_rate());
-        let max_transfer_time = self.chain.max_body_length() as f64 / rate;
+        let max_lead = ARRIVAL_MARGIN * (start + self.chain.max_body_length() as f64 / rate);
         let mut choice: Option<(usize, Seconds)> = None;
         for (index, candidate) in candidates.iter().enumerate() {
-            if choice.is_some_and(|(_, laxity)| candidate.due - max_transfer_time > laxity) {
+            if choice.is_some_and(|(_, laxity)| candidate.due - max_lead > laxity) {
                 break;
             }
             let arrival = start + candidate.length / rate;
             let best_arrival = best_start + candidate.length / best_rate;
-            let laxity = candidate.due - arrival;
+            let laxity = candidate.due - ARRIVAL_MARGIN * arrival;
             if (laxity >= -ASSIGNMENT_SLACK || arrival <= 1.25 * best_arrival)
                 && choice.is_none_or(|(_, least)| laxity < least)
                 && self.is_available(id, peer, candidate)

@@ -12,7 +12,9 @@ use crate::{PeerId, Run, Storage};
 const RESCUE_INTERVAL: Seconds = 0.01;
 /// How much later than due a run may be expected before it is duplicated. Lower values shorten
 /// the longest commit gap and raise the redundant bytes.
-const RESCUE_SLACK: Seconds = 0.5;
+const RESCUE_SLACK: Seconds = 1.0;
+/// A run that is due, or a request that completes, within this time counts as imminent.
+const IMMINENT_TIME: Seconds = 0.5;
 /// In a swarm, only the head run is rescued: after the first delay from relays, and after the
 /// second from any peer. Sooner, and every node would fetch it from the sources.
 const SWARM_RELAY_DELAY: Seconds = 0.5;
@@ -64,7 +66,7 @@ impl<S: Storage> Coordinator<S> {
             let due = clock.advance(self.window.estimate_length(slot));
             let is_head = Some(slot.run) == head;
             let is_late = if slot.is_queued() {
-                is_head || (slot.has_failed() && due < RESCUE_SLACK)
+                is_head || (slot.has_failed() && due < IMMINENT_TIME)
             } else {
                 self.estimate_slot(slot) > due.min(RESCUE_HORIZON) + RESCUE_SLACK
             };
@@ -208,7 +210,7 @@ impl<S: Storage> Coordinator<S> {
         for other in self.window.slots.values().rev().filter(|other| other.run != head) {
             for attempt in &other.attempts {
                 // A request that is about to complete frees its memory sooner by completing.
-                if needed > 0.0 && self.estimate_attempt(attempt) > RESCUE_SLACK {
+                if needed > 0.0 && self.estimate_attempt(attempt) > IMMINENT_TIME {
                     needed -= self.window.get_reserved_length(other, max_length) as f64;
                     revoked.push((attempt.peer, attempt.id));
                 }
