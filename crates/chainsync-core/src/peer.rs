@@ -82,6 +82,8 @@ pub(crate) struct HeaderState {
     /// Whether `proof` held commits in the last pass. If the node itself interrupts such a proof,
     /// a forged chain may become irreversible.
     pub(crate) is_holding: bool,
+    /// Whether a header request has failed since the last reply that was linked.
+    pub(crate) has_refused: bool,
 }
 
 #[derive(Debug)]
@@ -137,6 +139,7 @@ impl Peer {
             failed_at: None,
             proof: None,
             is_holding: false,
+            has_refused: false,
         };
         Self {
             is_inbound,

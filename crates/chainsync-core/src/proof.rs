@@ -22,6 +22,8 @@ pub(crate) struct Proof {
     /// A peer that recently failed a claim holds nothing until it delivers new work.
     pub(crate) has_grace: bool,
     new_work: f64,
+    /// Payload bytes from the peer since `started_at`.
+    pub(crate) received_bytes: usize,
     /// Tree version at the last progress; work linked before it earns nothing.
     pub(crate) tree_version: u64,
 }
@@ -29,12 +31,21 @@ pub(crate) struct Proof {
 impl Proof {
     pub(crate) fn new(now: Seconds, has_grace: bool, tree_version: u64) -> Self {
         let (claimed_at, started_at, progress_at) = (now, now, now);
-        Self { claimed_at, started_at, progress_at, has_grace, new_work: 0.0, tree_version }
+        Self {
+            claimed_at,
+            started_at,
+            progress_at,
+            has_grace,
+            new_work: 0.0,
+            received_bytes: 0,
+            tree_version,
+        }
     }
 
     /// Restarts the clock while there is no chain to overtake.
     pub(crate) fn restart(&mut self, now: Seconds) {
         (self.started_at, self.progress_at, self.new_work) = (now, now, 0.0);
+        self.received_bytes = 0;
     }
 
     /// Excludes time in which this process did not run.
@@ -46,6 +57,12 @@ impl Proof {
     pub(crate) fn add_work(&mut self, now: Seconds, work: Work, tree_version: u64) {
         self.new_work += f64::from(work);
         (self.progress_at, self.tree_version, self.has_grace) = (now, tree_version, true);
+    }
+
+    /// Caps a link's estimated bytes per second by what the peer has sent during the proof, because
+    /// one burst can inflate the estimate. Round trips may idle the link for half of the time.
+    pub(crate) fn limit_rate(&self, now: Seconds, rate: f64) -> f64 {
+        rate.min(2.0 * self.received_bytes as f64 / (now - self.started_at))
     }
 
     /// Whether the claim holds commits while a reply is still arriving. Work counts only once a

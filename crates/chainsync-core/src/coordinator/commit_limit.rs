@@ -151,7 +151,8 @@ impl<S: Storage> Coordinator<S> {
             }
             let (link, deficit) = (&peer.link, best.work.saturating_sub(pin.work));
             let is_delivering = |id: &RequestId| link.is_delivering(self.now, *id, REPLY_TIMEOUT);
-            let header_rate = link.get_rate() / self.capabilities.header_stride as f64;
+            let header_rate = proof.limit_rate(self.now, link.get_rate())
+                / self.capabilities.header_stride as f64;
             let work_rate = header_rate * f64::from(best.work) / best.id.height as f64;
             if proof.is_holding(self.now, link.round_trip, deficit)
                 || (peer.headers.jobs.keys().any(is_delivering)

@@ -108,6 +108,7 @@ impl<S: Storage> Coordinator<S> {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let delivery = peer.link.handle_progress(self.now, request, received, length);
         self.download_meter.add(self.now, delivery.new_bytes as f64);
+        peer.headers.proof.iter_mut().for_each(|proof| proof.received_bytes += delivery.new_bytes);
         match delivery.kind {
             Some(PayloadKind::Headers) => self.counters.header_bytes += delivery.new_bytes as u64,
             _ => self.counters.body_bytes += delivery.new_bytes as u64,

@@ -192,9 +192,14 @@ impl<S: Storage> Coordinator<S> {
         let version = self.tree.version;
         let extension = self.tree.extend(link, batch, self.unix_seconds)?;
         if let Some(peer) = self.peers.get_mut(&sender) {
-            peer.link.timeout_count = 0;
+            (peer.link.timeout_count, peer.headers.has_refused) = (0, false);
             if self.tree.version > version {
-                peer.useful_at = self.now;
+                // Endless headers of a hopeless fork must not keep an outbound slot.
+                let is_leading =
+                    self.tree.find_best().is_none_or(|best| best.work <= extension.last.work);
+                if is_leading || peer.headers.is_holding {
+                    peer.useful_at = self.now;
+                }
                 peer.headers.linked_bytes += batch.hashes().len() * self.capabilities.header_stride;
             }
         }
@@ -313,6 +318,7 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn fail_header_request(&mut self, id: PeerId, request: RequestId, failure: Failure) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let Some(job) = peer.headers.jobs.remove(&request) else { return };
+        peer.headers.has_refused = true;
         if failure == Failure::Busy || job.kind == HeaderJobKind::Repair {
             peer.headers.retry_at = self.now + BUSY_RETRY_DELAY;
         } else {

@@ -288,13 +288,18 @@ impl<S: Storage> Coordinator<S> {
         if is_inbound { &self.inbound_header_share } else { &self.header_share }
     }
 
-    /// Liars can fill the header share, so a proof that holds commits may exceed it by one reply.
+    /// Liars can fill the header share with requests that they never answer. So an outbound peer
+    /// that answers may exceed it by one reply, and one that holds commits may use more headroom.
     fn reserve_linked_reply(&self, peer: &Peer, capacity: usize) -> Option<Reservation> {
-        let headroom = round_up_capacity(self.chain.max_body_length());
         let reservation = self.get_header_share(peer.is_inbound).try_reserve(capacity, 0);
-        reservation.or_else(|| {
-            peer.headers.is_holding.then(|| self.budget.try_reserve(capacity, headroom))?
-        })
+        let headroom = if peer.headers.is_holding {
+            round_up_capacity(self.chain.max_body_length())
+        } else if peer.is_inbound || peer.headers.has_refused {
+            return reservation;
+        } else {
+            self.get_headroom()
+        };
+        reservation.or_else(|| self.budget.try_reserve(capacity, headroom))
     }
 
     /// Whether `peer` should leave a segment to the requests that already cover it.

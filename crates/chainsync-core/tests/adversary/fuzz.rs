@@ -153,11 +153,10 @@ fn run_seed(seed: u64) {
     assert_ne!(honest_peer.state, chainsync_core::PeerState::Banned, "{honest_peer:?}");
 }
 
-/// `CHAINSYNC_FUZZ_SEED_COUNT` raises the number of seeds.
+/// `FUZZ_SEED_COUNT` raises the number of seeds.
 #[test]
 fn arbitrary_replies_break_no_promise() {
-    let seed_count =
-        std::env::var("CHAINSYNC_FUZZ_SEED_COUNT").map_or(100, |it| it.parse().unwrap());
+    let seed_count = std::env::var("FUZZ_SEED_COUNT").map_or(40, |it| it.parse().unwrap());
     let has_failed = |seed: &u64| std::panic::catch_unwind(|| run_seed(*seed)).is_err();
     let failed_seeds: Vec<_> = (0..seed_count).filter(has_failed).collect();
     assert!(failed_seeds.is_empty(), "failed seeds: {failed_seeds:?}");

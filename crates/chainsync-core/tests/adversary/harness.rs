@@ -50,6 +50,20 @@ pub(crate) fn build_reply(branch: &Branch, request: &Message) -> Reply {
     }
 }
 
+/// Like [`build_reply`], but with at most `limit` headers.
+pub(crate) fn build_short_reply(branch: &Branch, request: &Message, limit: u32) -> Reply {
+    let mut request = request.clone();
+    if let Message::GetHeaders { max_count, .. } = &mut request {
+        *max_count = limit.min(*max_count);
+    }
+    build_reply(branch, &request)
+}
+
+/// Returns a skeleton of one hash, which leaves no segment for a lookahead request.
+pub(crate) fn build_short_skeleton(branch: &Branch, id: RequestId) -> Reply {
+    Reply::Message(Message::Skeleton { id, base_height: 0, hashes: vec![branch.hashes[1024]] })
+}
+
 /// Maps the time in seconds and a request to replies, each with its extra delay in seconds.
 type Script = Box<dyn FnMut(f64, &Message) -> Vec<(f64, Reply)>>;
 

@@ -6,7 +6,9 @@ use chainsync_core::wire::{Claim, Message};
 use chainsync_core::{BlockHash, Work};
 
 use crate::chain::Branch;
-use crate::harness::{Harness, Reply, Server, Settings, build_reply};
+use crate::harness::{
+    Harness, Reply, Server, Settings, build_reply, build_short_reply, build_short_skeleton,
+};
 
 /// Returns a server that sends the headers of `branch` at once, and bodies at `body_rate`.
 fn create_slow_body_server(branch: &Rc<Branch>, body_rate: f64) -> Server {
@@ -43,32 +45,60 @@ fn honest_proof_counts_headers_that_a_liar_sent_first() {
     Harness::new(settings, &honest, servers).run_to_height(1, 30.0);
 }
 
+/// Returns a liar that earns a high rate estimate, and then holds the memory of each request.
+fn create_header_memory_liar(salt: u64, is_native: bool) -> Server {
+    let branch = Branch::new(0).create_fork(0, 4096, 1, salt);
+    let claim = Claim { work: Some(Work::MAX), ..branch.create_claim() };
+    let server = Server { claim, ..Server::new(&branch, 50e6) };
+    server.with_script(move |now, request| match *request {
+        Message::GetHeaders { id, .. } if now > 0.6 => {
+            vec![(1.5, Reply::Message(Message::Busy(id)))]
+        }
+        _ if is_native => vec![(0.0, build_short_reply(&branch, request, 200))],
+        _ => vec![(0.0, build_reply(&branch, request))],
+    })
+}
+
 #[test]
 fn inbound_peers_cannot_take_the_header_memory_of_an_honest_proof() {
     for is_native in [true, false] {
         let honest = Branch::new(40_000);
         let fork = honest.create_fork(0, 20_000, 1, 1);
         let mut servers = vec![Server::new(&honest, 1e6), Server::new(&fork, 50e6)];
-        for salt in 2..102 {
-            let branch = honest.create_fork(0, 4096, 1, salt);
-            let claim = Claim { work: Some(Work::MAX), ..branch.create_claim() };
-            let server = Server { claim, is_inbound: true, ..Server::new(&branch, 50e6) };
-            servers.push(server.with_script(move |now, request| match *request {
-                Message::GetHeaders { id, .. } if now > 0.6 => {
-                    vec![(1.5, Reply::Message(Message::Busy(id)))]
-                }
-                Message::GetHeaders { id, ref locator, stop, max_count } => {
-                    let max_count = if is_native { max_count.min(200) } else { max_count };
-                    let request =
-                        Message::GetHeaders { id, locator: locator.clone(), stop, max_count };
-                    vec![(0.0, build_reply(&branch, &request))]
-                }
-                _ => vec![(0.0, build_reply(&branch, request))],
-            }));
-        }
+        let liars = (2..102).map(|salt| create_header_memory_liar(salt, is_native));
+        servers.extend(liars.map(|liar| Server { is_inbound: true, ..liar }));
         let settings = Settings { memory_budget: 32 << 20, is_native, ..Settings::default() };
         Harness::new(settings, &honest, servers).run_to_height(1, 30.0);
     }
+}
+
+#[test]
+fn outbound_liars_cannot_take_the_header_memory_before_the_anchor() {
+    let honest = Branch::new(40_000);
+    let mut servers = vec![Server::new(&honest, 1e6)];
+    servers.extend((1..50).map(|salt| create_header_memory_liar(salt, true)));
+    let mut settings = Settings { memory_budget: 20 << 20, ..Settings::default() };
+    settings.config.anchor.min_chain_work = Work::from(30_000);
+    Harness::new(settings, &honest, servers).run_to_height(1, 30.0);
+}
+
+/// A reply that takes no time beyond the round trip never lowers the rate estimate.
+#[test]
+fn liar_with_a_high_rate_estimate_and_no_pace_holds_only_briefly() {
+    let honest = Branch::new(20_000);
+    let fork = honest.create_fork(0, 19_000, 1, 1);
+    let claim = Claim { work: Some(Work::MAX), ..fork.create_claim() };
+    let mut request_count = 0;
+    let liar = Server { claim, round_trip: 0.095, ..Server::new(&fork, 50e6) };
+    let liar = liar.with_script(move |_, request| {
+        if let Message::GetSkeleton { id, .. } = request {
+            return vec![(0.0, build_short_skeleton(&fork, *id))];
+        }
+        request_count += 1;
+        vec![(0.0, build_short_reply(&fork, request, if request_count < 3 { 600 } else { 1 }))]
+    });
+    let servers = vec![Server::new(&honest, 50e6), liar];
+    Harness::new(Settings::default(), &honest, servers).run_to_height(1, 8.0);
 }
 
 /// Each liar's skeleton starts at the tip, which restarts its clock, and then at genesis, which

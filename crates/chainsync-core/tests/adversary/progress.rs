@@ -1,12 +1,15 @@
-//! Liars with good estimates take body requests and then refuse them.
+//! Liars try to keep body requests from the one honest peer.
 
 use std::rc::Rc;
 
-use chainsync_core::RequestId;
 use chainsync_core::wire::{Claim, Message};
+use chainsync_core::{RequestId, Work};
 
 use crate::chain::Branch;
-use crate::harness::{CONFIRMATION_DEPTH, Harness, Reply, Server, Settings, build_reply};
+use crate::harness::{
+    CONFIRMATION_DEPTH, Harness, Reply, Server, Settings, build_reply, build_short_reply,
+    build_short_skeleton,
+};
 
 const BLOCK_COUNT: u64 = 200;
 const HONEST_RATE: f64 = 2e6;
@@ -82,4 +85,34 @@ fn run_against_busy_relays(is_inbound: bool) {
         (1..=16).for_each(|index| harness.send_message(index, Message::Have(vec![1..=u64::MAX])));
     }
     assert_eq!(harness.get_status().committed.height, BLOCK_COUNT - CONFIRMATION_DEPTH);
+}
+
+/// The liars deliver the honest headers and take every outbound slot. Then they send no body, and
+/// one new header of a hopeless fork at a time.
+#[test]
+fn liars_that_trickle_a_fork_are_replaced_during_a_stall() {
+    let honest = Branch::new(3000);
+    let served = honest.clone();
+    let mut servers = vec![Server::new(&honest, 5e6).with_script(move |now, request| {
+        vec![(0.0, if now < 2.0 { Reply::Close } else { build_reply(&served, request) })]
+    })];
+    let forks: Vec<_> = (1..=4).map(|salt| honest.create_fork(0, 2900, 1, salt)).collect();
+    for fork in forks.clone() {
+        let served = honest.clone();
+        servers.push(Server::new(&honest, 5e6).with_script(move |now, request| match request {
+            Message::GetBodies { id, .. } => vec![(0.0, Reply::Message(Message::NotFound(*id)))],
+            _ if now < 2.0 => vec![(0.0, build_reply(&served, request))],
+            Message::GetSkeleton { id, .. } => vec![(0.0, build_short_skeleton(&fork, *id))],
+            _ => vec![(0.5, build_short_reply(&fork, request, 1))],
+        }));
+    }
+    let mut settings = Settings::default();
+    settings.config.max_peers = 4;
+    let mut harness = Harness::new(settings, &honest, servers);
+    harness.run_for(2.1);
+    for (index, fork) in (1..).zip(&forks) {
+        let claim = Claim { work: Some(Work::MAX), ..fork.create_claim() };
+        harness.send_message(index, Message::Claim(claim));
+    }
+    harness.run_to_height(1, 28.0);
 }

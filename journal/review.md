@@ -1,0 +1,52 @@
+# Review against a peer that knows the source
+
+The scripted behaviors and the chaos seeds passed, but each of those peers tells one fixed lie. A
+model that had not written the code read the core and the driver for lies that aim at a particular
+rule. `crates/chainsync-core/tests/adversary` lets a test choose every reply of each peer; it builds
+in seconds because it depends on the core alone. Each bug below except the last has a test there
+that fails without its fix.
+
+## Bugs
+
+| Effect | Attack | Fix |
+| --- | --- | --- |
+| Forged commit at 13.6 s | The fork's server sends the head body slowly. Slow-link mode then closes every other transfer, including the honest proof | Scheduling never closes a connection that holds commits |
+| Forged commit at 14.0 s | A lighter fork with 100 times the work per header is anchored first, so the honest chain is throttled as cheap and misses its pace | A branch on course to overtake is not throttled |
+| Forged commit at 2.8 s | 100 inbound peers fill the header share of a 32 MiB budget. The honest proof gets no request while its clock runs | Inbound peers get a quarter of the share. A holding proof may exceed the share by one reply, and is exempt from the 3 s expiry |
+| No header sync | 49 outbound liars fill the header share of a 20 MiB budget before any chain is anchored | An outbound peer that answers its requests may exceed the share by one reply |
+| No commit | Three liars alternate skeletons that start at the tip, which restarts the clock, and at genesis, which holds every block | A pin that forks lower is a new claim. A skeleton that moves the pin back delays the next by 0.25 s |
+| Commits held for over 8 s at no cost | One burst inflates the rate estimate, and one header for each round trip keeps it. That passed for a slow reply in transfer | The estimate is capped by the bytes received during the proof |
+| Head block starved | 16 near liars answer busy or not-found in turn. Each attempt is too young to fan out, and their estimates beat the honest peer's | A refused head fans out by its own age, first to peers that have not refused it. Refusing for over 2 s costs rank and credit |
+| 28 of 190 blocks in 125 s | Inbound liars claim to be relays, announce every block and answer busy, so the only source is not asked | An inbound relay counts toward a swarm only after a delivery. A peer that refuses for 5 s is no relay |
+| Honest address never dialed | Liars in every outbound slot stay useful by trickling a hopeless fork | New headers are useful only on the leading chain or in a holding proof |
+| Spools at 11 times the quota in 4 s | Each reply forks from the liar's own branch, and each branch had its own quota | The quota counts spooled ancestors |
+| 332 spool files in 4 s | The same forks arrive faster than one merge in 50 ms | Garbage collection merges until the bound holds |
+| Coordinator CPU (from reading, not measured) | One `Have` with 1,024 overlapping ranges sets 4 million words | Overlaps are skipped |
+
+In the simulator, the first group of fixes left `main_1gbit` (0.982), `partition` and
+`fleet/nodes_30` unchanged. `cheap_header_flood` fell from 0.703 to 0.636; the likely cause is that
+cheap branches now run unthrottled during the first reply timeout. Exempting only peers with a high
+enough rate estimate was rejected: one low first estimate would throttle an honest proof for seconds.
+
+## Wrong guesses
+
+- A liar that delivers the honest headers first seemed to deny the honest peer its new work. The
+  hold for a reply in transfer covers that. The test remains.
+- Liars that close the connection in turn do not starve the head block.
+- The fuzz test (arbitrary claims, skeletons, headers and refusals with extreme values, overflow
+  checks on) found nothing in 1,200 seeds. Its first 100 seeds also passed before any fix: random
+  lies do not reach these bugs. No path to a panic or to a ban of an honest peer was found.
+
+## Open, from reading only
+
+- A hold ends when the honest connection breaks, or when the peer answers busy for 2 s. The lighter
+  fork is then committed at once. Only an anchor near the tip prevents that.
+- Slow readers can fill a server's quota for 20 s plus the reply's length at 20 kB/s. Other clients
+  get busy replies meanwhile. Idle inbound connections are never evicted, and the limit of 8 for
+  each host applies to a single IPv6 address, not to its prefix.
+- A liar that does deliver work on pace holds commits for up to 25 s from when a chain is anchored,
+  so the first commit can take that plus the header sync.
+- The staging quota refuses new requests and evicts nothing. Bodies of a replaced branch stay in
+  their segments.
+- An anchor that a reload rejects is still used when the store is reopened after a fault, and the
+  node then exits with the checkpoint conflict.
