@@ -104,8 +104,9 @@ impl SafetyChecker {
             CommitDurability,
             "{committed:?} is above the executed height {executed_height}"
         );
+        // Retention counts from the height that has been reported, not from the one being written.
         let retained_height = (config.retain_blocks)
-            .map_or(0, |count| committed.height.saturating_sub(count))
+            .map_or(0, |count| previous.committed.height.saturating_sub(count))
             .max(executor.attached_height);
         let max_pruned_height = retained_height.min(executor.durable.height);
         require!(

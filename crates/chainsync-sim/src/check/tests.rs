@@ -196,6 +196,8 @@ fn pruning_respects_retention() {
     fixture.config.retain_blocks = Some(11);
     assert_fires(fixture.check_commit(20, &state), Rule::Pruning);
     fixture.config.retain_blocks = Some(10);
+    assert_fires(fixture.check_commit(20, &state), Rule::Pruning);
+    fixture.commit(20, 20);
     fixture.check_commit(20, &state).unwrap();
 }
 
