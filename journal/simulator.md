@@ -53,6 +53,12 @@ The first 2,000 seeds failed 74 times, 21 of them through a wrong checker. A see
 | 25 | seed 368 | Wrong state | `synced` lasted 5 s after the tip was cut back to an old block |
 | 26 | seed 358 | Wrong state | One invalid block on the real tip made a synced node report `stalled` |
 | 27 | seed 70134 | Gap above 30 s | Peers deferred to header requests that the leading chain had already passed |
+| 28 | seed 117446 | Gap above 30 s | With memory for three attempts, liars that reconnected always ranked above a distant honest peer. A starved head now goes to untried peers, oldest first |
+| 29 | seed 109044 | Gap above 30 s | Each corrupt header of an abandoned branch cost its own 4 s. All unconfirmed headers now go at once |
+| 30 | seed 113518 | Gap above 30 s | At 1.4 kB/s, each lost reply of 64 headers cost 11 s. Requests to a measured peer may be as small as 8 |
+
+Bugs 28 to 30 came from seeds 100,000 to 130,000, after the first 100,000 had passed. Fresh seeds should be expected to find more of that kind: about
+one in 10,000, each a gap above 30 s under a rare combination.
 
 ## Wrong guesses, and checks that were replaced
 
@@ -63,6 +69,8 @@ The first 2,000 seeds failed 74 times, 21 of them through a wrong checker. A see
   remains a weakness: a slow peer that keeps committing is not replaced by a faster address.
 - **Progress that the status does not show.** Copying headers to the main log, and refetching discarded ones under a small spool quota, now count as
   progress for the rule that a stalled node must say so.
+- **Pruning one commit early.** The first rule counted `retain_blocks` from the record being written, so it missed a bug that the check on real processes
+  found. It now counts from the reported height.
 - **Which branches may exceed the spool quota.** The first checker exempted only the honest chain and invalid branches. Any branch that meets the anchor
   is stored while it leads, so all of those are exempt; each costs its sender the anchor's work.
 - **Stalls that the design requires.** A branch of equal work that forks below the committed height stalls the node like a heavier one, so the simulated

@@ -23,7 +23,9 @@ use crate::{
 /// Distance between skeleton hashes. One segment for each of 50 peers fits in a 64 MiB budget.
 pub(super) const SKELETON_STRIDE: u64 = 1024;
 /// The first request is this small, so that it measures even a slow peer quickly.
-const MIN_HEADER_COUNT: u64 = 64;
+const FIRST_HEADER_COUNT: u64 = 64;
+/// Later requests may be this small, so that a very slow peer loses little with a lost reply.
+const MIN_HEADER_COUNT: u64 = 8;
 /// A request is sized to take about this long, so that a slow peer's work counts soon.
 const REQUEST_DURATION: Seconds = 0.5;
 /// It also takes this many round trips, because the link idles for one between two requests.
@@ -229,7 +231,10 @@ impl<S: Storage> Coordinator<S> {
 
     /// Returns how many headers one linked request may ask of `peer`.
     fn compute_header_count(&self, peer: &Peer) -> u64 {
-        let round_trip = if peer.link.received_bytes > 0 { peer.link.round_trip } else { 0.0 };
+        if peer.link.received_bytes == 0 {
+            return FIRST_HEADER_COUNT;
+        }
+        let round_trip = peer.link.round_trip;
         let bytes = peer.link.get_rate() * REQUEST_DURATION.max(REQUEST_ROUND_TRIPS * round_trip);
         (bytes as u64 / self.capabilities.header_stride as u64).max(MIN_HEADER_COUNT)
     }

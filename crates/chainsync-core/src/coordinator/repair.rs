@@ -87,8 +87,12 @@ impl<S: Storage> Coordinator<S> {
             // More records may be corrupt or irreversible by now, so the range is chosen again.
             self.header_repair = None;
             self.commit.wake_executor();
-            return match parent.height >= self.commit.irreversible_height {
-                true => self.cut_main(parent.height),
+            // All unconfirmed records go at once, since each further corrupt one costs these rounds.
+            let tip_height = self.tree.get_main_tip().id.height;
+            let min_height = tip_height.saturating_sub(self.config.confirmation_depth);
+            let min_height = min_height.min(parent.height).max(self.commit.irreversible_height);
+            return match parent.height >= min_height {
+                true => self.cut_main_between(min_height, parent.height + 1),
                 false => self.start_header_repair(parent.height + 1),
             };
         }

@@ -155,8 +155,15 @@ impl<S: Storage> Coordinator<S> {
         let offers =
             holders.map(|(id, peer)| (*id, peer, peer.estimate_new_arrival(self.now, length)));
         let best = offers.filter(|(_, peer, arrival)| is_better(peer, *arrival));
-        let ranks =
-            best.map(|(id, _, arrival)| (id, is_refused && slot.was_refused_by(id), arrival));
+        // With memory for few attempts, liars that reconnect look better than a distant peer
+        // forever. So a starved head goes to the untried peers first, oldest connection first.
+        let rank_turn = |id: PeerId, peer: &Peer| {
+            let is_untried = peer.verified_bytes == 0 && peer.failure_count == 0;
+            if is_exploring && age > 3.0 * EXPLORATION_AGE && is_untried { id.0 } else { u64::MAX }
+        };
+        let ranks = best.map(|(id, peer, arrival)| {
+            (id, (is_refused && slot.was_refused_by(id), rank_turn(id, peer)), arrival)
+        });
         let Some((id, ..)) = ranks.min_by(|a, b| a.1.cmp(&b.1).then(a.2.total_cmp(&b.2))) else {
             if is_head && slot.is_queued() {
                 self.split_unheld_run(run)?;

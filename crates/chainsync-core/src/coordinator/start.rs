@@ -139,7 +139,7 @@ impl<S: Storage> Coordinator<S> {
 
     /// Cuts the main log at the lowest intact record from `min_height` up to below `end_height`.
     /// Without one it ends at the released block, whose record is then fetched again.
-    fn cut_main_between(&mut self, min_height: u64, end_height: u64) -> Result<()> {
+    pub(super) fn cut_main_between(&mut self, min_height: u64, end_height: u64) -> Result<()> {
         for height in min_height..end_height {
             match self.cut_main(height) {
                 Err(StorageError::Corrupt { .. }) => {}
