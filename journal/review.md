@@ -13,6 +13,7 @@ that fails without its fix.
 | Forged commit at 13.6 s | The fork's server sends the head body slowly. Slow-link mode then closes every other transfer, including the honest proof | Scheduling never closes a connection that holds commits |
 | Forged commit at 14.0 s | A lighter fork with 100 times the work per header is anchored first, so the honest chain is throttled as cheap and misses its pace | A branch on course to overtake is not throttled |
 | Forged commit at 2.8 s | 100 inbound peers fill the header share of a 32 MiB budget. The honest proof gets no request while its clock runs | Inbound peers get a quarter of the share. A holding proof may exceed the share by one reply, and is exempt from the 3 s expiry |
+| Forged commit at 4.3 s | None: the honest connection is reset once in mid-proof while a lighter fork is anchored | The hold outlives the connection by 2 s, and a reconnect resumes its clock |
 | No header sync | 49 outbound liars fill the header share of a 20 MiB budget before any chain is anchored | An outbound peer that answers its requests may exceed the share by one reply |
 | No commit | Three liars alternate skeletons that start at the tip, which restarts the clock, and at genesis, which holds every block | A pin that forks lower is a new claim. A skeleton that moves the pin back delays the next by 0.25 s |
 | Commits held for over 8 s at no cost | One burst inflates the rate estimate, and one header for each round trip keeps it. That passed for a slow reply in transfer | The estimate is capped by the bytes received during the proof |
@@ -39,8 +40,8 @@ enough rate estimate was rejected: one low first estimate would throttle an hone
 
 ## Open, from reading only
 
-- A hold ends when the honest connection breaks, or when the peer answers busy for 2 s. The lighter
-  fork is then committed at once. Only an anchor near the tip prevents that.
+- A hold ends when the honest peer is unreachable or busy for over 2 s. The lighter fork is then
+  committed at once. Only an anchor near the tip prevents that.
 - Slow readers can fill a server's quota for 20 s plus the reply's length at 20 kB/s. Other clients
   get busy replies meanwhile. Idle inbound connections are never evicted, and the limit of 8 for
   each host applies to a single IPv6 address, not to its prefix.

@@ -8,6 +8,7 @@ use rand::seq::SliceRandom;
 
 use crate::meter::Seconds;
 use crate::peer::Refusals;
+use crate::proof::{Proof, REPLY_TIMEOUT};
 use crate::{DisconnectCause, PeerId, PeerState};
 
 /// The first round of dials ends at the latest after this long. Too low lets a near liar win
@@ -35,12 +36,24 @@ pub(crate) struct Entry {
     pub(crate) claim_failed_at: Option<Seconds>,
     /// Outlives the connection too.
     pub(crate) refusals: Option<Refusals>,
+    /// A proof of a fork that held commits when the connection ended, and the time of that.
+    interrupted_proof: Option<(Proof, Seconds)>,
     retry_at: Seconds,
     failure_count: u32,
     is_first_round: bool,
 }
 
 impl Entry {
+    pub(crate) fn set_interrupted_proof(&mut self, now: Seconds, proof: Option<Proof>) {
+        self.interrupted_proof = proof.map(|proof| (proof, now));
+    }
+
+    /// The proof that holds commits until the peer reconnects, and then continues on its clock.
+    pub(crate) fn get_interrupted_proof(&self, now: Seconds) -> Option<Proof> {
+        let (proof, interrupted_at) = self.interrupted_proof?;
+        (now - interrupted_at < REPLY_TIMEOUT && self.state != PeerState::Banned).then_some(proof)
+    }
+
     fn is_active(&self) -> bool {
         matches!(self.state, PeerState::Connecting | PeerState::Connected)
     }
@@ -88,6 +101,7 @@ impl Dialer {
             last_error: None,
             claim_failed_at: None,
             refusals: None,
+            interrupted_proof: None,
             retry_at: 0.0,
             failure_count: 0,
             is_first_round: false,

@@ -24,6 +24,8 @@ pub(crate) struct Proof {
     new_work: f64,
     /// Payload bytes from the peer since `started_at`.
     pub(crate) received_bytes: usize,
+    /// Blocks up to here are not held. After a reconnect, the pin starts below the fork again.
+    pub(crate) min_hold_height: u64,
     /// Tree version at the last progress; work linked before it earns nothing.
     pub(crate) tree_version: u64,
 }
@@ -38,6 +40,7 @@ impl Proof {
             has_grace,
             new_work: 0.0,
             received_bytes: 0,
+            min_hold_height: 0,
             tree_version,
         }
     }
@@ -46,6 +49,10 @@ impl Proof {
     pub(crate) fn restart(&mut self, now: Seconds) {
         (self.started_at, self.progress_at, self.new_work) = (now, now, 0.0);
         self.received_bytes = 0;
+    }
+
+    pub(crate) fn exempt_up_to(self, height: u64) -> Self {
+        Self { min_hold_height: self.min_hold_height.max(height), ..self }
     }
 
     /// Excludes time in which this process did not run.

@@ -83,6 +83,9 @@ impl<S: Storage> Coordinator<S> {
         tracing::info!(height, "replacing the uncommitted blocks above this height");
         self.counters.reorgs += 1;
         self.limit.lower_to(height);
+        for proof in self.peers.values_mut().filter_map(|peer| peer.headers.proof.as_mut()) {
+            proof.min_hold_height = proof.min_hold_height.min(height);
+        }
         self.truncate_window(height);
         self.announcer.handle_reorg(height);
         // The executor may be waiting for a header that was to be repaired next.
@@ -132,7 +135,9 @@ impl<S: Storage> Coordinator<S> {
     /// Returns the start time and the fork height of each claim that holds commits.
     fn collect_holds(&mut self) -> Vec<(Seconds, u64)> {
         let best = self.tree.find_best();
-        let mut holds = Vec::new();
+        let interrupted =
+            self.dialer.entries.iter().filter_map(|it| it.get_interrupted_proof(self.now));
+        let mut holds: Vec<_> = interrupted.map(|it| (it.claimed_at, it.min_hold_height)).collect();
         self.limit.is_proof_pending = false;
         for (id, peer) in self.peers.iter_mut().filter(|(_, peer)| !peer.is_inbound) {
             peer.headers.is_holding = false;
@@ -159,7 +164,7 @@ impl<S: Storage> Coordinator<S> {
                     && proof.is_holding_in_transfer(self.now, work_rate, deficit))
             {
                 peer.resume_at = peer.resume_at.max(self.now + BODY_DELAY);
-                holds.push((proof.claimed_at, peer.common_height));
+                holds.push((proof.claimed_at, peer.common_height.max(proof.min_hold_height)));
                 peer.headers.is_holding = true;
                 self.limit.is_proof_pending |= peer.claim.height > best.id.height + 2;
             }

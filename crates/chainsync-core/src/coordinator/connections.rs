@@ -57,6 +57,8 @@ impl<S: Storage> Coordinator<S> {
             Peer::new(self.now, is_inbound, Link::new(self.now, round_trip), claim, share);
         if let Some(entry) = entry {
             entry.state = PeerState::Connected;
+            peer.headers.proof = entry.get_interrupted_proof(self.now);
+            entry.set_interrupted_proof(self.now, None);
             (peer.headers.failed_at, peer.refusals) = (entry.claim_failed_at, entry.refusals);
         }
         self.peers.insert(id, peer);
@@ -89,6 +91,11 @@ impl<S: Storage> Coordinator<S> {
                 entry.claim_failed_at =
                     has_open_claim.then_some(self.now).or(peer.headers.failed_at);
                 entry.refusals = peer.refusals;
+                // One reset of an honest connection must not make a lighter fork irreversible.
+                let is_on_fork = self.tree.get_pin(id).id.height > peer.common_height;
+                let proof = peer.headers.proof.filter(|_| peer.headers.is_holding && is_on_fork);
+                let proof = proof.map(|proof| proof.exempt_up_to(peer.common_height));
+                entry.set_interrupted_proof(self.now, proof);
             }
         }
         let banned = self.dialer.handle_disconnect(self.now, id, cause, was_useful, &mut self.rng);

@@ -129,3 +129,19 @@ fn liars_cannot_renew_a_hold_by_alternating_between_tip_and_genesis() {
     }
     Harness::new(Settings::default(), &honest, servers).run_to_height(1, 10.0);
 }
+
+#[test]
+fn honest_proof_survives_a_connection_reset() {
+    for is_native in [true, false] {
+        let honest = Branch::new(40_000);
+        let fork = honest.create_fork(100, 36_000, 1, 1);
+        let (served, mut has_closed) = (honest.clone(), false);
+        let server = Server::new(&honest, 1e6).with_script(move |now, request| {
+            let is_reset = now > 4.0 && !std::mem::replace(&mut has_closed, true);
+            vec![(0.0, if is_reset { Reply::Close } else { build_reply(&served, request) })]
+        });
+        let settings = Settings { is_native, ..Settings::default() };
+        let servers = vec![server, Server::new(&fork, 200e6)];
+        Harness::new(settings, &honest, servers).run_to_height(101, 90.0);
+    }
+}
