@@ -95,3 +95,5 @@ def run_processes(
             process.terminate()
         for process in processes:
             process.wait()
+            if process.stdout:
+                process.stdout.close()

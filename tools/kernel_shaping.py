@@ -144,7 +144,7 @@ def run_seed(arguments: argparse.Namespace, seed: int, directory: Path) -> bool:
         with run_processes([serve], subprocess.PIPE) as (server,):
             if not (server.stdout and server.stdout.readline()):
                 sys.exit("the peers did not start")
-            tcp = json.loads(run_step("measure-tcp", "--unpaced", "--seconds", "20"))
+            tcp = json.loads(run_step("measure-tcp", "--unpaced", "--seconds", "60"))
             trace = str(directory / "trace.jsonl")
             run_step(
                 "record", "--data-directory", str(directory / "data"), "--trace", trace
