@@ -8,8 +8,9 @@ use crate::wire::PayloadKind;
 
 /// Rate assumed before the first reply. Low, so that the first header request is small.
 const INITIAL_RATE: f64 = 30_000.0;
-/// Busy time over which rate samples decay.
-const RATE_TIME_CONSTANT: Seconds = 0.5;
+/// Busy time over which rate samples decay. It spans several losses on a long path: each one halts
+/// delivery and then releases a burst, and a shorter time takes both for changes of the rate.
+const RATE_TIME_CONSTANT: Seconds = 2.0;
 /// Added to the measured busy time, so that a short burst cannot suggest an unbounded rate.
 const BURST_TIME: Seconds = 0.004;
 /// Silence that is normal between progress reports.
