@@ -55,7 +55,7 @@ The first 2,000 seeds failed 74 times, 21 of them through a wrong checker. A see
 | 27 | seed 70134 | Gap above 30 s | Peers deferred to header requests that the leading chain had already passed |
 | 28 | seed 117446 | Gap above 30 s | With memory for three attempts, liars that reconnected always ranked above a distant honest peer. A starved head now goes to untried peers, oldest first |
 | 29 | seed 109044 | Gap above 30 s | Each corrupt header of an abandoned branch cost its own 4 s. All unconfirmed headers now go at once |
-| 30 | seed 113518 | Gap above 30 s | At 1.4 kB/s, each lost reply of 64 headers cost 11 s. Requests to a measured peer may be as small as 8 |
+| 30 | seeds 113518, 124321 | Gap above 30 s | A corrupt genesis record voided a slow peer's first reply. My first fix, smaller requests to slow peers, only hid it in one seed. The context now takes genesis from the chain |
 
 Bugs 28 to 30 came from seeds 100,000 to 130,000, after the first 100,000 had passed. Fresh seeds should be expected to find more of that kind: about
 one in 10,000, each a gap above 30 s under a rare combination.

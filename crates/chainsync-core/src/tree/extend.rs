@@ -121,12 +121,15 @@ impl<S: Storage> Tree<S> {
         let mut context = Vec::new();
         for top in self.walk_path(parent).take_while(|top| top.id.height >= lowest_height) {
             let base_height = self.branches[&top.log].base.id.height;
-            let first_own_height = if top.log == LogId::MAIN { 0 } else { base_height + 1 };
-            let first_height = lowest_height.max(first_own_height);
+            let first_height = lowest_height.max(base_height + 1);
             let count = (top.id.height + 1 - first_height) as usize;
             let records = self.read_records(top.log, first_height, count)?;
             let fields = records.iter().rev().map(|record| self.chain.parse_header(record.header));
             context.extend(fields.map(Ancestor::from));
+        }
+        // Genesis comes from the chain, so that a corrupt record of it cannot void a first reply.
+        if lowest_height == 0 {
+            context.push(self.chain.parse_header(self.chain.genesis_header()).into());
         }
         context.reverse();
         Ok(context)
