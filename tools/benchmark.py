@@ -36,8 +36,8 @@ JOB_WEIGHTS = {
     "policy_main": 1,
     "policy_small_blocks": 1,
     "small_budget": 1,
-    "execution_bound": 2,
-    "execution_rate_changes": 2,
+    "execution_bound": 3,
+    "execution_rate_changes": 3,
     "peer_limited": 2,
     "peer_limited_honest_only": 2,
 }

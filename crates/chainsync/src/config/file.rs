@@ -35,6 +35,7 @@ pub struct ConfigFile {
     /// Bodies to keep below the committed height. If absent, all are kept.
     pub retain_blocks: Option<u64>,
     /// Serves a Bitcoin-family full node on `listen_address`, and prunes only what it has fetched.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub sidecar: bool,
     /// The longest time between two writes of that full node's block index.
     pub sidecar_flush_interval: Option<TimeSpan>,
