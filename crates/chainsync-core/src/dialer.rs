@@ -24,6 +24,14 @@ const MAX_INBOUND_BANS: usize = 4096;
 const MAX_INBOUND_PER_HOST: usize = 8;
 const MAX_ERROR_LENGTH: usize = 200;
 
+/// One IPv6 host controls a whole /64 prefix, so limits and bans apply to the prefix.
+fn identify_host(address: SocketAddr) -> IpAddr {
+    match address.ip().to_canonical() {
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+        ip => ip,
+    }
+}
+
 /// A configured address.
 #[derive(Debug)]
 pub(crate) struct Entry {
@@ -160,10 +168,11 @@ impl Dialer {
         max_inbound_peers: usize,
     ) -> Option<PeerId> {
         self.inbound_bans.retain(|_, until| *until > now);
-        let host = address.ip();
-        let host_count = self.inbound.values().filter(|other| other.ip() == host).count();
+        let host = identify_host(address);
+        let host_count =
+            self.inbound.values().filter(|other| identify_host(**other) == host).count();
         // Unrelated local programs share these addresses, so they identify nobody.
-        let is_local = host.to_canonical() == Ipv4Addr::LOCALHOST || host == Ipv6Addr::LOCALHOST;
+        let is_local = host == Ipv4Addr::LOCALHOST || address.ip() == Ipv6Addr::LOCALHOST;
         let is_refused =
             host_count >= MAX_INBOUND_PER_HOST || self.inbound_bans.contains_key(&host);
         if self.inbound.len() >= max_inbound_peers || (is_refused && !is_local) {
@@ -191,7 +200,7 @@ impl Dialer {
         let is_violation = matches!(cause, DisconnectCause::Violation(_));
         if let Some(address) = self.inbound.remove(&peer) {
             if is_violation && self.inbound_bans.len() < MAX_INBOUND_BANS {
-                self.inbound_bans.insert(address.ip(), now + INBOUND_BAN_DURATION);
+                self.inbound_bans.insert(identify_host(address), now + INBOUND_BAN_DURATION);
             }
             return is_violation.then(|| address.to_string());
         }
@@ -213,5 +222,21 @@ impl Dialer {
         (entry.state, entry.retry_at) = (state, now + delay);
         entry.last_error = Some(error.chars().take(MAX_ERROR_LENGTH).collect());
         is_violation.then(|| entry.address.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn inbound_limit_applies_to_an_ipv6_prefix() {
+        let mut dialer = Dialer::new(0.0);
+        let mut admit = |subnet: u16, host: u16| {
+            let ip = Ipv6Addr::new(0x2001, 0xdb8, 0, subnet, 0, 0, 0, host);
+            dialer.admit_inbound(0.0, (ip, 9333).into(), 100).is_some()
+        };
+        assert_eq!((1..=20).filter(|host| admit(1, *host)).count(), MAX_INBOUND_PER_HOST);
+        assert!(admit(2, 1));
     }
 }

@@ -197,6 +197,11 @@ impl<S: Storage> Coordinator<S> {
         Duration::from_secs_f64((self.passed_at + interval).max(0.0))
     }
 
+    /// The anchor in force: the last one that a reload offered and that was usable.
+    pub fn anchor(&self) -> &crate::Anchor {
+        &self.tree.anchor
+    }
+
     /// The storage that was passed to [`Coordinator::new`].
     pub fn storage(&self) -> &S {
         &self.tree.storage

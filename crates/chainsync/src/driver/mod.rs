@@ -129,7 +129,12 @@ impl Driver {
             if envelope.session.is_none_or(|id| id == self.session_id) {
                 now.monotonic = now.monotonic.max(envelope.sent_at.duration_since(started_at));
                 self.node.remember_settings(&envelope.input);
+                let is_reload = matches!(envelope.input, Input::Event(Event::Reload { .. }));
                 session.handle_input(now, envelope.input)?;
+                if is_reload {
+                    // The coordinator keeps its previous anchor if the new one is unusable.
+                    self.node.config.anchor = session.coordinator.anchor().clone();
+                }
             }
         }
         Ok(())
@@ -217,7 +222,9 @@ impl Driver {
             match input {
                 Input::Shutdown => return Ok(false),
                 Input::Panic { thread_name } => return Err(describe_panic(thread_name)),
-                Input::Event(Event::ClearInvalidBlocks) => *deferred_inputs = vec![input],
+                Input::Event(Event::ClearInvalidBlocks | Event::Reload { .. }) => {
+                    deferred_inputs.push(input)
+                }
                 _ if Instant::now() >= deadline => break,
                 _ => {}
             }
@@ -255,8 +262,8 @@ impl Driver {
 impl Node {
     fn remember_settings(&mut self, input: &Input) {
         match input {
-            Input::Event(Event::Reload { addresses, anchor }) => {
-                (self.config.addresses, self.config.anchor) = (addresses.clone(), anchor.clone());
+            Input::Event(Event::Reload { addresses, .. }) => {
+                self.config.addresses.clone_from(addresses)
             }
             Input::Event(Event::RetainFrom { height }) => self.retain_from = Some(*height),
             _ => {}

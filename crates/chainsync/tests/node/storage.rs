@@ -83,6 +83,11 @@ fn disk_fault_stalls_and_resumes_unaided() {
         let node = chain.describe_server(Path::new("/data"), &[start_honest_peer(&chain)]);
         let node = node.file_system(Arc::new(file_system.clone())).start(executor).unwrap();
         let before = wait_for_status(&node, |status| status.sync.committed.height > 100);
+        // A refused anchor must not be used when the store is reopened.
+        let mut anchor = chainsync_core::Anchor::default();
+        anchor.checkpoints.insert(1, chainsync_core::BlockHash([7; 32]));
+        node.reload(node.get_peers().into_iter().map(|peer| peer.address).collect(), anchor)
+            .unwrap();
         file_system.schedule_fault(0, fault);
         let stalled = wait_for_status(&node, |status| get_stall_code(status) == Some(stall_code));
         assert!(stalled.sync.committed.height >= before.sync.committed.height);
