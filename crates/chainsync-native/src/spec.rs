@@ -30,9 +30,6 @@ pub struct ChainSpec {
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum SpecError {
-    /// The text is not TOML, or a key is missing, unknown or of the wrong type.
-    #[error("invalid chain spec: {0}")]
-    Syntax(#[from] toml::de::Error),
     /// Other text has spellings that look equal but give another genesis hash.
     #[error("invalid chain spec: name is {0:?}; use only printable ASCII characters")]
     Name(String),
@@ -65,13 +62,6 @@ impl Default for ChainSpec {
 }
 
 impl ChainSpec {
-    /// Parses and validates the text of a spec file.
-    pub fn from_toml(text: &str) -> Result<Self, SpecError> {
-        let spec: Self = toml::from_str(text)?;
-        spec.validate()?;
-        Ok(spec)
-    }
-
     /// Returns the text of the spec file.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("a spec holds only a string and integers")

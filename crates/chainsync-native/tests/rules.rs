@@ -1,5 +1,7 @@
 //! The spec file, header rules, bodies and execution.
 
+use std::error::Error;
+
 use chainsync_core::{Ancestor, Chain, HeaderError, Work};
 use chainsync_native::{
     ChainSpec, ExecutionError, HEADER_LENGTH, Header, Miner, NativeChain, RawHeader, StateDigest,
@@ -44,8 +46,11 @@ fn mine_chain(
 #[test]
 fn spec_round_trips_and_errors_name_the_key() {
     let text = ChainSpec::default().to_toml();
+    let load_spec = |text: &str| -> Result<ChainSpec, Box<dyn Error>> {
+        Ok(NativeChain::new(toml::from_str(text)?)?.spec().clone())
+    };
     let windows_text = format!("\u{feff}{}", text.replace('\n', "\r\n\r\n"));
-    assert_eq!(ChainSpec::from_toml(&windows_text).unwrap(), ChainSpec::default());
+    assert_eq!(load_spec(&windows_text).unwrap(), ChainSpec::default());
     for (valid, invalid, expected) in [
         ("retarget_interval = 16", "retarget_interval = 0", "retarget_interval is 0"),
         ("initial_difficulty = 32", "initial_difficulty = 2000", "from 1 to 1024"),
@@ -53,7 +58,7 @@ fn spec_round_trips_and_errors_name_the_key() {
         ("block_interval_ms = 1000", "", "missing field `block_interval_ms`"),
         ("max_difficulty", "top_difficulty", "unknown field `top_difficulty`"),
     ] {
-        let error = ChainSpec::from_toml(&text.replace(valid, invalid)).unwrap_err().to_string();
+        let error = load_spec(&text.replace(valid, invalid)).unwrap_err().to_string();
         assert!(error.contains(expected), "{error}");
     }
 }
