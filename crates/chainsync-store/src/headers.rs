@@ -19,7 +19,7 @@ pub(crate) const SPOOL_DIRECTORY: &str = "spools";
 /// Writeback starts whenever this many bytes have been appended to all logs together.
 const WRITEBACK_THRESHOLD_BYTES: usize = 4 << 20;
 /// A read of this many records below the tip of a spool is taken for a copy to the main log. Its
-/// pages are evicted so that the main log reuses them; see `journal/store_headers.md`.
+/// pages are evicted so that the main log reuses them; see `journal/store-headers.md`.
 const BULK_READ_RECORDS: usize = 256;
 const KEY_LENGTH: usize = 4;
 /// Keys read per step of a scan of the hash column.

@@ -57,12 +57,12 @@ pub struct Options {
     /// Default: [`Access::ReadWrite`].
     pub access: Access,
     /// Whether bodies bypass the page cache where the filesystem supports it. Default: `true`.
-    /// `false` selects the fallback, which costs more CPU; see `journal/store_writes.md`.
+    /// `false` selects the fallback, which costs more CPU; see `journal/store-writes.md`.
     pub direct_io: bool,
     /// Bytes after which a new segment file starts. It is the unit of pruning and preallocation.
     pub segment_length: u32,
     /// Most pruned segments that are kept to be overwritten, which is faster than allocating new
-    /// ones; see `journal/store_writes.md`. Default: 4.
+    /// ones; see `journal/store-writes.md`. Default: 4.
     pub max_spare_segments: usize,
     /// Whether a thread of the store calls [`crate::Store::prune`] after each commit, and
     /// [`crate::Store::flush`] twice a second. Default: `true`; deterministic tests turn it off.

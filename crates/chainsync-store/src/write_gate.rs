@@ -1,7 +1,7 @@
 //! Keeps body writes from starving a commit in the disk's queue.
 //!
 //! An elevator scheduler serves a sequential stream for as long as it has a backlog, so the small
-//! writes of a commit can wait for over a second. See `journal/store_writes.md`.
+//! writes of a commit can wait for over a second. See `journal/store-writes.md`.
 
 use parking_lot::{Condvar, Mutex};
 

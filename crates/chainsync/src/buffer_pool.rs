@@ -1,5 +1,5 @@
 //! Page-aligned buffers for bodies, cut from one mapping of huge pages. See
-//! `journal/buffer_pool.md`.
+//! `journal/buffer-pool.md`.
 #![allow(unsafe_code, reason = "hands out disjoint parts of one mapping as slices")]
 
 use std::ops::{Deref, DerefMut, Range};

@@ -77,7 +77,7 @@ impl Node {
 
     /// Writes bodies through the page cache instead of with direct I/O. Off by default because it
     /// costs several times the CPU; it helps only on a filesystem whose direct I/O is slow. See
-    /// `journal/store_writes.md`.
+    /// `journal/store-writes.md`.
     pub fn buffered_writes(mut self, is_enabled: bool) -> Self {
         self.store_options.direct_io = !is_enabled;
         self
