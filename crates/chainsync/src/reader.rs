@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use chainsync_core::{Event, HeaderRecords, Reservation, StorageError, round_up_capacity};
+use chainsync_core::{Budget, Event, HeaderRecords, Reservation, StorageError, round_up_capacity};
 use chainsync_store::{ReadPlan, Store};
 
 use crate::bodies::Bodies;
@@ -143,7 +143,7 @@ impl LoadPlan {
     }
 }
 
-/// Bodies that a peer or an API caller holds, counted against the serving quota.
+/// Bodies that a peer or an API caller holds, counted against a serving quota.
 #[derive(Debug)]
 pub(crate) struct Lease {
     pub(crate) bodies: Arc<Bodies>,
@@ -152,15 +152,15 @@ pub(crate) struct Lease {
 
 impl Lease {
     /// Returns bodies that include `height`, from the cache or else from the store. Loads at most
-    /// what [`LoadPlan::new`] allows, and leaves `spare_quota` bytes of the serving quota free.
+    /// what [`LoadPlan::new`] allows, and leaves `spare_quota` bytes of `quota` free.
     pub(crate) fn acquire(
         shared: &Shared,
         height: u64,
         (max_count, max_buffer_length): (usize, usize),
-        spare_quota: usize,
+        (quota, spare_quota): (&Budget, usize),
     ) -> Result<Self, LoadError> {
         let reserve_quota =
-            |bytes| shared.uplink.quota.try_reserve(bytes, spare_quota).ok_or(LoadError::NoMemory);
+            |bytes| quota.try_reserve(bytes, spare_quota).ok_or(LoadError::NoMemory);
         let cached = shared.cache.lock().get(height);
         if let Some(bodies) = cached {
             return Ok(Self { _quota: reserve_quota(bodies.reservation.bytes())?, bodies });

@@ -39,8 +39,9 @@ impl Control {
         let committed_height = self.get_committed_height();
         let deadline = Instant::now() + MEMORY_TIMEOUT;
         let lease = loop {
-            match Lease::acquire(&self.shared, height, (1, 0), 0) {
+            match Lease::acquire(&self.shared, height, (1, 0), (&self.shared.uplink.api_quota, 0)) {
                 Err(LoadError::NoMemory) if Instant::now() < deadline => {
+                    self.shared.uplink.record_shortage();
                     thread::sleep(MEMORY_RETRY_DELAY);
                 }
                 result => break result.map_err(|error| self.convert_error(error, height))?,

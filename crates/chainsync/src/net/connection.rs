@@ -129,7 +129,13 @@ impl Connection {
             let write_at = self.outbox.schedule_write(&self.shared.uplink, now);
             let can_write = write_at.is_some_and(|write_at| write_at <= now);
             let write_at = write_at.filter(|_| !can_write);
-            let deadlines = [self.resume_at, report_at, write_at, self.server.retry_at()];
+            let deadlines = [
+                self.resume_at,
+                report_at,
+                write_at,
+                self.server.retry_at(),
+                self.outbox.release_at(),
+            ];
             let deadline = deadlines.into_iter().flatten().fold(tick_at, Instant::min).into();
             if deadline < timer.deadline() || timer.is_elapsed() {
                 timer.as_mut().reset(deadline);
@@ -210,12 +216,23 @@ impl Connection {
     }
 
     fn advance_server(&mut self, now: Instant) -> ConnectionResult {
-        while !self.outbox.has_transfer()
+        while !self.outbox.has_loaded_payload()
             && let Some(reply) = self.server.pop_reply()
         {
-            self.send_reply(reply, now);
+            if !self.outbox.has_released_payload() {
+                self.send_reply(reply, now);
+            } else if !matches!(&reply, Reply::Payload { bytes, .. } if self.outbox.restore_payload(bytes.clone()))
+            {
+                return Err(describe_close("the reply in transfer is no longer stored"));
+            }
         }
-        self.server.start_loads(now);
+        if self.outbox.try_release_payload(&self.shared.uplink, now) {
+            self.server.release_replies();
+        }
+        let is_suspended = self.outbox.has_released_payload() && self.outbox.release_at().is_some();
+        if !is_suspended {
+            self.server.start_loads(now);
+        }
         if self.outbox.control.len() > MAX_CONTROL_BACKLOG {
             return Err(describe_close("the peer does not read its input"));
         }

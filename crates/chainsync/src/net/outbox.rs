@@ -1,9 +1,9 @@
 //! The bytes that one connection has yet to send.
 
 use std::io::{self, IoSlice};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use chainsync_core::wire::PayloadKind;
 use tokio::net::TcpStream;
 
@@ -17,6 +17,18 @@ const MAX_STALL_SECONDS: u32 = 15;
 /// it holds memory that other peers need.
 const TRANSFER_GRACE_SECONDS: usize = 20;
 const MIN_BYTES_PER_SECOND: usize = 20_000;
+/// A socket that accepts nothing for this long holds no payload while memory is short. Longer, and
+/// other peers wait; shorter, and payloads for distant peers are read from disk repeatedly.
+const RELEASE_DELAY: Duration = Duration::from_millis(250);
+
+#[derive(Debug)]
+enum Content {
+    Loaded(Bytes),
+    /// Freed while the socket was blocked, and loaded again once it is writable.
+    Released {
+        checksum: u32,
+    },
+}
 
 /// The payload that is being sent.
 #[derive(Debug)]
@@ -25,7 +37,8 @@ struct Transfer {
     length: usize,
     /// Bytes at the start of the control buffer that precede the payload in the stream.
     prefix_length: usize,
-    remaining: Bytes,
+    content: Content,
+    sent_length: usize,
     /// How many bytes the upload limit allows, and from when.
     turn: (usize, Instant),
     blocked_seconds: usize,
@@ -46,11 +59,55 @@ pub(super) struct Outbox {
     pub(super) control: Vec<u8>,
     transfer: Option<Transfer>,
     stalled_seconds: u32,
+    /// Present while the socket is blocked: the time of the next check for a memory shortage.
+    release_at: Option<Instant>,
 }
 
 impl Outbox {
-    pub(super) fn has_transfer(&self) -> bool {
-        self.transfer.is_some()
+    pub(super) fn has_loaded_payload(&self) -> bool {
+        matches!(self.transfer, Some(Transfer { content: Content::Loaded(_), .. }))
+    }
+
+    pub(super) fn has_released_payload(&self) -> bool {
+        matches!(self.transfer, Some(Transfer { content: Content::Released { .. }, .. }))
+    }
+
+    /// The time at which [`Outbox::try_release_payload`] is due, if the socket is blocked.
+    pub(super) fn release_at(&self) -> Option<Instant> {
+        self.release_at
+    }
+
+    /// Frees the payload if the socket has been blocked for [`RELEASE_DELAY`] and memory is short.
+    /// Returns whether the replies that follow it are to be freed too.
+    pub(super) fn try_release_payload(&mut self, uplink: &Uplink, now: Instant) -> bool {
+        let Some(release_at) = self.release_at.as_mut().filter(|time| **time <= now) else {
+            return false;
+        };
+        *release_at = now + RELEASE_DELAY;
+        let Some(transfer) = self.transfer.as_mut().filter(|_| uplink.has_shortage(now)) else {
+            return false;
+        };
+        if let Content::Loaded(payload) = &transfer.content {
+            transfer.content = Content::Released { checksum: crc32fast::hash(payload) };
+        }
+        true
+    }
+
+    /// Continues a released transfer. Returns `false` if `payload` does not start with the bytes
+    /// that were released, as after a reorg. It is longer if the header chain has grown.
+    pub(super) fn restore_payload(&mut self, payload: Bytes) -> bool {
+        let Some(transfer) = &mut self.transfer else { return false };
+        let actual = payload.get(..transfer.length).map(crc32fast::hash);
+        let is_equal =
+            matches!(transfer.content, Content::Released { checksum } if actual == Some(checksum));
+        if is_equal {
+            transfer.content = Content::Loaded(payload.slice(..transfer.length));
+        }
+        is_equal
+    }
+
+    fn is_reloading(&self) -> bool {
+        self.has_released_payload() && self.release_at.is_none()
     }
 
     /// Sends `payload` after the control bytes so far, which end with its prefix.
@@ -59,7 +116,8 @@ impl Outbox {
             kind,
             length: payload.len(),
             prefix_length: self.control.len(),
-            remaining: payload,
+            content: Content::Loaded(payload),
+            sent_length: 0,
             turn: (0, now),
             blocked_seconds: 0,
         });
@@ -67,27 +125,41 @@ impl Outbox {
 
     /// Returns the time from which something can be written, if anything is left.
     pub(super) fn schedule_write(&mut self, uplink: &Uplink, now: Instant) -> Option<Instant> {
+        if self.is_reloading() {
+            return None;
+        }
         let Some(transfer) = &mut self.transfer else {
             return (!self.control.is_empty()).then_some(now);
         };
         if transfer.turn.0 == 0 {
-            transfer.turn = uplink.acquire_turn(transfer.remaining.len(), now);
+            transfer.turn = uplink.acquire_turn(transfer.length - transfer.sent_length, now);
         }
         Some(transfer.turn.1)
     }
 
     pub(super) fn write(&mut self, stream: &TcpStream) -> io::Result<Written> {
         let (control, payload) = match &self.transfer {
-            Some(transfer) => {
-                (&self.control[..transfer.prefix_length], &transfer.remaining[..transfer.turn.0])
+            Some(Transfer {
+                content: Content::Loaded(payload),
+                prefix_length,
+                sent_length,
+                turn,
+                ..
+            }) => (&self.control[..*prefix_length], &payload[*sent_length..][..turn.0]),
+            Some(_) => {
+                self.release_at = None;
+                return Ok(Written::default());
             }
             None => (&self.control[..], &[][..]),
         };
         let length = match stream.try_write_vectored(&[control, payload].map(IoSlice::new)) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(<_>::default()),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                self.release_at.get_or_insert_with(|| Instant::now() + RELEASE_DELAY);
+                return Ok(Written::default());
+            }
             result => result?,
         };
-        self.stalled_seconds = 0;
+        (self.stalled_seconds, self.release_at) = (0, None);
         let control_length = length.min(control.len());
         self.control.drain(..control_length);
         if self.control.is_empty() {
@@ -97,8 +169,8 @@ impl Outbox {
         let finished = self.transfer.take_if(|transfer| {
             transfer.prefix_length -= control_length;
             transfer.turn.0 -= payload_length;
-            transfer.remaining.advance(payload_length);
-            transfer.prefix_length == 0 && transfer.remaining.is_empty()
+            transfer.sent_length += payload_length;
+            transfer.prefix_length == 0 && transfer.sent_length == transfer.length
         });
         let completed = finished.map(|transfer| (transfer.kind, transfer.length));
         Ok(Written { payload_length, completed })
@@ -106,10 +178,12 @@ impl Outbox {
 
     /// Counts one second. Returns whether the peer has missed the write deadline.
     pub(super) fn count_second(&mut self, now: Instant) -> bool {
-        let mut is_too_slow = false;
+        let (mut is_too_slow, is_reloading) = (false, self.is_reloading());
         match &mut self.transfer {
-            // Waiting for the upload limit is a local cause.
-            Some(transfer) if transfer.turn.0 == 0 || transfer.turn.1 > now => return false,
+            // Waiting for the upload limit or for a reload is a local cause.
+            Some(transfer) if is_reloading || transfer.turn.0 == 0 || transfer.turn.1 > now => {
+                return false;
+            }
             Some(transfer) => {
                 transfer.blocked_seconds += 1;
                 is_too_slow = transfer.blocked_seconds
@@ -120,5 +194,27 @@ impl Outbox {
         }
         self.stalled_seconds += 1;
         is_too_slow || self.stalled_seconds > MAX_STALL_SECONDS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chainsync_core::Budget;
+
+    use super::*;
+
+    #[test]
+    fn payload_is_released_in_a_shortage_and_restored_only_with_the_same_bytes() {
+        let (uplink, now) = (Uplink::new(&Budget::new(0), 0, None), Instant::now());
+        let mut outbox = Outbox { release_at: Some(now), ..Outbox::default() };
+        outbox.start_transfer(PayloadKind::Headers, "abc".into(), now);
+        assert!(!outbox.try_release_payload(&uplink, now));
+        uplink.record_shortage();
+        assert!(!outbox.try_release_payload(&uplink, now + RELEASE_DELAY / 2));
+        assert!(outbox.try_release_payload(&uplink, now + RELEASE_DELAY));
+        for other_payload in ["ab", "abd"] {
+            assert!(!outbox.restore_payload(other_payload.into()) && outbox.has_released_payload());
+        }
+        assert!(outbox.restore_payload("abcd".into()) && outbox.has_loaded_payload());
     }
 }

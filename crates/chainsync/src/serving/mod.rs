@@ -17,6 +17,8 @@ const MAX_QUOTA_BYTES: usize = 256 << 20;
 const MIN_QUOTA_BYTES: usize = 4 << 20;
 /// Unused upload rate that is carried over, so that timer delays do not lower the mean rate.
 const MAX_BURST: Duration = Duration::from_millis(20);
+/// For this long after a load finds no memory, connections with a blocked socket release theirs.
+const SHORTAGE_PERIOD: Duration = Duration::from_secs(1);
 
 /// The limits that all connections share when they serve.
 #[derive(Debug)]
@@ -24,6 +26,10 @@ pub(crate) struct Uplink {
     /// Caps the memory that replies hold. It is not a share of the budget, because a reply from
     /// the cache holds memory that is reserved there already.
     pub(crate) quota: Budget,
+    /// The same cap for callers of [`crate::NodeHandle::read_body`], which peers cannot use up.
+    pub(crate) api_quota: Budget,
+    /// The last time that a load other than read-ahead found no memory.
+    shortage_at: Mutex<Option<Instant>>,
     /// Covers queued requests beyond those that fit in a connection's own reservation.
     queue_budget: Budget,
     pub(crate) scheduler: Mutex<UploadScheduler>,
@@ -40,13 +46,25 @@ impl Uplink {
     ) -> Self {
         // Read-ahead may use half, and the other half must hold the largest reply.
         let min_quota = 2 * (max_body_capacity + MIN_QUOTA_BYTES / 2);
+        let quota_bytes = (budget.limit() / 4).min(MAX_QUOTA_BYTES).max(min_quota);
         Self {
-            quota: Budget::new((budget.limit() / 4).min(MAX_QUOTA_BYTES).max(min_quota)),
+            quota: Budget::new(quota_bytes),
+            api_quota: Budget::new(quota_bytes),
+            shortage_at: Mutex::default(),
             queue_budget: budget.create_share(budget.limit() / 64),
             scheduler: Mutex::default(),
             bytes_per_second,
             next_send_time: Mutex::new(Instant::now()),
         }
+    }
+
+    /// Records that a peer or an API caller waits for memory.
+    pub(crate) fn record_shortage(&self) {
+        *self.shortage_at.lock() = Some(Instant::now());
+    }
+
+    pub(crate) fn has_shortage(&self, now: Instant) -> bool {
+        self.shortage_at.lock().is_some_and(|time| now < time + SHORTAGE_PERIOD)
     }
 
     /// Takes a turn under the upload limit: returns how many of `length` bytes may be sent, and

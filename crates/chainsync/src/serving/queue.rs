@@ -1,6 +1,7 @@
 //! The requests of one connection, answered in order with read-ahead.
 
 use std::collections::VecDeque;
+use std::mem;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -50,6 +51,10 @@ struct Entry {
     request: Arc<Message>,
     stage: Stage,
     attempt_count: u32,
+    /// The reply is partly sent, so it can be neither cancelled nor refused.
+    is_started: bool,
+    /// Keeps a reload from counting as another request of a full node.
+    was_loaded: bool,
     _reservation: Reservation,
 }
 
@@ -60,6 +65,8 @@ pub(crate) struct ServeQueue {
     /// Present if the peer is a sidecar's full node.
     flush_tracker: Option<FlushTracker>,
     entries: VecDeque<Entry>,
+    /// The request that [`ServeQueue::pop_reply`] answered last.
+    in_transfer: Option<Entry>,
     next_sequence: u64,
     /// Jobs on reader threads, including those of cancelled requests.
     job_count: usize,
@@ -83,6 +90,7 @@ impl ServeQueue {
             peer,
             flush_tracker: flush_interval.map(FlushTracker::new),
             entries: VecDeque::new(),
+            in_transfer: None,
             next_sequence: 0,
             job_count: 0,
             results,
@@ -129,6 +137,8 @@ impl ServeQueue {
             request: Arc::new(request),
             stage: Stage::Waiting,
             attempt_count: 0,
+            is_started: false,
+            was_loaded: false,
             _reservation: reservation,
         });
         Ok(None)
@@ -136,7 +146,7 @@ impl ServeQueue {
 
     /// Withdraws the request `id`. Returns whether it was still queued.
     pub(crate) fn cancel(&mut self, id: RequestId) -> bool {
-        let index = self.entries.iter().position(|entry| entry.id == id);
+        let index = self.entries.iter().position(|entry| entry.id == id && !entry.is_started);
         let Some(entry) = index.and_then(|index| self.entries.remove(index)) else { return false };
         if self.is_scheduled(&entry.request) {
             self.finish_upload(None);
@@ -176,7 +186,10 @@ impl ServeQueue {
         else {
             return;
         };
-        if let Some(Reply::Payload { kind: PayloadKind::Bodies, .. }) = loaded.reply {
+        let Entry { id, attempt_count, is_started, .. } = self.entries[index];
+        if let Some(Reply::Payload { kind: PayloadKind::Bodies, .. }) = loaded.reply
+            && !mem::replace(&mut self.entries[index].was_loaded, true)
+        {
             self.hint_height = loaded.hint_height;
             if let (Some(tracker), Some(height)) = (&mut self.flush_tracker, loaded.hint_height)
                 && let Some(height) = tracker.handle_request(self.shared.get_uptime(), height)
@@ -184,31 +197,50 @@ impl ServeQueue {
                 self.shared.inputs.send(Event::RetainFrom { height });
             }
         }
-        let Entry { id, attempt_count, .. } = self.entries[index];
-        let is_expired = self.has_busy_reply() && attempt_count >= MAX_ATTEMPT_COUNT;
+        let is_expired = self.has_busy_reply() && !is_started && attempt_count >= MAX_ATTEMPT_COUNT;
         let reply = loaded.reply.or_else(|| is_expired.then(|| self.refuse(id)));
         if reply.is_none() && index == 0 {
             self.retry_at = Some(now + RETRY_DELAY);
             // The memory of later replies may be what the first one lacks.
-            let later_entries = self.entries.iter_mut().take(READ_AHEAD_COUNT);
-            (later_entries.filter(|entry| matches!(entry.stage, Stage::Ready(_))))
-                .for_each(|entry| entry.stage = Stage::Waiting);
+            self.release_read_ahead();
         }
         self.entries[index].stage =
             reply.map_or(Stage::Waiting, |reply| Stage::Ready(reply.into()));
     }
 
+    /// Frees every loaded payload, and queues the request in transfer to be loaded again.
+    pub(crate) fn release_replies(&mut self) {
+        if let Some(entry) = self.in_transfer.take() {
+            self.entries.push_front(Entry { is_started: true, ..entry });
+        }
+        self.release_read_ahead();
+    }
+
+    fn release_read_ahead(&mut self) {
+        // A requeued request moves the read-ahead back by one entry.
+        for entry in self.entries.iter_mut().take(READ_AHEAD_COUNT + 1) {
+            if matches!(entry.stage, Stage::Ready(_)) {
+                entry.stage = Stage::Waiting;
+            }
+        }
+    }
+
     /// Returns the next reply if it is loaded. After a body payload is sent, the caller calls
     /// [`ServeQueue::finish_upload`].
     pub(crate) fn pop_reply(&mut self) -> Option<Reply> {
-        let entry = self.entries.pop_front_if(|entry| matches!(entry.stage, Stage::Ready(_)))?;
-        let Stage::Ready(reply) = entry.stage else { return None };
+        self.in_transfer = None;
+        let mut entry =
+            self.entries.pop_front_if(|entry| matches!(entry.stage, Stage::Ready(_)))?;
+        let Stage::Ready(reply) = mem::replace(&mut entry.stage, Stage::Waiting) else {
+            return None;
+        };
         if self.is_scheduled(&entry.request) && matches!(*reply, Reply::Message(_)) {
             self.finish_upload(None);
         }
         if self.entries.is_empty() {
             self.entries.shrink_to(4 * READ_AHEAD_COUNT);
         }
+        self.in_transfer = Some(entry);
         Some(*reply)
     }
 

@@ -111,7 +111,12 @@ impl<'a> Responder<'a> {
         match result {
             Ok(Some(bytes)) => Some(Reply::Payload { id, kind, bytes }),
             Ok(None) => Some(build_empty_reply(id, request)),
-            Err(LoadError::NoMemory) => None,
+            Err(LoadError::NoMemory) => {
+                if self.spare_quota == 0 {
+                    self.shared.uplink.record_shortage();
+                }
+                None
+            }
             Err(error) => {
                 error.report(self.shared);
                 Some(build_empty_reply(id, request))
@@ -123,6 +128,10 @@ impl<'a> Responder<'a> {
         let quota = self.shared.uplink.quota.try_reserve(bytes, self.spare_quota);
         let memory = || self.shared.budget.try_reserve(bytes, self.shared.headroom);
         quota.and_then(|quota| Some([quota, memory()?])).ok_or(LoadError::NoMemory)
+    }
+
+    fn acquire_lease(&self, height: u64, limits: (usize, usize)) -> Result<Lease, LoadError> {
+        Lease::acquire(self.shared, height, limits, (&self.shared.uplink.quota, self.spare_quota))
     }
 
     fn allocate(&self, capacity: usize) -> Result<Assembly, LoadError> {
@@ -171,7 +180,7 @@ impl<'a> Responder<'a> {
         if *heights.start() < height {
             return self.assemble_run(heights, last_hash);
         }
-        let lease = Lease::acquire(self.shared, height, (1, 0), self.spare_quota)?;
+        let lease = self.acquire_lease(height, (1, 0))?;
         Ok((lease.bodies.get_block(height).hash == last_hash).then(|| lease.into_body(height)))
     }
 
@@ -194,7 +203,7 @@ impl<'a> Responder<'a> {
         let mut index = 0;
         while index < count {
             let (height, limits) = (first_height + index as u64, (count - index, MAX_RUN_BYTES));
-            let lease = Lease::acquire(self.shared, height, limits, self.spare_quota)?;
+            let lease = self.acquire_lease(height, limits)?;
             for height in (height..=lease.bodies.last_height()).take(count - index) {
                 let block = lease.bodies.get_block(height);
                 if block.hash != records.get(index).hash {

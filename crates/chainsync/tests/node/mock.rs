@@ -76,28 +76,34 @@ impl MockConnection {
         if length == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
     }
 
+    /// Returns the next frame. Its payload, if any, is left for [`Self::receive_payload`].
+    pub(crate) fn receive_frame(&mut self) -> io::Result<Decoded> {
+        loop {
+            let mut output = Vec::new();
+            if let Some((length, decoded)) = self.codec.decode(&self.input, &mut output).unwrap() {
+                self.input.drain(..length);
+                self.stream.write_all(&output)?;
+                return Ok(decoded);
+            }
+            self.read_more()?;
+        }
+    }
+
+    pub(crate) fn receive_payload(&mut self, length: usize) -> io::Result<Vec<u8>> {
+        while self.input.len() < length {
+            self.read_more()?;
+        }
+        Ok(self.input.drain(..length).collect())
+    }
+
     /// Returns the next request or reply.
     pub(crate) fn receive(&mut self) -> io::Result<Incoming> {
         loop {
-            let mut output = Vec::new();
-            let Some((length, decoded)) = self.codec.decode(&self.input, &mut output).unwrap()
-            else {
-                self.read_more()?;
-                continue;
-            };
-            self.input.drain(..length);
-            self.stream.write_all(&output)?;
-            match decoded {
+            match self.receive_frame()? {
                 Decoded::Message(Message::Claim(_) | Message::Have(_)) => {}
                 Decoded::Message(message) => return Ok(Incoming::Message(message)),
                 Decoded::Payload { id, length, .. } => {
-                    while self.input.len() < length {
-                        self.read_more()?;
-                    }
-                    return Ok(Incoming::Payload(
-                        id.unwrap(),
-                        self.input.drain(..length).collect(),
-                    ));
+                    return Ok(Incoming::Payload(id.unwrap(), self.receive_payload(length)?));
                 }
                 Decoded::Ready { .. } | Decoded::Skip { .. } => {}
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use chainsync::NodeHandle;
-use chainsync::wire::Message;
+use chainsync::wire::{Decoded, Message};
 use chainsync_core::RequestId;
 use tempfile::TempDir;
 
@@ -79,4 +79,41 @@ fn clients_that_never_read_do_not_block_another_and_are_disconnected() {
     chain.wait_for_tip(&other);
     assert!(node.get_status().buffered_bytes > idle_bytes, "the clients still hold memory");
     assert!(wait_until(|| node.get_status().buffered_bytes < idle_bytes));
+}
+
+/// Requests the body at `height` until the server starts to send it.
+fn start_transfer(client: &mut MockConnection, height: u64) {
+    assert!(wait_until(|| {
+        client.request_bodies(height, 1).unwrap();
+        loop {
+            match client.receive_frame().unwrap() {
+                Decoded::Payload { .. } => return true,
+                Decoded::Message(Message::Busy(_)) => return false,
+                _ => {}
+            }
+        }
+    }));
+}
+
+#[test]
+fn blocked_transfers_release_the_serving_quota_and_resume_intact() {
+    let chain = TestChain::generate(8, |_| MAX_BODY_LENGTH);
+    let directory = create_directory();
+    // The serving quota of this budget holds 5 bodies.
+    let node = chain.describe_server(directory.path(), &[start_honest_peer(&chain)]);
+    let node = node.memory_budget(24 << 20).start(create_executor(directory.path())).unwrap();
+    chain.wait_for_tip(&node);
+    let mut clients = Vec::new();
+    for height in 1..=8 {
+        let mut client = connect(&chain, &node);
+        start_transfer(&mut client, height);
+        assert!(node.read_body(height).unwrap().bytes == chain.bodies[height as usize]);
+        clients.push((height, client));
+    }
+    for (height, mut client) in clients {
+        client.send(&Message::Cancel(RequestId(height))).unwrap();
+        assert!(client.receive_payload(MAX_BODY_LENGTH).unwrap() == chain.bodies[height as usize]);
+        start_transfer(&mut client, 1);
+        assert!(client.receive_payload(MAX_BODY_LENGTH).unwrap() == chain.bodies[1]);
+    }
 }
