@@ -276,7 +276,7 @@ impl Segments {
                     break;
                 }
             }
-            self.retire(number, segment.is_some())?;
+            self.retire_segment(number, segment.is_some())?;
             *first_end_height = None;
             // `segment` outlives the lock, because the last close of a removed file is slow.
             self.cache.lock().retain(|segment| segment.number != number);
@@ -285,7 +285,7 @@ impl Segments {
     }
 
     /// Keeps the first segment as a spare if one is needed, and removes it otherwise.
-    fn retire(&self, number: u32, exists: bool) -> io::Result<()> {
+    fn retire_segment(&self, number: u32, exists: bool) -> io::Result<()> {
         let is_referenced = self
             .written
             .lock()

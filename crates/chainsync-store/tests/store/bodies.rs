@@ -32,7 +32,7 @@ fn adjacent_runs_are_one_read() {
     let (mut disk, chain) = (Disk::new(0), TestChain::generate(0, 100));
     disk.options.segment_length = 1 << 20;
     let mut store = disk.open();
-    chain.populate(&mut store);
+    chain.populate_store(&mut store);
     let locations = store.locate_bodies(1, &chain.get_records(1..101)).unwrap();
     let plan = ReadPlan::new(locations.into_iter().flatten(), 1 << 20);
     let read_count = disk.file_system.get_operation_count(Operation::Read);
@@ -128,7 +128,7 @@ fn pruned_segment_is_reused_unless_a_write_refers_to_it() {
         let (disk, chain) = (Disk::new(0), TestChain::generate(0, 100));
         let mut store = disk.open();
         let _unpublished = has_unpublished_run.then(|| chain.write_run(&store, 1..=1).unwrap());
-        chain.populate(&mut store);
+        chain.populate_store(&mut store);
         store.commit(&chain.build_state(100, 90)).unwrap();
         store.prune().unwrap();
         let spare = disk.list("segments").remove(0);

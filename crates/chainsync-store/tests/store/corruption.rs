@@ -1,4 +1,4 @@
-//! Bit rot and missing data in every file.
+//! Bit flips and missing data in every file.
 
 use chainsync_core::{LogId, Storage, StorageError};
 use chainsync_store::OpenError;
@@ -15,7 +15,7 @@ fn rot_in_one_copy_of_the_commit_record_keeps_the_height() {
         (0..16_384).step_by(4096).flat_map(|copy| [0, 16, 52, 90, 4095].map(|at| copy + at))
     {
         let (disk, chain) = Disk::with_chain(0, 8);
-        // Each open restores the redundancy, so rot in the other copy is then harmless too.
+        // Each open restores the redundancy, so a flip in the other copy is then harmless too.
         for offset in [offset, offset ^ 4096] {
             disk.flip_bit("commit", offset);
             assert_eq!(disk.open().get_commit_state(), chain.build_state(8, 1));

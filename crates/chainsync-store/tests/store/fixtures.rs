@@ -100,7 +100,7 @@ impl TestChain {
     }
 
     /// Appends all headers, stores the bodies in runs of 4, and commits the tip.
-    pub(crate) fn populate(&self, store: &mut Store) {
+    pub(crate) fn populate_store(&self, store: &mut Store) {
         let tip_height = self.get_count() - 1;
         store.append_headers(LogId::MAIN, &self.get_records(1..tip_height + 1)).unwrap();
         for height in (1..=tip_height).step_by(4) {
@@ -149,7 +149,7 @@ impl Disk {
     /// Returns a closed store that has committed a chain of `tip_height` blocks.
     pub(crate) fn with_chain(seed: u64, tip_height: u64) -> (Self, TestChain) {
         let (disk, chain) = (Self::new(seed), TestChain::generate(seed, tip_height));
-        chain.populate(&mut disk.open());
+        chain.populate_store(&mut disk.open());
         (disk, chain)
     }
 

@@ -23,7 +23,7 @@ fn full_tmpfs_returns_committed_height_and_resumes() {
     let (directory, chain) = (root.join("data"), TestChain::generate(0, 100));
     let options = Options { segment_length: 65_536, ..Options::default() };
     let open_store = || Store::open(&directory, &build_genesis(), &options).unwrap();
-    chain.populate(&mut open_store().0);
+    chain.populate_store(&mut open_store().0);
     let mut filler = std::fs::File::create(root.join("filler")).unwrap();
     assert!(is_disk_full(&filler.write_all(&vec![1; 2 << 20]).unwrap_err()));
     for _ in 0..2 {

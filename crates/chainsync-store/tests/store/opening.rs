@@ -37,7 +37,7 @@ fn chain_survives_reopen_in_either_io_mode() {
             let options = Options { direct_io, segment_length: 65_536, ..Options::default() };
             Store::open(directory.path(), &build_genesis(), &options).unwrap()
         };
-        chain.populate(&mut open(direct_io).0);
+        chain.populate_store(&mut open(direct_io).0);
         let (store, recovered) = open(!direct_io);
         assert_eq!(recovered, Recovered { state: chain.build_state(300, 1), header_count: 301 });
         assert!((1..=300).all(|height| chain.has_intact_body(&store, height)));
@@ -50,7 +50,7 @@ fn lock_excludes_all_but_snapshots() {
     let path = directory.path();
     let (mut store, _) = open_store(path, Access::ReadWrite).unwrap();
     let mut chain = TestChain::generate(2, 10);
-    chain.populate(&mut store);
+    chain.populate_store(&mut store);
     let unconfirmed = chain.extend(5, &mut rand::SeedableRng::seed_from_u64(9));
     store.append_headers(LogId::MAIN, &unconfirmed).unwrap();
     store.flush().unwrap();

@@ -8,7 +8,7 @@ use chainsync_core::wire::{Message, PayloadKind};
 
 use crate::chain::Branch;
 
-/// The next thing to send on a connection.
+/// The next item to send on a connection.
 #[derive(Clone, Debug)]
 pub enum Output {
     /// A message.

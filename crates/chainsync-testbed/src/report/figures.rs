@@ -38,7 +38,7 @@ pub struct Figures {
 }
 
 /// Returns `None` if `denominator` is zero.
-fn divide(numerator: f64, denominator: u64) -> Option<f64> {
+fn compute_ratio(numerator: f64, denominator: u64) -> Option<f64> {
     (denominator > 0).then(|| numerator / denominator as f64)
 }
 
@@ -84,13 +84,13 @@ impl Figures {
             peak_rss_bytes: record.peak_rss_bytes,
             peak_cgroup_bytes: record.peak_cgroup_bytes,
             cpu_seconds: record.cpu_seconds,
-            cpu_seconds_per_gb: divide(record.cpu_seconds * 1e9, committed_bytes),
+            cpu_seconds_per_gb: compute_ratio(record.cpu_seconds * 1e9, committed_bytes),
             peak_disk_bytes: record.peak_disk_bytes,
             peak_buffered_bytes: record.compute_peak_buffered_bytes(),
-            redundant_ratio: divide(record.redundant_body_bytes as f64, committed_bytes)
+            redundant_ratio: compute_ratio(record.redundant_body_bytes as f64, committed_bytes)
                 .unwrap_or(0.0),
             hostile_bytes: record.hostile_bytes,
-            source_egress_ratio: divide(record.honest_body_bytes as f64, chain_bytes)
+            source_egress_ratio: compute_ratio(record.honest_body_bytes as f64, chain_bytes)
                 .unwrap_or(0.0),
             honest_peers_banned: record.banned_honest_peers.len(),
             hostile_peers_banned: record.banned_hostile_peers.len(),

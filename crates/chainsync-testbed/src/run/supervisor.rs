@@ -90,7 +90,7 @@ impl<'a, 'b> Supervisor<'a, 'b> {
             let is_final = (outcome == Outcome::Tip || outcome == scenario.expect)
                 && !self.timeline.has_due_height_event(self.get_highest_committed_height());
             if is_final || has_exit || elapsed >= scenario.timeout.0 {
-                return Ok(self.conclude(outcome, elapsed));
+                return Ok(self.build_conclusion(outcome, elapsed));
             }
             self.inject_events(elapsed)?;
         }
@@ -219,7 +219,7 @@ impl<'a, 'b> Supervisor<'a, 'b> {
         if outcomes.all(|outcome| outcome == first) { first } else { Outcome::Timeout }
     }
 
-    fn conclude(self, outcome: Outcome, elapsed: Duration) -> Conclusion {
+    fn build_conclusion(self, outcome: Outcome, elapsed: Duration) -> Conclusion {
         let conclude_node = |node: &Node<'_>| {
             let (outcome, tip_time) = self.decide_node_outcome(node);
             let mut state = node.lock_state();

@@ -9,7 +9,7 @@ use std::process::{Child, Command};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU16;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use chainsync::units::{ByteSize, TimeSpan};
 use chainsync_core::RequestId;
@@ -38,12 +38,9 @@ pub fn create_plan(protocol: ProtocolKind, blocks: u64, body_length: u64) -> Cha
 }
 
 #[track_caller]
-pub fn wait_until(mut is_done: impl FnMut() -> bool) {
-    let start = Instant::now();
-    while !is_done() {
-        assert!(start.elapsed() < TIMEOUT, "the condition is false after {TIMEOUT:?}");
-        std::thread::sleep(Duration::from_millis(5));
-    }
+pub fn wait_until(is_done: impl FnMut() -> bool) {
+    let is_met = chainsync_testbed::run::wait_until(TIMEOUT, is_done);
+    assert!(is_met, "the condition is false after {TIMEOUT:?}");
 }
 
 /// Returns a free port on a loopback address that no other caller gets.

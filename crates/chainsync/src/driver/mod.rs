@@ -93,7 +93,7 @@ impl Driver {
         let (mut status_at, mut peers_at) = (Duration::ZERO, Duration::ZERO);
         loop {
             let now = self.shared.read_clocks();
-            session.tick(now)?;
+            session.handle_tick(now)?;
             self.memory.rebalance(&self.shared);
             if std::mem::take(&mut session.has_committed) || now.monotonic >= status_at {
                 status_at = now.monotonic + STATUS_INTERVAL;

@@ -109,7 +109,7 @@ impl Session {
     }
 
     /// Runs timers and scheduling, and then the actions.
-    pub(super) fn tick(&mut self, now: Now) -> Result<(), Interruption> {
+    pub(super) fn handle_tick(&mut self, now: Now) -> Result<(), Interruption> {
         // Requests have priority over the cache, which only saves a read.
         let Shared { budget, headroom, .. } = &*self.shared;
         let free_bytes = 2 * headroom + (budget.limit() / 16).max(2 << 20);
@@ -137,7 +137,9 @@ impl Session {
                 }
                 Action::Cancel { peer, id } => self.send(peer, Command::Cancel(id)),
                 Action::Commit(state) => self.commit(state),
-                Action::Execute { height, epoch } => self.shared.executor.grant(height, epoch),
+                Action::Execute { height, epoch } => {
+                    self.shared.executor.grant_height(height, epoch)
+                }
                 Action::Reorg { height } => {
                     self.shared.cache.lock().truncate(height);
                     self.reorgs.send(height).ok();

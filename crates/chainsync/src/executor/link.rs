@@ -57,7 +57,7 @@ impl ExecutorLink {
         self.update(|state| state.directive = Directive { is_stopping: true, ..<_>::default() });
     }
 
-    pub(crate) fn grant(&self, height: u64, epoch: u64) {
+    pub(crate) fn grant_height(&self, height: u64, epoch: u64) {
         self.update(|state| {
             state.last_epoch = epoch;
             if state.pending_interrupt_count == 0 && epoch >= state.min_epoch {
@@ -78,7 +78,7 @@ impl ExecutorLink {
     }
 
     /// Sends an event after which the executor waits for a new grant.
-    pub(super) fn interrupt(&self, inputs: &InputSender, event: Event) {
+    pub(super) fn interrupt_execution(&self, inputs: &InputSender, event: Event) {
         let mut state = self.state.lock();
         if state.directive.session == inputs.session() {
             state.directive.grant = None;

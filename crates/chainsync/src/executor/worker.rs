@@ -43,7 +43,7 @@ pub(crate) fn run_executor(shared: &Arc<Shared>, mut executor: Box<dyn Executor>
             if last_failure.replace(reason.clone()).as_ref() != Some(&reason) {
                 tracing::warn!(?reason, "the executor is unavailable; starting it again");
             }
-            link.interrupt(&inputs, Event::ExecutorFailed { reason });
+            link.interrupt_execution(&inputs, Event::ExecutorFailed { reason });
             link.wait_for_change(Directive { grant: None, ..directive }, RESTART_DELAY);
         }
     }
@@ -61,7 +61,7 @@ struct Throughput {
 }
 
 impl Throughput {
-    fn record(&mut self, block_count: u64, busy_time: Duration) {
+    fn record_batch(&mut self, block_count: u64, busy_time: Duration) {
         self.block_count += block_count;
         self.busy_time += busy_time;
         if self.busy_time >= RATE_WINDOW {
@@ -98,7 +98,7 @@ impl<'a> Attachment<'a> {
         let acknowledged = Acknowledgement::durable_at(position.height);
         *shared.executor.acknowledgement.lock() = acknowledged;
         shared.cache.lock().advance(position.height, false);
-        shared.executor.interrupt(&inputs, Event::ExecutorReady { position });
+        shared.executor.interrupt_execution(&inputs, Event::ExecutorReady { position });
         let feed = Feed::new(shared.clone(), position.height);
         let throughput = Throughput::default();
         Ok(Self { shared, executor, inputs, feed, acknowledged, epoch: None, throughput })
@@ -140,10 +140,10 @@ impl<'a> Attachment<'a> {
         let link = &self.shared.executor;
         match error {
             LoadError::Missing { height } | LoadError::CorruptBody { height } => {
-                link.interrupt(&self.inputs, Event::BodyLost { height });
+                link.interrupt_execution(&self.inputs, Event::BodyLost { height });
             }
             LoadError::CorruptHeader { height } => {
-                link.interrupt(&self.inputs, Event::HeaderLost { height });
+                link.interrupt_execution(&self.inputs, Event::HeaderLost { height });
             }
             LoadError::NoMemory | LoadError::Closed => {
                 link.wait_for_change(directive, PIPELINE_POLL_INTERVAL);
@@ -176,7 +176,7 @@ impl<'a> Attachment<'a> {
         let taken_bytes = blocks[..taken_count as usize].iter().map(|block| block.body.len());
         add_to_total(&self.shared.totals.executed_bytes, taken_bytes.sum());
         if !blocks.is_empty() {
-            self.throughput.record(taken_count, started_at.elapsed());
+            self.throughput.record_batch(taken_count, started_at.elapsed());
         }
         self.feed.advance(received_height);
         let granted_count = max_height.saturating_sub(received_height);
@@ -204,7 +204,9 @@ impl<'a> Attachment<'a> {
         }
         self.reset_feed(block.height - 1);
         self.acknowledged.received_height = block.height - 1;
-        self.shared.executor.interrupt(&self.inputs, Event::ExecutionRejected { block, reason });
+        self.shared
+            .executor
+            .interrupt_execution(&self.inputs, Event::ExecutionRejected { block, reason });
         Ok(())
     }
 }

@@ -197,10 +197,10 @@ impl Connection {
         *reported = received;
         let event = Event::Progress { peer: self.peer, request, received, length };
         // The last report of each payload is bounded by the number of requests.
-        if received == length { self.inputs.send(event) } else { self.forward(event, None) }
+        if received == length { self.inputs.send(event) } else { self.forward_event(event, None) }
     }
 
-    fn forward(&self, event: Event, memory: Option<Reservation>) {
+    fn forward_event(&self, event: Event, memory: Option<Reservation>) {
         let bytes = size_of::<Input>() + memory.as_ref().map_or(0, Reservation::bytes);
         let reservations = [self.inbox.try_reserve(bytes, 0), memory];
         self.inputs.send(Input::PeerEvent { event, reservations });
@@ -262,6 +262,6 @@ impl Connection {
             Message::Skeleton { id, .. } => Message::Busy(id),
             _ => return,
         };
-        self.forward(Event::Message { peer: self.peer, message }, memory);
+        self.forward_event(Event::Message { peer: self.peer, message }, memory);
     }
 }

@@ -54,7 +54,7 @@ impl Executor for SocketExecutor {
 
     fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
         let session = self.session.as_mut().ok_or_else(|| io::ErrorKind::NotConnected.into());
-        let result = session.and_then(|session| session.exchange(blocks));
+        let result = session.and_then(|session| session.exchange_blocks(blocks));
         result.map_err(|error| self.close_after(&error))?
     }
 
@@ -90,7 +90,7 @@ impl Session {
     }
 
     /// The outer error ends the session; the inner one is a verdict.
-    fn exchange(
+    fn exchange_blocks(
         &mut self,
         blocks: &[Block<'_>],
     ) -> io::Result<Result<Acknowledgement, ExecutorError>> {

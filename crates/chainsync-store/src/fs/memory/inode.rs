@@ -89,7 +89,7 @@ impl FileInode {
                     Tail::Short if index == last_index => {
                         bytes.truncate(rng.random_range(0..=bytes.len()));
                     }
-                    Tail::Zeroed | Tail::Reordered | Tail::Garbage => {
+                    Tail::Zeroed | Tail::Reordered | Tail::Random => {
                         self.tear_write(*offset, bytes, tail, rng);
                     }
                     _ => {}
@@ -110,7 +110,7 @@ impl FileInode {
             if rng.random_bool(probability) {
                 match tail {
                     Tail::Zeroed => sector.fill(0),
-                    Tail::Garbage => rng.fill(sector),
+                    Tail::Random => rng.fill(sector),
                     _ => sector.copy_from_slice(&self.durable[offset + start..offset + end]),
                 }
             }
@@ -164,7 +164,7 @@ impl Tail {
             Self::Lost => changes.clear(),
             Self::Complete => {}
             Self::Short => changes.truncate(rng.random_range(0..=changes.len())),
-            Self::Zeroed | Self::Reordered | Self::Garbage => {
+            Self::Zeroed | Self::Reordered | Self::Random => {
                 changes.retain(|_| rng.random_bool(0.7));
             }
         }

@@ -1,4 +1,4 @@
-//! An in-memory filesystem that injects power loss, process kills, I/O errors and bit rot.
+//! An in-memory filesystem that injects power loss, process kills, I/O errors and bit flips.
 //!
 //! It keeps only what [`FileSystem`] and [`File`] promise: each file and each directory loses its
 //! unsynced changes independently. It never reclaims the memory of a removed file.
@@ -32,13 +32,13 @@ pub enum Tail {
     /// A subset of their sectors.
     Reordered,
     /// A subset, with random bytes in some sectors.
-    Garbage,
+    Random,
 }
 
 impl Tail {
     /// Every variant.
     pub const ALL: [Self; 6] =
-        [Self::Lost, Self::Complete, Self::Short, Self::Zeroed, Self::Reordered, Self::Garbage];
+        [Self::Lost, Self::Complete, Self::Short, Self::Zeroed, Self::Reordered, Self::Random];
 }
 
 /// How a mutation fails. A failing write is partly applied.
