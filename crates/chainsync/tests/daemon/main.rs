@@ -10,3 +10,4 @@ mod process;
 mod python_engine;
 mod run;
 mod status;
+mod store_format;

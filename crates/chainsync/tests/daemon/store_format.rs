@@ -1,0 +1,58 @@
+//! Every release must open the data directories of earlier releases.
+//!
+//! `store_format_1/` was written by `chainsync run` 0.1.0 and is never regenerated. It has 20
+//! blocks, of which 15 are committed and executed.
+
+use std::fs;
+use std::path::Path;
+
+use chainsync::Executor;
+use chainsync::config::ChainDefinition;
+use walkdir::WalkDir;
+
+use crate::fixture::{Branch, Installation};
+use crate::process::{Daemon, assert_contains, create_command, expect_success};
+
+const COMMITTED_HASH: &str = "8a1cc40d773f5e045aff136ed8fdbf09a306fd981d48c90218944562996adfe7";
+const TIP_HASH: &str = "973924a6f5ae07051061db44fb2539057267a18366ea59fcfe289d1bdbbac783";
+const TIP_DIGEST: &str = "99dd4447c4d1e1756deac6ffbdea213a1a0d04d06bdcd6694c7f48ba0462b287";
+
+fn install_fixture() -> Installation {
+    let mut installation = Installation::new(&Branch::mine(1), &[]);
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/daemon/store_format_1");
+    for entry in WalkDir::new(&source).into_iter().map(Result::unwrap) {
+        let target = installation.get_path("").join(entry.path().strip_prefix(&source).unwrap());
+        if entry.file_type().is_dir() {
+            fs::create_dir_all(target).unwrap();
+        } else {
+            fs::copy(entry.path(), target).unwrap();
+        }
+    }
+    // Git stores no empty directory.
+    fs::create_dir(installation.get_path("data/spools")).unwrap();
+    let anchor = format!("checkpoints = [{{ height = 15, hash = '{COMMITTED_HASH}' }}]");
+    installation.config.anchor = Some(toml::from_str(&anchor).unwrap());
+    installation.config.confirmation_depth = Some(0);
+    installation
+}
+
+#[test]
+fn version_1_directory_verifies_and_commits_its_staged_blocks() {
+    let installation = install_fixture();
+    let mut verify = create_command(&["verify", "--config", &installation.write_config()]);
+    assert_contains(&expect_success(&mut verify), &["21 headers and 15 bodies", COMMITTED_HASH]);
+
+    // An unreadable state file would be replaced by a replay, which gives the same digest.
+    let spec_path = installation.get_path("chain.toml");
+    let definition = ChainDefinition::load(spec_path.to_str().unwrap()).unwrap();
+    let block = definition.create_executor(&installation.get_path("data")).start().unwrap();
+    assert_eq!(definition.chain.format_hash(&block.unwrap().hash), COMMITTED_HASH);
+
+    let daemon = Daemon::start(&installation);
+    let status = daemon.wait_for_status("the tip is committed", |status| {
+        (status.committed_height, status.executed_height) == (20, 20)
+    });
+    assert_eq!(status.state_digest.as_deref(), Some(TIP_DIGEST));
+    daemon.stop();
+    assert_contains(&expect_success(&mut verify), &["21 headers and 20 bodies", TIP_HASH]);
+}
