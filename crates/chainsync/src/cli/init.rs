@@ -15,8 +15,7 @@ const VALIDATOR_RETAIN_BLOCKS: i64 = 10_000;
 
 #[derive(Debug, clap::Args)]
 pub(super) struct Arguments {
-    /// A preset name or the path of a chain spec
-    #[arg(long)]
+    #[arg(long, help = describe_chain_argument())]
     chain: String,
     /// What the node keeps and serves
     #[arg(long, value_enum, ignore_case = true, default_value = "archive")]
@@ -41,6 +40,10 @@ enum Role {
     Archive,
     /// Keeps the last 10,000 blocks and accepts no connections
     Validator,
+}
+
+fn describe_chain_argument() -> String {
+    format!("The path of a chain spec, or a preset: {}", ChainDefinition::list_presets().join(", "))
 }
 
 pub(super) fn write_config(arguments: &Arguments) -> anyhow::Result<ExitCode> {

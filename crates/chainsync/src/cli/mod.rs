@@ -16,7 +16,8 @@ mod verify;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use chainsync::config::{ConfigError, Settings};
+use anyhow::ensure;
+use chainsync::config::Settings;
 use clap::{Args, Parser, Subcommand};
 
 /// Syncs a blockchain node from untrusted peers within a memory budget.
@@ -75,8 +76,13 @@ struct ConfigArgument {
 }
 
 impl ConfigArgument {
-    fn load_settings(&self) -> Result<Settings, ConfigError> {
-        Settings::load(&self.path, std::env::vars_os())
+    fn load_settings(&self) -> anyhow::Result<Settings> {
+        ensure!(
+            !matches!(self.path.try_exists(), Ok(false)),
+            "{} does not exist; create it with `chainsync init`, or pass another --config",
+            self.path.display()
+        );
+        Ok(Settings::load(&self.path, std::env::vars_os())?)
     }
 }
 

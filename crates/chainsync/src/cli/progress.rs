@@ -63,7 +63,8 @@ impl ProgressReporter {
             state.set_pos(status.committed_height);
         });
         self.bar.set_prefix(format_variant(status.state));
-        self.bar.set_message(format!("{detail}, {} peers, limit: {bottleneck}", status.peer_count));
+        self.bar
+            .set_message(format!("{detail}, peers: {}, limit: {bottleneck}", status.peer_count));
     }
 }
 

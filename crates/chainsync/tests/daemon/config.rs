@@ -18,6 +18,7 @@ fn init_writes_a_config_that_needs_only_an_anchor() {
         command.current_dir(installation.get_path(""));
         command
     };
+    assert_contains(&expect_failure(&mut create_local_command(&["run"])), &["chainsync init"]);
     let arguments = ["init", "--chain", "chain.toml", "--role", "validator", "--peer", "a:1,b:2"];
     assert_contains(&expect_success(&mut create_local_command(&arguments)), &["anchor export"]);
     assert_contains(&expect_failure(&mut create_local_command(&arguments)), &["exists"]);
