@@ -29,6 +29,10 @@ const MAX_PROBE_TIME: Seconds = 5.0;
 /// grow; bounded so that a slow disk does not fill the budget with unwritten bodies.
 const LOAD_GAIN: f64 = 2.0;
 const MIN_LOAD: f64 = 300e6;
+/// Most peers that send bodies at once. Each flow gets an equal part of a full link, so more of
+/// them only make every body slower. Trickling peers, below this part of the rate, are not counted.
+const MAX_FLOW_COUNT: usize = 50;
+const MIN_FLOW_LOAD_FRACTION: f64 = 0.0005;
 /// Unwritten bodies count as load that lasts this long.
 const WRITE_QUEUE_TIME: Seconds = 0.1;
 
@@ -119,8 +123,16 @@ impl<S: Storage> Coordinator<S> {
             let ids = order.into_iter().map(|(id, _)| id).collect();
             return self.assign_in_swarm(ids, &mut candidates);
         }
+        let min_load = MIN_FLOW_LOAD_FRACTION * self.bodies.peak_rate;
+        let mut flow_count =
+            self.peers.values().filter(|peer| self.compute_load(peer) > min_load).count();
         for (id, _) in order {
             let previous_load = self.compute_load(&self.peers[&id]);
+            let was_flowing = previous_load > min_load;
+            if !was_flowing && flow_count >= MAX_FLOW_COUNT {
+                self.bodies.flow_wait_at = Some(self.now);
+                continue;
+            }
             let choose =
                 |this: &mut Self, candidates: &[Candidate]| this.choose_run(id, candidates);
             if spare_load <= 0.0
@@ -129,19 +141,22 @@ impl<S: Storage> Coordinator<S> {
             {
                 break;
             }
-            spare_load -= self.compute_load(&self.peers[&id]) - previous_load;
+            let load = self.compute_load(&self.peers[&id]);
+            spare_load -= load - previous_load;
+            flow_count += usize::from(!was_flowing && load > min_load);
         }
         Ok(())
     }
 
-    /// While memory is short, only the first few peers get requests, and a faster one that was
+    /// While memory or flows are short, only the first peers get requests, and a faster one that was
     /// measured on a busy link would never be found. So one long-idle peer at a time goes first.
     fn prioritize_probe(&mut self, order: &mut [(PeerId, f64)]) {
-        let is_memory_short = self.bodies.memory_wait_at.is_some_and(|at| self.now - at < 1.0);
+        let wait_times = [self.bodies.memory_wait_at, self.bodies.flow_wait_at];
+        let is_selective = wait_times.into_iter().flatten().any(|at| self.now - at < 1.0);
         let is_busy =
             |peer: &Peer| !peer.body_requests.is_empty() && peer.link.get_silence(self.now) < 0.2;
         let probed = self.bodies.probed_peer.and_then(|id| self.peers.get(&id));
-        if !is_memory_short
+        if !is_selective
             || probed.is_some_and(|peer| {
                 is_busy(peer) && self.now - self.bodies.probed_at < MAX_PROBE_TIME
             })

@@ -52,6 +52,8 @@ pub(super) struct State {
     /// When an ordinary request last had to wait for memory, and for the disk.
     pub(super) memory_wait_at: Option<Seconds>,
     pub(super) disk_wait_at: Option<Seconds>,
+    /// When a peer last had to wait because too many others were sending.
+    pub(super) flow_wait_at: Option<Seconds>,
     /// Slowly decaying maximum of the download rate.
     pub(super) peak_rate: f64,
     pub(super) peak_rate_at: Seconds,
