@@ -6,31 +6,34 @@ mod cgroup;
 mod corruption;
 mod full_node;
 mod layout;
+mod logs;
 mod monitor;
 mod network;
 mod node;
+mod preflight;
 mod process;
 mod progress;
 mod sandbox;
 mod supervisor;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use indicatif::{DecimalBytes, HumanCount};
 use rayon::prelude::*;
-use rustix::process::{Resource, getrlimit, setrlimit};
 
 use self::cgroup::Hierarchy;
 pub use self::full_node::{SyncFigures, run_litecoind};
 use self::layout::Layout;
+use self::logs::{print_failed_logs, read_log_tail};
 use self::monitor::Monitor;
 use self::network::Network;
 use self::node::Node;
+use self::preflight::{check_free_space, find_node_binary, raise_file_limit};
 use self::sandbox::Sandbox;
 pub use self::sandbox::{CleanupArguments, run_cleanup};
 use self::supervisor::{Conclusion, Supervisor};
@@ -39,9 +42,6 @@ use crate::check::MEMORY_ALLOWANCE_BYTES;
 use crate::report::{Observations, Report};
 use crate::scenario::{Host, Plan};
 use crate::shaping::read_clock;
-
-const LOG_TAIL_LINE_COUNT: usize = 25;
-const MAX_PRINTED_LOG_COUNT: usize = 3;
 
 /// Where a run keeps its files.
 #[derive(Clone, Debug, clap::Args)]
@@ -186,73 +186,6 @@ fn supervise_nodes<'a>(
         is_stopped.store(true, Relaxed);
         conclusion
     })
-}
-
-fn find_node_binary(configured: Option<&Path>, testbed_binary: &Path) -> Result<PathBuf> {
-    if let Some(path) = configured {
-        let describe = || format!("the node binary {} does not exist", path.display());
-        return fs::canonicalize(path).with_context(describe);
-    }
-    let search_path = env::var_os("PATH").unwrap_or_default();
-    let on_path = env::split_paths(&search_path).map(|directory| directory.join("chainsync"));
-    let mut candidates = [testbed_binary.with_file_name("chainsync")].into_iter().chain(on_path);
-    candidates.find(|path| path.is_file()).context(
-        "chainsync is neither beside chainsync-testbed nor on PATH; run `cargo build --release`, \
-         or pass --node-binary",
-    )
-}
-
-/// Refuses a run whose retained blocks alone exceed the free space.
-fn check_free_space(layout: &Layout<'_>, chain_bytes: u64, header_bytes: u64) -> Result<()> {
-    let scenario = &layout.plan.scenario;
-    let mean_bytes = scenario.chain.body_size.mean.0;
-    let retained_bytes = scenario.node.retain_blocks.unwrap_or(u64::MAX).saturating_mul(mean_bytes);
-    let needed = (chain_bytes.min(retained_bytes) + header_bytes) * scenario.node.count as u64;
-    let directory = layout.sandbox.get_directory();
-    let filesystem = rustix::fs::statvfs(directory)?;
-    let free = filesystem.f_bavail * filesystem.f_frsize;
-    ensure!(
-        needed <= free,
-        "the nodes need at least {}, but {} has {} free; pass another --work-dir",
-        DecimalBytes(needed),
-        directory.display(),
-        DecimalBytes(free)
-    );
-    Ok(())
-}
-
-/// A fleet needs more sockets than the usual soft limit of 1,024. Children inherit the new limit.
-fn raise_file_limit() {
-    let mut limit = getrlimit(Resource::Nofile);
-    limit.current = limit.maximum;
-    // If this fails, the process that runs out of descriptors reports it.
-    let _ = setrlimit(Resource::Nofile, limit);
-}
-
-fn print_failed_logs(layout: &Layout<'_>, report: &Report) {
-    let has_failed = |index: &usize| {
-        report.nodes[*index].outcome != report.expect
-            || report.violations.iter().any(|violation| violation.node == *index)
-    };
-    let mut indexes: Vec<usize> = (0..report.nodes.len()).filter(has_failed).collect();
-    if indexes.is_empty() && !report.is_success() {
-        indexes.push(0);
-    }
-    for index in indexes.into_iter().take(MAX_PRINTED_LOG_COUNT) {
-        let tail = read_log_tail(&layout.get_log_path(Host::Node(index), "log"));
-        eprintln!("End of the log of node-{index}:\n{tail}\n");
-    }
-}
-
-/// Returns the last lines of a log, indented and without control characters.
-fn read_log_tail(path: &Path) -> String {
-    let bytes = fs::read(path).unwrap_or_else(|error| error.to_string().into());
-    let text = String::from_utf8_lossy(&bytes);
-    let format_line = |line: &str| format!("  {}", line.replace(char::is_control, " "));
-    let mut lines: Vec<String> =
-        text.lines().rev().take(LOG_TAIL_LINE_COUNT).map(format_line).collect();
-    lines.reverse();
-    lines.join("\n")
 }
 
 /// Polls `is_done` until it holds or `timeout` has passed, and returns its last result.

@@ -3,6 +3,7 @@
 mod anchor;
 mod check;
 mod client;
+mod daemon;
 mod format;
 mod init;
 mod invalid_blocks;

@@ -1,0 +1,194 @@
+//! A running node with its API, progress reports, signals and reloads.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use chainsync::api::Api;
+use chainsync::config::{ConfigFile, Settings};
+use chainsync::{Anchor, ExecutionRate, Executor, NodeHandle, SocketExecutor, SyncState};
+use indicatif::ProgressBar;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::time::MissedTickBehavior;
+
+use super::ConfigArgument;
+use super::check::list_warnings;
+use super::progress::ProgressReporter;
+use super::seeds::find_addresses;
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// With fewer peers than this, DNS seeds are resolved again every `SEED_INTERVAL`.
+const MIN_SEEDED_PEER_COUNT: usize = 4;
+const SEED_INTERVAL: Duration = Duration::from_secs(60);
+
+pub(super) struct Signals {
+    hangup: Signal,
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl Signals {
+    pub(super) fn install() -> io::Result<Self> {
+        Ok(Self {
+            hangup: signal(SignalKind::hangup())?,
+            terminate: signal(SignalKind::terminate())?,
+            interrupt: signal(SignalKind::interrupt())?,
+        })
+    }
+}
+
+/// A running node with its settings.
+pub(super) struct Daemon {
+    /// As loaded at start, except for the keys that a reload changes.
+    settings: Settings,
+    pub(super) node: NodeHandle,
+    execution_rate: Option<ExecutionRate>,
+    addresses_found_at: Instant,
+}
+
+impl Daemon {
+    pub(super) async fn start(settings: Settings) -> anyhow::Result<Self> {
+        // Validated before any DNS lookup.
+        settings.build_node(Vec::new())?;
+        list_warnings(&settings).for_each(|warning| tracing::warn!("{warning}"));
+        raise_descriptor_limit();
+        let Settings { file, definition, .. } = &settings;
+        let (executor, execution_rate): (Box<dyn Executor>, _) = match &file.executor_socket {
+            Some(path) => (Box::new(SocketExecutor::new(path, definition.chain.clone())), None),
+            None => {
+                let executor = definition.create_executor(&file.data_directory);
+                let rate = executor.rate();
+                rate.set(file.execution_rate.map(|rate| rate.0));
+                (Box::new(executor), Some(rate))
+            }
+        };
+        let node = settings.build_node(find_addresses(&settings).await)?.start(executor)?;
+        Ok(Self { settings, node, execution_rate, addresses_found_at: Instant::now() })
+    }
+
+    /// Serves the API, reports progress and handles signals until the node should stop.
+    pub(super) async fn serve(
+        &mut self,
+        config: &ConfigArgument,
+        exit_at_tip: bool,
+        signals: &mut Signals,
+        bar: &ProgressBar,
+    ) -> anyhow::Result<()> {
+        let api = Api::new(self.node.clone());
+        tokio::spawn(api.clone().serve(self.bind_api().await?));
+        let mut reporter = ProgressReporter::new(bar.clone());
+        let mut ticks = tokio::time::interval(REPORT_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                _ = signals.terminate.recv() => return Ok(()),
+                _ = signals.interrupt.recv() => return Ok(()),
+                outcome = self.node.wait_async() => return Ok(outcome?),
+                _ = signals.hangup.recv() => {
+                    let result = self.reload_config(config).await;
+                    api.record_reload(result.is_ok());
+                    if let Err(error) = result {
+                        tracing::error!("reload failed, so the old settings stay: {error:#}");
+                    }
+                }
+                _ = ticks.tick() => {
+                    let status = api.get_status();
+                    reporter.report_status(&status);
+                    if exit_at_tip && status.state == SyncState::Synced {
+                        return Ok(());
+                    }
+                    self.handle_tick().await?;
+                }
+            }
+        }
+    }
+
+    async fn handle_tick(&mut self) -> anyhow::Result<()> {
+        let status = self.node.get_status();
+        if status.sync.peer_count < MIN_SEEDED_PEER_COUNT
+            && !self.settings.dns_seeds().is_empty()
+            && self.addresses_found_at.elapsed() >= SEED_INTERVAL
+        {
+            self.apply_settings().await?;
+        }
+        Ok(())
+    }
+
+    async fn bind_api(&self) -> anyhow::Result<TcpListener> {
+        let address = self.settings.api_address();
+        let listener = TcpListener::bind(address).await.with_context(|| {
+            format!("cannot listen on api_address {address}; set it to a free local address")
+        })?;
+        tracing::info!(
+            version = env!("CARGO_PKG_VERSION"),
+            chain = self.settings.definition.name,
+            data_directory = ?self.settings.file.data_directory,
+            committed_height = self.node.get_status().sync.committed.height,
+            api_address = %listener.local_addr()?,
+            listen_address = self.node.listen_address().map(tracing::field::display),
+            "started"
+        );
+        Ok(listener)
+    }
+
+    async fn reload_config(&mut self, config: &ConfigArgument) -> anyhow::Result<()> {
+        let loaded = config.load_settings()?;
+        loaded.build_node(Vec::new())?;
+        ensure!(
+            loaded.definition.chain.genesis_header() == self.node.chain().genesis_header(),
+            "chain now names another chain; restore it, or restart with a new data_directory"
+        );
+        let (node, anchor) = (self.node.clone(), loaded.anchor.clone());
+        tokio::task::spawn_blocking(move || check_committed_checkpoints(&node, &anchor)).await??;
+        let ConfigFile { peers, anchor, anchor_file, execution_rate, .. } = loaded.file.clone();
+        let file = self.settings.file.clone();
+        self.settings.file = ConfigFile { peers, anchor, anchor_file, execution_rate, ..file };
+        self.settings.anchor = loaded.anchor;
+        self.apply_settings().await?;
+        let keys = list_changed_keys(&self.settings.file, &loaded.file)?;
+        if !keys.is_empty() {
+            tracing::warn!(keys = keys.join(", "), "these changes need a restart");
+        }
+        let checkpoint_count = self.settings.anchor.checkpoints.len();
+        tracing::info!(address_count = loaded.file.peers.len(), checkpoint_count, "reloaded");
+        Ok(())
+    }
+
+    async fn apply_settings(&mut self) -> anyhow::Result<()> {
+        self.node.reload(find_addresses(&self.settings).await, self.settings.anchor.clone())?;
+        self.addresses_found_at = Instant::now();
+        if let Some(rate) = &self.execution_rate {
+            rate.set(self.settings.file.execution_rate.map(|rate| rate.0));
+        }
+        Ok(())
+    }
+}
+
+/// Refuses an anchor that the next start would refuse.
+fn check_committed_checkpoints(node: &NodeHandle, anchor: &Anchor) -> anyhow::Result<()> {
+    for (height, hash) in anchor.checkpoints.range(..=node.get_status().sync.committed.height) {
+        // An unreadable header is being repaired, and proves no conflict.
+        ensure!(
+            node.read_header(*height).ok().is_none_or(|header| header.id.hash == *hash),
+            "anchor.checkpoints contradicts the committed block at height {height}; correct the \
+             checkpoint, or sync into a new data_directory"
+        );
+    }
+    Ok(())
+}
+
+fn list_changed_keys(old: &ConfigFile, new: &ConfigFile) -> serde_json::Result<Vec<String>> {
+    let (old, new) = (serde_json::to_value(old)?, serde_json::to_value(new)?);
+    let keys = old.as_object().into_iter().flat_map(|object| object.keys());
+    Ok(keys.filter(|key| old[key] != new[key]).cloned().collect())
+}
+
+/// The usual soft limit of 1,024 descriptors is too low for a large `max_peers`.
+fn raise_descriptor_limit() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::debug!(%error, "cannot raise the limit on open files");
+    }
+}
