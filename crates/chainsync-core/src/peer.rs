@@ -19,11 +19,14 @@ const MAX_FOLLOWER_LAG: u64 = 16;
 
 /// Refusing body requests for this long costs a peer nothing, because honest servers get busy.
 const REFUSAL_TOLERANCE: Seconds = 2.0;
+/// At most this much of the time between two refusals counts. A relay that is asked rarely, and is
+/// busy twice, has not refused for all the time in between.
+const MAX_REFUSAL_INTERVAL: Seconds = 0.3;
 
 /// The body requests that a peer refused since it last delivered one.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Refusals {
-    first_at: Seconds,
+    duration: Seconds,
     last_at: Seconds,
 }
 
@@ -191,12 +194,14 @@ impl Peer {
     }
 
     pub(crate) fn add_refusal(&mut self, now: Seconds) {
-        self.refusals.get_or_insert(Refusals { first_at: now, last_at: now }).last_at = now;
+        let refusals = self.refusals.get_or_insert(Refusals { duration: 0.0, last_at: now });
+        refusals.duration += (now - refusals.last_at).min(MAX_REFUSAL_INTERVAL);
+        refusals.last_at = now;
     }
 
     /// Time beyond [`REFUSAL_TOLERANCE`] for which it has refused every body request.
     pub(crate) fn get_refusal_time(&self) -> Seconds {
-        self.refusals.map_or(0.0, |it| (it.last_at - it.first_at - REFUSAL_TOLERANCE).max(0.0))
+        self.refusals.map_or(0.0, |it| (it.duration - REFUSAL_TOLERANCE).max(0.0))
     }
 
     /// Time until a request for `length` bytes, sent now, would be complete.
