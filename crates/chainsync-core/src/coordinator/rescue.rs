@@ -90,7 +90,12 @@ impl<S: Storage> Coordinator<S> {
         let age = self.now - self.bodies.head_since;
         let remaining = self.estimate_slot(&self.window.slots[&head.first_height]);
         if age > SWARM_SOURCE_DELAY && age + remaining > SWARM_MAX_WAIT {
-            while self.add_attempt(head, Some(age - SWARM_SOURCE_DELAY), false)? {}
+            // Copies that are being sent cannot be cancelled. Dozens of them would fill the link
+            // and make the next head late as well, so they grow by one a second.
+            let fan_out_age = age - SWARM_SOURCE_DELAY;
+            while (self.count_reliable_attempts(head) as f64) < 2.0 + fan_out_age
+                && self.add_attempt(head, Some(fan_out_age), false)?
+            {}
         } else if age > SWARM_RELAY_DELAY && remaining > SWARM_SOURCE_DELAY {
             self.add_attempt(head, Some(0.0), true)?;
         }
@@ -98,6 +103,18 @@ impl<S: Storage> Coordinator<S> {
             self.control_congestion();
         }
         Ok(())
+    }
+
+    /// Attempts on peers that have delivered before and are sending now.
+    fn count_reliable_attempts(&self, run: Run) -> usize {
+        let attempts =
+            self.window.slots.get(&run.first_height).into_iter().flat_map(|slot| &slot.attempts);
+        let peers = attempts.map(|attempt| &self.peers[&attempt.peer]);
+        peers
+            .filter(|peer| {
+                peer.verified_bytes > 0 && peer.failure_count == 0 && self.is_flowing(peer)
+            })
+            .count()
     }
 
     /// Sends a late run to the peer that will finish it soonest, regardless of credit. Returns

@@ -61,7 +61,7 @@ impl<S: Storage> Coordinator<S> {
     }
 
     /// Whether a relay's transfer takes one of the few flows that share the downlink.
-    fn is_flowing(&self, peer: &Peer) -> bool {
+    pub(super) fn is_flowing(&self, peer: &Peer) -> bool {
         !peer.body_requests.is_empty()
             && peer.link.get_silence(self.now) < 0.5
             && peer.link.get_rate() > MIN_FLOW_FRACTION * self.bodies.peak_rate
