@@ -78,3 +78,18 @@ one in 10,000, each a gap above 30 s under a rare combination.
   drawn in seeds with such a branch.
 - **My first rotation of slow header peers** measured the best chain's high-water mark over 4 s. It evicted the only honest peer during a refetch and during
   a long first reply. It now measures that peer's own progress, over at least one complete reply.
+
+## Independent review of the replaced checks
+
+Each replaced check was put back behind a switch and run on seeds 0 to 60,000.
+
+| Old check | Failing seeds | Decision |
+| --- | --- | --- |
+| No checkpoint for a deep fork of equal work | 6 | **Restored: the change hid two bugs.** The design stalls only for a heavier chain. A tie between two spools went to the older one, even if the other extended the main log (seed 42846), and a claim of equal work was never proven (seed 9621) |
+| 900 s for the liveness phase | 13 | Restored for nodes with the default staging quota and a slot for each address. The failures had a quota of two bodies or too few slots, or blamed a synced node for another in its fleet |
+| Executor attached beside an invalid branch | 7 of the first 5,000 | Drawn again. The exit is accepted only if the main log has an invalid branch at the executor's height; the node must then sync after a checkpoint is added |
+| Spool exemption for honest and invalid branches only | 0 | The change stays: the design limits only unproven headers, and a branch that meets the anchor is proven |
+| Header refetches and copies are no progress | 1 | The change stays: in seed 31855 honest headers arrive twice a second, and `Progress` ignores both |
+
+The commit limit from delivered headers was only read. It also covers blocks outside the main log, which the first checker skipped. It merges the
+delivered heights of all branches, so it could miss a gap among the confirming headers; `MainLog` and `ForgedCommit` do not depend on it.

@@ -68,7 +68,9 @@ impl<S: Storage> Coordinator<S> {
         let anchor = &self.tree.anchor;
         let Some(work) = claim.work else { return true };
         if anchor.is_satisfied_by(leader.id.height, leader.work) {
-            return work > leader.work;
+            // Equal work ends a deep fork, because a tie goes to the committed chain.
+            let is_deep = self.tree.find_fork(leader).id.height < self.commit.irreversible_height;
+            return work > leader.work || (work == leader.work && is_deep);
         }
         anchor.is_satisfied_by(claim.height, work)
             || anchor.find_checkpoint_height(claim.height) > self.tree.get_main_tip().id.height

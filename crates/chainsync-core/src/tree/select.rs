@@ -29,11 +29,14 @@ impl<S: Storage> Tree<S> {
         self.anchor.is_satisfied_by(node.id.height, node.work)
     }
 
-    /// The tip with the most work that satisfies the anchor. On a tie, the main log wins.
+    /// The tip with the most work that satisfies the anchor. On a tie, the chain that follows the
+    /// main log farthest wins, so that equal work causes neither a reorg nor a deep fork.
     pub(crate) fn find_best(&self) -> Option<Node> {
         let anchored = self.branches.values().filter(|branch| self.is_anchored(branch.tip));
-        let rank =
-            |branch: &&Branch| (branch.tip.work, !branch.is_truncated(), Reverse(branch.tip.log));
+        let rank = |branch: &&Branch| {
+            let fork_height = self.find_fork(branch.tip).id.height;
+            (branch.tip.work, fork_height, !branch.is_truncated(), Reverse(branch.tip.log))
+        };
         anchored.max_by_key(rank).map(|branch| branch.tip)
     }
 

@@ -8,7 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chainsync_core::{StallReason, SyncState};
+use chainsync_core::{Config, StallReason, SyncState};
 use chainsync_testbed::behavior::ScriptedPeer;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -24,6 +24,8 @@ use crate::{Attachment, Fault, HostId, Node, NodeFault, NodeSettings, Rule, Viol
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A node must report `synced` within this time of its last commit.
 const SYNCED_TIMEOUT: Duration = Duration::from_secs(30);
+/// Bounds the liveness phase. The reliable peer transfers the whole chain in 40 s.
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(900);
 /// Long enough for the coordinator to drop what departed peers left.
 const DRAIN_DURATION: Duration = Duration::from_secs(12);
 
@@ -60,7 +62,12 @@ impl Statistics {
 
 /// Runs one seed. The same seed and code give the same result.
 pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
-    catch_unwind(AssertUnwindSafe(|| Run::new(seed)?.run_phases())).unwrap_or_else(|payload| {
+    catch_panic(|| Run::new(seed)?.run_phases())
+}
+
+/// Runs `operation`, and converts its panic to a violation.
+pub(crate) fn catch_panic<T>(operation: impl FnOnce() -> Verdict<T>) -> Verdict<T> {
+    catch_unwind(AssertUnwindSafe(operation)).unwrap_or_else(|payload| {
         let text = payload.downcast_ref::<String>().map(String::as_str);
         let evidence = text.or(payload.downcast_ref::<&str>().copied()).unwrap_or_default().into();
         Err(Violation { rule: Rule::Panic, evidence })
@@ -132,12 +139,8 @@ impl Run {
             }
         }
         let probability = self.rng.random_range(0.05..0.6);
-        // A node rightly refuses an executor that is not on the heaviest chain that it knows.
-        let has_heavier_branch = self.peers.iter().any(|peer| is_invalid_block(peer));
-        let is_allowed = |kind: &FaultKind| match kind {
-            FaultKind::WipeKeepingExecutor => !has_heavier_branch,
-            _ => !self.parameters.is_contested || !kind.hides_honest_chain(),
-        };
+        let is_allowed =
+            |kind: &FaultKind| !self.parameters.is_contested || !kind.hides_honest_chain();
         let kinds = FaultKind::DRAWN.into_iter().filter(is_allowed);
         let kinds: Vec<_> = kinds.filter(|_| self.rng.random_bool(probability)).collect();
         let end = self.parameters.chaos_duration;
@@ -209,9 +212,9 @@ impl Run {
         (tip_height - tree.plan().chain.confirmation_depth).max(anchor.last_checkpoint_height())
     }
 
-    /// Runs until every node is synced. The progress rule bounds the time that this takes.
+    /// Runs until every node is synced.
     fn run_liveness_phase(&mut self) -> Verdict {
-        let final_height = self.compute_due_height(Duration::MAX);
+        let (start, final_height) = (self.world.now(), self.compute_due_height(Duration::MAX));
         let mut finished_at = vec![None; self.nodes.len()];
         let mut is_synced = vec![false; self.nodes.len()];
         while is_synced.contains(&false) {
@@ -221,6 +224,13 @@ impl Run {
                 let node = &mut self.world.nodes_mut()[index];
                 node.set_due_height(due_height);
                 let status = node.status();
+                require!(
+                    is_synced[index]
+                        || now < start + LIVENESS_TIMEOUT
+                        || !has_full_throughput(node.settings()),
+                    Progress,
+                    "not synced within {LIVENESS_TIMEOUT:?}: {status:?}"
+                );
                 if node.get_committed().height >= final_height {
                     is_synced[index] |= status.is_some_and(|it| it.state == SyncState::Synced);
                     let is_late = now > *finished_at[index].get_or_insert(now) + SYNCED_TIMEOUT;
@@ -232,8 +242,8 @@ impl Run {
         Ok(())
     }
 
-    /// Acts as the operator of a node that rightly stalls: a branch with at least the honest chain's
-    /// work forks below its committed height. The remedy is a checkpoint above the fork.
+    /// Acts as the operator of a node that rightly stalls: a branch with more work than the honest
+    /// chain forks below its committed height. The remedy is a checkpoint above the fork.
     fn resolve_deep_fork(&mut self, index: usize) -> Verdict {
         let node: &Node = &self.world.nodes()[index];
         let stall_reason = node.status().and_then(|status| status.stall_reason.as_ref());
@@ -246,7 +256,7 @@ impl Run {
         let mut branches = self.peers.iter().filter_map(|peer| peer.own_branch());
         let is_justified = branches.any(|branch| {
             branch.find_invalid_height() == Some(fork_height + 1)
-                && branch.get_total_work(branch.tip_height()) >= honest_work
+                && branch.get_total_work(branch.tip_height()) > honest_work
         });
         if !is_justified {
             return Ok(());
@@ -254,4 +264,11 @@ impl Run {
         let fault = NodeFault::AddCheckpoint(honest.get_id(fork_height + 1));
         self.world.apply_fault(self.peers.len() + index, Fault::Node(fault))
     }
+}
+
+/// Whether `settings` let a node use the reliable peer's rate. A small `staging_quota` allows only
+/// a few bodies per round trip, and without a slot for each address a slower peer may keep its own.
+fn has_full_throughput(NodeSettings { config, .. }: &NodeSettings) -> bool {
+    let default = Config::new(config.anchor.clone(), Vec::new());
+    config.staging_quota >= default.staging_quota && config.max_peers >= config.addresses.len()
 }

@@ -29,6 +29,9 @@ pub(super) enum Halt {
     Violation(Violation),
     /// An injected I/O error. The driver reopens the store.
     StorageFault,
+    /// The node refuses its executor for a branch that it has yet to find invalid. The operator
+    /// adds the executor's block as a checkpoint, and starts the node again.
+    ExecutorMismatch,
 }
 
 pub(super) type Outcome<T = ()> = Result<T, Halt>;
@@ -270,7 +273,7 @@ impl Driver<'_> {
                 Action::Commit(state) => self.begin_commit(state)?,
                 Action::Execute { height, epoch } => self.process.executor.grant(height, epoch),
                 Action::Reorg { height } => self.process.cache.truncate(height),
-                Action::Abort { reason } => require!(false, Contract, "the node exits: {reason}"),
+                Action::Abort { reason } => return self.check_abort(&reason),
             }
         }
         Ok(())
@@ -299,6 +302,19 @@ impl Driver<'_> {
             check_request_count(connection.insert_request(id, request))?;
         }
         Ok(())
+    }
+
+    /// The only correct exit: an executor attaches to an empty store, and the main log has a block
+    /// of an invalid branch at its height.
+    fn check_abort(&self, reason: &str) -> Outcome {
+        let (oracle, position) = (&self.environment.oracle, self.machine.position);
+        let hash = self.process.coordinator.storage().find_main_hash(position.durable.height);
+        let is_on_invalid_branch = hash.and_then(|hash| oracle.get(&hash)).is_some_and(|facts| {
+            !facts.is_honest && oracle.branches[facts.branch_index].find_invalid_height().is_some()
+        });
+        let is_attaching = position.attached_height == position.durable.height;
+        require!(is_attaching && is_on_invalid_branch, Contract, "the node exits: {reason}");
+        Err(Halt::ExecutorMismatch)
     }
 
     fn begin_commit(&mut self, state: CommitState) -> Outcome {

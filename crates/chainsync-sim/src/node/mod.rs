@@ -8,6 +8,8 @@ mod monitor;
 mod server;
 mod settings;
 mod store;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
@@ -173,6 +175,12 @@ impl Node {
             Err(Halt::Violation(violation)) => Err(violation),
             Err(Halt::StorageFault) => {
                 self.stop_process(environment, port, false, now + REOPEN_DELAY)
+            }
+            Err(Halt::ExecutorMismatch) => {
+                self.stop_process(environment, port, false, now + REOPEN_DELAY)?;
+                let BlockId { height, hash } = self.machine.position.durable;
+                self.machine.settings.config.anchor.checkpoints.insert(height, hash);
+                Ok(())
             }
         }
     }

@@ -19,3 +19,11 @@ fn seed_replays_exactly() {
     }
     assert_ne!(run_seed(1), run_seed(2));
 }
+
+/// In these seeds an invalid branch with exactly the honest work forks below the committed height.
+#[test]
+fn deep_fork_of_equal_work_does_not_stall() {
+    for seed in [9621, 19_919, 21_270, 42_846] {
+        run_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}

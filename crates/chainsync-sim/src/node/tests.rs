@@ -1,0 +1,87 @@
+//! Makes the rules fire that need a running node: each test breaks a node that was correct.
+
+use std::time::Duration;
+
+use chainsync_core::{BlockHash, BlockId, Event, Now};
+use chainsync_testbed::scenario::Plan;
+
+use super::{NodeFault, State};
+use crate::chaos::catch_panic;
+use crate::check::Verdict;
+use crate::scenario::create_setup;
+use crate::{Fault, Rule, Setup, World};
+
+const SCENARIO: &str = "
+    peers = [{ behavior = 'honest' }]
+    [chain]
+    blocks = 40
+    confirmation_depth = 10
+    body_size = { distribution = 'fixed', mean = '1kB' }
+";
+const NODE_HOST: usize = 1;
+const STEP: Duration = Duration::from_millis(1);
+const SYNC_DURATION: Duration = Duration::from_secs(5);
+
+fn build_setup() -> Setup {
+    let plan = Plan::new(toml::from_str(SCENARIO).unwrap()).unwrap();
+    create_setup(&plan, STEP).unwrap()
+}
+
+/// Returns a world whose node has just reported its last commit.
+fn build_synced_world() -> World {
+    let mut world = World::new(Setup { checks_every_step: true, ..build_setup() });
+    while world.nodes()[0].get_committed().height < 30 {
+        assert!(world.now() < SYNC_DURATION, "{:?}", world.nodes()[0].status());
+        world.run_until(world.now() + STEP).unwrap();
+    }
+    world
+}
+
+/// Corrupts the coordinator's state with a verdict for a block above its main tip, which no driver
+/// sends. The irreversible height then exceeds that tip.
+fn reject_unknown_block(world: &mut World) {
+    let now = Now { monotonic: world.now(), unix_seconds: 0 };
+    let State::Running(process) = &mut world.nodes_mut()[0].state else { panic!("not running") };
+    let block = BlockId { height: 1000, hash: BlockHash::default() };
+    let event = Event::ExecutionRejected { block, reason: "injected verdict".into() };
+    process.coordinator.handle_event(now, event).unwrap();
+}
+
+#[track_caller]
+fn assert_fires(verdict: Verdict, expected_rule: Rule, expected_evidence: &str) {
+    let violation = verdict.unwrap_err();
+    assert_eq!(violation.rule, expected_rule, "{violation}");
+    assert!(violation.evidence.contains(expected_evidence), "{violation}");
+}
+
+#[test]
+fn irreversible_height_above_the_main_tip_breaks_an_invariant() {
+    let mut world = build_synced_world();
+    reject_unknown_block(&mut world);
+    assert_fires(world.run_until(2 * SYNC_DURATION), Rule::Invariant, "out of order");
+}
+
+#[test]
+fn refusal_to_start_breaks_the_contract() {
+    let mut setup = build_setup();
+    let settings = &mut setup.nodes[0].0;
+    settings.memory_budget = settings.compute_minimum_budget(&*setup.tree.rules().chain) / 2;
+    assert_fires(World::new(setup).run_until(SYNC_DURATION), Rule::Contract, "budget");
+}
+
+#[test]
+fn exit_without_an_invalid_branch_breaks_the_contract() {
+    let mut world = build_synced_world();
+    world.apply_fault(NODE_HOST, Fault::Node(NodeFault::Wipe { keeps_executor: true })).unwrap();
+    world.nodes_mut()[0].machine.position.durable.hash = BlockHash::default();
+    assert_fires(world.run_until(2 * SYNC_DURATION), Rule::Contract, "the node exits");
+}
+
+#[test]
+fn panic_is_a_violation_with_its_message() {
+    let mut world = build_synced_world();
+    catch_panic(|| world.run_until(2 * SYNC_DURATION)).unwrap();
+    assert_fires(catch_panic(|| panic!("static message")), Rule::Panic, "static message");
+    let verdict = catch_panic(|| world.apply_fault(NODE_HOST + 1, Fault::CutPower));
+    assert_fires(verdict, Rule::Panic, "index out of bounds");
+}
