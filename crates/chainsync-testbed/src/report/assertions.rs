@@ -37,7 +37,9 @@ impl Assertions {
         let figures = &report.worst;
         let stall = figures.longest_stall.as_ref();
         let seconds = |span: Option<TimeSpan>| span.map(|span| span.0.as_secs_f64());
-        let mut events: Vec<usize> = report.steps.iter().map(|step| step.event_index).collect();
+        // An event after the last node reached the tip has tested nothing.
+        let steps = report.steps.iter().filter(|step| step.seconds < figures.elapsed_seconds);
+        let mut events: Vec<usize> = steps.map(|step| step.event_index).collect();
         events.sort_unstable();
         events.dedup();
         let recovery = (figures.restart_count > 0).then_some(figures.max_recovery_seconds);

@@ -98,3 +98,15 @@ fn assertion_without_a_measurement_fails() {
         build_report(vec![build_finished_record(10.0)], "assertions.max_stall_delay = '1h'");
     assert!(report.failed_assertions[0].contains("no such measurement"));
 }
+
+#[test]
+fn event_after_the_tip_is_not_counted() {
+    let assertions = Assertions { min_event_count: Some(1.0), ..Assertions::default() };
+    for (seconds, expected_failure_count) in [(9.9, 0), (10.1, 1)] {
+        let mut report = build_report(vec![build_finished_record(10.0)], "");
+        let action = Action::Partition;
+        report.steps =
+            vec![StepReport { seconds, event_index: 0, action, is_undo: false, targets: vec![] }];
+        assert_eq!(assertions.list_failures(&report).len(), expected_failure_count);
+    }
+}
