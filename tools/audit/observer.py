@@ -29,7 +29,9 @@ STATUS_FIELDS = (
 )
 # These blocks below the reported height are the most likely to be lost in a crash.
 RECENT_BLOCK_COUNT = 16
-MAX_UNAVAILABLE_SECONDS = 30
+RETRY_INTERVAL_SECONDS = 0.05
+# 5 s of status 503 for one block, summed over restarts, count as its loss.
+MAX_RETRY_COUNT = 100
 
 
 class ApiClient:
@@ -62,6 +64,7 @@ class Observer:
         self.reported_height = 0
         self.first_body_height = 1
         self.unavailable_height: int | None = None
+        self.retry_count = 0
         self.rng = random.Random()
 
     def start_threads(self, api_address: Address, node_address: Address) -> list[threading.Thread]:
@@ -130,6 +133,7 @@ class Observer:
         """Record the block at `height`, which the node has already reported as committed.
 
         Status 503 is no answer, so the request is repeated, after a restart if necessary.
+        Restarts do not reset the limit on those retries.
         """
         self.unavailable_height = height
         start_time = time.monotonic()
@@ -137,9 +141,10 @@ class Observer:
             header_code, header = api.fetch_path(f"/headers/{height}")
             body_code, body = api.fetch_path(f"/blocks/{height}")
             delay = time.monotonic() - start_time
-            if 503 not in (header_code, body_code) or delay > MAX_UNAVAILABLE_SECONDS:
+            if 503 not in (header_code, body_code) or self.retry_count >= MAX_RETRY_COUNT:
                 break
-            time.sleep(0.05)
+            self.retry_count += 1
+            time.sleep(RETRY_INTERVAL_SECONDS)
         self.recorder.write_event(
             "api_block",
             height=height,
@@ -150,7 +155,7 @@ class Observer:
             # Read last, so that it bounds what the node may have pruned before the reads.
             committed_height=api.fetch_status()["committed_height"],
         )
-        self.unavailable_height = None
+        self.unavailable_height, self.retry_count = None, 0
 
     def sample_served_blocks(self, address: Address) -> None:
         client: NativeClient | BitcoinClient
