@@ -15,6 +15,14 @@ I expected the fallback to be much slower, since a first touch of a page is slow
 reason is that eviction hands the same pages back. It costs 3.6 times the CPU, more than the whole node's target of
 0.5 s/GB, so it stays a fallback (`Options::direct_io`).
 
+End to end on an idle machine of the same type, direct writes are also faster. Three alternating runs of 50 GB, from
+`tools/benchmark.py --filter policy_unshaped --policy buffered_writes --seeds 21 22 23` at `02e76f2`:
+
+| Mode | GB/s | CPU s/GB of the node |
+| --- | --- | --- |
+| `O_DIRECT` | 3.79, 3.38, 3.26 | 0.77, 0.83, 0.86 |
+| Buffered | 2.66, 2.71, 2.52 | 1.35, 1.36, 1.41 |
+
 ## Writers starved the commit
 
 The first version had the rate, but committed only 13 to 21 times in a run instead of about 150.
@@ -72,3 +80,5 @@ whole buffer pool and need unsafe code.
 Writes of 4 MiB are slower than writes of 1 MB on this disk, in the store too (1.9-2.0 GB/s). The first version of
 `measure_direct_write_rate` used them and reported 1.6-2.0 GB/s, a "bound" that the store exceeded. It now uses 960 KiB
 writes and takes the faster of a first write and an overwrite.
+That was still too low: in four idle runs the node exceeded it by 2 to 11%. It now takes the fastest of seven passes
+with 2 to 8 threads.

@@ -25,22 +25,11 @@ DEFAULT_VARIANT = "default"
 BASELINE_VARIANT = "baseline"
 # Selects the workloads that have a target, except for the 2 TB run.
 DEFAULT_FILTER = "^(?!full_scale|policy_|ten_times_)"
-# How many of --jobs one run occupies. A workload that is not listed runs alone.
-JOB_WEIGHTS = {
-    "fastest_peer_dies": 1,
-    "hold_head": 1,
-    "liars_with_top_score": 1,
-    "link_1gbit": 1,
-    "one_honest_peer": 1,
-    "policy_hold_head": 1,
-    "policy_main": 1,
-    "policy_small_blocks": 1,
-    "small_budget": 1,
-    "execution_bound": 3,
-    "execution_rate_changes": 3,
-    "peer_limited": 2,
-    "peer_limited_honest_only": 2,
-}
+# Workloads that write at most 0.5 GB/s, so that --jobs of them may share the disk.
+CONCURRENT_WORKLOADS = re.compile(
+    "fastest_peer_dies|headers_.*|hold_head|liars_with_top_score|link_1gbit|one_honest_peer"
+    "|peer_limited.*|policy_(hold_head|main|small_blocks)|restart_at_height|small_budget"
+)
 
 Report = dict[str, Any]
 
@@ -128,14 +117,14 @@ def execute_run(run: Run, baseline_binary: Path | None) -> None:
 def execute_runs(
     runs: Sequence[Run], job_count: int, baseline_binary: Path | None
 ) -> None:
-    """Runs workloads of equal weight in batches of the size that `job_count` allows.
+    """Runs the concurrent workloads in batches of `job_count`, and every other one alone.
 
     A batch starts only after the previous one has ended: a finished run verifies and deletes its
     store, which saturates the disk and would slow down a run that is still being timed.
     """
 
     def compute_concurrency(run: Run) -> int:
-        return max(1, job_count // JOB_WEIGHTS.get(run.workload, job_count))
+        return job_count if CONCURRENT_WORKLOADS.fullmatch(run.workload) else 1
 
     for concurrency in sorted({compute_concurrency(run) for run in runs}):
         group = [run for run in runs if compute_concurrency(run) == concurrency]

@@ -65,13 +65,16 @@ impl Config {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize, serde::Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
-    /// Never duplicates a request; only a timeout moves it to another peer. Saves the duplicate
-    /// bytes but lets a slow peer hold the head block. See `journal/scheduler.md`.
+    /// Never duplicates a request; only a timeout moves it to another peer. Saves the 0.1-0.5% of
+    /// duplicate bytes. Off because a dripping peer then holds the head block for 44-68 s, which
+    /// breaks the progress promise; turn it on only to measure. See `journal/scheduler.md`.
     pub timeouts_only: bool,
-    /// Refills the window to 4,000 blocks only after it drains to 2,000. Gains nothing; shows the
-    /// starvation that a sliding window avoids. See `journal/scheduler.md`.
+    /// Refills the window to 4,000 blocks only after it drains to 2,000. With 10 kB bodies it saves
+    /// 40 MB of RSS and lowers efficiency from 0.97 to 0.82; with 1 MB bodies it changes nothing.
+    /// Turn it on only to measure. See `journal/scheduler.md`.
     pub low_water_refill: bool,
-    /// Limits the window to what fits in memory, so that no body is read back from disk. Saves
-    /// those reads but idles the link behind a held block. See `journal/staging.md`.
+    /// Limits the window to what fits in memory, so that no body is read back from disk. With held
+    /// head blocks and a 256 MB budget it saves 15% of the CPU time and lowers efficiency from 0.94
+    /// to 0.90. Turn it on if disk reads cost more than link time. See `journal/staging.md`.
     pub memory_window: bool,
 }

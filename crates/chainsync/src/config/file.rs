@@ -110,7 +110,8 @@ pub struct PolicyTable {
     /// The coordinator's switches, which are keys of the same table.
     #[serde(flatten)]
     pub scheduling: Policy,
-    /// Writes bodies through the page cache even where direct I/O works. Off because it is slower
-    /// and uses more CPU; turn it on if the filesystem accepts `O_DIRECT` but handles it badly.
+    /// Writes bodies through the page cache even where direct I/O works. Off because a sync is 24%
+    /// slower and uses 67% more CPU; turn it on if the filesystem accepts `O_DIRECT` but handles it
+    /// badly. See `journal/store-writes.md`.
     pub buffered_writes: bool,
 }
