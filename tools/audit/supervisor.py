@@ -19,6 +19,7 @@ from transport import Address
 
 SAMPLE_INTERVAL_SECONDS = 0.05
 STOP_TIMEOUT_SECONDS = 30
+HANDLER_TIMEOUT_SECONDS = 2
 
 
 @dataclass(frozen=True)
@@ -70,6 +71,16 @@ def read_peak_rss(process_id: int) -> int:
     return int(match[1]) * 1024 if match else 0
 
 
+def wait_for_sigterm_handler(process: subprocess.Popen[bytes]) -> None:
+    """SIGTERM kills any program between its exec and its first instructions."""
+    deadline = time.monotonic() + HANDLER_TIMEOUT_SECONDS
+    while process.poll() is None and time.monotonic() < deadline:
+        match = re.search(r"SigCgt:\s+(\w+)", Path(f"/proc/{process.pid}/status").read_text())
+        if match and int(match[1], 16) & (1 << (signal.SIGTERM - 1)):
+            return
+        time.sleep(0.001)
+
+
 def has_direct_file(process_id: int) -> bool:
     for path in Path(f"/proc/{process_id}/fdinfo").iterdir():
         with suppress(OSError):
@@ -115,6 +126,8 @@ class Supervisor:
         return subprocess.Popen(command, stdout=self.log, stderr=self.log)
 
     def stop_node(self, stop_signal: signal.Signals) -> None:
+        if stop_signal == signal.SIGTERM:
+            wait_for_sigterm_handler(self.node)
         self.node.send_signal(stop_signal)
         with suppress(subprocess.TimeoutExpired):
             self.node.wait(STOP_TIMEOUT_SECONDS)
