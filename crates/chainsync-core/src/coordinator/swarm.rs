@@ -33,7 +33,7 @@ const CHOICE_COUNT: usize = 128;
 const LOWEST_RUN_FRACTION: f64 = 0.3;
 /// The rarest of this many random runs is chosen.
 const SAMPLE_COUNT: usize = 4;
-/// Above 1, which biases the random choice from a source toward lower runs.
+/// Above 1, which biases the random choice from a source toward runs with less laxity.
 const RANK_EXPONENT: f64 = 1.5;
 /// How much later than due a run may be expected to arrive.
 const SLACK: Seconds = 3.0;
@@ -151,7 +151,11 @@ impl<S: Storage> Coordinator<S> {
         let is_unrelayed =
             |index: &usize| !relays.iter().any(|relay| relay.holds(candidates[*index].run));
         let unrelayed = self.iter_timely_runs(id, candidates).filter(is_unrelayed);
-        let indices: Vec<_> = unrelayed.take(CHOICE_COUNT).collect();
+        let mut indices: Vec<_> = unrelayed.take(CHOICE_COUNT).collect();
+        // A large run must start early: a shared source may take many seconds to send it.
+        let rate = self.peers[&id].link.get_rate();
+        let get_laxity = |index: &usize| candidates[*index].due - candidates[*index].length / rate;
+        indices.sort_by(|left, right| get_laxity(left).total_cmp(&get_laxity(right)));
         indices.get((rank * indices.len() as f64) as usize).copied()
     }
 }
