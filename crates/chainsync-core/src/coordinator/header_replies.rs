@@ -283,6 +283,12 @@ impl<S: Storage> Coordinator<S> {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         tracing::debug!(peer = id.0, reason, "claim failed");
         let headers = &mut peer.headers;
+        // The route belongs to a claim that the peer has replaced, as after a reorg. The proof goes
+        // on with a new route and the same clock, so a liar gains no time.
+        if headers.is_holding && headers.proof.is_some_and(|it| headers.claimed_at > it.claimed_at)
+        {
+            return;
+        }
         let delay = 0.5 * f64::from(1 << headers.failure_count.min(8));
         headers.failure_count += 1;
         headers.retry_at = self.now + delay.min(MAX_RETRY_DELAY);

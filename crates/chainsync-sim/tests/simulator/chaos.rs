@@ -27,3 +27,9 @@ fn deep_fork_of_equal_work_does_not_stall() {
         run_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
 }
+
+/// The slow honest peer reorganizes while it proves its chain against a fast anchored fork.
+#[test]
+fn reorg_during_a_proof_keeps_the_hold() {
+    run_seed(364_331).unwrap_or_else(|violation| panic!("{violation}"));
+}
