@@ -19,7 +19,7 @@ const PROGRESS_INTERVAL: Seconds = 0.05;
 /// silence is normal too. Capped, because a peer controls its round trip.
 const MAX_RETRANSMISSION_TIME: Seconds = 0.2;
 /// Silence after which all requests are withdrawn. Doubles with each consecutive timeout, so that
-/// a peer behind a slow path eventually succeeds.
+/// a peer behind a slow path can succeed.
 const BASE_TIMEOUT: Seconds = 2.0;
 /// A peer controls its handshake time, so its effect on timeouts is capped.
 const MAX_ROUND_TRIP: Seconds = 2.0;

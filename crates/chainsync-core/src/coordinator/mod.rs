@@ -43,7 +43,7 @@ const PAUSE_THRESHOLD: Seconds = 0.5;
 
 /// Takes a node from its recovered state to the tip.
 ///
-/// The driver calls `handle_event`, `handle_inbound` and `handle_bodies_written` as things happen,
+/// The driver calls `handle_event`, `handle_inbound` and `handle_bodies_written` for each input,
 /// then [`Coordinator::handle_tick`], then drains [`Coordinator::poll_action`]. It calls
 /// `handle_tick` again at [`Coordinator::next_deadline`] at the latest. After any error it
 /// discards the coordinator and reopens the store.
