@@ -97,7 +97,9 @@ the filter above, but the gap remained after that fix. Scripted archives never a
 clients get 150 kB/s each and a 2 MB block needs 13 s for its first hop, yet it was requested no
 earlier than a small one. The random choice from a source now ranks runs by laxity instead of height.
 In the first 90 s the longest gap fell from over 30 s to 14.6 s; weighting the transfer time three
-times gave the same. The scenario is `scenarios/fleet/large_blocks_300.toml`. This change came after
+times gave the same. Over the whole run (one seed) the longest gap is still 25 s, so the margin is
+small. `hosts_300` hardly moved: 229 s at the 95th percentile against 231 s.
+The scenario is `scenarios/fleet/large_blocks_300.toml`. This change came after
 the runs on real machines.
 
 ## Wrong guesses
