@@ -163,7 +163,12 @@ impl<S: Storage> Coordinator<S> {
                 || (peer.headers.jobs.keys().any(is_delivering)
                     && proof.is_holding_in_transfer(self.now, work_rate, deficit))
             {
-                peer.resume_at = peer.resume_at.max(self.now + BODY_DELAY);
+                // A peer that only extends a fast-growing tip is always proving, and holds nothing.
+                if peer.common_height.saturating_add(self.config.confirmation_depth)
+                    < best.id.height
+                {
+                    peer.resume_at = peer.resume_at.max(self.now + BODY_DELAY);
+                }
                 holds.push((proof.claimed_at, peer.common_height.max(proof.min_hold_height)));
                 peer.headers.is_holding = true;
                 self.limit.is_proof_pending |= peer.claim.height > best.id.height + 2;

@@ -89,6 +89,15 @@ impl<S: Storage> Coordinator<S> {
         if remaining < max_remaining || self.peers[&kept].link.get_rate() > 0.7 * rate {
             return;
         }
+        // Flows on a full link have similar rates. A much faster one shows that the peer is slow.
+        let max_rate = 20.0 * self.peers[&kept].link.get_rate();
+        if self
+            .peers
+            .iter()
+            .any(|(id, peer)| is_sending(id) && peer.link.get_rate() > max_rate && rate > max_rate)
+        {
+            return;
+        }
         tracing::info!(rate, "the head block is slow on every peer; closing the other transfers");
         self.congestion = State { link_rate: Some(rate), shed_at: self.now, retry_at: 0.0 };
         let others = self.peers.iter().filter(|(id, p)| **id != kept && p.link.get_backlog() > 0.0);

@@ -33,3 +33,16 @@ fn deep_fork_of_equal_work_does_not_stall() {
 fn reorg_during_a_proof_keeps_the_hold() {
     run_seed(364_331).unwrap_or_else(|violation| panic!("{violation}"));
 }
+
+/// New blocks arrive faster than the only honest peer can prove them.
+#[test]
+fn peer_at_a_fast_growing_tip_is_asked_for_bodies() {
+    for seed in [400_262, 427_374] {
+        run_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+#[test]
+fn slow_link_mode_does_not_close_a_fast_peer() {
+    run_seed(481_411).unwrap_or_else(|violation| panic!("{violation}"));
+}
