@@ -99,5 +99,5 @@ delivered heights of all branches, so it could miss a gap among the confirming h
 | Seed | Failure | Fix |
 | --- | --- | --- |
 | 364331 | **Forged commit.** The honest peer reorganized in mid-proof, its stale route failed the claim, and a lighter anchored fork was committed | A holding peer that has replaced its claim gets a new route on the same clock |
-| 400262, 427374 | Blocks arrived faster than the only honest peer could prove them, so it was always proving and never asked for a body | Bodies wait only if the hold is below the confirmed height |
+| 400262, 427374 | Blocks arrived faster than the only honest peer could prove them, so it was always proving and never asked for a body | Bodies do not wait for a peer that only follows the tip |
 | 481411 | Slow-link mode closed a peer that was sending 200 times faster than the head's | A much faster flow rules out a full link |

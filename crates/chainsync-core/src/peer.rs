@@ -14,8 +14,8 @@ const LATENESS_HALF_LIFE: Seconds = 20.0;
 const MAX_LATENESS: Seconds = 4.0;
 /// Assumed for a peer that has not delivered a body yet, which keeps it off urgent blocks.
 const UNPROVEN_LATENESS: Seconds = 0.2;
-/// A peer that lacks at most this many bodies below its tip is following that tip.
-const MAX_FOLLOWER_LAG: u64 = 16;
+/// A peer that lacks at most this many blocks below its tip is following that tip.
+pub(crate) const MAX_FOLLOWER_LAG: u64 = 16;
 
 /// Refusing body requests for this long costs a peer nothing, because honest servers get busy.
 const REFUSAL_TOLERANCE: Seconds = 2.0;

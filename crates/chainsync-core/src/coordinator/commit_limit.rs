@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use super::Coordinator;
 use crate::meter::Seconds;
+use crate::peer::MAX_FOLLOWER_LAG;
 use crate::proof::REPLY_TIMEOUT;
 use crate::tree::{Result, Selection};
 use crate::{Action, RequestId, Storage};
@@ -164,9 +165,10 @@ impl<S: Storage> Coordinator<S> {
                     && proof.is_holding_in_transfer(self.now, work_rate, deficit))
             {
                 // A peer that only extends a fast-growing tip is always proving, and holds nothing.
-                if peer.common_height.saturating_add(self.config.confirmation_depth)
-                    < best.id.height
-                {
+                let is_following = peer.claim.height <= pin.id.height + MAX_FOLLOWER_LAG
+                    && peer.common_height.saturating_add(self.config.confirmation_depth)
+                        >= best.id.height;
+                if !is_following {
                     peer.resume_at = peer.resume_at.max(self.now + BODY_DELAY);
                 }
                 holds.push((proof.claimed_at, peer.common_height.max(proof.min_hold_height)));
