@@ -1,0 +1,19 @@
+# Baseline
+
+The tag `baseline` is commit `6890e25`, the first that does the whole job. Both nodes ran under the current testbed, on
+an idle 32-core EPYC VM, with `tools/benchmark.py --seeds 101 102 103 --filter link_ --baseline-binary FILE`. Apart from
+their assertions, `link_1gbit` and `link_10gbit` equal `main_1gbit` and `main_10gbit`. No run had a violation.
+
+| Job | Node | Efficiency | Longest gap, s | CPU s/GB |
+| --- | --- | --- | --- | --- |
+| 10 Gbit/s, alternating | `6890e25` | 0.984, 0.990, 0.982 | 0.40, 0.28, 0.24 | 1.32, 1.30, 1.32 |
+| | `5a26cc5` | 0.987, 0.988, 0.986 | 0.20, 0.44, 0.48 | 0.99, 0.99, 0.96 |
+| 1 Gbit/s, all six runs at once | `6890e25` | 0.851, 0.839, 0.841 | 1.97, 1.52, 1.97 | 3.51, 3.52, 3.65 |
+| | `5a26cc5` | 0.867, 0.860, 0.860 | 1.76, 1.76, 1.40 | 1.87, 1.84, 1.85 |
+
+## Wrong guess: light runs can share a disk freely
+
+Six runs write 0.75 GB/s, a fifth of the disk's rate, so I ran them together. Both nodes lost 11 to 15 s. The disk is the
+likely cause, but I did not trace it: with three runs at once, `9c01ed8` reaches 0.994. Earlier, a run that overlapped
+five others' verification and deletion reached 0.735 and reported `bottleneck=disk`; without them that workload reaches
+0.98. So `benchmark.py` runs batches, and syncs between them.
