@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use chainsync::units::TimeSpan;
-use chainsync_sim::chaos::{Statistics, run_seed};
+use chainsync_sim::chaos::{Profile, Statistics, run_profile_seed};
 use chainsync_sim::scenario::{choose_step, run_scenario};
 use chainsync_testbed::scenario::Scenario;
 use clap::{Args, Parser, Subcommand};
@@ -35,6 +35,9 @@ enum Command {
         /// One seed, or a range such as 0..1000 that excludes its end.
         #[arg(long, value_parser = parse_seeds, default_value = "0..1000")]
         seeds: Range<u64>,
+        /// What kind of run each seed draws.
+        #[arg(long, value_enum, default_value_t = Profile::Mixed)]
+        profile: Profile,
     },
     /// Run a testbed scenario, and print its figures.
     Run(RunArguments),
@@ -90,10 +93,13 @@ fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
     Ok(seeds)
 }
 
-fn run_chaos(seeds: Range<u64>) -> bool {
+fn run_chaos(profile: Profile, seeds: Range<u64>) -> bool {
     let (started_at, seed_count) = (Instant::now(), seeds.end - seeds.start);
-    let run_and_report =
-        |seed| run_seed(seed).inspect_err(|violation| println!("seed {seed}: {violation}")).ok();
+    let run_and_report = |seed| {
+        run_profile_seed(profile, seed)
+            .inspect_err(|violation| println!("seed {seed}: {violation}"))
+            .ok()
+    };
     let totals = seeds.into_par_iter().filter_map(run_and_report).reduce(
         Statistics::default,
         |mut totals, statistics| {
@@ -116,7 +122,7 @@ fn run_chaos(seeds: Range<u64>) -> bool {
     );
     println!("{} faults: {:?}", totals.fault_counts.values().sum::<u64>(), totals.fault_counts);
     if failure_count > 0 {
-        println!("replay a seed with: chainsync-sim chaos --seeds SEED --trace");
+        println!("replay a seed with the same --profile and: --seeds SEED --trace");
     }
     failure_count == 0
 }
@@ -134,7 +140,7 @@ fn main() -> anyhow::Result<ExitCode> {
     let thread_count = if arguments.trace { 1 } else { arguments.threads.unwrap_or(0) };
     rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global()?;
     let has_passed = match arguments.command {
-        Command::Chaos { seeds } => run_chaos(seeds),
+        Command::Chaos { seeds, profile } => run_chaos(profile, seeds),
         Command::Run(arguments) => run_scenario_file(&arguments)?,
     };
     Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })

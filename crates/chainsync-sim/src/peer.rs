@@ -36,6 +36,7 @@ pub(crate) struct PeerHost {
     flood_targets: Vec<HostId>,
     connections: BTreeMap<ConnectionId, Connection>,
     is_down: bool,
+    is_busy: bool,
     /// When to poll every connection.
     poll_at: Duration,
     dial_at: Duration,
@@ -51,6 +52,7 @@ impl PeerHost {
             flood_targets,
             connections: BTreeMap::new(),
             is_down: false,
+            is_busy: false,
             poll_at: Duration::MAX,
             dial_at: if is_flood { hostile_at } else { Duration::MAX },
             dial_count: 0,
@@ -67,6 +69,10 @@ impl PeerHost {
         if is_down {
             std::mem::take(&mut self.connections).into_keys().for_each(|id| port.reset(id));
         }
+    }
+
+    pub(crate) fn set_busy(&mut self, is_busy: bool) {
+        self.is_busy = is_busy;
     }
 
     pub(crate) fn set_reorg_count(&mut self, reorg_count: usize) {
@@ -95,7 +101,8 @@ impl PeerHost {
                 Input::Frame(Frame::Open { .. } | Frame::Close) => self.close(now, port, id),
                 input => {
                     let connection = self.connections.get_mut(&id);
-                    if connection.is_some_and(|it| !it.handle_input(now, port, input)) {
+                    if connection.is_some_and(|it| !it.handle_input(now, port, input, self.is_busy))
+                    {
                         self.close(now, port, id);
                     }
                 }
@@ -172,7 +179,13 @@ impl PeerHost {
 
 impl Connection {
     /// Returns whether the connection stays open.
-    fn handle_input(&mut self, now: Duration, port: &mut Port, input: Input) -> bool {
+    fn handle_input(
+        &mut self,
+        now: Duration,
+        port: &mut Port,
+        input: Input,
+        is_busy: bool,
+    ) -> bool {
         let bytes = match input {
             Input::Frame(Frame::Bytes(bytes) | Frame::Prefix(bytes)) => bytes,
             Input::Writable { limit } => {
@@ -185,6 +198,11 @@ impl Connection {
         loop {
             match self.endpoint.decode_next(port, &mut input) {
                 Ok(Some(Decoded::Ready { .. })) => self.is_ready = true,
+                Ok(Some(Decoded::Message(
+                    Message::GetHeaders { id, .. }
+                    | Message::GetSkeleton { id, .. }
+                    | Message::GetBodies { id, .. },
+                ))) if is_busy => self.endpoint.send_message(port, &Message::Busy(id)),
                 Ok(Some(Decoded::Message(message))) => self.session.handle_message(now, message),
                 Ok(Some(_)) => {}
                 result => return result.is_ok(),

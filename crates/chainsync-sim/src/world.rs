@@ -52,6 +52,8 @@ pub enum Fault {
     CutPower,
     /// Stops or continues the process.
     SetPaused(bool),
+    /// Makes a peer answer every request with `Busy`, on a protocol that has that message.
+    SetBusy(bool),
     /// Moves the host to a partition; all start in partition 0. Traffic between partitions is
     /// dropped silently.
     SetPartition(usize),
@@ -157,10 +159,13 @@ impl World {
             (Fault::SetUplink(rate), _) => self.network.set_uplink(host, rate),
             (Fault::SetDownlink(rate), _) => self.network.set_downlink(host, rate),
             (Fault::SetReorgCount(count), None) => self.peers[host].set_reorg_count(count),
+            (Fault::SetBusy(is_busy), None) => {
+                self.peers[host].set_busy(is_busy && environment.capabilities.answers_every_request)
+            }
             (Fault::SendClaim(claim), None) => self.peers[host].send_claim(claim, port),
             (Fault::Node(fault), Some(node)) => node.apply_fault(fault, environment, port)?,
             (Fault::CutPower | Fault::Node(_), None)
-            | (Fault::SetReorgCount(_) | Fault::SendClaim(_), Some(_)) => {}
+            | (Fault::SetReorgCount(_) | Fault::SendClaim(_) | Fault::SetBusy(_), Some(_)) => {}
         }
         self.network.apply_outputs(self.now, &mut self.ports);
         Ok(())

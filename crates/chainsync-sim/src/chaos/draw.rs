@@ -14,7 +14,8 @@ use chainsync_testbed::chain::{
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use crate::{Attachment, NodeSettings, Setup, compute_max_tip_age, create_address};
+use super::FaultKind;
+use crate::{Attachment, Fault, HostId, NodeSettings, Setup, compute_max_tip_age, create_address};
 
 /// The host of the honest peer that the liveness phase relies on.
 pub(super) const RELIABLE_PEER: usize = 0;
@@ -22,7 +23,10 @@ pub(super) const RELIABLE_PEER: usize = 0;
 const ADEQUATE_SECONDS: f64 = 20.0;
 /// Round trips that connecting and asking for those headers may take.
 const ROUND_TRIP_ALLOWANCE: f64 = 16.0;
-const MAX_ROUND_TRIP_SECONDS: f64 = 0.3;
+pub(super) const MAX_ROUND_TRIP_SECONDS: f64 = 0.3;
+/// What remains of [`ADEQUATE_SECONDS`] for the bytes.
+pub(super) const TRANSFER_SECONDS: f64 =
+    ADEQUATE_SECONDS - ROUND_TRIP_ALLOWANCE * MAX_ROUND_TRIP_SECONDS;
 
 /// Draws from `range` so that each order of magnitude is equally likely.
 pub(super) fn draw_logarithmic(rng: &mut SmallRng, range: RangeInclusive<f64>) -> f64 {
@@ -33,8 +37,21 @@ pub(super) fn draw_duration(rng: &mut SmallRng, seconds: RangeInclusive<f64>) ->
     Duration::from_millis((1000.0 * draw_logarithmic(rng, seconds)) as u64)
 }
 
-fn draw_item<T: Copy>(rng: &mut SmallRng, items: &[T]) -> T {
+pub(super) fn draw_item<T: Copy>(rng: &mut SmallRng, items: &[T]) -> T {
     items[rng.random_range(0..items.len())]
+}
+
+pub(super) fn draw_step(rng: &mut SmallRng) -> Duration {
+    Duration::from_millis(draw_item(rng, &[2, 5, 10, 10, 20, 20, 20, 20]))
+}
+
+/// A fault whose time is drawn together with the setup.
+#[derive(Clone, Debug)]
+pub(super) struct PlannedFault {
+    pub at: Duration,
+    pub kind: FaultKind,
+    pub host: HostId,
+    pub fault: Fault,
 }
 
 /// What the phases of a seed need beyond its [`Setup`].
@@ -48,10 +65,13 @@ pub(super) struct Parameters {
     /// Bytes per second at which the reliable peer is adequately fast for one node.
     pub rate: f64,
     pub anchor: Anchor,
+    pub planned_faults: Vec<PlannedFault>,
+    /// Whether a fault may start a new process, and with it a new first round of dials.
+    pub can_restart: bool,
     /// The highest block that no honest reorg replaces.
-    stable_height: u64,
-    has_small_spool: bool,
-    node_count: usize,
+    pub stable_height: u64,
+    pub has_small_spool: bool,
+    pub node_count: usize,
 }
 
 pub(super) fn draw_seed(seed: u64, rng: &mut SmallRng) -> anyhow::Result<(Parameters, Setup)> {
@@ -67,6 +87,8 @@ pub(super) fn draw_seed(seed: u64, rng: &mut SmallRng) -> anyhow::Result<(Parame
         chaos_duration,
         is_contested,
         rate: 0.0,
+        planned_faults: Vec::new(),
+        can_restart: true,
         stable_height,
         has_small_spool: rng.random_bool(0.2),
         node_count: if is_contested || rng.random_bool(0.8) { 1 } else { rng.random_range(2..=4) },
@@ -79,7 +101,7 @@ pub(super) fn draw_seed(seed: u64, rng: &mut SmallRng) -> anyhow::Result<(Parame
         .collect();
     let nodes =
         (0..parameters.node_count).map(|_| parameters.draw_node(rng, peers.len())).collect();
-    let step = Duration::from_millis(draw_item(rng, &[2, 5, 10, 10, 20, 20, 20, 20]));
+    let step = draw_step(rng);
     let tree = parameters.tree.clone();
     Ok((parameters, Setup { tree, peers, nodes, step, checks_every_step: true }))
 }
@@ -102,6 +124,15 @@ fn draw_chain(seed: u64, rng: &mut SmallRng, chaos_duration: Duration) -> ChainP
         chain.block_interval = Some(TimeSpan(draw_duration(rng, 0.2..=10.0)));
         chain.growth_duration = Some(TimeSpan(chaos_duration.mul_f64(rng.random_range(0.2..2.0))));
     }
+    let reorgs = draw_reorgs(rng, &chain, chaos_duration);
+    ChainPlan { seed, chain, reorgs }
+}
+
+pub(super) fn draw_reorgs(
+    rng: &mut SmallRng,
+    chain: &ChainDescription,
+    chaos_duration: Duration,
+) -> Vec<Reorg> {
     let reorg_count = if rng.random_bool(0.3) { rng.random_range(1..=3) } else { 0 };
     let mut draw_reorg = |_| Reorg {
         at: TimeSpan(chaos_duration.mul_f64(rng.random())),
@@ -109,7 +140,7 @@ fn draw_chain(seed: u64, rng: &mut SmallRng, chaos_duration: Duration) -> ChainP
     };
     let mut reorgs: Vec<_> = (0..reorg_count).map(&mut draw_reorg).collect();
     reorgs.sort_by_key(|reorg| reorg.at.0);
-    ChainPlan { seed, chain, reorgs }
+    reorgs
 }
 
 fn draw_anchor(rng: &mut SmallRng, tree: &BlockTree, stable_height: u64) -> Anchor {
@@ -232,7 +263,7 @@ impl Parameters {
     }
 
     /// Draws a rate that is adequate, and that moves the whole chain in at most 40 s.
-    fn draw_rate(&self, rng: &mut SmallRng, peers: &[Arc<ScriptedPeer>]) -> f64 {
+    pub(super) fn draw_rate(&self, rng: &mut SmallRng, peers: &[Arc<ScriptedPeer>]) -> f64 {
         let (branch, rules) = (&self.tree.honest_branches()[0], self.tree.rules());
         // A heavier branch must be fetched and executed before the honest one may win.
         let invalid_branches = peers.iter().filter(|peer| is_invalid_block(peer));
@@ -242,9 +273,8 @@ impl Parameters {
         let max_length = rules.chain.max_body_length() as u64;
         let bytes: u64 =
             branches.map(|it| it.tip_height() * stride * fetch_count + max_length).sum();
-        let seconds = ADEQUATE_SECONDS - ROUND_TRIP_ALLOWANCE * MAX_ROUND_TRIP_SECONDS;
         let total_bytes = branch.get_total_body_bytes(branch.tip_height()) as f64;
-        (bytes as f64 / seconds).max(total_bytes / draw_logarithmic(rng, 1.0..=40.0))
+        (bytes as f64 / TRANSFER_SECONDS).max(total_bytes / draw_logarithmic(rng, 1.0..=40.0))
     }
 
     /// Returns the uplink at which a peer is adequately fast for all nodes at once.
@@ -268,7 +298,11 @@ impl Parameters {
         Attachment { downlink: 1e8, ..Attachment::new(rate, round_trip) }
     }
 
-    fn draw_node(&self, rng: &mut SmallRng, peer_count: usize) -> (NodeSettings, Attachment) {
+    pub(super) fn draw_node(
+        &self,
+        rng: &mut SmallRng,
+        peer_count: usize,
+    ) -> (NodeSettings, Attachment) {
         let (chain, host_count) = (&*self.tree.rules().chain, peer_count + self.node_count);
         let listed_count = if self.node_count > 1 { host_count } else { peer_count };
         let addresses = (0..listed_count).map(|host| create_address(host).to_string()).collect();

@@ -34,6 +34,11 @@ pub enum FaultKind {
     RemoveAddresses,
     /// Planned with the chain, never drawn.
     Reorg,
+    /// This and the following kinds are planned by the `forks` profile, never drawn.
+    BusyPeer,
+    ClaimHonestTip,
+    AddCheckpoint,
+    AddAddresses,
 }
 
 impl FaultKind {
@@ -62,6 +67,18 @@ impl FaultKind {
         Self::WipeKeepingExecutor,
         Self::RemoveAddresses,
     ];
+
+    /// Whether the node's process starts again after it.
+    pub(super) fn restarts_node(self) -> bool {
+        matches!(
+            self,
+            Self::KillNode
+                | Self::CutPower
+                | Self::FullDisk
+                | Self::Wipe
+                | Self::WipeKeepingExecutor
+        )
+    }
 
     /// Whether it takes the honest chain away from a node, which lets a valid fork win.
     pub(super) fn hides_honest_chain(self) -> bool {

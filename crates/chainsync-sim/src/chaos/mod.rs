@@ -2,6 +2,7 @@
 
 mod draw;
 mod faults;
+mod forks;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -14,7 +15,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use self::draw::{Parameters, RELIABLE_PEER, draw_duration, draw_seed, is_invalid_block};
+use self::draw::{Parameters, PlannedFault, RELIABLE_PEER, draw_duration, is_invalid_block};
 pub use self::faults::FaultKind;
 use self::faults::{Injection, Target, draw_injection};
 use crate::check::{Verdict, require};
@@ -28,6 +29,15 @@ const SYNCED_TIMEOUT: Duration = Duration::from_secs(30);
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(900);
 /// Long enough for the coordinator to drop what departed peers left.
 const DRAIN_DURATION: Duration = Duration::from_secs(12);
+
+/// What kind of run a seed draws.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Profile {
+    /// Any chain, peers and faults.
+    Mixed,
+    /// Fast liars with anchored forks race one slow honest peer.
+    Forks,
+}
 
 /// What seeds exercised.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -60,9 +70,14 @@ impl Statistics {
     }
 }
 
-/// Runs one seed. The same seed and code give the same result.
+/// Runs one seed of [`Profile::Mixed`].
 pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
-    catch_panic(|| Run::new(seed)?.run_phases())
+    run_profile_seed(Profile::Mixed, seed)
+}
+
+/// Runs one seed. The same profile, seed and code give the same result.
+pub fn run_profile_seed(profile: Profile, seed: u64) -> Result<Statistics, Violation> {
+    catch_panic(|| Run::new(profile, seed)?.run_phases())
 }
 
 /// Runs `operation`, and converts its panic to a violation.
@@ -82,13 +97,17 @@ struct Run {
     peer_attachments: Vec<Attachment>,
     nodes: Vec<(NodeSettings, Attachment)>,
     world: World,
-    /// Undos and reorgs.
+    /// Planned faults, undos and reorgs.
     scheduled: Timeline<(HostId, Fault)>,
     statistics: Statistics,
 }
 
 impl Run {
-    fn new(seed: u64) -> Verdict<Self> {
+    fn new(profile: Profile, seed: u64) -> Verdict<Self> {
+        let draw_seed = match profile {
+            Profile::Mixed => draw::draw_seed,
+            Profile::Forks => forks::draw_seed,
+        };
         let mut rng = SmallRng::seed_from_u64(seed);
         let (parameters, setup) = draw_seed(seed, &mut rng)
             .map_err(|error| Violation { rule: Rule::Contract, evidence: format!("{error:#}") })?;
@@ -138,9 +157,15 @@ impl Run {
                 self.scheduled.push(reorg.at.0, (host, Fault::SetReorgCount(reorg_count)));
             }
         }
+        for PlannedFault { at, kind, host, fault } in self.parameters.planned_faults.clone() {
+            *self.statistics.fault_counts.entry(kind).or_default() += 1;
+            self.scheduled.push(at, (host, fault));
+        }
         let probability = self.rng.random_range(0.05..0.6);
-        let is_allowed =
-            |kind: &FaultKind| !self.parameters.is_contested || !kind.hides_honest_chain();
+        let is_allowed = |kind: &FaultKind| {
+            (!self.parameters.is_contested || !kind.hides_honest_chain())
+                && (self.parameters.can_restart || !kind.restarts_node())
+        };
         let kinds = FaultKind::DRAWN.into_iter().filter(is_allowed);
         let kinds: Vec<_> = kinds.filter(|_| self.rng.random_bool(probability)).collect();
         let end = self.parameters.chaos_duration;

@@ -1,0 +1,274 @@
+//! Draws the seeds of the `forks` profile: fast liars with anchored forks race one slow honest peer.
+//!
+//! The honest peer stays within the assumptions of promise 2. It is dialed in the first round, each
+//! outage is shorter than 2 s, and its proof takes less than 20 s with all outages included.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use chainsync::units::{ByteRate, ByteSize, TimeSpan};
+use chainsync_core::Anchor;
+use chainsync_core::wire::MAX_HEADER_COUNT;
+use chainsync_testbed::behavior::{Behavior, Script, ScriptedPeer};
+use chainsync_testbed::chain::{
+    AnchorKind, Backend, BlockTree, BodySize, ChainDescription, ChainPlan, Distribution,
+    ProtocolKind,
+};
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use super::FaultKind;
+use super::draw::{
+    MAX_ROUND_TRIP_SECONDS, Parameters, PlannedFault, RELIABLE_PEER, TRANSFER_SECONDS,
+    draw_duration, draw_item, draw_logarithmic, draw_reorgs, draw_step, is_invalid_block,
+};
+use crate::{Attachment, Fault, HostId, NodeFault, NodeSettings, Setup, create_address};
+
+/// The longest outage of the honest peer. With [`RECONNECT_SECONDS`] it is the 2 s of the promise.
+const MAX_OUTAGE_SECONDS: f64 = 2.0 - RECONNECT_SECONDS;
+/// A handshake and the first request at the longest round trip.
+const RECONNECT_SECONDS: f64 = 3.0 * MAX_ROUND_TRIP_SECONDS;
+/// The honest peer has connected by this time.
+const FIRST_OUTAGE_SECONDS: f64 = 1.0;
+/// The least time between two outages, so that they do not form a longer one.
+const OUTAGE_INTERVAL_SECONDS: f64 = 4.0;
+
+/// The choices that the chain, the peers and the faults of one seed share.
+#[derive(Debug)]
+struct Race {
+    parameters: Parameters,
+    /// The time in which the honest peer's uplink carries its proof.
+    proof_seconds: f64,
+    /// Times at which the honest peer is cut off.
+    outage_count: usize,
+    /// The least height of a chain that has `min_chain_work`.
+    anchor_height: u64,
+}
+
+pub(super) fn draw_seed(seed: u64, rng: &mut SmallRng) -> anyhow::Result<(Parameters, Setup)> {
+    let mut race = Race::draw(seed, rng)?;
+    let peers = race.draw_peers(rng)?;
+    race.parameters.rate = race.parameters.draw_rate(rng, &peers);
+    let proof_rate = race.compute_proof_rate(&peers);
+    race.parameters.rate = race.parameters.rate.max(proof_rate);
+    let attach = |(host, peer): (HostId, Arc<ScriptedPeer>)| {
+        let attachment = draw_attachment(rng, host, &peer, proof_rate);
+        (peer, attachment)
+    };
+    let peers: Vec<_> = peers.into_iter().enumerate().map(attach).collect();
+    let (mut settings, mut attachment) = race.parameters.draw_node(rng, peers.len());
+    attachment.downlink *= draw_logarithmic(rng, 1.0..=300.0);
+    race.plan_outages(rng, peers.len());
+    race.plan_lies(rng, peers.len());
+    race.plan_reloads(rng, peers.len(), &mut settings);
+    let (tree, nodes) = (race.parameters.tree.clone(), vec![(settings, attachment)]);
+    let setup = Setup { tree, peers, nodes, step: draw_step(rng), checks_every_step: true };
+    Ok((race.parameters, setup))
+}
+
+fn draw_chain(seed: u64, rng: &mut SmallRng, duration: Duration) -> ChainPlan {
+    let protocol = if rng.random_bool(0.6) { ProtocolKind::Native } else { ProtocolKind::Bitcoin };
+    let blocks = if rng.random_bool(0.6) { 200.0..=2000.0 } else { 2000.0..=7000.0 };
+    let mean = ByteSize(draw_logarithmic(rng, 200.0..=5000.0) as u64);
+    let body_size = BodySize { distribution: Distribution::Fixed, mean, max: None };
+    let mut chain =
+        ChainDescription::new(protocol, draw_logarithmic(rng, blocks) as u64, body_size);
+    chain.confirmation_depth = draw_item(rng, &[0, 1, 6, 6, 20, 40]);
+    if rng.random_bool(0.35) {
+        chain.block_interval = Some(TimeSpan(draw_duration(rng, 0.2..=5.0)));
+        chain.growth_duration = Some(TimeSpan(duration));
+    }
+    let reorgs = draw_reorgs(rng, &chain, duration);
+    ChainPlan { seed, chain, reorgs }
+}
+
+fn draw_attachment(
+    rng: &mut SmallRng,
+    host: HostId,
+    peer: &ScriptedPeer,
+    proof_rate: f64,
+) -> Attachment {
+    let (factors, round_trips) = match peer.script().behavior {
+        _ if host == RELIABLE_PEER => (1.0..=1.0, 0.05..=MAX_ROUND_TRIP_SECONDS),
+        Behavior::Fork { .. } if host == 1 => (2.0..=1000.0, 0.002..=0.05),
+        Behavior::Fork { .. } | Behavior::LowWork { .. } => (0.3..=1000.0, 0.002..=0.1),
+        Behavior::InvalidBlock { .. } => (1.0..=1000.0, 0.002..=0.1),
+        // A peer with a part of the honest chain, or with none, cannot end the race.
+        _ if peer.script().last_height.is_some() => (0.1..=1000.0, 0.002..=0.3),
+        _ => (0.05..=4.0, 0.002..=0.3),
+    };
+    let uplink = proof_rate * draw_logarithmic(rng, factors);
+    Attachment { downlink: 1e8, ..Attachment::new(uplink, draw_duration(rng, round_trips)) }
+}
+
+impl Race {
+    fn draw(seed: u64, rng: &mut SmallRng) -> anyhow::Result<Self> {
+        let outage_count = draw_item(rng, &[0, 0, 0, 1, 1, 2]);
+        let max_seconds = TRANSFER_SECONDS - 2.0 * outage_count as f64;
+        let proof_seconds = max_seconds * rng.random_range(0.2..1.3_f64).min(1.0);
+        let chaos_duration =
+            Duration::from_secs_f64(proof_seconds + 4.0 * (1 + outage_count) as f64);
+        let plan = draw_chain(seed, rng, chaos_duration);
+        let stable_height = plan.chain.blocks - plan.chain.confirmation_depth;
+        let tree = Arc::new(BlockTree::open(plan, Backend::MemoryWithoutBodies)?);
+        let anchor_height = rng.random_range(1..=stable_height * 9 / 10);
+        let branch = &tree.honest_branches()[0];
+        let mut anchor: Anchor = branch.create_anchor(AnchorKind::MinWork, anchor_height);
+        if rng.random_bool(0.25) {
+            let stride = draw_item(rng, &[50, 500, 2000]);
+            let heights = (0..=rng.random_range(0..=anchor_height / 2)).step_by(stride).skip(1);
+            anchor.checkpoints.extend(heights.map(|height| (height, branch.get_hash(height))));
+        }
+        let parameters = Parameters {
+            tree,
+            chaos_duration,
+            is_contested: true,
+            rate: 0.0,
+            anchor,
+            planned_faults: Vec::new(),
+            // After a restart, the honest peer must be available for the first round of dials.
+            can_restart: outage_count == 0,
+            stable_height,
+            has_small_spool: rng.random_bool(0.25),
+            node_count: 1,
+        };
+        Ok(Self { parameters, proof_seconds, outage_count, anchor_height })
+    }
+
+    fn draw_time(&self, rng: &mut SmallRng) -> Duration {
+        Duration::from_secs_f64(self.proof_seconds * rng.random::<f64>())
+    }
+
+    fn draw_peers(&self, rng: &mut SmallRng) -> anyhow::Result<Vec<Arc<ScriptedPeer>>> {
+        let tree = &self.parameters.tree;
+        let mut peers = vec![ScriptedPeer::new(tree, Script::new(0, Behavior::Honest {}))?];
+        for seed in 1..=draw_item(rng, &[1, 1, 2, 3]) {
+            let mut script = Script::new(seed, self.draw_fork(rng));
+            script.start_at = rng.random_bool(0.15).then(|| TimeSpan(2 * self.draw_time(rng)));
+            script.honest_until = rng.random_bool(0.15).then(|| TimeSpan(self.draw_time(rng) / 8));
+            peers.push(ScriptedPeer::new(tree, script)?);
+        }
+        let kinds: Vec<_> =
+            (0..draw_item(rng, &[1, 2, 4])).map(|_| rng.random_range(0..9)).collect();
+        for _ in 0..draw_item(rng, &[0, 0, 1, 1, 2, 3, 5, 8, 30]) {
+            let mined_count = peers.iter().filter(|peer| peer.own_branch().is_some()).count();
+            let kind = draw_item(rng, &kinds);
+            let is_limited = mined_count >= 6 || peers.iter().any(|peer| is_invalid_block(peer));
+            let kind = if kind >= 7 && is_limited { 0 } else { kind };
+            peers.push(ScriptedPeer::new(tree, self.draw_script(rng, peers.len() as u64, kind))?);
+        }
+        Ok(peers)
+    }
+
+    /// Draws a fork that reaches the anchor's height and is deeper than `confirmation_depth`.
+    fn draw_fork(&self, rng: &mut SmallRng) -> Behavior {
+        let ChainDescription { blocks, confirmation_depth, .. } = self.parameters.tree.plan().chain;
+        let min_height = self.parameters.anchor.last_checkpoint_height();
+        let max_height = self.parameters.stable_height - 2;
+        let depth = draw_logarithmic(rng, 1.0..=(max_height - min_height) as f64) as u64;
+        let heights = [min_height, max_height - depth, rng.random_range(min_height..=max_height)];
+        let fork_height = draw_item(rng, &heights);
+        let min_tip_height = self.anchor_height.max(fork_height + confirmation_depth + 1);
+        let tip_heights = [blocks - 1, rng.random_range(min_tip_height..blocks), min_tip_height];
+        let fork_blocks = draw_item(rng, &tip_heights) - fork_height;
+        Behavior::Fork { fork_height, fork_blocks, inflate_claim: rng.random_bool(0.3) }
+    }
+
+    /// Draws a peer that interferes with the honest proof.
+    fn draw_script(&self, rng: &mut SmallRng, seed: u64, kind: usize) -> Script {
+        let ChainDescription { blocks, protocol, .. } = self.parameters.tree.plan().chain;
+        let prefix_height = Some(rng.random_range(0..blocks));
+        let hostile_at = Some(TimeSpan(self.draw_time(rng) / 2));
+        let drip_rate = ByteRate(draw_logarithmic(rng, 50.0..=5000.0) as u64);
+        let (behavior, last_height, honest_until) = match kind {
+            1 => (Behavior::FakeTip { claimed_height: None }, prefix_height, None),
+            2 => (Behavior::Silent {}, None, None),
+            3 => (Behavior::Silent {}, None, hostile_at),
+            4 => (Behavior::Drip { drip_rate }, None, hostile_at.filter(|_| rng.random())),
+            5 => (Behavior::Stall {}, prefix_height, None),
+            6 => (Behavior::Honest {}, prefix_height, None),
+            7 if protocol == ProtocolKind::Native => {
+                let fork_blocks = Some(rng.random_range(1..=2 * blocks));
+                (Behavior::LowWork { fork_blocks, inflate_claim: rng.random() }, None, None)
+            }
+            8 => {
+                let fork_height = rng.random_range(0..=self.parameters.stable_height);
+                let fork_blocks = blocks - fork_height + rng.random_range(1..=8);
+                (Behavior::InvalidBlock { fork_height, fork_blocks }, None, None)
+            }
+            _ => (Behavior::FakeTip { claimed_height: None }, Some(0), None),
+        };
+        Script { last_height, honest_until, ..Script::new(seed, behavior) }
+    }
+
+    /// Returns the uplink that carries the honest headers in `proof_seconds`. Each outage may void
+    /// one reply.
+    fn compute_proof_rate(&self, peers: &[Arc<ScriptedPeer>]) -> f64 {
+        let tree = &self.parameters.tree;
+        let height = tree.honest_branches().iter().map(|it| it.tip_height()).max().unwrap_or(0);
+        let fetch_count = 1 + u64::from(self.parameters.has_small_spool);
+        // The branch that fails execution may have displaced the honest headers once.
+        let fetch_count = fetch_count + u64::from(peers.iter().any(|peer| is_invalid_block(peer)));
+        let lost_count = self.outage_count as u64 * height.min(MAX_HEADER_COUNT.into());
+        let stride = tree.rules().protocol.capabilities().header_stride as u64;
+        let body_length = tree.plan().chain.compute_max_body_length();
+        ((height * fetch_count + lost_count) * stride + body_length) as f64 / self.proof_seconds
+    }
+
+    fn plan_fault(&mut self, at: Duration, kind: FaultKind, host: HostId, fault: Fault) {
+        self.parameters.planned_faults.push(PlannedFault { at, kind, host, fault });
+    }
+
+    fn plan_outages(&mut self, rng: &mut SmallRng, node_host: HostId) {
+        let mut at = Duration::from_secs_f64(FIRST_OUTAGE_SECONDS);
+        for _ in 0..self.outage_count {
+            at += self.draw_time(rng).mul_f64(rng.random::<f64>() / self.outage_count as f64);
+            let end = at + draw_duration(rng, 0.02..=MAX_OUTAGE_SECONDS);
+            let outages = [
+                (FaultKind::KillPeer, Fault::SetDown as fn(bool) -> Fault),
+                (FaultKind::PausePeer, Fault::SetPaused),
+                (FaultKind::PartitionPeer, |is_cut| Fault::SetPartition(is_cut.into())),
+                (FaultKind::BusyPeer, Fault::SetBusy),
+            ];
+            if let Some((kind, create_fault)) = outages.get(rng.random_range(0..=outages.len())) {
+                self.plan_fault(at, *kind, RELIABLE_PEER, create_fault(true));
+                self.plan_fault(end, *kind, RELIABLE_PEER, create_fault(false));
+            } else {
+                let fault = Fault::Node(NodeFault::ResetConnections);
+                self.plan_fault(at, FaultKind::ResetConnections, node_host, fault);
+            }
+            at += Duration::from_secs_f64(OUTAGE_INTERVAL_SECONDS);
+        }
+    }
+
+    /// Makes liars claim the honest tip, whatever they serve.
+    fn plan_lies(&mut self, rng: &mut SmallRng, peer_count: usize) {
+        let honest = ScriptedPeer::new(&self.parameters.tree, Script::new(0, Behavior::Honest {}));
+        let honest = honest.expect("an honest script is valid");
+        for _ in 0..draw_item(rng, &[0, 0, 1, 4, 16]) {
+            let (at, host) = (self.draw_time(rng), rng.random_range(1..peer_count));
+            let fault = Fault::SendClaim(honest.create_claim(at));
+            self.plan_fault(at, FaultKind::ClaimHonestTip, host, fault);
+        }
+    }
+
+    fn plan_reloads(&mut self, rng: &mut SmallRng, node_host: HostId, settings: &mut NodeSettings) {
+        if rng.random_bool(0.2) {
+            let height = rng.random_range(1..=self.anchor_height.div_ceil(4));
+            let checkpoint = self.parameters.tree.honest_branches()[0].get_id(height);
+            let fault = Fault::Node(NodeFault::AddCheckpoint(checkpoint));
+            self.plan_fault(self.draw_time(rng), FaultKind::AddCheckpoint, node_host, fault);
+        }
+        // Addresses beyond `max_peers` are added later, so that the first round has the honest one.
+        if node_host > 2 && rng.random_bool(0.3) {
+            let config = &mut settings.config;
+            config.max_peers = rng.random_range(node_host.div_ceil(2).max(2)..node_host);
+            config.addresses.truncate(config.max_peers);
+            let addresses = (0..node_host).map(|host| create_address(host).to_string()).collect();
+            let at = Duration::from_millis(100) + self.draw_time(rng) / 4;
+            let fault = Fault::Node(NodeFault::SetAddresses(addresses));
+            self.plan_fault(at, FaultKind::AddAddresses, node_host, fault);
+            self.parameters.can_restart = false;
+        }
+    }
+}
