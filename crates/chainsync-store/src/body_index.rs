@@ -19,6 +19,8 @@ use crate::segments::{DATA_OFFSET, Extent, Segment};
 pub(crate) const INDEX_FILE: &str = "index";
 /// Divides the sector size, so that no entry spans two sectors.
 pub(crate) const ENTRY_LENGTH: usize = 32;
+/// Entries in one read of a search by segment.
+const SEARCH_ENTRY_COUNT: usize = 2048;
 
 /// Where one body is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,7 +88,7 @@ impl BodyIndex {
         Ok(Self { file, file_end_height, batches: Mutex::default() })
     }
 
-    pub(crate) fn get_file_end_height(&self) -> u64 {
+    fn get_file_end_height(&self) -> u64 {
         self.file_end_height.load(SeqCst)
     }
 
@@ -136,6 +138,27 @@ impl BodyIndex {
             entry.filter(|entry| entry.tag == compute_tag(&hash)).map(|entry| entry.location)
         });
         Ok(locations.collect())
+    }
+
+    /// Searches the file from `first_height` for entries that name `segment`, and returns the
+    /// highest one in the first read that has any. So only a search without a result is long.
+    pub(crate) fn find_height_in_segment(
+        &self,
+        segment: u32,
+        first_height: u64,
+    ) -> io::Result<Option<u64>> {
+        let mut buffer = vec![0; SEARCH_ENTRY_COUNT * ENTRY_LENGTH];
+        for start in (first_height..self.get_file_end_height()).step_by(SEARCH_ENTRY_COUNT) {
+            let length = self.file.read_at(start * ENTRY_LENGTH as u64, &mut buffer)?;
+            let heights =
+                (start..).zip(buffer[..length].as_chunks().0).filter_map(|(height, bytes)| {
+                    (Entry::decode(height, bytes)?.location.segment == segment).then_some(height)
+                });
+            if let Some(height) = heights.max() {
+                return Ok(Some(height));
+            }
+        }
+        Ok(None)
     }
 
     /// Takes the pending entries. They stay visible until [`BodyIndex::finish_flush`].

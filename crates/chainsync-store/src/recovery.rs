@@ -138,7 +138,7 @@ fn recover_store(shared: &Shared, root: &Directory, genesis: &Genesis) -> io::Re
     }
     // The rename that ends creation becomes durable here.
     root.sync()?;
-    shared.segments.recover(shared.index.get_file_end_height())?;
+    shared.segments.recover()?;
     // The record may have only one valid copy, after a torn write or corruption.
     let record = CommitRecord { segments: shared.segments.get_numbers(), ..shared.get_record() };
     shared.write_record(&shared.commit_file.lock(), record)?;

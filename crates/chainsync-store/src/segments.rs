@@ -1,12 +1,12 @@
 //! The numbered, append-only files that hold bodies.
 //!
 //! The first page of a segment is its seal: a bound on the heights in it, written once it is full.
-//! Only pruning reads a seal, and it has a safe substitute for a missing one, so seals need no sync.
+//! Only pruning reads a seal, and it searches the index if one is missing, so seals need no sync.
 
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
 use chainsync_core::Run;
@@ -112,13 +112,11 @@ pub(crate) struct Segments {
     /// The lowest segment that is not pruned.
     first_number: AtomicU32,
     next_number: AtomicU32,
-    /// No segment has a usable body at or above this height. Substitutes for a missing seal.
-    end_height: AtomicU64,
     tail: Mutex<Option<Tail>>,
     /// Open segments, most recently used last.
     cache: Mutex<VecDeque<Arc<Segment>>>,
-    /// The height bound of the first segment, once known. The lock serializes pruning.
-    first_end_height: Mutex<Option<u64>>,
+    /// Nothing can be pruned while the first body height is lower. The lock serializes pruning.
+    next_prune_height: Mutex<u64>,
 }
 
 impl Segments {
@@ -132,32 +130,20 @@ impl Segments {
             written: Mutex::default(),
             first_number: numbers.start.into(),
             next_number: numbers.end.into(),
-            end_height: u64::MAX.into(),
             tail: Mutex::default(),
             cache: Mutex::default(),
-            first_end_height: Mutex::default(),
+            next_prune_height: Mutex::default(),
         }
     }
 
-    /// Adopts the segments created after the last commit record, which index entries may name,
-    /// and seals the last ones with `end_height`, a bound on the heights in the index. Writes
-    /// continue in a new segment.
-    pub(crate) fn recover(&self, end_height: u64) -> io::Result<()> {
-        self.end_height.store(end_height, SeqCst);
+    /// Adopts the segments created after the last commit record, which index entries may name.
+    /// Writes continue in a new segment.
+    pub(crate) fn recover(&self) -> io::Result<()> {
         while allow_missing(self.open(self.next_number.load(SeqCst), OpenMode::Read))?.is_some() {
             self.next_number.fetch_add(1, SeqCst);
         }
         // A rename must be durable before the file can be renamed again.
-        self.directory.sync()?;
-        for number in self.get_numbers().rev() {
-            match allow_missing(self.open(number, OpenMode::Write))? {
-                Some(segment) if segment.read_seal()?.is_none() => {
-                    segment.write_seal(end_height.max(1))?;
-                }
-                _ => break,
-            }
-        }
-        Ok(())
+        self.directory.sync()
     }
 
     /// Returns a range that contains the number of every segment file, spares included.
@@ -219,7 +205,6 @@ impl Segments {
         let extent = Extent { segment: tail.segment.clone(), offset: tail.length, length, run };
         tail.length += padded_length;
         tail.end_height = tail.end_height.max(run.last.height + 1);
-        self.end_height.fetch_max(tail.end_height, SeqCst);
         drop(guard);
         if let Some(full) = full {
             full.close()?;
@@ -263,37 +248,49 @@ impl Segments {
 
     /// Retires segments from the first up to `end_number`, exclusive, for as long as all their
     /// bodies are below `first_body_height`. None of them may be the tail.
-    pub(crate) fn prune(&self, first_body_height: u64, end_number: u32) -> io::Result<()> {
-        let mut first_end_height = self.first_end_height.lock();
+    ///
+    /// `find_retained_height` replaces a missing seal. Given a segment number, it returns a height
+    /// of at least `first_body_height` whose durable index entry names that segment, if any.
+    pub(crate) fn prune(
+        &self,
+        first_body_height: u64,
+        end_number: u32,
+        find_retained_height: impl Fn(u32) -> io::Result<Option<u64>>,
+    ) -> io::Result<()> {
+        let mut next_prune_height = self.next_prune_height.lock();
+        if first_body_height < *next_prune_height {
+            return Ok(());
+        }
         for number in self.first_number.load(SeqCst)..end_number {
-            if first_end_height.is_some_and(|end_height| end_height > first_body_height) {
-                break;
-            }
             let segment = self.get(number)?;
-            if let (None, Some(segment)) = (*first_end_height, &segment) {
-                let end_height = segment.read_seal()?.unwrap_or(self.end_height.load(SeqCst));
-                if *first_end_height.insert(end_height) > first_body_height {
+            let is_referenced = self.is_referenced(number);
+            if let Some(segment) = &segment {
+                *next_prune_height = match segment.read_seal()? {
+                    Some(end_height) => end_height,
+                    // The index file may still lack entries of this segment.
+                    None if is_referenced => break,
+                    None => find_retained_height(number)?.map_or(0, |height| height + 1),
+                };
+                if first_body_height < *next_prune_height {
                     break;
                 }
             }
-            self.retire_segment(number, segment.is_some())?;
-            *first_end_height = None;
+            self.retire_segment(number, segment.is_some() && !is_referenced)?;
             // `segment` outlives the lock, because the last close of a removed file is slow.
             self.cache.lock().retain(|segment| segment.number != number);
         }
         Ok(())
     }
 
+    /// Whether a write, an unpublished run or an index entry in memory refers to the segment.
+    fn is_referenced(&self, number: u32) -> bool {
+        self.written.lock().iter().filter_map(Weak::upgrade).any(|other| other.number == number)
+    }
+
     /// Keeps the first segment as a spare if one is needed, and removes it otherwise.
-    fn retire_segment(&self, number: u32, exists: bool) -> io::Result<()> {
-        let is_referenced = self
-            .written
-            .lock()
-            .iter()
-            .filter_map(Weak::upgrade)
-            .any(|other| other.number == number);
+    fn retire_segment(&self, number: u32, is_reusable: bool) -> io::Result<()> {
         let mut spares = self.spares.lock();
-        if exists && !is_referenced && spares.len() < self.max_spare_count {
+        if is_reusable && spares.len() < self.max_spare_count {
             spares.push_back(number);
         } else {
             MutexGuard::unlocked(&mut spares, || self.directory.remove_file(&format_name(number)))?;

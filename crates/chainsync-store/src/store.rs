@@ -241,7 +241,8 @@ pub(crate) struct Shared {
     pub(crate) segments: Segments,
     pub(crate) poison: Poison,
     pub(crate) write_gate: WriteGate,
-    /// Locked for the whole of a commit or a truncation of the main log, and by nothing else.
+    /// Locked for the whole of a commit or a truncation of the main log, and by nothing else
+    /// for longer than an instant.
     pub(crate) commit_file: Mutex<Handle>,
     /// The last durable record. Never locked during I/O.
     pub(crate) record: Mutex<CommitRecord>,
@@ -346,15 +347,23 @@ impl Shared {
         self.headers.close_deleted_spools();
         self.poison.check()?;
         let CommitRecord { state, segments, .. } = self.get_record();
+        let find_retained_height = |number| {
+            let height = self.index.find_height_in_segment(number, state.first_body_height)?;
+            // The search may have seen the entries of a commit in progress, which must be durable
+            // before the bodies that they replace are removed.
+            drop(self.commit_file.lock());
+            self.poison.check().map(|()| height)
+        };
         // The record's last segment may be the tail.
-        self.segments.prune(state.first_body_height, segments.end.saturating_sub(1))
+        let end_number = segments.end.saturating_sub(1);
+        self.segments.prune(state.first_body_height, end_number, find_retained_height)
     }
 }
 
 impl Drop for Shared {
     fn drop(&mut self) {
         if let Err(error) = self.segments.close_tail() {
-            tracing::debug!(%error, "last segment stays unsealed until the next open");
+            tracing::debug!(%error, "last segment stays unsealed");
         }
     }
 }

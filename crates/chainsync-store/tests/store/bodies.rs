@@ -1,7 +1,7 @@
 //! Writing, locating, reading and pruning bodies.
 
 use chainsync_core::{BlockId, LogId, Run, Storage};
-use chainsync_store::fs::memory::{Operation, Tail};
+use chainsync_store::fs::memory::{Fault, Operation, Tail};
 use chainsync_store::{AlignedBuffer, ReadPlan};
 
 use crate::fixtures::{Disk, TestChain, derive_body};
@@ -138,5 +138,38 @@ fn pruned_segment_is_reused_unless_a_write_refers_to_it() {
         assert_eq!(disk.file_system.get_operation_count(Operation::Rename), rename_count + 1);
         assert!(!disk.list("segments").contains(&spare));
         assert!((90..=100).all(|height| chain.has_intact_body(&store, height)));
+    }
+}
+
+/// Each process commits fewer blocks than are staged ahead, and then loses its unsynced seals.
+#[test]
+fn repeated_power_loss_does_not_stop_pruning() {
+    const STAGED_COUNT: u64 = 60;
+    const RETAINED_COUNT: u64 = 20;
+    for (seed, tail) in (0..).zip(Tail::ALL) {
+        let (disk, chain) = (Disk::new(seed), TestChain::generate(seed, 1000 + STAGED_COUNT));
+        let mut store = disk.open();
+        store.append_headers(LogId::MAIN, &chain.get_records(1..chain.get_count())).unwrap();
+        (1..=STAGED_COUNT).for_each(|height| chain.store_run(&store, height..=height));
+        let mut peak_count = 0;
+        for height in 1..=1000_u64 {
+            chain.store_run(&store, height + STAGED_COUNT..=height + STAGED_COUNT);
+            let first_height = height.saturating_sub(RETAINED_COUNT).max(1);
+            store.commit(&chain.build_state(height, first_height)).unwrap();
+            store.prune().unwrap();
+            if height % 25 != 0 {
+                continue;
+            }
+            disk.file_system.schedule_fault(0, Fault::Halt);
+            drop(store);
+            disk.file_system.cut_power(tail);
+            store = disk.open();
+            let mut heights = first_height..=height + STAGED_COUNT;
+            assert!(heights.all(|height| chain.has_intact_body(&store, height)));
+            peak_count = peak_count.max(disk.list("segments").len() as u64);
+        }
+        // A segment holds 4 or 5 bodies, and each process leaves one partly filled.
+        let max_count = (STAGED_COUNT + RETAINED_COUNT) / 4 + 6;
+        assert!(peak_count <= max_count, "{tail:?}: {peak_count} segments, expected {max_count}");
     }
 }

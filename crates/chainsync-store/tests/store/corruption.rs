@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::fixtures::{Disk, RECORD_LENGTH, build_path, derive_body};
+use crate::fixtures::{Disk, RECORD_LENGTH, TestChain, build_path, derive_body};
 
 #[test]
 fn rot_in_one_copy_of_the_commit_record_keeps_the_height() {
@@ -112,4 +112,28 @@ fn fuzzed_files_never_panic_or_return_wrong_metadata() {
         }
         store.prune().unwrap();
     }
+}
+
+#[test]
+fn segment_with_a_corrupt_seal_is_kept_exactly_while_it_holds_a_retained_body() {
+    let (mut disk, chain) = (Disk::new(0), TestChain::generate(0, 5000));
+    disk.options.max_spare_segments = 0;
+    let mut store = disk.open();
+    store.append_headers(LogId::MAIN, &chain.get_records(1..5001)).unwrap();
+    // The heights are further apart than one read of the index.
+    chain.store_run(&store, 1..=1);
+    let written = chain.write_run(&store, 4000..=4000).unwrap();
+    (2..=30).for_each(|height| chain.store_run(&store, height..=height));
+    store.flush().unwrap();
+    disk.flip_bit("segments/0000000000", 0);
+    let is_kept = |first_body_height| {
+        store.commit(&chain.build_state(5000, first_body_height)).unwrap();
+        store.prune().unwrap();
+        disk.list("segments")[0] == "0000000000"
+    };
+    assert!(is_kept(2), "an unpublished run refers to the segment");
+    written.publish(&store).unwrap();
+    chain.store_run(&store, 5000..=5000);
+    assert!(is_kept(3) && is_kept(4000) && chain.has_intact_body(&store, 4000));
+    assert!(!is_kept(4001));
 }
