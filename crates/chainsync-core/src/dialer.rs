@@ -25,7 +25,7 @@ const MAX_INBOUND_PER_HOST: usize = 8;
 const MAX_ERROR_LENGTH: usize = 200;
 
 /// One IPv6 host controls a whole /64 prefix, so limits and bans apply to the prefix.
-fn identify_host(address: SocketAddr) -> IpAddr {
+pub(crate) fn identify_host(address: SocketAddr) -> IpAddr {
     match address.ip().to_canonical() {
         IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
         ip => ip,
@@ -161,12 +161,8 @@ impl Dialer {
         }
     }
 
-    pub(crate) fn admit_inbound(
-        &mut self,
-        now: Seconds,
-        address: SocketAddr,
-        max_inbound_peers: usize,
-    ) -> Option<PeerId> {
+    /// Registers a connection, unless its host is banned or has too many.
+    pub(crate) fn admit_inbound(&mut self, now: Seconds, address: SocketAddr) -> Option<PeerId> {
         self.inbound_bans.retain(|_, until| *until > now);
         let host = identify_host(address);
         let host_count =
@@ -175,7 +171,7 @@ impl Dialer {
         let is_local = host == Ipv4Addr::LOCALHOST || address.ip() == Ipv6Addr::LOCALHOST;
         let is_refused =
             host_count >= MAX_INBOUND_PER_HOST || self.inbound_bans.contains_key(&host);
-        if self.inbound.len() >= max_inbound_peers || (is_refused && !is_local) {
+        if is_refused && !is_local {
             return None;
         }
         self.next_peer += 1;
@@ -234,7 +230,7 @@ mod tests {
         let mut dialer = Dialer::new(0.0);
         let mut admit = |subnet: u16, host: u16| {
             let ip = Ipv6Addr::new(0x2001, 0xdb8, 0, subnet, 0, 0, 0, host);
-            dialer.admit_inbound(0.0, (ip, 9333).into(), 100).is_some()
+            dialer.admit_inbound(0.0, (ip, 9333).into()).is_some()
         };
         assert_eq!((1..=20).filter(|host| admit(1, *host)).count(), MAX_INBOUND_PER_HOST);
         assert!(admit(2, 1));

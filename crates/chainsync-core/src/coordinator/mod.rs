@@ -10,6 +10,7 @@ mod congestion;
 mod connections;
 mod header_replies;
 mod header_requests;
+mod inbound;
 mod repair;
 mod report;
 mod rescue;
@@ -18,7 +19,6 @@ mod swarm;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -141,13 +141,6 @@ impl<S: Storage> Coordinator<S> {
             | Message::Cancel(_) => {}
         }
         Ok(())
-    }
-
-    /// Admits an inbound connection, or returns `None` if the driver must close it.
-    /// [`Event::Connected`] or [`Event::Disconnected`] follows.
-    pub fn handle_inbound(&mut self, now: Now, address: SocketAddr) -> Option<PeerId> {
-        self.set_time(now);
-        self.dialer.admit_inbound(self.now, address, self.config.max_inbound_peers)
     }
 
     /// Runs timers and scheduling.

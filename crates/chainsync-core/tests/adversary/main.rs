@@ -4,6 +4,7 @@ mod chain;
 mod fuzz;
 mod harness;
 mod holds;
+mod inbound;
 mod progress;
 mod resources;
 mod storage;

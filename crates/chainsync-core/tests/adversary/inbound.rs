@@ -1,0 +1,43 @@
+//! Hostile peers try to keep every inbound slot.
+
+use std::net::SocketAddr;
+
+use crate::chain::Branch;
+use crate::harness::{Harness, Server, Settings};
+
+const SLOT_COUNT: usize = 4;
+
+fn create_settings() -> Settings {
+    let mut settings = Settings::default();
+    settings.config.max_inbound_peers = SLOT_COUNT;
+    settings
+}
+
+#[test]
+fn idle_peers_yield_an_inbound_slot_and_a_delivering_peer_keeps_it() {
+    let (genesis, honest) = (Branch::new(0), Branch::new(1000));
+    let create_server = |branch| Server { is_inbound: true, ..Server::new(branch, 20e6) };
+    let mut servers: Vec<_> = (0..SLOT_COUNT).map(|_| create_server(&genesis)).collect();
+    servers.push(create_server(&honest));
+    let mut harness = Harness::new(create_settings(), &honest, servers);
+    harness.run_for(19.0);
+    assert_eq!(harness.get_status().committed.height, 0);
+    harness.run_to_height(1, 5.0);
+    for _ in 0..40 {
+        harness.run_for(1.0);
+        let peers = harness.coordinator.get_peers(Default::default());
+        assert_eq!(peers.len(), SLOT_COUNT);
+        assert!(peers.iter().any(|peer| peer.address == "192.0.2.4:1"), "{peers:?}");
+    }
+}
+
+#[test]
+fn host_with_most_connections_yields_a_slot_at_once() {
+    let mut harness = Harness::new(create_settings(), &Branch::new(0), Vec::new());
+    let mut admit = |host: u8| {
+        let address = SocketAddr::from(([192, 0, 2, host], 1));
+        harness.coordinator.handle_inbound(Default::default(), address).is_some()
+    };
+    assert_eq!([1, 1, 1, 1, 1].map(&mut admit), [true, true, true, true, false]);
+    assert_eq!([2, 1, 3, 4, 1, 5].map(&mut admit), [true, false, true, true, false, false]);
+}
