@@ -15,7 +15,7 @@ pub struct Config {
     pub max_tip_age: Duration,
     /// Addresses to dial. An outbound peer's identity is this string.
     pub addresses: Vec<String>,
-    /// Most outbound connections.
+    /// Outbound connections to keep. With more `addresses`, as many again may be on trial.
     pub max_peers: usize,
     /// Most inbound connections.
     pub max_inbound_peers: usize,
@@ -51,6 +51,11 @@ impl Config {
             seed: 0,
             policy: Policy::default(),
         }
+    }
+
+    /// The most outbound connections, including those on trial.
+    pub(crate) fn count_trial_slots(&self) -> usize {
+        self.max_peers.saturating_mul(2)
     }
 
     /// Returns the least memory budget for `chain`, not counting connection buffers: the head

@@ -119,7 +119,7 @@ impl Dialer {
     }
 
     /// Fills the free slots with the addresses that have waited longest.
-    pub(crate) fn poll_dials(&mut self, now: Seconds, max_peers: usize) -> Vec<(PeerId, String)> {
+    pub(crate) fn poll_dials(&mut self, now: Seconds, slot_count: usize) -> Vec<(PeerId, String)> {
         let active_count = self.count_active_addresses();
         let mut ready: Vec<_> = self.entries.iter_mut().filter(|e| e.is_dialable(now)).collect();
         ready.sort_by(|left, right| left.retry_at.total_cmp(&right.retry_at));
@@ -131,7 +131,7 @@ impl Dialer {
             entry.is_first_round = is_first_round;
             (peer, entry.address.clone())
         };
-        ready.into_iter().take(max_peers.saturating_sub(active_count)).map(dial).collect()
+        ready.into_iter().take(slot_count.saturating_sub(active_count)).map(dial).collect()
     }
 
     pub(crate) fn count_active_addresses(&self) -> usize {
@@ -141,11 +141,6 @@ impl Dialer {
     /// Number of addresses that are waiting only for a free slot.
     pub(crate) fn count_spare_addresses(&self, now: Seconds) -> usize {
         self.entries.iter().filter(|entry| entry.is_dialable(now)).count()
-    }
-
-    /// Whether an address has never been dialed.
-    pub(crate) fn has_untried_address(&self) -> bool {
-        self.entries.iter().any(|entry| entry.peer.is_none())
     }
 
     pub(crate) fn has_first_round_ended(&self, now: Seconds) -> bool {

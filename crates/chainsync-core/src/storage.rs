@@ -119,10 +119,11 @@ pub trait Storage {
         count: usize,
     ) -> Result<HeaderRecords, StorageError>;
 
-    /// Overwrites corrupt records of [`LogId::MAIN`] with their original content.
+    /// Overwrites corrupt records with their original content.
     fn repair_headers(
         &mut self,
-        first_height: u64,
+        log: LogId,
+        first_index: u64,
         records: &HeaderRecords,
     ) -> Result<(), StorageError>;
 

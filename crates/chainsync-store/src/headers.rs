@@ -101,11 +101,17 @@ impl Headers {
         self.main.write(first_height, records)
     }
 
-    pub(crate) fn repair(&self, first_height: u64, records: &HeaderRecords) -> io::Result<()> {
-        if !self.main.contains(first_height, records.len()) {
-            return Err(build_range_error(LogId::MAIN, first_height, records.len()));
+    pub(crate) fn repair(
+        &self,
+        id: LogId,
+        first_index: u64,
+        records: &HeaderRecords,
+    ) -> io::Result<()> {
+        match self.get_log(id).filter(|log| log.contains(first_index, records.len())) {
+            None => Err(build_range_error(id, first_index, records.len())),
+            Some(_) if id == LogId::MAIN => self.write_main(first_index, records),
+            Some(spool) => spool.write(first_index, records),
         }
-        self.write_main(first_height, records)
     }
 
     pub(crate) fn read(

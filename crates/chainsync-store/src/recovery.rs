@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
-use chainsync_core::{CommitState, StorageError};
+use chainsync_core::{CommitState, LogId, StorageError};
 use parking_lot::Mutex;
 
 use crate::body_index::{BodyIndex, INDEX_FILE};
@@ -145,7 +145,7 @@ fn recover_store(shared: &Shared, root: &Directory, genesis: &Genesis) -> io::Re
     shared.headers.trim_main()?;
     // No peer supplies the genesis header.
     if matches!(shared.headers.main.read(0, 1), Err(StorageError::Corrupt { .. })) {
-        shared.headers.repair(0, &genesis.to_records())?;
+        shared.headers.repair(LogId::MAIN, 0, &genesis.to_records())?;
     }
     Ok(())
 }

@@ -207,10 +207,11 @@ impl Storage for Store {
 
     fn repair_headers(
         &mut self,
-        first_height: u64,
+        log: LogId,
+        first_index: u64,
         records: &HeaderRecords,
     ) -> Result<(), StorageError> {
-        Ok(self.shared.headers.repair(first_height, records)?)
+        Ok(self.shared.headers.repair(log, first_index, records)?)
     }
 
     fn truncate_headers(&mut self, log: LogId, count: u64) -> Result<(), StorageError> {

@@ -1,4 +1,4 @@
-//! The life of a connection: dialing, progress, timeouts, rotation and removal.
+//! The life of a connection: dialing, progress, timeouts and removal.
 
 use std::collections::VecDeque;
 
@@ -9,7 +9,7 @@ use crate::meter::Seconds;
 use crate::peer::Peer;
 use crate::tree::Result;
 use crate::wire::{Claim, PayloadKind};
-use crate::{Action, DisconnectCause, PeerId, PeerState, RequestId, Run, Storage};
+use crate::{Action, DisconnectCause, PeerId, PeerState, RequestId, Storage};
 
 /// A disconnected peer's unproven headers are kept this long, so that it can resume its proof.
 const ORPHAN_PIN_DURATION: Seconds = 30.0;
@@ -21,25 +21,12 @@ const INBOUND_ROUND_TRIP: Seconds = 0.15;
 const MAX_BACKLOG_DURATION: Seconds = 5.0;
 /// A slow peer may have a few requests that take long, and must be able to finish them.
 const MIN_OVERLOAD_REQUEST_COUNT: usize = 8;
-/// While commits advance, a peer is replaced after being useless for this long.
-const SLOW_ROTATION_AGE: Seconds = 20.0;
-/// Without commits for this long, every peer that was useless for as long is replaced.
-const FAST_ROTATION_AGE: Seconds = 4.0;
-
-/// At the tip, one peer is replaced whenever none has been new or useful for this long.
-const IDLE_ROTATION_AGE: Seconds = 10.0;
-/// If no peer takes the head block for this long, other blocks no longer make a peer useful.
-const HEAD_ROTATION_AGE: Seconds = 10.0;
-/// The slowest peer is replaced while the headers up to the anchor would take longer than this.
-const MAX_ANCHOR_TIME: Seconds = 25.0;
 
 #[derive(Debug, Default)]
 pub(super) struct State {
     pub(super) has_requests: bool,
     orphan_pins: VecDeque<(PeerId, Seconds)>,
     dialed_at: Option<Seconds>,
-    /// A time, the slowest peer then, and the part of the way to the anchor that it had covered.
-    anchor_sample: Option<(Seconds, PeerId, f64)>,
 }
 
 impl<S: Storage> Coordinator<S> {
@@ -178,8 +165,8 @@ impl<S: Storage> Coordinator<S> {
         if self.connections.dialed_at.is_none_or(|at| self.now - at >= 0.05) {
             self.connections.dialed_at = Some(self.now);
             self.close_overloaded_connections();
-            self.rotate_peers();
-            for (peer, address) in self.dialer.poll_dials(self.now, self.config.max_peers) {
+            let slot_count = self.rotate_peers();
+            for (peer, address) in self.dialer.poll_dials(self.now, slot_count) {
                 self.actions.push_back(Action::Dial { peer, address });
             }
         }
@@ -199,83 +186,5 @@ impl<S: Storage> Coordinator<S> {
         for id in overloaded.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.close_unless_holding(id, "closed to cancel its requests");
         }
-    }
-
-    /// Replaces useless outbound peers while other addresses are waiting for a slot.
-    fn rotate_peers(&mut self) {
-        let active_count = self.dialer.count_active_addresses();
-        if active_count < self.config.max_peers {
-            return;
-        }
-        let is_starved = self.get_starvation_time() > FAST_ROTATION_AGE;
-        let head = self.window.get_head(self.commit.get_consumed_height());
-        let is_head_unavailable = self.get_starvation_time() > HEAD_ROTATION_AGE
-            && head.is_some_and(|head| head.is_queued());
-        let is_useless = |peer: &Peer| {
-            let idle_time = self.now - peer.useful_at;
-            if is_head_unavailable && peer.headers.is_resolved {
-                self.now - peer.connected_at > FAST_ROTATION_AGE
-            } else if is_starved {
-                // A peer that is sending may be the one slow honest peer, so it gets longer.
-                let is_sending = self.now - peer.link.active_at < 1.0;
-                idle_time > if is_sending { SLOW_ROTATION_AGE } else { FAST_ROTATION_AGE }
-            } else {
-                let has_failed = peer.failure_count + peer.headers.failure_count > 1;
-                has_failed && idle_time > SLOW_ROTATION_AGE
-            }
-        };
-        let useless = self.peers.iter().filter(|(_, peer)| !peer.is_inbound && is_useless(peer));
-        let mut replaced: Vec<_> = useless.map(|(id, _)| *id).collect();
-        if replaced.is_empty() {
-            replaced.extend(self.poll_slow_header_peer().or_else(|| self.find_oldest_idle_peer()));
-        }
-        replaced.truncate(self.dialer.count_spare_addresses(self.now));
-        for id in replaced {
-            self.close_unless_holding(id, "replaced by another peer");
-        }
-    }
-
-    /// Returns the oldest outbound peer while none has anything new. They may all be withholding
-    /// the newest blocks, and then only another address can show it.
-    fn find_oldest_idle_peer(&self) -> Option<PeerId> {
-        let outbound = || self.peers.iter().filter(|(_, peer)| !peer.is_inbound);
-        let is_idle = outbound().all(|(_, peer)| {
-            self.now - peer.useful_at > IDLE_ROTATION_AGE && peer.body_requests.is_empty()
-        });
-        let is_above_limit = |head: Run| head.first_height > self.limit.unheld_height;
-        let is_at_tip =
-            self.get_head_run().is_none_or(is_above_limit) && self.tree.find_best().is_some();
-        outbound().next().filter(|_| is_idle && is_at_tip).map(|(id, _)| *id)
-    }
-
-    /// Returns the slowest outbound peer if the anchor is too far at the recent pace. A trickle of
-    /// headers is useful, so such peers could otherwise fill every slot.
-    fn poll_slow_header_peer(&mut self) -> Option<PeerId> {
-        let get_fraction = |id| self.compute_anchor_fraction(self.tree.get_pin(id));
-        let sample = self.connections.anchor_sample;
-        // A pace needs a complete reply, which is worth waiting for once every address was tried.
-        let is_incomplete = |(at, id, earlier): (Seconds, PeerId, f64)| {
-            let has_advanced = get_fraction(id) != earlier || !self.peers.contains_key(&id);
-            let is_ready = has_advanced || self.dialer.has_untried_address();
-            self.now - at < if is_ready { FAST_ROTATION_AGE } else { SLOW_ROTATION_AGE }
-        };
-        let main_tip = self.tree.get_main_tip();
-        let is_anchored = self.tree.anchor.is_satisfied_by(main_tip.id.height, main_tip.work);
-        if is_anchored || sample.is_some_and(is_incomplete) {
-            return None;
-        }
-        let slow_peer = sample.filter(|&(at, id, earlier)| {
-            let (duration, fraction) = (self.now - at, get_fraction(id));
-            // A pin moves back when discarded headers must be sent again, which shows no pace.
-            self.peers.contains_key(&id)
-                && fraction >= earlier
-                && (1.0 - fraction) * duration > (fraction - earlier) * MAX_ANCHOR_TIME
-        });
-        let peers = self.peers.iter().filter(|(_, peer)| !peer.is_inbound);
-        let peers = peers.filter(|(_, peer)| peer.link.received_bytes > 0);
-        let slowest = peers.min_by(|a, b| a.1.link.get_rate().total_cmp(&b.1.link.get_rate()));
-        let next = slowest.filter(|_| slow_peer.is_none());
-        self.connections.anchor_sample = next.map(|(id, _)| (self.now, *id, get_fraction(*id)));
-        slow_peer.map(|(_, id, _)| id)
     }
 }

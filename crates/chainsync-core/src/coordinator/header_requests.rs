@@ -11,7 +11,7 @@ use super::cheap_branches::{CheapPeers, Throttle};
 use crate::meter::Seconds;
 use crate::peer::{HeaderJob, HeaderJobKind, Peer};
 use crate::proof::Proof;
-use crate::tree::{Node, Result};
+use crate::tree::{Node, Result, ignore_corruption};
 use crate::wire::{
     Claim, MAX_HEADER_COUNT, MAX_PIPELINED_REQUESTS, MAX_SKELETON_LENGTH, Message, PayloadKind,
 };
@@ -225,7 +225,7 @@ impl<S: Storage> Coordinator<S> {
         heights.dedup();
         let mut locator = Vec::with_capacity(heights.len());
         for height in heights {
-            let node = self.tree.read_ancestor(top, height)?;
+            let node = ignore_corruption(self.tree.read_ancestor(top, height))?;
             locator.extend(node.filter(|node| self.tree.is_extendable(*node)).map(|node| node.id));
         }
         Ok(locator)

@@ -14,6 +14,7 @@ mod inbound;
 mod repair;
 mod report;
 mod rescue;
+mod rotation;
 mod start;
 mod swarm;
 
@@ -70,6 +71,7 @@ pub struct Coordinator<S> {
     dialer: Dialer,
     peers: BTreeMap<PeerId, Peer>,
     connections: connections::State,
+    rotation: rotation::State,
     tree: Tree<S>,
     headers: header_replies::State,
     limit: commit_limit::State,

@@ -9,17 +9,26 @@ use crate::{BlockId, HeaderBatch, HeaderRecord, HeaderRecords, LogId, Storage, S
 
 /// The number of peers asked doubles at this interval.
 const ROUND_INTERVAL: Seconds = 0.5;
-
+/// A peer gets no body request until this long after a repair. The next corrupt record is found
+/// only then, and its repair would wait behind the body.
+const BODY_DELAY: Seconds = 0.5;
 /// Rounds after which the records are taken to be on a branch that every peer has left.
 const MAX_ROUND_COUNT: u32 = 8;
 
 /// Corrupt records between two known hashes.
 #[derive(Debug)]
 pub(super) struct HeaderRepair {
+    log: LogId,
     pub(super) parent: Node,
     last: BlockId,
     round: u32,
     next_round_at: Seconds,
+}
+
+impl HeaderRepair {
+    fn new(now: Seconds, log: LogId, parent: Node, last: BlockId) -> Self {
+        Self { log, parent, last, round: 0, next_round_at: now }
+    }
 }
 
 impl<S: Storage> Coordinator<S> {
@@ -27,16 +36,38 @@ impl<S: Storage> Coordinator<S> {
         if log == LogId::MAIN {
             return self.start_header_repair(index);
         }
+        // Fetching a whole winning branch again could take as long as the progress promise allows.
+        let (height, leader) = (self.tree.get_record_height(log, index), self.tree.find_leader());
+        if self.tree.walk_path(leader).any(|node| node.log == log && node.id.height >= height) {
+            if self.header_repair.is_some() {
+                return Ok(());
+            }
+            if let Some((parent, last)) = self.find_corrupt_range(log, height)?
+                && last.height - parent.id.height <= MAX_HEADER_COUNT.into()
+            {
+                self.header_repair = Some(HeaderRepair::new(self.now, log, parent, last));
+                return Ok(());
+            }
+        }
+        self.drop_corrupt_spool(log)
+    }
+
+    fn drop_corrupt_spool(&mut self, log: LogId) -> Result<()> {
         self.counters.repairs += 1;
         self.tree.remove_branch(log)
     }
 
-    fn read_intact_header(&self, height: u64) -> Result<Option<Node>> {
-        match self.tree.read_main(height, 1) {
-            Ok(records) => Ok(Some(Node::from_record(LogId::MAIN, height, records.get(0)))),
-            Err(StorageError::Corrupt { .. }) => Ok(None),
-            Err(error) => Err(error),
+    /// Returns the nearest known headers of `log` below and above `height`, or at it for the tip.
+    fn find_corrupt_range(&self, log: LogId, height: u64) -> Result<Option<(Node, BlockId)>> {
+        let Some((base, stored_height)) = self.tree.get_stored_range(log) else { return Ok(None) };
+        if !(base.id.height + 1..=stored_height).contains(&height) {
+            return Ok(None);
         }
+        let read = |height| self.tree.read_intact_node(log, height).transpose();
+        let parent = (base.id.height + 1..height).rev().find_map(read).transpose()?.unwrap_or(base);
+        let tip = Some(self.tree.get_tip(log)).filter(|tip| tip.id.height == stored_height);
+        let last = (height + 1..=stored_height).find_map(read).transpose()?.or(tip);
+        Ok(last.map(|last| (parent, last.id)))
     }
 
     pub(super) fn start_header_repair(&mut self, height: u64) -> Result<()> {
@@ -44,7 +75,7 @@ impl<S: Storage> Coordinator<S> {
         if self.header_repair.is_some() {
             return Ok(());
         }
-        if height > tip.height || self.read_intact_header(height)?.is_some() {
+        if height > tip.height || self.tree.read_intact_node(LogId::MAIN, height)?.is_some() {
             self.commit.wake_executor();
             return Ok(());
         }
@@ -52,12 +83,11 @@ impl<S: Storage> Coordinator<S> {
             let header = self.chain.genesis_header();
             let mut records = HeaderRecords::with_capacity(header.len(), 1);
             records.push(HeaderRecord { hash: genesis.id.hash, total_work: genesis.work, header });
-            return self.tree.storage.repair_headers(0, &records);
+            return self.tree.storage.repair_headers(LogId::MAIN, 0, &records);
         }
-        let read = |height| self.read_intact_header(height).transpose();
-        let parent = (1..height).rev().find_map(read).transpose()?.unwrap_or(genesis);
-        let last =
-            (height + 1..=tip.height).find_map(read).transpose()?.map_or(tip, |node| node.id);
+        let Some((parent, last)) = self.find_corrupt_range(LogId::MAIN, height)? else {
+            return Ok(());
+        };
         // Peers may have replaced the blocks above this one, but not the block itself.
         let released = self.commit.durable.released;
         let is_split = (parent.id.height + 1..last.height).contains(&released.height)
@@ -74,19 +104,27 @@ impl<S: Storage> Coordinator<S> {
             ))));
         }
         tracing::warn!(height, "a stored header is corrupt; fetching it again");
-        self.header_repair = Some(HeaderRepair { parent, last, round: 0, next_round_at: self.now });
+        self.header_repair = Some(HeaderRepair::new(self.now, LogId::MAIN, parent, last));
         Ok(())
     }
 
     pub(super) fn request_header_repair(&mut self) -> Result<()> {
+        let has_repair = |job: &HeaderJob| job.kind == HeaderJobKind::Repair;
+        for peer in self.peers.values_mut().filter(|it| it.headers.jobs.values().any(has_repair)) {
+            peer.resume_at = peer.resume_at.max(self.now + BODY_DELAY);
+        }
         let repair = self.header_repair.as_mut().filter(|repair| repair.next_round_at <= self.now);
         let Some(repair) = repair.filter(|_| !self.peers.is_empty()) else { return Ok(()) };
         let (parent, last, peer_count) = (repair.parent.id, repair.last, 2 << repair.round.min(10));
         (repair.round, repair.next_round_at) = (repair.round + 1, self.now + ROUND_INTERVAL);
         if repair.round > MAX_ROUND_COUNT {
+            let log = repair.log;
             // More records may be corrupt or irreversible by now, so the range is chosen again.
             self.header_repair = None;
             self.commit.wake_executor();
+            if log != LogId::MAIN {
+                return self.drop_corrupt_spool(log);
+            }
             // All unconfirmed records go at once, since each further corrupt one costs these rounds.
             let tip_height = self.tree.get_main_tip().id.height;
             let min_height = tip_height.saturating_sub(self.config.confirmation_depth);
@@ -96,7 +134,6 @@ impl<S: Storage> Coordinator<S> {
                 false => self.start_header_repair(parent.height + 1),
             };
         }
-        let has_repair = |job: &HeaderJob| job.kind == HeaderJobKind::Repair;
         let available = self.peers.iter().filter(|(_, peer)| {
             let jobs = &peer.headers.jobs;
             if self.capabilities.skeletons {
@@ -145,9 +182,14 @@ impl<S: Storage> Coordinator<S> {
             total_work += self.chain.compute_work(self.chain.parse_header(header).difficulty);
             records.push(HeaderRecord { hash, total_work, header });
         }
-        self.tree.storage.repair_headers(repair.parent.id.height + 1, &records)?;
-        self.counters.repairs += 1;
         self.commit.wake_executor();
-        self.tree.reload_main_tip()
+        // A spool may have been cut or removed since the request.
+        let first_height = repair.parent.id.height + 1;
+        let range = self.find_corrupt_range(repair.log, first_height)?;
+        if repair.log != LogId::MAIN && range.is_none_or(|(_, last)| last != repair.last) {
+            return Ok(());
+        }
+        self.counters.repairs += 1;
+        self.tree.repair_records(repair.log, first_height, &records)
     }
 }

@@ -23,6 +23,8 @@ const MIN_ANCHOR_PROGRESS: f64 = 0.002;
 pub(super) struct Progress {
     /// Time of the last commit, or of the last moment with nothing to commit.
     advanced_at: Seconds,
+    /// The same, but progress toward the anchor does not count.
+    committed_at: Seconds,
     synced_at: Option<Seconds>,
     /// Part of the way to the anchor that counted as progress.
     anchor_fraction: f64,
@@ -35,6 +37,7 @@ impl Progress {
     pub(super) fn new(now: Seconds) -> Self {
         Self {
             advanced_at: now,
+            committed_at: now,
             synced_at: None,
             anchor_fraction: 0.0,
             tip: None,
@@ -43,23 +46,29 @@ impl Progress {
     }
 
     pub(super) fn handle_commit(&mut self, now: Seconds) {
-        self.advanced_at = now;
+        (self.advanced_at, self.committed_at) = (now, now);
+    }
+
+    /// Whether the node was synced within [`SYNCED_MEMORY`].
+    pub(super) fn is_synced(&self, now: Seconds) -> bool {
+        self.synced_at.is_some_and(|at| now - at < SYNCED_MEMORY)
     }
 
     pub(super) fn handle_pause(&mut self, duration: Seconds) {
         self.advanced_at += duration;
+        self.committed_at += duration;
     }
 }
 
 impl<S: Storage> Coordinator<S> {
-    /// Time for which the node has been waiting for peers.
-    pub(super) fn get_starvation_time(&self) -> Seconds {
+    /// Time for which a commit has been waiting for peers.
+    pub(super) fn get_commit_wait(&self) -> Seconds {
         let is_executor_busy = self.commit.executed_height < self.commit.executable_height;
-        if is_executor_busy { 0.0 } else { self.now - self.progress.advanced_at }
+        if is_executor_busy { 0.0 } else { self.now - self.progress.committed_at }
     }
 
     /// Returns the part of the way to the anchor that the chain up to `node` covers.
-    pub(super) fn compute_anchor_fraction(&self, node: Node) -> f64 {
+    fn compute_anchor_fraction(&self, node: Node) -> f64 {
         match self.tree.anchor.last_checkpoint_height() {
             height if height > node.id.height => node.id.height as f64 / height as f64,
             _ => (f64::from(node.work) / f64::from(self.tree.anchor.min_chain_work)).min(1.0),
@@ -94,7 +103,8 @@ impl<S: Storage> Coordinator<S> {
             && !self.is_blocked_by_invalid_block()
             && self.peers.values().any(is_confirmed);
         if is_synced {
-            (self.progress.synced_at, self.progress.advanced_at) = (Some(self.now), self.now);
+            self.progress.synced_at = Some(self.now);
+            self.progress.handle_commit(self.now);
         }
         // A stall ends with progress, not with a transfer that looks promising.
         let has_advanced = self.now - self.progress.advanced_at < STALL_TIME;
@@ -179,7 +189,7 @@ impl<S: Storage> Coordinator<S> {
         slot.attempts.iter().any(|attempt| is_sending(attempt.peer))
     }
 
-    fn find_bottleneck(&self) -> Bottleneck {
+    pub(super) fn find_bottleneck(&self) -> Bottleneck {
         let is_recent = |at: Option<Seconds>| at.is_some_and(|at| self.now - at < 0.5);
         let commit = &self.commit;
         let execution_rate = commit.execution_meter.get_rate(self.now);
@@ -219,10 +229,9 @@ impl<S: Storage> Coordinator<S> {
             && self.tree.anchor.is_satisfied_by(main_tip.id.height, main_tip.work)
             && self.progress.tip.is_some_and(|(id, _)| id == main_tip.id)
             && self.get_tip_age() <= self.config.max_tip_age.as_secs();
-        let was_synced = self.progress.synced_at.is_some_and(|at| self.now - at < SYNCED_MEMORY);
         let state = match stall_reason {
             Some(_) => SyncState::Stalled,
-            None if was_synced && is_near_tip => SyncState::Synced,
+            None if self.progress.is_synced(self.now) && is_near_tip => SyncState::Synced,
             None => SyncState::Syncing,
         };
         let written_height = self.window.get_written_height(self.commit.get_consumed_height());

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use super::{Coordinator, IDLE_PASS_INTERVAL, commit, commit_limit, report};
+use super::{Coordinator, IDLE_PASS_INTERVAL, commit, commit_limit, report, rotation};
 use crate::dialer::Dialer;
 use crate::meter::Meter;
 use crate::tree::{Node, Result, Tree};
@@ -111,6 +111,7 @@ impl<S: Storage> Coordinator<S> {
             announcer: Default::default(),
             header_repair: None,
             progress: report::Progress::new(seconds),
+            rotation: rotation::State::new(seconds),
             download_meter: Meter::new(0.4),
             config,
         };

@@ -8,6 +8,7 @@ use crate::{
 /// Samples of discarded headers are this fraction of their branch's length apart, so their number
 /// grows with its logarithm. A liar's copy of the branch is found out within that distance.
 const SAMPLE_DENSITY: u64 = 64;
+const MIN_SAMPLE_DISTANCE: u64 = 16;
 
 /// Why a batch was linked only in part.
 #[derive(Debug, thiserror::Error)]
@@ -79,9 +80,12 @@ impl<S: Storage> Tree<S> {
             self.get_branch_mut(log).stored_height = tip.id.height;
         } else {
             let Branch { samples, base, .. } = self.get_branch_mut(log);
-            let min_distance = (tip.id.height - base.id.height) / SAMPLE_DENSITY;
-            if samples.last().is_none_or(|last| last.height + min_distance <= tip.id.height) {
-                samples.push(tip.id);
+            for (height, record) in (parent.id.height + 1..).zip(records.iter()) {
+                let distance =
+                    ((height - base.id.height) / SAMPLE_DENSITY).max(MIN_SAMPLE_DISTANCE);
+                if samples.last().is_none_or(|last| last.height + distance <= height) {
+                    samples.push(BlockId { height, hash: record.hash });
+                }
             }
         }
         self.version += 1;

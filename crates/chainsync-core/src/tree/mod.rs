@@ -20,6 +20,14 @@ use crate::{
 
 pub(crate) type Result<T> = std::result::Result<T, StorageError>;
 
+/// Treats a corrupt record as absent.
+pub(crate) fn ignore_corruption<T>(result: Result<Option<T>>) -> Result<Option<T>> {
+    match result {
+        Err(StorageError::Corrupt { .. }) => Ok(None),
+        other => other,
+    }
+}
+
 /// A verified header and the branch that holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Node {
@@ -121,7 +129,7 @@ impl<S: Storage> Tree<S> {
             next_log: 1,
             shared_quota,
             branch_quota: shared_quota
-                / (config.max_peers + config.max_inbound_peers).max(1) as u64,
+                / config.count_trial_slots().saturating_add(config.max_inbound_peers).max(1) as u64,
         }
     }
 
@@ -147,7 +155,7 @@ impl<S: Storage> Tree<S> {
     }
 
     /// `node`, then the base of each branch on the way to the main log.
-    fn walk_path(&self, node: Node) -> impl Iterator<Item = Node> {
+    pub(crate) fn walk_path(&self, node: Node) -> impl Iterator<Item = Node> {
         let get_base =
             |node: &Node| (node.log != LogId::MAIN).then(|| self.branches[&node.log].base);
         std::iter::successors(Some(node), get_base)
@@ -239,11 +247,37 @@ impl<S: Storage> Tree<S> {
         self.branches.values().filter(|branch| !branch.is_placeholder).map(|branch| branch.tip)
     }
 
-    /// Replaces the main tip's work after its record was repaired.
-    pub(crate) fn reload_main_tip(&mut self) -> Result<()> {
-        let height = self.get_main_tip().id.height;
-        let tip = Node::from_record(LogId::MAIN, height, self.read_main(height, 1)?.get(0));
-        self.get_branch_mut(LogId::MAIN).tip = tip;
+    /// The base of `log` and its last stored height, unless it was removed.
+    pub(crate) fn get_stored_range(&self, log: LogId) -> Option<(Node, u64)> {
+        self.branches.get(&log).map(|branch| (branch.base, branch.stored_height))
+    }
+
+    pub(crate) fn get_record_height(&self, log: LogId, index: u64) -> u64 {
+        self.branches[&log].origin + index
+    }
+
+    /// The header of `log` at the stored `height`, unless its record is corrupt.
+    pub(crate) fn read_intact_node(&self, log: LogId, height: u64) -> Result<Option<Node>> {
+        let records = ignore_corruption(self.read_records(log, height, 1).map(Some))?;
+        Ok(records.map(|records| Node::from_record(log, height, records.get(0))))
+    }
+
+    pub(crate) fn get_tip(&self, log: LogId) -> Node {
+        self.branches[&log].tip
+    }
+
+    /// Overwrites corrupt records of `log` with their original content.
+    pub(crate) fn repair_records(
+        &mut self,
+        log: LogId,
+        first_height: u64,
+        records: &HeaderRecords,
+    ) -> Result<()> {
+        self.storage.repair_headers(log, first_height - self.branches[&log].origin, records)?;
+        // Recovery does not know the main tip's work if its record is corrupt.
+        if let Some(tip) = self.read_intact_node(LogId::MAIN, self.get_main_tip().id.height)? {
+            self.get_branch_mut(LogId::MAIN).tip = tip;
+        }
         self.version += 1;
         Ok(())
     }

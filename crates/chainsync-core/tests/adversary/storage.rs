@@ -34,7 +34,12 @@ impl Storage for HeaderLogs {
         Ok(HeaderRecords::from_bytes(HEADER_LENGTH, bytes.to_vec()))
     }
 
-    fn repair_headers(&mut self, height: u64, _: &HeaderRecords) -> Result<(), StorageError> {
+    fn repair_headers(
+        &mut self,
+        _: LogId,
+        height: u64,
+        _: &HeaderRecords,
+    ) -> Result<(), StorageError> {
         panic!("the record at height {height} is intact")
     }
 

@@ -311,7 +311,7 @@ fn store_rejects_calls_that_break_its_contract() {
     let results = [
         fixture.store.truncate_headers(LogId::MAIN, 10),
         fixture.store.read_headers(LogId::MAIN, 29, 2).map(drop),
-        fixture.store.repair_headers(26, &build_records(&fixture.fork, 26..=26)),
+        fixture.store.repair_headers(LogId::MAIN, 26, &build_records(&fixture.fork, 26..=26)),
     ];
     assert!(results.iter().all(Result::is_err), "{results:?}");
 }

@@ -304,14 +304,15 @@ impl Storage for MemoryStore {
 
     fn repair_headers(
         &mut self,
-        first_height: u64,
+        log: LogId,
+        first_index: u64,
         records: &HeaderRecords,
     ) -> Result<(), StorageError> {
-        if self.get_bytes(LogId::MAIN, first_height, records.len())? != records.as_bytes() {
-            return Err(reject_call(format!("repair at height {first_height} changes records")));
+        if self.get_bytes(log, first_index, records.len())? != records.as_bytes() {
+            return Err(reject_call(format!("repair at index {first_index} changes records")));
         }
-        let heights = first_height..first_height + records.len() as u64;
-        self.corrupt_headers.retain(|(log, index)| *log != LogId::MAIN || !heights.contains(index));
+        let indexes = first_index..first_index + records.len() as u64;
+        self.corrupt_headers.retain(|(other, index)| *other != log || !indexes.contains(index));
         Ok(())
     }
 

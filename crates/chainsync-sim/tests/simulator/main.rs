@@ -2,8 +2,10 @@
 
 mod chaos;
 mod fixture;
+mod header_sync;
 mod local_faults;
 mod lying_peers;
 mod resources;
+mod rotation;
 mod scenarios;
 mod stalls;

@@ -38,7 +38,7 @@ fn rotten_header_is_reported_and_repairable() {
     for height in [7, 20] {
         let result = store.read_headers(LogId::MAIN, 0, 21);
         assert!(matches!(result, Err(StorageError::Corrupt { index, .. }) if index == height));
-        store.repair_headers(height, &chain.get_records(height..height + 1)).unwrap();
+        store.repair_headers(LogId::MAIN, height, &chain.get_records(height..height + 1)).unwrap();
     }
     assert_eq!(store.read_headers(LogId::MAIN, 0, 21).unwrap(), chain.get_records(0..21));
 }
@@ -51,7 +51,7 @@ fn truncated_header_file_is_reported_and_repairable() {
     let mut store = disk.open();
     let result = store.read_headers(LogId::MAIN, 10, 11);
     assert!(matches!(result, Err(StorageError::Corrupt { index: 15, .. })));
-    store.repair_headers(15, &chain.get_records(15..21)).unwrap();
+    store.repair_headers(LogId::MAIN, 15, &chain.get_records(15..21)).unwrap();
     assert_eq!(store.read_headers(LogId::MAIN, 0, 21).unwrap(), chain.get_records(0..21));
 }
 

@@ -64,7 +64,7 @@ fn invalid_calls_are_refused_without_poisoning() {
     let (disk, chain) = Disk::with_chain(0, 10);
     let mut store = disk.open();
     assert!(store.truncate_headers(LogId::MAIN, 10).is_err());
-    assert!(store.repair_headers(10, &chain.get_records(0..2)).is_err());
+    assert!(store.repair_headers(LogId::MAIN, 10, &chain.get_records(0..2)).is_err());
     assert!(store.commit(&chain.build_state(9, 1)).is_err());
     assert!(store.commit(&TestChain::generate(0, 11).build_state(11, 1)).is_err());
     assert_eq!(store.read_main_headers(u64::MAX, 2).unwrap(), None);
