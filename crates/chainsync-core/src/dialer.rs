@@ -8,7 +8,7 @@ use rand::seq::SliceRandom;
 
 use crate::meter::Seconds;
 use crate::peer::Refusals;
-use crate::proof::{Proof, REPLY_TIMEOUT};
+use crate::proof::Interruption;
 use crate::{DisconnectCause, PeerId, PeerState};
 
 /// The first round of dials ends at the latest after this long. Too low lets a near liar win
@@ -44,22 +44,17 @@ pub(crate) struct Entry {
     pub(crate) claim_failed_at: Option<Seconds>,
     /// Outlives the connection too.
     pub(crate) refusals: Option<Refusals>,
-    /// A proof of a fork that held commits when the connection ended, and the time of that.
-    interrupted_proof: Option<(Proof, Seconds)>,
+    /// The proof that was open when the connection ended.
+    pub(crate) interruption: Option<Interruption>,
     retry_at: Seconds,
     failure_count: u32,
     is_first_round: bool,
 }
 
 impl Entry {
-    pub(crate) fn set_interrupted_proof(&mut self, now: Seconds, proof: Option<Proof>) {
-        self.interrupted_proof = proof.map(|proof| (proof, now));
-    }
-
     /// The proof that holds commits until the peer reconnects, and then continues on its clock.
-    pub(crate) fn get_interrupted_proof(&self, now: Seconds) -> Option<Proof> {
-        let (proof, interrupted_at) = self.interrupted_proof?;
-        (now - interrupted_at < REPLY_TIMEOUT && self.state != PeerState::Banned).then_some(proof)
+    pub(crate) fn get_interruption(&self, now: Seconds) -> Option<Interruption> {
+        self.interruption.filter(|it| it.is_open(now) && self.state != PeerState::Banned)
     }
 
     fn is_active(&self) -> bool {
@@ -109,7 +104,7 @@ impl Dialer {
             last_error: None,
             claim_failed_at: None,
             refusals: None,
-            interrupted_proof: None,
+            interruption: None,
             retry_at: 0.0,
             failure_count: 0,
             is_first_round: false,
@@ -120,9 +115,15 @@ impl Dialer {
 
     /// Fills the free slots with the addresses that have waited longest.
     pub(crate) fn poll_dials(&mut self, now: Seconds, slot_count: usize) -> Vec<(PeerId, String)> {
-        let active_count = self.count_active_addresses();
+        // An interrupted proof keeps its slot, and is dialed first.
+        let is_reserved = |entry: &Entry| entry.get_interruption(now).is_some();
+        let is_waiting = |entry: &&Entry| !entry.is_active() && !entry.is_dialable(now);
+        let reserved_count =
+            self.entries.iter().filter(is_waiting).filter(|e| is_reserved(e)).count();
+        let active_count = self.count_active_addresses() + reserved_count;
         let mut ready: Vec<_> = self.entries.iter_mut().filter(|e| e.is_dialable(now)).collect();
         ready.sort_by(|left, right| left.retry_at.total_cmp(&right.retry_at));
+        ready.sort_by_key(|entry| !is_reserved(entry));
         let is_first_round = !std::mem::replace(&mut self.has_dialed, true);
         let dial = |entry: &mut Entry| {
             self.next_peer += 1;
@@ -149,11 +150,13 @@ impl Dialer {
             || (self.has_dialed && !self.entries.iter().any(is_pending))
     }
 
-    /// Extends the first round by time in which this process did not run.
+    /// Extends the first round and each interruption by time in which this process did not run.
     pub(crate) fn handle_pause(&mut self, now: Seconds, duration: Seconds) {
         if !self.has_first_round_ended(now - duration) {
             self.started_at += duration;
         }
+        let interruptions = self.entries.iter_mut().filter_map(|entry| entry.interruption.as_mut());
+        interruptions.for_each(|interruption| interruption.handle_pause(duration));
     }
 
     /// Registers a connection, unless its host is banned or has too many.
@@ -199,7 +202,8 @@ impl Dialer {
             entry.is_active() || (is_violation && entry.state == PeerState::Disconnected)
         })?;
         entry.failure_count = if was_useful { 0 } else { (entry.failure_count + 1).min(8) };
-        let backoff = (0.1 * f64::from(1 << entry.failure_count)).min(MAX_BACKOFF);
+        let exponent = if entry.get_interruption(now).is_some() { 0 } else { entry.failure_count };
+        let backoff = (0.1 * f64::from(1 << exponent)).min(MAX_BACKOFF);
         let (state, delay, error) = match cause {
             DisconnectCause::Closed(error) => {
                 (PeerState::Disconnected, backoff * rng.random_range(0.5..1.0), error.as_str())

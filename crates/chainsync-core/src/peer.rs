@@ -85,6 +85,8 @@ pub(crate) struct HeaderState {
     /// Whether `proof` held commits in the last pass. If the node itself interrupts such a proof,
     /// a forged chain may become irreversible.
     pub(crate) is_holding: bool,
+    /// Consecutive connections, up to this one, that resumed an interrupted proof.
+    pub(crate) reconnect_count: u32,
     /// Whether a header request has failed since the last reply that was linked.
     pub(crate) has_refused: bool,
 }
@@ -142,6 +144,7 @@ impl Peer {
             failed_at: None,
             proof: None,
             is_holding: false,
+            reconnect_count: 0,
             has_refused: false,
         };
         Self {

@@ -1,7 +1,7 @@
 //! Decides whether an unproven claim of more work may hold commits.
 
-use crate::Work;
 use crate::meter::Seconds;
+use crate::{PeerId, Work};
 
 /// A claim must overtake the best chain within this time: the 20 s of an adequately fast peer, and
 /// its round trips. It must stay below the 30 s of the progress promise.
@@ -19,13 +19,16 @@ pub(crate) struct Proof {
     pub(crate) claimed_at: Seconds,
     started_at: Seconds,
     progress_at: Seconds,
+    transferred_at: Seconds,
+    /// The part of the time since `started_at` that does not count against the pace.
+    excused_time: Seconds,
+    /// Whether it has continued after a failed request.
+    pub(crate) has_failed: bool,
     /// A peer that recently failed a claim holds nothing until it delivers new work.
     pub(crate) has_grace: bool,
     new_work: f64,
     /// Payload bytes from the peer since `started_at`.
     pub(crate) received_bytes: usize,
-    /// Blocks up to here are not held. After a reconnect, the pin starts below the fork again.
-    pub(crate) min_hold_height: u64,
     /// Tree version at the last progress; work linked before it earns nothing.
     pub(crate) tree_version: u64,
 }
@@ -37,10 +40,12 @@ impl Proof {
             claimed_at,
             started_at,
             progress_at,
+            transferred_at: Seconds::NEG_INFINITY,
+            excused_time: 0.0,
+            has_failed: false,
             has_grace,
             new_work: 0.0,
             received_bytes: 0,
-            min_hold_height: 0,
             tree_version,
         }
     }
@@ -48,17 +53,14 @@ impl Proof {
     /// Restarts the clock while there is no chain to overtake.
     pub(crate) fn restart(&mut self, now: Seconds) {
         (self.started_at, self.progress_at, self.new_work) = (now, now, 0.0);
-        self.received_bytes = 0;
-    }
-
-    pub(crate) fn exempt_up_to(self, height: u64) -> Self {
-        Self { min_hold_height: self.min_hold_height.max(height), ..self }
+        (self.received_bytes, self.excused_time) = (0, 0.0);
     }
 
     /// Excludes time in which this process did not run.
     pub(crate) fn handle_pause(&mut self, duration: Seconds) {
         self.started_at += duration;
         self.progress_at += duration;
+        self.transferred_at += duration;
     }
 
     pub(crate) fn add_work(&mut self, now: Seconds, work: Work, tree_version: u64) {
@@ -66,33 +68,93 @@ impl Proof {
         (self.progress_at, self.tree_version, self.has_grace) = (now, tree_version, true);
     }
 
-    /// Caps a link's estimated bytes per second by what the peer has sent during the proof, because
-    /// one burst can inflate the estimate. Round trips may idle the link for half of the time.
-    pub(crate) fn limit_rate(&self, now: Seconds, rate: f64) -> f64 {
-        rate.min(2.0 * self.received_bytes as f64 / (now - self.started_at))
+    /// Records that bytes of a header reply, or of a reply ahead of it, arrived at `time`.
+    pub(crate) fn record_transfer(&mut self, time: Seconds) {
+        self.transferred_at = self.transferred_at.max(time);
     }
 
-    /// Whether the claim holds commits while a reply is still arriving. Work counts only once a
-    /// reply is complete, which on a slow link takes longer than the reply timeout. `work_rate` is
-    /// what the link would carry in headers like those of the best chain.
+    /// Time since the start for which the peer is accountable.
+    fn compute_elapsed(&self, now: Seconds) -> Seconds {
+        (now - self.started_at - self.excused_time).max(0.0)
+    }
+
+    fn compute_remaining_time(&self, now: Seconds) -> Seconds {
+        PROOF_DURATION - (now - self.started_at)
+    }
+
+    /// Bounds a link's estimated bytes per second by what the peer has sent during the proof. One
+    /// burst can inflate the estimate, and a new connection has none. Round trips may idle the link
+    /// for half of the time.
+    pub(crate) fn limit_rate(&self, now: Seconds, rate: f64) -> f64 {
+        let mean_rate = self.received_bytes as f64 / self.compute_elapsed(now).max(f64::EPSILON);
+        rate.clamp(mean_rate, 2.0 * mean_rate)
+    }
+
+    /// Whether the claim holds commits because replies are arriving. Work counts only once a reply
+    /// is complete, which on a slow link takes longer than the reply timeout, and never if a liar
+    /// sent it first. `work_rate` is what the link would carry in headers of the best chain.
     pub(crate) fn is_holding_in_transfer(
         &self,
         now: Seconds,
+        round_trip: Seconds,
         work_rate: f64,
         deficit: Work,
     ) -> bool {
-        let remaining_time = PROOF_DURATION - (now - self.started_at);
-        self.has_grace && PACE_TOLERANCE * work_rate * remaining_time > f64::from(deficit)
+        self.has_grace
+            && now - self.transferred_at < compute_timeout(round_trip)
+            && PACE_TOLERANCE * work_rate * self.compute_remaining_time(now) > f64::from(deficit)
     }
 
     /// Whether the claim, which is `deficit` short of the best chain, still holds commits.
     pub(crate) fn is_holding(&self, now: Seconds, round_trip: Seconds, deficit: Work) -> bool {
-        let timeout = REPLY_TIMEOUT + 2.0 * round_trip;
-        let elapsed = now - self.started_at;
-        let projected_work = PACE_TOLERANCE * self.new_work * (PROOF_DURATION - elapsed) / elapsed;
+        let (timeout, elapsed) = (compute_timeout(round_trip), self.compute_elapsed(now));
+        let projected_work =
+            PACE_TOLERANCE * self.new_work * self.compute_remaining_time(now) / elapsed;
         self.has_grace
             && now - self.progress_at < timeout
             && (elapsed < timeout || projected_work > f64::from(deficit))
+    }
+}
+
+fn compute_timeout(round_trip: Seconds) -> Seconds {
+    REPLY_TIMEOUT + 2.0 * round_trip
+}
+
+/// A proof whose connection ended. It holds commits while the peer reconnects.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Interruption {
+    pub(crate) proof: Proof,
+    /// The connection that ended. Its pin shows how far the proof had come.
+    pub(crate) peer: PeerId,
+    pub(crate) claimed_work: Option<Work>,
+    pub(crate) round_trip: Seconds,
+    pub(crate) started_at: Seconds,
+    /// Earlier interruptions of this address that were resumed in a row.
+    pub(crate) reconnect_count: u32,
+}
+
+impl Interruption {
+    pub(crate) fn is_open(&self, now: Seconds) -> bool {
+        now - self.started_at < compute_timeout(self.round_trip)
+            && self.proof.compute_remaining_time(now) > 0.0
+    }
+
+    /// Excludes time in which this process did not run.
+    pub(crate) fn handle_pause(&mut self, duration: Seconds) {
+        self.started_at += duration;
+        self.proof.handle_pause(duration);
+    }
+
+    /// Returns the proof for the new connection. The outage is no silence, and the first outage
+    /// does not lower the pace. The deadline stays, which bounds what a liar gains.
+    pub(crate) fn resume(self, now: Seconds) -> Proof {
+        let (mut proof, duration) = (self.proof, now - self.started_at);
+        proof.progress_at += duration;
+        proof.transferred_at += duration;
+        if self.reconnect_count == 0 {
+            proof.excused_time = duration;
+        }
+        proof
     }
 }
 

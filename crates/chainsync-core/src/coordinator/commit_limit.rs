@@ -84,9 +84,6 @@ impl<S: Storage> Coordinator<S> {
         tracing::info!(height, "replacing the uncommitted blocks above this height");
         self.counters.reorgs += 1;
         self.limit.lower_to(height);
-        for proof in self.peers.values_mut().filter_map(|peer| peer.headers.proof.as_mut()) {
-            proof.min_hold_height = proof.min_hold_height.min(height);
-        }
         self.truncate_window(height);
         self.announcer.handle_reorg(height);
         // The executor may be waiting for a header that was to be repaired next.
@@ -136,9 +133,12 @@ impl<S: Storage> Coordinator<S> {
     /// Returns the start time and the fork height of each claim that holds commits.
     fn collect_holds(&mut self) -> Vec<(Seconds, u64)> {
         let best = self.tree.find_best();
-        let interrupted =
-            self.dialer.entries.iter().filter_map(|it| it.get_interrupted_proof(self.now));
-        let mut holds: Vec<_> = interrupted.map(|it| (it.claimed_at, it.min_hold_height)).collect();
+        let find_fork_height = |id| self.tree.find_fork(self.tree.get_pin(id)).id.height;
+        let mut holds: Vec<_> = (self.dialer.entries.iter())
+            .filter_map(|entry| entry.get_interruption(self.now))
+            .filter(|it| it.claimed_work.zip(best).is_none_or(|(work, best)| work > best.work))
+            .map(|it| (it.proof.claimed_at, find_fork_height(it.peer)))
+            .collect();
         self.limit.is_proof_pending = false;
         for (id, peer) in self.peers.iter_mut().filter(|(_, peer)| !peer.is_inbound) {
             peer.headers.is_holding = false;
@@ -157,12 +157,14 @@ impl<S: Storage> Coordinator<S> {
             }
             let (link, deficit) = (&peer.link, best.work.saturating_sub(pin.work));
             let is_delivering = |id: &RequestId| link.is_delivering(self.now, *id, REPLY_TIMEOUT);
+            if peer.headers.jobs.keys().any(is_delivering) {
+                proof.record_transfer(link.active_at);
+            }
             let header_rate = proof.limit_rate(self.now, link.get_rate())
                 / self.capabilities.header_stride as f64;
             let work_rate = header_rate * f64::from(best.work) / best.id.height as f64;
             if proof.is_holding(self.now, link.round_trip, deficit)
-                || (peer.headers.jobs.keys().any(is_delivering)
-                    && proof.is_holding_in_transfer(self.now, work_rate, deficit))
+                || proof.is_holding_in_transfer(self.now, link.round_trip, work_rate, deficit)
             {
                 // A peer that only extends a fast-growing tip is always proving, and holds nothing.
                 let is_following = peer.claim.height <= pin.id.height + MAX_FOLLOWER_LAG
@@ -171,7 +173,7 @@ impl<S: Storage> Coordinator<S> {
                 if !is_following {
                     peer.resume_at = peer.resume_at.max(self.now + BODY_DELAY);
                 }
-                holds.push((proof.claimed_at, peer.common_height.max(proof.min_hold_height)));
+                holds.push((proof.claimed_at, peer.common_height));
                 peer.headers.is_holding = true;
                 self.limit.is_proof_pending |= peer.claim.height > best.id.height + 2;
             }

@@ -7,6 +7,7 @@ use super::bodies::Failure;
 use crate::link::Link;
 use crate::meter::Seconds;
 use crate::peer::Peer;
+use crate::proof::{Interruption, Proof};
 use crate::tree::Result;
 use crate::wire::{Claim, PayloadKind};
 use crate::{Action, DisconnectCause, PeerId, PeerState, RequestId, Storage};
@@ -14,6 +15,8 @@ use crate::{Action, DisconnectCause, PeerId, PeerState, RequestId, Storage};
 /// A disconnected peer's unproven headers are kept this long, so that it can resume its proof.
 const ORPHAN_PIN_DURATION: Seconds = 30.0;
 const MAX_ORPHAN_PINS: usize = 64;
+/// A claim that holds no commits has no deadline, so it keeps its slot only this often.
+const MAX_WAITING_RECONNECTS: u32 = 3;
 /// The accepting side of a handshake cannot measure the round trip. This is lowered by replies.
 const INBOUND_ROUND_TRIP: Seconds = 0.15;
 /// A connection without a cancel message is closed if its replies would take longer than this,
@@ -44,8 +47,13 @@ impl<S: Storage> Coordinator<S> {
             Peer::new(self.now, is_inbound, Link::new(self.now, round_trip), claim, share);
         if let Some(entry) = entry {
             entry.state = PeerState::Connected;
-            peer.headers.proof = entry.get_interrupted_proof(self.now);
-            entry.set_interrupted_proof(self.now, None);
+            if let Some(interruption) = entry.get_interruption(self.now) {
+                peer.headers.proof = Some(interruption.resume(self.now));
+                peer.headers.is_holding = true;
+                peer.headers.reconnect_count = interruption.reconnect_count + 1;
+                self.tree.set_pin(id, self.tree.get_pin(interruption.peer));
+            }
+            entry.interruption = None;
             (peer.headers.failed_at, peer.refusals) = (entry.claim_failed_at, entry.refusals);
         }
         self.peers.insert(id, peer);
@@ -66,7 +74,30 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
-    pub(super) fn remove_peer(&mut self, id: PeerId, cause: &DisconnectCause) {
+    /// Handles the end of a connection that this node did not close. One reset of an honest
+    /// connection must not make a lighter fork irreversible, so an open claim outlives it.
+    pub(super) fn handle_disconnected(&mut self, id: PeerId, cause: &DisconnectCause) {
+        if let (Some(peer), Some(entry)) = (self.peers.get(&id), self.dialer.find_entry(id)) {
+            let headers = &peer.headers;
+            // A claim that has nothing to overtake yet may have to before the peer is back.
+            let is_waiting = match (headers.proof, self.tree.find_best()) {
+                (Some(proof), best) => best.is_none() && proof.has_grace,
+                (None, _) => !headers.is_resolved && headers.failed_at.is_none(),
+            };
+            let is_waiting = is_waiting && headers.reconnect_count < MAX_WAITING_RECONNECTS;
+            entry.interruption = (headers.is_holding || is_waiting).then(|| Interruption {
+                proof: headers.proof.unwrap_or(Proof::new(self.now, true, self.tree.version)),
+                peer: id,
+                claimed_work: peer.claim.work,
+                round_trip: peer.link.round_trip,
+                started_at: self.now,
+                reconnect_count: headers.reconnect_count,
+            });
+        }
+        self.remove_peer(id, cause);
+    }
+
+    fn remove_peer(&mut self, id: PeerId, cause: &DisconnectCause) {
         let mut was_useful = false;
         if let Some(peer) = self.peers.remove(&id) {
             was_useful = peer.useful_at > peer.connected_at;
@@ -78,11 +109,6 @@ impl<S: Storage> Coordinator<S> {
                 entry.claim_failed_at =
                     has_open_claim.then_some(self.now).or(peer.headers.failed_at);
                 entry.refusals = peer.refusals;
-                // One reset of an honest connection must not make a lighter fork irreversible.
-                let is_on_fork = self.tree.get_pin(id).id.height > peer.common_height;
-                let proof = peer.headers.proof.filter(|_| peer.headers.is_holding && is_on_fork);
-                let proof = proof.map(|proof| proof.exempt_up_to(peer.common_height));
-                entry.set_interrupted_proof(self.now, proof);
             }
         }
         let banned = self.dialer.handle_disconnect(self.now, id, cause, was_useful, &mut self.rng);

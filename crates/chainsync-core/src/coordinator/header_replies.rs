@@ -212,7 +212,11 @@ impl<S: Storage> Coordinator<S> {
                 self.disconnect(sender, &DisconnectCause::Violation(rejection.to_string()));
                 self.fail_claim(claimant, "its chain has an invalid header");
             }
-            Some(rejection) => self.fail_claim(claimant, &rejection.to_string()),
+            Some(rejection) => {
+                // No other route avoids the rejected header, so the hold ends now.
+                self.peers.entry(claimant).and_modify(|peer| peer.headers.is_holding = false);
+                self.fail_claim(claimant, &rejection.to_string());
+            }
         }
         Ok(None)
     }
@@ -283,9 +287,12 @@ impl<S: Storage> Coordinator<S> {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         tracing::debug!(peer = id.0, reason, "claim failed");
         let headers = &mut peer.headers;
-        // The route belongs to a claim that the peer has replaced, as after a reorg. The proof goes
-        // on with a new route and the same clock, so a liar gains no time.
-        if headers.is_holding && headers.proof.is_some_and(|it| headers.claimed_at > it.claimed_at)
+        // The route may belong to a claim that the peer has replaced, as after a reorg, and one
+        // failure may have a local cause. The proof goes on with a new route and the same clock, so
+        // a liar gains no time.
+        if let Some(proof) = headers.proof.as_mut().filter(|_| headers.is_holding)
+            && (headers.claimed_at > proof.claimed_at
+                || !std::mem::replace(&mut proof.has_failed, true))
         {
             return;
         }

@@ -276,8 +276,10 @@ impl<S: Storage> Coordinator<S> {
             self.tree.is_ancestor(pin, pass.leader) && peer.claim.height > pass.leader.id.height;
         let key = end.map(|end| end.hash).or(is_following.then_some(pass.leader.id.hash));
         let coverage = key.and_then(|key| pass.coverage.get(&key));
-        if coverage.is_some_and(|coverage| self.should_defer(peer, *coverage, arrival, pass.leader))
-        {
+        if coverage.is_some_and(|coverage| self.should_defer(id, *coverage, arrival, pass.leader)) {
+            // A peer that is not asked is not silent.
+            let now = self.now;
+            self.get_peer_mut(id).headers.proof.iter_mut().for_each(|it| it.record_transfer(now));
             return Ok(0);
         }
         let capacity = HeaderBatch::compute_capacity(count as usize, stride);
@@ -309,18 +311,14 @@ impl<S: Storage> Coordinator<S> {
         reservation.or_else(|| self.budget.try_reserve(capacity, headroom))
     }
 
-    /// Whether `peer` should leave a segment to the requests that already cover it.
-    fn should_defer(
-        &self,
-        peer: &Peer,
-        coverage: Coverage,
-        arrival: Seconds,
-        leader: Node,
-    ) -> bool {
+    /// Whether the peer should leave a segment to the requests that already cover it.
+    fn should_defer(&self, id: PeerId, coverage: Coverage, arrival: Seconds, leader: Node) -> bool {
+        let peer = &self.peers[&id];
         let wait_time = self.now - peer.headers.advanced_at;
         // A proof against an anchored chain is on a clock, which no other peer may run down.
         let is_contested = self.tree.anchor.is_satisfied_by(leader.id.height, leader.work)
-            && peer.headers.route.front().is_none_or(|end| end.height <= leader.id.height);
+            && (peer.headers.route.front().is_none_or(|end| end.height <= leader.id.height)
+                || !self.tree.is_ancestor(self.tree.get_pin(id), leader));
         let max_wait_time = if is_contested { 0.2 } else { 1.5 };
         let max_request_count = (1.0 + wait_time * 4.0).exp2();
         let is_faster = coverage.arrival > 1.5 * arrival + 0.05

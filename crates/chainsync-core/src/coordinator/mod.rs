@@ -101,7 +101,7 @@ impl<S: Storage> Coordinator<S> {
             Event::Connected { peer, claim, round_trip } => {
                 self.handle_connected(peer, claim, round_trip.as_secs_f64());
             }
-            Event::Disconnected { peer, cause } => self.remove_peer(peer, &cause),
+            Event::Disconnected { peer, cause } => self.handle_disconnected(peer, &cause),
             Event::Message { peer, message } => return self.handle_message(peer, message),
             Event::Progress { peer, request, received, length } => {
                 self.handle_progress(peer, request, received, length);

@@ -201,6 +201,10 @@ impl<S: Storage> Tree<S> {
 
     /// The ancestor of `node` at `height`, unless it was discarded.
     pub(crate) fn read_ancestor(&self, node: Node, height: u64) -> Result<Option<Node>> {
+        // Every locator must end with genesis, even if its record is corrupt.
+        if height == 0 {
+            return Ok(Some(self.get_genesis()));
+        }
         let Some(top) = self.walk_path(node).take_while(|n| n.id.height >= height).last() else {
             return Ok(None);
         };

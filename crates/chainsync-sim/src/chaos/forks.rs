@@ -59,7 +59,7 @@ pub(super) fn draw_seed(seed: u64, rng: &mut SmallRng) -> anyhow::Result<(Parame
     let (mut settings, mut attachment) = race.parameters.draw_node(rng, peers.len());
     attachment.downlink *= draw_logarithmic(rng, 1.0..=300.0);
     race.plan_outages(rng, peers.len());
-    race.plan_lies(rng, peers.len());
+    race.plan_lies(rng, &peers);
     race.plan_reloads(rng, peers.len(), &mut settings);
     let (tree, nodes) = (race.parameters.tree.clone(), vec![(settings, attachment)]);
     let setup = Setup { tree, peers, nodes, step: draw_step(rng), checks_every_step: true };
@@ -242,12 +242,14 @@ impl Race {
     }
 
     /// Makes liars claim the honest tip, whatever they serve.
-    fn plan_lies(&mut self, rng: &mut SmallRng, peer_count: usize) {
-        let honest = ScriptedPeer::new(&self.parameters.tree, Script::new(0, Behavior::Honest {}));
-        let honest = honest.expect("an honest script is valid");
+    fn plan_lies(&mut self, rng: &mut SmallRng, peers: &[(Arc<ScriptedPeer>, Attachment)]) {
         for _ in 0..draw_item(rng, &[0, 0, 1, 4, 16]) {
-            let (at, host) = (self.draw_time(rng), rng.random_range(1..peer_count));
-            let fault = Fault::SendClaim(honest.create_claim(at));
+            let (at, host) = (self.draw_time(rng), rng.random_range(1..peers.len()));
+            // A node rightly stalls if the only source of a heavier branch withdraws it.
+            if is_invalid_block(&peers[host].0) {
+                continue;
+            }
+            let fault = Fault::SendClaim(peers[RELIABLE_PEER].0.create_claim(at));
             self.plan_fault(at, FaultKind::ClaimHonestTip, host, fault);
         }
     }

@@ -1,6 +1,6 @@
 //! A fixed set of chaos seeds.
 
-use chainsync_sim::chaos::{FaultKind, Statistics, run_seed};
+use chainsync_sim::chaos::{FaultKind, Profile, Statistics, run_profile_seed, run_seed};
 use rayon::prelude::*;
 
 #[test]
@@ -10,6 +10,40 @@ fn fixed_seeds_keep_every_rule_and_inject_every_fault() {
     (0..300).into_par_iter().map(run).collect::<Vec<_>>().iter().for_each(|it| totals.add(it));
     assert!(FaultKind::DRAWN.iter().all(|kind| totals.fault_counts.contains_key(kind)));
     assert!((1..totals.seed_count).contains(&totals.bitcoin_seed_count));
+}
+
+fn run_fork_seeds(seeds: impl IntoParallelIterator<Item = u64>) {
+    seeds.into_par_iter().for_each(|seed| {
+        let result = run_profile_seed(Profile::Forks, seed);
+        result.unwrap_or_else(|violation| panic!("forks seed {seed}: {violation}"));
+    });
+}
+
+#[test]
+fn fixed_fork_races_keep_every_rule() {
+    run_fork_seeds(0..60);
+}
+
+/// The reset comes before the first reply, below the fork, or before any chain is anchored.
+#[test]
+fn reset_at_any_stage_of_a_proof_keeps_the_hold() {
+    run_fork_seeds([113, 205, 219, 273, 446, 634, 912, 949, 1764]);
+}
+
+#[test]
+fn interrupted_proof_keeps_its_slot_and_outlasts_a_pause() {
+    run_fork_seeds([159, 175, 536, 698]);
+}
+
+/// The honest peer has no request, because another peer was asked for its next headers.
+#[test]
+fn deferred_request_keeps_the_hold() {
+    run_fork_seeds([765, 1220]);
+}
+
+#[test]
+fn corrupt_record_in_mid_proof_keeps_the_hold_and_the_locator() {
+    run_fork_seeds([695, 709, 971, 1270]);
 }
 
 #[test]
