@@ -23,6 +23,12 @@ const MAX_RETRANSMISSION_TIME: Seconds = 0.2;
 const BASE_TIMEOUT: Seconds = 2.0;
 /// A peer controls its handshake time, so its effect on timeouts is capped.
 const MAX_ROUND_TRIP: Seconds = 2.0;
+/// The round trip estimate rises to the minimum of this many samples from an idle connection.
+const ROUND_TRIP_SAMPLE_COUNT: u32 = 8;
+/// A peer whose reply is overdue by this long has stopped sending.
+const MAX_SENDING_SILENCE: Seconds = 0.5;
+/// Payload bytes count as recent for this long.
+const RECENT_PAYLOAD_AGE: Seconds = 1.0;
 
 #[derive(Clone, Copy, Debug)]
 struct Pending {
@@ -32,6 +38,12 @@ struct Pending {
     length: usize,
     received: usize,
     sent_at: Seconds,
+}
+
+impl Pending {
+    fn get_remaining_length(&self) -> f64 {
+        self.length.saturating_sub(self.received) as f64
+    }
 }
 
 /// The result of a progress report.
@@ -50,6 +62,8 @@ pub(crate) struct Link {
     /// The request whose payload arrived last.
     active_id: RequestId,
     pub(crate) round_trip: Seconds,
+    /// Count and minimum of the latest round trip samples that include no queueing.
+    idle_samples: (u32, Seconds),
     sample_bytes: f64,
     sample_time: Seconds,
     pub(crate) active_at: Seconds,
@@ -67,6 +81,7 @@ impl Link {
             next_id: 1,
             active_id: RequestId(0),
             round_trip: round_trip.min(MAX_ROUND_TRIP),
+            idle_samples: (0, MAX_ROUND_TRIP),
             sample_bytes: INITIAL_RATE * BURST_TIME,
             sample_time: 0.0,
             active_at: now,
@@ -106,8 +121,12 @@ impl Link {
         self.active_id = id;
         let pending = &mut self.queue[index];
         let new_bytes = received.saturating_sub(pending.received);
+        let is_first_report = pending.received == 0 && new_bytes > 0;
         (pending.received, pending.length) = (received, length);
         let Pending { kind, sent_at, .. } = *pending;
+        if is_first_report && self.active_at <= sent_at {
+            self.add_idle_sample(now - sent_at);
+        }
         if new_bytes > 0 || received >= length {
             self.add_sample(now, sent_at, new_bytes);
         }
@@ -120,6 +139,17 @@ impl Link {
             !is_skipped && (pending.id != id || received < length)
         });
         Delivery { new_bytes, kind, skipped }
+    }
+
+    /// Lets the round trip estimate rise. It is too low after a route change, or after a late reply
+    /// was matched to a repeated request; the rate and the credit then shrink to one request.
+    fn add_idle_sample(&mut self, sample: Seconds) {
+        let (count, minimum) = (self.idle_samples.0 + 1, self.idle_samples.1.min(sample));
+        self.idle_samples = (count, minimum);
+        if count == ROUND_TRIP_SAMPLE_COUNT {
+            self.round_trip = self.round_trip.max(minimum - PROGRESS_INTERVAL);
+            self.idle_samples = (0, MAX_ROUND_TRIP);
+        }
     }
 
     fn add_sample(&mut self, now: Seconds, sent_at: Seconds, bytes: usize) {
@@ -159,6 +189,16 @@ impl Link {
         self.queue.front().map_or(0.0, |front| (now - due_at(front)).max(0.0))
     }
 
+    /// Whether a reply is outstanding and is either arriving or not yet overdue.
+    pub(crate) fn is_sending(&self, now: Seconds) -> bool {
+        !self.queue.is_empty() && self.get_silence(now) < MAX_SENDING_SILENCE
+    }
+
+    /// Whether payload bytes arrived recently. A new request does not make this true.
+    pub(crate) fn has_recent_payload(&self, now: Seconds) -> bool {
+        now - self.active_at < RECENT_PAYLOAD_AGE
+    }
+
     /// Payload bytes per second while the peer has something to send.
     pub(crate) fn get_rate(&self) -> f64 {
         (self.sample_bytes / (self.sample_time + BURST_TIME)).max(1.0)
@@ -171,7 +211,7 @@ impl Link {
 
     /// Bytes requested and not yet received.
     pub(crate) fn get_backlog(&self) -> f64 {
-        self.queue.iter().map(|p| p.length.saturating_sub(p.received)).sum::<usize>() as f64
+        self.queue.iter().map(Pending::get_remaining_length).sum()
     }
 
     pub(crate) fn get_request_count(&self) -> usize {
@@ -182,6 +222,13 @@ impl Link {
     pub(crate) fn estimate_arrival(&self, now: Seconds, id: RequestId) -> Seconds {
         let index = self.queue.iter().position(|pending| pending.id == id);
         index.map_or(0.0, |index| self.estimate_drain(now, index + 1))
+    }
+
+    /// Transfer time of the bodies that precede the reply to `id`.
+    pub(crate) fn estimate_queue_delay(&self, id: RequestId) -> Seconds {
+        let index = self.queue.iter().position(|pending| pending.id == id).unwrap_or(0);
+        let bodies = self.queue.iter().take(index).filter(|p| p.kind == Some(PayloadKind::Bodies));
+        bodies.map(Pending::get_remaining_length).sum::<f64>() / self.get_rate()
     }
 
     /// Whether payload bytes have arrived within `timeout` that belong to the reply to `id`, or
@@ -201,8 +248,8 @@ impl Link {
         let normal_silence = PROGRESS_INTERVAL + self.round_trip.min(MAX_RETRANSMISSION_TIME);
         let delay = 2.0 * (self.get_silence(now) - normal_silence).max(0.0);
         self.queue.iter().take(request_count).fold(delay, |time, pending| {
-            let remaining = pending.length.saturating_sub(pending.received) as f64;
-            time.max(pending.sent_at + self.round_trip - now) + remaining / rate
+            time.max(pending.sent_at + self.round_trip - now)
+                + pending.get_remaining_length() / rate
         })
     }
 }
@@ -221,6 +268,18 @@ mod tests {
             link.handle_progress(start + 0.3, id, 1_000_000, 1_000_000);
         }
         assert!((4.8e6..5.1e6).contains(&link.get_rate()), "{}", link.get_rate());
+    }
+
+    #[test]
+    fn underestimated_round_trip_recovers_and_allows_pipelining() {
+        let mut link = Link::new(0.0, 0.05);
+        for index in 0..40 {
+            let start = 0.25 * f64::from(index);
+            let id = link.push(start, BODIES, 1000);
+            link.handle_progress(start + 0.25, id, 1000, 1000);
+        }
+        assert!((0.19..=0.25).contains(&link.round_trip), "{}", link.round_trip);
+        assert!(link.get_credit() > 2000.0, "{}", link.get_credit());
     }
 
     #[test]

@@ -185,6 +185,10 @@ impl Peer {
         first_body_height != u64::MAX && (height == 0 || missing_count > MAX_FOLLOWER_LAG)
     }
 
+    pub(crate) fn is_sending_bodies(&self, now: Seconds) -> bool {
+        !self.body_requests.is_empty() && self.link.is_sending(now)
+    }
+
     /// Delay to add to every arrival estimate because of its record.
     pub(crate) fn get_lateness(&self, now: Seconds) -> Seconds {
         let prior = if self.verified_bytes == 0 { UNPROVEN_LATENESS } else { 0.0 };

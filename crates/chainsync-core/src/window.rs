@@ -28,6 +28,8 @@ pub(crate) struct Slot {
     /// Total body length, if headers commit to it.
     pub(crate) length: Option<usize>,
     pub(crate) attempts: Vec<Attempt>,
+    /// When it was first requested.
+    pub(crate) requested_at: Option<Seconds>,
     pub(crate) is_verified: bool,
     /// Set once a reply may have been discarded for exceeding its reservation.
     pub(crate) needs_full_reservation: bool,
@@ -53,10 +55,6 @@ impl Slot {
     pub(crate) fn add_refusal(&mut self, peer: PeerId) {
         self.refusals.truncate(MAX_REFUSAL_COUNT - 1);
         self.refusals.push_front(peer);
-    }
-
-    pub(crate) fn has_refusals(&self) -> bool {
-        !self.refusals.is_empty()
     }
 
     pub(crate) fn was_refused_by(&self, peer: PeerId) -> bool {
@@ -171,6 +169,7 @@ impl Window {
             run,
             length,
             attempts,
+            requested_at: None,
             is_verified: false,
             needs_full_reservation: false,
             refusals: VecDeque::new(),

@@ -85,19 +85,16 @@ impl<S: Storage> Coordinator<S> {
             && peer.common_height > 0
             && link.get_request_count() < MAX_PIPELINED_REQUESTS / 2
             && (link.get_request_count() == 0
-                || (link.get_backlog() < peer.get_body_credit()
-                    && link.get_silence(self.now) < 0.2))
+                || (link.get_backlog() < peer.get_body_credit() && link.is_sending(self.now)))
     }
 
     /// The part of its rate that a peer's outstanding requests will use.
     fn compute_load(&self, peer: &Peer) -> f64 {
         let link = &peer.link;
-        let is_silent = link.get_silence(self.now) > 0.2;
-        if is_silent {
-            0.0
-        } else {
-            link.get_rate() * (link.get_backlog() / link.get_credit()).min(1.0)
+        if !link.is_sending(self.now) {
+            return 0.0;
         }
+        link.get_rate() * (link.get_backlog() / link.get_credit()).min(1.0)
     }
 
     pub(super) fn assign_runs(&mut self) -> Result<()> {
@@ -153,12 +150,11 @@ impl<S: Storage> Coordinator<S> {
     fn prioritize_probe(&mut self, order: &mut [(PeerId, f64)]) {
         let wait_times = [self.bodies.memory_wait_at, self.bodies.flow_wait_at];
         let is_selective = wait_times.into_iter().flatten().any(|at| self.now - at < 1.0);
-        let is_busy =
-            |peer: &Peer| !peer.body_requests.is_empty() && peer.link.get_silence(self.now) < 0.2;
         let probed = self.bodies.probed_peer.and_then(|id| self.peers.get(&id));
         if !is_selective
             || probed.is_some_and(|peer| {
-                is_busy(peer) && self.now - self.bodies.probed_at < MAX_PROBE_TIME
+                peer.is_sending_bodies(self.now)
+                    && self.now - self.bodies.probed_at < MAX_PROBE_TIME
             })
         {
             return;

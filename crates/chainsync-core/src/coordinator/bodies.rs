@@ -215,6 +215,12 @@ impl<S: Storage> Coordinator<S> {
         peer.announced.insert_ranges(ranges);
     }
 
+    /// Budget bytes for a request for `run` whose reply has `length` bytes.
+    pub(super) fn compute_reservation(&self, run: Run, length: usize) -> usize {
+        let record_length = HeaderRecords::PREFIX_LENGTH + self.chain.header_length();
+        round_up_capacity(length) + run.block_count() * record_length
+    }
+
     /// Requests the slot at `first_height` from a peer. Returns `false` if `share` has no room.
     pub(super) fn request_run(
         &mut self,
@@ -227,14 +233,12 @@ impl<S: Storage> Coordinator<S> {
         let slot = &self.window.slots[&first_height];
         let (run, length) = (slot.run, self.window.estimate_length(slot));
         let max_length = slot.length.unwrap_or(self.chain.max_body_length());
-        let record_length = HeaderRecords::PREFIX_LENGTH + self.chain.header_length();
-        let header_bytes = run.block_count() * record_length;
-        let capacity = round_up_capacity(max_length) + header_bytes;
+        let capacity = self.compute_reservation(run, max_length);
         // Admission at the full capacity leaves room for one reservation to grow back to it.
         let Some(mut reservation) = share.try_reserve(capacity, headroom) else { return Ok(false) };
         if self.get_head_run() != Some(run) {
             let reserved_length = self.window.get_reserved_length(slot, max_length);
-            reservation.shrink_to(round_up_capacity(reserved_length) + header_bytes);
+            reservation.shrink_to(self.compute_reservation(run, reserved_length));
         }
         let headers = self.tree.read_main(first_height, run.block_count())?;
         let now = self.now;
@@ -244,6 +248,7 @@ impl<S: Storage> Coordinator<S> {
         let expected_at = now + peer.link.estimate_arrival(now, request);
         if let Some(slot) = self.window.find_slot(run) {
             self.counters.duplicate_requests += u64::from(!slot.attempts.is_empty());
+            slot.requested_at.get_or_insert(now);
             slot.attempts.push(Attempt { peer: id, id: request, sent_at: now, expected_at });
         }
         let body_request = BodyRequest { run, headers, max_length, reservation, headroom };

@@ -6,7 +6,9 @@
 
 use super::Coordinator;
 use crate::Storage;
+use crate::link::Link;
 use crate::meter::Seconds;
+use crate::window::Attempt;
 
 /// By this age the head block has been tried on every peer.
 const SHEDDING_AGE: Seconds = 5.5;
@@ -19,6 +21,10 @@ const TARGET_TRANSFER_TIME: Seconds = 2.0;
 const MAX_EXCLUSIVE_TIME: Seconds = 9.0;
 /// While the link is the limit, a head block that takes at most this long in total is left alone.
 const MAX_HEAD_TIME: Seconds = 18.0;
+/// A connection is replaced if the bodies queued before the head block would delay it beyond this
+/// age, and by at least `MIN_QUEUE_DELAY`, which exceeds the cost of a reconnect.
+const MAX_QUEUED_HEAD_TIME: Seconds = 22.0;
+const MIN_QUEUE_DELAY: Seconds = 4.0;
 /// Time for the rate to settle after flows were closed.
 const SETTLING_TIME: Seconds = 2.0;
 
@@ -47,15 +53,42 @@ impl<S: Storage> Coordinator<S> {
 
     /// Whether another peer may start sending.
     pub(super) fn has_spare_flow(&self) -> bool {
-        let flows = self
-            .peers
-            .values()
-            .filter(|peer| !peer.body_requests.is_empty() && peer.link.get_silence(self.now) < 0.5);
+        let flows = self.peers.values().filter(|peer| peer.is_sending_bodies(self.now));
         self.congestion.link_rate.is_none()
             || flows.count() as f64 + 1.0 <= self.get_max_flow_count()
     }
 
     pub(super) fn control_congestion(&mut self) {
+        self.shed_flows();
+        self.close_blocked_connection();
+    }
+
+    /// Returns the head run's attempt that will finish first among those on peers that deliver
+    /// bytes, and its remaining time. Returns `None` until the head has been tried on every peer.
+    fn find_best_head_attempt(&self) -> Option<(Attempt, Seconds)> {
+        let has_settled = self.now - self.congestion.shed_at > SETTLING_TIME;
+        let is_due = has_settled && self.now - self.bodies.head_since > SHEDDING_AGE;
+        let head = self.window.get_head(self.commit.get_consumed_height()).filter(|_| is_due)?;
+        let is_active = |it: &&Attempt| self.peers[&it.peer].link.has_recent_payload(self.now);
+        let attempts = head.attempts.iter().filter(is_active);
+        let estimates = attempts.map(|attempt| (*attempt, self.estimate_attempt(attempt)));
+        estimates.min_by(|left, right| left.1.total_cmp(&right.1))
+    }
+
+    /// Replies are ordered and cannot be cancelled once started, so only a new connection puts the
+    /// head block before the bodies that a slow peer is still sending.
+    fn close_blocked_connection(&mut self) {
+        let Some((attempt, remaining)) = self.find_best_head_attempt() else { return };
+        let peer = &self.peers[&attempt.peer];
+        if !peer.is_inbound
+            && self.now - self.bodies.head_since + remaining > MAX_QUEUED_HEAD_TIME
+            && peer.link.estimate_queue_delay(attempt.id) > MIN_QUEUE_DELAY
+        {
+            self.close_unless_holding(attempt.peer, "closed to request the head block first");
+        }
+    }
+
+    fn shed_flows(&mut self) {
         let rate = self.download_meter.get_rate(self.now);
         let has_settled = self.now - self.congestion.shed_at > SETTLING_TIME;
         if let Some(link_rate) = self.congestion.link_rate.filter(|_| has_settled) {
@@ -70,17 +103,11 @@ impl<S: Storage> Coordinator<S> {
                 self.congestion = State::default();
             }
         }
-        let is_due = self.now - self.bodies.head_since > SHEDDING_AGE
-            && self.now >= self.congestion.retry_at
-            && has_settled
+        let is_due = self.now >= self.congestion.retry_at
             && (self.congestion.link_rate.is_none()
                 || self.bodies.head_since > self.congestion.shed_at);
-        let head = self.window.get_head(self.commit.get_consumed_height());
-        let Some(head) = head.filter(|head| is_due && !head.is_verified) else { return };
-        let is_sending = |id| self.now - self.peers[id].link.active_at < 1.0;
-        let attempts = head.attempts.iter().filter(|attempt| is_sending(&attempt.peer));
-        let estimates = attempts.map(|attempt| (attempt.peer, self.estimate_attempt(attempt)));
-        let Some((kept, remaining)) = estimates.min_by(|a, b| a.1.total_cmp(&b.1)) else { return };
+        let best = self.find_best_head_attempt().filter(|_| is_due);
+        let Some((Attempt { peer: kept, .. }, remaining)) = best else { return };
         // Closing the second flow at every block would throw away half of the link.
         let max_remaining = match self.congestion.link_rate {
             Some(_) => MAX_REMAINING_TIME.max(MAX_HEAD_TIME - (self.now - self.bodies.head_since)),
@@ -91,11 +118,9 @@ impl<S: Storage> Coordinator<S> {
         }
         // Flows on a full link have similar rates. A much faster one shows that the peer is slow.
         let max_rate = 20.0 * self.peers[&kept].link.get_rate();
-        if self
-            .peers
-            .iter()
-            .any(|(id, peer)| is_sending(id) && peer.link.get_rate() > max_rate && rate > max_rate)
-        {
+        let is_faster =
+            |link: &Link| link.has_recent_payload(self.now) && link.get_rate() > max_rate;
+        if rate > max_rate && self.peers.values().any(|peer| is_faster(&peer.link)) {
             return;
         }
         tracing::info!(rate, "the head block is slow on every peer; closing the other transfers");

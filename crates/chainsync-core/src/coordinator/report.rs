@@ -185,7 +185,7 @@ impl<S: Storage> Coordinator<S> {
     }
 
     fn is_receiving(&self, slot: &crate::window::Slot) -> bool {
-        let is_sending = |id: PeerId| self.now - self.peers[&id].link.active_at < 1.0;
+        let is_sending = |id: PeerId| self.peers[&id].link.has_recent_payload(self.now);
         slot.attempts.iter().any(|attempt| is_sending(attempt.peer))
     }
 

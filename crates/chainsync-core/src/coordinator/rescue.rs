@@ -29,6 +29,20 @@ const MAX_DISTANT_ATTEMPTS: usize = 3;
 const RESCUE_HORIZON: Seconds = 1.5;
 /// After this long, the head block also goes to peers whose estimates look no better.
 const EXPLORATION_AGE: Seconds = 1.5;
+/// After this long, it also goes to peers that have other requests.
+const STARVATION_AGE: Seconds = 4.5;
+
+/// How far the search for another peer goes, in increasing order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Search {
+    /// Relays that are expected to finish sooner.
+    FasterRelays,
+    /// Peers that are expected to finish sooner.
+    FasterPeers,
+    /// Also idle peers, whatever their estimates.
+    IdlePeers,
+    AllPeers,
+}
 
 impl<S: Storage> Coordinator<S> {
     /// Time until the attempt completes. An overdue one is trusted less, however close it seems.
@@ -79,8 +93,11 @@ impl<S: Storage> Coordinator<S> {
         }
         let quota_height = self.get_quota_height();
         for run in late_runs.into_iter().filter(|run| run.first_height <= quota_height) {
-            let head_age = (Some(run) == head).then_some(self.now - self.bodies.head_since);
-            while self.add_attempt(run, head_age, false)? {}
+            if Some(run) == head {
+                while self.fan_out_head(run, self.bodies.head_since)? {}
+            } else {
+                while self.add_attempt(run, MAX_DISTANT_ATTEMPTS, Search::FasterPeers)? {}
+            }
         }
         self.control_congestion();
         Ok(())
@@ -94,10 +111,10 @@ impl<S: Storage> Coordinator<S> {
             // and make the next head late as well, so they grow by one a second.
             let fan_out_age = age - SWARM_SOURCE_DELAY;
             while (self.count_reliable_attempts(head) as f64) < 2.0 + fan_out_age
-                && self.add_attempt(head, Some(fan_out_age), false)?
+                && self.fan_out_head(head, self.now - fan_out_age)?
             {}
         } else if age > SWARM_RELAY_DELAY && remaining > SWARM_SOURCE_DELAY {
-            self.add_attempt(head, Some(0.0), true)?;
+            self.add_attempt(head, MAX_DISTANT_ATTEMPTS, Search::FasterRelays)?;
         }
         if age > 2.0 * SWARM_SOURCE_DELAY {
             self.control_congestion();
@@ -117,71 +134,80 @@ impl<S: Storage> Coordinator<S> {
             .count()
     }
 
-    /// Sends a late run to the peer that will finish it soonest, regardless of credit. Returns
-    /// whether it did. `head_age` is present for the head run, and sets its fan-out.
-    fn add_attempt(
-        &mut self,
-        run: Run,
-        head_age: Option<Seconds>,
-        is_relay_only: bool,
-    ) -> Result<bool> {
-        let Some(slot) = self.window.slots.get(&run.first_height) else { return Ok(false) };
-        let first_sent_at = slot.attempts.first().map_or(self.now, |attempt| attempt.sent_at);
-        let (is_head, age) = (head_age.is_some(), head_age.unwrap_or(0.0));
-        let max_count = if is_head { (1.0 + age / DOUBLING_INTERVAL).exp2() } else { 0.0 };
-        let max_count = (max_count as usize).max(MAX_DISTANT_ATTEMPTS);
-        let is_allowed = if slot.attempts.is_empty() {
-            is_head || self.has_spare_flow()
-        } else {
-            // While the local link is the limit, a duplicate only halves the rate of the first copy.
-            let is_flowing =
-                |attempt: &Attempt| self.peers[&attempt.peer].link.get_silence(self.now) < 0.5;
-            slot.attempts.len() < max_count
-                && !(self.congestion.is_link_limited() && slot.attempts.iter().any(is_flowing))
-                && self.has_spare_flow()
-                && !self.config.policy.timeouts_only
-        };
-        if !is_allowed {
-            return Ok(false);
-        }
-        let (length, current) = (self.window.estimate_length(slot), self.estimate_slot(slot));
-        // The estimate of a reply that has not started is only a promise: if it counted, each new
+    /// Adds an attempt for the head run, which has been late since `late_at`. Returns whether it
+    /// did. The number of attempts and the set of eligible peers grow with the delay.
+    fn fan_out_head(&mut self, head: Run, late_at: Seconds) -> Result<bool> {
+        let Some(slot) = self.window.slots.get(&head.first_height) else { return Ok(false) };
+        let age = self.now - late_at.max(slot.requested_at.unwrap_or(self.now));
+        // The estimate of a reply that has not started is unconfirmed: if it counted, each new
         // staller would postpone the next request, and they would be tried in turn.
         let is_arriving = |attempt: &Attempt| {
             self.peers[&attempt.peer].link.is_delivering(self.now, attempt.id, DOUBLING_INTERVAL)
                 && self.estimate_attempt(attempt) <= EXPLORATION_AGE
         };
-        // Peers that refuse in turn keep every attempt young, and their estimates good.
-        let is_refused = age > EXPLORATION_AGE && slot.has_refusals();
-        let is_exploring = is_head
-            && (is_refused || age.min(2.0 * (self.now - first_sent_at)) > EXPLORATION_AGE)
-            && current > 0.0
-            && !slot.attempts.iter().any(is_arriving);
-        let is_better = |peer: &Peer, arrival: Seconds| {
-            let is_idle = peer.link.get_request_count() == 0;
-            1.5 * arrival + 0.05 < current
-                || (is_exploring && (is_idle || age > 3.0 * EXPLORATION_AGE))
+        let is_imminent = self.estimate_slot(slot) == 0.0 || slot.attempts.iter().any(is_arriving);
+        let search = if is_imminent || age <= EXPLORATION_AGE {
+            Search::FasterPeers
+        } else if age <= STARVATION_AGE {
+            Search::IdlePeers
+        } else {
+            Search::AllPeers
         };
+        let max_count = (1.0 + age / DOUBLING_INTERVAL).exp2() as usize;
+        self.add_attempt(head, max_count.max(MAX_DISTANT_ATTEMPTS), search)
+    }
+
+    /// Whether `slot` may have one more attempt, up to `max_count`.
+    fn has_attempt_room(&self, slot: &Slot, max_count: usize, is_head: bool) -> bool {
+        if slot.attempts.is_empty() {
+            return is_head || self.has_spare_flow();
+        }
+        // While the local link is the limit, a duplicate only halves the rate of the first copy.
+        let is_sending = |attempt: &Attempt| self.peers[&attempt.peer].link.is_sending(self.now);
+        slot.attempts.len() < max_count
+            && !(self.congestion.is_link_limited() && slot.attempts.iter().any(is_sending))
+            && self.has_spare_flow()
+            && !self.config.policy.timeouts_only
+    }
+
+    /// Returns the peer within `search` that should get the next attempt, regardless of credit.
+    fn choose_peer(&self, slot: &Slot, search: Search, is_head: bool) -> Option<PeerId> {
+        let (length, current) = (self.window.estimate_length(slot), self.estimate_slot(slot));
         let holders = self.peers.iter().filter(|(id, peer)| {
-            peer.holds(run)
-                && (!is_relay_only || self.is_relay(peer))
+            peer.holds(slot.run)
                 && slot.admits(self.now, **id)
                 && self.has_queue_room(peer, is_head)
                 && (peer.resume_at <= self.now || peer.failure_count > 0)
         });
-        let offers =
-            holders.map(|(id, peer)| (*id, peer, peer.estimate_new_arrival(self.now, length)));
-        let best = offers.filter(|(_, peer, arrival)| is_better(peer, *arrival));
-        // With memory for few attempts, liars that reconnect look better than a distant peer
-        // forever. So a starved head goes to the untried peers first, oldest connection first.
-        let rank_turn = |id: PeerId, peer: &Peer| {
+        let offers = holders.filter_map(|(id, peer)| {
+            let arrival = peer.estimate_new_arrival(self.now, length);
+            let is_faster = 1.5 * arrival + 0.05 < current;
+            let is_eligible = match search {
+                Search::FasterRelays => is_faster && self.is_relay(peer),
+                Search::FasterPeers => is_faster,
+                Search::IdlePeers => is_faster || peer.link.get_request_count() == 0,
+                Search::AllPeers => true,
+            };
+            // Liars that refuse or reconnect keep good estimates. With memory for few attempts they
+            // would exclude a distant peer, so refusers go last and untried peers first, by age.
+            let has_refused = search >= Search::IdlePeers && slot.was_refused_by(*id);
             let is_untried = peer.verified_bytes == 0 && peer.failure_count == 0;
-            if is_exploring && age > 3.0 * EXPLORATION_AGE && is_untried { id.0 } else { u64::MAX }
-        };
-        let ranks = best.map(|(id, peer, arrival)| {
-            (id, (is_refused && slot.was_refused_by(id), rank_turn(id, peer)), arrival)
+            let turn = if search == Search::AllPeers && is_untried { id.0 } else { u64::MAX };
+            is_eligible.then_some(((has_refused, turn), arrival, *id))
         });
-        let Some((id, ..)) = ranks.min_by(|a, b| a.1.cmp(&b.1).then(a.2.total_cmp(&b.2))) else {
+        offers.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., id)| id)
+    }
+
+    /// Requests a late run from one more peer. Returns whether it did.
+    fn add_attempt(&mut self, run: Run, max_count: usize, search: Search) -> Result<bool> {
+        let is_head = self.get_head_run().is_some_and(|it| it.first_height == run.first_height);
+        let slot = self.window.slots.get(&run.first_height);
+        let Some(slot) = slot.filter(|slot| self.has_attempt_room(slot, max_count, is_head)) else {
+            return Ok(false);
+        };
+        // An earlier attempt may have split the run.
+        let run = slot.run;
+        let Some(id) = self.choose_peer(slot, search, is_head) else {
             if is_head && slot.is_queued() {
                 self.split_unheld_run(run)?;
             }
@@ -228,8 +254,8 @@ impl<S: Storage> Coordinator<S> {
         self.bodies.revoked_at = self.now;
         let slot = &self.window.slots[&head.first_height];
         let max_length = self.chain.max_body_length();
-        let mut needed = (slot.length.unwrap_or(max_length) + self.get_headroom()) as f64
-            - self.budget.available() as f64;
+        let capacity = self.compute_reservation(head, slot.length.unwrap_or(max_length));
+        let mut needed = (capacity + self.get_headroom()) as f64 - self.budget.available() as f64;
         let mut revoked: Vec<(PeerId, _)> = Vec::new();
         for other in self.window.slots.values().rev().filter(|other| other.run != head) {
             for attempt in &other.attempts {

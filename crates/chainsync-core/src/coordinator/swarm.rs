@@ -62,8 +62,7 @@ impl<S: Storage> Coordinator<S> {
 
     /// Whether a relay's transfer takes one of the few flows that share the downlink.
     pub(super) fn is_flowing(&self, peer: &Peer) -> bool {
-        !peer.body_requests.is_empty()
-            && peer.link.get_silence(self.now) < 0.5
+        peer.is_sending_bodies(self.now)
             && peer.link.get_rate() > MIN_FLOW_FRACTION * self.bodies.peak_rate
     }
 

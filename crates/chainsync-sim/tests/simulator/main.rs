@@ -3,6 +3,7 @@
 mod chaos;
 mod fixture;
 mod header_sync;
+mod late_bodies;
 mod local_faults;
 mod lying_peers;
 mod resources;

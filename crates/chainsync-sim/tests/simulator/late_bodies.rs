@@ -1,0 +1,68 @@
+//! The honest peer is connected and the headers are known, but the head block is delayed by the
+//! node's own requests, reservations or staged bodies.
+
+use chainsync_sim::Fault;
+
+use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
+
+#[test]
+fn head_block_does_not_wait_for_late_replies_on_a_slow_link() {
+    let peers = ["behavior = 'honest', bandwidth = '20kB/s'"];
+    for partition_seconds in [3.0, 5.0, 9.0] {
+        let mut fixture = Fixture::new(&describe_chain("native", 20, "300kB"), "", &peers);
+        fixture.run_to_height(1);
+        fixture.apply_fault(0, Fault::SetPartition(1));
+        fixture.run_for(partition_seconds);
+        fixture.apply_fault(0, Fault::SetPartition(0));
+        fixture.run_to_tip();
+    }
+}
+
+/// The free memory of one of these budgets is between the head block's length and its capacity.
+#[test]
+fn reservations_are_revoked_for_the_head_block_at_every_budget() {
+    let peers = [
+        "behavior = 'honest', bandwidth = '10MB/s', start_at = '3s'",
+        "behavior = 'drip', drip_rate = '5kB/s', bandwidth = '100MB/s', honest_until = '1s'",
+    ];
+    let chain = describe_chain("native", 200, "270kB");
+    for extra_bytes in (0..300_000).step_by(16_000) {
+        let mut fixture = Fixture::with_setup(&chain, "", &peers, |setup| {
+            let settings = &mut setup.nodes[0].0;
+            settings.memory_budget =
+                settings.compute_minimum_budget(&*setup.tree.rules().chain) + extra_bytes;
+        });
+        fixture.run_to_tip();
+        fixture.assert_gaps_below(10);
+    }
+}
+
+#[test]
+fn staging_quota_full_of_later_blocks_admits_the_head_block() {
+    for protocol in PROTOCOLS {
+        let peers =
+            ["behavior = 'honest', start_at = '20s'", "behavior = 'honest', first_height = 2"];
+        let node = "config = { staging_quota = '8MB' }";
+        let mut fixture = Fixture::new(&describe_chain(protocol, 100, "500kB"), node, &peers);
+        fixture.run_for(20.0);
+        assert!(fixture.metrics().stored_bytes <= 8_000_000);
+        assert!(fixture.run_to_height(1) < 5.0);
+        fixture.run_to_tip();
+    }
+}
+
+#[test]
+fn staging_quota_full_of_a_replaced_branch_admits_the_new_blocks() {
+    let peers = [
+        "behavior = 'honest', start_at = '20s'",
+        "behavior = 'fork', fork_height = 50, fork_blocks = 10",
+    ];
+    let node = "anchor_height = 40, config = { staging_quota = '8MB' }";
+    let mut fixture = Fixture::new(&describe_chain("native", 100, "1MB"), node, &peers);
+    fixture.run_for(20.0);
+    assert_eq!(fixture.status().committed.height, 50);
+    assert!((57_000_000..=58_000_000).contains(&fixture.metrics().stored_bytes));
+    assert!(fixture.run_to_height(51) < 5.0);
+    fixture.run_to_tip();
+    assert_eq!(fixture.status().counters.reorgs, 1);
+}
