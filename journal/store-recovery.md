@@ -23,3 +23,17 @@ copy whose height is then reported.
   reopen and a power cut loses a reported state or a body.
 - Removing the sync of `segments/` in recovery fails no test. It stays, so that a spare is never renamed twice
   without a sync between, a sequence that the workload does not reach.
+
+## Lost seals
+
+After 33 power cuts, pruned nodes with buffered writes held 3-5 GB for 55 MB of retained bodies. A seal is not synced,
+so a cut loses the seals in the page cache. The first guess was that the substitute, the highest staged height, delays
+pruning by one staging window. That would be bounded. But the substitute was taken anew for each such segment and after
+each restart, so with more than one cut for each window, pruning never advanced. On the in-memory filesystem, with 80
+live bodies in about 18 segments and 40 cuts, the store grew to 178 segments.
+
+| Option | Result |
+| --- | --- |
+| Write the substitute as the seal | Not built. It still passes only one unsealed segment for each window |
+| Sync every seal | Not built. It adds a sync for each segment, and the last segment of each process still needs a substitute |
+| Search the index for an entry that names the segment (chosen) | At most 20 segments under every kind of cut. It is exact, runs on the background thread, and frees stores that have already leaked. Recovery no longer writes seals |

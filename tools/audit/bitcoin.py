@@ -118,10 +118,12 @@ def compute_execution_digest(block: bytes) -> int:
     return ((len(block) ^ zlib.crc32(block[81:])) * 0x100000001B3) & MAX_U64
 
 
-def download_branch(address: Address, body_hashes: dict[str, str]) -> tuple[list[str], list[int]]:
-    """Add a peer's new blocks to `body_hashes`. Return its hashes and their execution digests."""
+def download_branch(
+    address: Address, body_hashes: dict[str, str]
+) -> tuple[list[str], list[int], list[int]]:
+    """Add a peer's new blocks to `body_hashes`. Return hashes, execution digests and lengths."""
     client = BitcoinClient(address, timeout=60)
-    hashes, digests = [REGTEST_GENESIS], []
+    hashes, digests, lengths = [REGTEST_GENESIS], [], [0]
     while batch := client.fetch_hashes(len(hashes) - 1, hashes[-1]):
         hashes += batch
     for height, block_hash in enumerate(hashes):
@@ -131,8 +133,9 @@ def download_branch(address: Address, body_hashes: dict[str, str]) -> tuple[list
                 raise ValueError(f"peer {address} does not serve height {height}")
             body_hashes[block_hash] = hash_bytes(block).hex()
             digests.append(compute_execution_digest(block))
+            lengths.append(len(block))
     client.close()
-    return hashes, digests
+    return hashes, digests, lengths
 
 
 def generate_chain(
@@ -150,6 +153,6 @@ def generate_chain(
         script = list_peer_scripts(block_count)[name]
         with run_testbed_peer(testbed_binary, chain_directory, ("127.0.0.1", 0), script) as address:
             branches[name] = download_branch(address, body_hashes)
-    hashes, digests = branches["honest"]
+    hashes, digests, lengths = branches["honest"]
     states = compute_state_digests([to_wire_order(value) for value in hashes[1:]], digests)
-    Reference("bitcoin", hashes, states, body_hashes, []).write_file(chain_directory)
+    Reference("bitcoin", hashes, states, lengths, body_hashes, []).write_file(chain_directory)

@@ -11,6 +11,11 @@ from reference import Reference
 RSS_ALLOWANCE_BYTES = 64 << 20
 MAX_COMMIT_GAP_SECONDS = 30
 MAX_STALL_DELAY_SECONDS = 15
+SEGMENT_BYTES = 64 << 20
+# Four spare segments, and those in which retained bodies are mixed with pruned ones.
+DISK_ALLOWANCE_BYTES = 12 * SEGMENT_BYTES
+# A header, an index entry and the padding of a body.
+BLOCK_OVERHEAD_BYTES = 4096 + 512
 
 
 @dataclass
@@ -78,6 +83,19 @@ def check_retention(record: Record) -> Iterator[str]:
         prunable_count = max(event["committed_height"] - retain_blocks, 0) if retain_blocks else 0
         if event["first_body_height"] > prunable_count + 1:
             yield f"retain_blocks is {retain_blocks}: {event}"
+
+
+def check_disk_use(record: Record) -> Iterator[str]:
+    """Each restart leaves a segment partly filled, which only pruning reclaims."""
+    lengths = record.reference.body_lengths
+    limit = DISK_ALLOWANCE_BYTES + len(lengths) * BLOCK_OVERHEAD_BYTES
+    if retain_blocks := record.get_setting("retain_blocks"):
+        limit += sum(lengths[max(record.max_height - retain_blocks, 0) :])
+    else:
+        limit += sum(lengths) + len(record.select_events("node_start")) * SEGMENT_BYTES
+    for event in record.select_events("disk"):
+        if event["allocated_bytes"] > limit:
+            yield f"expected at most {limit} bytes: {event}"
 
 
 def check_served_blocks(record: Record) -> Iterator[str]:
@@ -220,7 +238,7 @@ def check_coverage(record: Record) -> Iterator[str]:
     """An incomplete record must not pass the other rules."""
     kinds = {event["kind"] for event in record.events}
     required = {"supervisor_start", "process", "status", "bans", "api_block", "served_block"}
-    for kind in sorted((required | {"peer_start"}) - kinds):
+    for kind in sorted((required | {"peer_start", "disk"}) - kinds):
         yield f"the record has no {kind!r} event"
 
 
@@ -231,6 +249,7 @@ RULES: dict[str, Callable[[Record], Iterator[str]]] = {
     "state_digests": check_state_digests,
     "durability": check_durability,
     "retention": check_retention,
+    "disk_use": check_disk_use,
     "served_blocks": check_served_blocks,
     "memory": check_memory,
     "progress": check_progress,
@@ -287,6 +306,7 @@ def summarize_record(record: Record) -> dict[str, object]:
         "engine_blocks": sum(len(e["blocks"]) for e in engine_frames),
         "direct_writes": any(event["is_direct"] for event in samples),
         "peak_rss": max((event["peak_rss"] for event in samples), default=0),
+        "disk_bytes": max((e["allocated_bytes"] for e in record.select_events("disk")), default=0),
         "max_block_delay": max((e["delay"] for e in record.select_events("api_block")), default=0),
         "max_commit_gap": round(max(waits, default=0), 2),
     }

@@ -162,6 +162,7 @@ def generate_chain(chain_directory: Path, block_count: int, mean_length: int, se
         protocol="native",
         hashes=[header.hash.hex() for header in honest],
         state_digests=compute_state_digests([header.hash for header in honest[1:]], digests),
+        body_lengths=[header.body_length for header in honest],
         body_hashes={
             header.hash.hex(): header.body_root.hex()
             for name in VALID_BRANCHES

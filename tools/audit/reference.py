@@ -17,6 +17,7 @@ class Reference:
     # The honest chain, indexed by height.
     hashes: list[str]
     state_digests: list[str]
+    body_lengths: list[int]
     # Of the honest chain and of every branch with valid headers, by block hash.
     body_hashes: dict[str, str]
     # Blocks that have a valid header and fail execution.

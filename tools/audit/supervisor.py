@@ -90,6 +90,10 @@ def has_direct_file(process_id: int) -> bool:
     return False
 
 
+def measure_allocated_bytes(directory: Path) -> int:
+    return sum(path.stat().st_blocks * 512 for path in directory.rglob("*"))
+
+
 class Supervisor:
     def __init__(self, options: NodeOptions, recorder: Recorder) -> None:
         self.options = options
@@ -192,4 +196,6 @@ class Supervisor:
         command = [str(self.options.node_binary), "verify", f"--config={self.config_path}"]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         output = (result.stdout + result.stderr)[-2000:]
+        disk_bytes = measure_allocated_bytes(self.options.data_directory / "store")
+        self.recorder.write_event("disk", allocated_bytes=disk_bytes)
         self.recorder.write_event("verify", code=result.returncode, output=output)

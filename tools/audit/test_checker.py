@@ -8,11 +8,13 @@ from reference import CONFIRMATION_DEPTH, Reference
 
 COMMIT_LIMIT = 5
 BUDGET = 1000
+GIGABYTE = 10**9
 HEIGHTS = range(COMMIT_LIMIT + CONFIRMATION_DEPTH + 1)
 REFERENCE = Reference(
     protocol="native",
     hashes=[f"hash{height}" for height in HEIGHTS],
     state_digests=[f"state{height}" for height in HEIGHTS],
+    body_lengths=[GIGABYTE if height < 2 else 0 for height in HEIGHTS],
     body_hashes={f"hash{height}": f"body{height}" for height in HEIGHTS} | {"fork": "fork_body"},
     invalid_blocks=["invalid"],
 )
@@ -31,6 +33,7 @@ DEFAULTS: dict[str, Event] = {
     },
     "served_block": {"height": 3, "hash": "hash3", "body_hash": "body3", "was_committed": True},
     "node_exit": {"code": -9, "expected_code": -9},
+    "disk": {"allocated_bytes": 800_000_000},
     "verify": {"code": 0, "output": "OK: committed height 5, hash hash5"},
 }
 
@@ -83,6 +86,17 @@ def remove_events(kind: str) -> Record:
     return Record(REFERENCE, [event for event in build_record().events if event["kind"] != kind])
 
 
+def build_archive_record(allocated_bytes: int, start_count: int) -> Record:
+    events = [
+        build_event("supervisor_start", retain_blocks=None),
+        build_event("disk", allocated_bytes=allocated_bytes),
+        *[build_event("node_start")] * start_count,
+        *remove_events("supervisor_start").events[:-1],
+        build_status(COMMIT_LIMIT, first_body_height=1),
+    ]
+    return Record(REFERENCE, events)
+
+
 def prepend_liar_phase(status: Event) -> Record:
     return Record(REFERENCE, [build_event("process", uptime=40), status, *build_record().events])
 
@@ -104,6 +118,10 @@ DEFECTS = {
         build_record(build_status(3, repair_count=1)),
     ],
     "retention": [build_record(build_status(4, first_body_height=3))],
+    "disk_use": [
+        build_record(build_event("disk", allocated_bytes=GIGABYTE)),
+        build_archive_record(3 * GIGABYTE, start_count=1),
+    ],
     "served_blocks": [
         build_record(build_event("api_block", body_hash="forged")),
         build_record(build_event("api_block", hash="fork", body_hash="fork_body")),
@@ -149,11 +167,12 @@ DEFECTS = {
     ],
     "exits": [build_record(build_event("node_exit", code=0, expected_code=None))],
     "protocols": [build_record(build_event("protocol_error", message="wrong id"))],
-    "coverage": [remove_events("api_block"), remove_events("process")],
+    "coverage": [remove_events("api_block"), remove_events("process"), remove_events("disk")],
 }
 
 CORRECT_RECORDS = [
     build_record(),
+    build_archive_record(3 * GIGABYTE, start_count=4),
     build_record(build_event("process", uptime=29.9)),
     append_event(build_event("process", uptime=100)),
     build_record(build_event("api_block", height=2, hash="hash2", body_hash=None)),
