@@ -15,7 +15,7 @@ use crate::network::{ConnectionId, Content, Frame, HostId, Input, Port, Socket};
 const MAX_OUTPUTS_PER_STEP: usize = 300;
 const PING_LENGTH: usize = 16;
 /// Enough random bytes for any codec to reject them.
-const GARBAGE: [u8; 64] = [0xa7; 64];
+const MALFORMED_BYTES: [u8; 64] = [0xa7; 64];
 /// How often a flooding peer opens a connection to one of its targets.
 const FLOOD_DIAL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -222,8 +222,8 @@ impl Connection {
             Output::OversizedFrame => endpoint.send_encoded(port, |codec, output| {
                 peer.tree().rules().encode_oversized_prefix(codec, output);
             }),
-            Output::Garbage(length) => {
-                endpoint.send_bytes(port, GARBAGE.to_vec());
+            Output::RandomBytes(length) => {
+                endpoint.send_bytes(port, MALFORMED_BYTES.to_vec());
                 endpoint.socket.send(port, Frame::Padding { length });
             }
         }

@@ -13,7 +13,7 @@ use super::view::View;
 use crate::chain::random::derive_seed;
 
 const PING_BATCH_LENGTH: usize = 1024;
-const GARBAGE_LENGTH: usize = 64 * 1024;
+const RANDOM_BYTES_LENGTH: usize = 64 * 1024;
 /// Well-formed outputs that [`Attack::Mixed`] sends before it turns to malformed ones.
 const MIXED_OUTPUT_COUNT: u64 = 4096;
 
@@ -30,7 +30,7 @@ enum Attack {
     /// An oversized frame.
     OversizedFrame,
     /// Random bytes.
-    Garbage,
+    RandomBytes,
 }
 
 const ATTACKS: [Attack; 6] = [
@@ -39,7 +39,7 @@ const ATTACKS: [Attack; 6] = [
     Attack::Bodies,
     Attack::Pings,
     Attack::OversizedFrame,
-    Attack::Garbage,
+    Attack::RandomBytes,
 ];
 
 /// The endless output of one flooding connection.
@@ -69,8 +69,12 @@ impl Flood {
         match (self.attack, index % 6) {
             (Attack::OversizedFrame, _) if index == 0 => Output::OversizedFrame,
             (Attack::Mixed, _) if index == MIXED_OUTPUT_COUNT => Output::OversizedFrame,
-            (Attack::Mixed, _) if index > MIXED_OUTPUT_COUNT => Output::Garbage(GARBAGE_LENGTH),
-            (Attack::OversizedFrame | Attack::Garbage, _) => Output::Garbage(GARBAGE_LENGTH),
+            (Attack::Mixed, _) if index > MIXED_OUTPUT_COUNT => {
+                Output::RandomBytes(RANDOM_BYTES_LENGTH)
+            }
+            (Attack::OversizedFrame | Attack::RandomBytes, _) => {
+                Output::RandomBytes(RANDOM_BYTES_LENGTH)
+            }
             (Attack::UnreadRequests, _) if index < max_request_count => {
                 Output::Message(create_request(view, id, height))
             }

@@ -20,7 +20,7 @@ pub enum Output {
     /// The start of a frame that is longer than the protocol allows.
     OversizedFrame,
     /// This many random bytes.
-    Garbage(usize),
+    RandomBytes(usize),
 }
 
 /// The blocks in a payload.

@@ -333,7 +333,7 @@ fn flood_never_pauses_or_reads_and_uses_every_kind_of_output() {
             Output::Message(_) => "announcement",
             Output::Pings(_) => "pings",
             Output::OversizedFrame => "oversized",
-            Output::Garbage(_) => "garbage",
+            Output::RandomBytes(_) => "random bytes",
         }));
         client.session = Session::new(&client.peer, client.now);
     }

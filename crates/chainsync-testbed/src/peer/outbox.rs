@@ -51,7 +51,7 @@ impl Outbox {
             Output::Payload(payload) => self.load_payload(payload, codec),
             Output::Pings(count) => (0..count).for_each(|_| codec.encode_ping(&mut self.prefix)),
             Output::OversizedFrame => rules.encode_oversized_prefix(codec, &mut self.prefix),
-            Output::Garbage(length) => {
+            Output::RandomBytes(length) => {
                 self.garbage_count += 1;
                 self.prefix.resize(length, 0);
                 fill_random(self.garbage_count, 0, &mut self.prefix);
