@@ -42,9 +42,6 @@ enough rate estimate was rejected: one low first estimate would throttle an hone
 
 - A hold ends when the honest peer is unreachable or busy for over 2 s. The lighter fork is then
   committed at once. Only an anchor near the tip prevents that.
-- Slow readers can fill a server's quota for 20 s plus the reply's length at 20 kB/s. Other clients
-  get busy replies meanwhile. Idle inbound connections are never evicted, and the limit of 8 for
-  each host applies to a single IPv6 address, not to its prefix.
 - A liar that does deliver work on pace holds commits for up to 25 s from when a chain is anchored,
   so the first commit can take that plus the header sync.
 - The staging quota refuses new requests and evicts nothing. Bodies of a replaced branch stay in

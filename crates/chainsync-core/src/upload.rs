@@ -1,6 +1,6 @@
 //! Decides which body requests a server queues and which it answers with `Busy`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use crate::PeerId;
@@ -21,11 +21,25 @@ const INITIAL_RATE: f64 = 2.5e6;
 const SLOW_RECEIVER_FACTOR: f64 = 4.0;
 /// For this long after a refusal, no connection may queue more than its share.
 const CONTENTION_PERIOD: Duration = Duration::from_secs(1);
+/// A few slow receivers look like a saturated uplink. So refused connections take turns to exceed
+/// the backlog limit, and a fast one raises the measured rate. A turn covers a whole rate window.
+const PROBE_DURATION: Duration = RATE_WINDOW.saturating_mul(2);
 
 #[derive(Debug)]
 struct Queue {
     request_count: usize,
     advanced_at: Duration,
+    last_reply_time: Duration,
+}
+
+impl Queue {
+    /// Returns how many of its requests compete for the uplink: no more than `share`, and no more
+    /// than the receiver takes in a few backlog periods.
+    fn estimate_load(&self, now: Duration, share: f64) -> f64 {
+        let reply_time = self.last_reply_time.max(now.saturating_sub(self.advanced_at));
+        let drained_count = SLOW_RECEIVER_FACTOR * MAX_BACKLOG.div_duration_f64(reply_time);
+        (self.request_count as f64).min(share).min(drained_count.max(1.0))
+    }
 }
 
 /// Admission control for the body requests of all connections of one server. It keeps a few
@@ -39,6 +53,10 @@ pub struct UploadScheduler {
     window_start: Duration,
     window_bytes: usize,
     refused_at: Option<Duration>,
+    /// The connection that may exceed the backlog limit, and the end of its turn.
+    probe: Option<(PeerId, Duration)>,
+    /// Refused connections in the order of their turns.
+    probe_queue: VecDeque<PeerId>,
 }
 
 impl Default for UploadScheduler {
@@ -51,6 +69,8 @@ impl Default for UploadScheduler {
             window_start: Duration::ZERO,
             window_bytes: 0,
             refused_at: None,
+            probe: None,
+            probe_queue: VecDeque::new(),
         }
     }
 }
@@ -67,21 +87,42 @@ impl UploadScheduler {
             .clamp(1.0, 10.0);
         let backlog: f64 = (self.queues.values())
             .filter(|queue| now.saturating_sub(queue.advanced_at).as_secs_f64() < slow_seconds)
-            .map(|queue| (queue.request_count as f64).min(share))
+            .map(|queue| queue.estimate_load(now, share))
             .sum();
         let limit = share * MIN_CONNECTION_COUNT;
         let is_contended = self.refused_at.is_some_and(|time| now < time + CONTENTION_PERIOD);
         let own_count = self.queues.get(&peer).map_or(0, |queue| queue.request_count);
-        if backlog >= if own_count == 0 { limit * IDLE_CONNECTION_FACTOR } else { limit } {
+        let is_full =
+            backlog >= if own_count == 0 { limit * IDLE_CONNECTION_FACTOR } else { limit };
+        if is_full {
             self.refused_at = Some(now);
+        }
+        if (is_full || (is_contended && own_count as f64 > share)) && !self.request_probe(now, peer)
+        {
             return false;
         }
-        if is_contended && own_count as f64 > share {
-            return false;
-        }
-        let queue = self.queues.entry(peer).or_insert(Queue { request_count: 0, advanced_at: now });
+        let queue = self.queues.entry(peer).or_insert(Queue {
+            request_count: 0,
+            advanced_at: now,
+            last_reply_time: Duration::ZERO,
+        });
         queue.request_count += 1;
         true
+    }
+
+    /// Returns whether it is the turn of `peer`, and otherwise queues it for one. A connection
+    /// with queued requests needs none, because it already shows its rate.
+    fn request_probe(&mut self, now: Duration, peer: PeerId) -> bool {
+        if self.probe.is_some_and(|(prober, end)| prober == peer && now < end) {
+            return true;
+        }
+        if !self.queues.contains_key(&peer) && !self.probe_queue.contains(&peer) {
+            self.probe_queue.push_back(peer);
+        }
+        if self.probe.is_none_or(|(_, end)| now >= end) {
+            self.probe = self.probe_queue.pop_front().map(|next| (next, now + PROBE_DURATION));
+        }
+        self.probe.is_some_and(|(prober, _)| prober == peer)
     }
 
     /// Records that `length` payload bytes left for any peer.
@@ -104,6 +145,7 @@ impl UploadScheduler {
         queue.request_count -= 1;
         if let Some(length) = reply_length {
             let reply_time = now.saturating_sub(std::mem::replace(&mut queue.advanced_at, now));
+            queue.last_reply_time = reply_time;
             self.mean_reply_seconds += (reply_time.as_secs_f64() - self.mean_reply_seconds) / 8.0;
             self.mean_reply_length += (length.max(1) as f64 - self.mean_reply_length) / 16.0;
         }
@@ -115,6 +157,7 @@ impl UploadScheduler {
     /// Forgets the requests of a closed connection.
     pub fn remove(&mut self, peer: PeerId) {
         self.queues.remove(&peer);
+        self.probe_queue.retain(|other| *other != peer);
     }
 }
 
@@ -140,7 +183,8 @@ mod tests {
         let mut scheduler = UploadScheduler::default();
         let counts: Vec<_> = (0..50).map(|peer| count_admitted(&mut scheduler, 0, peer)).collect();
         assert_eq!((counts[4], counts[49]), (1, 0));
-        scheduler.remove(PeerId(0));
+        // Peer 6 has the turn to exceed the limit.
+        [0, 6].into_iter().for_each(|peer| scheduler.remove(PeerId(peer)));
         assert!(scheduler.try_admit(Duration::ZERO, PeerId(49)));
     }
 
@@ -154,6 +198,23 @@ mod tests {
             scheduler.finish(Duration::from_secs(3), peer, Some(256_000));
         }
         assert!(count_admitted(&mut scheduler, 6, 4) <= 1);
+    }
+
+    #[test]
+    fn refused_connections_exceed_the_limit_one_at_a_time_in_order() {
+        let mut scheduler = UploadScheduler::default();
+        let counts: Vec<_> = (0..9).map(|peer| count_admitted(&mut scheduler, 0, peer)).collect();
+        assert_eq!(counts[4..], [1, 1, 100, 0, 0]);
+        let admitted = [8, 7, 6].map(|peer| scheduler.try_admit(PROBE_DURATION, PeerId(peer)));
+        assert_eq!(admitted, [false, true, false]);
+    }
+
+    #[test]
+    fn deep_queue_of_a_slow_receiver_counts_by_its_rate() {
+        let last_reply_time = MAX_BACKLOG;
+        let queue = Queue { request_count: 100, advanced_at: Duration::ZERO, last_reply_time };
+        let loads = [0, 10].map(|seconds| queue.estimate_load(Duration::from_secs(seconds), 50.0));
+        assert_eq!(loads, [SLOW_RECEIVER_FACTOR, 1.0]);
     }
 
     #[test]

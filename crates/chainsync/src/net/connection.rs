@@ -221,7 +221,7 @@ impl Connection {
         {
             if !self.outbox.has_released_payload() {
                 self.send_reply(reply, now);
-            } else if !matches!(&reply, Reply::Payload { bytes, .. } if self.outbox.restore_payload(bytes.clone()))
+            } else if !matches!(&reply, Reply::Payload { bytes, .. } if self.outbox.restore_payload(bytes.clone(), now))
             {
                 return Err(describe_close("the reply in transfer is no longer stored"));
             }

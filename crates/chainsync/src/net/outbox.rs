@@ -17,9 +17,11 @@ const MAX_STALL_SECONDS: u32 = 15;
 /// it holds memory that other peers need.
 const TRANSFER_GRACE_SECONDS: usize = 20;
 const MIN_BYTES_PER_SECOND: usize = 20_000;
-/// A socket that accepts nothing for this long holds no payload while memory is short. Longer, and
-/// other peers wait; shorter, and payloads for distant peers are read from disk repeatedly.
+/// While memory is short, a blocked socket holds a payload for this long after its load. Longer,
+/// and other peers wait; shorter, and payloads for distant peers are read from disk repeatedly.
 const RELEASE_DELAY: Duration = Duration::from_millis(250);
+/// The same after a reload. It delays no new request, because reloads have a quota of their own.
+const RELOAD_RELEASE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 enum Content {
@@ -38,6 +40,8 @@ struct Transfer {
     /// Bytes at the start of the control buffer that precede the payload in the stream.
     prefix_length: usize,
     content: Content,
+    /// A loaded payload is not released before this time.
+    held_until: Instant,
     sent_length: usize,
     /// How many bytes the upload limit allows, and from when.
     turn: (usize, Instant),
@@ -77,7 +81,7 @@ impl Outbox {
         self.release_at
     }
 
-    /// Frees the payload if the socket has been blocked for [`RELEASE_DELAY`] and memory is short.
+    /// Frees the payload if its hold time is over, the socket is blocked and memory is short.
     /// Returns whether the replies that follow it are to be freed too.
     pub(super) fn try_release_payload(&mut self, uplink: &Uplink, now: Instant) -> bool {
         let Some(release_at) = self.release_at.as_mut().filter(|time| **time <= now) else {
@@ -95,13 +99,14 @@ impl Outbox {
 
     /// Continues a released transfer. Returns `false` if `payload` does not start with the bytes
     /// that were released, as after a reorg. It is longer if the header chain has grown.
-    pub(super) fn restore_payload(&mut self, payload: Bytes) -> bool {
+    pub(super) fn restore_payload(&mut self, payload: Bytes, now: Instant) -> bool {
         let Some(transfer) = &mut self.transfer else { return false };
         let actual = payload.get(..transfer.length).map(crc32fast::hash);
         let is_equal =
             matches!(transfer.content, Content::Released { checksum } if actual == Some(checksum));
         if is_equal {
             transfer.content = Content::Loaded(payload.slice(..transfer.length));
+            transfer.held_until = now + RELOAD_RELEASE_DELAY;
         }
         is_equal
     }
@@ -117,6 +122,7 @@ impl Outbox {
             length: payload.len(),
             prefix_length: self.control.len(),
             content: Content::Loaded(payload),
+            held_until: now + RELEASE_DELAY,
             sent_length: 0,
             turn: (0, now),
             blocked_seconds: 0,
@@ -154,7 +160,8 @@ impl Outbox {
         };
         let length = match stream.try_write_vectored(&[control, payload].map(IoSlice::new)) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                self.release_at.get_or_insert_with(|| Instant::now() + RELEASE_DELAY);
+                let held_until = self.transfer.as_ref().map(|transfer| transfer.held_until);
+                self.release_at = self.release_at.or(held_until);
                 return Ok(Written::default());
             }
             result => result?,
@@ -213,8 +220,10 @@ mod tests {
         assert!(!outbox.try_release_payload(&uplink, now + RELEASE_DELAY / 2));
         assert!(outbox.try_release_payload(&uplink, now + RELEASE_DELAY));
         for other_payload in ["ab", "abd"] {
-            assert!(!outbox.restore_payload(other_payload.into()) && outbox.has_released_payload());
+            assert!(
+                !outbox.restore_payload(other_payload.into(), now) && outbox.has_released_payload()
+            );
         }
-        assert!(outbox.restore_payload("abcd".into()) && outbox.has_loaded_payload());
+        assert!(outbox.restore_payload("abcd".into(), now) && outbox.has_loaded_payload());
     }
 }

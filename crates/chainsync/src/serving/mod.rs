@@ -20,12 +20,25 @@ const MAX_BURST: Duration = Duration::from_millis(20);
 /// For this long after a load finds no memory, connections with a blocked socket release theirs.
 const SHORTAGE_PERIOD: Duration = Duration::from_secs(1);
 
+/// Why a reply is loaded, which decides how much of the serving quota it may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum LoadKind {
+    /// It is the next reply of its connection.
+    Next,
+    /// It is partly sent, and was released.
+    Reload,
+    ReadAhead,
+}
+
 /// The limits that all connections share when they serve.
 #[derive(Debug)]
 pub(crate) struct Uplink {
     /// Caps the memory that replies hold. It is not a share of the budget, because a reply from
     /// the cache holds memory that is reserved there already.
-    pub(crate) quota: Budget,
+    quota: Budget,
+    /// The share of `quota` for released payloads. It leaves room for the largest new reply, so
+    /// that slow readers take turns among themselves.
+    reload_quota: Budget,
     /// The same cap for callers of [`crate::NodeHandle::read_body`], which peers cannot use up.
     pub(crate) api_quota: Budget,
     /// The last time that a load other than read-ahead found no memory.
@@ -45,16 +58,27 @@ impl Uplink {
         bytes_per_second: Option<u64>,
     ) -> Self {
         // Read-ahead may use half, and the other half must hold the largest reply.
-        let min_quota = 2 * (max_body_capacity + MIN_QUOTA_BYTES / 2);
-        let quota_bytes = (budget.limit() / 4).min(MAX_QUOTA_BYTES).max(min_quota);
+        let max_reply_bytes = max_body_capacity + MIN_QUOTA_BYTES / 2;
+        let quota_bytes = (budget.limit() / 4).min(MAX_QUOTA_BYTES).max(2 * max_reply_bytes);
+        let quota = Budget::new(quota_bytes);
         Self {
-            quota: Budget::new(quota_bytes),
+            reload_quota: quota.create_share(quota_bytes - max_reply_bytes),
+            quota,
             api_quota: Budget::new(quota_bytes),
             shortage_at: Mutex::default(),
             queue_budget: budget.create_share(budget.limit() / 64),
             scheduler: Mutex::default(),
             bytes_per_second,
             next_send_time: Mutex::new(Instant::now()),
+        }
+    }
+
+    /// Returns the budget for a load, and the bytes of the serving quota that it must leave free.
+    fn select_quota(&self, kind: LoadKind) -> (&Budget, usize) {
+        match kind {
+            LoadKind::Next => (&self.quota, 0),
+            LoadKind::Reload => (&self.reload_quota, 0),
+            LoadKind::ReadAhead => (&self.quota, self.quota.limit() / 2),
         }
     }
 

@@ -9,6 +9,7 @@ use chainsync_core::wire::{BlockReference, Message, PayloadKind};
 use chainsync_core::{Budget, Event, PeerId, RequestId, Reservation};
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::LoadKind;
 use super::reply::{Reply, Responder, build_empty_reply};
 use super::sidecar::FlushTracker;
 use crate::shared::{Shared, add_to_total};
@@ -20,8 +21,9 @@ const OWN_QUEUE_BYTES: usize = 4096;
 /// Holds a Bitcoin `getdata` of 1,000 entries, and 256 pipelined requests of any other client.
 const MAX_QUEUE_BYTES: usize = 512 * 1024;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
-/// Loads that find no memory before the request is answered with `Busy`.
-const MAX_ATTEMPT_COUNT: u32 = 20;
+/// Loads that find no memory before the request is answered with `Busy`. They outlast the time
+/// for which a blocked socket holds a new payload.
+const MAX_ATTEMPT_COUNT: u32 = 30;
 
 /// The result of a reader thread.
 #[derive(Debug)]
@@ -168,12 +170,16 @@ impl ServeQueue {
             entry.stage = Stage::Loading;
             entry.attempt_count += 1;
             self.job_count += 1;
-            let spare_quota = if index == 0 { 0 } else { self.shared.uplink.quota.limit() / 2 };
+            let kind = match index {
+                0 if entry.is_started => LoadKind::Reload,
+                0 => LoadKind::Next,
+                _ => LoadKind::ReadAhead,
+            };
             let (shared, results) = (self.shared.clone(), self.results.clone());
             let (sequence, id, request) = (entry.sequence, entry.id, entry.request.clone());
             let (hint_height, is_full_node) = (self.hint_height, self.flush_tracker.is_some());
             self.shared.workers.peer_readers.submit(move || {
-                let mut responder = Responder::new(&shared, spare_quota, hint_height, is_full_node);
+                let mut responder = Responder::new(&shared, kind, hint_height, is_full_node);
                 let reply = responder.build_reply(id, &request);
                 results.send(Loaded { sequence, reply, hint_height: responder.hint_height }).ok();
             });

@@ -8,6 +8,7 @@ use chainsync_core::serve::{self, HeaderSource};
 use chainsync_core::wire::{MAX_RUN_BYTES, Message, PayloadKind};
 use chainsync_core::{BlockHash, HeaderRecords, RequestId, Reservation};
 
+use super::LoadKind;
 use crate::reader::{Lease, LoadError, read_headers, read_store};
 use crate::shared::Shared;
 
@@ -46,8 +47,7 @@ pub(super) struct Responder<'a> {
     tip_height: u64,
     /// A request for a body above this height waits until it is downloaded.
     downloaded_height: u64,
-    /// Bytes of the serving quota to leave free.
-    spare_quota: usize,
+    load_kind: LoadKind,
     /// Where to start a search by hash; afterward, the last height that was served.
     pub(super) hint_height: Option<u64>,
 }
@@ -72,7 +72,7 @@ impl HeaderSource for Responder<'_> {
 impl<'a> Responder<'a> {
     pub(super) fn new(
         shared: &'a Shared,
-        spare_quota: usize,
+        load_kind: LoadKind,
         hint_height: Option<u64>,
         is_full_node: bool,
     ) -> Self {
@@ -86,7 +86,7 @@ impl<'a> Responder<'a> {
             let final_height = if is_full_node { shared.commit_limit.load(Relaxed) } else { 0 };
             tip_height = tip_height.min(downloaded_height.max(final_height));
         }
-        Self { shared, tip_height, downloaded_height, spare_quota, hint_height }
+        Self { shared, tip_height, downloaded_height, load_kind, hint_height }
     }
 
     /// Returns the reply to `request`, or `None` if its memory or its body is not there yet.
@@ -112,7 +112,7 @@ impl<'a> Responder<'a> {
             Ok(Some(bytes)) => Some(Reply::Payload { id, kind, bytes }),
             Ok(None) => Some(build_empty_reply(id, request)),
             Err(LoadError::NoMemory) => {
-                if self.spare_quota == 0 {
+                if self.load_kind != LoadKind::ReadAhead {
                     self.shared.uplink.record_shortage();
                 }
                 None
@@ -125,13 +125,14 @@ impl<'a> Responder<'a> {
     }
 
     fn reserve(&self, bytes: usize) -> Result<[Reservation; 2], LoadError> {
-        let quota = self.shared.uplink.quota.try_reserve(bytes, self.spare_quota);
+        let (quota, spare_quota) = self.shared.uplink.select_quota(self.load_kind);
+        let quota = quota.try_reserve(bytes, spare_quota);
         let memory = || self.shared.budget.try_reserve(bytes, self.shared.headroom);
         quota.and_then(|quota| Some([quota, memory()?])).ok_or(LoadError::NoMemory)
     }
 
     fn acquire_lease(&self, height: u64, limits: (usize, usize)) -> Result<Lease, LoadError> {
-        Lease::acquire(self.shared, height, limits, (&self.shared.uplink.quota, self.spare_quota))
+        Lease::acquire(self.shared, height, limits, self.shared.uplink.select_quota(self.load_kind))
     }
 
     fn allocate(&self, capacity: usize) -> Result<Assembly, LoadError> {

@@ -1,6 +1,9 @@
 //! A node as a server.
 
+use std::io::Read;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use chainsync::NodeHandle;
@@ -15,6 +18,15 @@ fn start_server(chain: &Arc<TestChain>, upload_limit: Option<u64>) -> (NodeHandl
     let directory = create_directory();
     let node = chain.describe_server(directory.path(), &[start_honest_peer(chain)]);
     let node = node.upload_limit(upload_limit).start(create_executor(directory.path())).unwrap();
+    chain.wait_for_tip(&node);
+    (node, directory)
+}
+
+/// Starts a server whose serving quota holds 5 bodies.
+fn start_server_with_small_quota(chain: &Arc<TestChain>) -> (NodeHandle, TempDir) {
+    let directory = create_directory();
+    let node = chain.describe_server(directory.path(), &[start_honest_peer(chain)]);
+    let node = node.memory_budget(24 << 20).start(create_executor(directory.path())).unwrap();
     chain.wait_for_tip(&node);
     (node, directory)
 }
@@ -98,11 +110,7 @@ fn start_transfer(client: &mut MockConnection, height: u64) {
 #[test]
 fn blocked_transfers_release_the_serving_quota_and_resume_intact() {
     let chain = TestChain::generate(8, |_| MAX_BODY_LENGTH);
-    let directory = create_directory();
-    // The serving quota of this budget holds 5 bodies.
-    let node = chain.describe_server(directory.path(), &[start_honest_peer(&chain)]);
-    let node = node.memory_budget(24 << 20).start(create_executor(directory.path())).unwrap();
-    chain.wait_for_tip(&node);
+    let (node, _directory) = start_server_with_small_quota(&chain);
     let mut clients = Vec::new();
     for height in 1..=8 {
         let mut client = connect(&chain, &node);
@@ -116,4 +124,35 @@ fn blocked_transfers_release_the_serving_quota_and_resume_intact() {
         start_transfer(&mut client, 1);
         assert!(client.receive_payload(MAX_BODY_LENGTH).unwrap() == chain.bodies[1]);
     }
+}
+
+/// Keeps requests queued and reads 640 kB/s, until `is_stopped` or for 400 reads. Returns whether
+/// it was stopped.
+fn read_slowly(mut client: MockConnection, is_stopped: &AtomicBool) -> bool {
+    (0..400).any(|index| {
+        client.request_bodies(1 + index % 30, 1).unwrap();
+        assert!(client.stream.read(&mut [0; 64_000]).unwrap() > 0, "the server disconnected");
+        thread::sleep(Duration::from_millis(100));
+        is_stopped.load(Relaxed)
+    })
+}
+
+#[test]
+fn steady_slow_readers_do_not_starve_another_client() {
+    let chain = TestChain::generate(100, |_| MAX_BODY_LENGTH);
+    let (node, _directory) = start_server_with_small_quota(&chain);
+    let is_stopped = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let start_reader = |_| {
+            let client = connect(&chain, &node);
+            scope.spawn(|| read_slowly(client, &is_stopped))
+        };
+        let readers: Vec<_> = (0..12).map(start_reader).collect();
+        assert!(wait_until(|| node.get_status().served_bytes > 6 * MAX_BODY_LENGTH as u64));
+        let directory = create_directory();
+        let other = chain.start_node(directory.path(), &[node.listen_address().unwrap()]);
+        chain.wait_for_tip(&other);
+        is_stopped.store(true, Relaxed);
+        assert!(readers.into_iter().all(|reader| reader.join().unwrap()), "a reader ended first");
+    });
 }
