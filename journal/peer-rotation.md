@@ -1,0 +1,33 @@
+# Trying spare addresses
+
+With more addresses than `max_peers`, the one honest peer may have no slot. This was the most common
+cause of a commit gap above 30 s in the simulator: 13 of the 28 seeds that still failed, and 6 of the
+11 in the last 100,000. A slot was freed by closing a peer, so each rule had to judge a peer against
+an address about which nothing was known.
+
+| Option | Result |
+| --- | --- |
+| Close a peer that is useless for 4 s, or for 20 s while it sends | A liar that trickles keeps the slot for 20 s, and an adequate peer may need another 20 s (seeds 131577, 408901) |
+| Also close the slowest peer if the anchor is over 25 s away | With one slot the honest peer is the slowest. It was closed 4 s into its first reply, and a peer with a fifteenth of its rate followed (511342, 517048, 583821). With the other address down, it was closed every 5 s (326041) |
+| Also close idle peers at the tip, or when nobody takes the head block | The honest peer was swapped for a liar (455057). Five constants and three rules by now |
+| Open extra connections, and close peers only after all are measured (chosen) | All of those seeds pass, with four constants and one ranking |
+
+The wrong guess was that a better threshold existed. No threshold separates a drip peer from a slow
+honest one; only a second peer to compare with does.
+
+The cost is up to twice `max_peers` connections, 32 KiB of the budget each. A synced node with spare
+addresses is in a trial for 4 s of every 19. Trials at the tip could have been limited to one
+address, but then a peer that withholds new blocks would cost 19 s for each spare address.
+
+The periodic trial also gains speed by itself. With one slot, a 200 kB/s peer that commits twice a
+second used to keep it for the whole 300 MB chain, which takes 1,500 s; beside a spare address of
+50 MB/s the sync now ends within 30 s (`slow_peer_that_keeps_committing_is_replaced_by_a_faster_one`).
+
+## Corrupt spool records
+
+Four more seeds (575840, 592093, 419272, 497652) had looked like a barely adequate peer. In each, one
+record of the header spool was corrupt. That showed only when the complete spool was copied to the
+main log, and the node dropped the spool and fetched 15 s of headers again. Cutting the spool at the
+corrupt record would save half of that on average. Fetching the record by hash, as for the main log,
+costs one round trip, and was chosen for the leading branch. Other spools are still dropped, because
+only their liar could repair them.
