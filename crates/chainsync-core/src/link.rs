@@ -194,6 +194,12 @@ impl Link {
         !self.queue.is_empty() && self.get_silence(now) < MAX_SENDING_SILENCE
     }
 
+    /// Whether the first queued reply should have started, and has not.
+    pub(crate) fn is_reply_overdue(&self, now: Seconds) -> bool {
+        self.queue.front().is_some_and(|front| front.received == 0)
+            && self.get_silence(now) > 2.0 * PROGRESS_INTERVAL
+    }
+
     /// Whether payload bytes arrived recently. A new request does not make this true.
     pub(crate) fn has_recent_payload(&self, now: Seconds) -> bool {
         now - self.active_at < RECENT_PAYLOAD_AGE
@@ -231,10 +237,15 @@ impl Link {
         bodies.map(Pending::get_remaining_length).sum::<f64>() / self.get_rate()
     }
 
+    /// Whether the latest payload bytes belong to a request that was sent after `id`.
+    pub(crate) fn is_overtaken(&self, id: RequestId) -> bool {
+        self.active_id > id
+    }
+
     /// Whether payload bytes have arrived within `timeout` that belong to the reply to `id`, or
     /// that it is queued behind.
     pub(crate) fn is_delivering(&self, now: Seconds, id: RequestId, timeout: Seconds) -> bool {
-        self.received_bytes > 0 && self.active_id <= id && now - self.active_at < timeout
+        self.received_bytes > 0 && !self.is_overtaken(id) && now - self.active_at < timeout
     }
 
     /// Time until the first byte of the reply to a request that is sent now.

@@ -185,6 +185,11 @@ impl Peer {
         first_body_height != u64::MAX && (height == 0 || missing_count > MAX_FOLLOWER_LAG)
     }
 
+    /// Whether it has delivered a body, and has failed no request since.
+    pub(crate) fn is_reliable(&self) -> bool {
+        self.verified_bytes > 0 && self.failure_count == 0
+    }
+
     pub(crate) fn is_sending_bodies(&self, now: Seconds) -> bool {
         !self.body_requests.is_empty() && self.link.is_sending(now)
     }

@@ -33,8 +33,14 @@ const MIN_LOAD: f64 = 300e6;
 /// them only make every body slower. Trickling peers, below this part of the rate, are not counted.
 const MAX_FLOW_COUNT: usize = 50;
 const MIN_FLOW_LOAD_FRACTION: f64 = 0.0005;
-/// Unwritten bodies count as load that lasts this long.
-const WRITE_QUEUE_TIME: Seconds = 0.1;
+/// Requests stop when unwritten bodies equal this much time at the maximum load.
+const MIN_WRITE_QUEUE_TIME: Seconds = 0.1;
+/// If a quarter of the budget has room, they stop only after this much time at the recent rate.
+/// Peers and the link cannot make up for the time that they idle during a pause of the disk.
+const MAX_WRITE_QUEUE_TIME: Seconds = 2.0;
+/// Peers that hold only the first queued runs get those to themselves if they sum to this part of
+/// the recent rate, which bounds how much the commit front slows down meanwhile.
+const MIN_PARTIAL_RATE_FRACTION: f64 = 0.125;
 
 /// Queued runs that a pass considers, which bounds its cost.
 const MAX_CANDIDATE_COUNT: usize = 1024;
@@ -81,11 +87,17 @@ impl<S: Storage> Coordinator<S> {
 
     fn has_credit(&self, peer: &Peer) -> bool {
         let link = &peer.link;
-        peer.resume_at <= self.now
-            && peer.common_height > 0
-            && link.get_request_count() < MAX_PIPELINED_REQUESTS / 2
-            && (link.get_request_count() == 0
-                || (link.get_backlog() < peer.get_body_credit() && link.is_sending(self.now)))
+        let has_room = match link.get_request_count() {
+            0 => true,
+            // Only the reply to a later request shows that a silent peer skipped this one.
+            1 if link.is_reply_overdue(self.now) && peer.is_reliable() => true,
+            count => {
+                count < MAX_PIPELINED_REQUESTS / 2
+                    && link.get_backlog() < peer.get_body_credit()
+                    && link.is_sending(self.now)
+            }
+        };
+        has_room && peer.resume_at <= self.now && peer.common_height > 0
     }
 
     /// The part of its rate that a peer's outstanding requests will use.
@@ -110,10 +122,12 @@ impl<S: Storage> Coordinator<S> {
         order.sort_by(|left, right| right.1.total_cmp(&left.1));
         self.prioritize_probe(&mut order);
         let (mut candidates, unwritten_bytes) = self.collect_candidates();
+        self.bodies.has_more_candidates = candidates.len() == MAX_CANDIDATE_COUNT;
         let peer_load: f64 = self.peers.values().map(|peer| self.compute_load(peer)).sum();
         let max_load = (LOAD_GAIN * self.bodies.peak_rate).max(MIN_LOAD);
-        let mut spare_load = max_load - peer_load - unwritten_bytes / WRITE_QUEUE_TIME;
-        if spare_load <= 0.0 && unwritten_bytes / WRITE_QUEUE_TIME > max_load / 8.0 {
+        let write_load = max_load * unwritten_bytes / self.compute_write_queue_limit(max_load);
+        let mut spare_load = max_load - peer_load - write_load;
+        if spare_load <= 0.0 && write_load > max_load / 8.0 {
             self.bodies.disk_wait_at = Some(self.now);
         }
         if spare_load > 0.0 && self.has_spare_flow() && self.is_in_swarm() {
@@ -123,6 +137,7 @@ impl<S: Storage> Coordinator<S> {
         let min_load = MIN_FLOW_LOAD_FRACTION * self.bodies.peak_rate;
         let mut flow_count =
             self.peers.values().filter(|peer| self.compute_load(peer) > min_load).count();
+        let common_count = self.count_runs_of_partial_peers(&candidates);
         for (id, _) in order {
             let previous_load = self.compute_load(&self.peers[&id]);
             let was_flowing = previous_load > min_load;
@@ -130,8 +145,11 @@ impl<S: Storage> Coordinator<S> {
                 self.bodies.flow_wait_at = Some(self.now);
                 continue;
             }
-            let choose =
-                |this: &mut Self, candidates: &[Candidate]| this.choose_run(id, candidates);
+            let choose = |this: &mut Self, candidates: &[Candidate]| {
+                let rare = this.choose_run(id, &candidates[common_count..]);
+                let index = rare.map(|index| common_count + index);
+                index.or_else(|| (common_count > 0).then(|| this.choose_run(id, candidates))?)
+            };
             if spare_load <= 0.0
                 || !self.has_spare_flow()
                 || self.fill_credit(id, &mut candidates, choose)? == Outcome::OutOfMemory
@@ -143,6 +161,26 @@ impl<S: Storage> Coordinator<S> {
             flow_count += usize::from(!was_flowing && load > min_load);
         }
         Ok(())
+    }
+
+    /// Unwritten bytes at which no more bodies are requested.
+    fn compute_write_queue_limit(&self, max_load: f64) -> f64 {
+        let limit = MAX_WRITE_QUEUE_TIME * self.bodies.peak_rate;
+        limit.min(self.budget.limit() as f64 / 4.0).max(MIN_WRITE_QUEUE_TIME * max_load)
+    }
+
+    /// Returns how many of the first candidates to leave to peers that lack the last one, such as
+    /// lagging peers and those on a fork. They are useful only until those runs are taken.
+    fn count_runs_of_partial_peers(&self, candidates: &[Candidate]) -> usize {
+        let [first, .., last] = candidates else { return 0 };
+        let partial_peers = self.peers.values().filter(|peer| {
+            self.is_proven_source(peer) && peer.holds(first.run) && !peer.holds(last.run)
+        });
+        let (rate, count) = partial_peers.fold((0.0, usize::MAX), |(rate, count), peer| {
+            let held_count = candidates.partition_point(|candidate| peer.holds(candidate.run));
+            (rate + peer.link.get_rate(), count.min(held_count))
+        });
+        if rate > MIN_PARTIAL_RATE_FRACTION * self.bodies.peak_rate { count } else { 0 }
     }
 
     /// While memory or flows are short, only the first peers get requests, and a faster one that was
@@ -261,12 +299,22 @@ impl<S: Storage> Coordinator<S> {
                 choice = Some((index, laxity));
             }
         }
-        choice.map(|(index, _)| index).or_else(|| {
-            let is_idle = peer.link.get_request_count() == 0
-                && self.now - peer.link.active_at > PROBE_INTERVAL;
-            let is_probe =
-                |c: &Candidate| c.due > ASSIGNMENT_SLACK && self.is_available(id, peer, c);
-            is_idle.then(|| candidates.iter().rposition(is_probe)).flatten()
-        })
+        choice.map(|(index, _)| index).or_else(|| self.choose_farthest_run(id, candidates))
+    }
+
+    /// Returns the index of the farthest run for a peer that is too late for every candidate, if
+    /// it is due for a probe or only its record makes it late.
+    fn choose_farthest_run(&self, id: PeerId, candidates: &[Candidate]) -> Option<usize> {
+        let (peer, link) = (&self.peers[&id], &self.peers[&id].link);
+        let is_probe = link.get_request_count() == 0 && self.now - link.active_at > PROBE_INTERVAL;
+        // On a fast link, all candidates are due sooner than one timeout adds to an estimate.
+        let is_forgiven = peer.is_reliable() && self.bodies.has_more_candidates;
+        if !is_probe && !is_forgiven {
+            return None;
+        }
+        let index = candidates.iter().rposition(|it| self.is_available(id, peer, it))?;
+        let Candidate { length, due, .. } = candidates[index];
+        let arrival = link.estimate_start(self.now) + length / link.get_rate();
+        (due > ASSIGNMENT_SLACK && (is_probe || ARRIVAL_MARGIN * arrival < due)).then_some(index)
     }
 }

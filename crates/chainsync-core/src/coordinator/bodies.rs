@@ -54,6 +54,8 @@ pub(super) struct State {
     pub(super) disk_wait_at: Option<Seconds>,
     /// When a peer last had to wait because too many others were sending.
     pub(super) flow_wait_at: Option<Seconds>,
+    /// Whether the last pass stopped collecting queued runs at its limit.
+    pub(super) has_more_candidates: bool,
     /// Slowly decaying maximum of the download rate.
     pub(super) peak_rate: f64,
     pub(super) peak_rate_at: Seconds,

@@ -25,6 +25,10 @@ const MAX_HEAD_TIME: Seconds = 18.0;
 /// age, and by at least `MIN_QUEUE_DELAY`, which exceeds the cost of a reconnect.
 const MAX_QUEUED_HEAD_TIME: Seconds = 22.0;
 const MIN_QUEUE_DELAY: Seconds = 4.0;
+/// Time between experiments, in which the head block is tried on every peer again.
+const MIN_RETRY_DELAY: Seconds = 3.0;
+/// The same after an experiment that showed that the peers are the limit.
+const REFUTED_RETRY_DELAY: Seconds = 10.0;
 /// Time for the rate to settle after flows were closed.
 const SETTLING_TIME: Seconds = 2.0;
 
@@ -33,13 +37,17 @@ pub(super) struct State {
     /// The total rate when flows were last closed, while the link still seems to be the limit.
     link_rate: Option<f64>,
     shed_at: Seconds,
-    /// After an experiment that failed, none starts before this time.
+    /// No experiment starts before this time.
     retry_at: Seconds,
 }
 
 impl State {
     pub(super) fn is_link_limited(&self) -> bool {
         self.link_rate.is_some()
+    }
+
+    fn end_experiment(&mut self, retry_at: Seconds) {
+        *self = Self { retry_at, ..Self::default() };
     }
 }
 
@@ -96,11 +104,11 @@ impl<S: Storage> Coordinator<S> {
             let head = self.window.get_head(self.commit.get_consumed_height());
             let remaining = head.map_or(0.0, |head| self.estimate_slot(head));
             if wait_time > MAX_EXCLUSIVE_TIME && remaining > (MAX_HEAD_TIME - wait_time).max(3.0) {
-                self.congestion = State { retry_at: self.now + 3.0, ..State::default() };
+                self.congestion.end_experiment(self.now + MIN_RETRY_DELAY);
             } else if self.bodies.peak_rate < 0.5 * link_rate {
-                self.congestion = State { retry_at: self.now + 10.0, ..State::default() };
+                self.congestion.end_experiment(self.now + REFUTED_RETRY_DELAY);
             } else if self.get_max_flow_count() > self.peers.len() as f64 {
-                self.congestion = State::default();
+                self.congestion.end_experiment(self.now + MIN_RETRY_DELAY);
             }
         }
         let is_due = self.now >= self.congestion.retry_at

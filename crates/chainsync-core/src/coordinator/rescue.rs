@@ -45,10 +45,14 @@ enum Search {
 }
 
 impl<S: Storage> Coordinator<S> {
-    /// Time until the attempt completes. An overdue one is trusted less, however close it seems.
+    /// Time until the attempt completes. An overdue one is trusted less, however close it seems,
+    /// and least if the peer answers later requests instead.
     pub(super) fn estimate_attempt(&self, attempt: &Attempt) -> Seconds {
-        let arrival = self.peers[&attempt.peer].link.estimate_arrival(self.now, attempt.id);
-        if arrival == 0.0 { 0.0 } else { arrival.max((self.now - attempt.expected_at) / 2.0) }
+        let link = &self.peers[&attempt.peer].link;
+        let arrival = link.estimate_arrival(self.now, attempt.id);
+        let overdue_factor = if link.is_overtaken(attempt.id) { 4.0 } else { 0.5 };
+        let delay = overdue_factor * (self.now - attempt.expected_at);
+        if arrival == 0.0 { 0.0 } else { arrival.max(delay) }
     }
 
     /// Time until the first attempt for the slot completes; infinite if it has none.
@@ -127,11 +131,7 @@ impl<S: Storage> Coordinator<S> {
         let attempts =
             self.window.slots.get(&run.first_height).into_iter().flat_map(|slot| &slot.attempts);
         let peers = attempts.map(|attempt| &self.peers[&attempt.peer]);
-        peers
-            .filter(|peer| {
-                peer.verified_bytes > 0 && peer.failure_count == 0 && self.is_flowing(peer)
-            })
-            .count()
+        peers.filter(|peer| peer.is_reliable() && self.is_flowing(peer)).count()
     }
 
     /// Adds an attempt for the head run, which has been late since `late_at`. Returns whether it

@@ -46,8 +46,8 @@ impl<S: Storage> Coordinator<S> {
             && peer.get_refusal_time() < MAX_RELAY_REFUSAL_TIME
     }
 
-    fn is_proven_source(&self, peer: &Peer) -> bool {
-        !self.is_relay(peer) && peer.verified_bytes > 0 && peer.failure_count == 0
+    pub(super) fn is_proven_source(&self, peer: &Peer) -> bool {
+        !self.is_relay(peer) && peer.is_reliable()
     }
 
     /// Whether relays outnumber sources, so that the sources must be shared.

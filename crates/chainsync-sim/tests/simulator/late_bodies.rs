@@ -66,3 +66,27 @@ fn staging_quota_full_of_a_replaced_branch_admits_the_new_blocks() {
     fixture.run_to_tip();
     assert_eq!(fixture.status().counters.reorgs, 1);
 }
+
+#[test]
+fn peer_that_skips_some_bodies_stays_in_use() {
+    let peers = [
+        "behavior = 'honest', bandwidth = '100MB/s'",
+        "behavior = 'withhold', probability = 0.05, bandwidth = '100MB/s'",
+    ];
+    let mut fixture = Fixture::new(&describe_chain("native", 20_000, "200kB"), "", &peers);
+    fixture.run_to_tip();
+    let received_bytes = fixture.world.get_peers(0)[1].received_bytes;
+    assert!(received_bytes > fixture.count_chain_bytes() * 2 / 5, "{received_bytes}");
+}
+
+#[test]
+fn lagging_peer_gets_the_blocks_that_it_holds() {
+    let peers = [
+        "behavior = 'honest', bandwidth = '10MB/s'",
+        "behavior = 'honest', bandwidth = '10MB/s', last_height = 200",
+    ];
+    let mut fixture = Fixture::new(&describe_chain("native", 410, "1MB"), "", &peers);
+    fixture.run_to_tip();
+    let received_bytes = fixture.world.get_peers(0)[1].received_bytes;
+    assert!(received_bytes > 180_000_000, "{received_bytes}");
+}
