@@ -183,7 +183,7 @@ fn flood_dials_the_node_with_requests_payloads_and_violations() {
 }
 
 #[test]
-fn peer_exits_when_its_parent_is_gone() {
+fn peer_exits_after_its_parent() {
     let fixture = create_fixture();
     let mut spec = fixture.create_spec("behavior = 'honest'", NO_LATENCY);
     spec.parent_process_id = Some(std::os::unix::process::parent_id());

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use crate::fixtures::{Disk, RECORD_LENGTH, TestChain, build_path, derive_body};
 
 #[test]
-fn rot_in_one_copy_of_the_commit_record_keeps_the_height() {
+fn corruption_in_one_copy_of_the_commit_record_keeps_the_height() {
     for offset in
         (0..16_384).step_by(4096).flat_map(|copy| [0, 16, 52, 90, 4095].map(|at| copy + at))
     {
@@ -24,14 +24,14 @@ fn rot_in_one_copy_of_the_commit_record_keeps_the_height() {
 }
 
 #[test]
-fn rot_in_every_copy_of_the_commit_record_is_refused() {
+fn corruption_in_every_copy_of_the_commit_record_is_refused() {
     let (disk, _) = Disk::with_chain(0, 8);
     (0..4).for_each(|copy| disk.flip_bit("commit", copy * 4096 + 60));
     assert!(matches!(disk.try_open(), Err(OpenError::CorruptCommitRecord { .. })));
 }
 
 #[test]
-fn rotten_header_is_reported_and_repairable() {
+fn corrupt_header_is_reported_and_repairable() {
     let (disk, chain) = Disk::with_chain(0, 20);
     [0, 7, 20].into_iter().for_each(|height| disk.flip_bit("headers", height * RECORD_LENGTH + 70));
     let mut store = disk.open();

@@ -13,7 +13,7 @@ use sha2::{Digest, Sha256};
 use super::description::DEFAULT_TIP_TIME;
 use super::random::fill_random;
 use super::rules::{
-    BlockBuilder, BodyFrame, BodyRecipe, BodySummary, ChainSelector, ChecksumFunction, HeaderDraft,
+    BlockBuilder, BodyFrame, BodySpec, BodySummary, ChainSelector, ChecksumFunction, HeaderDraft,
     HeaderFault, MAX_BLOCK_SPACING, Rules,
 };
 
@@ -50,13 +50,13 @@ impl BlockBuilder for BitcoinBuilder {
         MIN_GENERATED_LENGTH
     }
 
-    fn write_body(&self, recipe: &BodyRecipe, header: &[u8], offset: usize, output: &mut [u8]) {
-        assert_eq!((offset, output.len()), (0, recipe.length), "a block has only one part");
-        fill_random(recipe.seed, 0, output);
+    fn write_body(&self, spec: &BodySpec, header: &[u8], offset: usize, output: &mut [u8]) {
+        assert_eq!((offset, output.len()), (0, spec.length), "a block has only one part");
+        fill_random(spec.seed, 0, output);
         output[..HEADER_LENGTH].copy_from_slice(header);
         let write_transactions =
-            if recipe.fails_execution { make_block_invalid } else { make_block_valid };
-        write_transactions(output, recipe.height);
+            if spec.fails_execution { make_block_invalid } else { make_block_valid };
+        write_transactions(output, spec.height);
     }
 
     fn summarize_body(&self, body: &[u8]) -> BodySummary {

@@ -13,7 +13,7 @@ use super::branch::Branch;
 use super::description::{
     BodySize, ChainDescription, ChainPlan, DEFAULT_TIP_TIME, Distribution, ProtocolKind,
 };
-use super::generator::{Backend, SegmentRecipe, compute_duration, extend_branch};
+use super::generator::{Backend, SegmentSpec, compute_duration, extend_branch};
 use super::lengths::{BodyLengths, NEAR_EMPTY_LENGTH};
 use super::random::derive_seed;
 use super::recording::read_recording;
@@ -55,19 +55,19 @@ impl BlockTree {
             (BodyLengths::new(description), description.compute_final_height());
         let mut tree =
             Self { plan, backend: Some(backend), lengths, honest_branches: vec![genesis] };
-        let mut recipe = tree.create_recipe(derive_seed(tree.plan.seed, 0), 0, final_height);
-        recipe.base_timestamp = tree.find_start_time(final_height, false, "chain.blocks")?;
-        tree.honest_branches = vec![tree.build_branch(0, &recipe)?];
+        let mut spec = tree.create_spec(derive_seed(tree.plan.seed, 0), 0, final_height);
+        spec.base_timestamp = tree.find_start_time(final_height, false, "chain.blocks")?;
+        tree.honest_branches = vec![tree.build_branch(0, &spec)?];
         for (index, reorg) in tree.plan.reorgs.clone().into_iter().enumerate() {
             let (tip_height, depth) = (tree.compute_tip_height(index, reorg.at.0), reorg.depth);
             ensure!(depth < tip_height, "reorg depth is {depth}; lower it below {tip_height}");
             let (base_height, reorg_count) = (tip_height - depth, index as u64 + 1);
             let count = final_height + reorg_count - base_height;
-            let mut recipe = tree.create_recipe(derive_seed(tree.plan.seed, reorg_count), 0, count);
+            let mut spec = tree.create_spec(derive_seed(tree.plan.seed, reorg_count), 0, count);
             // The base may be above the tip of the initial chain.
-            recipe.base_height = base_height;
-            recipe.base_timestamp = tree.get_timestamp(index, base_height);
-            let branch = tree.build_branch(index, &recipe)?;
+            spec.base_height = base_height;
+            spec.base_timestamp = tree.get_timestamp(index, base_height);
+            let branch = tree.build_branch(index, &spec)?;
             tree.honest_branches.push(branch);
         }
         Ok(tree)
@@ -135,8 +135,8 @@ impl BlockTree {
     }
 
     /// Describes `count` ordinary blocks on top of the initial honest chain at `base_height`.
-    fn create_recipe(&self, seed: u64, base_height: u64, count: u64) -> SegmentRecipe {
-        SegmentRecipe {
+    fn create_spec(&self, seed: u64, base_height: u64, count: u64) -> SegmentSpec {
+        SegmentSpec {
             base_height,
             count,
             bodies: BodySeed { seed, invalid_height: None },
@@ -147,21 +147,17 @@ impl BlockTree {
         }
     }
 
-    fn create_hostile_recipe(&self, peer_seed: u64, base_height: u64, count: u64) -> SegmentRecipe {
+    fn create_hostile_spec(&self, peer_seed: u64, base_height: u64, count: u64) -> SegmentSpec {
         let seed = derive_seed(derive_seed(self.plan.seed, HOSTILE_SEED_INDEX), peer_seed);
-        self.create_recipe(seed, base_height, count)
+        self.create_spec(seed, base_height, count)
     }
 
-    fn build_branch(
-        &self,
-        reorg_count: usize,
-        recipe: &SegmentRecipe,
-    ) -> anyhow::Result<Arc<Branch>> {
+    fn build_branch(&self, reorg_count: usize, spec: &SegmentSpec) -> anyhow::Result<Arc<Branch>> {
         let backend = self
             .backend
             .as_ref()
             .context("a recorded chain allows no behavior that mines its own headers")?;
-        extend_branch(&self.honest_branches[reorg_count], recipe, backend).map(Arc::new)
+        extend_branch(&self.honest_branches[reorg_count], spec, backend).map(Arc::new)
     }
 
     /// Builds a valid branch of `count` blocks on top of `base_height`. If it is as long as the
@@ -172,9 +168,9 @@ impl BlockTree {
         base_height: u64,
         count: u64,
     ) -> anyhow::Result<Arc<Branch>> {
-        let mut recipe = self.create_hostile_recipe(peer_seed, base_height, count);
-        recipe.is_slow = base_height + count >= self.plan.chain.blocks;
-        self.build_branch(0, &recipe)
+        let mut spec = self.create_hostile_spec(peer_seed, base_height, count);
+        spec.is_slow = base_height + count >= self.plan.chain.blocks;
+        self.build_branch(0, &spec)
     }
 
     /// Builds a branch of `count` blocks on top of `base_height` whose first fails execution.
@@ -184,9 +180,9 @@ impl BlockTree {
         base_height: u64,
         count: u64,
     ) -> anyhow::Result<Arc<Branch>> {
-        let mut recipe = self.create_hostile_recipe(peer_seed, base_height, count);
-        recipe.bodies.invalid_height = Some(base_height + 1);
-        self.build_branch(0, &recipe)
+        let mut spec = self.create_hostile_spec(peer_seed, base_height, count);
+        spec.bodies.invalid_height = Some(base_height + 1);
+        self.build_branch(0, &spec)
     }
 
     /// Builds a chain of `count` near-empty blocks at the least difficulty, with a recent tip.
@@ -199,11 +195,11 @@ impl BlockTree {
             self.plan.chain.protocol == ProtocolKind::Native,
             "behavior \"low-work\" needs chain.protocol = \"native\"; regtest difficulty is constant"
         );
-        let mut recipe = self.create_hostile_recipe(peer_seed, 0, count);
-        recipe.lengths = BodyLengths::Fixed(NEAR_EMPTY_LENGTH);
-        recipe.base_timestamp = self.find_start_time(count, true, "fork_blocks")?;
-        recipe.is_slow = true;
-        self.build_branch(0, &recipe)
+        let mut spec = self.create_hostile_spec(peer_seed, 0, count);
+        spec.lengths = BodyLengths::Fixed(NEAR_EMPTY_LENGTH);
+        spec.base_timestamp = self.find_start_time(count, true, "fork_blocks")?;
+        spec.is_slow = true;
+        self.build_branch(0, &spec)
     }
 
     /// Builds a branch whose header at `height` has `fault`, with enough descendants to fill a
@@ -216,9 +212,9 @@ impl BlockTree {
     ) -> anyhow::Result<Arc<Branch>> {
         let count =
             (self.honest_branches[0].tip_height() + 1 - height).min(MAX_HEADER_COUNT.into());
-        let mut recipe = self.create_hostile_recipe(peer_seed, height - 1, count);
-        recipe.lengths = BodyLengths::Fixed(NEAR_EMPTY_LENGTH);
-        recipe.fault = Some(fault);
-        self.build_branch(0, &recipe)
+        let mut spec = self.create_hostile_spec(peer_seed, height - 1, count);
+        spec.lengths = BodyLengths::Fixed(NEAR_EMPTY_LENGTH);
+        spec.fault = Some(fault);
+        self.build_branch(0, &spec)
     }
 }

@@ -162,8 +162,8 @@ impl Branch {
         match &segment.bodies {
             _ if output.is_empty() => {}
             BodySource::Derived(seed) => {
-                let recipe = seed.create_recipe(height, self.get_body_length(height));
-                self.rules.builder.write_body(&recipe, self.get_header(height), offset, output);
+                let spec = seed.create_spec(height, self.get_body_length(height));
+                self.rules.builder.write_body(&spec, self.get_header(height), offset, output);
             }
             BodySource::Recorded(bodies) => {
                 let body = &bodies[(height - segment.first_height) as usize];

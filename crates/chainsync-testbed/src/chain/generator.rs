@@ -11,7 +11,7 @@ use super::branch::Branch;
 use super::cache::Cache;
 use super::lengths::BodyLengths;
 use super::random::{derive_seed, fill_random};
-use super::rules::{BodyRecipe, BodySummary, HeaderDraft, HeaderFault, Rules};
+use super::rules::{BodySpec, BodySummary, HeaderDraft, HeaderFault, Rules};
 use super::segment::{BodySeed, BodySource, Layout, Segment};
 use super::segment_writer::SegmentWriter;
 
@@ -38,7 +38,7 @@ pub enum Backend {
 
 /// Determines a segment, given the branch that it extends.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct SegmentRecipe {
+pub(super) struct SegmentSpec {
     /// Height of the parent of the first block.
     pub(super) base_height: u64,
     pub(super) count: u64,
@@ -61,22 +61,22 @@ pub(super) fn compute_duration(rules: &Rules, count: u64, is_slow: bool) -> u64 
 /// Returns the branch that has the blocks of `parent` through the base height, then the segment.
 pub(super) fn extend_branch(
     parent: &Branch,
-    recipe: &SegmentRecipe,
+    spec: &SegmentSpec,
     backend: &Backend,
 ) -> anyhow::Result<Branch> {
-    let layout = Layout::new(parent.rules(), recipe.count as usize);
+    let layout = Layout::new(parent.rules(), spec.count as usize);
     let has_bodies = !matches!(backend, Backend::MemoryWithoutBodies);
-    let generator = Generator { parent, rules: parent.rules(), recipe, layout, has_bodies };
+    let generator = Generator { parent, rules: parent.rules(), spec, layout, has_bodies };
     let storage = if let Backend::Cache(cache) = backend {
         cache.load_entry(&generator.compute_key(), layout.compute_length(), |storage| {
-            generator.write_segment(storage, &create_progress_bar(recipe.count));
+            generator.write_segment(storage, &create_progress_bar(spec.count));
         })?
     } else {
         let mut storage = vec![0; layout.compute_length()];
         generator.write_segment(&mut storage, &ProgressBar::hidden());
         storage.into()
     };
-    let (first_height, bodies) = (recipe.base_height + 1, BodySource::Derived(recipe.bodies));
+    let (first_height, bodies) = (spec.base_height + 1, BodySource::Derived(spec.bodies));
     Ok(parent.attach_segment(Segment { first_height, layout, storage, bodies }))
 }
 
@@ -90,7 +90,7 @@ fn create_progress_bar(count: u64) -> ProgressBar {
 struct Generator<'a> {
     parent: &'a Branch,
     rules: &'a Rules,
-    recipe: &'a SegmentRecipe,
+    spec: &'a SegmentSpec,
     layout: Layout,
     has_bodies: bool,
 }
@@ -99,58 +99,53 @@ impl Generator<'_> {
     /// Hashes every input. A sample block is included, so that a change to the body format or the
     /// executor in another crate also invalidates the cache.
     fn compute_key(&self) -> String {
-        let sample = self.recipe.bodies.create_recipe(1, 1000);
+        let sample = self.spec.bodies.create_spec(1, 1000);
         let summary = self.summarize_body(&sample, &mut Vec::new());
-        let base = self.parent.get_id(self.recipe.base_height);
+        let base = self.parent.get_id(self.spec.base_height);
         let state = StateDigest::default().fold_block(&base.hash, summary.digest);
-        let (recipe, layout, spacing) = (self.recipe, self.layout, self.rules.block_spacing);
-        let text = format!("{:?}", (FORMAT_VERSION, recipe, layout, spacing, summary, state));
+        let (spec, layout, spacing) = (self.spec, self.layout, self.rules.block_spacing);
+        let text = format!("{:?}", (FORMAT_VERSION, spec, layout, spacing, summary, state));
         blake3::hash(text.as_bytes()).to_hex()[..32].to_owned()
     }
 
-    fn create_body_recipe(&self, index: usize) -> BodyRecipe {
-        let SegmentRecipe { base_height, bodies, lengths, .. } = self.recipe;
+    fn create_body_spec(&self, index: usize) -> BodySpec {
+        let SegmentSpec { base_height, bodies, lengths, .. } = self.spec;
         let height = base_height + 1 + index as u64;
         let length = lengths.compute_length(bodies.seed, height) as usize;
-        let mut recipe = bodies.create_recipe(height, length);
-        recipe.length = length.max(self.rules.builder.get_min_body_length(recipe.fails_execution));
-        recipe
+        let mut spec = bodies.create_spec(height, length);
+        spec.length = length.max(self.rules.builder.get_min_body_length(spec.fails_execution));
+        spec
     }
 
-    fn derive_body<'a>(
-        &self,
-        recipe: &BodyRecipe,
-        header: &[u8],
-        buffer: &'a mut Vec<u8>,
-    ) -> &'a [u8] {
-        buffer.resize(buffer.len().max(recipe.length), 0);
-        self.rules.builder.write_body(recipe, header, 0, &mut buffer[..recipe.length]);
-        &buffer[..recipe.length]
+    fn derive_body<'a>(&self, spec: &BodySpec, header: &[u8], buffer: &'a mut Vec<u8>) -> &'a [u8] {
+        buffer.resize(buffer.len().max(spec.length), 0);
+        self.rules.builder.write_body(spec, header, 0, &mut buffer[..spec.length]);
+        &buffer[..spec.length]
     }
 
-    fn summarize_body(&self, recipe: &BodyRecipe, buffer: &mut Vec<u8>) -> BodySummary {
-        let body = self.derive_body(recipe, self.rules.chain.genesis_header(), buffer);
+    fn summarize_body(&self, spec: &BodySpec, buffer: &mut Vec<u8>) -> BodySummary {
+        let body = self.derive_body(spec, self.rules.chain.genesis_header(), buffer);
         self.rules.builder.summarize_body(body)
     }
 
-    fn summarize_batch(&self, indexes: Range<usize>) -> Vec<(BodyRecipe, BodySummary)> {
+    fn summarize_batch(&self, indexes: Range<usize>) -> Vec<(BodySpec, BodySummary)> {
         if !self.has_bodies {
-            let invent_summary = |recipe: BodyRecipe| {
-                let mut summary = BodySummary { root: [0; 32], digest: recipe.seed };
-                fill_random(recipe.seed, 0, &mut summary.root);
-                (recipe, summary)
+            let generate_summary = |spec: BodySpec| {
+                let mut summary = BodySummary { root: [0; 32], digest: spec.seed };
+                fill_random(spec.seed, 0, &mut summary.root);
+                (spec, summary)
             };
-            return indexes.map(|index| invent_summary(self.create_body_recipe(index))).collect();
+            return indexes.map(|index| generate_summary(self.create_body_spec(index))).collect();
         }
         map_with_buffer(indexes, |index, buffer| {
-            let recipe = self.create_body_recipe(index);
-            (recipe, self.summarize_body(&recipe, buffer))
+            let spec = self.create_body_spec(index);
+            (spec, self.summarize_body(&spec, buffer))
         })
     }
 
     fn write_segment(&self, storage: &mut [u8], progress_bar: &ProgressBar) {
         let mut writer =
-            SegmentWriter::new(self.parent, self.recipe.base_height, self.layout, storage);
+            SegmentWriter::new(self.parent, self.spec.base_height, self.layout, storage);
         for start in (0..self.layout.count).step_by(BATCH_LENGTH) {
             let indexes = start..self.layout.count.min(start + BATCH_LENGTH);
             for (body, summary) in self.summarize_batch(indexes.clone()) {
@@ -162,17 +157,17 @@ impl Generator<'_> {
         progress_bar.finish_and_clear();
     }
 
-    fn mine_block(&self, writer: &mut SegmentWriter<'_>, body: BodyRecipe, summary: BodySummary) {
-        let (recipe, block_count) = (self.recipe, body.height - self.recipe.base_height);
-        let duration = compute_duration(self.rules, block_count, recipe.is_slow);
+    fn mine_block(&self, writer: &mut SegmentWriter<'_>, body: BodySpec, summary: BodySummary) {
+        let (spec, block_count) = (self.spec, body.height - self.spec.base_height);
+        let duration = compute_duration(self.rules, block_count, spec.is_slow);
         writer.append_block(body.length, summary.digest, |parent, ancestors, header| {
             let mut draft = HeaderDraft {
                 body,
                 root: summary.root,
                 parent,
                 ancestors,
-                timestamp: recipe.base_timestamp + duration,
-                fault: recipe.fault.filter(|_| block_count == 1),
+                timestamp: spec.base_timestamp + duration,
+                fault: spec.fault.filter(|_| block_count == 1),
             };
             match draft.fault {
                 Some(HeaderFault::Link) => {
@@ -190,8 +185,8 @@ impl Generator<'_> {
         let function = self.rules.builder.get_checksum_function();
         let Some(compute_checksum) = function.filter(|_| self.has_bodies) else { return };
         let checksums = map_with_buffer(indexes.clone(), |index, buffer| {
-            let recipe = self.create_body_recipe(index);
-            compute_checksum(self.derive_body(&recipe, writer.get_header(index), buffer))
+            let spec = self.create_body_spec(index);
+            compute_checksum(self.derive_body(&spec, writer.get_header(index), buffer))
         });
         writer.write_checksums(indexes.start, &checksums);
     }

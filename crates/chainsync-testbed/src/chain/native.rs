@@ -14,7 +14,7 @@ use memmap2::MmapMut;
 use super::description::{ChainDescription, DEFAULT_TIP_TIME};
 use super::random::fill_random;
 use super::rules::{
-    BlockBuilder, BodyFrame, BodyRecipe, BodySummary, ChainSelector, ChecksumFunction, HeaderDraft,
+    BlockBuilder, BodyFrame, BodySpec, BodySummary, ChainSelector, ChecksumFunction, HeaderDraft,
     HeaderFault, MAX_BLOCK_SPACING, Rules,
 };
 
@@ -64,11 +64,11 @@ impl BlockBuilder for NativeBuilder {
         if fails_execution { TRANSACTION_LENGTH } else { 0 }
     }
 
-    fn write_body(&self, recipe: &BodyRecipe, _header: &[u8], offset: usize, output: &mut [u8]) {
-        fill_random(recipe.seed, offset, output);
+    fn write_body(&self, spec: &BodySpec, _header: &[u8], offset: usize, output: &mut [u8]) {
+        fill_random(spec.seed, offset, output);
         make_body_valid(output);
-        let last_end = recipe.length / TRANSACTION_LENGTH * TRANSACTION_LENGTH;
-        if recipe.fails_execution && (offset + 1..=offset + output.len()).contains(&last_end) {
+        let last_end = spec.length / TRANSACTION_LENGTH * TRANSACTION_LENGTH;
+        if spec.fails_execution && (offset + 1..=offset + output.len()).contains(&last_end) {
             make_body_invalid(output);
         }
     }

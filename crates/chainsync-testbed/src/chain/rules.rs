@@ -30,7 +30,7 @@ pub enum HeaderFault {
 
 /// Determines the bytes of one body.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct BodyRecipe {
+pub(super) struct BodySpec {
     pub(super) seed: u64,
     pub(super) height: u64,
     pub(super) length: usize,
@@ -48,7 +48,7 @@ pub(super) struct BodySummary {
 /// A header before mining.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct HeaderDraft<'a> {
-    pub(super) body: BodyRecipe,
+    pub(super) body: BodySpec,
     pub(super) root: [u8; 32],
     pub(super) parent: BlockHash,
     /// Ends with the parent.
@@ -63,7 +63,7 @@ pub(super) trait BlockBuilder: Debug + Send + Sync {
     fn get_min_body_length(&self, fails_execution: bool) -> usize;
 
     /// Writes a whole body, or its part at `offset`. See [`Rules::body_part_length`].
-    fn write_body(&self, recipe: &BodyRecipe, header: &[u8], offset: usize, output: &mut [u8]);
+    fn write_body(&self, spec: &BodySpec, header: &[u8], offset: usize, output: &mut [u8]);
 
     /// Summarizes a body, ignoring any header in it.
     fn summarize_body(&self, body: &[u8]) -> BodySummary;

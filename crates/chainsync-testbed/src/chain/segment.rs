@@ -6,7 +6,7 @@ use bytes::Bytes;
 use chainsync_core::BlockHash;
 
 use super::random::derive_seed;
-use super::rules::{BodyRecipe, Rules};
+use super::rules::{BodySpec, Rules};
 
 /// The arrays of a segment, in storage order. Integers are little-endian.
 #[derive(Clone, Copy, Debug)]
@@ -100,9 +100,9 @@ pub(super) struct BodySeed {
 }
 
 impl BodySeed {
-    pub(super) fn create_recipe(&self, height: u64, length: usize) -> BodyRecipe {
+    pub(super) fn create_spec(&self, height: u64, length: usize) -> BodySpec {
         let fails_execution = self.invalid_height == Some(height);
-        BodyRecipe { seed: derive_seed(self.seed, height), height, length, fails_execution }
+        BodySpec { seed: derive_seed(self.seed, height), height, length, fails_execution }
     }
 }
 

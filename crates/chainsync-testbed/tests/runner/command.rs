@@ -57,12 +57,12 @@ impl Fixture {
     #[track_caller]
     fn run_scenario(&self, expected_code: i32) -> (String, Value) {
         let text = assert_exit_code(&self.build_command().output().unwrap(), expected_code);
-        assert_eq!(self.count_leftovers(), 0);
+        assert_eq!(self.count_remaining_resources(), 0);
         (text, serde_json::from_slice(&fs::read(self.get_path("report.json")).unwrap()).unwrap())
     }
 
     /// Counts the entries of the work directory, and the processes whose arguments name it.
-    fn count_leftovers(&self) -> usize {
+    fn count_remaining_resources(&self) -> usize {
         let directory = self.get_path("work");
         let processes = procfs::process::all_processes().unwrap().flatten();
         let arguments = processes.filter_map(|process| process.cmdline().ok());
@@ -160,13 +160,13 @@ fn signal_to_the_runner_leaves_no_process_and_no_file() {
         let mut runner = fixture.build_command().stderr(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(runner.stderr.take().unwrap()).lines();
         assert!(lines.any(|line| line.unwrap().contains("Pause")));
-        assert!(fixture.count_leftovers() >= 5);
+        assert!(fixture.count_remaining_resources() >= 5);
 
         kill_process(Pid::from_child(&runner), signal).unwrap();
         assert!(!runner.wait().unwrap().success());
         let deadline = Instant::now() + Duration::from_secs(20);
-        while fixture.count_leftovers() > 0 {
-            assert!(Instant::now() < deadline, "leftovers after {signal:?}");
+        while fixture.count_remaining_resources() > 0 {
+            assert!(Instant::now() < deadline, "processes or files remain after {signal:?}");
             std::thread::sleep(Duration::from_millis(50));
         }
     }
