@@ -11,9 +11,9 @@ use crate::peer::Refusals;
 use crate::proof::Interruption;
 use crate::{DisconnectCause, PeerId, PeerState};
 
-/// The first round of dials ends at the latest after this long. Too low lets a near liar win
+/// A round of dials ends at the latest after this long. Too low lets a near liar win
 /// before a distant honest peer connects; too high delays the first commit when a peer is down.
-const FIRST_ROUND_TIMEOUT: Seconds = 2.5;
+const ROUND_TIMEOUT: Seconds = 2.5;
 /// Short, because a peer that comes back must be used within a few seconds.
 const MAX_BACKOFF: Seconds = 2.0;
 const INCOMPATIBLE_BACKOFF: Seconds = 60.0;
@@ -48,7 +48,7 @@ pub(crate) struct Entry {
     pub(crate) interruption: Option<Interruption>,
     retry_at: Seconds,
     failure_count: u32,
-    is_first_round: bool,
+    is_in_round: bool,
 }
 
 impl Entry {
@@ -72,7 +72,10 @@ pub(crate) struct Dialer {
     pub(crate) inbound: BTreeMap<PeerId, SocketAddr>,
     inbound_bans: BTreeMap<IpAddr, Seconds>,
     started_at: Seconds,
+    restarted_at: Option<Seconds>,
     has_dialed: bool,
+    /// Whether the round lasts until its timeout, because a pause may have failed its dials.
+    is_round_extended: bool,
     next_peer: u64,
 }
 
@@ -83,7 +86,9 @@ impl Dialer {
             inbound: BTreeMap::new(),
             inbound_bans: BTreeMap::new(),
             started_at: now,
+            restarted_at: None,
             has_dialed: false,
+            is_round_extended: false,
             next_peer: 0,
         }
     }
@@ -107,7 +112,7 @@ impl Dialer {
             interruption: None,
             retry_at: 0.0,
             failure_count: 0,
-            is_first_round: false,
+            is_in_round: false,
         }));
         self.entries.shuffle(rng);
         removed
@@ -115,8 +120,11 @@ impl Dialer {
 
     /// Fills the free slots with the addresses that have waited longest.
     pub(crate) fn poll_dials(&mut self, now: Seconds, slot_count: usize) -> Vec<(PeerId, String)> {
-        // An interrupted proof keeps its slot, and is dialed first.
-        let is_reserved = |entry: &Entry| entry.get_interruption(now).is_some();
+        // An interrupted proof keeps its slot and is dialed first, as is a dial that a pause failed.
+        let is_extended = self.is_round_extended && !self.has_round_ended(now);
+        let is_reserved = |entry: &Entry| {
+            entry.get_interruption(now).is_some() || (is_extended && entry.is_in_round)
+        };
         let is_waiting = |entry: &&Entry| !entry.is_active() && !entry.is_dialable(now);
         let reserved_count =
             self.entries.iter().filter(is_waiting).filter(|e| is_reserved(e)).count();
@@ -124,12 +132,12 @@ impl Dialer {
         let mut ready: Vec<_> = self.entries.iter_mut().filter(|e| e.is_dialable(now)).collect();
         ready.sort_by(|left, right| left.retry_at.total_cmp(&right.retry_at));
         ready.sort_by_key(|entry| !is_reserved(entry));
-        let is_first_round = !std::mem::replace(&mut self.has_dialed, true);
+        let is_new_round = !std::mem::replace(&mut self.has_dialed, true);
         let dial = |entry: &mut Entry| {
             self.next_peer += 1;
             let peer = PeerId(self.next_peer);
             (entry.state, entry.peer) = (PeerState::Connecting, Some(peer));
-            entry.is_first_round = is_first_round;
+            entry.is_in_round = is_new_round || (is_extended && entry.is_in_round);
             (peer, entry.address.clone())
         };
         ready.into_iter().take(slot_count.saturating_sub(active_count)).map(dial).collect()
@@ -144,16 +152,37 @@ impl Dialer {
         self.entries.iter().filter(|entry| entry.is_dialable(now)).count()
     }
 
-    pub(crate) fn has_first_round_ended(&self, now: Seconds) -> bool {
-        let is_pending = |e: &Entry| e.is_first_round && e.state == PeerState::Connecting;
-        now >= self.started_at + FIRST_ROUND_TIMEOUT
-            || (self.has_dialed && !self.entries.iter().any(is_pending))
+    /// Whether every address that has a slot has had its chance to connect.
+    pub(crate) fn has_round_ended(&self, now: Seconds) -> bool {
+        let is_pending = |e: &Entry| e.is_in_round && e.state == PeerState::Connecting;
+        now >= self.started_at + ROUND_TIMEOUT
+            || (self.has_dialed && !self.is_round_extended && !self.entries.iter().any(is_pending))
     }
 
-    /// Extends the first round and each interruption by time in which this process did not run.
+    /// Starts another round of dials, when a peer has connected while no other was. The node may
+    /// have been cut off, and a near liar is then the first to be back. Returns whether it did.
+    pub(crate) fn restart_round(&mut self, now: Seconds) -> bool {
+        let is_too_soon = self.restarted_at.is_some_and(|at| now - at < ROUND_TIMEOUT);
+        let has_failed = |entry: &Entry| entry.last_error.is_some();
+        if is_too_soon || !self.entries.iter().any(has_failed) {
+            return false;
+        }
+        self.is_round_extended &= !self.has_round_ended(now);
+        (self.started_at, self.restarted_at, self.has_dialed) = (now, Some(now), false);
+        for entry in &mut self.entries {
+            entry.is_in_round = entry.is_active();
+            if entry.state == PeerState::Disconnected && entry.retry_at <= now + MAX_BACKOFF {
+                entry.retry_at = entry.retry_at.min(now);
+            }
+        }
+        true
+    }
+
+    /// Extends the round and each interruption by time in which this process did not run.
     pub(crate) fn handle_pause(&mut self, now: Seconds, duration: Seconds) {
-        if !self.has_first_round_ended(now - duration) {
+        if !self.has_round_ended(now - duration) {
             self.started_at += duration;
+            self.is_round_extended = true;
         }
         let interruptions = self.entries.iter_mut().filter_map(|entry| entry.interruption.as_mut());
         interruptions.for_each(|interruption| interruption.handle_pause(duration));

@@ -5,7 +5,7 @@ use crate::{PeerId, Work};
 
 /// A claim must overtake the best chain within this time: the 20 s of an adequately fast peer, and
 /// its round trips. It must stay below the 30 s of the progress promise.
-const PROOF_DURATION: Seconds = 25.0;
+pub(crate) const PROOF_DURATION: Seconds = 25.0;
 /// Time allowed, beyond two round trips, for the first new work and between deliveries.
 pub(crate) const REPLY_TIMEOUT: Seconds = 2.0;
 /// The pace so far includes round trips and slow start, so it understates the pace to come.
@@ -18,6 +18,11 @@ pub(crate) struct Proof {
     /// Blocks that were within the commit limit before this time are never held.
     pub(crate) claimed_at: Seconds,
     started_at: Seconds,
+    /// When it last had no chain to overtake.
+    renewed_at: Seconds,
+    /// When it last delivered new work, or its clock started.
+    pub(crate) delivered_at: Seconds,
+    /// The same, but later by the time in which the peer had no connection.
     progress_at: Seconds,
     transferred_at: Seconds,
     /// The part of the time since `started_at` that does not count against the pace.
@@ -39,6 +44,8 @@ impl Proof {
         Self {
             claimed_at,
             started_at,
+            renewed_at: now,
+            delivered_at: now,
             progress_at,
             transferred_at: Seconds::NEG_INFINITY,
             excused_time: 0.0,
@@ -51,20 +58,34 @@ impl Proof {
     }
 
     /// Restarts the clock while there is no chain to overtake.
+    pub(crate) fn renew(&mut self, now: Seconds) {
+        self.renewed_at = now;
+        self.restart(now);
+    }
+
+    /// Makes the claim as young as its clock. A liar could otherwise renew its clock at the tip,
+    /// and then hold old blocks.
+    pub(crate) fn handle_lower_fork(&mut self) {
+        self.claimed_at = self.renewed_at;
+    }
+
+    /// Restarts the clock.
     pub(crate) fn restart(&mut self, now: Seconds) {
         (self.started_at, self.progress_at, self.new_work) = (now, now, 0.0);
-        (self.received_bytes, self.excused_time) = (0, 0.0);
+        (self.delivered_at, self.received_bytes, self.excused_time) = (now, 0, 0.0);
     }
 
     /// Excludes time in which this process did not run.
     pub(crate) fn handle_pause(&mut self, duration: Seconds) {
         self.started_at += duration;
+        self.delivered_at += duration;
         self.progress_at += duration;
         self.transferred_at += duration;
     }
 
     pub(crate) fn add_work(&mut self, now: Seconds, work: Work, tree_version: u64) {
         self.new_work += f64::from(work);
+        self.delivered_at = now;
         (self.progress_at, self.tree_version, self.has_grace) = (now, tree_version, true);
     }
 

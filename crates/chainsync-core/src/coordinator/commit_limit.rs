@@ -4,18 +4,13 @@ use std::collections::VecDeque;
 
 use super::Coordinator;
 use crate::meter::Seconds;
-use crate::peer::MAX_FOLLOWER_LAG;
-use crate::proof::REPLY_TIMEOUT;
 use crate::tree::{Result, Selection};
-use crate::{Action, RequestId, Storage};
+use crate::{Action, Storage};
 
 /// Steps of fork choice in one pass, which keeps the coordinator responsive during a long copy.
 const SELECTION_STEP_COUNT: usize = 4;
 /// Candidates within this time share an entry, which bounds their number.
 const CANDIDATE_INTERVAL: Seconds = 0.1;
-/// A peer gets no body request until this long after its claim held commits, because a body would
-/// delay the headers of its proof.
-const BODY_DELAY: Seconds = 0.01;
 const COLLECTION_INTERVAL: Seconds = 0.05;
 
 #[derive(Debug, Default)]
@@ -30,8 +25,6 @@ pub(super) struct State {
     pub(super) deep_fork_height: Option<u64>,
     /// Whether the main log has all that is available of the winning chain.
     pub(super) is_selection_complete: bool,
-    /// Whether an outbound peer is still proving a chain well beyond the best one.
-    pub(super) is_proof_pending: bool,
     collected_at: Seconds,
 }
 
@@ -109,75 +102,26 @@ impl<S: Storage> Coordinator<S> {
         limit.lower_to(unheld_height);
         limit.unheld_height = unheld_height;
         limit.height = limit.height.max(checkpoint_height);
-        if !self.dialer.has_first_round_ended(self.now) {
+        if !self.dialer.has_round_ended(self.now) {
+            limit.candidates.clear();
             return Ok(());
         }
         match limit.candidates.back_mut() {
             Some((_, height)) if *height == unheld_height => {}
             Some((at, height)) if self.now - *at < CANDIDATE_INTERVAL => {
                 // A claim made since `at` must be able to hold the added heights.
-                if holds.iter().all(|(claimed_at, _)| claimed_at <= at) {
+                if holds.iter().all(|hold| hold.claimed_at <= *at) {
                     *height = unheld_height;
                 }
             }
             _ => limit.candidates.push_back((self.now, unheld_height)),
         }
         for (at, height) in &limit.candidates {
-            let earlier = holds.iter().filter(|(claimed_at, _)| claimed_at <= at);
-            limit.height = limit.height.max(earlier.fold(*height, |low, hold| low.min(hold.1)));
+            let earlier = holds.iter().filter(|hold| hold.claimed_at <= *at);
+            limit.height =
+                limit.height.max(earlier.fold(*height, |low, hold| low.min(hold.fork_height)));
         }
         limit.candidates.retain(|(_, height)| *height > limit.height);
         Ok(())
-    }
-
-    /// Returns the start time and the fork height of each claim that holds commits.
-    fn collect_holds(&mut self) -> Vec<(Seconds, u64)> {
-        let best = self.tree.find_best();
-        let find_fork_height = |id| self.tree.find_fork(self.tree.get_pin(id)).id.height;
-        let mut holds: Vec<_> = (self.dialer.entries.iter())
-            .filter_map(|entry| entry.get_interruption(self.now))
-            .filter(|it| it.claimed_work.zip(best).is_none_or(|(work, best)| work > best.work))
-            .map(|it| (it.proof.claimed_at, find_fork_height(it.peer)))
-            .collect();
-        self.limit.is_proof_pending = false;
-        for (id, peer) in self.peers.iter_mut().filter(|(_, peer)| !peer.is_inbound) {
-            peer.headers.is_holding = false;
-            let Some(proof) = &mut peer.headers.proof else { continue };
-            let pin = self.tree.get_pin(*id);
-            let Some(best) = best else {
-                proof.restart(self.now);
-                continue;
-            };
-            if peer.claim.work.is_some_and(|work| work <= best.work) {
-                peer.headers.proof = None;
-                continue;
-            }
-            if pin == best && peer.headers.advanced_at > self.passed_at - 0.1 {
-                proof.restart(self.now);
-            }
-            let (link, deficit) = (&peer.link, best.work.saturating_sub(pin.work));
-            let is_delivering = |id: &RequestId| link.is_delivering(self.now, *id, REPLY_TIMEOUT);
-            if peer.headers.jobs.keys().any(is_delivering) {
-                proof.record_transfer(link.active_at);
-            }
-            let header_rate = proof.limit_rate(self.now, link.get_rate())
-                / self.capabilities.header_stride as f64;
-            let work_rate = header_rate * f64::from(best.work) / best.id.height as f64;
-            if proof.is_holding(self.now, link.round_trip, deficit)
-                || proof.is_holding_in_transfer(self.now, link.round_trip, work_rate, deficit)
-            {
-                // A peer that only extends a fast-growing tip is always proving, and holds nothing.
-                let is_following = peer.claim.height <= pin.id.height + MAX_FOLLOWER_LAG
-                    && peer.common_height.saturating_add(self.config.confirmation_depth)
-                        >= best.id.height;
-                if !is_following {
-                    peer.resume_at = peer.resume_at.max(self.now + BODY_DELAY);
-                }
-                holds.push((proof.claimed_at, peer.common_height));
-                peer.headers.is_holding = true;
-                self.limit.is_proof_pending |= peer.claim.height > best.id.height + 2;
-            }
-        }
-        holds
     }
 }

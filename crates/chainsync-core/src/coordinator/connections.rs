@@ -49,12 +49,17 @@ impl<S: Storage> Coordinator<S> {
             entry.state = PeerState::Connected;
             if let Some(interruption) = entry.get_interruption(self.now) {
                 peer.headers.proof = Some(interruption.resume(self.now));
-                peer.headers.is_holding = true;
                 peer.headers.reconnect_count = interruption.reconnect_count + 1;
                 self.tree.set_pin(id, self.tree.get_pin(interruption.peer));
             }
             entry.interruption = None;
             (peer.headers.failed_at, peer.refusals) = (entry.claim_failed_at, entry.refusals);
+        }
+        if !is_inbound
+            && self.peers.values().all(|peer| peer.is_inbound)
+            && self.dialer.restart_round(self.now)
+        {
+            self.holds.period_started_at = self.now;
         }
         self.peers.insert(id, peer);
         self.handle_claim(id, claim);
@@ -168,6 +173,7 @@ impl<S: Storage> Coordinator<S> {
             peer.headers.proof.iter_mut().for_each(|proof| proof.handle_pause(duration));
         }
         self.dialer.handle_pause(self.now, duration);
+        self.holds.period_started_at += duration;
         self.progress.handle_pause(duration);
         self.bodies.head_since += duration;
     }

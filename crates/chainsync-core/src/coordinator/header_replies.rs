@@ -32,18 +32,12 @@ pub(super) struct State {
     pub(super) held: BTreeMap<(BlockHash, BlockHash), HeldSegment>,
 }
 
-/// Moves a peer's pin on its own evidence. A pin that leaves the main log lower than before makes
-/// a new claim: otherwise a liar could renew its clock at the tip, and then hold old blocks.
-fn move_pin<S: Storage>(
-    tree: &mut Tree<S>,
-    now: Seconds,
-    (id, headers): (PeerId, &mut HeaderState),
-    node: Node,
-) {
+/// Moves a peer's pin on its own evidence.
+fn move_pin<S: Storage>(tree: &mut Tree<S>, (id, headers): (PeerId, &mut HeaderState), node: Node) {
     if let Some(proof) = &mut headers.proof
         && tree.find_fork(node).id.height < tree.find_fork(tree.get_pin(id)).id.height
     {
-        proof.claimed_at = now;
+        proof.handle_lower_fork();
     }
     tree.set_pin(id, node);
 }
@@ -100,7 +94,7 @@ impl<S: Storage> Coordinator<S> {
             if !self.tree.is_ancestor(self.tree.get_pin(id), node) {
                 headers.retry_at = headers.retry_at.max(self.now + BUSY_RETRY_DELAY);
             }
-            move_pin(&mut self.tree, self.now, (id, headers), node);
+            move_pin(&mut self.tree, (id, headers), node);
             headers.route.clear();
             (headers.route_start, headers.lookahead_height) = (base, 0);
             headers.advanced_at = self.now;
@@ -214,7 +208,7 @@ impl<S: Storage> Coordinator<S> {
             }
             Some(rejection) => {
                 // No other route avoids the rejected header, so the hold ends now.
-                self.peers.entry(claimant).and_modify(|peer| peer.headers.is_holding = false);
+                self.peers.entry(claimant).and_modify(|peer| peer.headers.proof = None);
                 self.fail_claim(claimant, &rejection.to_string());
             }
         }
@@ -236,7 +230,7 @@ impl<S: Storage> Coordinator<S> {
         let previous = self.tree.get_pin(id);
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let headers = &mut peer.headers;
-        move_pin(&mut self.tree, self.now, (id, headers), node);
+        move_pin(&mut self.tree, (id, headers), node);
         headers.advanced_at = self.now;
         if let Some(proof) = &mut headers.proof
             && self.tree.is_new_tip(node, proof.tree_version)
@@ -290,8 +284,9 @@ impl<S: Storage> Coordinator<S> {
         // The route may belong to a claim that the peer has replaced, as after a reorg, and one
         // failure may have a local cause. The proof goes on with a new route and the same clock, so
         // a liar gains no time.
-        if let Some(proof) = headers.proof.as_mut().filter(|_| headers.is_holding)
-            && (headers.claimed_at > proof.claimed_at
+        let can_hold = headers.is_holding || self.tree.find_best().is_none();
+        if let Some(proof) = headers.proof.as_mut().filter(|proof| proof.has_grace && can_hold)
+            && ((headers.is_holding && headers.claimed_at > proof.claimed_at)
                 || !std::mem::replace(&mut proof.has_failed, true))
         {
             return;
@@ -325,6 +320,9 @@ impl<S: Storage> Coordinator<S> {
             peer.headers.retry_at = self.now;
             // The cause is local, so the claim keeps holding the blocks that it held.
             peer.headers.proof.iter_mut().for_each(|proof| proof.restart(self.now));
+            if peer.headers.is_holding {
+                self.holds.period_started_at = self.now;
+            }
         }
     }
 

@@ -10,7 +10,7 @@ use super::bodies::Failure;
 use super::cheap_branches::{CheapPeers, Throttle};
 use crate::meter::Seconds;
 use crate::peer::{HeaderJob, HeaderJobKind, Peer};
-use crate::proof::Proof;
+use crate::proof::{PROOF_DURATION, Proof};
 use crate::tree::{Node, Result, ignore_corruption};
 use crate::wire::{
     Claim, MAX_HEADER_COUNT, MAX_PIPELINED_REQUESTS, MAX_SKELETON_LENGTH, Message, PayloadKind,
@@ -30,8 +30,8 @@ const MIN_HEADER_COUNT: u64 = 8;
 const REQUEST_DURATION: Seconds = 0.5;
 /// It also takes this many round trips, because the link idles for one between two requests.
 const REQUEST_ROUND_TRIPS: f64 = 10.0;
-/// A peer that failed a claim gets no grace for its next one within this time.
-const FAILURE_MEMORY: Seconds = 30.0;
+/// While header memory is short, a reply may take this much longer than it was sized for.
+const SHORT_TIMEOUT: Seconds = 3.0;
 /// Protocols without work claims announce nothing while the peer syncs, so it is asked again.
 const POLL_INTERVAL: Seconds = 10.0;
 /// A route is extended when it gets this short, which bounds it to 30 KiB.
@@ -78,12 +78,13 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn request_headers(&mut self) -> Result<()> {
         self.expire_header_jobs();
+        let leader = self.tree.find_leader();
+        self.start_proofs(leader);
         let is_open = |peer: &Peer| !peer.headers.is_resolved && peer.headers.retry_at <= self.now;
         let open = self.peers.iter().filter(|(_, peer)| is_open(peer));
         let mut order: Vec<_> = open.map(|(id, peer)| (*id, peer.link.get_rate())).collect();
         order.sort_by(|left, right| right.1.total_cmp(&left.1));
         let Some(&(_, best_rate)) = order.first() else { return Ok(()) };
-        let leader = self.tree.find_leader();
         let segment_bytes = SKELETON_STRIDE as f64 * self.capabilities.header_stride as f64;
         let mut pass = Pass {
             leader,
@@ -118,7 +119,15 @@ impl<S: Storage> Coordinator<S> {
         let mut expired = Vec::new();
         for (id, peer) in &mut self.peers {
             let headers = &mut peer.headers;
-            let timeout = if is_memory_short && !headers.is_holding { 3.0 } else { 25.0 };
+            // Without skeletons a reply cannot be made shorter, so a slow proof needs all its time.
+            let is_slow_proof = !self.capabilities.skeletons
+                && !peer.is_inbound
+                && headers.proof.is_some_and(|proof| proof.has_grace);
+            let timeout = if is_memory_short && !headers.is_holding && !is_slow_proof {
+                SHORT_TIMEOUT + (REQUEST_ROUND_TRIPS * peer.link.round_trip).min(SHORT_TIMEOUT)
+            } else {
+                PROOF_DURATION
+            };
             let jobs = headers.jobs.iter().filter(|(_, job)| self.now - job.sent_at > timeout);
             expired.extend(jobs.map(|(request, _)| (*id, *request)));
             let is_poll_due = headers.is_resolved && self.now - headers.advanced_at > POLL_INTERVAL;
@@ -138,12 +147,7 @@ impl<S: Storage> Coordinator<S> {
 
     fn request_headers_from(&mut self, id: PeerId, pass: &mut Pass) -> Result<()> {
         let is_worth_proving = self.is_worth_proving(&self.peers[&id].claim, pass.leader);
-        let (now, version) = (self.now, self.tree.version);
-        let peer = self.get_peer_mut(id);
-        if is_worth_proving && peer.headers.proof.is_none() {
-            let has_grace = peer.headers.failed_at.is_none_or(|at| now - at > FAILURE_MEMORY);
-            peer.headers.proof = Some(Proof::new(now, has_grace, version));
-        }
+        let now = self.now;
         if self.capabilities.skeletons {
             self.request_skeleton(id, pass.leader)?;
         } else if self.peers[&id].headers.jobs.is_empty() {

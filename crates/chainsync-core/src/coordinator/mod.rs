@@ -10,6 +10,7 @@ mod congestion;
 mod connections;
 mod header_replies;
 mod header_requests;
+mod holds;
 mod inbound;
 mod repair;
 mod report;
@@ -74,6 +75,7 @@ pub struct Coordinator<S> {
     rotation: rotation::State,
     tree: Tree<S>,
     headers: header_replies::State,
+    holds: holds::State,
     limit: commit_limit::State,
     window: Window,
     bodies: bodies::State,

@@ -26,6 +26,8 @@ pub(super) struct Progress {
     /// The same, but progress toward the anchor does not count.
     committed_at: Seconds,
     synced_at: Option<Seconds>,
+    /// When only a pending proof first kept the node from being synced. A later claim does not.
+    caught_up_at: Option<Seconds>,
     /// Part of the way to the anchor that counted as progress.
     anchor_fraction: f64,
     /// Height and timestamp of the main tip.
@@ -39,6 +41,7 @@ impl Progress {
             advanced_at: now,
             committed_at: now,
             synced_at: None,
+            caught_up_at: None,
             anchor_fraction: 0.0,
             tip: None,
             stall_reason: None,
@@ -93,16 +96,19 @@ impl<S: Storage> Coordinator<S> {
         }
         let committed_height = self.commit.durable.committed.height;
         let is_confirmed = |peer: &Peer| peer.common_height >= committed_height;
-        let is_synced = self.tree.find_best() == Some(tip)
+        let is_caught_up = self.tree.find_best() == Some(tip)
             && committed_height >= self.limit.unheld_height
             && self.commit.executor == ExecutorState::Ready
             && self.commit.executed_height >= committed_height
             && self.get_tip_age() <= self.config.max_tip_age.as_secs()
-            && self.dialer.has_first_round_ended(self.now)
-            && (self.progress.synced_at.is_some() || !self.limit.is_proof_pending)
+            && self.dialer.has_round_ended(self.now)
             && !self.is_blocked_by_invalid_block()
             && self.peers.values().any(is_confirmed);
-        if is_synced {
+        let caught_up_at =
+            is_caught_up.then(|| *self.progress.caught_up_at.get_or_insert(self.now));
+        let is_proof_pending = |time| self.holds.pending_claimed_at.is_some_and(|at| at <= time);
+        if caught_up_at.is_some_and(|at| self.progress.synced_at.is_some() || !is_proof_pending(at))
+        {
             self.progress.synced_at = Some(self.now);
             self.progress.handle_commit(self.now);
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use super::{Coordinator, IDLE_PASS_INTERVAL, commit, commit_limit, report, rotation};
+use super::{Coordinator, IDLE_PASS_INTERVAL, commit, commit_limit, holds, report, rotation};
 use crate::dialer::Dialer;
 use crate::meter::Meter;
 use crate::tree::{Node, Result, Tree};
@@ -103,6 +103,7 @@ impl<S: Storage> Coordinator<S> {
             connections: Default::default(),
             tree,
             headers: Default::default(),
+            holds: holds::State { period_started_at: seconds, ..Default::default() },
             limit: commit_limit::State::new(state.limit.height),
             window: Window::new(state.committed.height),
             bodies: Default::default(),

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use chainsync_core::wire::{Claim, Message};
 use chainsync_core::{BlockHash, Work};
 
-use crate::chain::Branch;
+use crate::chain::{Branch, HEADER_LENGTH};
 use crate::harness::{
     Harness, Reply, Server, Settings, build_reply, build_short_reply, build_short_skeleton,
 };
@@ -143,5 +143,57 @@ fn honest_proof_survives_a_connection_reset() {
         let settings = Settings { is_native, ..Settings::default() };
         let servers = vec![server, Server::new(&fork, 200e6)];
         Harness::new(settings, &honest, servers).run_to_height(101, 90.0);
+    }
+}
+
+/// Returns a liar that claims the most work, and closes the connection `delay` after each request.
+fn create_reconnecting_liar(honest: &Rc<Branch>, round_trip: f64, delay: f64) -> Server {
+    let claim =
+        Claim { hash: Some(BlockHash([1; 32])), work: Some(Work::MAX), ..honest.create_claim() };
+    let server = Server { claim, round_trip, ..Server::new(honest, 1e6) };
+    server.with_script(move |_, _| vec![(delay, Reply::Close)])
+}
+
+#[test]
+fn reconnecting_bare_claims_cost_one_delay_in_total() {
+    for is_native in [true, false] {
+        let honest = Branch::new(3000);
+        let mut servers = vec![Server::new(&honest, 5e6)];
+        for (round_trip, delay) in [(0.02, 0.0), (0.02, 0.5), (0.02, 1.9), (0.3, 0.0), (0.3, 1.9)] {
+            servers.push(create_reconnecting_liar(&honest, round_trip, delay));
+        }
+        let settings = Settings { is_native, ..Settings::default() };
+        Harness::new(settings, &honest, servers).run_to_height(1, 8.0);
+    }
+}
+
+/// The honest peer needs 19 s to reach the anchor, and only then do the liars' clocks start.
+#[test]
+fn liars_without_work_cannot_add_a_whole_proof_to_a_slow_header_sync() {
+    for is_native in [true, false] {
+        let honest = Branch::new(10_000);
+        let rate = (10_000 * HEADER_LENGTH) as f64 / 19.0;
+        let mut servers = vec![Server::new(&honest, rate)];
+        for (round_trip, delay) in [(2.0, 0.0), (2.0, 1.9), (0.02, 1.9)] {
+            servers.push(create_reconnecting_liar(&honest, round_trip, delay));
+        }
+        // Each reply repeats the honest headers after a skeleton that starts at genesis.
+        let claim = Claim { height: 1 << 20, ..servers[1].claim };
+        let served = honest.clone();
+        let liar = Server { claim, ..Server::new(&honest, rate / 2.0) };
+        servers.push(liar.with_script(move |_, request| match *request {
+            Message::GetSkeleton { id, .. } => {
+                let hashes = vec![BlockHash([2; 32]); 512];
+                vec![(0.0, Reply::Message(Message::Skeleton { id, base_height: 0, hashes }))]
+            }
+            Message::GetHeaders { id, max_count, .. } => {
+                let headers = served.encode_headers(1..1 + u64::from(max_count));
+                vec![(0.0, Reply::Headers(id, headers))]
+            }
+            _ => Vec::new(),
+        }));
+        let mut settings = Settings { is_native, ..Settings::default() };
+        settings.config.anchor.min_chain_work = Work::from(9900);
+        Harness::new(settings, &honest, servers).run_to_height(1, 30.0);
     }
 }

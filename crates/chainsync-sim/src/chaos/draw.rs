@@ -66,8 +66,8 @@ pub(super) struct Parameters {
     pub rate: f64,
     pub anchor: Anchor,
     pub planned_faults: Vec<PlannedFault>,
-    /// Whether a fault may start a new process, and with it a new first round of dials.
-    pub can_restart: bool,
+    /// Kinds that would break an assumption of the promises together with `planned_faults`.
+    pub excluded_kinds: Vec<FaultKind>,
     /// The highest block that no honest reorg replaces.
     pub stable_height: u64,
     pub has_small_spool: bool,
@@ -88,7 +88,7 @@ pub(super) fn draw_seed(seed: u64, rng: &mut SmallRng) -> anyhow::Result<(Parame
         is_contested,
         rate: 0.0,
         planned_faults: Vec::new(),
-        can_restart: true,
+        excluded_kinds: Vec::new(),
         stable_height,
         has_small_spool: rng.random_bool(0.2),
         node_count: if is_contested || rng.random_bool(0.8) { 1 } else { rng.random_range(2..=4) },

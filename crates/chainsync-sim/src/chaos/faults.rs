@@ -68,18 +68,6 @@ impl FaultKind {
         Self::RemoveAddresses,
     ];
 
-    /// Whether the node's process starts again after it.
-    pub(super) fn restarts_node(self) -> bool {
-        matches!(
-            self,
-            Self::KillNode
-                | Self::CutPower
-                | Self::FullDisk
-                | Self::Wipe
-                | Self::WipeKeepingExecutor
-        )
-    }
-
     /// Whether it takes the honest chain away from a node, which lets a valid fork win.
     pub(super) fn hides_honest_chain(self) -> bool {
         matches!(

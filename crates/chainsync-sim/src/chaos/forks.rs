@@ -32,6 +32,14 @@ const RECONNECT_SECONDS: f64 = 3.0 * MAX_ROUND_TRIP_SECONDS;
 const FIRST_OUTAGE_SECONDS: f64 = 1.0;
 /// The least time between two outages, so that they do not form a longer one.
 const OUTAGE_INTERVAL_SECONDS: f64 = 4.0;
+/// The faults after which a new process dials a new first round.
+const RESTART_KINDS: [FaultKind; 5] = [
+    FaultKind::KillNode,
+    FaultKind::CutPower,
+    FaultKind::FullDisk,
+    FaultKind::Wipe,
+    FaultKind::WipeKeepingExecutor,
+];
 
 /// The choices that the chain, the peers and the faults of one seed share.
 #[derive(Debug)]
@@ -61,6 +69,7 @@ pub(super) fn draw_seed(seed: u64, rng: &mut SmallRng) -> anyhow::Result<(Parame
     race.plan_outages(rng, peers.len());
     race.plan_lies(rng, &peers);
     race.plan_reloads(rng, peers.len(), &mut settings);
+    race.plan_late_start(rng, peers.len(), &settings);
     let (tree, nodes) = (race.parameters.tree.clone(), vec![(settings, attachment)]);
     let setup = Setup { tree, peers, nodes, step: draw_step(rng), checks_every_step: true };
     Ok((race.parameters, setup))
@@ -108,6 +117,9 @@ impl Race {
         let proof_seconds = max_seconds * rng.random_range(0.2..1.3_f64).min(1.0);
         let chaos_duration =
             Duration::from_secs_f64(proof_seconds + 4.0 * (1 + outage_count) as f64);
+        // An early liveness phase puts the whole race under the progress promise.
+        let is_early = outage_count == 0 && seed.is_multiple_of(4);
+        let chaos_duration = if is_early { Duration::from_millis(500) } else { chaos_duration };
         let plan = draw_chain(seed, rng, chaos_duration);
         let stable_height = plan.chain.blocks - plan.chain.confirmation_depth;
         let tree = Arc::new(BlockTree::open(plan, Backend::MemoryWithoutBodies)?);
@@ -127,7 +139,7 @@ impl Race {
             anchor,
             planned_faults: Vec::new(),
             // After a restart, the honest peer must be available for the first round of dials.
-            can_restart: outage_count == 0,
+            excluded_kinds: if outage_count > 0 { RESTART_KINDS.into() } else { Vec::new() },
             stable_height,
             has_small_spool: rng.random_bool(0.25),
             node_count: 1,
@@ -241,6 +253,30 @@ impl Race {
         }
     }
 
+    /// Cuts the node off from the start, so that its first dials fail and the liars are back first.
+    fn plan_late_start(&mut self, rng: &mut SmallRng, node_host: HostId, settings: &NodeSettings) {
+        if self.outage_count > 0 || settings.config.max_peers < node_host || rng.random_bool(0.7) {
+            return;
+        }
+        let end = self.parameters.chaos_duration.mul_f64(rng.random_range(0.0..0.5));
+        if rng.random() {
+            self.plan_fault(
+                Duration::ZERO,
+                FaultKind::PartitionNode,
+                node_host,
+                Fault::SetPartition(2),
+            );
+            self.plan_fault(end, FaultKind::PartitionNode, node_host, Fault::SetPartition(0));
+            return;
+        }
+        for host in 0..node_host {
+            self.plan_fault(Duration::ZERO, FaultKind::KillPeer, host, Fault::SetDown(true));
+            self.plan_fault(end, FaultKind::KillPeer, host, Fault::SetDown(false));
+        }
+        // These would bring a liar back before the honest peer.
+        self.parameters.excluded_kinds.push(FaultKind::KillPeer);
+    }
+
     /// Makes liars claim the honest tip, whatever they serve.
     fn plan_lies(&mut self, rng: &mut SmallRng, peers: &[(Arc<ScriptedPeer>, Attachment)]) {
         for _ in 0..draw_item(rng, &[0, 0, 1, 4, 16]) {
@@ -270,7 +306,7 @@ impl Race {
             let at = Duration::from_millis(100) + self.draw_time(rng) / 4;
             let fault = Fault::Node(NodeFault::SetAddresses(addresses));
             self.plan_fault(at, FaultKind::AddAddresses, node_host, fault);
-            self.parameters.can_restart = false;
+            self.parameters.excluded_kinds.extend(RESTART_KINDS);
         }
     }
 }

@@ -164,7 +164,7 @@ impl Run {
         let probability = self.rng.random_range(0.05..0.6);
         let is_allowed = |kind: &FaultKind| {
             (!self.parameters.is_contested || !kind.hides_honest_chain())
-                && (self.parameters.can_restart || !kind.restarts_node())
+                && !self.parameters.excluded_kinds.contains(kind)
         };
         let kinds = FaultKind::DRAWN.into_iter().filter(is_allowed);
         let kinds: Vec<_> = kinds.filter(|_| self.rng.random_bool(probability)).collect();

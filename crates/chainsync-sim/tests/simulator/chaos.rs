@@ -47,6 +47,30 @@ fn corrupt_record_in_mid_proof_keeps_the_hold_and_the_locator() {
 }
 
 #[test]
+fn local_delay_before_the_anchor_does_not_cost_the_hold() {
+    run_fork_seeds([4018, 6445]);
+}
+
+/// Discarded headers move the honest peer's pin below the fork again.
+#[test]
+fn pin_that_moves_back_keeps_the_hold() {
+    run_fork_seeds([2426]);
+}
+
+#[test]
+fn overlapping_bare_claims_do_not_keep_a_node_from_being_synced() {
+    run_fork_seeds([2514]);
+}
+
+/// Low-work chains arrive at a byte rate that would overtake with honest headers.
+#[test]
+fn cheap_headers_do_not_hold_the_first_commit_beyond_the_promise() {
+    for seed in [140_765, 473_903] {
+        run_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+#[test]
 fn seed_replays_exactly() {
     for seed in 0..10 {
         assert_eq!(run_seed(seed), run_seed(seed));

@@ -6,6 +6,7 @@ mod header_sync;
 mod late_bodies;
 mod local_faults;
 mod lying_peers;
+mod proofs;
 mod resources;
 mod rotation;
 mod scenarios;

@@ -1,0 +1,89 @@
+//! A slow honest proof is interrupted while a fast liar has a lighter anchored fork.
+
+use std::time::Duration;
+
+use chainsync_sim::{Fault, NodeFault, create_address};
+
+use crate::fixture::{Fixture, describe_chain};
+
+const HONEST_HOST: usize = 0;
+/// Each protocol, and the bandwidth at which its proof takes about 6 s.
+const BANDWIDTHS: [(&str, &str); 2] = [("native", "100kB/s"), ("bitcoin", "32kB/s")];
+
+/// Only the honest peer and the liar have a slot. `spare_count` silent peers have no address yet.
+fn create_race(protocol: &str, bandwidth: &str, fork_height: u64, spare_count: usize) -> Fixture {
+    let honest = format!("behavior = 'honest', bandwidth = '{bandwidth}'");
+    let fork_blocks = 2390 - fork_height;
+    let fork =
+        format!("behavior = 'fork', fork_height = {fork_height}, fork_blocks = {fork_blocks}");
+    let mut groups = vec![honest.as_str(), &fork];
+    groups.extend(vec!["behavior = 'silent'"; spare_count]);
+    let chain = describe_chain(protocol, 2400, "200B");
+    Fixture::with_setup(&chain, "anchor_height = 2000", &groups, |setup| {
+        setup.peers[HONEST_HOST].1.round_trip = Duration::from_millis(250);
+        setup.peers[1].1.round_trip = Duration::from_millis(2);
+        let config = &mut setup.nodes[0].0.config;
+        config.addresses = (0..2).map(|host| create_address(host).to_string()).collect();
+        config.max_peers = 2;
+    })
+}
+
+/// Runs `interrupt` early and late in the proof, for a deep and a shallow fork on each protocol.
+/// The simulator fails on a forged commit.
+fn check_races(spare_count: usize, interrupt: impl Fn(&mut Fixture)) {
+    for (protocol, bandwidth) in BANDWIDTHS {
+        for (fork_height, seconds) in [(0, 0.6), (0, 3.0), (2300, 0.6), (2300, 1.2)] {
+            let mut fixture = create_race(protocol, bandwidth, fork_height, spare_count);
+            fixture.run_for(seconds);
+            interrupt(&mut fixture);
+            fixture.run_to_height(fork_height + 1);
+        }
+    }
+}
+
+fn stop_honest_peer(fixture: &mut Fixture, seconds: f64) {
+    fixture.apply_fault(HONEST_HOST, Fault::SetDown(true));
+    fixture.run_for(seconds);
+    fixture.apply_fault(HONEST_HOST, Fault::SetDown(false));
+}
+
+#[test]
+fn reset_at_any_stage_of_a_proof_keeps_the_hold() {
+    check_races(0, |fixture| fixture.apply_node_fault(NodeFault::ResetConnections));
+}
+
+#[test]
+fn outage_just_below_two_seconds_keeps_the_hold() {
+    check_races(0, |fixture| stop_honest_peer(fixture, 1.7));
+}
+
+#[test]
+fn spare_address_does_not_take_the_slot_of_an_interrupted_proof() {
+    check_races(4, |fixture| {
+        let addresses = (0..6).map(|host| create_address(host).to_string()).collect();
+        fixture.apply_node_fault(NodeFault::SetAddresses(addresses));
+        stop_honest_peer(fixture, 0.5);
+    });
+}
+
+#[test]
+fn pause_of_the_node_does_not_count_as_an_outage() {
+    check_races(0, |fixture| {
+        fixture.apply_node_fault(NodeFault::ResetConnections);
+        fixture.apply_fault(fixture.node_host, Fault::SetPaused(true));
+        fixture.run_for(20.0);
+        fixture.apply_fault(fixture.node_host, Fault::SetPaused(false));
+    });
+}
+
+/// Every dial of the first round fails, and the near liar is the first to be back.
+#[test]
+fn node_that_starts_without_a_network_waits_for_another_round_of_dials() {
+    for (protocol, bandwidth) in BANDWIDTHS {
+        let mut fixture = create_race(protocol, bandwidth, 0, 0);
+        fixture.apply_fault(fixture.node_host, Fault::SetPartition(1));
+        fixture.run_for(10.0);
+        fixture.apply_fault(fixture.node_host, Fault::SetPartition(0));
+        fixture.run_to_height(1);
+    }
+}
