@@ -39,3 +39,14 @@ setup. With `is_transient = true`, it reached about 5,100.
 
 `litecoind` also needs a tip less than a day old, or it asks only one peer for headers and so
 downloads from only that one. `compare` sets the tip's timestamp.
+
+## No backpressure
+
+The sidecar downloads at its own pace. The question was whether that can lose blocks or grow memory.
+It cannot: the lead is on disk, a connection's request queue has a fixed limit, and the retained
+height starts at 0. With no full node at all, `retain_blocks = 10` and a 64 MiB budget, a sidecar
+synced 2 GB with a peak RSS of 69 MB and pruned nothing.
+
+A limit on the lead was not built. The default is an archive, which stores everything anyway. A pruned
+sidecar must also hold up to two flush intervals of the full node's progress, which no limit on the
+lead bounds.

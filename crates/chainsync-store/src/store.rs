@@ -242,8 +242,7 @@ pub(crate) struct Shared {
     pub(crate) segments: Segments,
     pub(crate) poison: Poison,
     pub(crate) write_gate: WriteGate,
-    /// Locked for the whole of a commit or a truncation of the main log, and by nothing else
-    /// for longer than an instant.
+    /// Locked for the whole of a commit or a truncation of the main log, and to wait for either.
     pub(crate) commit_file: Mutex<Handle>,
     /// The last durable record. Never locked during I/O.
     pub(crate) record: Mutex<CommitRecord>,

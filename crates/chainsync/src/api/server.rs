@@ -23,6 +23,8 @@ const MAX_CONNECTIONS: usize = 128;
 const MAX_BUFFER_LENGTH: usize = 32 * 1024;
 /// Longest wait for a request. Above the usual scrape intervals, so that keep-alive works.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(75);
+/// A body holds part of the memory budget until it is sent, so the client must keep reading.
+const WRITE_TIMEOUT_MS: u32 = 15_000;
 
 impl Api {
     /// Serves the API on `listener`. Dropping the future closes every connection.
@@ -54,10 +56,5 @@ impl Api {
 /// The options only bound delays, so a failure to set them is ignored.
 fn configure_socket(stream: &TcpStream) {
     stream.set_nodelay(true).ok();
-    // A body holds part of the memory budget until it is sent, so the client must keep reading.
-    #[cfg(target_os = "linux")]
-    {
-        const WRITE_TIMEOUT_MS: u32 = 15_000;
-        rustix::net::sockopt::set_tcp_user_timeout(stream, WRITE_TIMEOUT_MS).ok();
-    }
+    rustix::net::sockopt::set_tcp_user_timeout(stream, WRITE_TIMEOUT_MS).ok();
 }

@@ -5,7 +5,6 @@
 //! bodies. Memory is one read buffer per worker, whatever the length of the chain.
 
 use std::collections::BTreeSet;
-use std::num::NonZero;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -19,6 +18,7 @@ use rayon::prelude::*;
 
 use super::context::{Context, check_work};
 use super::{OfflineError, open_store};
+use crate::shared::count_cores;
 
 const CHUNK_HEADER_COUNT: usize = 1024;
 const MIN_TASK_HEADER_COUNT: usize = 32;
@@ -100,9 +100,8 @@ impl<'a> Verification<'a> {
     /// counts as damage.
     pub fn run(&self, memory_budget: usize) -> VerificationReport {
         *self.report.lock() = VerificationReport::default();
-        let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         let buffer_length = READ_LENGTH.max(self.chain.max_body_length());
-        let worker_count = core_count
+        let worker_count = count_cores()
             .clamp(MIN_WORKER_COUNT, MAX_WORKER_COUNT)
             .min((memory_budget / buffer_length).max(1));
         let (sender, receiver) = crossbeam_channel::bounded(worker_count);

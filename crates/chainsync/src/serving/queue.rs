@@ -125,12 +125,15 @@ impl ServeQueue {
         let bytes = size_of::<(Entry, Message)>() + locator_length * size_of::<BlockReference>();
         let Some(reservation) = self.budgets.iter().find_map(|budget| budget.try_reserve(bytes, 0))
         else {
-            return self.has_busy_reply().then(|| Some(self.refuse(id))).ok_or(QueueOverflow);
+            return self
+                .has_busy_reply()
+                .then(|| Some(self.build_busy_reply(id)))
+                .ok_or(QueueOverflow);
         };
         if self.is_scheduled(&request)
             && !self.shared.uplink.scheduler.lock().try_admit(self.shared.get_uptime(), self.peer)
         {
-            return Ok(Some(self.refuse(id)));
+            return Ok(Some(self.build_busy_reply(id)));
         }
         self.next_sequence += 1;
         self.entries.push_back(Entry {
@@ -204,7 +207,7 @@ impl ServeQueue {
             }
         }
         let is_expired = self.has_busy_reply() && !is_started && attempt_count >= MAX_ATTEMPT_COUNT;
-        let reply = loaded.reply.or_else(|| is_expired.then(|| self.refuse(id)));
+        let reply = loaded.reply.or_else(|| is_expired.then(|| self.build_busy_reply(id)));
         if reply.is_none() && index == 0 {
             self.retry_at = Some(now + RETRY_DELAY);
             // The memory of later replies may be what the first one lacks.
@@ -263,7 +266,7 @@ impl ServeQueue {
         self.has_busy_reply() && matches!(request, Message::GetBodies { .. })
     }
 
-    fn refuse(&self, id: RequestId) -> Reply {
+    fn build_busy_reply(&self, id: RequestId) -> Reply {
         add_to_total(&self.shared.totals.busy_replies, 1);
         Reply::Message(Message::Busy(id))
     }

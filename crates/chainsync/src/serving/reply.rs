@@ -124,7 +124,7 @@ impl<'a> Responder<'a> {
         }
     }
 
-    fn reserve(&self, bytes: usize) -> Result<[Reservation; 2], LoadError> {
+    fn reserve_memory(&self, bytes: usize) -> Result<[Reservation; 2], LoadError> {
         let (quota, spare_quota) = self.shared.uplink.select_quota(self.load_kind);
         let quota = quota.try_reserve(bytes, spare_quota);
         let memory = || self.shared.budget.try_reserve(bytes, self.shared.headroom);
@@ -135,8 +135,11 @@ impl<'a> Responder<'a> {
         Lease::acquire(self.shared, height, limits, self.shared.uplink.select_quota(self.load_kind))
     }
 
-    fn allocate(&self, capacity: usize) -> Result<Assembly, LoadError> {
-        Ok(Assembly { _reservations: self.reserve(capacity)?, bytes: Vec::with_capacity(capacity) })
+    fn allocate_assembly(&self, capacity: usize) -> Result<Assembly, LoadError> {
+        Ok(Assembly {
+            _reservations: self.reserve_memory(capacity)?,
+            bytes: Vec::with_capacity(capacity),
+        })
     }
 
     fn read_records(
@@ -145,7 +148,7 @@ impl<'a> Responder<'a> {
         count: usize,
     ) -> Result<(HeaderRecords, [Reservation; 2]), LoadError> {
         let record_length = HeaderRecords::PREFIX_LENGTH + self.shared.chain.header_length();
-        let reservations = self.reserve(count * record_length)?;
+        let reservations = self.reserve_memory(count * record_length)?;
         Ok((read_headers(self.shared, first_height, count)?, reservations))
     }
 
@@ -154,7 +157,7 @@ impl<'a> Responder<'a> {
             return Ok(None);
         }
         let stride = self.shared.capabilities.header_stride;
-        let mut assembly = self.allocate(count * stride)?;
+        let mut assembly = self.allocate_assembly(count * stride)?;
         let (records, _reservations) = match self.read_records(first_height, count) {
             Err(error @ LoadError::CorruptHeader { height }) if height > first_height => {
                 error.report(self.shared);
@@ -200,7 +203,7 @@ impl<'a> Responder<'a> {
         {
             return Ok(None);
         }
-        let mut assembly = self.allocate(total_length)?;
+        let mut assembly = self.allocate_assembly(total_length)?;
         let mut index = 0;
         while index < count {
             let (height, limits) = (first_height + index as u64, (count - index, MAX_RUN_BYTES));
