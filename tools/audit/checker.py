@@ -88,11 +88,15 @@ def check_retention(record: Record) -> Iterator[str]:
 def check_disk_use(record: Record) -> Iterator[str]:
     """Each restart leaves a segment partly filled, which only pruning reclaims."""
     lengths = record.reference.body_lengths
-    limit = DISK_ALLOWANCE_BYTES + len(lengths) * BLOCK_OVERHEAD_BYTES
-    if retain_blocks := record.get_setting("retain_blocks"):
-        limit += sum(lengths[max(record.max_height - retain_blocks, 0) :])
-    else:
-        limit += sum(lengths) + len(record.select_events("node_start")) * SEGMENT_BYTES
+    retain_blocks = record.get_setting("retain_blocks") or len(lengths)
+    first_height = max(record.max_height - retain_blocks, 0)
+    limit = DISK_ALLOWANCE_BYTES + len(lengths) * BLOCK_OVERHEAD_BYTES + sum(lengths[first_height:])
+    height = 0
+    for event in record.select_events("status", "node_start"):
+        if event["kind"] == "status":
+            height = event["committed_height"]
+        elif height >= first_height:
+            limit += SEGMENT_BYTES
     for event in record.select_events("disk"):
         if event["allocated_bytes"] > limit:
             yield f"expected at most {limit} bytes: {event}"

@@ -120,6 +120,11 @@ DEFECTS = {
     "retention": [build_record(build_status(4, first_body_height=3))],
     "disk_use": [
         build_record(build_event("disk", allocated_bytes=GIGABYTE)),
+        Record(
+            REFERENCE,
+            [build_event("node_start")] * 4
+            + build_record(build_event("disk", allocated_bytes=GIGABYTE)).events,
+        ),
         build_archive_record(3 * GIGABYTE, start_count=1),
     ],
     "served_blocks": [
