@@ -1,6 +1,8 @@
 //! The honest peer is connected and the headers are known, but the head block is delayed by the
 //! node's own requests, reservations or staged bodies.
 
+use std::time::Duration;
+
 use chainsync_sim::Fault;
 
 use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
@@ -68,15 +70,41 @@ fn staging_quota_full_of_a_replaced_branch_admits_the_new_blocks() {
 }
 
 #[test]
-fn peer_that_skips_some_bodies_stays_in_use() {
+fn peer_that_skips_bodies_larger_than_its_credit_stays_in_use() {
     let peers = [
-        "behavior = 'honest', bandwidth = '100MB/s'",
-        "behavior = 'withhold', probability = 0.05, bandwidth = '100MB/s'",
+        "behavior = 'honest', bandwidth = '10MB/s'",
+        "behavior = 'withhold', probability = 0.1, bandwidth = '10MB/s'",
     ];
-    let mut fixture = Fixture::new(&describe_chain("native", 20_000, "200kB"), "", &peers);
+    let mut fixture = Fixture::new(&describe_chain("native", 400, "3MB"), "", &peers);
     fixture.run_to_tip();
     let received_bytes = fixture.world.get_peers(0)[1].received_bytes;
     assert!(received_bytes > fixture.count_chain_bytes() * 2 / 5, "{received_bytes}");
+}
+
+#[test]
+fn peer_that_timed_out_once_stays_in_use_on_a_fast_link() {
+    let peers = ["behavior = 'honest', count = 2, bandwidth = '100MB/s'"];
+    let mut fixture = Fixture::new(&describe_chain("native", 20_000, "200kB"), "", &peers);
+    fixture.run_for(2.0);
+    fixture.apply_fault(1, Fault::SetPartition(1));
+    fixture.run_for(3.0);
+    fixture.apply_fault(1, Fault::SetPartition(0));
+    fixture.run_to_tip();
+    let received_bytes = fixture.world.get_peers(0)[1].received_bytes;
+    assert!(received_bytes > fixture.count_chain_bytes() / 3, "{received_bytes}");
+}
+
+#[test]
+fn head_block_leaves_a_peer_that_answers_only_header_requests() {
+    let peers =
+        ["behavior = 'honest', bandwidth = '5MB/s'", "behavior = 'stall', bandwidth = '10MB/s'"];
+    let chain = describe_chain("native", 100_000, "256B");
+    let mut fixture = Fixture::with_setup(&chain, "anchor = 'checkpoint-list'", &peers, |setup| {
+        setup.peers[0].1.round_trip = Duration::from_millis(100);
+        setup.peers[1].1.round_trip = Duration::from_millis(10);
+    });
+    let seconds = fixture.run_to_height(1);
+    assert!(seconds < 1.3, "{seconds}");
 }
 
 #[test]
