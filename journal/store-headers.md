@@ -20,3 +20,8 @@ instead of 1.9 s. Spool appends still vary from 0.3 to 1.6 GB/s, but they overla
 Lookup by hash uses a column of 4 bytes per height. A hash table on disk would make it constant-time, but costs a
 random write per header and its own recovery. A full scan of 2,000,000 heights takes 2.5 ms for a whole batch, and a
 hint finds the usual sequential request in 10 µs. The key folds the whole hash, since proof of work zeroes one end.
+
+At 20,000,000 headers, a third of the coordinator's time is the kernel's first touch of page-cache pages, so I evicted
+the pages more than 768 MiB below the end of each log, for appends to reuse. From six unshaped peers on a busy machine,
+a sync took 38.0 and 39.2 s with that, and about 31.5 and 31.4 s without: the copy then reads the spool from the disk.
+It was not kept. 2,000,000 headers took 2.8 to 4.7 s with either.

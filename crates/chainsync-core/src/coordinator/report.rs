@@ -158,8 +158,9 @@ impl<S: Storage> Coordinator<S> {
             _ => None,
         };
         let head = self.window.get_head(commit.get_consumed_height());
-        let head =
-            head.filter(|head| head.run.first_height <= self.limit.unheld_height.max(height - 1));
+        // With earlier bodies written, it is a hold or the disk that delays the commit.
+        let max_height = self.limit.unheld_height.clamp(height - 1, height);
+        let head = head.filter(|head| head.run.first_height <= max_height);
         let main_height = self.tree.get_main_tip().id.height;
         Some(if let Some(repair) = &self.header_repair {
             StallReason::HeaderUnavailable { height: repair.parent.id.height + 1 }
@@ -183,7 +184,7 @@ impl<S: Storage> Coordinator<S> {
             && self.limit.unheld_height < height
         {
             StallReason::StaleTip { height: main_height, age_seconds: self.get_tip_age() }
-        } else if self.limit.height < self.limit.unheld_height || commit.is_pending() {
+        } else if height <= self.limit.unheld_height || commit.is_pending() {
             return None;
         } else {
             StallReason::HeaderUnavailable { height: main_height + 1 }

@@ -24,8 +24,9 @@ pub(super) struct State {
 }
 
 impl State {
+    /// Starts with a trial, so that more addresses can contest a fork in the first round of dials.
     pub(super) fn new(now: Seconds) -> Self {
-        Self { trial_ends_at: now }
+        Self { trial_ends_at: now + TRIAL_DURATION }
     }
 }
 
@@ -69,7 +70,7 @@ impl<S: Storage> Coordinator<S> {
         let head = self.window.get_head(self.commit.get_consumed_height());
         let is_active = |peer: &Peer| {
             let idle_time = self.now - peer.useful_at;
-            let is_sending = peer.link.received_bytes > 0 && self.now - peer.link.active_at < 1.0;
+            let is_sending = peer.link.received_bytes > 0 && peer.link.has_recent_payload(self.now);
             (peer.useful_at > peer.connected_at && idle_time < TRIAL_DURATION)
                 || (is_sending && idle_time < MAX_REPLY_DURATION)
         };
