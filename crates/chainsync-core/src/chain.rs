@@ -111,6 +111,12 @@ pub trait Chain: Debug + Send + Sync + 'static {
     /// Checks that `body` is the one that `header` commits to. Runs on worker threads.
     fn verify_body(&self, height: u64, header: &[u8], body: &[u8]) -> Result<(), BodyError>;
 
+    /// Whether [`Chain::verify_body`] takes about as long as receiving the body, for any content.
+    /// It may then run on the network thread, where the body is still in the CPU cache.
+    fn is_body_verification_cheap(&self) -> bool {
+        false
+    }
+
     /// Applies [`Chain::check_header`] to the headers that start every `stride` bytes of
     /// `payload`. A chain whose proof of work is slow to check overrides this to use all cores.
     fn check_headers(

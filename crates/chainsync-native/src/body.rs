@@ -14,6 +14,8 @@ const SIGN_BIT: u8 = 0x80;
 /// Odd, so that multiplication by it loses no information.
 const DIGEST_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
+type Record = [u8; TRANSACTION_LENGTH];
+
 /// A payment, borrowed from its body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Transaction<'a>(&'a [u8; TRANSACTION_LENGTH]);
@@ -57,6 +59,10 @@ pub fn decode_transactions(body: &[u8]) -> impl ExactSizeIterator<Item = Transac
 
 /// Computes the root that a header commits to.
 pub fn compute_body_root(body: &[u8]) -> [u8; 32] {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(root) = crate::wide_blake3::try_hash(body) {
+        return root;
+    }
     blake3::hash(body).into()
 }
 
@@ -78,6 +84,28 @@ pub fn make_body_invalid(body: &mut [u8]) {
 /// Executes the transactions of `body` and returns its body digest, which depends on every byte
 /// and on their order. It is a checksum of what the executor read; security comes from the root.
 pub fn digest_body(body: &[u8]) -> Result<u64, ExecutionError> {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx512dq") {
+        // SAFETY: the CPU has the only feature that the function requires.
+        #[expect(unsafe_code, reason = "calls a function with a target feature")]
+        return unsafe { digest_body_avx512(body) };
+    }
+    fold_transactions(body, weigh_by_addition)
+}
+
+/// With fewer instructions per byte, the CPU has more loads from memory in flight.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx512dq")]
+fn digest_body_avx512(body: &[u8]) -> Result<u64, ExecutionError> {
+    fold_transactions(body, weigh_by_multiplication)
+}
+
+#[inline(always)]
+fn fold_transactions(body: &[u8], weigh: impl Fn(&Record) -> u64) -> Result<u64, ExecutionError> {
+    // Only one multiplication per record is on the critical path.
+    let fold_record = |digest: u64, record: &Record| {
+        (digest.rotate_left(23) ^ weigh(record)).wrapping_mul(DIGEST_MULTIPLIER)
+    };
     let mut digest = body.len() as u64;
     for (index, transaction) in decode_transactions(body).enumerate() {
         let amount = transaction.amount();
@@ -92,18 +120,26 @@ pub fn digest_body(body: &[u8]) -> Result<u64, ExecutionError> {
     Ok(fold_record(digest, &last_record))
 }
 
-/// The weighted sum has no dependency between words, so only one multiplication per record is on
-/// the critical path.
+/// Sums the words of `record`, where word `index` has the odd weight `63 - 2 * index`.
+#[cfg(any(target_arch = "x86_64", test))]
+#[inline(always)]
+fn weigh_by_multiplication(record: &Record) -> u64 {
+    let mut sum = 0u64;
+    for (index, word) in record.as_chunks().0.iter().enumerate() {
+        sum = sum.wrapping_add(u64::from_le_bytes(*word).wrapping_mul(63 - 2 * index as u64));
+    }
+    sum
+}
+
+/// Equals `weigh_by_multiplication`, and is faster without a 64-bit vector multiplication.
 #[inline]
-fn fold_record(digest: u64, record: &[u8; TRANSACTION_LENGTH]) -> u64 {
+fn weigh_by_addition(record: &Record) -> u64 {
     let (mut sum, mut weighted_sum) = (0u64, 0u64);
     for word in record.as_chunks().0 {
         weighted_sum = weighted_sum.wrapping_add(sum);
         sum = sum.wrapping_add(u64::from_le_bytes(*word));
     }
-    // Word `index` has the odd weight `63 - 2 * index`.
-    let value = sum.wrapping_add(weighted_sum.wrapping_mul(2));
-    (digest.rotate_left(23) ^ value).wrapping_mul(DIGEST_MULTIPLIER)
+    sum.wrapping_add(weighted_sum.wrapping_mul(2))
 }
 
 /// The state of the built-in executor: an order-dependent digest of every executed block. The
@@ -120,5 +156,38 @@ impl StateDigest {
         input[32..64].copy_from_slice(&hash.0);
         input[64..].copy_from_slice(&body_digest.to_le_bytes());
         Self(blake3::hash(&input).into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn both_weighted_sums_are_equal() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        for _ in 0..1000 {
+            let record = rng.random();
+            assert_eq!(weigh_by_addition(&record), weigh_by_multiplication(&record));
+        }
+    }
+
+    /// Covers each count of lanes and tree shape, partial chunks and unaligned input.
+    #[test]
+    fn body_root_equals_the_library_hash() {
+        let (mut rng, mut bytes) = (SmallRng::seed_from_u64(2), vec![0; 9 << 20]);
+        rng.fill(&mut bytes[..]);
+        let chunk_counts = (250..=450).chain((512..=4096).step_by(128)).chain([8192]);
+        let mut lengths: Vec<usize> = chunk_counts
+            .flat_map(|count| [0, 1, 2].map(|extra| count * 1024 - 1 + extra))
+            .collect();
+        lengths.extend((0..200).map(|_| rng.random_range(0..3 << 20)));
+        for length in lengths {
+            let body = &bytes[rng.random_range(0..4096)..][..length];
+            assert_eq!(compute_body_root(body), *blake3::hash(body).as_bytes(), "length {length}");
+        }
     }
 }

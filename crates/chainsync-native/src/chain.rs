@@ -133,6 +133,10 @@ impl Chain for NativeChain {
         Work::from(difficulty.max(1))
     }
 
+    fn is_body_verification_cheap(&self) -> bool {
+        true
+    }
+
     fn verify_body(&self, _height: u64, header: &[u8], body: &[u8]) -> Result<(), BodyError> {
         let Header { body_root, body_length, .. } = Header::decode(header);
         if body.len() != body_length as usize {

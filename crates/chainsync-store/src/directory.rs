@@ -159,7 +159,12 @@ impl Handle {
     }
 
     pub(crate) fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.poison.run_mutation("write", &self.path, || self.file.write_at(offset, bytes))?;
+        self.write_vectored_at(offset, &[bytes])
+    }
+
+    pub(crate) fn write_vectored_at(&self, offset: u64, slices: &[&[u8]]) -> io::Result<()> {
+        let write = || self.file.write_vectored_at(offset, slices);
+        self.poison.run_mutation("write", &self.path, write)?;
         self.is_dirty.store(true, SeqCst);
         Ok(())
     }

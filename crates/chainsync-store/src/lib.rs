@@ -36,7 +36,7 @@ pub use disk_rate::measure_direct_write_rate;
 pub use error::{OpenError, is_disk_full};
 pub use options::{Access, Genesis, Options};
 pub use read_plan::ReadPlan;
-pub use segments::Extent;
+pub use segments::{Extent, RunData};
 pub use store::Store;
 
 #[cfg(test)]

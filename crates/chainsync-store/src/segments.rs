@@ -40,13 +40,17 @@ pub(crate) struct Segment {
 }
 
 impl Segment {
-    fn write(&self, offset: u32, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_at(offset.into(), bytes)?;
+    fn write(&self, offset: u32, slices: &[&[u8]]) -> io::Result<()> {
+        let length: usize = slices.iter().map(|slice| slice.len()).sum();
+        if length == 0 {
+            return Ok(());
+        }
+        self.file.write_vectored_at(offset.into(), slices)?;
         if self.file.is_direct() {
             return Ok(());
         }
-        self.file.evict_cache(offset.into(), bytes.len() as u64)?;
-        if self.dirty_bytes.fetch_add(bytes.len(), SeqCst) + bytes.len() >= BUFFERED_SYNC_BYTES {
+        self.file.evict_cache(offset.into(), length as u64)?;
+        if self.dirty_bytes.fetch_add(length, SeqCst) + length >= BUFFERED_SYNC_BYTES {
             self.sync()?;
         }
         Ok(())
@@ -80,6 +84,17 @@ impl Segment {
         let field = verify_checksum(self.number.into(), &page).and_then(<[u8]>::first_chunk);
         Ok(field.map(|field| u64::from_le_bytes(*field)).filter(|end_height| *end_height > 0))
     }
+}
+
+/// The bodies of one run, to be written.
+#[derive(Clone, Copy, Debug)]
+pub struct RunData<'a> {
+    /// The blocks.
+    pub run: Run,
+    /// Aligned to [`ALIGNMENT`], and at least `length` rounded up to a multiple of it.
+    pub buffer: &'a [u8],
+    /// The total length of the bodies at the start of `buffer`.
+    pub length: usize,
 }
 
 /// A run that is written but not yet in the index. Dropping it abandons the run.
@@ -191,28 +206,46 @@ impl Segments {
         Ok(Some(segment))
     }
 
-    /// Writes `padded`, whose first `length` bytes are the bodies of `run`.
-    pub(crate) fn write(&self, run: Run, padded: &[u8], length: usize) -> io::Result<Extent> {
-        let padded_length = padded.len() as u32;
+    /// Writes `runs`, whose buffers end with their padding, with one call per segment.
+    pub(crate) fn write(&self, mut runs: &[RunData<'_>]) -> io::Result<Vec<Extent>> {
+        let mut extents = Vec::with_capacity(runs.len());
+        while !runs.is_empty() {
+            let first_index = extents.len();
+            self.allocate_extents(runs, &mut extents)?;
+            let adjacent_runs;
+            (adjacent_runs, runs) = runs.split_at(extents.len() - first_index);
+            let slices: Vec<_> = adjacent_runs.iter().map(|data| data.buffer).collect();
+            extents[first_index].segment.write(extents[first_index].offset, &slices)?;
+        }
+        Ok(extents)
+    }
+
+    /// Appends adjacent extents for the first of `runs`, and for as many more as fit its segment.
+    fn allocate_extents(&self, runs: &[RunData<'_>], extents: &mut Vec<Extent>) -> io::Result<()> {
+        let has_room = |tail: &Tail, data: &RunData<'_>| {
+            u64::from(tail.length) + data.buffer.len() as u64 <= u64::from(self.segment_length)
+        };
         let mut guard = self.tail.lock();
-        let full = guard.take_if(|tail| {
-            u64::from(tail.length) + u64::from(padded_length) > u64::from(self.segment_length)
-        });
+        let full = guard.take_if(|tail| !has_room(tail, &runs[0]));
         let tail = match &mut *guard {
             Some(tail) => tail,
-            None => guard.insert(self.create_tail(padded_length)?),
+            None => guard.insert(self.create_tail(runs[0].buffer.len() as u32)?),
         };
-        let extent = Extent { segment: tail.segment.clone(), offset: tail.length, length, run };
-        tail.length += padded_length;
-        tail.end_height = tail.end_height.max(run.last.height + 1);
+        for (index, data @ &RunData { run, buffer, length }) in runs.iter().enumerate() {
+            if index > 0 && !has_room(tail, data) {
+                break;
+            }
+            extents.push(Extent {
+                segment: tail.segment.clone(),
+                offset: tail.length,
+                length,
+                run,
+            });
+            tail.length += buffer.len() as u32;
+            tail.end_height = tail.end_height.max(run.last.height + 1);
+        }
         drop(guard);
-        if let Some(full) = full {
-            full.close()?;
-        }
-        if !padded.is_empty() {
-            extent.segment.write(extent.offset, padded)?;
-        }
-        Ok(extent)
+        full.map_or(Ok(()), Tail::close)
     }
 
     fn create_tail(&self, padded_length: u32) -> io::Result<Tail> {

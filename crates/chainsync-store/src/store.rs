@@ -17,7 +17,7 @@ use crate::error::build_input_error;
 use crate::fs::DirectoryLock;
 use crate::headers::Headers;
 use crate::maintenance::{MAX_PENDING_ENTRIES, Maintenance};
-use crate::segments::{MAX_RUN_LENGTH, Segments};
+use crate::segments::{MAX_RUN_LENGTH, RunData, Segments};
 use crate::write_gate::WriteGate;
 use crate::{
     ALIGNMENT, AlignedBuffer, BodyLocation, Extent, Genesis, OpenError, Options, ReadPlan,
@@ -89,14 +89,25 @@ impl Store {
     /// Writes the bodies of `run`, which are the first `length` bytes of `buffer`, and waits for
     /// the disk. `buffer` must be aligned to [`ALIGNMENT`] and reach the next multiple of it.
     pub fn write_run(&self, run: Run, buffer: &[u8], length: usize) -> io::Result<Extent> {
+        Ok(self.write_runs(&[RunData { run, buffer, length }])?.remove(0))
+    }
+
+    /// Like [`Store::write_run`] for each of `runs`, but with one system call per segment.
+    pub fn write_runs(&self, runs: &[RunData<'_>]) -> io::Result<Vec<Extent>> {
         self.check_health()?;
-        if length > MAX_RUN_LENGTH || !(run.first_height..MAX_HEIGHT).contains(&run.last.height) {
-            return Err(build_input_error(format!("{run:?} with length {length} is out of range")));
+        let mut padded_runs = Vec::with_capacity(runs.len());
+        for &RunData { run, buffer, length } in runs {
+            let has_valid_heights = (run.first_height..MAX_HEIGHT).contains(&run.last.height);
+            if length > MAX_RUN_LENGTH || !has_valid_heights {
+                let reason = format!("{run:?} with length {length} is out of range");
+                return Err(build_input_error(reason));
+            }
+            let padded_length = length.next_multiple_of(ALIGNMENT);
+            check_buffer(buffer, padded_length)?;
+            padded_runs.push(RunData { run, buffer: &buffer[..padded_length], length });
         }
-        let padded_length = length.next_multiple_of(ALIGNMENT);
-        check_buffer(buffer, padded_length)?;
-        let write = || self.shared.segments.write(run, &buffer[..padded_length], length);
-        self.shared.write_gate.run_write(padded_length, write)
+        let total_length = padded_runs.iter().map(|data| data.buffer.len()).sum();
+        self.shared.write_gate.run_write(total_length, || self.shared.segments.write(&padded_runs))
     }
 
     /// Puts a written run in the index, replacing any entries at its heights. `headers` and

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use chainsync_core::Budget;
 
@@ -11,6 +12,11 @@ use crate::bodies::Bodies;
 const MAX_RUN_COUNT: usize = 16_384;
 /// Bounds the per-block bookkeeping that no reservation covers to 4 MiB.
 const MAX_BLOCK_COUNT: usize = 262_144;
+/// The cache holds at most the bytes that arrive in this time. More would only keep runs that slow
+/// peers deliver long before they are due.
+const ARRIVAL_WINDOW: Duration = Duration::from_secs(2);
+/// The least value of that limit.
+const MIN_LIMIT_BYTES: usize = 128 << 20;
 
 /// Runs of the selected chain by first height. They may overlap after a repair.
 #[derive(Debug, Default)]
@@ -22,6 +28,9 @@ pub(crate) struct BodyCache {
     taken_height: u64,
     /// The executor is so far behind that a new run would occupy memory for seconds.
     is_backlogged: bool,
+    /// Bytes offered in the previous and in the current [`ARRIVAL_WINDOW`].
+    arrived_bytes: [usize; 2],
+    window_end: Duration,
 }
 
 impl BodyCache {
@@ -31,6 +40,7 @@ impl BodyCache {
 
     /// Keeps `bodies` if the executor is likely to need them soon.
     pub(crate) fn insert(&mut self, bodies: Bodies) {
+        self.arrived_bytes[1] += bodies.reservation.bytes();
         if self.is_backlogged || bodies.last_height() <= self.taken_height {
             return;
         }
@@ -71,6 +81,16 @@ impl BodyCache {
         first_heights.into_iter().for_each(|first_height| self.remove(first_height));
     }
 
+    /// Drops the highest runs beyond the bytes of one [`ARRIVAL_WINDOW`]. `now` is the uptime.
+    pub(crate) fn enforce_limit(&mut self, now: Duration) {
+        if now >= self.window_end {
+            self.arrived_bytes = [self.arrived_bytes[1], 0];
+            self.window_end = now + ARRIVAL_WINDOW;
+        }
+        let limit = self.arrived_bytes.into_iter().fold(MIN_LIMIT_BYTES, usize::max);
+        self.evict_while(|cache| cache.bytes > limit);
+    }
+
     /// Drops the highest runs until `budget` has `free_bytes` available.
     pub(crate) fn make_room(&mut self, budget: &Budget, free_bytes: usize) {
         self.evict_while(|_| budget.available() < free_bytes);
@@ -99,15 +119,16 @@ mod tests {
     use super::*;
     use crate::buffer_pool::BufferPool;
 
-    /// Caches runs of 10 blocks and 100 bytes that start at heights 1, 11, 21 and 31.
+    /// Caches runs of 10 blocks and a quarter of `budget` that start at heights 1, 11, 21 and 31.
     fn fill_cache(cache: &mut BodyCache, budget: &Budget) {
         for first_height in [21, 1, 31, 11] {
             cache.insert(Bodies {
                 first_height,
                 headers: HeaderRecords::with_capacity(1, 0),
                 ranges: vec![0..0; 10],
+                decoded: Vec::new(),
                 buffer: BufferPool::new(0).unwrap().allocate(0).unwrap(),
-                reservation: budget.try_reserve(100, 0).unwrap(),
+                reservation: budget.try_reserve(budget.limit() / 4, 0).unwrap(),
             });
         }
     }
@@ -122,6 +143,16 @@ mod tests {
         cache.truncate(25);
         assert_eq!(cache.runs.keys().collect::<Vec<_>>(), [&11]);
         assert_eq!((cache.bytes(), budget.used()), (100, 100));
+    }
+
+    #[test]
+    fn cache_shrinks_to_the_recent_arrivals() {
+        let (mut cache, budget) = (BodyCache::default(), Budget::new(2 * MIN_LIMIT_BYTES));
+        fill_cache(&mut cache, &budget);
+        cache.enforce_limit(Duration::ZERO);
+        assert_eq!(cache.runs.len(), 4);
+        cache.enforce_limit(ARRIVAL_WINDOW);
+        assert_eq!(cache.runs.keys().collect::<Vec<_>>(), [&1, &11]);
     }
 
     #[test]

@@ -23,6 +23,7 @@ mod status;
 pub mod toml_file;
 pub mod units;
 mod worker_pool;
+mod write_queue;
 
 pub use chainsync_core::{
     Anchor, BlockHash, BlockId, Chain, Config, PeerState, PeerStatus, StallReason, Status,
@@ -30,7 +31,7 @@ pub use chainsync_core::{
 };
 pub use error::{NodeError, ReadError};
 pub use executor::{
-    Acknowledgement, Block, BuiltinExecutor, ExecutionRate, Executor, ExecutorError,
+    Acknowledgement, Block, BodyDecoder, BuiltinExecutor, ExecutionRate, Executor, ExecutorError,
 };
 pub use handle::{NodeHandle, StoredBody, StoredHeader};
 pub use node::Node;

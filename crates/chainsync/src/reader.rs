@@ -133,7 +133,8 @@ impl LoadPlan {
         // After an incomplete read, verification finds the first body that is affected.
         read_store(shared, |store| store.read_bodies(&reads, &mut buffer).map_err(LoadError::Io))?;
         let ranges = reads.get_body_ranges().to_vec();
-        let bodies = Bodies { first_height, headers, ranges, buffer, reservation };
+        let bodies =
+            Bodies { first_height, headers, ranges, decoded: Vec::new(), buffer, reservation };
         for height in first_height..=bodies.last_height() {
             let block = bodies.get_block(height);
             let result = shared.chain.verify_body(height, block.header, block.body);

@@ -10,13 +10,14 @@ use chainsync_core::{Budget, Chain, Now, Reservation, round_up_capacity};
 use chainsync_store::Store;
 use parking_lot::{Mutex, RwLock};
 
-use crate::Node;
 use crate::buffer_pool::BufferPool;
 use crate::cache::BodyCache;
 use crate::driver::InputSender;
 use crate::executor::ExecutorLink;
 use crate::serving::Uplink;
 use crate::worker_pool::WorkerPool;
+use crate::write_queue::WriteQueue;
+use crate::{BodyDecoder, Node};
 
 /// Concurrent writes. Fewer leave the device idle between two writes.
 const WRITER_COUNT: usize = 4;
@@ -87,6 +88,7 @@ pub(crate) struct Shared {
     pub(crate) pool: BufferPool,
     /// Counts the reserved bytes of body requests whose replies have not started.
     pub(crate) unallocated: Budget,
+    pub(crate) write_queue: WriteQueue,
     pub(crate) cache: Mutex<BodyCache>,
     /// Users hold the read lock instead of a clone, so that taking the store closes it.
     pub(crate) store: RwLock<Option<Store>>,
@@ -94,6 +96,7 @@ pub(crate) struct Shared {
     pub(crate) commit_limit: AtomicU64,
     pub(crate) uplink: Uplink,
     pub(crate) executor: ExecutorLink,
+    pub(crate) body_decoder: Option<BodyDecoder>,
     pub(crate) workers: Workers,
     pub(crate) totals: Totals,
     /// Reaches whichever session is current.
@@ -102,7 +105,11 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub(crate) fn new(node: &Node, inputs: InputSender) -> io::Result<Self> {
+    pub(crate) fn new(
+        node: &Node,
+        body_decoder: Option<BodyDecoder>,
+        inputs: InputSender,
+    ) -> io::Result<Self> {
         let budget = Budget::new(node.memory_budget);
         let headroom = round_up_capacity(node.chain.max_body_length());
         let connection_bytes = node.compute_connection_bytes();
@@ -119,12 +126,14 @@ impl Shared {
             _connection_reservation: budget.try_reserve(connection_bytes, 0),
             pool: BufferPool::new(node.memory_budget - connection_bytes)?,
             unallocated: Budget::new(usize::MAX),
+            write_queue: WriteQueue::default(),
             cache: Mutex::default(),
             store: RwLock::default(),
             claim: Mutex::default(),
             commit_limit: AtomicU64::default(),
             uplink: Uplink::new(&budget, headroom, node.upload_limit),
             executor: ExecutorLink::default(),
+            body_decoder,
             workers: Workers::start(is_serving, &inputs)?,
             totals: Totals::default(),
             budget,

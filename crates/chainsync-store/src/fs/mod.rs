@@ -68,6 +68,15 @@ pub trait File: Debug + Send + Sync {
     /// Writes all of `bytes` at `offset`.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
+    /// Writes all of `slices`, one after another, at `offset`.
+    fn write_vectored_at(&self, mut offset: u64, slices: &[&[u8]]) -> io::Result<()> {
+        for slice in slices.iter().filter(|slice| !slice.is_empty()) {
+            self.write_at(offset, slice)?;
+            offset += slice.len() as u64;
+        }
+        Ok(())
+    }
+
     /// Makes the content and length durable. After a failure, the unsynced data may be lost even
     /// though reads still return it and the next call succeeds.
     fn sync_data(&self) -> io::Result<()>;

@@ -1,6 +1,6 @@
 //! The operating system's filesystem.
 
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, IoSlice};
 use std::num::NonZeroU64;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -112,6 +112,22 @@ impl File for OsFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.file.write_all_at(bytes, offset)
+    }
+
+    fn write_vectored_at(&self, mut offset: u64, slices: &[&[u8]]) -> io::Result<()> {
+        let slices = slices.iter().filter(|slice| !slice.is_empty());
+        let mut slices: Vec<_> = slices.map(|slice| IoSlice::new(slice)).collect();
+        let mut remaining = &mut slices[..];
+        while !remaining.is_empty() {
+            let write = || rustix::io::pwritev(&self.file, remaining, offset);
+            let count = rustix::io::retry_on_intr(write)?;
+            if count == 0 {
+                return Err(ErrorKind::WriteZero.into());
+            }
+            IoSlice::advance_slices(&mut remaining, count);
+            offset += count as u64;
+        }
+        Ok(())
     }
 
     fn sync_data(&self) -> io::Result<()> {

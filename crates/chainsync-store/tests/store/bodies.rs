@@ -2,9 +2,9 @@
 
 use chainsync_core::{BlockId, LogId, Run, Storage};
 use chainsync_store::fs::memory::{Fault, Operation, Tail};
-use chainsync_store::{AlignedBuffer, ReadPlan};
+use chainsync_store::{AlignedBuffer, Options, ReadPlan, RunData, Store};
 
-use crate::fixtures::{Disk, TestChain, derive_body};
+use crate::fixtures::{Disk, TestChain, build_genesis, derive_body};
 
 #[test]
 fn plans_return_every_body_within_the_buffer_limit() {
@@ -39,6 +39,30 @@ fn adjacent_runs_are_one_read() {
     assert!(store.read_bodies(&plan, &mut AlignedBuffer::new(1 << 20)).unwrap());
     assert_eq!(plan.get_body_ranges().len(), 100);
     assert_eq!(disk.file_system.get_operation_count(Operation::Read), read_count + 1);
+}
+
+#[test]
+fn batch_of_runs_spans_segments_on_either_filesystem() {
+    let (directory, chain) = (tempfile::tempdir().unwrap(), TestChain::generate(0, 1500));
+    let heights = 1..=1500;
+    let bodies: Vec<_> =
+        heights.clone().map(|height| derive_body(&chain.get_block(height).hash)).collect();
+    let buffers: Vec<_> = bodies.iter().map(|body| AlignedBuffer::from_slice(body)).collect();
+    let runs = heights.clone().zip(buffers.iter().zip(&bodies)).map(|(height, (buffer, body))| {
+        let run = Run { first_height: height, last: chain.get_block(height) };
+        RunData { run, buffer, length: body.len() }
+    });
+    let runs: Vec<_> = runs.collect();
+    // The second store gets more slices than one system call takes.
+    let os_store = Store::open(directory.path(), &build_genesis(), &Options::default()).unwrap().0;
+    for store in [Disk::new(0).open(), os_store] {
+        for (data, extent) in runs.iter().zip(store.write_runs(&runs).unwrap()) {
+            let height = data.run.first_height;
+            let headers = chain.get_records(height..height + 1);
+            store.publish_run(extent, &headers, &[data.length as u32]).unwrap();
+        }
+        assert!(heights.clone().all(|height| chain.has_intact_body(&store, height)));
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@ use chainsync_core::{Anchor, Chain};
 use chainsync_native::{NativeChain, NativeProtocol, StateDigest, digest_body};
 
 use super::ConfigError;
-use crate::{BuiltinExecutor, read_toml_file};
+use crate::{Block, BodyDecoder, BuiltinExecutor, read_toml_file};
 
 /// Selects how the built-in executor decodes a body.
 #[derive(Clone, Debug)]
@@ -90,14 +90,20 @@ impl ChainDefinition {
     /// Creates the chain's built-in executor, which keeps its state in `data_directory`.
     pub fn create_executor(&self, data_directory: &Path) -> BuiltinExecutor {
         let family = self.family.clone();
-        BuiltinExecutor::new(data_directory, move |state, block| {
-            let body_digest = match &family {
-                Family::Native => digest_body(block.body).map_err(|error| error.to_string()),
-                Family::Bitcoin(chain) => {
+        let decode_native: BodyDecoder = |body| digest_body(body).ok();
+        let decoder = matches!(family, Family::Native).then_some(decode_native);
+        let transition = move |state: &[u8; 32], block: &Block<'_>, decoded| {
+            let body_digest = match (decoded, &family) {
+                (Some(body_digest), _) => Ok(body_digest),
+                (None, Family::Native) => {
+                    digest_body(block.body).map_err(|error| error.to_string())
+                }
+                (None, Family::Bitcoin(chain)) => {
                     chain.digest_body(block.body).map_err(|error| error.to_string())
                 }
             };
             Ok(StateDigest(*state).fold_block(&block.hash, body_digest?).0)
-        })
+        };
+        BuiltinExecutor::with_decoder(data_directory, decoder, Box::new(transition))
     }
 }

@@ -50,7 +50,7 @@ impl From<Event> for Input {
 }
 
 #[derive(Debug)]
-pub(super) struct Envelope {
+pub(crate) struct Envelope {
     pub(super) input: Input,
     /// The only session that `input` is valid in, if any.
     pub(super) session: Option<u64>,
@@ -65,7 +65,7 @@ pub(crate) struct InputSender {
 }
 
 impl InputSender {
-    pub(super) fn create_channel() -> (Self, Receiver<Envelope>) {
+    pub(crate) fn create_channel() -> (Self, Receiver<Envelope>) {
         let (sender, receiver) = crossbeam_channel::unbounded();
         (Self { sender, session: None }, receiver)
     }

@@ -114,6 +114,7 @@ impl Session {
         let Shared { budget, headroom, .. } = &*self.shared;
         let free_bytes = 2 * headroom + (budget.limit() / 16).max(2 << 20);
         self.shared.cache.lock().make_room(budget, free_bytes);
+        self.shared.cache.lock().enforce_limit(now.monotonic);
         self.coordinator.handle_tick(now)?;
         self.run_actions()
     }

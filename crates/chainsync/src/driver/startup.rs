@@ -32,7 +32,9 @@ pub(crate) fn start(mut node: Node, executor: Box<dyn Executor>) -> Result<NodeH
     }
     let internal = |error: io::Error| NodeError::Internal { reason: error.to_string() };
     let (inputs, receiver) = InputSender::create_channel();
-    let shared = Arc::new(Shared::new(&node, inputs.clone()).map_err(internal)?);
+    let shared = Arc::new(
+        Shared::new(&node, executor.get_body_decoder(), inputs.clone()).map_err(internal)?,
+    );
     let coordinator = open_coordinator(&node, &shared).map_err(|error| match error {
         Interruption::Exit(Err(error)) => error,
         Interruption::Exit(Ok(())) => unreachable!("opening is never shut down"),

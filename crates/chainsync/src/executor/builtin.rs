@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use chainsync_core::{BlockHash, BlockId};
 
-use super::{Acknowledgement, Block, Executor, ExecutorError};
+use super::{Acknowledgement, Block, BodyDecoder, Executor, ExecutorError};
 
 const STATE_FILE_NAME: &str = "executor.state";
 const PERSIST_INTERVAL: Duration = Duration::from_secs(1);
@@ -76,13 +76,15 @@ impl State {
     }
 }
 
-type Transition = dyn FnMut(&[u8; 32], &Block<'_>) -> Result<[u8; 32], String> + Send;
+/// The last argument is the result of the [`BodyDecoder`], if it was applied.
+type Transition = dyn FnMut(&[u8; 32], &Block<'_>, Option<u64>) -> Result<[u8; 32], String> + Send;
 
 /// Folds every block into an order-dependent digest, so that a skipped, repeated or reordered
 /// block shows. Persists the digest about once a second and at shutdown.
 pub struct BuiltinExecutor {
     path: PathBuf,
     transition: Box<Transition>,
+    decoder: Option<BodyDecoder>,
     state: State,
     durable_height: u64,
     /// Saves on its own thread, because a sync behind the store's writes can take 100 ms.
@@ -105,11 +107,21 @@ impl BuiltinExecutor {
     /// digest at genesis is all zeros.
     pub fn new(
         data_directory: &Path,
-        transition: impl FnMut(&[u8; 32], &Block<'_>) -> Result<[u8; 32], String> + Send + 'static,
+        mut transition: impl FnMut(&[u8; 32], &Block<'_>) -> Result<[u8; 32], String> + Send + 'static,
+    ) -> Self {
+        let transition = move |digest: &_, block: &Block<'_>, _| transition(digest, block);
+        Self::with_decoder(data_directory, None, Box::new(transition))
+    }
+
+    pub(crate) fn with_decoder(
+        data_directory: &Path,
+        decoder: Option<BodyDecoder>,
+        transition: Box<Transition>,
     ) -> Self {
         Self {
             path: data_directory.join(STATE_FILE_NAME),
-            transition: Box::new(transition),
+            transition,
+            decoder,
             state: State::default(),
             durable_height: 0,
             pending_save: None,
@@ -189,12 +201,27 @@ impl Executor for BuiltinExecutor {
     }
 
     fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
+        self.execute_decoded(blocks, &[])
+    }
+
+    fn get_body_decoder(&self) -> Option<BodyDecoder> {
+        self.decoder
+    }
+
+    fn execute_decoded(
+        &mut self,
+        blocks: &[Block<'_>],
+        decoded: &[Option<u64>],
+    ) -> Result<Acknowledgement, ExecutorError> {
         let deadline = Instant::now() + TIME_SLICE;
-        for block in blocks {
+        for (index, block) in blocks.iter().enumerate() {
             if !self.acquire_credit(block.body.len(), deadline) {
                 break;
             }
-            let digest = (self.transition)(&self.state.digest, block)
+            let value = decoded.get(index).copied().flatten();
+            // Lets the tests detect a buffer that changes between verification and execution.
+            debug_assert!(value.is_none() || value == self.decoder.and_then(|it| it(block.body)));
+            let digest = (self.transition)(&self.state.digest, block, value)
                 .map_err(|reason| ExecutorError::InvalidBlock { block: block.id(), reason })?;
             self.state = State { block: block.id(), digest };
             if Instant::now() >= deadline {

@@ -117,19 +117,20 @@ impl Feed {
         Ok(Slot { last_height, bytes, content: Content::Loading(receiver) })
     }
 
-    /// Returns the next blocks that are in memory, up to `max_height`.
-    pub(super) fn get_batch(&self, max_height: u64) -> Vec<Block<'_>> {
-        let (mut blocks, mut bytes) = (Vec::new(), 0);
+    /// Returns the next blocks that are in memory, up to `max_height`, and their decoded values.
+    pub(super) fn get_batch(&self, max_height: u64) -> (Vec<Block<'_>>, Vec<Option<u64>>) {
+        let (mut blocks, mut decoded, mut bytes) = (Vec::new(), Vec::new(), 0);
         for slot in &self.slots {
             let Content::Ready(bodies) = &slot.content else { break };
             let first_height = self.taken_height + 1 + blocks.len() as u64;
             let heights = first_height..=slot.last_height.min(max_height);
+            decoded.extend(heights.clone().map(|height| bodies.get_decoded(height)));
             blocks.extend(heights.map(|height| bodies.get_block(height)));
             bytes += slot.bytes;
             if bytes >= MAX_BATCH_BYTES || blocks.len() >= MAX_BATCH_COUNT {
                 break;
             }
         }
-        blocks
+        (blocks, decoded)
     }
 }

@@ -75,6 +75,10 @@ pub enum ExecutorError {
     Failure(String),
 }
 
+/// Reduces a verified body to what an executor needs of it, or returns `None` to leave the body
+/// to the executor. See [`Executor::get_body_decoder`].
+pub type BodyDecoder = fn(&[u8]) -> Option<u64>;
+
 /// Executes blocks in height order.
 ///
 /// All methods run on one thread that does nothing else, and may block. A method that returns
@@ -96,6 +100,23 @@ pub trait Executor: Send + 'static {
     /// received blocks are not yet executed, and otherwise about every 100 ms.
     fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError>;
 
+    /// Returns a pure function that the node may apply to a body right after verifying it, while it
+    /// is in the CPU cache. It runs on other threads, in any order, and also for blocks that are
+    /// never executed. It must take less time than receiving the body.
+    fn get_body_decoder(&self) -> Option<BodyDecoder> {
+        None
+    }
+
+    /// Like [`Executor::execute`], with the [`BodyDecoder`]'s result for each of `blocks`, or
+    /// `None` where it was not applied.
+    fn execute_decoded(
+        &mut self,
+        blocks: &[Block<'_>],
+        _decoded: &[Option<u64>],
+    ) -> Result<Acknowledgement, ExecutorError> {
+        self.execute(blocks)
+    }
+
     /// Persists the state at shutdown.
     fn stop(&mut self) -> Result<(), ExecutorError> {
         Ok(())
@@ -109,6 +130,18 @@ impl Executor for Box<dyn Executor> {
 
     fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
         (**self).execute(blocks)
+    }
+
+    fn get_body_decoder(&self) -> Option<BodyDecoder> {
+        (**self).get_body_decoder()
+    }
+
+    fn execute_decoded(
+        &mut self,
+        blocks: &[Block<'_>],
+        decoded: &[Option<u64>],
+    ) -> Result<Acknowledgement, ExecutorError> {
+        (**self).execute_decoded(blocks, decoded)
     }
 
     fn stop(&mut self) -> Result<(), ExecutorError> {

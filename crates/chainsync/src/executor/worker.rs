@@ -156,9 +156,10 @@ impl<'a> Attachment<'a> {
     }
 
     fn offer_batch(&mut self, max_height: u64) -> Result<(), ExecutorError> {
-        let (previous_height, blocks) = (self.feed.taken_height(), self.feed.get_batch(max_height));
+        let previous_height = self.feed.taken_height();
+        let (blocks, decoded) = self.feed.get_batch(max_height);
         let started_at = Instant::now();
-        let acknowledgement = self.executor.execute(&blocks)?;
+        let acknowledgement = self.executor.execute_decoded(&blocks, &decoded)?;
         let Acknowledgement { received_height, executed_height, durable_height, .. } =
             acknowledgement;
         let offered_height = previous_height + blocks.len() as u64;
@@ -193,7 +194,7 @@ impl<'a> Attachment<'a> {
 
     /// A verdict marks a branch durably, so it counts only for a block that was offered.
     fn reject(&mut self, block: BlockId, reason: String) -> Result<(), ExecutorError> {
-        let offered_count = self.feed.get_batch(u64::MAX).len() as u64;
+        let offered_count = self.feed.get_batch(u64::MAX).0.len() as u64;
         let heights =
             self.acknowledged.executed_height + 1..=self.feed.taken_height() + offered_count;
         if !heights.contains(&block.height) {

@@ -1,6 +1,7 @@
 //! Connections to peers: one tokio task each.
 
 mod connection;
+mod inline_quota;
 mod limiter;
 mod outbox;
 mod payload;

@@ -2,14 +2,17 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
-use chainsync_core::{BodyRequest, Event, HeaderBatch, HeaderRequest, PeerId, RequestId, Run};
+use chainsync_core::{BodyRequest, Event, HeaderBatch, HeaderRequest, PeerId, RequestId};
 
+use super::inline_quota::InlineQuota;
 use super::requests::Pending;
 use crate::bodies::{Bodies, compute_ranges};
 use crate::buffer_pool::Buffer;
-use crate::driver::{Input, InputSender};
+use crate::driver::InputSender;
 use crate::shared::Shared;
+use crate::write_queue::PendingWrite;
 
 /// Each buffer precedes its request, so that it is dropped before its reservation.
 #[derive(Debug)]
@@ -82,9 +85,17 @@ impl Payload {
         length
     }
 
-    /// Hands the complete payload to a verifier thread.
-    pub(super) fn submit(self, shared: &Arc<Shared>, inputs: &InputSender, peer: PeerId) {
+    /// Verifies the complete payload on this thread if `quota` allows it, and otherwise hands it
+    /// to a verifier thread.
+    pub(super) fn submit(
+        self,
+        shared: &Arc<Shared>,
+        inputs: &InputSender,
+        peer: PeerId,
+        quota: &mut InlineQuota,
+    ) {
         let (Some(id), length) = (self.id, self.length) else { return };
+        let is_cheap = shared.chain.is_body_verification_cheap();
         let (verifiers, shared, inputs) =
             (&shared.workers.verifiers, shared.clone(), inputs.clone());
         match self.target {
@@ -94,42 +105,46 @@ impl Payload {
                 let result = HeaderBatch::verify(chain, payload, stride, request.reservation);
                 inputs.send(Event::HeadersVerified { peer, request: id, result });
             }),
-            Target::Bodies(buffer, request) => verifiers.submit(move || {
-                let (run, result) =
-                    (request.run, request.verify(&*shared.chain, &buffer[..length]));
-                let verified = result.map(|lengths| Bodies {
-                    first_height: run.first_height,
-                    ranges: compute_ranges(&lengths),
-                    headers: request.headers,
-                    buffer,
-                    reservation: request.reservation,
-                });
-                let result = verified.as_ref().map(drop).map_err(Clone::clone);
-                let bodies = verified.ok();
-                inputs.send(Event::BodiesVerified { peer, request: id, run, result });
-                if let Some(bodies) = bodies {
-                    write_bodies(&shared, inputs, run, bodies, length);
+            Target::Bodies(buffer, request) => {
+                let verify =
+                    move || verify_bodies(&shared, inputs, (peer, id), request, buffer, length);
+                let started_at = Instant::now();
+                if is_cheap && quota.admits(length, started_at) {
+                    verify();
+                    quota.charge(started_at, started_at.elapsed());
+                } else {
+                    verifiers.submit_batched(verify);
                 }
-            }),
+            }
         }
     }
 }
 
-fn write_bodies(
+/// Reports whether the first `length` bytes of `buffer` answer `request`, and if so writes them.
+fn verify_bodies(
     shared: &Arc<Shared>,
     inputs: InputSender,
-    run: Run,
-    mut bodies: Bodies,
+    (peer, id): (PeerId, RequestId),
+    request: BodyRequest,
+    buffer: Buffer,
     length: usize,
 ) {
-    // The padding reaches the disk, and must not hold an earlier user's data.
-    bodies.buffer[length..length.next_multiple_of(chainsync_store::ALIGNMENT)].fill(0);
-    let (writers, shared) = (&shared.workers.writers, shared.clone());
-    writers.submit(move || {
-        match shared.with_store(|store| store.write_run(run, &bodies.buffer, length)) {
-            Some(Ok(extent)) => inputs.send(Input::Written { run, length, extent, bodies }),
-            Some(Err(error)) => inputs.send(Input::Fault(error)),
-            None => {}
-        }
+    let (run, result) = (request.run, request.verify(&*shared.chain, &buffer[..length]));
+    let verified = result.map(|lengths| Bodies {
+        first_height: run.first_height,
+        ranges: compute_ranges(&lengths),
+        decoded: Vec::new(),
+        headers: request.headers,
+        buffer,
+        reservation: request.reservation,
     });
+    let result = verified.as_ref().map(drop).map_err(Clone::clone);
+    let bodies = verified.ok();
+    inputs.send(Event::BodiesVerified { peer, request: id, run, result });
+    if let Some(mut bodies) = bodies {
+        if let Some(decoder) = shared.body_decoder {
+            bodies.decode(decoder);
+        }
+        PendingWrite { inputs, run, length, bodies }.submit(shared);
+    }
 }

@@ -1,11 +1,11 @@
 //! Executors that are slow, blocked, pipelined or failing.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use chainsync::{Acknowledgement, Block, BlockId, Executor, ExecutorError, NodeError};
+use chainsync::{Acknowledgement, Block, BlockId, BodyDecoder, Executor, ExecutorError, NodeError};
 
 use crate::fixture::{
     TestChain, create_directory, create_executor, get_stall_code, stop_node, wait_for_status,
@@ -27,6 +27,57 @@ where
     fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
         self.0(blocks)
     }
+}
+
+/// Checks each decoded value against its body, and counts them.
+struct DecodingExecutor {
+    height: u64,
+    decoded_count: Arc<AtomicUsize>,
+}
+
+fn compute_checksum(body: &[u8]) -> Option<u64> {
+    Some(crc32fast::hash(body).into())
+}
+
+impl Executor for DecodingExecutor {
+    fn start(&mut self) -> Result<Option<BlockId>, ExecutorError> {
+        Ok(None)
+    }
+
+    fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
+        self.height += blocks.len() as u64;
+        Ok(Acknowledgement::durable_at(self.height))
+    }
+
+    fn get_body_decoder(&self) -> Option<BodyDecoder> {
+        Some(compute_checksum)
+    }
+
+    fn execute_decoded(
+        &mut self,
+        blocks: &[Block<'_>],
+        decoded: &[Option<u64>],
+    ) -> Result<Acknowledgement, ExecutorError> {
+        assert_eq!(blocks.len(), decoded.len());
+        for (block, value) in blocks.iter().zip(decoded).filter(|(_, value)| value.is_some()) {
+            assert_eq!(*value, compute_checksum(block.body), "height {}", block.height);
+            self.decoded_count.fetch_add(1, Relaxed);
+        }
+        // A prefix makes the next batch start inside a run.
+        self.execute(&blocks[..blocks.len().min(3)])
+    }
+}
+
+#[test]
+fn decoded_values_belong_to_their_blocks() {
+    let chain = TestChain::generate(300, |height| 20_000 + 100 * height as usize);
+    let (directory, decoded_count) = (create_directory(), Arc::<AtomicUsize>::default());
+    let executor: Box<dyn Executor> =
+        Box::new(DecodingExecutor { height: 0, decoded_count: decoded_count.clone() });
+    let node = chain.describe_server(directory.path(), &[start_honest_peer(&chain)]);
+    let node = node.start(executor).unwrap();
+    wait_for_status(&node, |status| status.sync.committed.height == chain.tip_height());
+    assert!(decoded_count.load(Relaxed) >= 300);
 }
 
 #[test]
