@@ -162,17 +162,16 @@ impl Dialer {
     /// Starts another round of dials, when a peer has connected while no other was. The node may
     /// have been cut off, and a near liar is then the first to be back. Returns whether it did.
     pub(crate) fn restart_round(&mut self, now: Seconds) -> bool {
-        let is_too_soon = self.restarted_at.is_some_and(|at| now - at < ROUND_TIMEOUT);
-        let has_failed = |entry: &Entry| entry.last_error.is_some();
-        if is_too_soon || !self.entries.iter().any(has_failed) {
+        if self.restarted_at.is_some_and(|at| now - at < ROUND_TIMEOUT) {
             return false;
         }
         self.is_round_extended &= !self.has_round_ended(now);
-        (self.started_at, self.restarted_at, self.has_dialed) = (now, Some(now), false);
+        (self.started_at, self.restarted_at) = (now, Some(now));
         for entry in &mut self.entries {
             entry.is_in_round = entry.is_active();
             if entry.state == PeerState::Disconnected && entry.retry_at <= now + MAX_BACKOFF {
                 entry.retry_at = entry.retry_at.min(now);
+                self.has_dialed = false;
             }
         }
         true

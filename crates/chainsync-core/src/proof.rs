@@ -119,11 +119,11 @@ impl Proof {
         now: Seconds,
         round_trip: Seconds,
         work_rate: f64,
-        deficit: Work,
+        remaining_work: f64,
     ) -> bool {
         self.has_grace
             && now - self.transferred_at < compute_timeout(round_trip)
-            && PACE_TOLERANCE * work_rate * self.compute_remaining_time(now) > f64::from(deficit)
+            && PACE_TOLERANCE * work_rate * self.compute_remaining_time(now) > remaining_work
     }
 
     /// Whether the claim, which is `deficit` short of the best chain, still holds commits.

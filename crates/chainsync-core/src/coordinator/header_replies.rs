@@ -169,7 +169,13 @@ impl<S: Storage> Coordinator<S> {
         {
             self.fail_claim(id, "its headers contradict its skeleton");
         } else if last.id.height <= previous_height && job.end.is_none_or(|end| end != last.id) {
-            self.fail_claim(id, "it repeated known headers");
+            if self.tree.is_extendable(self.tree.get_pin(id)) {
+                self.fail_claim(id, "it repeated known headers");
+            } else {
+                // The pinned header was discarded, so the request had to start below it.
+                self.clear_route(id);
+                self.advance_pin(id, last);
+            }
         }
         Ok(())
     }

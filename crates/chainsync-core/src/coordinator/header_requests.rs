@@ -218,7 +218,9 @@ impl<S: Storage> Coordinator<S> {
     /// just above its pin, so that a reply starts near the fork and repeats few known headers.
     fn build_locator(&self, id: PeerId, leader: Node, max_height: u64) -> Result<Vec<BlockId>> {
         let pin = self.tree.get_pin(id);
-        let top = if self.tree.is_ancestor(pin, leader) { leader } else { pin };
+        // A discarded header cannot be extended, but the peer may also have the tip above it.
+        let own = if self.tree.is_extendable(pin) { pin } else { self.tree.get_tip(pin.log) };
+        let top = if self.tree.is_ancestor(pin, leader) { leader } else { own };
         let top_height = top.id.height.min(max_height);
         let dense_step = (top_height.saturating_sub(pin.id.height) / 32).max(1) as usize;
         let mut heights: Vec<_> =

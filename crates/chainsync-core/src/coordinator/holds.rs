@@ -5,7 +5,7 @@ use crate::meter::Seconds;
 use crate::peer::{MAX_FOLLOWER_LAG, Peer};
 use crate::proof::{PROOF_DURATION, Proof, REPLY_TIMEOUT};
 use crate::tree::Node;
-use crate::{PeerId, RequestId, Storage};
+use crate::{LogId, PeerId, RequestId, Storage};
 
 /// A peer that failed a claim gets no grace for its next one within this time.
 const FAILURE_MEMORY: Seconds = 30.0;
@@ -15,6 +15,8 @@ const BODY_DELAY: Seconds = 0.01;
 /// After the initial period, a claim holds for at most this long without new work. Bytes and
 /// reconnects cost a liar nothing, and this adds to the 20 s of an honest peer's header sync.
 const MAX_DELIVERY_INTERVAL: Seconds = 8.0;
+/// A reply's length is known, so its pace needs less than the full tolerance.
+const REPLY_PACE_FACTOR: f64 = 2.0;
 
 /// A claim that holds the blocks above `fork_height` that came within the limit after `claimed_at`.
 #[derive(Clone, Copy, Debug)]
@@ -128,14 +130,22 @@ impl<S: Storage> Coordinator<S> {
         let best_density = f64::from(best.work) / best.id.height as f64;
         let own_density = self.tree.compute_density(pin).filter(|_| !self.is_initial_period());
         let density = own_density.unwrap_or(best_density);
-        let header_rate =
-            proof.limit_rate(self.now, link.get_rate()) / self.capabilities.header_stride as f64;
+        let stride = self.capabilities.header_stride as f64;
+        // Without skeletons only a complete reply shows where a longer chain forks. Until then the
+        // pin may be far below that, and the deficit says nothing about the headers that remain.
+        let is_locating = !self.capabilities.skeletons
+            && pin.log == LogId::MAIN
+            && self.peers[&id].claim.height > best.id.height;
+        let reply_work = REPLY_PACE_FACTOR * link.get_backlog() / stride * density;
+        let remaining_work =
+            f64::from(deficit).min(if is_locating { reply_work } else { f64::MAX });
+        let header_rate = proof.limit_rate(self.now, link.get_rate()) / stride;
         proof.is_holding(self.now, link.round_trip, deficit)
             || proof.is_holding_in_transfer(
                 self.now,
                 link.round_trip,
                 header_rate * density,
-                deficit,
+                remaining_work,
             )
     }
 }

@@ -197,3 +197,30 @@ fn liars_without_work_cannot_add_a_whole_proof_to_a_slow_header_sync() {
         Harness::new(settings, &honest, servers).run_to_height(1, 30.0);
     }
 }
+
+/// The liar supplies the long common prefix, so the honest peer needs only its last headers.
+#[test]
+fn slow_proof_of_a_shallow_fork_on_a_long_chain_keeps_its_hold() {
+    for is_native in [true, false] {
+        for seconds_per_reply in [1.0, 3.0, 8.0] {
+            let honest = Branch::new(100_000);
+            let fork = honest.create_fork(99_000, 99_900, 1, 1);
+            let rate = (2000 * HEADER_LENGTH) as f64 / seconds_per_reply;
+            let servers = vec![Server::new(&honest, rate), Server::new(&fork, 1e9)];
+            let mut settings = Settings { is_native, ..Settings::default() };
+            settings.config.anchor.min_chain_work = Work::from(98_000);
+            let mut harness = Harness::new(settings, &honest, servers);
+            for _ in 0..200 {
+                harness.run_for(0.1);
+                let status = harness.get_status();
+                let is_honest =
+                    honest.hashes[status.main_tip.height as usize] == status.main_tip.hash;
+                assert!(
+                    is_honest || status.commit_limit <= 99_000,
+                    "{is_native} {seconds_per_reply}: {status:?}"
+                );
+            }
+            assert_eq!(harness.get_status().main_tip.height, 100_000);
+        }
+    }
+}

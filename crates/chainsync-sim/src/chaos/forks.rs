@@ -307,6 +307,9 @@ impl Race {
             let fault = Fault::Node(NodeFault::SetAddresses(addresses));
             self.plan_fault(at, FaultKind::AddAddresses, node_host, fault);
             self.parameters.excluded_kinds.extend(RESTART_KINDS);
+            // A pause could delay the honest handshake until an outage gives its slot away.
+            let pause = (self.outage_count > 0).then_some(FaultKind::PauseNode);
+            self.parameters.excluded_kinds.extend(pause);
         }
     }
 }

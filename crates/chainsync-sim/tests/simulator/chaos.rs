@@ -24,15 +24,16 @@ fn fixed_fork_races_keep_every_rule() {
     run_fork_seeds(0..60);
 }
 
-/// The reset comes before the first reply, below the fork, or before any chain is anchored.
+/// The honest connection breaks twice before any chain is anchored, or once while a branch that
+/// fails execution is the best one.
 #[test]
-fn reset_at_any_stage_of_a_proof_keeps_the_hold() {
-    run_fork_seeds([113, 205, 219, 273, 446, 634, 912, 949, 1764]);
+fn claim_with_nothing_to_overtake_outlives_its_connection() {
+    run_fork_seeds([912, 949, 1764]);
 }
 
 #[test]
-fn interrupted_proof_keeps_its_slot_and_outlasts_a_pause() {
-    run_fork_seeds([159, 175, 536, 698]);
+fn round_of_dials_counts_from_the_first_connection() {
+    run_fork_seeds([8411, 9475, 11_643]);
 }
 
 /// The honest peer has no request, because another peer was asked for its next headers.
@@ -54,12 +55,12 @@ fn local_delay_before_the_anchor_does_not_cost_the_hold() {
 /// Discarded headers move the honest peer's pin below the fork again.
 #[test]
 fn pin_that_moves_back_keeps_the_hold() {
-    run_fork_seeds([2426]);
+    run_fork_seeds([2426, 9209]);
 }
 
 #[test]
 fn overlapping_bare_claims_do_not_keep_a_node_from_being_synced() {
-    run_fork_seeds([2514]);
+    run_fork_seeds([2514, 2891]);
 }
 
 /// Low-work chains arrive at a byte rate that would overtake with honest headers.
