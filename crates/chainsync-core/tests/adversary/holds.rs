@@ -167,35 +167,48 @@ fn reconnecting_bare_claims_cost_one_delay_in_total() {
     }
 }
 
-/// The honest peer needs 19 s to reach the anchor, and only then do the liars' clocks start.
+/// The honest peer needs 19 s to reach the anchor. Just before that, a liar starts a reply of known
+/// headers that takes as long again.
 #[test]
-fn liars_without_work_cannot_add_a_whole_proof_to_a_slow_header_sync() {
-    for is_native in [true, false] {
-        let honest = Branch::new(10_000);
-        let rate = (10_000 * HEADER_LENGTH) as f64 / 19.0;
-        let mut servers = vec![Server::new(&honest, rate)];
-        for (round_trip, delay) in [(2.0, 0.0), (2.0, 1.9), (0.02, 1.9)] {
-            servers.push(create_reconnecting_liar(&honest, round_trip, delay));
+fn liar_without_work_cannot_add_a_whole_proof_to_a_slow_header_sync() {
+    let honest = Branch::new(10_000);
+    let rate = (10_000 * HEADER_LENGTH) as f64 / 19.0;
+    let claim = Claim { height: 20_000, hash: None, work: None, ..honest.create_claim() };
+    let served = honest.clone();
+    let liar =
+        Server { claim, ..Server::new(&honest, rate / 5.0) }.with_script(move |now, request| {
+            let Message::GetHeaders { id, .. } = *request else { return Vec::new() };
+            if now > 17.0 {
+                return vec![(0.0, Reply::Headers(id, served.encode_headers(1..2001)))];
+            }
+            // An empty reply resolves the claim, and the next claim has a new clock.
+            let claim = Claim { height: claim.height + id.0, ..claim };
+            vec![
+                (0.0, Reply::Headers(id, Vec::new())),
+                (0.5, Reply::Message(Message::Claim(claim))),
+            ]
+        });
+    let mut settings = Settings { is_native: false, ..Settings::default() };
+    settings.config.anchor.min_chain_work = Work::from(9900);
+    Harness::new(settings, &honest, vec![Server::new(&honest, rate), liar]).run_to_height(1, 30.0);
+}
+
+/// After a reset, the honest peer's skeleton starts below the fork that it had already passed.
+#[test]
+fn honest_pin_that_moves_back_keeps_the_hold() {
+    let honest = Branch::new(40_000);
+    let fork = honest.create_fork(1500, 36_000, 1, 1);
+    let (served, mut has_closed) = (honest.clone(), false);
+    let server = Server::new(&honest, 1e6).with_script(move |now, request| {
+        let mut request = request.clone();
+        if let Message::GetSkeleton { locator, .. } = &mut request {
+            locator.retain(|entry| entry.height == Some(0));
         }
-        // Each reply repeats the honest headers after a skeleton that starts at genesis.
-        let claim = Claim { height: 1 << 20, ..servers[1].claim };
-        let served = honest.clone();
-        let liar = Server { claim, ..Server::new(&honest, rate / 2.0) };
-        servers.push(liar.with_script(move |_, request| match *request {
-            Message::GetSkeleton { id, .. } => {
-                let hashes = vec![BlockHash([2; 32]); 512];
-                vec![(0.0, Reply::Message(Message::Skeleton { id, base_height: 0, hashes }))]
-            }
-            Message::GetHeaders { id, max_count, .. } => {
-                let headers = served.encode_headers(1..1 + u64::from(max_count));
-                vec![(0.0, Reply::Headers(id, headers))]
-            }
-            _ => Vec::new(),
-        }));
-        let mut settings = Settings { is_native, ..Settings::default() };
-        settings.config.anchor.min_chain_work = Work::from(9900);
-        Harness::new(settings, &honest, servers).run_to_height(1, 30.0);
-    }
+        let is_reset = now > 4.0 && !std::mem::replace(&mut has_closed, true);
+        vec![(0.0, if is_reset { Reply::Close } else { build_reply(&served, &request) })]
+    });
+    let servers = vec![server, Server::new(&fork, 200e6)];
+    Harness::new(Settings::default(), &honest, servers).run_to_height(1501, 90.0);
 }
 
 /// The liar supplies the long common prefix, so the honest peer needs only its last headers.

@@ -87,3 +87,14 @@ fn node_that_starts_without_a_network_waits_for_another_round_of_dials() {
         fixture.run_to_height(1);
     }
 }
+
+/// The main log is the liar's fork, so genesis is the only block that the honest peer shares.
+#[test]
+fn locator_has_genesis_while_its_record_is_corrupt() {
+    for (protocol, bandwidth) in BANDWIDTHS {
+        let mut fixture = create_race(protocol, bandwidth, 0, 0);
+        fixture.run_for(0.4);
+        fixture.apply_node_fault(NodeFault::CorruptHeader { height: 0 });
+        fixture.run_to_height(1);
+    }
+}
