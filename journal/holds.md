@@ -1,0 +1,62 @@
+# Holds on commits
+
+## Problem
+
+Eight bugs had committed a lighter anchored fork while an honest peer was proving the heavier chain. Only 20% of the chaos seeds have such a fork,
+and none of those interrupts the honest peer. `chaos --profile forks` makes every seed that race, with outages inside the documented 2 s. Its first
+version committed a forged block in 32 of 1,000 seeds, on code that had passed 100,000 mixed seeds without one.
+
+The causes had one thing in common. The hold was recomputed in each pass from the state of one connection, and a single pass without it is irreversible.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Another special case for each seed | Not built. The reset rule already was one, and covered only a proof that had passed the fork |
+| Hold for 25 s on any heavier claim | Not built. Every bare claim would delay the first commit by 25 s |
+| Keep the evidence in the proof, let the proof outlive its connection, and bound it by a deadline | **Chosen.** Forged commits fell from 32 in 1,000 seeds to 2 in 2,000; the single fixes below removed the rest. The parts of that first step were not measured separately |
+
+## Forged commits
+
+Seeds are of the `forks` profile, on the commit before the fix. The profile gained late starts after the first six rows.
+
+| Found by | Cause | Fix |
+| --- | --- | --- |
+| 273, 446, 949 | A reset before the first reply, below the fork, or before any chain was anchored. The reconnect then counted as a failed claim | Every open claim outlives its connection, with its pin |
+| 536, 698 | A spare address took the slot during the outage | An interrupted proof keeps its slot, and is dialed every 0.1 s |
+| 175 | A pause of the node used up the outage | Pauses extend it |
+| 765, no fault at all | The next request was left to another peer for one pass, so no reply was in transfer | The proof remembers its last bytes |
+| 1220 | Liars claimed the honest tip, and the honest peer waited 1.4 s for their replies | A peer on a fork waits 0.2 s, and waiting is no silence |
+| 709 | A corrupt record failed one request | A proof survives one failure |
+| 2426, 9209 | Discarded headers moved the honest pin back, which made its claim new or failed it | The claim counts from its last renewal, and that reply is no failure |
+| 4018 | A pause timed out the first dials, which ended the round | Such a round runs to its timeout, and those addresses keep their slots |
+| Reading; 8411 | The node started without a network, and the near liar was back first | The first outbound connection opens a new round |
+| 6445 | Bare claims filled the header share, and a 3.5 s Bitcoin reply expired after 3 s | An outbound Bitcoin proof is exempt; native replies get their round trips |
+| Reading | On 100,000 Bitcoin headers the pin stays at genesis during the first reply, so a shallow fork looked hopeless | A longer claim holds while its reply will meet the deadline |
+
+## Holds that lasted too long
+
+| Found by | Cause | Fix |
+| --- | --- | --- |
+| Mixed seeds 140765, 473903 | Cheap headers counted as honest ones while in transfer, for 25 s after header sync | They do so only for 25 s after a round of dials. Later, a branch counts at its own work per header, and 8 s without new work end any hold |
+| 2891 | Overlapping bare claims kept the node from ever reporting `synced` | Only claims made before it caught up count |
+
+Always counting a branch at its own density would be simpler. It was rejected because an honest chain may begin with cheap headers, and the promise
+covers an honest peer of the first round.
+
+In the simulator, the first two groups of fixes left the first commit of `main_1gbit`, `cheap_header_flood`, `fork_above_anchor`, `one_honest_peer`,
+`partition` and `late_honest_peer` within 0.16 s of the release. Other changes to the scheduler were in the same build.
+
+## Wrong guesses
+
+- My first resumed proof counted as holding before any pass had checked it. A liar could then have chained reconnects up to the deadline without a byte.
+- Two draws of the profile were outside the promises, and were removed. In seed 1885 the only source of a heavier branch withdrew it, which stalls the
+  node by design. In seed 10695 a pause and a reset kept the honest peer out of the first round while slots were short.
+- Three regression seeds stopped reaching their bugs when the profile changed, and two tests passed with their fix reverted. Directed tests replaced them.
+
+## Open
+
+- An honest peer that gets no slot in a round of dials, or connects after it while a liar is connected, cannot hold blocks that were already within the limit.
+- A Bitcoin peer whose heavier chain is not longer gets no allowance for locating the fork.
+- A Bitcoin liar can hold the first commit until 25 s after a round of dials, with one slow reply of known headers.
+- Once the spool quota is exhausted, a liar that forks from discarded honest headers makes the honest peer send them again.
