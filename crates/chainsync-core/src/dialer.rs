@@ -74,7 +74,7 @@ pub(crate) struct Dialer {
     started_at: Seconds,
     restarted_at: Option<Seconds>,
     has_dialed: bool,
-    /// Whether the round lasts until its timeout, because a pause may have failed its dials.
+    /// Whether the round lasts until its timeout, because a pause or an outage may fail its dials.
     is_round_extended: bool,
     next_peer: u64,
 }
@@ -120,7 +120,7 @@ impl Dialer {
 
     /// Fills the free slots with the addresses that have waited longest.
     pub(crate) fn poll_dials(&mut self, now: Seconds, slot_count: usize) -> Vec<(PeerId, String)> {
-        // An interrupted proof keeps its slot and is dialed first, as is a dial that a pause failed.
+        // An interrupted proof keeps its slot and is dialed first, as is one of an extended round.
         let is_extended = self.is_round_extended && !self.has_round_ended(now);
         let is_reserved = |entry: &Entry| {
             entry.get_interruption(now).is_some() || (is_extended && entry.is_in_round)
@@ -159,16 +159,19 @@ impl Dialer {
             || (self.has_dialed && !self.is_round_extended && !self.entries.iter().any(is_pending))
     }
 
-    /// Starts another round of dials, when a peer has connected while no other was. The node may
+    /// Starts another round of dials, when `peer` has connected while no other was. The node may
     /// have been cut off, and a near liar is then the first to be back. Returns whether it did.
-    pub(crate) fn restart_round(&mut self, now: Seconds) -> bool {
+    pub(crate) fn restart_round(&mut self, now: Seconds, peer: PeerId) -> bool {
         if self.restarted_at.is_some_and(|at| now - at < ROUND_TIMEOUT) {
             return false;
         }
-        self.is_round_extended &= !self.has_round_ended(now);
+        let was_cut_off = now >= self.started_at + ROUND_TIMEOUT
+            || self.find_entry(peer).is_some_and(|entry| entry.last_error.is_some());
+        self.is_round_extended |= was_cut_off;
         (self.started_at, self.restarted_at) = (now, Some(now));
         for entry in &mut self.entries {
             entry.is_in_round = entry.is_active();
+            entry.failure_count = 0;
             if entry.state == PeerState::Disconnected && entry.retry_at <= now + MAX_BACKOFF {
                 entry.retry_at = entry.retry_at.min(now);
                 self.has_dialed = false;

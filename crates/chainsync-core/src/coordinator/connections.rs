@@ -57,7 +57,7 @@ impl<S: Storage> Coordinator<S> {
         }
         if !is_inbound
             && self.peers.values().all(|peer| peer.is_inbound)
-            && self.dialer.restart_round(self.now)
+            && self.dialer.restart_round(self.now, id)
         {
             self.holds.period_started_at = self.now;
         }

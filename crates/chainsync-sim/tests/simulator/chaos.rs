@@ -31,6 +31,12 @@ fn claim_with_nothing_to_overtake_outlives_its_connection() {
     run_fork_seeds([912, 1764]);
 }
 
+/// The honest peer's dial was sent during the outage, and fails after the liar has connected.
+#[test]
+fn round_after_an_outage_dials_again() {
+    run_fork_seeds([15_450, 15_479, 15_585]);
+}
+
 #[test]
 fn round_of_dials_counts_from_the_first_connection() {
     run_fork_seeds([8411, 9475, 11_643]);
