@@ -41,6 +41,9 @@ const MAX_WRITE_QUEUE_TIME: Seconds = 2.0;
 /// Peers that hold only the first queued runs get those to themselves if they sum to this part of
 /// the recent rate, which bounds how much the commit front slows down meanwhile.
 const MIN_PARTIAL_RATE_FRACTION: f64 = 0.125;
+/// Such a peer counts only if it sends the largest body within this time. Its runs are requested
+/// shortly before they are due, so a slower one causes commit gaps and duplicates.
+const MAX_PARTIAL_TRANSFER_TIME: Seconds = 0.3;
 
 /// Queued runs that a pass considers, which bounds its cost.
 const MAX_CANDIDATE_COUNT: usize = 1024;
@@ -173,8 +176,12 @@ impl<S: Storage> Coordinator<S> {
     /// lagging peers and those on a fork. They are useful only until those runs are taken.
     fn count_runs_of_partial_peers(&self, candidates: &[Candidate]) -> usize {
         let [first, .., last] = candidates else { return 0 };
+        let min_rate = self.chain.max_body_length() as f64 / MAX_PARTIAL_TRANSFER_TIME;
         let partial_peers = self.peers.values().filter(|peer| {
-            self.is_proven_source(peer) && peer.holds(first.run) && !peer.holds(last.run)
+            peer.link.get_rate() > min_rate
+                && self.is_proven_source(peer)
+                && peer.holds(first.run)
+                && !peer.holds(last.run)
         });
         let (rate, count) = partial_peers.fold((0.0, usize::MAX), |(rate, count), peer| {
             let held_count = candidates.partition_point(|candidate| peer.holds(candidate.run));
