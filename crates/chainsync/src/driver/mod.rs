@@ -19,9 +19,9 @@ use std::time::{Duration, Instant};
 use chainsync_core::{Bottleneck, Event, Now, StallReason, Status, SyncState};
 use chainsync_store::{Store, is_disk_full};
 use crossbeam_channel::Receiver;
-use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
+use crate::net::NetworkThreads;
 use crate::shared::{Shared, add_to_total};
 use crate::{Node, NodeError, NodeStatus};
 pub(crate) use control::Control;
@@ -54,7 +54,7 @@ struct Driver {
     control: Arc<Control>,
     status: watch::Sender<NodeStatus>,
     receiver: Receiver<Envelope>,
-    runtime: Runtime,
+    network: NetworkThreads,
     /// Disconnects when the executor's thread ends.
     executor_exit: Receiver<()>,
     memory: MemoryBalancer,
@@ -202,8 +202,8 @@ impl Driver {
                     deferred_inputs.into_iter().for_each(|input| self.shared.inputs.send(input));
                     // Headers that were not yet durable are gone, and may come back changed.
                     self.control.reorgs.send(reported_height).ok();
-                    let (runtime, id) = (self.runtime.handle(), self.session_id);
-                    return Ok(Some(create_session(coordinator, &self.control, runtime, id)));
+                    let (network, id) = (self.network.create_handle(), self.session_id);
+                    return Ok(Some(create_session(coordinator, &self.control, network, id)));
                 }
                 Err(Interruption::Exit(result)) => return result.map(|()| None),
                 Err(Interruption::Fault(error)) => {
@@ -237,10 +237,10 @@ impl Driver {
 
     /// Stops the executor, closes the store, and then tells the handles.
     fn finish(self, result: Result<(), NodeError>) {
-        let Self { shared, control, receiver, runtime, executor_exit, status, .. } = self;
+        let Self { shared, control, receiver, network, executor_exit, status, .. } = self;
         shared.executor.stop();
         // Not waiting for threads that resolve host names, which cannot be interrupted.
-        runtime.shutdown_timeout(STATUS_INTERVAL);
+        network.shut_down(STATUS_INTERVAL);
         drop(receiver);
         if executor_exit.recv_timeout(SHUTDOWN_TIMEOUT).is_err_and(|error| error.is_timeout()) {
             tracing::warn!(timeout = ?SHUTDOWN_TIMEOUT, "the executor is blocked; abandoning it");

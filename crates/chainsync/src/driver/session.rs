@@ -7,12 +7,11 @@ use std::sync::Arc;
 use chainsync_core::wire::Message;
 use chainsync_core::{Action, CommitState, Coordinator, Event, Now, PeerId};
 use chainsync_store::Store;
-use tokio::runtime::Handle;
 use tokio::sync::broadcast;
 
 use super::{Input, InputSender, describe_panic};
 use crate::NodeError;
-use crate::net::{Command, ConnectionHandle, Origin};
+use crate::net::{Command, ConnectionHandle, NetworkHandle, Origin};
 use crate::shared::Shared;
 
 /// Why a session ends.
@@ -34,7 +33,7 @@ pub(super) struct Session {
     /// Whether the status has changed in a way that is reported at once.
     pub(super) has_committed: bool,
     shared: Arc<Shared>,
-    runtime: Handle,
+    network: NetworkHandle,
     reorgs: broadcast::Sender<u64>,
     connections: HashMap<PeerId, ConnectionHandle>,
 }
@@ -44,7 +43,7 @@ impl Session {
         coordinator: Coordinator<Store>,
         shared: Arc<Shared>,
         id: u64,
-        runtime: Handle,
+        network: NetworkHandle,
         reorgs: broadcast::Sender<u64>,
     ) -> Self {
         *shared.claim.lock() = coordinator.get_claim();
@@ -55,7 +54,7 @@ impl Session {
             inputs: shared.inputs.bind_to_session(id),
             has_committed: false,
             shared,
-            runtime,
+            network,
             reorgs,
             connections: HashMap::new(),
         }
@@ -155,7 +154,8 @@ impl Session {
 
     fn connect(&mut self, peer: PeerId, origin: Origin) {
         let (shared, inputs) = (self.shared.clone(), self.inputs.clone());
-        let connection = ConnectionHandle::spawn(&self.runtime, shared, inputs, peer, origin);
+        let connection =
+            ConnectionHandle::spawn(self.network.get_runtime(peer), shared, inputs, peer, origin);
         self.connections.insert(peer, connection);
     }
 

@@ -6,23 +6,19 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock};
 use std::thread;
 
-use chainsync_core::{Coordinator, StartError, StorageError};
+use chainsync_core::{Coordinator, PeerId, StartError, StorageError};
 use chainsync_store::{Genesis, OpenError, Store};
-use tokio::runtime::{self, Handle, Runtime};
 use tokio::sync::{broadcast, watch};
 
 use super::memory::MemoryBalancer;
 use super::session::{Interruption, Session};
 use super::{Control, Driver, InputSender, MIN_REOPEN_DELAY, build_status, describe_panic};
 use crate::executor::run_executor;
-use crate::net::{accept_connections, bind_listener};
-use crate::shared::{Shared, count_cores};
+use crate::net::{NetworkHandle, NetworkThreads, accept_connections, bind_listener};
+use crate::shared::Shared;
 use crate::worker_pool::spawn_thread;
 use crate::{Executor, Node, NodeError, NodeHandle};
 
-/// One thread receives about 4 GB/s.
-const MAX_NETWORK_THREAD_COUNT: usize = 4;
-const MAX_RESOLVER_THREAD_COUNT: usize = 16;
 const REORG_QUEUE_LENGTH: usize = 64;
 
 pub(crate) fn start(mut node: Node, executor: Box<dyn Executor>) -> Result<NodeHandle, NodeError> {
@@ -55,8 +51,8 @@ pub(crate) fn start(mut node: Node, executor: Box<dyn Executor>) -> Result<NodeH
         reorgs: broadcast::Sender::new(REORG_QUEUE_LENGTH),
         outcome: OnceLock::new(),
     });
-    let runtime = start_runtime(listener, inputs.clone()).map_err(internal)?;
-    let session = create_session(coordinator, &control, runtime.handle(), 0);
+    let network = start_network(listener, inputs.clone()).map_err(internal)?;
+    let session = create_session(coordinator, &control, network.create_handle(), 0);
     let (exit_sender, executor_exit) = crossbeam_channel::bounded(0);
     let handle = NodeHandle::new(control.clone());
     let mut driver = Driver {
@@ -65,7 +61,7 @@ pub(crate) fn start(mut node: Node, executor: Box<dyn Executor>) -> Result<NodeH
         control,
         status,
         receiver,
-        runtime,
+        network,
         executor_exit,
         memory: MemoryBalancer::new(),
         session_id: 0,
@@ -86,18 +82,14 @@ pub(crate) fn start(mut node: Node, executor: Box<dyn Executor>) -> Result<NodeH
     Ok(handle)
 }
 
-fn start_runtime(listener: Option<TcpListener>, inputs: InputSender) -> io::Result<Runtime> {
-    let runtime = runtime::Builder::new_multi_thread()
-        .worker_threads((count_cores() / 2).clamp(1, MAX_NETWORK_THREAD_COUNT))
-        .max_blocking_threads(MAX_RESOLVER_THREAD_COUNT)
-        .thread_name("network")
-        .enable_all()
-        .build()?;
+fn start_network(listener: Option<TcpListener>, inputs: InputSender) -> io::Result<NetworkThreads> {
+    let threads = NetworkThreads::start()?;
     if let Some(listener) = listener {
+        let runtime = threads.create_handle().get_runtime(PeerId(0)).clone();
         let _context = runtime.enter();
         runtime.spawn(accept_connections(listener.try_into()?, inputs));
     }
-    Ok(runtime)
+    Ok(threads)
 }
 
 fn describe_store_error(node: &Node, error: impl ToString) -> NodeError {
@@ -129,8 +121,8 @@ pub(super) fn open_coordinator(
 pub(super) fn create_session(
     coordinator: Coordinator<Store>,
     control: &Control,
-    runtime: &Handle,
+    network: NetworkHandle,
     id: u64,
 ) -> Session {
-    Session::new(coordinator, control.shared.clone(), id, runtime.clone(), control.reorgs.clone())
+    Session::new(coordinator, control.shared.clone(), id, network, control.reorgs.clone())
 }

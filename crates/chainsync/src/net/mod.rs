@@ -8,6 +8,7 @@ mod payload;
 mod receive;
 mod requests;
 mod socket_reader;
+mod threads;
 
 use std::io;
 use std::net::SocketAddr;
@@ -27,6 +28,7 @@ use tokio::time::{sleep, timeout};
 use crate::driver::{Input, InputSender};
 use crate::shared::Shared;
 use connection::Connection;
+pub(crate) use threads::{NetworkHandle, NetworkThreads};
 
 /// Allows two retransmissions of the SYN, which follow after 1 and 3 seconds.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -75,7 +77,13 @@ impl ConnectionHandle {
         let task = runtime.spawn(async move {
             let (stream, is_outbound) = match origin {
                 Origin::Dial(address) => (dial(&address).await.map_err(describe_close)?, true),
-                Origin::Accepted(stream) => (stream, false),
+                Origin::Accepted(stream) => {
+                    // Moves the socket from the listener's runtime to this one.
+                    (
+                        stream.into_std().and_then(TcpStream::from_std).map_err(describe_close)?,
+                        false,
+                    )
+                }
             };
             Connection::new(shared, task_inputs, peer, stream, is_outbound)?.run(receiver).await
         });

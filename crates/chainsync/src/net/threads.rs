@@ -1,0 +1,48 @@
+//! The threads that run connections.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chainsync_core::PeerId;
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::shared::count_cores;
+
+/// One thread receives and verifies about 3 GB/s.
+const MAX_THREAD_COUNT: usize = 4;
+const MAX_RESOLVER_THREAD_COUNT: usize = 16;
+
+/// One runtime per thread. With work stealing, a connection's wakeup also wakes other threads, and
+/// its body moves between CPU caches. See `journal/cpu-cost.md`.
+#[derive(Debug)]
+pub(crate) struct NetworkThreads(Vec<Runtime>);
+
+/// Selects the thread of each connection.
+#[derive(Clone, Debug)]
+pub(crate) struct NetworkHandle(Arc<[Handle]>);
+
+impl NetworkThreads {
+    pub(crate) fn start() -> io::Result<Self> {
+        let thread_count = (count_cores() / 2).clamp(1, MAX_THREAD_COUNT);
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(1).thread_name("network").enable_all();
+        builder.max_blocking_threads(MAX_RESOLVER_THREAD_COUNT / thread_count);
+        (0..thread_count).map(|_| builder.build()).collect::<Result<_, _>>().map(Self)
+    }
+
+    pub(crate) fn create_handle(&self) -> NetworkHandle {
+        NetworkHandle(self.0.iter().map(|runtime| runtime.handle().clone()).collect())
+    }
+
+    /// Waits up to `timeout` for each runtime's threads.
+    pub(crate) fn shut_down(self, timeout: Duration) {
+        self.0.into_iter().for_each(|runtime| runtime.shutdown_timeout(timeout));
+    }
+}
+
+impl NetworkHandle {
+    pub(crate) fn get_runtime(&self, peer: PeerId) -> &Handle {
+        &self.0[peer.0 as usize % self.0.len()]
+    }
+}
