@@ -117,6 +117,11 @@ impl WorkerPool {
         self.0.changed.notify_one();
     }
 
+    /// Whether a job is waiting for a thread.
+    pub(crate) fn has_queued_jobs(&self) -> bool {
+        !self.0.state.lock().jobs.is_empty()
+    }
+
     /// Queues `job` so that jobs in quick succession share a wakeup. While jobs are queued, one
     /// more thread starts on them per [`WAKE_INTERVAL`].
     pub(crate) fn submit_batched(&self, job: impl FnOnce() + Send + 'static) {

@@ -13,6 +13,8 @@ use crate::shared::Shared;
 
 /// Most bytes of one write, unless a single run is longer. See `journal/cpu-cost.md`.
 const MAX_BATCH_BYTES: usize = 8 << 20;
+/// Bounds the cost of [`WriteQueue::has_backlog`] when the runs are short.
+const MAX_BACKLOG_SCAN_COUNT: usize = 256;
 
 /// A verified run, whose bodies are the first `length` bytes of their buffer.
 #[derive(Debug)]
@@ -40,14 +42,23 @@ impl PendingWrite {
 pub(crate) struct WriteQueue(Mutex<VecDeque<PendingWrite>>);
 
 impl WriteQueue {
+    /// Whether a full batch is waiting for a writer.
+    pub(crate) fn has_backlog(&self) -> bool {
+        let mut bytes = 0;
+        self.0.lock().iter().take(MAX_BACKLOG_SCAN_COUNT).any(|write| {
+            bytes += write.length;
+            bytes >= MAX_BATCH_BYTES
+        })
+    }
+
     /// Removes the oldest runs. They are of one session, which a failed write is reported to.
-    fn take_batch(&self) -> Vec<PendingWrite> {
+    fn take_batch(&self, max_bytes: usize) -> Vec<PendingWrite> {
         let mut queue = self.0.lock();
         let Some(first) = queue.pop_front() else { return Vec::new() };
         let (session, mut bytes) = (first.inputs.session(), first.length);
         let mut batch = vec![first];
         while let Some(write) = queue.pop_front_if(|write| {
-            write.inputs.session() == session && bytes + write.length <= MAX_BATCH_BYTES
+            write.inputs.session() == session && bytes + write.length <= max_bytes
         }) {
             bytes += write.length;
             batch.push(write);
@@ -57,7 +68,9 @@ impl WriteQueue {
 }
 
 fn write_batch(shared: &Shared) {
-    let batch = shared.write_queue.take_batch();
+    // Long writes would take most of the disk from an executor that is behind, and keep it there.
+    let is_reading = shared.workers.executor_readers.has_queued_jobs();
+    let batch = shared.write_queue.take_batch(if is_reading { 0 } else { MAX_BATCH_BYTES });
     let Some(first) = batch.first() else { return };
     let runs = batch.iter().map(|PendingWrite { run, length, bodies, .. }| RunData {
         run: *run,
@@ -75,5 +88,36 @@ fn write_batch(shared: &Shared) {
         }
         Some(Err(error)) => first.inputs.send(Input::Fault(error)),
         None => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chainsync_core::{BlockId, Budget, HeaderRecords};
+
+    use super::*;
+    use crate::buffer_pool::BufferPool;
+
+    #[test]
+    fn batch_ends_at_the_byte_limit_and_at_a_new_session() {
+        let (queue, inputs) = (WriteQueue::default(), InputSender::create_channel().0);
+        let (pool, length) = (BufferPool::new(0).unwrap(), MAX_BATCH_BYTES / 3);
+        for session in [0, 0, 0, 0, 0, 1, 1] {
+            let bodies = Bodies {
+                first_height: 1,
+                headers: HeaderRecords::with_capacity(1, 0),
+                ranges: Vec::new(),
+                decoded: Vec::new(),
+                buffer: pool.allocate(0).unwrap(),
+                reservation: Budget::new(0).try_reserve(0, 0).unwrap(),
+            };
+            let run = Run { first_height: 1, last: BlockId::default() };
+            let inputs = inputs.bind_to_session(session);
+            queue.0.lock().push_back(PendingWrite { inputs, run, length, bodies });
+        }
+        assert!(queue.has_backlog());
+        let limits = [0, MAX_BATCH_BYTES, MAX_BATCH_BYTES];
+        assert_eq!(limits.map(|max_bytes| queue.take_batch(max_bytes).len()), [1, 3, 1]);
+        assert!(!queue.has_backlog());
     }
 }

@@ -10,7 +10,6 @@ use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 
-use super::inline_quota::InlineQuota;
 use super::limiter::Limiter;
 use super::outbox::Outbox;
 use super::payload::Payload;
@@ -55,7 +54,6 @@ pub(super) struct Connection {
     pub(super) outbox: Outbox,
     pub(super) server: ServeQueue,
     pub(super) limiter: Limiter,
-    pub(super) inline_quota: InlineQuota,
     /// Counts the events that the coordinator has yet to handle.
     pub(super) inbox: Budget,
     /// Reading and decoding are paused until then.
@@ -101,7 +99,6 @@ impl Connection {
             requests: Requests::default(),
             outbox,
             limiter: Limiter::new(now),
-            inline_quota: InlineQuota::new(now),
             inbox: Budget::new(usize::MAX),
             resume_at: None,
             report_at: None,

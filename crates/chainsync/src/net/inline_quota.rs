@@ -1,34 +1,42 @@
-//! Limits the time that one connection spends verifying bodies on its network thread.
+//! Limits the time that a network thread spends verifying bodies.
 
+use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
-/// A longer payload has left the CPU cache, and would delay the thread's other connections.
-const MAX_LENGTH: usize = 8 << 20;
-/// Verification may take the reciprocal of this part of the elapsed time. The rest is left for
-/// reading, so that one fast connection is not limited to what one core can read and verify.
-const ELAPSED_TIME_FACTOR: u32 = 3;
+/// Verification may take the elapsed time divided by this. The rest is left for reading, so that
+/// a fast connection is not limited to what one core can both read and verify.
+const ELAPSED_TIME_DIVISOR: u32 = 3;
 /// How far the charged time may be ahead of the clock.
 const MAX_BURST: Duration = Duration::from_millis(40);
 
+thread_local! {
+    static QUOTA: RefCell<Quota> = RefCell::new(Quota { full_at: Instant::now() });
+}
+
 /// A token bucket of time, kept as the instant at which it is full again.
-#[derive(Debug)]
-pub(super) struct InlineQuota {
+struct Quota {
     full_at: Instant,
 }
 
-impl InlineQuota {
-    pub(super) fn new(now: Instant) -> Self {
-        Self { full_at: now }
+impl Quota {
+    fn has_time(&self, now: Instant) -> bool {
+        self.full_at <= now + MAX_BURST
     }
 
-    /// Whether a payload of `length` bytes may be verified on the network thread.
-    pub(super) fn admits(&self, length: usize, now: Instant) -> bool {
-        length <= MAX_LENGTH && self.full_at <= now + MAX_BURST
+    fn charge(&mut self, started_at: Instant, duration: Duration) {
+        self.full_at = self.full_at.max(started_at) + duration * ELAPSED_TIME_DIVISOR;
     }
+}
 
-    pub(super) fn charge(&mut self, started_at: Instant, duration: Duration) {
-        self.full_at = self.full_at.max(started_at) + duration * ELAPSED_TIME_FACTOR;
+/// Runs `job`, or returns it if this thread's quota is used up.
+pub(super) fn try_run_inline<F: FnOnce()>(job: F) -> Result<(), F> {
+    let started_at = Instant::now();
+    if !QUOTA.with_borrow(|quota| quota.has_time(started_at)) {
+        return Err(job);
     }
+    job();
+    QUOTA.with_borrow_mut(|quota| quota.charge(started_at, started_at.elapsed()));
+    Ok(())
 }
 
 #[cfg(test)]
@@ -36,17 +44,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn verification_takes_a_third_of_the_time_and_no_long_payload() {
+    fn verification_takes_a_third_of_the_time() {
         let (start, step) = (Instant::now(), Duration::from_millis(1));
-        let mut quota = InlineQuota::new(start);
-        assert!(!quota.admits(MAX_LENGTH + 1, start));
-        let mut admitted_count = 0;
+        let (mut quota, mut job_count) = (Quota { full_at: start }, 0);
         for now in (0..3000).map(|index| start + step * index) {
-            if quota.admits(MAX_LENGTH, now) {
+            if quota.has_time(now) {
                 quota.charge(now, step);
-                admitted_count += 1;
+                job_count += 1;
             }
         }
-        assert!((1000..1020).contains(&admitted_count), "{admitted_count}");
+        assert!((1000..1020).contains(&job_count), "{job_count}");
     }
 }

@@ -2,17 +2,19 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
 
 use chainsync_core::{BodyRequest, Event, HeaderBatch, HeaderRequest, PeerId, RequestId};
 
-use super::inline_quota::InlineQuota;
+use super::inline_quota::try_run_inline;
 use super::requests::Pending;
 use crate::bodies::{Bodies, compute_ranges};
 use crate::buffer_pool::Buffer;
 use crate::driver::InputSender;
 use crate::shared::Shared;
 use crate::write_queue::PendingWrite;
+
+/// A longer payload has left the CPU cache, and would delay the thread's other connections.
+const MAX_INLINE_LENGTH: usize = 8 << 20;
 
 /// Each buffer precedes its request, so that it is dropped before its reservation.
 #[derive(Debug)]
@@ -85,17 +87,12 @@ impl Payload {
         length
     }
 
-    /// Verifies the complete payload on this thread if `quota` allows it, and otherwise hands it
+    /// Verifies the complete payload on this thread if that is cheap, and otherwise hands it
     /// to a verifier thread.
-    pub(super) fn submit(
-        self,
-        shared: &Arc<Shared>,
-        inputs: &InputSender,
-        peer: PeerId,
-        quota: &mut InlineQuota,
-    ) {
+    pub(super) fn submit(self, shared: &Arc<Shared>, inputs: &InputSender, peer: PeerId) {
         let (Some(id), length) = (self.id, self.length) else { return };
-        let is_cheap = shared.chain.is_body_verification_cheap();
+        let is_cheap = shared.chain.is_body_verification_cheap() && length <= MAX_INLINE_LENGTH;
+        let is_disk_bound = shared.write_queue.has_backlog();
         let (verifiers, shared, inputs) =
             (&shared.workers.verifiers, shared.clone(), inputs.clone());
         match self.target {
@@ -108,11 +105,12 @@ impl Payload {
             Target::Bodies(buffer, request) => {
                 let verify =
                     move || verify_bodies(&shared, inputs, (peer, id), request, buffer, length);
-                let started_at = Instant::now();
-                if is_cheap && quota.admits(length, started_at) {
+                if !is_cheap {
+                    verifiers.submit_batched(verify);
+                } else if is_disk_bound {
+                    // Freeing this thread for reading would only lengthen the write queue.
                     verify();
-                    quota.charge(started_at, started_at.elapsed());
-                } else {
+                } else if let Err(verify) = try_run_inline(verify) {
                     verifiers.submit_batched(verify);
                 }
             }

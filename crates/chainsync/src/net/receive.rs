@@ -162,7 +162,7 @@ impl Connection {
         self.send_progress();
         if let Some(payload) = self.payload.take().filter(|payload| payload.id.is_some()) {
             self.limiter.credit_transfer();
-            payload.submit(&self.shared, &self.inputs, self.peer, &mut self.inline_quota);
+            payload.submit(&self.shared, &self.inputs, self.peer);
         }
     }
 
