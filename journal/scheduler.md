@@ -36,3 +36,78 @@ suggests a stall of the shared disk. The rows below are a repeat at `b20da9f` wi
 
 A count of blocks is the wrong unit. 2,000 bodies of 1 MB last 16 s on this link, and the refill costs nothing. 2,000
 bodies of 10 kB last 0.16 s, about one round trip, and it costs 16 points.
+
+## A late head block with the honest peer connected
+
+| Seed | Cause | Rule now |
+| --- | --- | --- |
+| 149898 | Revocation compared free memory with the head's length, and the reservation used its rounded capacity. In between, nothing was revoked and nothing could be reserved | Both use `compute_reservation` |
+| 430643 | Requests timed out in a partition and were answered afterwards. The repeated head request waited behind two bodies of 12 s each | A connection is replaced if bodies queued before the head delay it by 4 s, beyond an age of 22 s |
+| 327805, 412993, 551946 | The round trip estimate was 0.05-0.08 s on paths of 0.22-0.27 s, and could only fall. The difference counted as transfer time, so the credit stayed below one request and the node fetched four blocks a second | The estimate rises to the minimum of eight samples from an idle connection |
+| 598704 | A link experiment ended and the next began 0.1 s later, which closed a fast peer whose first bytes were arriving | Experiments are at least 3 s apart |
+
+Seeds 140765, 473903 and 517603 reported `body_unavailable` too, and I took them for this kind. Their bodies were
+staged; a slow liar held the commit limit.
+
+A peer that answers header requests and no body request is never silent, so a head block sent to it was duplicated
+only after 2 s. An overdue attempt that later replies have overtaken is now expected to need four times its delay.
+With a checkpoint list, the simulator's first commit is at 0.5-0.9 s on eight seeds; it was about 2 s on the one traced.
+
+The staging quota needs no eviction. It is counted in height order, so space for every missing block is set aside
+before a later one is requested, and a reorg releases the replaced branch's part. `late_bodies.rs` tests both.
+
+## Idle peers in `peer_limited`
+
+The simulator's efficiency on seeds 101, 102 and 103:
+
+| Variant | Efficiency |
+| --- | --- |
+| Before (`1c1dc1b`) | 0.919, 0.837, 0.902 |
+| Runs that a lagging peer holds are left to it, without the next two rules | 0.912, 0.865, 0.921 |
+| All three rules | 0.941, 0.940, 0.943 |
+| Without the rule for lagging peers | 0.918, 0.917, 0.919 |
+| Without a second request to a peer whose only reply is overdue | 0.938, 0.928, 0.931 |
+| Without the farthest runs for a peer that only its record makes late | 0.941, 0.940, 0.943 |
+
+The loss on seed 102 was one withholding peer. When it skipped a body larger than its credit, no later request revealed
+the skip, and the timeout added 2 s to its estimates. With `ARRIVAL_MARGIN` that exceeds the 2.3 s which 1,024
+candidates cover, so it got one probe a second for tens of seconds. Either of the last two rules ends that; the last
+also covers an honest peer after a short partition.
+
+On real processes with the store on tmpfs, the same seeds reach 0.942, 0.937 and 0.937. Two earlier runs of seed 101 reached
+0.755 and 0.839, with every peer saturated except during several seconds of slow writes. The later runs first wrote and
+deleted 13 GB on tmpfs, because the first touch of a page is slow on this VM, so the two sets are not comparable. The write queue now
+absorbs up to 2 s of such a pause within a quarter of the budget. That change was not measured by itself.
+
+What remains:
+
+- The bound counts the two fork peers for the whole chain, and the `bad-header` peer not at all. That peer serves
+  62 MB/s unless it is asked for its bad header and banned. On 2 of 12 seeds it is (104, 107), and efficiency is 0.815.
+  The other peers can then run at most 4 GB ahead of the fork peers, which limits efficiency to 0.83.
+- A `fake-tip` peer gets no bodies for 4-6 s while its claim is open and its header requests time out. That leaves seeds
+  105 and 110 at 0.91-0.92. A body probe behind the unanswered header request made it worse (0.896 against 0.910), since
+  the measured rate then earned it more header requests. Withholding lookahead from it as well gave 0.916, but 0.931 on seed 101.
+  Neither was kept.
+
+My first rule for lagging peers required only an eighth of the total rate. Slow start let two 0.8 MB/s CUBIC flows pass
+that test, and their 8 MB bodies were requested too late: gaps of 6 s and redundant ratios of up to 0.15. Each such peer
+must now send the largest body in 0.3 s.
+
+## Not improved
+
+Through a TUN delay line with 80 ms and 0.1% loss, run side by side:
+
+| Senders | Version | MB/s | Longest gap, s | Redundant ratio |
+| --- | --- | --- | --- | --- |
+| CUBIC, 2,000 blocks, 4 seeds | `1c1dc1b` | 29.6-30.4 | 1.8-4.5 | 0.013-0.032 |
+| | `bb563e8` | 30.0-31.9 | 1.6-4.4 | 0.016-0.031 |
+| BBR, 5,000 blocks, 2 seeds | `1c1dc1b` | 79-83 | 0.8-0.9 | 0.011-0.016 |
+| | `aa570f5` | 78-82 | 0.8-2.0 | 0.015-0.018 |
+
+In a logged CUBIC run, most duplicates of large bodies came in the first 3 s, when slow start makes one flow look several times
+faster than another. That cost is fixed, so it weighs more in a short run. An 8 MB body takes 10 s on any of these flows, so an error
+of 20% in its estimate is a gap of 2 s.
+
+A 64 MiB budget holds six 8 MB bodies, so the rate is that of six peers. A 16 kB header reply cannot show more than
+4 MB/s, and each better measurement takes one of the six reservations for seconds. In `small_budget_drip` the fastest peers
+are still unknown after 30 s, and efficiency is 0.41-0.47. A probe that needs no reservation would remove this; none was built.
