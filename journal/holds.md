@@ -48,6 +48,12 @@ covers an honest peer of the first round.
 In the simulator, the first two groups of fixes left the first commit of `main_1gbit`, `cheap_header_flood`, `fork_above_anchor`, `one_honest_peer`,
 `partition` and `late_honest_peer` within 0.16 s of the release. Other changes to the scheduler were in the same build.
 
+## A false deep fork
+
+In seeds 21061 and 23768 the spool quota discarded the honest headers from genesis on. A liar's fork then supplied the same prefix, which was committed up
+to a checkpoint. When the honest branch won, it seemed to fork at genesis, and the node stalled for good. Discarded headers are now fetched again before
+a fork counts as deep.
+
 ## Wrong guesses
 
 - My first resumed proof counted as holding before any pass had checked it. A liar could then have chained reconnects up to the deadline without a byte.
@@ -57,6 +63,9 @@ In the simulator, the first two groups of fixes left the first commit of `main_1
 
 ## Open
 
+- **Seed 22078 still commits a lighter fork.** With three slots for six addresses, rotation closes the honest peer while a heavier branch that fails
+  execution is the best one, and the rejection then drops the honest branch, whose headers were discarded. It needs a liar with more work than the
+  honest chain. Letting resolved claims outlive a reset did not help, because the node closes that connection itself.
 - An honest peer that gets no slot in a round of dials, or connects after it while a liar is connected, cannot hold blocks that were already within the limit.
 - A Bitcoin peer whose heavier chain is not longer gets no allowance for locating the fork.
 - A Bitcoin liar can hold the first commit until 25 s after a round of dials, with one slow reply of known headers.

@@ -66,13 +66,18 @@ impl<S: Storage> Tree<S> {
         let Some(top) = spooled.filter(|_| fork.id.height < target_height) else {
             return Ok(Selection::Complete);
         };
+        let stored_height = self.branches[&top.log].stored_height;
+        let last_height = top.id.height.min(target_height).min(stored_height);
+        let is_discarded = last_height == fork.id.height;
+        // Discarded headers may equal those that the main log received later, so the fork is deep
+        // only if it still is once they were sent again.
+        if is_discarded {
+            self.convert_to_placeholder(top.log)?;
+        }
         if fork.id.height < irreversible_height {
             return Ok(Selection::DeepFork(fork.id.height));
         }
-        let stored_height = self.branches[&top.log].stored_height;
-        let last_height = top.id.height.min(target_height).min(stored_height);
-        if last_height == fork.id.height {
-            self.convert_to_placeholder(top.log)?;
+        if is_discarded {
             return Ok(Selection::Complete);
         }
         if fork.id.height < self.get_main_tip().id.height {

@@ -37,6 +37,12 @@ fn round_after_an_outage_dials_again() {
     run_fork_seeds([15_450, 15_479, 15_585]);
 }
 
+/// The committed blocks are among the discarded headers of the branch that wins.
+#[test]
+fn discarded_copy_of_the_main_log_is_no_deep_fork() {
+    run_fork_seeds([21_061, 23_768]);
+}
+
 #[test]
 fn round_of_dials_counts_from_the_first_connection() {
     run_fork_seeds([8411, 9475, 11_643]);
