@@ -32,6 +32,7 @@ Seeds are of the `forks` profile, on the commit before the fix. The profile gain
 | 4018 | A pause timed out the first dials, which ended the round | Such a round runs to its timeout, and those addresses keep their slots |
 | Reading; 8411 | The node started without a network, and the near liar was back first | The first outbound connection opens a new round |
 | 15585 | The honest dial was sent during the outage, and its failure ended the new round | A round after an outage runs to its timeout |
+| 30393, 31391 | A resumed proof still counted as a failed claim, so a second proof after a rejected block had no grace | Resuming undoes that |
 | 6445 | Bare claims filled the header share, and a 3.5 s Bitcoin reply expired after 3 s | An outbound Bitcoin proof is exempt; native replies get their round trips |
 | Reading | On 100,000 Bitcoin headers the pin stays at genesis during the first reply, so a shallow fork looked hopeless | A longer claim holds while its reply will meet the deadline |
 

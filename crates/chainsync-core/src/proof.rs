@@ -150,6 +150,8 @@ pub(crate) struct Interruption {
     pub(crate) claimed_work: Option<Work>,
     pub(crate) round_trip: Seconds,
     pub(crate) started_at: Seconds,
+    /// When the peer last failed a claim. An interruption that is resumed is no failure.
+    pub(crate) failed_at: Option<Seconds>,
     /// Earlier interruptions of this address that were resumed in a row.
     pub(crate) reconnect_count: u32,
 }

@@ -47,13 +47,14 @@ impl<S: Storage> Coordinator<S> {
             Peer::new(self.now, is_inbound, Link::new(self.now, round_trip), claim, share);
         if let Some(entry) = entry {
             entry.state = PeerState::Connected;
+            (peer.headers.failed_at, peer.refusals) = (entry.claim_failed_at, entry.refusals);
             if let Some(interruption) = entry.get_interruption(self.now) {
+                peer.headers.failed_at = interruption.failed_at;
                 peer.headers.proof = Some(interruption.resume(self.now));
                 peer.headers.reconnect_count = interruption.reconnect_count + 1;
                 self.tree.set_pin(id, self.tree.get_pin(interruption.peer));
             }
             entry.interruption = None;
-            (peer.headers.failed_at, peer.refusals) = (entry.claim_failed_at, entry.refusals);
         }
         if !is_inbound
             && self.peers.values().all(|peer| peer.is_inbound)
@@ -96,6 +97,7 @@ impl<S: Storage> Coordinator<S> {
                 claimed_work: peer.claim.work,
                 round_trip: peer.link.round_trip,
                 started_at: self.now,
+                failed_at: headers.failed_at,
                 reconnect_count: headers.reconnect_count,
             });
         }

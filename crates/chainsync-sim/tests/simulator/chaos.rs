@@ -43,6 +43,12 @@ fn discarded_copy_of_the_main_log_is_no_deep_fork() {
     run_fork_seeds([21_061, 23_768]);
 }
 
+/// After a resumed proof, a local cause makes the honest peer prove its chain again.
+#[test]
+fn resumed_proof_is_no_failed_claim() {
+    run_fork_seeds([30_393, 31_391]);
+}
+
 #[test]
 fn round_of_dials_counts_from_the_first_connection() {
     run_fork_seeds([8411, 9475, 11_643]);
