@@ -43,7 +43,7 @@ variants at the same time:
 | Worker threads | 0.88, 1.01, 0.94 | 1.31, 0.92, 0.82 |
 | Inline when cheap | 0.83, 0.97, 0.89 | 1.07, 0.91, 0.82 |
 
-It saved 5%, and was never faster. In three more pairs, run in turn, it had about half the
+(Measured again and adopted in `cpu-cost.md`.) It saved 5%, and was never faster. In three more pairs, run in turn, it had about half the
 throughput twice; other disk users may explain that. A slow hash would also delay every connection of
 its thread. Not kept.
 
