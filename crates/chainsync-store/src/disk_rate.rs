@@ -48,7 +48,8 @@ pub fn measure_direct_write_rate(directory: &Path, file_length: u64) -> io::Resu
         // Zero pages would let a compressing or sparse backend skip the write.
         rand::fill(&mut buffer[..]);
         let measure_pass = |best_rate: f64, (thread_count, write_length)| -> io::Result<f64> {
-            let source = if write_length == SHORT_LENGTH { &buffer[..SHORT_LENGTH] } else { &buffer };
+            let source =
+                if write_length == SHORT_LENGTH { &buffer[..SHORT_LENGTH] } else { &buffer };
             let buffers: Vec<_> = source.chunks(write_length).collect();
             let start = Instant::now();
             write_concurrently(&*file, &buffers, length, thread_count)?;
