@@ -168,7 +168,14 @@ impl Dialer {
         let was_cut_off = now >= self.started_at + ROUND_TIMEOUT
             || self.find_entry(peer).is_some_and(|entry| entry.last_error.is_some());
         self.is_round_extended |= was_cut_off;
-        (self.started_at, self.restarted_at) = (now, Some(now));
+        self.restarted_at = Some(now);
+        self.start_round(now);
+        true
+    }
+
+    /// Opens a round of dials, and ends every backoff.
+    pub(crate) fn start_round(&mut self, now: Seconds) {
+        self.started_at = now;
         for entry in &mut self.entries {
             entry.is_in_round = entry.is_active();
             entry.failure_count = 0;
@@ -177,7 +184,6 @@ impl Dialer {
                 self.has_dialed = false;
             }
         }
-        true
     }
 
     /// Extends the round and each interruption by time in which this process did not run.

@@ -91,6 +91,13 @@ pub(crate) struct HeaderState {
     pub(crate) has_refused: bool,
 }
 
+impl HeaderState {
+    /// Drops the clock of a poll, which holds nothing, so that a real claim starts its own.
+    pub(crate) fn end_poll(&mut self) {
+        self.proof.take_if(|proof| !proof.has_grace && self.failure_count == 0);
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Peer {
     pub(crate) is_inbound: bool,

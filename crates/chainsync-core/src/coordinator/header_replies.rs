@@ -54,8 +54,7 @@ impl<S: Storage> Coordinator<S> {
         if (previous.height, previous.hash) != (claim.height, claim.hash) {
             let headers = &mut peer.headers;
             (headers.is_resolved, headers.claimed_at, headers.tree_version) = (false, self.now, 0);
-            // A claim that arrives during a poll starts its own clock.
-            headers.proof.take_if(|proof| !proof.has_grace && headers.failure_count == 0);
+            headers.end_poll();
             if !was_worth_proving && !headers.route.is_empty() {
                 headers.route.clear();
                 headers.retry_at = headers.retry_at.max(self.now + BUSY_RETRY_DELAY);
@@ -324,6 +323,7 @@ impl<S: Storage> Coordinator<S> {
         self.clear_route(id);
         if let Some(peer) = self.peers.get_mut(&id) {
             peer.headers.retry_at = self.now;
+            peer.headers.end_poll();
             // The cause is local, so the claim keeps holding the blocks that it held.
             peer.headers.proof.iter_mut().for_each(|proof| proof.restart(self.now));
             if peer.headers.is_holding {

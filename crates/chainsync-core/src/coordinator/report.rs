@@ -66,7 +66,8 @@ impl Progress {
 impl<S: Storage> Coordinator<S> {
     /// Time for which a commit has been waiting for peers.
     pub(super) fn get_commit_wait(&self) -> Seconds {
-        let is_executor_busy = self.commit.executed_height < self.commit.executable_height;
+        let is_executor_busy = self.commit.executed_height < self.commit.executable_height
+            && self.header_repair.is_none();
         if is_executor_busy { 0.0 } else { self.now - self.progress.committed_at }
     }
 

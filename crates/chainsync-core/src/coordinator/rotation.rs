@@ -55,6 +55,16 @@ impl<S: Storage> Coordinator<S> {
         slot_count
     }
 
+    /// Lets the spare addresses contest the chain that wins after the best one failed execution.
+    /// The honest peer had looked like a lagging one, and may have lost its slot.
+    pub(super) fn dial_spare_addresses(&mut self) {
+        if self.dialer.entries.len() > self.config.max_peers {
+            self.rotation = State::new(self.now);
+            self.dialer.start_round(self.now);
+            self.holds.period_started_at = self.now;
+        }
+    }
+
     fn is_trial_due(&self) -> bool {
         let is_idle = |peer: &Peer| peer.is_inbound || self.now - peer.useful_at > TRIAL_INTERVAL;
         self.now - self.rotation.trial_ends_at > TRIAL_INTERVAL

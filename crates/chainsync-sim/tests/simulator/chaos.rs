@@ -43,6 +43,12 @@ fn discarded_copy_of_the_main_log_is_no_deep_fork() {
     run_fork_seeds([21_061, 23_768]);
 }
 
+/// The honest peer loses its slot while a heavier branch that fails execution is the best one.
+#[test]
+fn spare_addresses_contest_the_chain_that_wins_after_a_verdict() {
+    run_fork_seeds([22_078]);
+}
+
 /// After a resumed proof, a local cause makes the honest peer prove its chain again.
 #[test]
 fn resumed_proof_is_no_failed_claim() {

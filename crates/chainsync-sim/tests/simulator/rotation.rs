@@ -1,6 +1,7 @@
 //! More addresses than `max_peers`.
 
 use chainsync_core::PeerState;
+use chainsync_sim::chaos::run_seed;
 
 use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
 
@@ -55,4 +56,10 @@ fn trials_are_short_and_at_most_double_the_connections() {
     let counts: Vec<_> = (0..100).map(sample_count).collect();
     assert_eq!((counts.iter().min(), counts.iter().max()), (Some(&3), Some(&6)));
     assert!(counts.iter().filter(|count| **count == 3).count() > 70, "{counts:?}");
+}
+
+/// A replay stops at a corrupt header while silent peers have every slot.
+#[test]
+fn header_repair_starts_a_trial() {
+    run_seed(1_100_592).unwrap_or_else(|violation| panic!("{violation}"));
 }
