@@ -34,16 +34,16 @@ way twice, and caused five wakeups of about 30 µs.
 | Digest right after verification (`BodyDecoder`) | Verifiers and executor | 0.35 | 0.25 | Yes |
 | Verify on the network thread | Process | 0.47 | 0.40, 0.43, 0.50 | Yes |
 | One runtime per network thread | Process | 0.54, 0.49, 0.52 | 0.48, 0.44, 0.47 | Yes |
-| No inline quota while the disk is the limit | Process | 0.46, 0.43, 0.44 | 0.44, 0.40, 0.39 | Yes |
+| No inline quota while the disk is the limit | Process | 0.46, 0.43, 0.44 | 0.44, 0.40, 0.73 (the read-back fault below; 0.39 and 0.45 when repeated) | Yes |
 | Low-water mark of 2 MB instead of 512 KiB | Process | 0.49, 0.49 | 0.48, 0.50 | No |
 | Sleep 0.5 ms before a network thread parks | Process | 0.48, 0.50 | 0.48, 0.48 | No |
 | Coordinator batches of 4 ms | Coordinator | 0.030 | 0.030 | No |
-| Write queue of 30 ms instead of 100 | Process | 0.44, 0.40 | 0.41, 0.36 | No: within the noise |
+| Write queue of 30 ms instead of 100 | Process | 0.44, 0.40 | 0.41, 0.36, 0.42 | No: within the noise |
 | 24 MiB in flight during a commit | GB/s | 3.24, 3.34 | 3.35, 3.45 | No: within the noise |
 
 The wide BLAKE3 is latency-bound code made throughput-bound. In the machine's slow phases, probably a
 busy SMT sibling, both it and the library cost about 0.21. Unrolling its rounds was slower (0.16),
-and one closure that was not inlined made it cost 0.53, hence the macro.
+and a version whose helpers were not all inlined cost 0.53, hence the macro.
 
 Inline verification needs `Chain::is_body_verification_cheap`, so Bitcoin's SHA-256d stays on the
 verifiers. It is limited to 8 MiB per payload and to a third of the thread's time, because one or
