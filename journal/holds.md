@@ -35,6 +35,8 @@ Seeds are of the `forks` profile, on the commit before the fix. The profile gain
 | 30393, 31391 | A resumed proof still counted as a failed claim, so a second proof after a rejected block had no grace | Resuming undoes that |
 | 6445 | Bare claims filled the header share, and a 3.5 s Bitcoin reply expired after 3 s | An outbound Bitcoin proof is exempt; native replies get their round trips |
 | Reading | On 100,000 Bitcoin headers the pin stays at genesis during the first reply, so a shallow fork looked hopeless | A longer claim holds while its reply will meet the deadline |
+| 22078 | Rotation closed the honest peer while a heavier branch that fails execution was the best one. Letting resolved claims outlive a reset did not help, because the node closed that connection itself | A verdict opens a round of dials with the spare addresses |
+| 67150, after 17,000 passing seeds | A reset came 1 ms after a fork met the anchor, before any pass had marked the honest proof as holding | A claim that had nothing to overtake in the last pass outlives its connection |
 
 ## Holds that lasted too long
 
@@ -64,9 +66,6 @@ a fork counts as deep.
 
 ## Open
 
-- **Seed 22078 still commits a lighter fork.** With three slots for six addresses, rotation closes the honest peer while a heavier branch that fails
-  execution is the best one, and the rejection then drops the honest branch, whose headers were discarded. It needs a liar with more work than the
-  honest chain. Letting resolved claims outlive a reset did not help, because the node closes that connection itself.
 - An honest peer that gets no slot in a round of dials, or connects after it while a liar is connected, cannot hold blocks that were already within the limit.
 - A Bitcoin peer whose heavier chain is not longer gets no allowance for locating the fork.
 - A Bitcoin liar can hold the first commit until 25 s after a round of dials, with one slow reply of known headers.

@@ -19,7 +19,7 @@ pub(crate) struct Proof {
     pub(crate) claimed_at: Seconds,
     started_at: Seconds,
     /// When it last had no chain to overtake.
-    renewed_at: Seconds,
+    pub(crate) renewed_at: Seconds,
     /// When it last delivered new work, or its clock started.
     pub(crate) delivered_at: Seconds,
     /// The same, but later by the time in which the peer had no connection.

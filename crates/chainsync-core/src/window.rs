@@ -21,6 +21,12 @@ pub(crate) struct Attempt {
     pub(crate) expected_at: Seconds,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct WrittenRun {
+    first_height: u64,
+    bytes: u64,
+}
+
 /// A run that is not yet written: queued without attempts, in flight with some, or verified.
 #[derive(Debug)]
 pub(crate) struct Slot {
@@ -74,8 +80,8 @@ pub(crate) struct Window {
     pub(crate) slots: BTreeMap<u64, Slot>,
     /// Highest height that is in a slot or written.
     pub(crate) end_height: u64,
-    /// Bytes of each written run that is not yet executed, by last height.
-    written: BTreeMap<u64, u64>,
+    /// Each written run that is not yet executed, by last height.
+    written: BTreeMap<u64, WrittenRun>,
     pub(crate) written_bytes: u64,
     /// Moving average, used where headers do not commit to a length.
     pub(crate) mean_length: f64,
@@ -181,16 +187,21 @@ impl Window {
     pub(crate) fn add_written(&mut self, run: Run, length: usize) {
         // A write occupies whole pages, which also bounds the number of entries.
         let disk_bytes = crate::round_up_capacity(length).min(length + 4096).max(64 << 10) as u64;
-        self.written_bytes += disk_bytes;
-        self.written_bytes -= self.written.insert(run.last.height, disk_bytes).unwrap_or(0);
+        let written = WrittenRun { first_height: run.first_height, bytes: disk_bytes };
+        self.insert_written(run.last.height, written);
         self.mean_length += (length as f64 - self.mean_length) / 16.0;
+    }
+
+    fn insert_written(&mut self, last_height: u64, run: WrittenRun) {
+        self.written_bytes += run.bytes;
+        self.written_bytes -= self.written.insert(last_height, run).map_or(0, |old| old.bytes);
     }
 
     /// Frees the quota of executed runs, and returns their bytes.
     pub(crate) fn release_executed(&mut self, executed_height: u64) -> u64 {
         let mut bytes = 0;
         while let Some(entry) = self.written.first_entry().filter(|e| *e.key() <= executed_height) {
-            bytes += entry.remove();
+            bytes += entry.remove().bytes;
         }
         self.written_bytes -= bytes;
         bytes
@@ -198,7 +209,7 @@ impl Window {
 
     /// Bytes of the unexecuted runs that end at or below `height`.
     pub(crate) fn count_written_up_to(&self, height: u64) -> u64 {
-        self.written.range(..=height).map(|(_, bytes)| bytes).sum()
+        self.written.range(..=height).map(|(_, run)| run.bytes).sum()
     }
 
     /// Returns the highest height at which a requested run may start, so that it and all that is
@@ -214,11 +225,11 @@ impl Window {
         let Some(head) = self.get_head(executed_height) else { return u64::MAX };
         let head_height = head.run.first_height;
         let mut written = self.written.range(head_height..).peekable();
-        let written_above: u64 = written.clone().map(|(_, bytes)| bytes).sum();
+        let written_above: u64 = written.clone().map(|(_, run)| run.bytes).sum();
         let mut bytes = (self.written_bytes - written_above) as f64;
         for (height, slot) in self.slots.range(head_height..) {
-            while let Some((_, written_bytes)) = written.next_if(|(last, _)| *last < height) {
-                bytes += *written_bytes as f64;
+            while let Some((_, run)) = written.next_if(|(last, _)| *last < height) {
+                bytes += run.bytes as f64;
             }
             bytes += slot.length.unwrap_or(max_length) as f64;
             if bytes > quota as f64 {
@@ -235,7 +246,13 @@ impl Window {
         let straddling = straddling.filter(|run| run.last.height > height);
         let end_height = straddling.map_or(height, |run| run.first_height - 1);
         self.end_height = self.end_height.min(end_height);
-        self.written_bytes -= self.written.split_off(&(end_height + 1)).values().sum::<u64>();
+        for run in self.written.split_off(&(end_height + 1)).into_values() {
+            self.written_bytes -= run.bytes;
+            // The lower part of a run stays staged, and its length is not known.
+            if run.first_height <= end_height {
+                self.insert_written(end_height, run);
+            }
+        }
         self.slots.split_off(&(end_height + 1)).into_values().collect()
     }
 }

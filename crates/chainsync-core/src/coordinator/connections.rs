@@ -85,10 +85,10 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn handle_disconnected(&mut self, id: PeerId, cause: &DisconnectCause) {
         if let (Some(peer), Some(entry)) = (self.peers.get(&id), self.dialer.find_entry(id)) {
             let headers = &peer.headers;
-            // A claim that has nothing to overtake yet may have to before the peer is back.
-            let is_waiting = match (headers.proof, self.tree.find_best()) {
-                (Some(proof), best) => best.is_none() && proof.has_grace,
-                (None, _) => !headers.is_resolved && headers.failed_at.is_none(),
+            // A claim that had nothing to overtake in the last pass may have by now.
+            let is_waiting = match headers.proof {
+                Some(proof) => proof.has_grace && proof.renewed_at >= self.passed_at,
+                None => !headers.is_resolved && headers.failed_at.is_none(),
             };
             let is_waiting = is_waiting && headers.reconnect_count < MAX_WAITING_RECONNECTS;
             entry.interruption = (headers.is_holding || is_waiting).then(|| Interruption {

@@ -49,6 +49,17 @@ fn spare_addresses_contest_the_chain_that_wins_after_a_verdict() {
     run_fork_seeds([22_078]);
 }
 
+/// The connections reset after a fork met the anchor, and before the next pass.
+#[test]
+fn reset_right_after_the_first_anchored_chain_keeps_the_hold() {
+    run_fork_seeds([67_150]);
+}
+
+#[test]
+fn run_that_a_reorg_splits_still_counts_against_the_staging_quota() {
+    run_seed(2_050_274).unwrap_or_else(|violation| panic!("{violation}"));
+}
+
 /// After a resumed proof, a local cause makes the honest peer prove its chain again.
 #[test]
 fn resumed_proof_is_no_failed_claim() {
