@@ -130,6 +130,7 @@ def build_parser() -> argparse.ArgumentParser:
     anchors = ("min-work", "tip-work", "checkpoint-list")
     add_option("node", "--anchor", "tip-work is native only", choices=anchors, default="min-work")
     add_option("node", "--memory-budget", "in bytes", type=int, default=64 << 20)
+    add_option("node", "--max-peers", "outbound connections", type=int, default=None)
     add_option("node", "--retain-blocks", "prune older bodies", type=int, default=None)
     add_option("node", "--buffered-writes", "write without O_DIRECT", action="store_true")
     add_option("node", "--socket-executor", "execute in `consume`", action="store_true")

@@ -33,6 +33,7 @@ class NodeOptions:
     api_address: Address
     anchor: str
     memory_budget: int
+    max_peers: int | None
     retain_blocks: int | None
     buffered_writes: bool
     socket_executor: bool
@@ -56,6 +57,7 @@ def write_config(options: NodeOptions) -> Path:
         "listen_address": "{}:{}".format(*options.node_address),
         "api_address": "{}:{}".format(*options.api_address),
         "memory_budget": f"{options.memory_budget}B",
+        "max_peers": options.max_peers,
         "retain_blocks": options.retain_blocks,
         "executor_socket": str(options.socket_path) if options.socket_executor else None,
         "policy.buffered_writes": options.buffered_writes,

@@ -6,8 +6,9 @@ Address = tuple[str, int]
 
 
 def parse_address(text: str) -> Address:
+    """Resolve a host name, since the testbed's `--listen` accepts only IP addresses."""
     host, _, port = text.rpartition(":")
-    return host, int(port)
+    return socket.gethostbyname(host), int(port)
 
 
 class Connection:
