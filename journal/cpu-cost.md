@@ -27,7 +27,7 @@ way twice, and caused five wakeups of about 30 µs.
 | One `pwritev` for up to 8 MiB of queued runs | Writers | 0.129 (1,476) | 0.048 (367) | Yes |
 | At most one worker wakeup per 2 ms | Verifiers | 1,175 switches | 498 switches | Yes |
 | The same | Network, which wakes them | 0.39 | 0.31 | |
-| BLAKE3 on 32 lanes with prefetch | Microbenchmark, from memory | 0.19 | 0.13 | Yes |
+| BLAKE3 on 32 lanes with prefetch | Microbenchmark, from memory | 0.19 | 0.13 | No: see below |
 | The same | Verifiers | 0.26 | 0.24 | |
 | AVX-512 body digest | Microbenchmark, cached | 0.029 | 0.010 | Yes |
 | The same | Executor | 0.10 | 0.11 | |

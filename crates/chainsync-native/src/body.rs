@@ -59,10 +59,6 @@ pub fn decode_transactions(body: &[u8]) -> impl ExactSizeIterator<Item = Transac
 
 /// Computes the root that a header commits to.
 pub fn compute_body_root(body: &[u8]) -> [u8; 32] {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(root) = crate::wide_blake3::try_hash(body) {
-        return root;
-    }
     blake3::hash(body).into()
 }
 
@@ -172,22 +168,6 @@ mod tests {
         for _ in 0..1000 {
             let record = rng.random();
             assert_eq!(weigh_by_addition(&record), weigh_by_multiplication(&record));
-        }
-    }
-
-    /// Covers each count of lanes and tree shape, partial chunks and unaligned input.
-    #[test]
-    fn body_root_equals_the_library_hash() {
-        let (mut rng, mut bytes) = (SmallRng::seed_from_u64(2), vec![0; 9 << 20]);
-        rng.fill(&mut bytes[..]);
-        let chunk_counts = (250..=450).chain((512..=4096).step_by(128)).chain([8192]);
-        let mut lengths: Vec<usize> = chunk_counts
-            .flat_map(|count| [0, 1, 2].map(|extra| count * 1024 - 1 + extra))
-            .collect();
-        lengths.extend((0..200).map(|_| rng.random_range(0..3 << 20)));
-        for length in lengths {
-            let body = &bytes[rng.random_range(0..4096)..][..length];
-            assert_eq!(compute_body_root(body), *blake3::hash(body).as_bytes(), "length {length}");
         }
     }
 }

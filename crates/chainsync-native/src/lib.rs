@@ -7,8 +7,6 @@ mod frame;
 mod header;
 mod miner;
 mod spec;
-#[cfg(target_arch = "x86_64")]
-mod wide_blake3;
 
 pub use body::{
     ExecutionError, StateDigest, TRANSACTION_LENGTH, Transaction, compute_body_root,
