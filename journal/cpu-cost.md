@@ -1,7 +1,7 @@
 # CPU time per GB on the data path
 
-Target: 0.5 CPU s per GB in `performance/unshaped.toml`. The node used 0.86. It now uses 0.58 on an
-idle VM of the same type, so the target is still missed; "What is left" says why.
+Target: 0.5 CPU s per GB in `performance/unshaped.toml`. The node used 0.86. These changes brought it to 0.58 on an
+idle VM of the same type, before the wide BLAKE3 was removed. "What is left" has the remaining costs.
 
 | Idle 32-core VM, 100,000 blocks, seed 101, alternating | CPU s per GB | GB/s |
 | --- | --- | --- |
@@ -43,7 +43,9 @@ way twice, and caused five wakeups of about 30 µs.
 
 The wide BLAKE3 is latency-bound code made throughput-bound. In the machine's slow phases, probably a
 busy SMT sibling, both it and the library cost about 0.21. Unrolling its rounds was slower (0.16),
-and a version whose helpers were not all inlined cost 0.53, hence the macro.
+and a version whose helpers were not all inlined cost 0.53. Once bodies were hashed in the CPU cache it
+gained nothing: in alternating runs of 60,000 blocks on an idle machine, the process used 0.61, 0.60
+and 0.55 with it, and 0.57, 0.50 and 0.52 with the `blake3` crate. It is in commit `b097842`.
 
 Inline verification needs `Chain::is_body_verification_cheap`, so Bitcoin's SHA-256d stays on the
 verifiers. It is limited to 8 MiB per payload and to a third of the thread's time, because one or

@@ -265,13 +265,13 @@ impl<S: Storage> Coordinator<S> {
         let allowed_height = allowed_height.max(commit.irreversible_height);
         let executable_height = self.window.get_written_height(consumed_height).min(allowed_height);
         let first_body_height = self.find_first_body_height();
-        let has_news = committed_height > commit.durable.committed.height
+        let has_changes = committed_height > commit.durable.committed.height
             || executable_height > commit.executable_height
             || first_body_height > commit.durable.first_body_height
             || self.tree.invalid_blocks != commit.durable.invalid_blocks;
         let is_blocked =
             commit.is_pending() || matches!(commit.executor, ExecutorState::Rejected { .. });
-        self.commit.is_behind = has_news && !is_blocked;
+        self.commit.is_behind = has_changes && !is_blocked;
         if !self.commit.is_behind || self.now - self.commit.requested_at < COMMIT_INTERVAL {
             return Ok(());
         }

@@ -65,7 +65,7 @@ fn failed_or_faulty_executor_blames_no_peer() {
 }
 
 #[test]
-fn rejection_below_a_checkpoint_is_retried_unaided() {
+fn rejection_below_a_checkpoint_is_retried_automatically() {
     let chain = describe_chain("native", 400, "200kB");
     let mut fixture = Fixture::new(&chain, "anchor = 'checkpoint'", &[HONEST]);
     fixture.run_to_height(50);

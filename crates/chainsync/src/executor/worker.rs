@@ -95,8 +95,8 @@ impl<'a> Attachment<'a> {
     ) -> Result<Self, ExecutorError> {
         let genesis = || Genesis::from_chain(&*shared.chain).to_block_id();
         let position = executor.start()?.unwrap_or_else(genesis);
+        // The status shows the position once the first batch has returned its digest.
         let acknowledged = Acknowledgement::durable_at(position.height);
-        *shared.executor.acknowledgement.lock() = acknowledged;
         shared.cache.lock().advance(position.height, false);
         shared.executor.interrupt_execution(&inputs, Event::ExecutorReady { position });
         let feed = Feed::new(shared.clone(), position.height);

@@ -168,7 +168,7 @@ impl Connection {
 
     /// Reports a partial payload if it is due. Returns when the next report is.
     pub(super) fn report_progress(&mut self, now: Instant) -> ConnectionResult<Option<Instant>> {
-        let has_news = |connection: &Self| {
+        let has_unreported_bytes = |connection: &Self| {
             let payload = connection.payload.as_ref();
             payload.is_some_and(|it| it.id.is_some() && it.received > it.reported)
         };
@@ -176,11 +176,11 @@ impl Connection {
             if self.input.is_batching() && self.resume_at.is_none() {
                 self.read(true)?;
             }
-            if has_news(self) && self.inbox.used() < MAX_INBOX_BYTES {
+            if has_unreported_bytes(self) && self.inbox.used() < MAX_INBOX_BYTES {
                 self.send_progress();
             }
         }
-        if self.report_at.is_none() && (self.input.is_batching() || has_news(self)) {
+        if self.report_at.is_none() && (self.input.is_batching() || has_unreported_bytes(self)) {
             // All connections report at the same instants, and so share one wakeup.
             let phase = self.shared.get_uptime().as_nanos() % PROGRESS_INTERVAL.as_nanos();
             self.report_at = Some(now + PROGRESS_INTERVAL - Duration::from_nanos(phase as u64));

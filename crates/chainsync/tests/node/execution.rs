@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -163,6 +164,33 @@ impl Executor for PipelinedExecutor {
             state_digest: Some(self.chain.digests[executed_height as usize]),
         })
     }
+}
+
+#[test]
+fn executed_height_is_never_shown_without_its_digest() {
+    /// Starts at a height, and answers only once the channel is closed.
+    struct GatedExecutor(PipelinedExecutor, Receiver<()>);
+
+    impl Executor for GatedExecutor {
+        fn start(&mut self) -> Result<Option<BlockId>, ExecutorError> {
+            self.0.start()
+        }
+
+        fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
+            self.1.recv().ok();
+            self.0.execute(blocks)
+        }
+    }
+
+    let (chain, directory) = (TestChain::generate(100, |_| 5000), create_directory());
+    let executor = PipelinedExecutor { chain: chain.clone(), received_height: 0, start_count: 1 };
+    let (sender, gate) = channel();
+    let node = chain.describe_server(directory.path(), &[start_honest_peer(&chain)]);
+    let node = node.start(GatedExecutor(executor, gate)).unwrap();
+    let execution = wait_for_status(&node, |status| status.sync.executed_height == 20).execution;
+    drop(sender);
+    assert_eq!((execution.executed_height, execution.state_digest), (0, None));
+    chain.wait_for_tip(&node);
 }
 
 #[test]

@@ -73,7 +73,7 @@ fn corrupt_data_is_never_executed_and_is_refetched() {
 }
 
 #[test]
-fn disk_fault_stalls_and_resumes_unaided() {
+fn disk_fault_stalls_and_resumes_automatically() {
     for (fault, stall_code) in [(Fault::DiskFull, "disk_full"), (Fault::Halt, "disk_error")] {
         let (chain, executor_directory) = (TestChain::generate_mixed(), create_directory());
         let file_system = MemoryFileSystem::new(1, true);
