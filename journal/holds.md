@@ -37,6 +37,10 @@ Seeds are of the `forks` profile, on the commit before the fix. The profile gain
 | Reading | On 100,000 Bitcoin headers the pin stays at genesis during the first reply, so a shallow fork looked hopeless | A longer claim holds while its reply will meet the deadline |
 | 22078 | Rotation closed the honest peer while a heavier branch that fails execution was the best one. Letting resolved claims outlive a reset did not help, because the node closed that connection itself | A verdict opens a round of dials with the spare addresses |
 | 67150, after 17,000 passing seeds | A reset came 1 ms after a fork met the anchor, before any pass had marked the honest proof as holding | A claim that had nothing to overtake in the last pass outlives its connection |
+| 91389, and the next four in 60,000 seeds | One reset during the first handshake ended the round of dials | A failed dial keeps the round open for its 2.5 s. That delays the first commit above a checkpoint whenever an address is down |
+| 146642 | A trial ended during the outage, so no slot was free for the interrupted proof | It is dialed regardless of the slots |
+| 99529, 102564 | The node cut the best chain itself, after a verdict or for a corrupt record. The honest peer had lost its slot or its grace before | Every local cut clears the failed claims and dials the spare addresses |
+| 97529 | With the spool quota exhausted, a liar extended the discarded honest headers beyond its fork. The honest pin was then no tip, and the honest peer had to start again | Pins at a discarded tip move to a copy of the branch before it grows. Evicting cheap spools instead would not help when the honest chain alone exceeds the quota, and was not built |
 
 ## Holds that lasted too long
 
@@ -69,4 +73,3 @@ a fork counts as deep.
 - An honest peer that gets no slot in a round of dials, or connects after it while a liar is connected, cannot hold blocks that were already within the limit.
 - A Bitcoin peer whose heavier chain is not longer gets no allowance for locating the fork.
 - A Bitcoin liar can hold the first commit until 25 s after a round of dials, with one slow reply of known headers.
-- Once the spool quota is exhausted, a liar that forks from discarded honest headers makes the honest peer send them again.

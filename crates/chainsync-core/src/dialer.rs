@@ -132,6 +132,8 @@ impl Dialer {
         let mut ready: Vec<_> = self.entries.iter_mut().filter(|e| e.is_dialable(now)).collect();
         ready.sort_by(|left, right| left.retry_at.total_cmp(&right.retry_at));
         ready.sort_by_key(|entry| !is_reserved(entry));
+        let free_count = slot_count.saturating_sub(active_count);
+        let dial_count = free_count.max(ready.partition_point(|entry| is_reserved(entry)));
         let is_new_round = !std::mem::replace(&mut self.has_dialed, true);
         let dial = |entry: &mut Entry| {
             self.next_peer += 1;
@@ -140,7 +142,7 @@ impl Dialer {
             entry.is_in_round = is_new_round || (is_extended && entry.is_in_round);
             (peer, entry.address.clone())
         };
-        ready.into_iter().take(slot_count.saturating_sub(active_count)).map(dial).collect()
+        ready.into_iter().take(dial_count).map(dial).collect()
     }
 
     pub(crate) fn count_active_addresses(&self) -> usize {
@@ -235,6 +237,12 @@ impl Dialer {
             }
             return is_violation.then(|| address.to_string());
         }
+        // One reset during the handshake must not take an honest peer out of the round.
+        let is_pending =
+            |entry: &mut Entry| entry.is_in_round && entry.state == PeerState::Connecting;
+        self.is_round_extended |= matches!(cause, DisconnectCause::Closed(_))
+            && !self.has_round_ended(now)
+            && self.find_entry(peer).is_some_and(is_pending);
         let entry = self.find_entry(peer).filter(|entry| {
             entry.is_active() || (is_violation && entry.state == PeerState::Disconnected)
         })?;

@@ -249,7 +249,6 @@ impl<S: Storage> Coordinator<S> {
         self.commit.irreversible_height = parent_height;
         self.commit.lower_executable_height(parent_height);
         self.resume_executor();
-        self.dial_spare_addresses();
         self.update_commit_limit()
     }
 

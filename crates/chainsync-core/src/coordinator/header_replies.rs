@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::Coordinator;
 use super::bodies::Failure;
 use super::header_requests::SKELETON_STRIDE;
+use super::repair::ROUND_INTERVAL;
 use crate::meter::Seconds;
 use crate::peer::{HeaderJob, HeaderJobKind, HeaderState, Peer};
 use crate::tree::{Node, Rejection, Result, Tree};
@@ -138,7 +139,14 @@ impl<S: Storage> Coordinator<S> {
         let parent = job.locator.iter().find(|entry| Some(entry.hash) == parent_hash);
         match (job.kind, parent.copied()) {
             (HeaderJobKind::Repair, _) => self.finish_header_repair(&batch)?,
-            (HeaderJobKind::Linked, Some(parent)) => self.link_reply(id, &job, parent, &batch)?,
+            (HeaderJobKind::Linked, Some(parent)) => {
+                let result = self.link_reply(id, &job, parent, &batch);
+                // The same request would fail again, and keep the peer from answering a repair.
+                if let Some(peer) = self.peers.get_mut(&id).filter(|_| result.is_err()) {
+                    peer.headers.retry_at = self.now + ROUND_INTERVAL;
+                }
+                result?;
+            }
             (HeaderJobKind::Lookahead, Some(parent)) => self.hold_segment(id, &job, parent, batch),
             (HeaderJobKind::Linked, None)
                 if parent_hash.is_none() && !self.capabilities.skeletons =>

@@ -54,6 +54,18 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
+    /// Lets every address contest the chain that wins after the node has cut the best one. Until
+    /// now the honest peer may have looked like a lagging one, and lost its slot or its grace.
+    pub(super) fn reopen_claims(&mut self) {
+        self.holds.period_started_at = self.now;
+        self.dialer.entries.iter_mut().for_each(|entry| entry.claim_failed_at = None);
+        for headers in self.peers.values_mut().map(|peer| &mut peer.headers) {
+            (headers.failed_at, headers.retry_at) = (None, self.now);
+            headers.proof.take_if(|proof| !proof.has_grace);
+        }
+        self.dial_spare_addresses();
+    }
+
     /// Advances the clock of every proof, and returns those that hold commits.
     pub(super) fn collect_holds(&mut self) -> Vec<Hold> {
         let best = self.tree.find_best();

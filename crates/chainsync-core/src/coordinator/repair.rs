@@ -8,7 +8,7 @@ use crate::wire::MAX_HEADER_COUNT;
 use crate::{BlockId, HeaderBatch, HeaderRecord, HeaderRecords, LogId, Storage, StorageError};
 
 /// The number of peers asked doubles at this interval.
-const ROUND_INTERVAL: Seconds = 0.5;
+pub(super) const ROUND_INTERVAL: Seconds = 0.5;
 /// A peer gets no body request until this long after a repair. The next corrupt record is found
 /// only then, and its repair would wait behind the body.
 const BODY_DELAY: Seconds = 0.5;

@@ -55,13 +55,11 @@ impl<S: Storage> Coordinator<S> {
         slot_count
     }
 
-    /// Lets the spare addresses contest the chain that wins after the best one failed execution.
-    /// The honest peer had looked like a lagging one, and may have lost its slot.
+    /// Starts a trial and a round of dials, if there are spare addresses.
     pub(super) fn dial_spare_addresses(&mut self) {
         if self.dialer.entries.len() > self.config.max_peers {
             self.rotation = State::new(self.now);
             self.dialer.start_round(self.now);
-            self.holds.period_started_at = self.now;
         }
     }
 

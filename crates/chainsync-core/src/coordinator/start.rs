@@ -154,6 +154,7 @@ impl<S: Storage> Coordinator<S> {
         }
         self.tree.cut_branch(Node { log: LogId::MAIN, id, work: Work::ZERO })?;
         self.handle_reorg(min_height);
+        self.reopen_claims();
         self.start_header_repair(min_height)
     }
 

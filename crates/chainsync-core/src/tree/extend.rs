@@ -73,6 +73,9 @@ impl<S: Storage> Tree<S> {
         let Some(last) = records.iter().next_back() else {
             return Ok(Extension { last: parent, rejection });
         };
+        if is_tip && self.branches[&parent.log].is_truncated() {
+            self.copy_discarded_tip(parent)?;
+        }
         let log = if is_tip { parent.log } else { self.create_branch(parent) };
         let tip = Node::from_record(log, parent.id.height + records.len() as u64, last);
         if self.has_quota(log, tip) || self.is_refetch(log, &records)? {
@@ -94,6 +97,29 @@ impl<S: Storage> Tree<S> {
         branch.context = context[context.len().saturating_sub(depth)..].to_vec();
         (branch.tip, branch.extended_version) = (tip, version);
         Ok(Extension { last: tip, rejection })
+    }
+
+    /// Moves the pins at the discarded header `tip` to a copy of its branch. Only a tip can be
+    /// extended, so a liar that forks above it would otherwise make those peers start again.
+    fn copy_discarded_tip(&mut self, tip: Node) -> Result<()> {
+        if !self.pins.values().any(|pin| *pin == tip) {
+            return Ok(());
+        }
+        let stored_height = self.branches[&tip.log].stored_height;
+        let base = self.read_ancestor(tip, stored_height)?.expect("that height is stored");
+        let log = self.create_branch(base);
+        let Branch { context, samples, extended_version, .. } = &self.branches[&tip.log];
+        let (context, samples) = (context.clone(), samples.clone());
+        let copy = Branch {
+            tip: Node { log, ..tip },
+            context,
+            samples,
+            extended_version: *extended_version,
+            ..Branch::new(log, base)
+        };
+        self.branches.insert(log, copy);
+        self.pins.values_mut().filter(|pin| **pin == tip).for_each(|pin| pin.log = log);
+        Ok(())
     }
 
     /// Returns how many leading headers are in the tree, and the last of them or `parent`.

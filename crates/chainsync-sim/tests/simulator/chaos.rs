@@ -60,6 +60,38 @@ fn run_that_a_reorg_splits_still_counts_against_the_staging_quota() {
     run_seed(2_050_274).unwrap_or_else(|violation| panic!("{violation}"));
 }
 
+#[test]
+fn failed_dial_keeps_the_round_open() {
+    run_fork_seeds([91_389]);
+}
+
+#[test]
+fn interrupted_proof_is_dialed_after_a_trial_has_ended() {
+    run_fork_seeds([146_642]);
+}
+
+/// The honest peer had failed a claim, or lost its slot, while another chain was the best one.
+#[test]
+fn every_address_contests_the_chain_that_wins_after_a_local_cut() {
+    run_fork_seeds([99_529, 102_564]);
+}
+
+#[test]
+fn liar_that_forks_from_discarded_headers_does_not_restart_the_honest_proof() {
+    run_fork_seeds([97_529]);
+}
+
+/// On Bitcoin, the only peer with the header keeps sending replies that need the corrupt record.
+#[test]
+fn peer_whose_replies_cannot_be_linked_is_asked_for_the_repair() {
+    run_fork_seeds([130_722]);
+}
+
+#[test]
+fn reply_to_a_withdrawn_header_request_does_not_shrink_the_round_trip() {
+    run_fork_seeds([140_939]);
+}
+
 /// After a resumed proof, a local cause makes the honest peer prove its chain again.
 #[test]
 fn resumed_proof_is_no_failed_claim() {
