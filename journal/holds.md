@@ -41,6 +41,7 @@ Seeds are of the `forks` profile, on the commit before the fix. The profile gain
 | 146642 | A trial ended during the outage, so no slot was free for the interrupted proof | It is dialed regardless of the slots |
 | 99529, 102564 | The node cut the best chain itself, after a verdict or for a corrupt record. The honest peer had lost its slot or its grace before | Every local cut clears the failed claims and dials the spare addresses |
 | 97529 | With the spool quota exhausted, a liar extended the discarded honest headers beyond its fork. The honest pin was then no tip, and the honest peer had to start again | Pins at a discarded tip move to a copy of the branch before it grows. Evicting cheap spools instead would not help when the honest chain alone exceeds the quota, and was not built |
+| 187192, in 40,000 more seeds | Commits below a checkpoint ended the first trial before any chain was anchored, and the slow honest peer was closed | The trial lasts until then |
 
 ## Holds that lasted too long
 
@@ -73,3 +74,5 @@ a fork counts as deep.
 - An honest peer that gets no slot in a round of dials, or connects after it while a liar is connected, cannot hold blocks that were already within the limit.
 - A Bitcoin peer whose heavier chain is not longer gets no allowance for locating the fork.
 - A Bitcoin liar can hold the first commit until 25 s after a round of dials, with one slow reply of known headers.
+- Seed 187464 waits over 30 s for its first commit. A liar delivers real work at the pace that would overtake the honest chain, so it cannot be
+  told from an honest proof until its deadline. The stall reason is then the earlier `body_unavailable`.

@@ -38,7 +38,8 @@ impl<S: Storage> Coordinator<S> {
             return max_peers;
         }
         let is_starved = self.get_commit_wait() > MAX_COMMIT_WAIT;
-        if is_starved || self.is_trial_due() {
+        // No proof holds commits before a chain is anchored, so the honest one could be closed.
+        if is_starved || self.tree.find_best().is_none() || self.is_trial_due() {
             self.rotation.trial_ends_at = self.now + TRIAL_DURATION;
         }
         let is_trial = self.now < self.rotation.trial_ends_at;

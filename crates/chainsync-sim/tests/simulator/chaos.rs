@@ -60,6 +60,12 @@ fn run_that_a_reorg_splits_still_counts_against_the_staging_quota() {
     run_seed(2_050_274).unwrap_or_else(|violation| panic!("{violation}"));
 }
 
+/// Commits below a checkpoint advance while the slow honest peer is still proving its chain.
+#[test]
+fn trial_lasts_until_a_chain_is_anchored() {
+    run_fork_seeds([187_192]);
+}
+
 #[test]
 fn failed_dial_keeps_the_round_open() {
     run_fork_seeds([91_389]);
