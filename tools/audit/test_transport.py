@@ -1,3 +1,5 @@
+"""Shows that addresses reach the peers as IP addresses."""
+
 import unittest
 
 from transport import parse_address
