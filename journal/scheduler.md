@@ -111,3 +111,19 @@ of 20% in its estimate is a gap of 2 s.
 A 64 MiB budget holds six 8 MB bodies, so the rate is that of six peers. A 16 kB header reply cannot show more than
 4 MB/s, and each better measurement takes one of the six reservations for seconds. In `small_budget_drip` the fastest peers
 are still unknown after 30 s, and efficiency is 0.41-0.47. A probe that needs no reservation would remove this; none was built.
+
+## A fast peer that starts to drip
+
+Its rate estimate decays over seconds, so its reply keeps looking imminent. Only the overdue time made
+it late, at half weight, which is after 2 s. On real processes that gave `liars_with_top_score` a gap of
+2.49 s. The simulator on seeds 201 to 212:
+
+| Weight of the overdue time | Longest gap there | Six other workloads |
+| --- | --- | --- |
+| 0.5 | 2.92 s | |
+| 1 (chosen) | 1.89 s | The same gaps, and efficiency within 0.001 |
+
+On seeds 201 to 232, `link_1gbit`, `hold_head` and `liars_with_top_score` still have two to four gaps above 2 s each,
+at most 3.6 s. Five of the six that I traced are a body of 7 to 8 MB among the first twenty blocks. No peer is measured
+yet, and about 40 flows share the link equally, so the body gets 3 MB/s. Fewer flows at start would shorten that and
+slow down the measurement of the peers; it was not built.

@@ -50,7 +50,7 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn estimate_attempt(&self, attempt: &Attempt) -> Seconds {
         let link = &self.peers[&attempt.peer].link;
         let arrival = link.estimate_arrival(self.now, attempt.id);
-        let overdue_factor = if link.is_overtaken(attempt.id) { 4.0 } else { 0.5 };
+        let overdue_factor = if link.is_overtaken(attempt.id) { 4.0 } else { 1.0 };
         let delay = overdue_factor * (self.now - attempt.expected_at);
         if arrival == 0.0 { 0.0 } else { arrival.max(delay) }
     }
