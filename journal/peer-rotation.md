@@ -31,3 +31,16 @@ main log, and the node dropped the spool and fetched 15 s of headers again. Cutt
 corrupt record would save half of that on average. Fetching the record by hash, as for the main log,
 costs one round trip, and was chosen for the leading branch. Other spools are still dropped, because
 only their liar could repair them.
+
+## More than twice as many addresses
+
+The chaos seeds have slots for half of their addresses, so a directed test covers 20 addresses on four slots, with one
+honest peer of 80 kB/s among drips and stallers. Its eight seeds passed, but 4 of 60 others had no commit for 30 s.
+
+| Change | Failing seeds |
+| --- | --- |
+| Rank only the head run's fastest sender first, not every peer that was asked for it | 5 of 80, though it fixed the seed that showed it |
+| Offer a starved head run in every pass, so that a new peer gets it before any other run | 0 of 400; the longest gap is 22.7 s |
+
+The second cause was not rotation. The honest peer got another run first, and was then closed to put the head run
+in front, again after each reconnect.

@@ -58,6 +58,7 @@ impl<S: Storage> Coordinator<S> {
     /// now the honest peer may have looked like a lagging one, and lost its slot or its grace.
     pub(super) fn reopen_claims(&mut self) {
         self.holds.period_started_at = self.now;
+        self.progress.reset_synced();
         self.dialer.entries.iter_mut().for_each(|entry| entry.claim_failed_at = None);
         for headers in self.peers.values_mut().map(|peer| &mut peer.headers) {
             (headers.failed_at, headers.retry_at) = (None, self.now);

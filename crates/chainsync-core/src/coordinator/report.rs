@@ -52,6 +52,11 @@ impl Progress {
         (self.advanced_at, self.committed_at) = (now, now);
     }
 
+    /// Makes `synced` wait for the open proofs again, as it does after the start.
+    pub(super) fn reset_synced(&mut self) {
+        (self.synced_at, self.caught_up_at) = (None, None);
+    }
+
     /// Whether the node was synced within [`SYNCED_MEMORY`].
     pub(super) fn is_synced(&self, now: Seconds) -> bool {
         self.synced_at.is_some_and(|at| now - at < SYNCED_MEMORY)
@@ -103,6 +108,8 @@ impl<S: Storage> Coordinator<S> {
             && self.commit.executed_height >= committed_height
             && self.get_tip_age() <= self.config.max_tip_age.as_secs()
             && self.dialer.has_round_ended(self.now)
+            // After a cut, the claims are challenged again only in the next pass.
+            && self.now > self.holds.period_started_at
             && !self.is_blocked_by_invalid_block()
             && self.peers.values().any(is_confirmed);
         let caught_up_at =

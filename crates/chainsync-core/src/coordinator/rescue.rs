@@ -68,7 +68,9 @@ impl<S: Storage> Coordinator<S> {
         if head_height != self.bodies.head_height {
             (self.bodies.head_height, self.bodies.head_since) = (head_height, self.now);
         }
-        if self.now - self.bodies.rescued_at < RESCUE_INTERVAL {
+        // A starved head run must reach a new peer before this pass gives it another run.
+        let is_starved = head.is_some() && self.now - self.bodies.head_since > STARVATION_AGE;
+        if self.now - self.bodies.rescued_at < RESCUE_INTERVAL && !is_starved {
             return Ok(());
         }
         self.bodies.rescued_at = self.now;

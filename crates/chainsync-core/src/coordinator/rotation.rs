@@ -83,12 +83,15 @@ impl<S: Storage> Coordinator<S> {
             (peer.useful_at > peer.connected_at && idle_time < TRIAL_DURATION)
                 || (is_sending && idle_time < MAX_REPLY_DURATION)
         };
+        // Dripping peers all get the head run, so only its fastest sender ranks above faster peers.
+        let senders = head.into_iter().flat_map(|head| &head.attempts).map(|it| it.peer);
+        let senders = senders.filter(|id| is_active(&self.peers[id]));
+        let head_sender = senders.max_by_key(|id| self.peers[id].link.get_rate() as u64);
         let rank = |id: &PeerId| {
             let peer = &self.peers[id];
-            let has_head = head.is_some_and(|head| head.attempts.iter().any(|it| it.peer == *id));
             let is_current = peer.common_height >= self.commit.durable.committed.height;
             let rate = if peer.link.received_bytes > 0 { peer.link.get_rate() } else { 0.0 };
-            (is_active(peer), is_active(peer) && has_head, is_current, rate as u64)
+            (is_active(peer), head_sender == Some(*id), is_current, rate as u64)
         };
         let outbound = self.peers.iter().filter(|(_, peer)| !peer.is_inbound);
         let mut ids: Vec<_> = outbound.map(|(id, _)| *id).rev().collect();

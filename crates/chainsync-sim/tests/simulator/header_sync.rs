@@ -1,5 +1,8 @@
 //! Faults and costs of fetching the headers.
 
+use std::time::Duration;
+
+use chainsync_core::SyncState;
 use chainsync_sim::NodeFault;
 use chainsync_sim::chaos::run_seed;
 
@@ -30,4 +33,30 @@ fn forks_of_a_refetched_branch_stay_within_the_spool_quota() {
 #[test]
 fn consecutive_repairs_do_not_each_wait_for_a_body() {
     run_seed(347_148).unwrap_or_else(|violation| panic!("{violation}"));
+}
+
+/// The verdict cuts the best chain to the committed height, before the honest claim is proven.
+#[test]
+fn rejected_branch_does_not_leave_the_node_synced() {
+    let groups = [
+        "count = 1, behavior = 'honest', bandwidth = '100kB/s'",
+        "count = 5, behavior = 'invalid-block', fork_height = 280, fork_blocks = 40, \
+         bandwidth = '100MB/s'",
+    ];
+    for commit_latency_ms in 1..20 {
+        let chain = describe_chain("native", 300, "1kB");
+        let mut fixture = Fixture::with_setup(&chain, "anchor_height = 200", &groups, |setup| {
+            setup.nodes[0].0.commit_latency = Duration::from_millis(commit_latency_ms);
+        });
+        for _ in 0..500 {
+            fixture.run_for(0.01);
+            let status = fixture.status();
+            assert!(
+                status.state != SyncState::Synced || status.committed.height == 290,
+                "{status:?}"
+            );
+        }
+        assert_eq!(fixture.status().invalid_blocks.len(), 5);
+        fixture.run_to_tip();
+    }
 }

@@ -23,7 +23,7 @@ fn slow_honest_peer_is_found_among_five_times_as_many_addresses_as_slots() {
         "count = 10, behavior = 'drip', drip_rate = '5kB/s', bandwidth = '10MB/s'",
         "count = 9, behavior = 'stall', bandwidth = '10MB/s'",
     ];
-    for (seed, protocol) in (0..8).zip(PROTOCOLS.into_iter().cycle()) {
+    for (seed, protocol) in (0..40).zip(PROTOCOLS.into_iter().cycle()) {
         let mut fixture = create_fixture(&describe_chain(protocol, 20, "500kB"), 4, &groups, seed);
         fixture.run_to_height(10);
         fixture.assert_gaps_below(30);
