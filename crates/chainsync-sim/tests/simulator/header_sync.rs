@@ -1,7 +1,5 @@
 //! Faults and costs of fetching the headers.
 
-use std::time::Duration;
-
 use chainsync_core::SyncState;
 use chainsync_sim::NodeFault;
 use chainsync_sim::chaos::run_seed;
@@ -39,24 +37,17 @@ fn consecutive_repairs_do_not_each_wait_for_a_body() {
 #[test]
 fn rejected_branch_does_not_leave_the_node_synced() {
     let groups = [
-        "count = 1, behavior = 'honest', bandwidth = '100kB/s'",
-        "count = 5, behavior = 'invalid-block', fork_height = 280, fork_blocks = 40, \
+        "count = 1, behavior = 'honest', bandwidth = '20kB/s', start_at = '1s'",
+        "count = 1, behavior = 'invalid-block', fork_height = 20, fork_blocks = 40, \
          bandwidth = '100MB/s'",
     ];
-    for commit_latency_ms in 1..20 {
-        let chain = describe_chain("native", 300, "1kB");
-        let mut fixture = Fixture::with_setup(&chain, "anchor_height = 200", &groups, |setup| {
-            setup.nodes[0].0.commit_latency = Duration::from_millis(commit_latency_ms);
-        });
-        for _ in 0..500 {
-            fixture.run_for(0.01);
-            let status = fixture.status();
-            assert!(
-                status.state != SyncState::Synced || status.committed.height == 290,
-                "{status:?}"
-            );
-        }
-        assert_eq!(fixture.status().invalid_blocks.len(), 5);
-        fixture.run_to_tip();
+    let node = "anchor_height = 10, execution_rate = '4kB/s'";
+    let mut fixture = Fixture::new(&describe_chain("native", 40, "1kB"), node, &groups);
+    for _ in 0..2000 {
+        fixture.run_for(0.01);
+        let status = fixture.status();
+        assert!(status.state != SyncState::Synced || status.committed.height == 30, "{status:?}");
     }
+    assert_eq!(fixture.status().invalid_blocks.len(), 1);
+    fixture.run_to_tip();
 }
