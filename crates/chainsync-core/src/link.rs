@@ -13,6 +13,8 @@ const INITIAL_RATE: f64 = 30_000.0;
 const RATE_TIME_CONSTANT: Seconds = 2.0;
 /// Added to the measured busy time, so that a short burst cannot suggest an unbounded rate.
 const BURST_TIME: Seconds = 0.004;
+/// A shorter busy time may be one burst, which shows no peak rate.
+const MIN_PEAK_TIME: Seconds = 0.1;
 /// Silence that is normal between progress reports.
 const PROGRESS_INTERVAL: Seconds = 0.05;
 /// TCP delivers nothing for a round trip while it retransmits a lost segment, so that much more
@@ -166,7 +168,9 @@ impl Link {
         self.sample_time = self.sample_time * decay + busy_time;
         self.active_at = now;
         self.received_bytes += bytes as u64;
-        self.peak_rate = self.peak_rate.max(self.get_rate());
+        if self.sample_time > MIN_PEAK_TIME {
+            self.peak_rate = self.peak_rate.max(self.get_rate());
+        }
     }
 
     /// Removes a request that got a reply without payload.

@@ -54,6 +54,10 @@ impl<S: Storage> Coordinator<S> {
 
     fn drop_corrupt_spool(&mut self, log: LogId) -> Result<()> {
         self.counters.repairs += 1;
+        let best = self.tree.find_best();
+        if best.is_some_and(|best| self.tree.walk_path(best).any(|node| node.log == log)) {
+            self.reopen_claims();
+        }
         self.tree.remove_branch(log)
     }
 

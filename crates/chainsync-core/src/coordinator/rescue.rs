@@ -191,10 +191,10 @@ impl<S: Storage> Coordinator<S> {
                 Search::AllPeers => true,
             };
             // Liars that refuse or reconnect keep good estimates. With memory for few attempts they
-            // would exclude a distant peer, so refusers go last and untried peers first, by age.
+            // would exclude a distant peer, so refusers go last and unfailed peers first, by age.
             let has_refused = search >= Search::IdlePeers && slot.was_refused_by(*id);
-            let is_untried = peer.verified_bytes == 0 && peer.failure_count == 0;
-            let turn = if search == Search::AllPeers && is_untried { id.0 } else { u64::MAX };
+            let turn =
+                if search == Search::AllPeers && peer.failure_count == 0 { id.0 } else { u64::MAX };
             is_eligible.then_some(((has_refused, turn), arrival, *id))
         });
         offers.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., id)| id)

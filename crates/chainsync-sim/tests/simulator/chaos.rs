@@ -79,7 +79,7 @@ fn interrupted_proof_is_dialed_after_a_trial_has_ended() {
 /// The honest peer had failed a claim, or lost its slot, while another chain was the best one.
 #[test]
 fn every_address_contests_the_chain_that_wins_after_a_local_cut() {
-    run_fork_seeds([99_529, 102_564]);
+    run_fork_seeds([99_529, 102_564, 306_107]);
 }
 
 #[test]
