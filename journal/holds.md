@@ -42,6 +42,7 @@ Seeds are of the `forks` profile, on the commit before the fix. The profile gain
 | 99529, 102564 | The node cut the best chain itself, after a verdict or for a corrupt record. The honest peer had lost its slot or its grace before | Every local cut clears the failed claims and dials the spare addresses |
 | 97529 | With the spool quota exhausted, a liar extended the discarded honest headers beyond its fork. The honest pin was then no tip, and the honest peer had to start again | Pins at a discarded tip move to a copy of the branch before it grows. Evicting cheap spools instead would not help when the honest chain alone exceeds the quota, and was not built |
 | 187192, in 40,000 more seeds | Commits below a checkpoint ended the first trial before any chain was anchored, and the slow honest peer was closed | The trial lasts until then |
+| 306107, in 110,000 more seeds | The best spool was dropped after a failed repair, when the honest peer had lost its slot | That counts as a local cut too |
 
 ## Holds that lasted too long
 
@@ -49,6 +50,7 @@ Seeds are of the `forks` profile, on the commit before the fix. The profile gain
 | --- | --- | --- |
 | Mixed seeds 140765, 473903 | Cheap headers counted as honest ones while in transfer, for 25 s after header sync | They do so only for 25 s after a round of dials. Later, a branch counts at its own work per header, and 8 s without new work end any hold |
 | 2891 | Overlapping bare claims kept the node from ever reporting `synced` | Only claims made before it caught up count |
+| `empty_blocks.toml` on real processes | A fork liar that changed its claim survived every failed request, and held the fork height for 4 to 14 s | A proof survives at most six failures |
 
 Always counting a branch at its own density would be simpler. It was rejected because an honest chain may begin with cheap headers, and the promise
 covers an honest peer of the first round.
@@ -76,3 +78,4 @@ a fork counts as deep.
 - A Bitcoin liar can hold the first commit until 25 s after a round of dials, with one slow reply of known headers.
 - Seed 187464 waits over 30 s for its first commit. A liar delivers real work at the pace that would overtake the honest chain, so it cannot be
   told from an honest proof until its deadline. The stall reason is then the earlier `body_unavailable`.
+- Seed 308382 reports `syncing` for over 30 s without a commit, while a slow honest peer proves its chain again after a corrupt spool.

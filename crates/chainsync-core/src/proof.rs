@@ -27,8 +27,8 @@ pub(crate) struct Proof {
     transferred_at: Seconds,
     /// The part of the time since `started_at` that does not count against the pace.
     excused_time: Seconds,
-    /// Whether it has continued after a failed request.
-    pub(crate) has_failed: bool,
+    /// Failed requests since the claim was made.
+    pub(crate) failure_count: u32,
     /// A peer that recently failed a claim holds nothing until it delivers new work.
     pub(crate) has_grace: bool,
     new_work: f64,
@@ -49,7 +49,7 @@ impl Proof {
             progress_at,
             transferred_at: Seconds::NEG_INFINITY,
             excused_time: 0.0,
-            has_failed: false,
+            failure_count: 0,
             has_grace,
             new_work: 0.0,
             received_bytes: 0,

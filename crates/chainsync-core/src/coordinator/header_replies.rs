@@ -19,6 +19,9 @@ const HELD_SEGMENT_TIMEOUT: Seconds = 10.0;
 /// Short enough that a peer which turns honest is used within the progress promise.
 const MAX_RETRY_DELAY: Seconds = 8.0;
 const BUSY_RETRY_DELAY: Seconds = 0.25;
+/// Failures that a proof survives if its claim has changed. Too low ends an honest proof during
+/// reorgs; too high lets a liar that keeps changing its claim hold commits until the deadline.
+const MAX_REPLACED_FAILURE_COUNT: u32 = 6;
 
 #[derive(Debug)]
 pub(super) struct HeldSegment {
@@ -298,11 +301,12 @@ impl<S: Storage> Coordinator<S> {
         // failure may have a local cause. The proof goes on with a new route and the same clock, so
         // a liar gains no time.
         let can_hold = headers.is_holding || self.tree.find_best().is_none();
-        if let Some(proof) = headers.proof.as_mut().filter(|proof| proof.has_grace && can_hold)
-            && ((headers.is_holding && headers.claimed_at > proof.claimed_at)
-                || !std::mem::replace(&mut proof.has_failed, true))
-        {
-            return;
+        if let Some(proof) = headers.proof.as_mut().filter(|proof| proof.has_grace && can_hold) {
+            let is_replaced = headers.is_holding && headers.claimed_at > proof.claimed_at;
+            proof.failure_count += 1;
+            if proof.failure_count <= if is_replaced { MAX_REPLACED_FAILURE_COUNT } else { 1 } {
+                return;
+            }
         }
         let delay = 0.5 * f64::from(1 << headers.failure_count.min(8));
         headers.failure_count += 1;

@@ -66,6 +66,12 @@ fn trial_lasts_until_a_chain_is_anchored() {
     run_fork_seeds([187_192]);
 }
 
+/// The memory allows five attempts, and 45 liars keep reconnecting.
+#[test]
+fn starved_head_run_reaches_a_peer_that_has_delivered_before() {
+    run_seed(3_464_165).unwrap_or_else(|violation| panic!("{violation}"));
+}
+
 #[test]
 fn failed_dial_keeps_the_round_open() {
     run_fork_seeds([91_389]);
