@@ -43,6 +43,9 @@ Seeds are of the `forks` profile, on the commit before the fix. The profile gain
 | 97529 | With the spool quota exhausted, a liar extended the discarded honest headers beyond its fork. The honest pin was then no tip, and the honest peer had to start again | Pins at a discarded tip move to a copy of the branch before it grows. Evicting cheap spools instead would not help when the honest chain alone exceeds the quota, and was not built |
 | 187192, in 40,000 more seeds | Commits below a checkpoint ended the first trial before any chain was anchored, and the slow honest peer was closed | The trial lasts until then |
 | 306107, in 110,000 more seeds | The best spool was dropped after a failed repair, when the honest peer had lost its slot | That counts as a local cut too |
+| 383591, in 50,000 more seeds | On Bitcoin, the empty reply to a withdrawn poll was taken for the answer to the next request, and resolved the honest claim | The first empty reply after a withdrawal resolves nothing |
+
+Seed 363121 was a permanent stall: the winning branch had been discarded, and a branch of equal work made its peer's claim not worth proving.
 
 ## Holds that lasted too long
 

@@ -89,6 +89,8 @@ pub(crate) struct HeaderState {
     pub(crate) reconnect_count: u32,
     /// Whether a header request has failed since the last reply that was linked.
     pub(crate) has_refused: bool,
+    /// Without request ids: whether the next empty reply may answer a withdrawn request.
+    pub(crate) has_withdrawn_request: bool,
 }
 
 impl HeaderState {
@@ -153,6 +155,7 @@ impl Peer {
             is_holding: false,
             reconnect_count: 0,
             has_refused: false,
+            has_withdrawn_request: false,
         };
         Self {
             is_inbound,

@@ -137,6 +137,7 @@ impl<S: Storage> Coordinator<S> {
         };
         let Some(peer) = self.peers.get_mut(&id) else { return Ok(()) };
         let Some(job) = peer.headers.jobs.remove(&request) else { return Ok(()) };
+        let is_ambiguous = std::mem::take(&mut peer.headers.has_withdrawn_request);
         let parent_hash = batch.hashes().first().map(|_| self.chain.parse_header(batch.header(0)));
         let parent_hash = parent_hash.map(|fields| fields.parent);
         let parent = job.locator.iter().find(|entry| Some(entry.hash) == parent_hash);
@@ -154,7 +155,9 @@ impl<S: Storage> Coordinator<S> {
             (HeaderJobKind::Linked, None)
                 if parent_hash.is_none() && !self.capabilities.skeletons =>
             {
-                self.resolve_claim(id, job.sent_at);
+                if !is_ambiguous {
+                    self.resolve_claim(id, job.sent_at);
+                }
             }
             _ => self.fail_claim(id, "it did not send the requested headers"),
         }
@@ -319,6 +322,7 @@ impl<S: Storage> Coordinator<S> {
         let headers = &mut peer.headers;
         headers.route.clear();
         (headers.has_more_route, headers.is_resolved, headers.tree_version) = (false, false, 0);
+        headers.has_withdrawn_request |= !headers.jobs.is_empty();
         for request in std::mem::take(&mut headers.jobs).into_keys() {
             self.cancel_request(id, request);
         }

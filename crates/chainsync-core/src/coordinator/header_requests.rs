@@ -70,7 +70,10 @@ impl<S: Storage> Coordinator<S> {
         if anchor.is_satisfied_by(leader.id.height, leader.work) {
             // Equal work ends a deep fork, because a tie goes to the committed chain.
             let is_deep = self.tree.find_fork(leader).id.height < self.commit.irreversible_height;
-            return work > leader.work || (work == leader.work && is_deep);
+            // It also wins if it is the branch whose discarded headers must be sent again.
+            let is_discarded =
+                || self.tree.find_best().is_some_and(|it| !self.tree.is_extendable(it));
+            return work > leader.work || (work == leader.work && (is_deep || is_discarded()));
         }
         anchor.is_satisfied_by(claim.height, work)
             || anchor.find_checkpoint_height(claim.height) > self.tree.get_main_tip().id.height

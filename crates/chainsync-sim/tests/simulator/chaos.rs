@@ -73,6 +73,16 @@ fn starved_head_run_reaches_a_peer_that_has_delivered_before() {
 }
 
 #[test]
+fn empty_reply_to_a_withdrawn_request_does_not_resolve_a_claim() {
+    run_fork_seeds([383_591]);
+}
+
+#[test]
+fn discarded_headers_are_fetched_again_despite_a_branch_of_equal_work() {
+    run_fork_seeds([363_121]);
+}
+
+#[test]
 fn failed_dial_keeps_the_round_open() {
     run_fork_seeds([91_389]);
 }
