@@ -46,6 +46,11 @@ SWEEP_CASES = {
     if not behavior.is_honest
 }
 ALL_CASES = CASES | SWEEP_CASES
+# Distinct loopback subnets for the cases, at random so that several audits can run at once.
+SUBNETS = {
+    name: f"127.{index // 254 + 1}.{index % 254 + 1}"
+    for name, index in zip(ALL_CASES, random.sample(range(254**2), len(ALL_CASES)), strict=True)
+}
 
 
 @contextmanager
@@ -59,8 +64,7 @@ def run_in_background(*arguments: str) -> Iterator[None]:
 
 def run_case(name: str, work_directory: Path, arguments: argparse.Namespace) -> bool:
     case = ALL_CASES[name]
-    # A random loopback subnet lets several audits run at once.
-    subnet = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
+    subnet = SUBNETS[name]
     record_directory = (arguments.record_directory or work_directory) / name
     chain = f"--chain-directory={work_directory / case.protocol}"
     common = [chain, f"--record-directory={record_directory}", f"--node-address={subnet}.1:9001"]
