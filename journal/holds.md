@@ -44,6 +44,7 @@ Seeds are of the `forks` profile, on the commit before the fix. The profile gain
 | 187192, in 40,000 more seeds | Commits below a checkpoint ended the first trial before any chain was anchored, and the slow honest peer was closed | The trial lasts until then |
 | 306107, in 110,000 more seeds | The best spool was dropped after a failed repair, when the honest peer had lost its slot | That counts as a local cut too |
 | 383591, in 50,000 more seeds | On Bitcoin, the empty reply to a withdrawn poll was taken for the answer to the next request, and resolved the honest claim | The first empty reply after a withdrawal resolves nothing |
+| 440904, in 50,000 more seeds | A corrupt record of the liar's branch in the main log failed every honest reply until the deadline | The commit limit does not rise during a header repair, and the deadlines exclude its time. The first alone did not fix the seed |
 
 Seed 363121 was a permanent stall: the winning branch had been discarded, and a branch of equal work made its peer's claim not worth proving.
 

@@ -75,6 +75,11 @@ impl Proof {
         (self.delivered_at, self.received_bytes, self.excused_time) = (now, 0, 0.0);
     }
 
+    /// Excludes `duration` from the pace and the deadline.
+    pub(crate) fn extend_deadline(&mut self, now: Seconds, duration: Seconds) {
+        self.started_at = (self.started_at + duration).min(now);
+    }
+
     /// Excludes time in which this process did not run.
     pub(crate) fn handle_pause(&mut self, duration: Seconds) {
         self.started_at += duration;

@@ -103,7 +103,8 @@ impl<S: Storage> Coordinator<S> {
         limit.lower_to(unheld_height);
         limit.unheld_height = unheld_height;
         limit.height = limit.height.max(checkpoint_height);
-        if !self.dialer.has_round_ended(self.now) {
+        // A corrupt record can keep an honest proof from being linked.
+        if !self.dialer.has_round_ended(self.now) || self.header_repair.is_some() {
             limit.candidates.clear();
             return Ok(());
         }

@@ -32,6 +32,7 @@ pub(super) struct State {
     pub(super) period_started_at: Seconds,
     /// The earliest claim that an outbound peer is still proving, well beyond the best chain.
     pub(super) pending_claimed_at: Option<Seconds>,
+    pub(super) collected_at: Seconds,
 }
 
 impl<S: Storage> Coordinator<S> {
@@ -69,6 +70,13 @@ impl<S: Storage> Coordinator<S> {
 
     /// Advances the clock of every proof, and returns those that hold commits.
     pub(super) fn collect_holds(&mut self) -> Vec<Hold> {
+        // A corrupt record can keep replies from being linked, which is no peer's fault.
+        let elapsed = self.now - std::mem::replace(&mut self.holds.collected_at, self.now);
+        if self.header_repair.is_some() {
+            let proofs = self.peers.values_mut().filter_map(|peer| peer.headers.proof.as_mut());
+            proofs.for_each(|proof| proof.extend_deadline(self.now, elapsed));
+            self.holds.period_started_at = (self.holds.period_started_at + elapsed).min(self.now);
+        }
         let best = self.tree.find_best();
         let mut holds: Vec<_> = (self.dialer.entries.iter())
             .filter_map(|entry| entry.get_interruption(self.now))

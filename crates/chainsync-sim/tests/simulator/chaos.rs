@@ -83,6 +83,11 @@ fn discarded_headers_are_fetched_again_despite_a_branch_of_equal_work() {
 }
 
 #[test]
+fn commit_limit_waits_for_a_header_repair() {
+    run_fork_seeds([440_904]);
+}
+
+#[test]
 fn failed_dial_keeps_the_round_open() {
     run_fork_seeds([91_389]);
 }
