@@ -44,7 +44,7 @@ pub(crate) struct Entry {
     pub(crate) claim_failed_at: Option<Seconds>,
     /// Outlives the connection too.
     pub(crate) refusals: Option<Refusals>,
-    /// The proof that was open when the connection ended.
+    /// The proof that keeps its lease and its slot until the peer reconnects.
     pub(crate) interruption: Option<Interruption>,
     retry_at: Seconds,
     failure_count: u32,
@@ -52,11 +52,6 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
-    /// The proof that holds commits until the peer reconnects, and then continues on its clock.
-    pub(crate) fn get_interruption(&self, now: Seconds) -> Option<Interruption> {
-        self.interruption.filter(|it| it.is_open(now) && self.state != PeerState::Banned)
-    }
-
     fn is_active(&self) -> bool {
         matches!(self.state, PeerState::Connecting | PeerState::Connected)
     }
@@ -122,9 +117,8 @@ impl Dialer {
     pub(crate) fn poll_dials(&mut self, now: Seconds, slot_count: usize) -> Vec<(PeerId, String)> {
         // An interrupted proof keeps its slot and is dialed first, as is one of an extended round.
         let is_extended = self.is_round_extended && !self.has_round_ended(now);
-        let is_reserved = |entry: &Entry| {
-            entry.get_interruption(now).is_some() || (is_extended && entry.is_in_round)
-        };
+        let is_reserved =
+            |entry: &Entry| entry.interruption.is_some() || (is_extended && entry.is_in_round);
         let is_waiting = |entry: &&Entry| !entry.is_active() && !entry.is_dialable(now);
         let reserved_count =
             self.entries.iter().filter(is_waiting).filter(|e| is_reserved(e)).count();
@@ -188,14 +182,12 @@ impl Dialer {
         }
     }
 
-    /// Extends the round and each interruption by time in which this process did not run.
+    /// Extends the round by time in which this process did not run.
     pub(crate) fn handle_pause(&mut self, now: Seconds, duration: Seconds) {
         if !self.has_round_ended(now - duration) {
             self.started_at += duration;
             self.is_round_extended = true;
         }
-        let interruptions = self.entries.iter_mut().filter_map(|entry| entry.interruption.as_mut());
-        interruptions.for_each(|interruption| interruption.handle_pause(duration));
     }
 
     /// Registers a connection, unless its host is banned or has too many.
@@ -240,14 +232,17 @@ impl Dialer {
         // One reset during the handshake must not take an honest peer out of the round.
         let is_pending =
             |entry: &mut Entry| entry.is_in_round && entry.state == PeerState::Connecting;
+        let is_round_open = !self.has_round_ended(now);
         self.is_round_extended |= matches!(cause, DisconnectCause::Closed(_))
-            && !self.has_round_ended(now)
+            && is_round_open
             && self.find_entry(peer).is_some_and(is_pending);
         let entry = self.find_entry(peer).filter(|entry| {
             entry.is_active() || (is_violation && entry.state == PeerState::Disconnected)
         })?;
         entry.failure_count = if was_useful { 0 } else { (entry.failure_count + 1).min(8) };
-        let exponent = if entry.get_interruption(now).is_some() { 0 } else { entry.failure_count };
+        entry.interruption.take_if(|_| !matches!(cause, DisconnectCause::Closed(_)));
+        let is_awaited = entry.interruption.is_some() || (is_round_open && entry.is_in_round);
+        let exponent = if is_awaited { 0 } else { entry.failure_count };
         let backoff = (0.1 * f64::from(1 << exponent)).min(MAX_BACKOFF);
         let (state, delay, error) = match cause {
             DisconnectCause::Closed(error) => {

@@ -82,11 +82,6 @@ pub(crate) struct HeaderState {
     pub(crate) failure_count: u32,
     pub(crate) failed_at: Option<Seconds>,
     pub(crate) proof: Option<Proof>,
-    /// Whether `proof` held commits in the last pass. If the node itself interrupts such a proof,
-    /// a forged chain may become irreversible.
-    pub(crate) is_holding: bool,
-    /// Consecutive connections, up to this one, that resumed an interrupted proof.
-    pub(crate) reconnect_count: u32,
     /// Whether a header request has failed since the last reply that was linked.
     pub(crate) has_refused: bool,
     /// Without request ids: whether the next empty reply may answer a withdrawn request.
@@ -152,8 +147,6 @@ impl Peer {
             failure_count: 0,
             failed_at: None,
             proof: None,
-            is_holding: false,
-            reconnect_count: 0,
             has_refused: false,
             has_withdrawn_request: false,
         };

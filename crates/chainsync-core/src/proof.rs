@@ -1,4 +1,7 @@
-//! Decides whether an unproven claim of more work may hold commits.
+//! The lease by which an unproven claim of more work holds commits.
+//!
+//! One moment without an honest peer's hold can make a lighter fork irreversible. So evidence only
+//! ever extends a lease, and a deadline bounds what a liar gains.
 
 use crate::meter::Seconds;
 use crate::{PeerId, Work};
@@ -6,29 +9,59 @@ use crate::{PeerId, Work};
 /// A claim must overtake the best chain within this time: the 20 s of an adequately fast peer, and
 /// its round trips. It must stay below the 30 s of the progress promise.
 pub(crate) const PROOF_DURATION: Seconds = 25.0;
-/// Time allowed, beyond two round trips, for the first new work and between deliveries.
-pub(crate) const REPLY_TIMEOUT: Seconds = 2.0;
+/// A lease lasts this long, beyond two round trips, after the claim or the latest evidence.
+const REPLY_TIMEOUT: Seconds = 2.0;
+/// After the initial period, a claim holds for at most this long without new work. Bytes and
+/// reconnects cost a liar nothing, and this adds to the 20 s of an honest peer's header sync.
+const MAX_DELIVERY_INTERVAL: Seconds = 8.0;
 /// The pace so far includes round trips and slow start, so it understates the pace to come.
 /// Cutting off an honest proof is irreversible, while tolerating a liar costs bounded time.
 const PACE_TOLERANCE: f64 = 3.0;
 
-/// The clock of one claim.
+/// The time that counts against proofs. It stops during a delay that has a local cause.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Clock {
+    time: Seconds,
+    period_started_at: Seconds,
+}
+
+impl Clock {
+    pub(crate) fn advance(&mut self, duration: Seconds) {
+        self.time += duration;
+    }
+
+    /// Starts the initial period: [`PROOF_DURATION`] from a round of dials, or from a local restart
+    /// of a proof. An honest peer's proof falls within it, whatever its first headers are.
+    pub(crate) fn start_period(&mut self) {
+        self.period_started_at = self.time;
+    }
+
+    pub(crate) fn is_initial_period(self) -> bool {
+        self.time - self.period_started_at < PROOF_DURATION
+    }
+}
+
+/// The state of one claim. Its private times are those of the [`Clock`].
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Proof {
     /// Blocks that were within the commit limit before this time are never held.
     pub(crate) claimed_at: Seconds,
-    started_at: Seconds,
     /// When it last had no chain to overtake.
     pub(crate) renewed_at: Seconds,
-    /// When it last delivered new work, or its clock started.
-    pub(crate) delivered_at: Seconds,
-    /// The same, but later by the time in which the peer had no connection.
-    progress_at: Seconds,
+    /// The duration of a lease.
+    timeout: Seconds,
+    started_at: Seconds,
+    /// The end of the lease that evidence has earned.
+    expires_at: Seconds,
+    /// When it last delivered new work, or started.
+    delivered_at: Seconds,
+    /// When a reply was last in transfer.
     transferred_at: Seconds,
     /// The part of the time since `started_at` that does not count against the pace.
     excused_time: Seconds,
-    /// Failed requests since the claim was made.
+    /// Failed requests and reconnects since it last delivered new work.
     pub(crate) failure_count: u32,
+    pub(crate) reconnect_count: u32,
     /// A peer that recently failed a claim holds nothing until it delivers new work.
     pub(crate) has_grace: bool,
     new_work: f64,
@@ -39,17 +72,24 @@ pub(crate) struct Proof {
 }
 
 impl Proof {
-    pub(crate) fn new(now: Seconds, has_grace: bool, tree_version: u64) -> Self {
-        let (claimed_at, started_at, progress_at) = (now, now, now);
+    pub(crate) fn new(
+        (now, clock): (Seconds, Clock),
+        round_trip: Seconds,
+        has_grace: bool,
+        tree_version: u64,
+    ) -> Self {
+        let timeout = REPLY_TIMEOUT + 2.0 * round_trip;
         Self {
-            claimed_at,
-            started_at,
+            claimed_at: now,
             renewed_at: now,
-            delivered_at: now,
-            progress_at,
+            timeout,
+            started_at: clock.time,
+            expires_at: clock.time + timeout,
+            delivered_at: clock.time,
             transferred_at: Seconds::NEG_INFINITY,
             excused_time: 0.0,
             failure_count: 0,
+            reconnect_count: 0,
             has_grace,
             new_work: 0.0,
             received_bytes: 0,
@@ -57,130 +97,126 @@ impl Proof {
         }
     }
 
-    /// Restarts the clock while there is no chain to overtake.
-    pub(crate) fn renew(&mut self, now: Seconds) {
-        self.renewed_at = now;
-        self.restart(now);
+    /// Whether the lease is in force.
+    pub(crate) fn has_lease(&self, clock: Clock) -> bool {
+        self.has_grace
+            && clock.time < self.expires_at
+            && self.compute_remaining_time(clock) > 0.0
+            && (clock.is_initial_period() || clock.time - self.delivered_at < MAX_DELIVERY_INTERVAL)
     }
 
-    /// Makes the claim as young as its clock. A liar could otherwise renew its clock at the tip,
-    /// and then hold old blocks.
+    /// Starts the deadline and the lease again.
+    pub(crate) fn restart(&mut self, clock: Clock) {
+        (self.started_at, self.delivered_at) = (clock.time, clock.time);
+        (self.new_work, self.received_bytes, self.excused_time) = (0.0, 0, 0.0);
+        self.expires_at = clock.time + self.timeout;
+    }
+
+    /// Makes the claim as young as its deadline. A liar could otherwise renew the deadline at the
+    /// tip, and then hold old blocks.
     pub(crate) fn handle_lower_fork(&mut self) {
         self.claimed_at = self.renewed_at;
     }
 
-    /// Restarts the clock.
-    pub(crate) fn restart(&mut self, now: Seconds) {
-        (self.started_at, self.progress_at, self.new_work) = (now, now, 0.0);
-        (self.delivered_at, self.received_bytes, self.excused_time) = (now, 0, 0.0);
-    }
-
-    /// Excludes `duration` from the pace and the deadline.
-    pub(crate) fn extend_deadline(&mut self, now: Seconds, duration: Seconds) {
-        self.started_at = (self.started_at + duration).min(now);
-    }
-
-    /// Excludes time in which this process did not run.
-    pub(crate) fn handle_pause(&mut self, duration: Seconds) {
-        self.started_at += duration;
-        self.delivered_at += duration;
-        self.progress_at += duration;
-        self.transferred_at += duration;
-    }
-
-    pub(crate) fn add_work(&mut self, now: Seconds, work: Work, tree_version: u64) {
+    pub(crate) fn add_work(&mut self, clock: Clock, work: Work, tree_version: u64) {
         self.new_work += f64::from(work);
-        self.delivered_at = now;
-        (self.progress_at, self.tree_version, self.has_grace) = (now, tree_version, true);
+        (self.delivered_at, self.tree_version, self.has_grace) = (clock.time, tree_version, true);
+        (self.failure_count, self.reconnect_count) = (0, 0);
     }
 
-    /// Records that bytes of a header reply, or of a reply ahead of it, arrived at `time`.
-    pub(crate) fn record_transfer(&mut self, time: Seconds) {
-        self.transferred_at = self.transferred_at.max(time);
+    /// Records that the peer is not silent: bytes of a header reply or of a reply ahead of it have
+    /// arrived, or it has no request to answer.
+    pub(crate) fn record_transfer(&mut self, clock: Clock) {
+        self.transferred_at = clock.time;
+    }
+
+    /// Extends the lease if the work so far, or the bytes in transfer, are on pace. Work counts only
+    /// once a reply is complete, which on a slow link takes longer than a lease, and never if a liar
+    /// sent it first.
+    pub(crate) fn extend_lease(&mut self, clock: Clock, pace: &Pace) {
+        if self.is_work_on_pace(clock, pace.deficit) {
+            self.expires_at = self.expires_at.max(self.delivered_at + self.timeout);
+        }
+        // One burst can inflate the link's estimate, and a new connection has none. Round trips may
+        // idle the link for half of the time.
+        let mean_rate = self.received_bytes as f64 / self.compute_elapsed(clock);
+        let work_rate = pace.link_rate.clamp(mean_rate, 2.0 * mean_rate) * pace.work_per_byte;
+        if self.is_on_pace(clock, work_rate, pace.transfer_deficit) {
+            self.expires_at = self.expires_at.max(self.transferred_at + self.timeout);
+        }
+    }
+
+    /// Whether it holds by its work alone, or has not yet had the time to show any.
+    pub(crate) fn is_overtaking(&self, clock: Clock, deficit: Work) -> bool {
+        self.has_lease(clock)
+            && (self.compute_elapsed(clock) < self.timeout || self.is_work_on_pace(clock, deficit))
+    }
+
+    fn is_work_on_pace(&self, clock: Clock, deficit: Work) -> bool {
+        self.is_on_pace(clock, self.new_work / self.compute_elapsed(clock), f64::from(deficit))
+    }
+
+    fn is_on_pace(&self, clock: Clock, work_rate: f64, deficit: f64) -> bool {
+        PACE_TOLERANCE * work_rate * self.compute_remaining_time(clock) > deficit
     }
 
     /// Time since the start for which the peer is accountable.
-    fn compute_elapsed(&self, now: Seconds) -> Seconds {
-        (now - self.started_at - self.excused_time).max(0.0)
+    fn compute_elapsed(&self, clock: Clock) -> Seconds {
+        (clock.time - self.started_at - self.excused_time).max(f64::EPSILON)
     }
 
-    fn compute_remaining_time(&self, now: Seconds) -> Seconds {
-        PROOF_DURATION - (now - self.started_at)
-    }
-
-    /// Bounds a link's estimated bytes per second by what the peer has sent during the proof. One
-    /// burst can inflate the estimate, and a new connection has none. Round trips may idle the link
-    /// for half of the time.
-    pub(crate) fn limit_rate(&self, now: Seconds, rate: f64) -> f64 {
-        let mean_rate = self.received_bytes as f64 / self.compute_elapsed(now).max(f64::EPSILON);
-        rate.clamp(mean_rate, 2.0 * mean_rate)
-    }
-
-    /// Whether the claim holds commits because replies are arriving. Work counts only once a reply
-    /// is complete, which on a slow link takes longer than the reply timeout, and never if a liar
-    /// sent it first. `work_rate` is what the link would carry in headers of the best chain.
-    pub(crate) fn is_holding_in_transfer(
-        &self,
-        now: Seconds,
-        round_trip: Seconds,
-        work_rate: f64,
-        remaining_work: f64,
-    ) -> bool {
-        self.has_grace
-            && now - self.transferred_at < compute_timeout(round_trip)
-            && PACE_TOLERANCE * work_rate * self.compute_remaining_time(now) > remaining_work
-    }
-
-    /// Whether the claim, which is `deficit` short of the best chain, still holds commits.
-    pub(crate) fn is_holding(&self, now: Seconds, round_trip: Seconds, deficit: Work) -> bool {
-        let (timeout, elapsed) = (compute_timeout(round_trip), self.compute_elapsed(now));
-        let projected_work =
-            PACE_TOLERANCE * self.new_work * self.compute_remaining_time(now) / elapsed;
-        self.has_grace
-            && now - self.progress_at < timeout
-            && (elapsed < timeout || projected_work > f64::from(deficit))
+    fn compute_remaining_time(&self, clock: Clock) -> Seconds {
+        PROOF_DURATION - (clock.time - self.started_at)
     }
 }
 
-fn compute_timeout(round_trip: Seconds) -> Seconds {
-    REPLY_TIMEOUT + 2.0 * round_trip
+/// What a proof must still deliver, and what its link can carry.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Pace {
+    /// The work by which it is behind the best chain.
+    pub(crate) deficit: Work,
+    /// The part of `deficit` that bytes in transfer must be able to cover.
+    pub(crate) transfer_deficit: f64,
+    /// Estimated bytes per second.
+    pub(crate) link_rate: f64,
+    pub(crate) work_per_byte: f64,
 }
 
-/// A proof whose connection ended. It holds commits while the peer reconnects.
+/// A proof whose connection ended. It has a lease of its own for the reconnect.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Interruption {
     pub(crate) proof: Proof,
     /// The connection that ended. Its pin shows how far the proof had come.
     pub(crate) peer: PeerId,
     pub(crate) claimed_work: Option<Work>,
-    pub(crate) round_trip: Seconds,
-    pub(crate) started_at: Seconds,
     /// When the peer last failed a claim. An interruption that is resumed is no failure.
     pub(crate) failed_at: Option<Seconds>,
-    /// Earlier interruptions of this address that were resumed in a row.
-    pub(crate) reconnect_count: u32,
+    started_at: Seconds,
+    /// What was left of the connection's lease.
+    remaining_lease: Seconds,
 }
 
 impl Interruption {
-    pub(crate) fn is_open(&self, now: Seconds) -> bool {
-        now - self.started_at < compute_timeout(self.round_trip)
-            && self.proof.compute_remaining_time(now) > 0.0
-    }
-
-    /// Excludes time in which this process did not run.
-    pub(crate) fn handle_pause(&mut self, duration: Seconds) {
-        self.started_at += duration;
-        self.proof.handle_pause(duration);
+    pub(crate) fn new(
+        clock: Clock,
+        mut proof: Proof,
+        peer: PeerId,
+        claimed_work: Option<Work>,
+        failed_at: Option<Seconds>,
+    ) -> Self {
+        let remaining_lease = proof.expires_at - clock.time;
+        proof.expires_at = clock.time + proof.timeout;
+        Self { proof, peer, claimed_work, failed_at, started_at: clock.time, remaining_lease }
     }
 
     /// Returns the proof for the new connection. The outage is no silence, and the first outage
     /// does not lower the pace. The deadline stays, which bounds what a liar gains.
-    pub(crate) fn resume(self, now: Seconds) -> Proof {
-        let (mut proof, duration) = (self.proof, now - self.started_at);
-        proof.progress_at += duration;
-        proof.transferred_at += duration;
-        if self.reconnect_count == 0 {
-            proof.excused_time = duration;
+    pub(crate) fn resume(self, clock: Clock) -> Proof {
+        let mut proof = self.proof;
+        proof.expires_at = clock.time + self.remaining_lease;
+        proof.reconnect_count += 1;
+        if proof.excused_time == 0.0 {
+            proof.excused_time = clock.time - self.started_at;
         }
         proof
     }
@@ -190,32 +226,59 @@ impl Interruption {
 mod tests {
     use super::*;
 
-    fn find_release_time(work_per_second: u64) -> u64 {
-        let mut proof = Proof::new(0.0, true, 0);
+    fn create_proof(has_grace: bool) -> Proof {
+        Proof::new((0.0, Clock::default()), 0.1, has_grace, 0)
+    }
+
+    /// Returns the first second without a lease, for a deficit that starts at 10,000.
+    fn find_release_time(work_per_second: u64, added_deficit: impl Fn(u64) -> u64) -> u64 {
+        let (mut proof, mut clock) = (create_proof(true), Clock::default());
         let is_released = |second: &u64| {
-            let now = *second as Seconds;
+            clock.advance(1.0);
             if work_per_second > 0 {
-                proof.add_work(now, Work::from(work_per_second), 0);
+                proof.add_work(clock, Work::from(work_per_second), 0);
             }
             let deficit = 10_000_u64.saturating_sub(work_per_second * second);
-            !proof.is_holding(now, 0.1, Work::from(deficit))
+            let deficit = Work::from(deficit + added_deficit(*second));
+            let pace = Pace { deficit, transfer_deficit: 1.0, link_rate: 1.0, work_per_byte: 1.0 };
+            proof.extend_lease(clock, &pace);
+            !proof.has_lease(clock)
         };
         (1..100).find(is_released).unwrap()
     }
 
     #[test]
     fn bare_and_slow_claims_hold_only_for_the_reply_timeout() {
-        assert_eq!(find_release_time(0), 3);
-        assert_eq!(find_release_time(50), 3);
+        assert_eq!(find_release_time(0, |_| 0), 3);
+        assert_eq!(find_release_time(50, |_| 0), 3);
     }
 
     #[test]
     fn claim_on_pace_holds_until_the_deadline() {
-        assert_eq!(find_release_time(400), 25);
+        assert_eq!(find_release_time(400, |_| 0), 25);
+    }
+
+    #[test]
+    fn one_evaluation_off_pace_does_not_end_the_lease() {
+        assert_eq!(find_release_time(400, |second| u64::from(second == 10) << 30), 25);
+        assert_eq!(find_release_time(400, |second| u64::from(second >= 10) << 30), 12);
     }
 
     #[test]
     fn claim_after_a_failure_gets_no_grace() {
-        assert!(!Proof::new(0.0, false, 0).is_holding(0.1, 0.1, Work::from(1)));
+        assert!(!create_proof(false).has_lease(Clock::default()));
+    }
+
+    #[test]
+    fn reconnects_do_not_renew_the_lease_of_a_silent_peer() {
+        let (mut proof, mut clock) = (create_proof(true), Clock::default());
+        for expected_lease in [true, true, false] {
+            let interruption = Interruption::new(clock, proof, PeerId(1), None, None);
+            clock.advance(2.0);
+            assert!(interruption.proof.has_lease(clock));
+            proof = interruption.resume(clock);
+            clock.advance(1.0);
+            assert_eq!(proof.has_lease(clock), expected_lease);
+        }
     }
 }

@@ -62,10 +62,9 @@ impl<S: Storage> Coordinator<S> {
         };
         // A dense fork must not slow down a sparse chain that is on course to overtake it.
         let is_overtaking = |peer: &Peer, pin: Node| {
-            let (round_trip, deficit) =
-                (peer.link.round_trip, leader.work.saturating_sub(pin.work));
+            let deficit = leader.work.saturating_sub(pin.work);
             let proof = peer.headers.proof.filter(|_| !peer.is_inbound);
-            proof.is_some_and(|proof| proof.is_holding(self.now, round_trip, deficit))
+            proof.is_some_and(|proof| proof.is_overtaking(self.holds.clock, deficit))
         };
         let cheap = pins.filter(|(_, peer, pin)| {
             self.tree.compute_density(*pin).is_some_and(|it| DENSITY_RATIO * it < reference_density)

@@ -69,7 +69,6 @@ impl<S: Storage> Coordinator<S> {
         if let Some(last) = self.tree.read_ancestor(self.tree.get_main_tip(), height)? {
             self.tree.cut_branch(last)?;
             self.handle_reorg(height);
-            self.reopen_claims();
         }
         Ok(())
     }

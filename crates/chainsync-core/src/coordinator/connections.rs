@@ -7,7 +7,6 @@ use super::bodies::Failure;
 use crate::link::Link;
 use crate::meter::Seconds;
 use crate::peer::Peer;
-use crate::proof::{Interruption, Proof};
 use crate::tree::Result;
 use crate::wire::{Claim, PayloadKind};
 use crate::{Action, DisconnectCause, PeerId, PeerState, RequestId, Storage};
@@ -15,8 +14,6 @@ use crate::{Action, DisconnectCause, PeerId, PeerState, RequestId, Storage};
 /// A disconnected peer's unproven headers are kept this long, so that it can resume its proof.
 const ORPHAN_PIN_DURATION: Seconds = 30.0;
 const MAX_ORPHAN_PINS: usize = 64;
-/// A claim that holds no commits has no deadline, so it keeps its slot only this often.
-const MAX_WAITING_RECONNECTS: u32 = 3;
 /// The accepting side of a handshake cannot measure the round trip. This is lowered by replies.
 const INBOUND_ROUND_TRIP: Seconds = 0.15;
 /// A connection without a cancel message is closed if its replies would take longer than this,
@@ -48,19 +45,17 @@ impl<S: Storage> Coordinator<S> {
         if let Some(entry) = entry {
             entry.state = PeerState::Connected;
             (peer.headers.failed_at, peer.refusals) = (entry.claim_failed_at, entry.refusals);
-            if let Some(interruption) = entry.get_interruption(self.now) {
+            if let Some(interruption) = entry.interruption.take() {
                 peer.headers.failed_at = interruption.failed_at;
-                peer.headers.proof = Some(interruption.resume(self.now));
-                peer.headers.reconnect_count = interruption.reconnect_count + 1;
+                peer.headers.proof = Some(interruption.resume(self.holds.clock));
                 self.tree.set_pin(id, self.tree.get_pin(interruption.peer));
             }
-            entry.interruption = None;
         }
         if !is_inbound
             && self.peers.values().all(|peer| peer.is_inbound)
             && self.dialer.restart_round(self.now, id)
         {
-            self.holds.period_started_at = self.now;
+            self.holds.clock.start_period();
         }
         self.peers.insert(id, peer);
         self.handle_claim(id, claim);
@@ -73,38 +68,16 @@ impl<S: Storage> Coordinator<S> {
         self.remove_peer(id, cause);
     }
 
-    /// Closes a connection for a scheduling `reason`, unless that would end a hold on commits.
+    /// Closes a connection for a scheduling `reason`, unless that would hinder a proof that holds
+    /// commits.
     pub(super) fn close_unless_holding(&mut self, id: PeerId, reason: &str) {
-        if !self.peers[&id].headers.is_holding {
+        if !self.holds.is_holding(&self.peers[&id]) {
             self.disconnect(id, &DisconnectCause::Closed(reason.into()));
         }
     }
 
-    /// Handles the end of a connection that this node did not close. One reset of an honest
-    /// connection must not make a lighter fork irreversible, so an open claim outlives it.
-    pub(super) fn handle_disconnected(&mut self, id: PeerId, cause: &DisconnectCause) {
-        if let (Some(peer), Some(entry)) = (self.peers.get(&id), self.dialer.find_entry(id)) {
-            let headers = &peer.headers;
-            // A claim that had nothing to overtake in the last pass may have by now.
-            let is_waiting = match headers.proof {
-                Some(proof) => proof.has_grace && proof.renewed_at >= self.passed_at,
-                None => !headers.is_resolved && headers.failed_at.is_none(),
-            };
-            let is_waiting = is_waiting && headers.reconnect_count < MAX_WAITING_RECONNECTS;
-            entry.interruption = (headers.is_holding || is_waiting).then(|| Interruption {
-                proof: headers.proof.unwrap_or(Proof::new(self.now, true, self.tree.version)),
-                peer: id,
-                claimed_work: peer.claim.work,
-                round_trip: peer.link.round_trip,
-                started_at: self.now,
-                failed_at: headers.failed_at,
-                reconnect_count: headers.reconnect_count,
-            });
-        }
-        self.remove_peer(id, cause);
-    }
-
-    fn remove_peer(&mut self, id: PeerId, cause: &DisconnectCause) {
+    pub(super) fn remove_peer(&mut self, id: PeerId, cause: &DisconnectCause) {
+        self.interrupt_proof(id);
         let mut was_useful = false;
         if let Some(peer) = self.peers.remove(&id) {
             was_useful = peer.useful_at > peer.connected_at;
@@ -135,7 +108,12 @@ impl<S: Storage> Coordinator<S> {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let delivery = peer.link.handle_progress(self.now, request, received, length);
         self.download_meter.add(self.now, delivery.new_bytes as f64);
-        peer.headers.proof.iter_mut().for_each(|proof| proof.received_bytes += delivery.new_bytes);
+        if let Some(proof) = peer.headers.proof.as_mut().filter(|_| delivery.new_bytes > 0) {
+            proof.received_bytes += delivery.new_bytes;
+            if peer.headers.jobs.keys().any(|job| *job >= request) {
+                proof.record_transfer(self.holds.clock);
+            }
+        }
         match delivery.kind {
             Some(PayloadKind::Headers) => self.counters.header_bytes += delivery.new_bytes as u64,
             _ => self.counters.body_bytes += delivery.new_bytes as u64,
@@ -172,10 +150,8 @@ impl<S: Storage> Coordinator<S> {
         for peer in self.peers.values_mut() {
             peer.link.active_at = self.now;
             peer.useful_at += duration;
-            peer.headers.proof.iter_mut().for_each(|proof| proof.handle_pause(duration));
         }
         self.dialer.handle_pause(self.now, duration);
-        self.holds.period_started_at += duration;
         self.progress.handle_pause(duration);
         self.bodies.head_since += duration;
     }

@@ -210,7 +210,7 @@ impl<S: Storage> Coordinator<S> {
                 // Endless headers of a hopeless fork must not keep an outbound slot.
                 let is_leading =
                     self.tree.find_best().is_none_or(|best| best.work <= extension.last.work);
-                if is_leading || peer.headers.is_holding {
+                if is_leading || self.holds.is_holding(peer) {
                     peer.useful_at = self.now;
                 }
                 peer.headers.linked_bytes += batch.hashes().len() * self.capabilities.header_stride;
@@ -255,7 +255,8 @@ impl<S: Storage> Coordinator<S> {
             && self.tree.is_new_tip(node, proof.tree_version)
         {
             let known_work = previous.work.max(self.tree.find_fork(node).work);
-            proof.add_work(self.now, node.work.saturating_sub(known_work), self.tree.version);
+            let work = node.work.saturating_sub(known_work);
+            proof.add_work(self.holds.clock, work, self.tree.version);
         }
         while let Some(end) = headers.route.pop_front_if(|end| end.height <= node.id.height) {
             if end.height < node.id.height || end == node.id {
@@ -299,13 +300,14 @@ impl<S: Storage> Coordinator<S> {
         self.clear_route(id);
         let Some(peer) = self.peers.get_mut(&id) else { return };
         tracing::debug!(peer = id.0, reason, "claim failed");
+        let is_holding = self.holds.is_holding(peer);
         let headers = &mut peer.headers;
         // The route may belong to a claim that the peer has replaced, as after a reorg, and one
         // failure may have a local cause. The proof goes on with a new route and the same clock, so
         // a liar gains no time.
-        let can_hold = headers.is_holding || self.tree.find_best().is_none();
+        let can_hold = is_holding || self.tree.find_best().is_none();
         if let Some(proof) = headers.proof.as_mut().filter(|proof| proof.has_grace && can_hold) {
-            let is_replaced = headers.is_holding && headers.claimed_at > proof.claimed_at;
+            let is_replaced = is_holding && headers.claimed_at > proof.claimed_at;
             proof.failure_count += 1;
             if proof.failure_count <= if is_replaced { MAX_REPLACED_FAILURE_COUNT } else { 1 } {
                 return;
@@ -341,10 +343,10 @@ impl<S: Storage> Coordinator<S> {
             peer.headers.retry_at = self.now;
             peer.headers.end_poll();
             // The cause is local, so the claim keeps holding the blocks that it held.
-            peer.headers.proof.iter_mut().for_each(|proof| proof.restart(self.now));
-            if peer.headers.is_holding {
-                self.holds.period_started_at = self.now;
+            if self.holds.is_holding(peer) {
+                self.holds.clock.start_period();
             }
+            peer.headers.proof.iter_mut().for_each(|proof| proof.restart(self.holds.clock));
         }
     }
 

@@ -81,8 +81,8 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn request_headers(&mut self) -> Result<()> {
         self.expire_header_jobs();
+        self.update_claims();
         let leader = self.tree.find_leader();
-        self.start_proofs(leader);
         let is_open = |peer: &Peer| !peer.headers.is_resolved && peer.headers.retry_at <= self.now;
         let open = self.peers.iter().filter(|(_, peer)| is_open(peer));
         let mut order: Vec<_> = open.map(|(id, peer)| (*id, peer.link.get_rate())).collect();
@@ -121,12 +121,13 @@ impl<S: Storage> Coordinator<S> {
 
         let mut expired = Vec::new();
         for (id, peer) in &mut self.peers {
+            let is_holding = self.holds.is_holding(peer);
             let headers = &mut peer.headers;
             // Without skeletons a reply cannot be made shorter, so a slow proof needs all its time.
             let is_slow_proof = !self.capabilities.skeletons
                 && !peer.is_inbound
                 && headers.proof.is_some_and(|proof| proof.has_grace);
-            let timeout = if is_memory_short && !headers.is_holding && !is_slow_proof {
+            let timeout = if is_memory_short && !is_holding && !is_slow_proof {
                 SHORT_TIMEOUT + (REQUEST_ROUND_TRIPS * peer.link.round_trip).min(SHORT_TIMEOUT)
             } else {
                 PROOF_DURATION
@@ -140,7 +141,8 @@ impl<S: Storage> Coordinator<S> {
             {
                 (headers.is_resolved, headers.advanced_at) = (false, self.now);
                 // A poll is no claim, so it holds commits only once it delivers new work.
-                headers.proof = Some(Proof::new(self.now, false, self.tree.version));
+                let (times, round_trip) = ((self.now, self.holds.clock), peer.link.round_trip);
+                headers.proof = Some(Proof::new(times, round_trip, false, self.tree.version));
             }
         }
         for (id, request) in expired {
@@ -286,9 +288,6 @@ impl<S: Storage> Coordinator<S> {
         let key = end.map(|end| end.hash).or(is_following.then_some(pass.leader.id.hash));
         let coverage = key.and_then(|key| pass.coverage.get(&key));
         if coverage.is_some_and(|coverage| self.should_defer(id, *coverage, arrival, pass.leader)) {
-            // A peer that is not asked is not silent.
-            let now = self.now;
-            self.get_peer_mut(id).headers.proof.iter_mut().for_each(|it| it.record_transfer(now));
             return Ok(0);
         }
         let capacity = HeaderBatch::compute_capacity(count as usize, stride);
@@ -310,7 +309,7 @@ impl<S: Storage> Coordinator<S> {
     /// that answers may exceed it by one reply, and one that holds commits may use more headroom.
     fn reserve_linked_reply(&self, peer: &Peer, capacity: usize) -> Option<Reservation> {
         let reservation = self.get_header_share(peer.is_inbound).try_reserve(capacity, 0);
-        let headroom = if peer.headers.is_holding {
+        let headroom = if self.holds.is_holding(peer) {
             round_up_capacity(self.chain.max_body_length())
         } else if peer.is_inbound || peer.headers.has_refused {
             return reservation;

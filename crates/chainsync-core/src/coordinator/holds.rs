@@ -1,22 +1,21 @@
-//! Finds the unproven claims that hold commits.
+//! Starts, extends and ends the leases of unproven claims, and lists those that hold commits.
 
 use super::Coordinator;
 use crate::meter::Seconds;
 use crate::peer::{MAX_FOLLOWER_LAG, Peer};
-use crate::proof::{PROOF_DURATION, Proof, REPLY_TIMEOUT};
+use crate::proof::{Clock, Interruption, Pace, Proof};
 use crate::tree::Node;
-use crate::{LogId, PeerId, RequestId, Storage};
+use crate::{LogId, PeerId, Storage, Work};
 
 /// A peer that failed a claim gets no grace for its next one within this time.
 const FAILURE_MEMORY: Seconds = 30.0;
 /// A peer gets no body request until this long after its claim held commits, because a body would
 /// delay the headers of its proof.
 const BODY_DELAY: Seconds = 0.01;
-/// After the initial period, a claim holds for at most this long without new work. Bytes and
-/// reconnects cost a liar nothing, and this adds to the 20 s of an honest peer's header sync.
-const MAX_DELIVERY_INTERVAL: Seconds = 8.0;
 /// A reply's length is known, so its pace needs less than the full tolerance.
 const REPLY_PACE_FACTOR: f64 = 2.0;
+/// A claim with no chain to overtake has no deadline, so it keeps its slot only this often.
+const MAX_WAITING_RECONNECTS: u32 = 3;
 
 /// A claim that holds the blocks above `fork_height` that came within the limit after `claimed_at`.
 #[derive(Clone, Copy, Debug)]
@@ -27,17 +26,30 @@ pub(super) struct Hold {
 
 #[derive(Debug, Default)]
 pub(super) struct State {
-    /// The start of the initial period: [`PROOF_DURATION`] from a round of dials, or from a local
-    /// restart of a proof. An honest peer's proof falls within it, whatever its first headers are.
-    pub(super) period_started_at: Seconds,
+    pub(super) clock: Clock,
+    /// The work of the best anchored chain when the claims were last compared with it.
+    pub(super) best_work: Option<Work>,
     /// The earliest claim that an outbound peer is still proving, well beyond the best chain.
     pub(super) pending_claimed_at: Option<Seconds>,
-    pub(super) collected_at: Seconds,
+}
+
+impl State {
+    /// Whether the peer's proof holds commits, so that the node must not hinder it.
+    pub(super) fn is_holding(&self, peer: &Peer) -> bool {
+        self.best_work.is_some()
+            && !peer.is_inbound
+            && peer.headers.proof.is_some_and(|proof| proof.has_lease(self.clock))
+    }
 }
 
 impl<S: Storage> Coordinator<S> {
-    /// Starts the clock of each new claim, also while its peer can get no request.
-    pub(super) fn start_proofs(&mut self, leader: Node) {
+    /// Compares every claim with the best chain, and starts the proof of each new one.
+    pub(super) fn update_claims(&mut self) {
+        let best_work = self.tree.find_best().map(|best| best.work);
+        if best_work < std::mem::replace(&mut self.holds.best_work, best_work) {
+            self.reopen_claims();
+        }
+        let leader = self.tree.find_leader();
         let is_new = |peer: &Peer| {
             let headers = &peer.headers;
             !headers.is_resolved
@@ -45,53 +57,65 @@ impl<S: Storage> Coordinator<S> {
                 && self.is_worth_proving(&peer.claim, leader)
         };
         let peers = self.peers.iter().filter(|(_, peer)| is_new(peer));
-        let (now, version) = (self.now, self.tree.version);
+        let (now, clock, version) = (self.now, self.holds.clock, self.tree.version);
         for id in peers.map(|(id, _)| *id).collect::<Vec<_>>() {
-            let headers = &mut self.get_peer_mut(id).headers;
+            let Peer { headers, link, .. } = self.get_peer_mut(id);
             let has_grace = headers.failed_at.is_none_or(|at| now - at > FAILURE_MEMORY);
             if has_grace || headers.retry_at <= now {
-                headers.proof = Some(Proof::new(now, has_grace, version));
+                headers.proof = Some(Proof::new((now, clock), link.round_trip, has_grace, version));
             }
         }
     }
 
-    /// Lets every address contest the chain that wins after the node has cut the best one. Until
-    /// now the honest peer may have looked like a lagging one, and lost its slot or its grace.
-    pub(super) fn reopen_claims(&mut self) {
-        self.holds.period_started_at = self.now;
+    /// Lets every address contest the chain that wins after the best one has lost work. Until now
+    /// the honest peer may have looked like a lagging one, and lost its slot or its grace.
+    fn reopen_claims(&mut self) {
+        self.holds.clock.start_period();
         self.progress.reset_synced();
         self.dialer.entries.iter_mut().for_each(|entry| entry.claim_failed_at = None);
         for headers in self.peers.values_mut().map(|peer| &mut peer.headers) {
             (headers.failed_at, headers.retry_at) = (None, self.now);
             headers.proof.take_if(|proof| !proof.has_grace);
         }
-        self.dial_spare_addresses();
+        self.start_trial();
+        self.dialer.start_round(self.now);
     }
 
-    /// Advances the clock of every proof, and returns those that hold commits.
-    pub(super) fn collect_holds(&mut self) -> Vec<Hold> {
-        // A corrupt record can keep replies from being linked, which is no peer's fault.
-        let elapsed = self.now - std::mem::replace(&mut self.holds.collected_at, self.now);
-        if self.header_repair.is_some() {
-            let proofs = self.peers.values_mut().filter_map(|peer| peer.headers.proof.as_mut());
-            proofs.for_each(|proof| proof.extend_deadline(self.now, elapsed));
-            self.holds.period_started_at = (self.holds.period_started_at + elapsed).min(self.now);
+    /// Moves the peer's lease to its address, where it outlives the connection.
+    pub(super) fn interrupt_proof(&mut self, id: PeerId) {
+        if self.peers.get(&id).is_none_or(|peer| peer.is_inbound) {
+            return;
         }
-        let best = self.tree.find_best();
+        self.update_claims();
+        let (peer, clock) = (&self.peers[&id], self.holds.clock);
+        let Some(entry) = self.dialer.find_entry(id) else { return };
+        let is_kept = |proof: &Proof| {
+            self.holds.is_holding(peer)
+                || (proof.has_lease(clock) && proof.reconnect_count < MAX_WAITING_RECONNECTS)
+        };
+        entry.interruption = (peer.headers.proof.filter(is_kept))
+            .map(|it| Interruption::new(clock, it, id, peer.claim.work, peer.headers.failed_at));
+    }
+
+    /// Extends the leases that have new evidence, and returns those that are in force.
+    pub(super) fn collect_holds(&mut self) -> Vec<Hold> {
+        self.update_claims();
+        let (best, clock) = (self.tree.find_best(), self.holds.clock);
+        for entry in &mut self.dialer.entries {
+            entry.interruption.take_if(|it| !it.proof.has_lease(clock));
+        }
         let mut holds: Vec<_> = (self.dialer.entries.iter())
-            .filter_map(|entry| entry.get_interruption(self.now))
-            .filter(|it| it.claimed_work.zip(best).is_none_or(|(work, best)| work > best.work))
-            .filter(|it| !self.is_overdue(&it.proof))
+            .filter_map(|entry| entry.interruption)
+            .filter(|it| !is_overtaken(it.claimed_work, best))
             .map(|it| self.create_hold(it.peer, &it.proof))
             .collect();
         self.holds.pending_claimed_at = None;
-        for id in self.peers.keys().copied().collect::<Vec<_>>() {
+        let proving = self.peers.iter().filter(|(_, peer)| peer.headers.proof.is_some());
+        for id in proving.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.update_proof(id, best);
             let peer = &self.peers[&id];
-            let (Some(proof), Some(best)) = (peer.headers.proof, best) else { continue };
-            if peer.is_inbound || self.is_overdue(&proof) || !self.is_on_pace(id, &proof, best) {
-                continue;
-            }
+            let proof = peer.headers.proof.filter(|_| self.holds.is_holding(peer));
+            let (Some(proof), Some(best)) = (proof, best) else { continue };
             holds.push(self.create_hold(id, &proof));
             if peer.claim.height > best.id.height + 2 {
                 let earliest = self.holds.pending_claimed_at.get_or_insert(proof.claimed_at);
@@ -102,22 +126,12 @@ impl<S: Storage> Coordinator<S> {
                 <= self.tree.get_pin(id).id.height + MAX_FOLLOWER_LAG
                 && peer.common_height.saturating_add(self.config.confirmation_depth)
                     >= best.id.height;
-            let now = self.now;
-            let peer = self.get_peer_mut(id);
-            peer.headers.is_holding = true;
             if !is_following {
-                peer.resume_at = peer.resume_at.max(now + BODY_DELAY);
+                let resume_at = peer.resume_at.max(self.now + BODY_DELAY);
+                self.get_peer_mut(id).resume_at = resume_at;
             }
         }
         holds
-    }
-
-    fn is_initial_period(&self) -> bool {
-        self.now - self.holds.period_started_at < PROOF_DURATION
-    }
-
-    fn is_overdue(&self, proof: &Proof) -> bool {
-        !self.is_initial_period() && self.now - proof.delivered_at > MAX_DELIVERY_INTERVAL
     }
 
     fn create_hold(&self, id: PeerId, proof: &Proof) -> Hold {
@@ -126,47 +140,42 @@ impl<S: Storage> Coordinator<S> {
     }
 
     fn update_proof(&mut self, id: PeerId, best: Option<Node>) {
-        let Some(peer) = self.peers.get_mut(&id).filter(|peer| !peer.is_inbound) else { return };
-        let (headers, link) = (&mut peer.headers, &peer.link);
-        headers.is_holding = false;
-        headers
-            .proof
-            .take_if(|_| peer.claim.work.zip(best).is_some_and(|(it, best)| it <= best.work));
+        let (pace, clock) = (best.map(|best| self.compute_pace(id, best)), self.holds.clock);
+        let Some(Peer { headers, claim, .. }) = self.peers.get_mut(&id) else { return };
+        headers.proof.take_if(|_| is_overtaken(claim.work, best));
         let Some(proof) = &mut headers.proof else { return };
-        let is_leading =
-            |best| self.tree.get_pin(id) == best && headers.advanced_at > self.passed_at - 0.1;
-        if best.is_none_or(is_leading) {
-            proof.renew(self.now);
+        if headers.jobs.is_empty() && !headers.has_refused {
+            proof.record_transfer(clock);
         }
-        let is_delivering = |id: &RequestId| link.is_delivering(self.now, *id, REPLY_TIMEOUT);
-        if headers.jobs.keys().any(is_delivering) {
-            proof.record_transfer(link.active_at);
+        let is_leading =
+            Some(self.tree.get_pin(id)) == best && headers.advanced_at > self.passed_at - 0.1;
+        match pace.filter(|_| !is_leading) {
+            Some(pace) => proof.extend_lease(clock, &pace),
+            None => {
+                proof.renewed_at = self.now;
+                proof.restart(clock);
+            }
         }
     }
 
-    /// Whether the peer delivers work, or the bytes of headers, fast enough to overtake `best`.
-    fn is_on_pace(&self, id: PeerId, proof: &Proof, best: Node) -> bool {
-        let (link, pin) = (&self.peers[&id].link, self.tree.get_pin(id));
+    fn compute_pace(&self, id: PeerId, best: Node) -> Pace {
+        let (Peer { link, claim, .. }, pin) = (&self.peers[&id], self.tree.get_pin(id));
         let deficit = best.work.saturating_sub(pin.work);
-        let best_density = f64::from(best.work) / best.id.height as f64;
-        let own_density = self.tree.compute_density(pin).filter(|_| !self.is_initial_period());
-        let density = own_density.unwrap_or(best_density);
-        let stride = self.capabilities.header_stride as f64;
+        let density = (self.tree.compute_density(pin))
+            .filter(|_| !self.holds.clock.is_initial_period())
+            .unwrap_or(f64::from(best.work) / best.id.height as f64);
+        let work_per_byte = density / self.capabilities.header_stride as f64;
         // Without skeletons only a complete reply shows where a longer chain forks. Until then the
         // pin may be far below that, and the deficit says nothing about the headers that remain.
-        let is_locating = !self.capabilities.skeletons
-            && pin.log == LogId::MAIN
-            && self.peers[&id].claim.height > best.id.height;
-        let reply_work = REPLY_PACE_FACTOR * link.get_backlog() / stride * density;
-        let remaining_work =
+        let is_locating =
+            !self.capabilities.skeletons && pin.log == LogId::MAIN && claim.height > best.id.height;
+        let reply_work = REPLY_PACE_FACTOR * link.get_backlog() * work_per_byte;
+        let transfer_deficit =
             f64::from(deficit).min(if is_locating { reply_work } else { f64::MAX });
-        let header_rate = proof.limit_rate(self.now, link.get_rate()) / stride;
-        proof.is_holding(self.now, link.round_trip, deficit)
-            || proof.is_holding_in_transfer(
-                self.now,
-                link.round_trip,
-                header_rate * density,
-                remaining_work,
-            )
+        Pace { deficit, transfer_deficit, link_rate: link.get_rate(), work_per_byte }
     }
+}
+
+fn is_overtaken(claimed_work: Option<Work>, best: Option<Node>) -> bool {
+    claimed_work.zip(best).is_some_and(|(work, best)| work <= best.work)
 }

@@ -103,7 +103,7 @@ impl<S: Storage> Coordinator<S> {
             Event::Connected { peer, claim, round_trip } => {
                 self.handle_connected(peer, claim, round_trip.as_secs_f64());
             }
-            Event::Disconnected { peer, cause } => self.handle_disconnected(peer, &cause),
+            Event::Disconnected { peer, cause } => self.remove_peer(peer, &cause),
             Event::Message { peer, message } => return self.handle_message(peer, message),
             Event::Progress { peer, request, received, length } => {
                 self.handle_progress(peer, request, received, length);
@@ -221,6 +221,9 @@ impl<S: Storage> Coordinator<S> {
         (self.now, self.unix_seconds) = (now.monotonic.as_secs_f64(), now.unix_seconds);
         if gap > PAUSE_THRESHOLD {
             self.handle_pause(gap);
+        } else if self.header_repair.is_none() {
+            // A corrupt record can keep replies from being linked, which is no peer's fault either.
+            self.holds.clock.advance(gap);
         }
     }
 

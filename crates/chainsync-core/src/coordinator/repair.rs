@@ -54,10 +54,6 @@ impl<S: Storage> Coordinator<S> {
 
     fn drop_corrupt_spool(&mut self, log: LogId) -> Result<()> {
         self.counters.repairs += 1;
-        let best = self.tree.find_best();
-        if best.is_some_and(|best| self.tree.walk_path(best).any(|node| node.log == log)) {
-            self.reopen_claims();
-        }
         self.tree.remove_branch(log)
     }
 
@@ -189,8 +185,10 @@ impl<S: Storage> Coordinator<S> {
         self.commit.wake_executor();
         // A spool may have been cut or removed since the request.
         let first_height = repair.parent.id.height + 1;
-        let range = self.find_corrupt_range(repair.log, first_height)?;
-        if repair.log != LogId::MAIN && range.is_none_or(|(_, last)| last != repair.last) {
+        if repair.log != LogId::MAIN
+            && (self.find_corrupt_range(repair.log, first_height)?)
+                .is_none_or(|(_, last)| last != repair.last)
+        {
             return Ok(());
         }
         self.counters.repairs += 1;

@@ -109,7 +109,7 @@ impl<S: Storage> Coordinator<S> {
             && self.get_tip_age() <= self.config.max_tip_age.as_secs()
             && self.dialer.has_round_ended(self.now)
             // After a cut, the claims are challenged again only in the next pass.
-            && self.now > self.holds.period_started_at
+            && self.holds.best_work == Some(tip.work)
             && !self.is_blocked_by_invalid_block()
             && self.peers.values().any(is_confirmed);
         let caught_up_at =

@@ -40,7 +40,7 @@ impl<S: Storage> Coordinator<S> {
         let is_starved = self.get_commit_wait() > MAX_COMMIT_WAIT;
         // No proof holds commits before a chain is anchored, so the honest one could be closed.
         if is_starved || self.tree.find_best().is_none() || self.is_trial_due() {
-            self.rotation.trial_ends_at = self.now + TRIAL_DURATION;
+            self.start_trial();
         }
         let is_trial = self.now < self.rotation.trial_ends_at;
         let slot_count = if is_trial { self.config.count_trial_slots() } else { max_peers };
@@ -49,19 +49,19 @@ impl<S: Storage> Coordinator<S> {
         let excess_count =
             (self.dialer.count_active_addresses() + waiting_count).saturating_sub(slot_count);
         if excess_count > 0 {
+            self.update_claims();
             for id in self.find_replaceable_peers(is_trial).into_iter().take(excess_count) {
                 self.close_unless_holding(id, "replaced by another peer");
+                // A claim with no chain to overtake would keep the slot for its reconnect.
+                self.dialer.find_entry(id).into_iter().for_each(|entry| entry.interruption = None);
             }
         }
         slot_count
     }
 
-    /// Starts a trial and a round of dials, if there are spare addresses.
-    pub(super) fn dial_spare_addresses(&mut self) {
-        if self.dialer.entries.len() > self.config.max_peers {
-            self.rotation = State::new(self.now);
-            self.dialer.start_round(self.now);
-        }
+    /// Gives the spare addresses their slots.
+    pub(super) fn start_trial(&mut self) {
+        self.rotation = State::new(self.now);
     }
 
     fn is_trial_due(&self) -> bool {

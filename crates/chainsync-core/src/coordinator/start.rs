@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use super::{Coordinator, IDLE_PASS_INTERVAL, commit, commit_limit, holds, report, rotation};
+use super::{Coordinator, IDLE_PASS_INTERVAL, commit, commit_limit, report, rotation};
 use crate::dialer::Dialer;
 use crate::meter::Meter;
 use crate::tree::{Node, Result, Tree};
@@ -103,7 +103,7 @@ impl<S: Storage> Coordinator<S> {
             connections: Default::default(),
             tree,
             headers: Default::default(),
-            holds: holds::State { period_started_at: seconds, ..Default::default() },
+            holds: Default::default(),
             limit: commit_limit::State::new(state.limit.height),
             window: Window::new(state.committed.height),
             bodies: Default::default(),
@@ -154,7 +154,6 @@ impl<S: Storage> Coordinator<S> {
         }
         self.tree.cut_branch(Node { log: LogId::MAIN, id, work: Work::ZERO })?;
         self.handle_reorg(min_height);
-        self.reopen_claims();
         self.start_header_repair(min_height)
     }
 
