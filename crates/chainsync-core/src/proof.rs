@@ -53,6 +53,8 @@ pub(crate) struct Proof {
     started_at: Seconds,
     /// The end of the lease that evidence has earned.
     expires_at: Seconds,
+    /// Whether the next outage is added to the lease. Each outage needs new evidence.
+    is_outage_excused: bool,
     /// When it last delivered new work, or started.
     delivered_at: Seconds,
     /// When a reply was last in transfer.
@@ -85,6 +87,7 @@ impl Proof {
             timeout,
             started_at: clock.time,
             expires_at: clock.time + timeout,
+            is_outage_excused: true,
             delivered_at: clock.time,
             transferred_at: Seconds::NEG_INFINITY,
             excused_time: 0.0,
@@ -109,7 +112,7 @@ impl Proof {
     pub(crate) fn restart(&mut self, clock: Clock) {
         (self.started_at, self.delivered_at) = (clock.time, clock.time);
         (self.new_work, self.received_bytes, self.excused_time) = (0.0, 0, 0.0);
-        self.expires_at = clock.time + self.timeout;
+        self.grant_lease(clock.time);
     }
 
     /// Makes the claim as young as its deadline. A liar could otherwise renew the deadline at the
@@ -135,14 +138,20 @@ impl Proof {
     /// sent it first.
     pub(crate) fn extend_lease(&mut self, clock: Clock, pace: &Pace) {
         if self.is_work_on_pace(clock, pace.deficit) {
-            self.expires_at = self.expires_at.max(self.delivered_at + self.timeout);
+            self.grant_lease(self.delivered_at);
         }
         // One burst can inflate the link's estimate, and a new connection has none. Round trips may
         // idle the link for half of the time.
         let mean_rate = self.received_bytes as f64 / self.compute_elapsed(clock);
         let work_rate = pace.link_rate.clamp(mean_rate, 2.0 * mean_rate) * pace.work_per_byte;
         if self.is_on_pace(clock, work_rate, pace.transfer_deficit) {
-            self.expires_at = self.expires_at.max(self.transferred_at + self.timeout);
+            self.grant_lease(self.transferred_at);
+        }
+    }
+
+    fn grant_lease(&mut self, evidence_at: Seconds) {
+        if evidence_at + self.timeout > self.expires_at {
+            (self.expires_at, self.is_outage_excused) = (evidence_at + self.timeout, true);
         }
     }
 
@@ -209,11 +218,13 @@ impl Interruption {
         Self { proof, peer, claimed_work, failed_at, started_at: clock.time, remaining_lease }
     }
 
-    /// Returns the proof for the new connection. The outage is no silence, and the first outage
-    /// does not lower the pace. The deadline stays, which bounds what a liar gains.
+    /// Returns the proof for the new connection. The first outage does not lower the pace. The
+    /// deadline stays, which bounds what a liar gains.
     pub(crate) fn resume(self, clock: Clock) -> Proof {
         let mut proof = self.proof;
-        proof.expires_at = clock.time + self.remaining_lease;
+        let is_excused = std::mem::take(&mut proof.is_outage_excused);
+        proof.expires_at =
+            self.remaining_lease + if is_excused { clock.time } else { self.started_at };
         proof.reconnect_count += 1;
         if proof.excused_time == 0.0 {
             proof.excused_time = clock.time - self.started_at;
@@ -272,7 +283,7 @@ mod tests {
     #[test]
     fn reconnects_do_not_renew_the_lease_of_a_silent_peer() {
         let (mut proof, mut clock) = (create_proof(true), Clock::default());
-        for expected_lease in [true, true, false] {
+        for expected_lease in [true, false] {
             let interruption = Interruption::new(clock, proof, PeerId(1), None, None);
             clock.advance(2.0);
             assert!(interruption.proof.has_lease(clock));

@@ -151,6 +151,18 @@ impl SafetyChecker {
     }
 }
 
+/// Checks the commit limit at `height`. A forged block within it lacks only its body to be
+/// committed, unless its branch fails execution.
+pub(crate) fn check_limit(oracle: &Oracle, store: &MemoryStore, height: u64) -> Verdict {
+    let Some(facts) = store.find_main_hash(height).and_then(|hash| oracle.get(&hash)) else {
+        return Ok(());
+    };
+    let is_allowed =
+        facts.is_honest || oracle.branches[facts.branch_index].find_invalid_height().is_some();
+    require!(is_allowed, ForgedCommit, "the commit limit {height} is on a forged branch");
+    Ok(())
+}
+
 /// Checks that the executor, which is at `position`, may get `block`.
 pub(crate) fn check_execution(
     oracle: &Oracle,

@@ -163,6 +163,13 @@ fn block_of_a_fork_is_forged() {
 }
 
 #[test]
+fn commit_limit_must_stay_below_a_fork() {
+    let fixture = Fixture::new().download(|fixture| &fixture.fork, 35);
+    check_limit(&fixture.oracle, &fixture.store, 25).unwrap();
+    assert_fires(check_limit(&fixture.oracle, &fixture.store, 26), Rule::ForgedCommit);
+}
+
+#[test]
 fn main_log_must_be_linked_and_agree_with_checkpoints() {
     let mut fixture = Fixture::with_honest_blocks(30);
     fixture.check_main_log().unwrap();

@@ -8,8 +8,8 @@ use chainsync_core::{Counters, Status, SyncState};
 use super::Machine;
 use super::driver::Process;
 use crate::check::{
-    ProgressChecker, Rule, Verdict, Violation, check_bans, check_disk_usage, check_memory,
-    check_status, require,
+    ProgressChecker, Rule, Verdict, Violation, check_bans, check_disk_usage, check_limit,
+    check_memory, check_status, require,
 };
 use crate::environment::{Environment, parse_address};
 
@@ -90,6 +90,7 @@ impl Monitor {
         machine.safety.check_main_log(config, oracle, process.coordinator.storage_mut())?;
         let status = process.coordinator.get_status(environment.read_clocks(now));
         machine.safety.check_report(oracle, process.coordinator.storage(), status.committed)?;
+        check_limit(oracle, process.coordinator.storage(), status.commit_limit)?;
         if status.counters.bans > self.counters.bans {
             let peers = process.coordinator.get_peers(environment.read_clocks(now));
             check_bans(&peers, |address| environment.is_honest[parse_address(address)])?;

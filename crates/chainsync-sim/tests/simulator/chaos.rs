@@ -125,6 +125,12 @@ fn resumed_proof_is_no_failed_claim() {
     run_fork_seeds([30_393, 31_391]);
 }
 
+/// A trial ends in the pass after the honest peer has reconnected.
+#[test]
+fn rotation_does_not_close_a_resumed_proof() {
+    run_fork_seeds([471_942]);
+}
+
 #[test]
 fn round_of_dials_counts_from_the_first_connection() {
     run_fork_seeds([8411, 9475, 11_643]);
