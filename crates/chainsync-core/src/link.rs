@@ -25,8 +25,10 @@ const MAX_RETRANSMISSION_TIME: Seconds = 0.2;
 const BASE_TIMEOUT: Seconds = 2.0;
 /// A peer controls its handshake time, so its effect on timeouts is capped.
 const MAX_ROUND_TRIP: Seconds = 2.0;
-/// The round trip estimate rises to the minimum of this many samples from an idle connection.
+/// The round trip estimate rises to the minimum of at least this many samples.
 const ROUND_TRIP_SAMPLE_COUNT: u32 = 8;
+/// Least time between two pauses that measure the round trip. Each idles the peer for one.
+const DRAIN_INTERVAL: Seconds = 5.0;
 /// A peer whose reply is overdue by this long has stopped sending.
 const MAX_SENDING_SILENCE: Seconds = 0.5;
 /// Payload bytes count as recent for this long.
@@ -57,6 +59,17 @@ pub(crate) struct Delivery {
     pub(crate) skipped: Vec<RequestId>,
 }
 
+/// Consecutive delays from a request to the first byte of its reply, each of them longer than the
+/// credit lasts. Either the round trip estimate is too low, or the replies were queued.
+#[derive(Clone, Copy, Debug)]
+struct LongDelays {
+    started_at: Seconds,
+    count: u32,
+    minimum: Seconds,
+    /// Whether one of the replies was not queued behind another.
+    has_idle_sample: bool,
+}
+
 #[derive(Debug)]
 pub(crate) struct Link {
     queue: VecDeque<Pending>,
@@ -64,8 +77,7 @@ pub(crate) struct Link {
     /// The request whose payload arrived last.
     active_id: RequestId,
     pub(crate) round_trip: Seconds,
-    /// Count and minimum of the latest round trip samples that include no queueing.
-    idle_samples: (u32, Seconds),
+    long_delays: Option<LongDelays>,
     sample_bytes: f64,
     sample_time: Seconds,
     pub(crate) active_at: Seconds,
@@ -83,7 +95,7 @@ impl Link {
             next_id: 1,
             active_id: RequestId(0),
             round_trip: round_trip.min(MAX_ROUND_TRIP),
-            idle_samples: (0, MAX_ROUND_TRIP),
+            long_delays: None,
             sample_bytes: INITIAL_RATE * BURST_TIME,
             sample_time: 0.0,
             active_at: now,
@@ -132,8 +144,8 @@ impl Link {
         let is_first_report = pending.received == 0 && new_bytes > 0;
         (pending.received, pending.length) = (received, length);
         let Pending { kind, sent_at, .. } = *pending;
-        if is_first_report && self.active_at <= sent_at {
-            self.add_idle_sample(now - sent_at);
+        if is_first_report {
+            self.add_delay_sample(now, sent_at);
         }
         if new_bytes > 0 || received >= length {
             self.add_sample(now, sent_at, new_bytes);
@@ -151,13 +163,30 @@ impl Link {
 
     /// Lets the round trip estimate rise. It is too low after a route change, or after a late reply
     /// was matched to a repeated request; the rate and the credit then shrink to one request.
-    fn add_idle_sample(&mut self, sample: Seconds) {
-        let (count, minimum) = (self.idle_samples.0 + 1, self.idle_samples.1.min(sample));
-        self.idle_samples = (count, minimum);
-        if count == ROUND_TRIP_SAMPLE_COUNT {
-            self.round_trip = self.round_trip.max(minimum - PROGRESS_INTERVAL);
-            self.idle_samples = (0, MAX_ROUND_TRIP);
+    fn add_delay_sample(&mut self, now: Seconds, sent_at: Seconds) {
+        let delay = now - sent_at;
+        if delay <= self.get_credit_time() {
+            self.long_delays = None;
+            return;
         }
+        let first =
+            LongDelays { started_at: now, count: 0, minimum: delay, has_idle_sample: false };
+        let delays = self.long_delays.get_or_insert(first);
+        delays.count = delays.count.saturating_add(1);
+        delays.minimum = delays.minimum.min(delay);
+        delays.has_idle_sample |= self.active_at <= sent_at;
+        if delays.count >= ROUND_TRIP_SAMPLE_COUNT && delays.has_idle_sample {
+            self.round_trip = (delays.minimum - PROGRESS_INTERVAL).min(MAX_ROUND_TRIP);
+            self.long_delays = None;
+        }
+    }
+
+    /// Whether the next request must wait for an empty queue. Only then does its delay tell a long
+    /// round trip from a slow sender.
+    pub(crate) fn is_draining(&self, now: Seconds) -> bool {
+        self.long_delays.is_some_and(|delays| {
+            delays.count >= ROUND_TRIP_SAMPLE_COUNT && now - delays.started_at > DRAIN_INTERVAL
+        })
     }
 
     fn add_sample(&mut self, now: Seconds, sent_at: Seconds, bytes: usize) {
@@ -222,7 +251,11 @@ impl Link {
 
     /// Bytes in flight that keep the connection busy: its bandwidth-delay product with slack.
     pub(crate) fn get_credit(&self) -> f64 {
-        self.get_rate() * (1.25 * self.round_trip + 0.06)
+        self.get_rate() * self.get_credit_time()
+    }
+
+    fn get_credit_time(&self) -> Seconds {
+        1.25 * self.round_trip + 0.06
     }
 
     /// Bytes requested and not yet received.
@@ -301,6 +334,24 @@ mod tests {
         }
         assert!((0.19..=0.25).contains(&link.round_trip), "{}", link.round_trip);
         assert!(link.get_credit() > 2000.0, "{}", link.get_credit());
+    }
+
+    #[test]
+    fn queueing_at_a_slow_sender_does_not_raise_the_round_trip() {
+        let mut link = Link::new(0.0, 0.05);
+        let mut id = link.push(0.0, BODIES, 1000);
+        let mut now = 0.0;
+        while !link.is_draining(now) {
+            let next_id = link.push(now, BODIES, 1000);
+            now += 0.25;
+            link.handle_progress(now, std::mem::replace(&mut id, next_id), 1000, 1000);
+            assert!(now < 2.0 * DRAIN_INTERVAL);
+        }
+        link.handle_progress(now + 0.25, id, 1000, 1000);
+        let round_trip = link.round_trip;
+        let id = link.push(now + 0.25, BODIES, 1000);
+        link.handle_progress(now + 0.3, id, 1, 1000);
+        assert!(link.round_trip <= round_trip && !link.is_draining(now + 0.3));
     }
 
     #[test]

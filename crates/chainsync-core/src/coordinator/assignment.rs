@@ -45,6 +45,10 @@ const MIN_PARTIAL_RATE_FRACTION: f64 = 0.125;
 /// shortly before they are due, so a slower one causes commit gaps and duplicates.
 const MAX_PARTIAL_TRANSFER_TIME: Seconds = 0.3;
 
+/// Replies are ordered, so a body above the commit limit delays the headers that would raise that
+/// limit. One that takes longer than this is requested only from an idle peer without an open claim.
+const MAX_HEADER_DELAY: Seconds = 1.0;
+
 /// Queued runs that a pass considers, which bounds its cost.
 const MAX_CANDIDATE_COUNT: usize = 1024;
 
@@ -92,6 +96,7 @@ impl<S: Storage> Coordinator<S> {
         let link = &peer.link;
         let has_room = match link.get_request_count() {
             0 => true,
+            _ if link.is_draining(self.now) => false,
             // Only the reply to a later request shows that a silent peer skipped this one.
             1 if link.is_reply_overdue(self.now) && peer.is_reliable() => true,
             count => {
@@ -270,10 +275,23 @@ impl<S: Storage> Coordinator<S> {
         (candidates, unwritten_bytes)
     }
 
+    /// Whether `run`, which has `length` bytes, is above the commit limit and would keep `peer` from
+    /// sending headers for longer than [`MAX_HEADER_DELAY`].
+    pub(super) fn would_delay_headers(&self, peer: &Peer, run: Run, length: f64) -> bool {
+        let link = &peer.link;
+        // A claim may be queued behind the last reply.
+        let is_idle =
+            || link.get_request_count() == 0 && self.now - link.active_at > link.round_trip;
+        run.first_height > self.limit.unheld_height
+            && link.get_backlog() + length > MAX_HEADER_DELAY * link.get_rate()
+            && !(peer.headers.is_resolved && is_idle())
+    }
+
     pub(super) fn is_available(&self, id: PeerId, peer: &Peer, candidate: &Candidate) -> bool {
         let admits = |slot: &Slot| slot.admits(self.now, id);
         !candidate.is_taken
             && peer.holds(candidate.run)
+            && !self.would_delay_headers(peer, candidate.run, candidate.length)
             && (!candidate.has_failed || admits(&self.window.slots[&candidate.run.first_height]))
     }
 

@@ -11,7 +11,7 @@ use crate::{
 
 /// The node is stalled after this long without a commit or progress toward the anchor.
 const STALL_TIME: Seconds = 8.0;
-/// A head block that is arriving is no stall while it will be complete within this total time.
+/// A head block that is arriving, or a proof that holds commits, is no stall within this total time.
 const MAX_TRANSFER_TIME: Seconds = 25.0;
 /// A synced node stays synced for this long while it fetches new blocks.
 const SYNCED_MEMORY: Seconds = 5.0;
@@ -124,7 +124,7 @@ impl<S: Storage> Coordinator<S> {
         let has_advanced = self.now - self.progress.advanced_at < STALL_TIME;
         let previous =
             self.progress.stall_reason.take().filter(|_| !has_advanced && !self.is_replaying());
-        self.progress.stall_reason = self.find_stall_reason().or(previous);
+        self.progress.stall_reason = self.find_stall_reason(previous.is_some()).or(previous);
     }
 
     fn is_replaying(&self) -> bool {
@@ -144,7 +144,9 @@ impl<S: Storage> Coordinator<S> {
             && !self.peers.iter().any(is_at_tip)
     }
 
-    fn find_stall_reason(&self) -> Option<StallReason> {
+    /// With `is_stalled`, a transfer in progress is reported too, so that it replaces the reason
+    /// that no longer applies.
+    fn find_stall_reason(&self, is_stalled: bool) -> Option<StallReason> {
         let commit = &self.commit;
         let height = commit.durable.committed.height + 1;
         if let Some(fork_height) = self.limit.deep_fork_height {
@@ -170,6 +172,8 @@ impl<S: Storage> Coordinator<S> {
         let max_height = self.limit.unheld_height.clamp(height - 1, height);
         let head = head.filter(|head| head.run.first_height <= max_height);
         let main_height = self.tree.get_main_tip().id.height;
+        let wait_time = self.now - self.progress.advanced_at;
+        let remaining_time = if is_stalled { 0.0 } else { MAX_TRANSFER_TIME - wait_time };
         Some(if let Some(repair) = &self.header_repair {
             StallReason::HeaderUnavailable { height: repair.parent.id.height + 1 }
         } else if let Some(detail) = executor_detail {
@@ -179,8 +183,7 @@ impl<S: Storage> Coordinator<S> {
         } else if self.peers.is_empty() {
             StallReason::NoPeers { height }
         } else if let Some(head) = head {
-            let wait_time = self.now - self.progress.advanced_at;
-            if wait_time + self.estimate_slot(head) < MAX_TRANSFER_TIME && self.is_receiving(head) {
+            if self.estimate_slot(head) < remaining_time && self.is_receiving(head) {
                 return None;
             }
             StallReason::BodyUnavailable { height: head.run.first_height }
@@ -192,7 +195,10 @@ impl<S: Storage> Coordinator<S> {
             && self.limit.unheld_height < height
         {
             StallReason::StaleTip { height: main_height, age_seconds: self.get_tip_age() }
-        } else if height <= self.limit.unheld_height || commit.is_pending() {
+        } else if commit.is_pending()
+            || (height <= self.limit.height && commit.executor == ExecutorState::Ready)
+            || (height <= self.limit.unheld_height && remaining_time > 0.0)
+        {
             return None;
         } else {
             StallReason::HeaderUnavailable { height: main_height + 1 }

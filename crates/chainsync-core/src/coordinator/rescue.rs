@@ -74,6 +74,7 @@ impl<S: Storage> Coordinator<S> {
             return Ok(());
         }
         self.bodies.rescued_at = self.now;
+        self.advance_head_deadlines();
         if self.is_in_swarm() {
             let head = head.filter(|head| head.first_height <= self.get_quota_height());
             return head.map_or(Ok(()), |head| self.rescue_in_swarm(head));
@@ -107,6 +108,16 @@ impl<S: Storage> Coordinator<S> {
         }
         self.control_congestion();
         Ok(())
+    }
+
+    /// Lowers `expected_at` of the head run's attempts as their estimates fall. Otherwise a reply
+    /// that always looks imminent would become overdue only after its first estimate, of any length.
+    fn advance_head_deadlines(&mut self) {
+        let Some(slot) = self.window.slots.get_mut(&self.bodies.head_height) else { return };
+        for attempt in &mut slot.attempts {
+            let arrival = self.peers[&attempt.peer].link.estimate_arrival(self.now, attempt.id);
+            attempt.expected_at = attempt.expected_at.min(self.now + 2.0 * arrival + RESCUE_SLACK);
+        }
     }
 
     fn rescue_in_swarm(&mut self, head: Run) -> Result<()> {
@@ -178,6 +189,7 @@ impl<S: Storage> Coordinator<S> {
         let holders = self.peers.iter().filter(|(id, peer)| {
             peer.holds(slot.run)
                 && slot.admits(self.now, **id)
+                && !self.would_delay_headers(peer, slot.run, length)
                 && self.has_queue_room(peer, is_head)
                 && (peer.resume_at <= self.now || peer.failure_count > 0)
         });

@@ -118,3 +118,49 @@ fn lagging_peer_gets_the_blocks_that_it_holds() {
     let received_bytes = fixture.world.get_peers(0)[1].received_bytes;
     assert!(received_bytes > 180_000_000, "{received_bytes}");
 }
+
+/// Without request ids, a reply that the partition delayed is matched to the repeated request.
+#[test]
+fn pipeline_recovers_from_an_underestimated_round_trip() {
+    let chain = describe_chain("bitcoin", 6000, "200B");
+    for partition_tenths in 48..58 {
+        let peers = ["behavior = 'honest', bandwidth = '100kB/s'"];
+        let mut fixture = Fixture::with_setup(&chain, "", &peers, |setup| {
+            setup.peers[0].1.round_trip = Duration::from_millis(270);
+        });
+        fixture.run_to_height(1);
+        fixture.apply_fault(0, Fault::SetPartition(1));
+        fixture.run_for(f64::from(partition_tenths) / 10.0);
+        fixture.apply_fault(0, Fault::SetPartition(0));
+        let seconds = fixture.run_to_tip();
+        assert!(seconds < 90.0, "{seconds} s after a partition of {partition_tenths}00 ms");
+    }
+}
+
+#[test]
+fn bodies_above_the_commit_limit_do_not_delay_new_headers() {
+    let chain = describe_chain("native", 11, "1300kB");
+    let chain = format!("{chain}, block_interval = '20s', growth_duration = '21s'");
+    let mut fixture = Fixture::new(&chain, "", &["behavior = 'honest', bandwidth = '100kB/s'"]);
+    fixture.run_to_height(1);
+    fixture.run_for(7.0);
+    let seconds = fixture.run_to_height(2);
+    assert!(seconds < 10.0, "{seconds}");
+}
+
+/// The head request is queued behind 20 s of headers. They arrive early, and later ones overtake it.
+#[test]
+fn head_block_leaves_a_peer_whose_first_estimate_was_long() {
+    let peers = [
+        "behavior = 'honest', start_at = '35s', last_height = 3000",
+        "behavior = 'stall', bandwidth = '8kB/s'",
+        "behavior = 'honest', last_height = 200",
+    ];
+    let chain = describe_chain("bitcoin", 100_000, "200B");
+    let mut fixture = Fixture::new(&chain, "anchor = 'checkpoint-list'", &peers);
+    fixture.run_for(25.0);
+    fixture.apply_fault(1, Fault::SetUplink(400e3));
+    fixture.run_for(10.0);
+    let seconds = fixture.run_to_height(201);
+    assert!(seconds < 3.0, "{seconds}");
+}

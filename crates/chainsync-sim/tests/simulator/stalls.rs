@@ -100,3 +100,24 @@ fn honest_peer_that_returns_is_used_while_others_drip() {
     fixture.apply_fault(0, Fault::SetPartition(0));
     assert!(fixture.run_to_tip() < 40.0);
 }
+
+#[test]
+fn stall_reason_changes_when_the_body_arrives_during_a_hold() {
+    let peers = [
+        "behavior = 'honest', bandwidth = '42kB/s'",
+        "behavior = 'fork', fork_height = 0, fork_blocks = 2900, bandwidth = '1MB/s'",
+    ];
+    let chain = describe_chain("native", 3000, "500kB");
+    let mut fixture = Fixture::new(&chain, "anchor_height = 2800", &peers);
+    fixture.run_for(0.1);
+    while fixture.status().main_tip.height == 0 {
+        fixture.run_for(0.1);
+    }
+    fixture.apply_fault(1, Fault::SetPaused(true));
+    fixture.run_for(9.0);
+    assert_eq!(fixture.get_stall_code(), Some("body_unavailable"));
+    fixture.apply_fault(1, Fault::SetPaused(false));
+    fixture.run_for(4.0);
+    assert!(fixture.status().downloaded_height > 0);
+    assert_eq!(fixture.get_stall_code(), Some("header_unavailable"));
+}
