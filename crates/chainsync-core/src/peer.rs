@@ -84,8 +84,6 @@ pub(crate) struct HeaderState {
     pub(crate) proof: Option<Proof>,
     /// Whether a header request has failed since the last reply that was linked.
     pub(crate) has_refused: bool,
-    /// Without request ids: whether the next empty reply may answer a withdrawn request.
-    pub(crate) has_withdrawn_request: bool,
 }
 
 impl HeaderState {
@@ -148,7 +146,6 @@ impl Peer {
             failed_at: None,
             proof: None,
             has_refused: false,
-            has_withdrawn_request: false,
         };
         Self {
             is_inbound,

@@ -14,9 +14,12 @@ const REPLY_TIMEOUT: Seconds = 2.0;
 /// After the initial period, a claim holds for at most this long without new work. Bytes and
 /// reconnects cost a liar nothing, and this adds to the 20 s of an honest peer's header sync.
 const MAX_DELIVERY_INTERVAL: Seconds = 8.0;
-/// The pace so far includes round trips and slow start, so it understates the pace to come.
-/// Cutting off an honest proof is irreversible, while tolerating a liar costs bounded time.
-const PACE_TOLERANCE: f64 = 3.0;
+/// The factor by which a proof may be too slow, at its start and from [`MEASUREMENT_DURATION`] on.
+/// An early pace includes round trips and slow start, and any pace may include outages. Cutting off
+/// an honest proof is irreversible, while tolerating a liar costs bounded time.
+const MAX_PACE_TOLERANCE: f64 = 3.0;
+const MIN_PACE_TOLERANCE: f64 = 1.5;
+const MEASUREMENT_DURATION: Seconds = 10.0;
 
 /// The time that counts against proofs. It stops during a delay that has a local cause.
 #[derive(Clone, Copy, Debug, Default)]
@@ -166,7 +169,9 @@ impl Proof {
     }
 
     fn is_on_pace(&self, clock: Clock, work_rate: f64, deficit: f64) -> bool {
-        PACE_TOLERANCE * work_rate * self.compute_remaining_time(clock) > deficit
+        let fraction = (self.compute_elapsed(clock) / MEASUREMENT_DURATION).min(1.0);
+        let tolerance = MAX_PACE_TOLERANCE - fraction * (MAX_PACE_TOLERANCE - MIN_PACE_TOLERANCE);
+        tolerance * work_rate * self.compute_remaining_time(clock) > deficit
     }
 
     /// Time since the start for which the peer is accountable.
@@ -267,6 +272,11 @@ mod tests {
     #[test]
     fn claim_on_pace_holds_until_the_deadline() {
         assert_eq!(find_release_time(400, |_| 0), 25);
+    }
+
+    #[test]
+    fn claim_at_half_of_the_pace_is_released_once_that_is_measured() {
+        assert_eq!(find_release_time(200, |_| 0), 7);
     }
 
     #[test]

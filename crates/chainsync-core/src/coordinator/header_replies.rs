@@ -137,7 +137,6 @@ impl<S: Storage> Coordinator<S> {
         };
         let Some(peer) = self.peers.get_mut(&id) else { return Ok(()) };
         let Some(job) = peer.headers.jobs.remove(&request) else { return Ok(()) };
-        let is_ambiguous = std::mem::take(&mut peer.headers.has_withdrawn_request);
         let parent_hash = batch.hashes().first().map(|_| self.chain.parse_header(batch.header(0)));
         let parent_hash = parent_hash.map(|fields| fields.parent);
         let parent = job.locator.iter().find(|entry| Some(entry.hash) == parent_hash);
@@ -155,9 +154,7 @@ impl<S: Storage> Coordinator<S> {
             (HeaderJobKind::Linked, None)
                 if parent_hash.is_none() && !self.capabilities.skeletons =>
             {
-                if !is_ambiguous {
-                    self.resolve_claim(id, job.sent_at);
-                }
+                self.resolve_claim(id, job.sent_at);
             }
             _ => self.fail_claim(id, "it did not send the requested headers"),
         }
@@ -324,10 +321,7 @@ impl<S: Storage> Coordinator<S> {
         let headers = &mut peer.headers;
         headers.route.clear();
         (headers.has_more_route, headers.is_resolved, headers.tree_version) = (false, false, 0);
-        headers.has_withdrawn_request |= !headers.jobs.is_empty();
-        for request in std::mem::take(&mut headers.jobs).into_keys() {
-            self.cancel_request(id, request);
-        }
+        self.cancel_header_jobs(id, |_| true);
     }
 
     /// Challenges every claim again, after the rules for accepting a chain changed.
@@ -340,7 +334,8 @@ impl<S: Storage> Coordinator<S> {
     fn restart_claim(&mut self, id: PeerId) {
         self.clear_route(id);
         if let Some(peer) = self.peers.get_mut(&id) {
-            peer.headers.retry_at = self.now;
+            // The reply to an earlier request says nothing about the chain that the node has now.
+            (peer.headers.retry_at, peer.headers.claimed_at) = (self.now, self.now.next_up());
             peer.headers.end_poll();
             // The cause is local, so the claim keeps holding the blocks that it held.
             if self.holds.is_holding(peer) {
