@@ -159,6 +159,15 @@ impl<S: Storage> Coordinator<S> {
             ExecutorState::Unavailable(reason) | ExecutorState::Retrying { reason, .. } => {
                 Some(&**reason)
             }
+            ExecutorState::Attaching(position)
+                if position.height > self.limit.unheld_height
+                    && self.tree.find_best().is_some() =>
+            {
+                Some(
+                    "its height is above the commit limit; wait for more blocks, or add a \
+                     checkpoint at that height",
+                )
+            }
             _ if commit.executed_height < commit.executable_height => {
                 if self.now - commit.executed_at < STALL_TIME / 2.0 {
                     return None;

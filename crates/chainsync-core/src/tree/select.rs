@@ -211,7 +211,21 @@ impl<S: Storage> Tree<S> {
 
     /// Removes the branches that nothing refers to, and bounds the number of the others.
     pub(crate) fn collect_garbage(&mut self) -> Result<()> {
+        self.move_discarded_pins()?;
         while self.reduce_branches()? {}
+        Ok(())
+    }
+
+    /// Moves each pin at a discarded header to the main log, once another peer has supplied that
+    /// header. Until then its peer gets no request for the bodies of the discarded range.
+    fn move_discarded_pins(&mut self) -> Result<()> {
+        let is_discarded = |pin: &Node| pin.id.height > self.branches[&pin.log].stored_height;
+        let pins = self.pins.iter().filter(|(_, pin)| is_discarded(pin));
+        for (peer, pin) in pins.map(|(peer, pin)| (*peer, *pin)).collect::<Vec<_>>() {
+            if self.is_on_main(pin.id)? {
+                self.set_pin(peer, Node { log: LogId::MAIN, ..pin });
+            }
+        }
         Ok(())
     }
 

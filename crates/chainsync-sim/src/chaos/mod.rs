@@ -246,6 +246,7 @@ impl Run {
             let (now, due_height) = (self.world.now(), self.compute_due_height(self.world.now()));
             for index in 0..self.nodes.len() {
                 self.resolve_deep_fork(index)?;
+                self.resolve_advanced_executor(index, final_height)?;
                 let node = &mut self.world.nodes_mut()[index];
                 node.set_due_height(due_height);
                 let status = node.status();
@@ -265,6 +266,21 @@ impl Run {
             self.world.run_until(now + POLL_INTERVAL)?;
         }
         Ok(())
+    }
+
+    /// Acts as the operator of a wiped node whose executor is above `final_height`, which the honest
+    /// chain will never confirm. A heavier branch had confirmed it. The remedy is a checkpoint.
+    fn resolve_advanced_executor(&mut self, index: usize, final_height: u64) -> Verdict {
+        let node: &Node = &self.world.nodes()[index];
+        let stall_reason = node.status().and_then(|status| status.stall_reason.as_ref());
+        let height = node.get_executor_height();
+        if !matches!(stall_reason, Some(StallReason::Executor { .. })) || height <= final_height {
+            return Ok(());
+        }
+        let tree = &self.parameters.tree;
+        let checkpoint = tree.honest_branches()[tree.plan().reorgs.len()].get_id(height);
+        let fault = Fault::Node(NodeFault::AddCheckpoint(checkpoint));
+        self.world.apply_fault(self.peers.len() + index, fault)
     }
 
     /// Acts as the operator of a node that rightly stalls: a branch with more work than the honest

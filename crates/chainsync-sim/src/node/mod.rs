@@ -117,6 +117,10 @@ impl Node {
         self.monitor.due_height = height;
     }
 
+    pub(crate) fn get_executor_height(&self) -> u64 {
+        self.machine.position.durable.height
+    }
+
     pub(crate) fn get_peers(&self, environment: &Environment) -> Vec<PeerStatus> {
         let State::Running(process) = &self.state else { return Vec::new() };
         process.coordinator.get_peers(environment.read_clocks(self.now))

@@ -131,6 +131,18 @@ fn rotation_does_not_close_a_resumed_proof() {
     run_fork_seeds([471_942]);
 }
 
+/// Another peer supplies the headers that were discarded from the honest peer's branch.
+#[test]
+fn peer_with_a_discarded_pin_is_asked_for_bodies() {
+    run_fork_seeds([438_932]);
+}
+
+/// A heavier fork had confirmed the executor's block, and the store is then wiped.
+#[test]
+fn executor_above_the_commit_limit_is_reported_and_a_checkpoint_attaches_it() {
+    run_seed(5_001_856).unwrap_or_else(|violation| panic!("{violation}"));
+}
+
 #[test]
 fn round_of_dials_counts_from_the_first_connection() {
     run_fork_seeds([8411, 9475, 11_643]);
