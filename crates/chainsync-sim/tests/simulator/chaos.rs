@@ -143,6 +143,12 @@ fn executor_above_the_commit_limit_is_reported_and_a_checkpoint_attaches_it() {
     run_seed(5_001_856).unwrap_or_else(|violation| panic!("{violation}"));
 }
 
+/// A Bitcoin peer answers a withdrawn request anyway, and a drained reply would look like silence.
+#[test]
+fn reload_in_mid_reply_keeps_the_hold() {
+    run_fork_seeds([489_789]);
+}
+
 #[test]
 fn round_of_dials_counts_from_the_first_connection() {
     run_fork_seeds([8411, 9475, 11_643]);

@@ -76,19 +76,6 @@ fn pause_of_the_node_does_not_count_as_an_outage() {
     });
 }
 
-/// A reload restarts every claim. A Bitcoin peer answers the earlier request anyway.
-#[test]
-fn reloads_in_mid_reply_keep_the_hold() {
-    check_races(0, |fixture| {
-        for height in 1..=3 {
-            let checkpoint = fixture.tree.honest_branches()[0].get_id(height);
-            fixture.apply_node_fault(NodeFault::AddCheckpoint(checkpoint));
-            fixture.run_for(0.1);
-        }
-        fixture.run_for(25.0);
-    });
-}
-
 /// Every dial of the first round fails, and the near liar is the first to be back.
 #[test]
 fn node_that_starts_without_a_network_waits_for_another_round_of_dials() {
