@@ -48,6 +48,35 @@ Seeds are of the `forks` profile, on the commit before the fix. The profile gain
 
 Seed 363121 was a permanent stall: the winning branch had been discarded, and a branch of equal work made its peer's claim not worth proving.
 
+## Leases
+
+Each sweep of 15,000 to 50,000 seeds still found one more forged commit. In seed 471942 the honest peer had just reconnected, no pass had yet marked it as
+holding, and rotation closed it in that pass. That was the fourth bug in which a flag was false for one pass.
+
+| Option | Result |
+| --- | --- |
+| Set the flag on reconnect | Not built. It fixes the seed and leaves the kind of fault |
+| Let the commit limit rise only after 2 s without a hold | Not built. It delays every first commit and every block at the tip by 2 s |
+| A lease that evidence only extends, on a clock that stops for local causes | **Chosen.** 471942 and 10,000 fresh seeds passed at the first attempt. On ten scenarios and two seeds, no first commit was more than 0.16 s later |
+
+The lease replaced the flag, two methods that shifted five timestamps for pauses and repairs, and three calls that reopened the claims after particular
+cuts. Claims now reopen whenever the best chain has less work than before, which also covers a reload.
+
+The checker now fails as soon as a forged block is within the commit limit. Before, a lapse went unseen if the honest proof ended before the forged body arrived.
+
+| Found by | Cause | Fix |
+| --- | --- | --- |
+| `reconnecting_bare_claims_cost_one_delay_in_total` | My first lease stopped during every outage, so a liar that closed each connection at once used 0.02 s of it per reconnect | An outage is added to the lease only after new evidence |
+| 489789 | A reload withdrew a Bitcoin header request. The peer answered it anyway, and the drained reply looked like 2.2 s of silence | Without a cancel message a request is never withdrawn for a local cause. That also removed the rule about the first empty reply |
+| 487964 | A liar with real work at half of the needed pace held the first commit for 18 s after a header sync of 12 s | The tolerance falls from 3 to 1.5 over 10 s. A steady honest proof with 4 s of outages needs 1.4 |
+| 438932 | The honest pin stayed on discarded headers that another peer had since supplied, so its bodies were never requested | Such a pin moves to the main log |
+| Mixed 5001856 | After a wipe, the executor was one block above the limit of a chain that had stopped growing, and the node reported `syncing` | It reports an `executor` stall with the remedy |
+
+Counting the deadline from the claim instead of from the anchor would bound the first commit at 28 s. It was rejected: on a chain whose headers take longer
+than 25 s, every honest proof would then have expired before the first fork is anchored.
+
+Three directed tests for 489789 passed with the fix reverted, so the seed is the test.
+
 ## Holds that lasted too long
 
 | Found by | Cause | Fix |
@@ -81,5 +110,6 @@ a fork counts as deep.
 - A Bitcoin peer whose heavier chain is not longer gets no allowance for locating the fork.
 - A Bitcoin liar can hold the first commit until 25 s after a round of dials, with one slow reply of known headers.
 - Seed 187464 waits over 30 s for its first commit. A liar delivers real work at the pace that would overtake the honest chain, so it cannot be
-  told from an honest proof until its deadline. The stall reason is then the earlier `body_unavailable`.
-- Seed 308382 reports `syncing` for over 30 s without a commit, while a slow honest peer proves its chain again after a corrupt spool.
+  told from an honest proof until its deadline.
+- In seed 495499, slow Bitcoin replies of known headers held commits for 25 s, then a heavier branch failed execution, and others held them for another 25 s.
+  Checking a reply while it arrives would end both holds early. It was not built.
