@@ -1,28 +1,21 @@
-//! Applies claims, skeletons and header replies to the tree and to each peer's route.
+//! Applies skeletons and header replies to the tree and to each peer's route.
 
 use std::collections::BTreeMap;
 
 use super::Coordinator;
-use super::bodies::Failure;
+use super::claims::BUSY_RETRY_DELAY;
 use super::header_requests::SKELETON_STRIDE;
 use super::repair::ROUND_INTERVAL;
 use crate::meter::Seconds;
 use crate::peer::{HeaderJob, HeaderJobKind, HeaderState, Peer};
 use crate::tree::{Node, Rejection, Result, Tree};
-use crate::wire::{Claim, MAX_HEADER_COUNT, MAX_SKELETON_LENGTH};
+use crate::wire::{MAX_HEADER_COUNT, MAX_SKELETON_LENGTH};
 use crate::{
     BlockHash, BlockId, DisconnectCause, HeaderBatch, HeaderError, PeerId, RequestId, Storage,
 };
 
 /// A lookahead segment is dropped once its sender's route has not advanced for this long.
 const HELD_SEGMENT_TIMEOUT: Seconds = 10.0;
-/// Short enough that a peer which turns honest is used within the progress promise.
-const MAX_RETRY_DELAY: Seconds = 8.0;
-const BUSY_RETRY_DELAY: Seconds = 0.25;
-/// Failures that a proof survives if its claim has changed. Too low ends an honest proof during
-/// reorgs; too high lets a liar that keeps changing its claim hold commits until the deadline.
-const MAX_REPLACED_FAILURE_COUNT: u32 = 6;
-
 #[derive(Debug)]
 pub(super) struct HeldSegment {
     batch: HeaderBatch,
@@ -47,25 +40,6 @@ fn move_pin<S: Storage>(tree: &mut Tree<S>, (id, headers): (PeerId, &mut HeaderS
 }
 
 impl<S: Storage> Coordinator<S> {
-    pub(super) fn handle_claim(&mut self, id: PeerId, claim: Claim) {
-        let Some(previous) = self.peers.get(&id).map(|peer| peer.claim) else { return };
-        let was_worth_proving = self.is_worth_proving(&previous, self.tree.find_leader());
-        let Some(peer) = self.peers.get_mut(&id) else { return };
-        peer.claim = claim;
-        if peer.is_downloading() {
-            peer.relayed_at = Some(self.now);
-        }
-        if (previous.height, previous.hash) != (claim.height, claim.hash) {
-            let headers = &mut peer.headers;
-            (headers.is_resolved, headers.claimed_at, headers.tree_version) = (false, self.now, 0);
-            headers.end_poll();
-            if !was_worth_proving && !headers.route.is_empty() {
-                headers.route.clear();
-                headers.retry_at = headers.retry_at.max(self.now + BUSY_RETRY_DELAY);
-            }
-        }
-    }
-
     pub(super) fn handle_skeleton(
         &mut self,
         id: PeerId,
@@ -265,7 +239,11 @@ impl<S: Storage> Coordinator<S> {
     }
 
     /// Withdraws requests that are no longer needed, except repairs.
-    fn cancel_header_jobs(&mut self, id: PeerId, is_obsolete: impl Fn(&HeaderJob) -> bool) {
+    pub(super) fn cancel_header_jobs(
+        &mut self,
+        id: PeerId,
+        is_obsolete: impl Fn(&HeaderJob) -> bool,
+    ) {
         // Without cancel and request ids, the reply must arrive before the next request.
         let Some(peer) = self.peers.get_mut(&id).filter(|_| self.capabilities.skeletons) else {
             return;
@@ -275,86 +253,6 @@ impl<S: Storage> Coordinator<S> {
         for request in obsolete.map(|(request, _)| request).collect::<Vec<_>>() {
             self.cancel_request(id, request);
         }
-    }
-
-    /// Marks the claim that the peer had made by `claimed_at` as verified.
-    fn resolve_claim(&mut self, id: PeerId, claimed_at: Seconds) {
-        let Some(peer) = self.peers.get_mut(&id) else { return };
-        let headers = &mut peer.headers;
-        headers.route = Default::default();
-        (headers.has_more_route, headers.failure_count) = (false, 0);
-        if headers.claimed_at <= claimed_at {
-            (headers.is_resolved, headers.proof, headers.advanced_at) = (true, None, self.now);
-            // A late reply would move the pin away from the claimed tip, and nothing would move it
-            // back.
-            self.cancel_header_jobs(id, |_| true);
-        }
-    }
-
-    /// Stops believing the peer's claim for a while. This is no proof of a lie: an honest peer's
-    /// chain may have changed.
-    pub(super) fn fail_claim(&mut self, id: PeerId, reason: &str) {
-        self.clear_route(id);
-        let Some(peer) = self.peers.get_mut(&id) else { return };
-        tracing::debug!(peer = id.0, reason, "claim failed");
-        let is_holding = self.holds.is_holding(peer);
-        let headers = &mut peer.headers;
-        // The route may belong to a claim that the peer has replaced, as after a reorg, and one
-        // failure may have a local cause. The proof goes on with a new route and the same clock, so
-        // a liar gains no time.
-        let can_hold = is_holding || self.tree.find_best().is_none();
-        if let Some(proof) = headers.proof.as_mut().filter(|proof| proof.has_grace && can_hold) {
-            let is_replaced = is_holding && headers.claimed_at > proof.claimed_at;
-            proof.failure_count += 1;
-            if proof.failure_count <= if is_replaced { MAX_REPLACED_FAILURE_COUNT } else { 1 } {
-                return;
-            }
-        }
-        let delay = 0.5 * f64::from(1 << headers.failure_count.min(8));
-        headers.failure_count += 1;
-        headers.retry_at = self.now + delay.min(MAX_RETRY_DELAY);
-        (headers.failed_at, headers.proof) = (Some(self.now), None);
-    }
-
-    fn clear_route(&mut self, id: PeerId) {
-        let Some(peer) = self.peers.get_mut(&id) else { return };
-        let headers = &mut peer.headers;
-        headers.route.clear();
-        (headers.has_more_route, headers.is_resolved, headers.tree_version) = (false, false, 0);
-        self.cancel_header_jobs(id, |_| true);
-    }
-
-    /// Challenges every claim again, after the rules for accepting a chain changed.
-    pub(super) fn restart_header_sync(&mut self) {
-        for id in self.peers.keys().copied().collect::<Vec<_>>() {
-            self.restart_claim(id);
-        }
-    }
-
-    fn restart_claim(&mut self, id: PeerId) {
-        self.clear_route(id);
-        if let Some(peer) = self.peers.get_mut(&id) {
-            // The reply to an earlier request says nothing about the chain that the node has now.
-            (peer.headers.retry_at, peer.headers.claimed_at) = (self.now, self.now.next_up());
-            peer.headers.end_poll();
-            // The cause is local, so the claim keeps holding the blocks that it held.
-            if self.holds.is_holding(peer) {
-                self.holds.clock.start_period();
-            }
-            peer.headers.proof.iter_mut().for_each(|proof| proof.restart(self.holds.clock));
-        }
-    }
-
-    pub(super) fn fail_header_request(&mut self, id: PeerId, request: RequestId, failure: Failure) {
-        let Some(peer) = self.peers.get_mut(&id) else { return };
-        let Some(job) = peer.headers.jobs.remove(&request) else { return };
-        peer.headers.has_refused = true;
-        if failure == Failure::Busy || job.kind == HeaderJobKind::Repair {
-            peer.headers.retry_at = self.now + BUSY_RETRY_DELAY;
-        } else {
-            self.fail_claim(id, "it did not answer a header request");
-        }
-        self.cancel_request(id, request);
     }
 
     /// Links held segments, and moves each pin over the waypoints that are now in the tree.

@@ -13,7 +13,7 @@ use crate::peer::{HeaderJob, HeaderJobKind, Peer};
 use crate::proof::{PROOF_DURATION, Proof};
 use crate::tree::{Node, Result, ignore_corruption};
 use crate::wire::{
-    Claim, MAX_HEADER_COUNT, MAX_PIPELINED_REQUESTS, MAX_SKELETON_LENGTH, Message, PayloadKind,
+    MAX_HEADER_COUNT, MAX_PIPELINED_REQUESTS, MAX_SKELETON_LENGTH, Message, PayloadKind,
 };
 use crate::{
     Action, BlockHash, BlockId, Budget, HeaderBatch, HeaderRequest, PeerId, RequestId, Reservation,
@@ -63,22 +63,6 @@ impl Pass {
 }
 
 impl<S: Storage> Coordinator<S> {
-    /// Whether the claim, if true, would change what can be committed.
-    pub(super) fn is_worth_proving(&self, claim: &Claim, leader: Node) -> bool {
-        let anchor = &self.tree.anchor;
-        let Some(work) = claim.work else { return true };
-        if anchor.is_satisfied_by(leader.id.height, leader.work) {
-            // Equal work ends a deep fork, because a tie goes to the committed chain.
-            let is_deep = self.tree.find_fork(leader).id.height < self.commit.irreversible_height;
-            // It also wins if it is the branch whose discarded headers must be sent again.
-            let is_discarded =
-                || self.tree.find_best().is_some_and(|it| !self.tree.is_extendable(it));
-            return work > leader.work || (work == leader.work && (is_deep || is_discarded()));
-        }
-        anchor.is_satisfied_by(claim.height, work)
-            || anchor.find_checkpoint_height(claim.height) > self.tree.get_main_tip().id.height
-    }
-
     pub(super) fn request_headers(&mut self) -> Result<()> {
         self.expire_header_jobs();
         self.update_claims();

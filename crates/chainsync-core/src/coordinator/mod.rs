@@ -4,6 +4,7 @@ mod announce;
 mod assignment;
 mod bodies;
 mod cheap_branches;
+mod claims;
 mod commit;
 mod commit_limit;
 mod congestion;
