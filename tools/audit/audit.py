@@ -125,6 +125,8 @@ def build_parser() -> argparse.ArgumentParser:
     add_option("peers", "--bytes-per-second", "of each connection", type=int, default=2_000_000)
     add_option("peers", "--honest-delay", "seconds with only liars", type=float, default=0)
     add_option("peers", "--only-behavior", "of all liars; native", choices=BEHAVIORS, default=None)
+    race_help = "run the fork race, with outages of up to this many seconds"
+    add_option("peers", "--race-outage", race_help, type=float, default=None)
     add_option("node", "--node-binary", "", default="target/release/chainsync", **path)
     add_option("node", "--data-directory", "for the store and the engine's position", **path)
     anchors = ("min-work", "tip-work", "checkpoint-list")
@@ -135,6 +137,7 @@ def build_parser() -> argparse.ArgumentParser:
     add_option("node", "--buffered-writes", "write without O_DIRECT", action="store_true")
     add_option("node", "--socket-executor", "execute in `consume`", action="store_true")
     add_option("node", "--fault-interval", "mean seconds between faults", type=float, default=None)
+    add_option("node", "--reload-interval", "mean seconds per SIGHUP", type=float, default=None)
     add_option("consume", "--socket", "the node's executor_socket", **path)
     add_option("consume", "--position-file", "holds the durable height and hash", **path)
     add_option("observe", "--timeout", "seconds to reach the limit", type=float, default=600)

@@ -17,6 +17,8 @@ REGTEST_MAGIC = bytes.fromhex("fabfb5da")
 REGTEST_GENESIS = "0f9188f13cb7b2c71f2a335e3a4fc328bf5beb436012afca590b1a11466e2206"
 PROTOCOL_VERSION = 70016
 WITNESS_BLOCK = 0x40000002
+# A header and its transaction count, in a `headers` message.
+HEADER_ENTRY_LENGTH = 81
 MESSAGE_PREFIX = struct.Struct("<4s12sI4s")
 
 
@@ -79,13 +81,18 @@ class BitcoinClient:
         return payload if command == "block" else None
 
 
+def locate_fork(block_count: int) -> tuple[int, int]:
+    """Return the `fork_height` and `fork_blocks` of the lighter fork."""
+    fork_height = block_count * 6 // 10
+    return fork_height, min(block_count - fork_height - 1, 2 * CONFIRMATION_DEPTH)
+
+
 def list_peer_scripts(block_count: int) -> dict[str, str]:
     """Return the `--script` of each testbed peer, by name."""
-    fork_height = block_count * 6 // 10
+    fork_height, fork_blocks = locate_fork(block_count)
     names = "fake-tip silent stall drip withhold hold-head not-found corrupt-body truncate flood"
     return {
-        "fork": f'behavior = "fork", fork_height = {fork_height}, '
-        f"fork_blocks = {min(block_count - fork_height - 1, 2 * CONFIRMATION_DEPTH)}",
+        "fork": f'behavior = "fork", fork_height = {fork_height}, fork_blocks = {fork_blocks}',
         **{
             f"bad-{fault}": f'behavior = "bad-header", height = {fork_height}, fault = "{fault}"'
             for fault in ("pow", "link", "difficulty", "timestamp")

@@ -288,6 +288,22 @@ def count_power_cuts(record: Record) -> tuple[int, int]:
     return cut_count, loaded_count
 
 
+def summarize_race(record: Record) -> dict[str, object]:
+    """`fork_lead_seconds` is the time for which only a hold kept the fork from being committed."""
+    races = record.select_events("race")
+    if not races:
+        return {}
+    statuses = record.select_events("status")
+    lead_times = [e["time"] for e in statuses if e["header_height"] == races[0]["fork_tip_height"]]
+    faults = record.select_events("link_fault")
+    return {
+        "link_faults": Counter(event["fault"] for event in faults),
+        "max_outage": max((event["duration"] for event in faults), default=0),
+        "reloads": len(record.select_events("reload")),
+        "fork_lead_seconds": round(lead_times[-1] - lead_times[0], 1) if lead_times else 0,
+    }
+
+
 def summarize_record(record: Record) -> dict[str, object]:
     kinds = Counter(event["kind"] for event in record.events)
     samples = record.select_events("process")
@@ -313,4 +329,5 @@ def summarize_record(record: Record) -> dict[str, object]:
         "disk_bytes": max((e["allocated_bytes"] for e in record.select_events("disk")), default=0),
         "max_block_delay": max((e["delay"] for e in record.select_events("api_block")), default=0),
         "max_commit_gap": round(max(waits, default=0), 2),
+        **summarize_race(record),
     }

@@ -22,6 +22,7 @@ STATUS_FIELDS = (
     "committed_height",
     "committed_hash",
     "executed_height",
+    "header_height",
     "state_digest",
     "first_body_height",
     "buffered_bytes",

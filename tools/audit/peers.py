@@ -7,20 +7,19 @@ import struct
 import sys
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from behaviors import BEHAVIORS, INBOUND_BEHAVIORS
-from bitcoin import list_peer_scripts, run_testbed_peer
+from bitcoin import HEADER_ENTRY_LENGTH, list_peer_scripts, locate_fork, run_testbed_peer
 from native_generator import read_branches
+from race import ConnectionHandler, SlowLink, run_native_race, run_proxy
 from record import Recorder
 from reference import Reference
 from session import PeerState
 from transport import Address
-
-ConnectionHandler = Callable[[asyncio.StreamReader, asyncio.StreamWriter], Awaitable[None]]
 
 
 @dataclass(frozen=True)
@@ -31,6 +30,7 @@ class PeerOptions:
     bytes_per_second: int
     honest_delay: float
     only_behavior: str | None
+    race_outage: float | None
     seed: int
 
 
@@ -109,7 +109,35 @@ class NativePeers:
         )
 
 
+def run_race(
+    options: PeerOptions, max_outage: float, testbed_binary: Path, recorder: Recorder
+) -> None:
+    reference = Reference.read_file(options.chain_directory)
+    addresses = list(list_peer_addresses(reference, options.first_peer_address).values())
+    rng = random.Random(options.seed)
+    if reference.protocol == "native":
+        branches = read_branches(options.chain_directory)
+        rate = options.bytes_per_second
+        asyncio.run(run_native_race(branches, addresses, rate, max_outage, rng, recorder))
+        return
+    block_count = len(reference.hashes) - 1
+    scripts = list_peer_scripts(block_count)
+    link = SlowLink(block_count * HEADER_ENTRY_LENGTH, max_outage, rng, recorder)
+    fork_tip_height = sum(locate_fork(block_count))
+    recorder.write_event("race", fork_tip_height=fork_tip_height, proof_seconds=link.proof_seconds)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+    start_peer = partial(run_testbed_peer, testbed_binary, options.chain_directory)
+    with ExitStack() as stack:
+        for address in addresses[:-1]:
+            stack.enter_context(start_peer(address, scripts["fork"]))
+        upstream = stack.enter_context(start_peer((addresses[-1][0], 0), scripts["honest"]))
+        asyncio.run(run_proxy(link, addresses[-1], upstream))
+
+
 def run_peers(options: PeerOptions, testbed_binary: Path, recorder: Recorder) -> None:
+    if options.race_outage is not None:
+        run_race(options, options.race_outage, testbed_binary, recorder)
+        return
     reference = Reference.read_file(options.chain_directory)
     addresses = list_peer_addresses(reference, options.first_peer_address)
     if reference.protocol == "native":

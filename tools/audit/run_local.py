@@ -2,6 +2,7 @@
 
 import argparse
 import random
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -45,12 +46,18 @@ SWEEP_CASES = {
     for name, behavior in BEHAVIORS.items()
     if not behavior.is_honest
 }
-ALL_CASES = CASES | SWEEP_CASES
-# Distinct loopback subnets for the cases, at random so that several audits can run at once.
-SUBNETS = {
-    name: f"127.{index // 254 + 1}.{index % 254 + 1}"
-    for name, index in zip(ALL_CASES, random.sample(range(254**2), len(ALL_CASES)), strict=True)
+# `--max-peers` is half of the addresses, the least that promise 2 allows.
+RACE_CASES = {
+    f"{protocol}_{name}": Case(protocol, node_options, "--bytes-per-second=20000000")
+    for protocol, max_peers in (("native", 13), ("bitcoin", 8))
+    for name, node_options in {
+        "race": "",
+        "race_few_slots": f"--max-peers={max_peers}",
+        "race_reloads": f"--max-peers={max_peers} --reload-interval=2",
+        "race_restarts": f"--max-peers={max_peers} --fault-interval=5",
+    }.items()
 }
+ALL_CASES = CASES | SWEEP_CASES | RACE_CASES
 
 
 @contextmanager
@@ -62,27 +69,40 @@ def run_in_background(*arguments: str) -> Iterator[None]:
             process.terminate()
 
 
-def run_case(name: str, work_directory: Path, arguments: argparse.Namespace) -> bool:
-    case = ALL_CASES[name]
-    subnet = SUBNETS[name]
+def run_case(
+    case_name: str,
+    seed: int,
+    subnet_index: int,
+    work_directory: Path,
+    arguments: argparse.Namespace,
+) -> bool:
+    case = ALL_CASES[case_name]
+    name = f"{case_name}_{seed}" if arguments.runs > 1 else case_name
+    subnet = f"127.{subnet_index // 254 + 1}.{subnet_index % 254 + 1}"
+    data_directory = work_directory / f"{name}_data"
     record_directory = (arguments.record_directory or work_directory) / name
     chain = f"--chain-directory={work_directory / case.protocol}"
     common = [chain, f"--record-directory={record_directory}", f"--node-address={subnet}.1:9001"]
     api = f"--api-address={subnet}.1:9002"
-    network = [*common, f"--first-peer-address={subnet}.2:9100", f"--seed={arguments.seed}"]
+    network = [*common, f"--first-peer-address={subnet}.2:9100", f"--seed={seed}"]
     peers = [*network, *case.peer_options.split()]
     peers += [f"--testbed-binary={arguments.binary_directory / 'chainsync-testbed'}"]
+    if case_name in RACE_CASES:
+        peers += [f"--race-outage={arguments.race_outage}"]
     node = [*network, api, *case.node_options.split()]
     node += [f"--node-binary={arguments.binary_directory / 'chainsync'}"]
-    node += [f"--data-directory={work_directory / f'{name}_data'}"]
+    node += [f"--data-directory={data_directory}"]
     with run_in_background("peers", *peers):
         wait_until_listening(record_directory, "--honest-delay" not in case.peer_options)
         with run_in_background("node", *node):
             observe = ["observe", *common, api, f"--timeout={arguments.timeout}"]
             subprocess.run([*AUDIT_COMMAND, *observe], check=True)
+    shutil.rmtree(data_directory)
     check = [*AUDIT_COMMAND, "check", chain, str(record_directory)]
     result = subprocess.run(check, stdout=subprocess.PIPE, text=True, check=False)
-    print(f"{name}: {'FAILED' if result.returncode else 'passed'} {result.stdout}", end="")
+    print(
+        f"{name}: {'FAILED' if result.returncode else 'passed'} {result.stdout}", end="", flush=True
+    )
     return result.returncode == 0
 
 
@@ -100,25 +120,37 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--case", action="append", choices=ALL_CASES, metavar="NAME")
     parser.add_argument("--sweep", action="store_true", help="add a case for each behavior")
+    parser.add_argument("--race", action="store_true", help="run the fork races instead")
+    parser.add_argument("--race-outage", type=float, default=1.9, help="longest, in seconds")
+    parser.add_argument("--runs", type=int, default=1, help="consecutive seeds for each case")
     parser.add_argument("--jobs", type=int, default=len(CASES), help="cases that run at once")
     parser.add_argument("--binary-directory", type=Path, default=Path("target/release"))
     parser.add_argument("--record-directory", type=Path, help="keep the records and logs there")
     parser.add_argument("--blocks", type=int, default=3000, help="height of the honest tip")
+    parser.add_argument("--mean-body", type=int, default=50_000, help="in bytes")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--timeout", type=float, default=900, help="seconds for each case")
     arguments = parser.parse_args()
     if arguments.record_directory and arguments.record_directory.exists():
         parser.error(f"--record-directory {arguments.record_directory} exists; name a new one")
-    names = arguments.case or list(ALL_CASES if arguments.sweep else CASES)
+    names = arguments.case or list(RACE_CASES if arguments.race else CASES)
+    names += list(SWEEP_CASES) if arguments.sweep and not arguments.case else []
+    runs = [(name, arguments.seed + index) for index in range(arguments.runs) for name in names]
+    # Distinct loopback subnets, at random so that several audits can run at once.
+    subnet_indexes = random.sample(range(254**2), len(runs))
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(arguments.jobs) as pool:
         for protocol in {ALL_CASES[name].protocol for name in names}:
             command = [*AUDIT_COMMAND, "generate", f"--protocol={protocol}"]
             command += [f"--chain-directory={directory}/{protocol}"]
             command += [f"--blocks={arguments.blocks}", f"--seed={arguments.seed}"]
+            command += [f"--mean-body={arguments.mean_body}"]
             command += [f"--testbed-binary={arguments.binary_directory / 'chainsync-testbed'}"]
             subprocess.run(command, check=True)
-        results = list(pool.map(lambda name: run_case(name, Path(directory), arguments), names))
-    return int(not all(results))
+        futures = [
+            pool.submit(run_case, name, seed, subnet_index, Path(directory), arguments)
+            for (name, seed), subnet_index in zip(runs, subnet_indexes, strict=True)
+        ]
+    return int(not all(future.result() for future in futures))
 
 
 if __name__ == "__main__":

@@ -38,6 +38,7 @@ class NodeOptions:
     buffered_writes: bool
     socket_executor: bool
     fault_interval: float | None
+    reload_interval: float | None
     seed: int
 
     @property
@@ -45,15 +46,20 @@ class NodeOptions:
         return self.data_directory / "engine.sock"
 
 
-def write_config(options: NodeOptions) -> Path:
+def write_config(options: NodeOptions, rng: random.Random | None = None) -> Path:
+    """With `rng`, shuffle the addresses and omit up to three liars."""
     reference = Reference.read_file(options.chain_directory)
-    addresses = list_peer_addresses(reference, options.first_peer_address)
+    addresses = list(list_peer_addresses(reference, options.first_peer_address).values())
+    if rng:
+        for address in rng.sample(addresses[:-2], rng.randint(0, 3)):
+            addresses.remove(address)
+        rng.shuffle(addresses)
     is_native = reference.protocol == "native"
     settings = {
         "chain": str(options.chain_directory / "chain.toml") if is_native else "bitcoin-regtest",
         "anchor_file": str(options.chain_directory / f"anchor-{options.anchor}.toml"),
         "data_directory": str(options.data_directory / "store"),
-        "peers": [f"{host}:{port}" for host, port in addresses.values()],
+        "peers": [f"{host}:{port}" for host, port in addresses],
         "listen_address": "{}:{}".format(*options.node_address),
         "api_address": "{}:{}".format(*options.api_address),
         "memory_budget": f"{options.memory_budget}B",
@@ -64,7 +70,9 @@ def write_config(options: NodeOptions) -> Path:
     }
     lines = (f"{key} = {json.dumps(value)}\n" for key, value in settings.items() if value)
     path = options.record_directory / "node.toml"
-    path.write_text("".join(lines))
+    # The node may still be reading the file for the previous SIGHUP.
+    path.with_suffix(".new").write_text("".join(lines))
+    path.with_suffix(".new").replace(path)
     return path
 
 
@@ -73,12 +81,12 @@ def read_peak_rss(process_id: int) -> int:
     return int(match[1]) * 1024 if match else 0
 
 
-def wait_for_sigterm_handler(process: subprocess.Popen[bytes]) -> None:
-    """SIGTERM kills any program between its exec and its first instructions."""
+def wait_for_handler(process: subprocess.Popen[bytes], signal_number: signal.Signals) -> None:
+    """SIGTERM or SIGHUP kills any program between its exec and its first instructions."""
     deadline = time.monotonic() + HANDLER_TIMEOUT_SECONDS
     while process.poll() is None and time.monotonic() < deadline:
         match = re.search(r"SigCgt:\s+(\w+)", Path(f"/proc/{process.pid}/status").read_text())
-        if match and int(match[1], 16) & (1 << (signal.SIGTERM - 1)):
+        if match and int(match[1], 16) & (1 << (signal_number - 1)):
             return
         time.sleep(0.001)
 
@@ -133,13 +141,19 @@ class Supervisor:
 
     def stop_node(self, stop_signal: signal.Signals) -> None:
         if stop_signal == signal.SIGTERM:
-            wait_for_sigterm_handler(self.node)
+            wait_for_handler(self.node, stop_signal)
         self.node.send_signal(stop_signal)
         with suppress(subprocess.TimeoutExpired):
             self.node.wait(STOP_TIMEOUT_SECONDS)
         self.node.kill()
         expected_code = 0 if stop_signal == signal.SIGTERM else -stop_signal
         self.recorder.write_event("node_exit", code=self.node.wait(), expected_code=expected_code)
+
+    def reload_config(self) -> None:
+        write_config(self.options, self.rng)
+        wait_for_handler(self.node, signal.SIGHUP)
+        self.node.send_signal(signal.SIGHUP)
+        self.recorder.write_event("reload")
 
     def inject_fault(self) -> None:
         faults = ["kill", "kill", "kill_during_start", "terminate", "pause"]
@@ -172,6 +186,9 @@ class Supervisor:
                 self.recorder.write_event("node_exit", code=code, expected_code=None)
                 time.sleep(1)
                 self.node = self.start_node()
+            reload_interval = self.options.reload_interval
+            if reload_interval and self.rng.random() < SAMPLE_INTERVAL_SECONDS / reload_interval:
+                self.reload_config()
             sample_count += 1
             previous_time, sample_time = sample_time, time.monotonic()
             self.recorder.write_event(
