@@ -31,6 +31,8 @@ const ROUND_TRIP_SAMPLE_COUNT: u32 = 8;
 const DRAIN_INTERVAL: Seconds = 5.0;
 /// A peer whose reply is overdue by this long has stopped sending.
 const MAX_SENDING_SILENCE: Seconds = 0.5;
+/// A reply that has not started this long after a retransmission is not expected any more.
+const MAX_START_DELAY: Seconds = 0.3;
 /// Payload bytes count as recent for this long.
 const RECENT_PAYLOAD_AGE: Seconds = 1.0;
 
@@ -237,6 +239,16 @@ impl Link {
     pub(crate) fn is_reply_overdue(&self, now: Seconds) -> bool {
         self.queue.front().is_some_and(|front| front.received == 0)
             && self.get_silence(now) > 2.0 * PROGRESS_INTERVAL
+    }
+
+    /// Whether the reply to `id` is [`MAX_START_DELAY`] late, and not because of earlier replies.
+    pub(crate) fn is_withheld(&self, now: Seconds, id: RequestId) -> bool {
+        let max_delay = MAX_START_DELAY + self.round_trip.min(MAX_RETRANSMISSION_TIME);
+        let is_late = |pending: &Pending| {
+            pending.received == 0 && now - pending.sent_at > self.round_trip + max_delay
+        };
+        (self.is_overtaken(id) || self.get_silence(now) > max_delay)
+            && self.queue.iter().any(|pending| pending.id == id && is_late(pending))
     }
 
     /// Whether payload bytes arrived recently. A new request does not make this true.

@@ -149,6 +149,9 @@ impl<S: Storage> Coordinator<S> {
         for (id, _) in order {
             let previous_load = self.compute_load(&self.peers[&id]);
             let was_flowing = previous_load > min_load;
+            if self.is_flow_limit_reached(flow_count - usize::from(was_flowing)) {
+                continue;
+            }
             if !was_flowing && flow_count >= MAX_FLOW_COUNT {
                 self.bodies.flow_wait_at = Some(self.now);
                 continue;

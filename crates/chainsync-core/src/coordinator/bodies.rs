@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use super::Coordinator;
 use super::commit::ExecutorState;
+use super::congestion::FlowLimit;
 use crate::meter::Seconds;
 use crate::peer::Peer;
 use crate::tree::Result;
@@ -54,6 +55,7 @@ pub(super) struct State {
     pub(super) disk_wait_at: Option<Seconds>,
     /// When a peer last had to wait because too many others were sending.
     pub(super) flow_wait_at: Option<Seconds>,
+    pub(super) flow_limit: Option<FlowLimit>,
     /// Whether the last pass stopped collecting queued runs at its limit.
     pub(super) has_more_candidates: bool,
     /// Slowly decaying maximum of the download rate.

@@ -3,6 +3,8 @@
 //! Fifty flows on a slow link each get a fiftieth of it, and the head block takes fifty times as
 //! long as it must. From the inside that looks like fifty slow peers, so the coordinator runs an
 //! experiment: it closes the other flows. If the total rate holds, the link was the limit.
+//!
+//! On a fast link only the largest bodies are too slow, and it is enough to let other flows end.
 
 use super::Coordinator;
 use crate::Storage;
@@ -31,6 +33,26 @@ const MIN_RETRY_DELAY: Seconds = 3.0;
 const REFUTED_RETRY_DELAY: Seconds = 10.0;
 /// Time for the rate to settle after flows were closed.
 const SETTLING_TIME: Seconds = 2.0;
+
+/// While a run is late on a full link, the number of flows lets it arrive by this age of the head
+/// run, within the following bounds on its transfer time.
+const TARGET_HEAD_TIME: Seconds = 1.2;
+const MIN_LATE_TRANSFER_TIME: Seconds = 0.25;
+const MAX_LATE_TRANSFER_TIME: Seconds = 0.8;
+/// Fewer flows than this rarely fill a link, so a run that needs fewer gets no limit.
+const MIN_LIMITED_FLOW_COUNT: f64 = 5.0;
+/// The link counts as full if the sending peers have been this many times faster than they are.
+const MIN_SLOWDOWN: f64 = 1.05;
+/// The limit applies only while the total rate stays above this part of its maximum under it.
+const MIN_RATE_FRACTION: f64 = 0.9;
+
+/// A limit on the number of flows, which gives a late run a larger part of the link.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct FlowLimit {
+    flow_count: usize,
+    /// The highest total rate since the limit was set.
+    peak_rate: f64,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct State {
@@ -64,6 +86,39 @@ impl<S: Storage> Coordinator<S> {
         let flows = self.peers.values().filter(|peer| peer.is_sending_bodies(self.now));
         self.congestion.link_rate.is_none()
             || flows.count() as f64 + 1.0 <= self.get_max_flow_count()
+    }
+
+    /// Sets the flow limit for the longest late run, which has `length` bytes; 0 if there is none.
+    pub(super) fn limit_flows_for_late_run(&mut self, length: f64) {
+        let previous = self.bodies.flow_limit.take();
+        if length == 0.0 {
+            return;
+        }
+        let senders = self.peers.values().filter(|peer| peer.is_sending_bodies(self.now));
+        let (rate, unshared_rate) = senders.fold((0.0, 0.0), |(rate, unshared_rate), peer| {
+            let link = &peer.link;
+            (rate + link.get_rate(), unshared_rate + link.peak_rate.max(link.get_rate()))
+        });
+        // At start the peers' rates are known sooner than the total.
+        let max_flow_count = self.bodies.peak_rate.max(rate) * MAX_LATE_TRANSFER_TIME / length;
+        if unshared_rate > MIN_SLOWDOWN * rate && max_flow_count > MIN_LIMITED_FLOW_COUNT {
+            let time = TARGET_HEAD_TIME - (self.now - self.bodies.head_since);
+            let time = time.clamp(MIN_LATE_TRANSFER_TIME, MAX_LATE_TRANSFER_TIME);
+            let flow_count = self.bodies.peak_rate * time / length;
+            let total_rate = self.download_meter.get_rate(self.now);
+            self.bodies.flow_limit = Some(FlowLimit {
+                flow_count: flow_count.max(MIN_LIMITED_FLOW_COUNT) as usize,
+                peak_rate: previous.map_or(0.0, |limit| limit.peak_rate).max(total_rate),
+            });
+        }
+    }
+
+    /// Whether a peer must wait for a late run while `flow_count` others are sending.
+    pub(super) fn is_flow_limit_reached(&self, flow_count: usize) -> bool {
+        self.bodies.flow_limit.is_some_and(|limit| {
+            flow_count >= limit.flow_count
+                && self.download_meter.get_rate(self.now) > MIN_RATE_FRACTION * limit.peak_rate
+        })
     }
 
     pub(super) fn control_congestion(&mut self) {

@@ -11,7 +11,8 @@ use crate::{PeerId, Run, Storage};
 
 const RESCUE_INTERVAL: Seconds = 0.01;
 /// How much later than due a run may be expected before it is duplicated. Lower values shorten
-/// the longest commit gap and raise the redundant bytes.
+/// the longest commit gap and raise the redundant bytes. The head run's age counts against it, so
+/// that a duplicate to another liar does not start the wait again.
 const RESCUE_SLACK: Seconds = 1.0;
 /// A run that is due, or a request that completes, within this time counts as imminent.
 const IMMINENT_TIME: Seconds = 0.5;
@@ -49,6 +50,14 @@ impl<S: Storage> Coordinator<S> {
     /// and least if the peer answers later requests instead.
     pub(super) fn estimate_attempt(&self, attempt: &Attempt) -> Seconds {
         let link = &self.peers[&attempt.peer].link;
+        // If the total rate has fallen too, the silence is probably the local link's. In a swarm,
+        // replies wait for other nodes' uploads.
+        if link.is_withheld(self.now, attempt.id)
+            && self.download_meter.get_rate(self.now) > 0.5 * self.bodies.peak_rate
+            && !self.is_in_swarm()
+        {
+            return f64::INFINITY;
+        }
         let arrival = link.estimate_arrival(self.now, attempt.id);
         let overdue_factor = if link.is_overtaken(attempt.id) { 4.0 } else { 1.0 };
         let delay = overdue_factor * (self.now - attempt.expected_at);
@@ -80,7 +89,7 @@ impl<S: Storage> Coordinator<S> {
             return head.map_or(Ok(()), |head| self.rescue_in_swarm(head));
         }
         let mut clock = self.start_due_clock();
-        let mut late_runs = Vec::new();
+        let (mut late_runs, mut max_late_length) = (Vec::new(), 0.0);
         for slot in
             self.window.slots.range(..=self.limit.unheld_height.max(head_height)).map(|s| s.1)
         {
@@ -89,15 +98,18 @@ impl<S: Storage> Coordinator<S> {
             let is_late = if slot.is_queued() {
                 is_head || (slot.has_failed() && due < IMMINENT_TIME)
             } else {
-                self.estimate_slot(slot) > due.min(RESCUE_HORIZON) + RESCUE_SLACK
+                let age = if is_head { self.now - self.bodies.head_since } else { 0.0 };
+                self.estimate_slot(slot) > due.min(RESCUE_HORIZON) + (RESCUE_SLACK - age).max(0.0)
             };
             if is_late {
                 late_runs.push(slot.run);
+                max_late_length = self.window.estimate_length(slot).max(max_late_length);
             }
             if due > RESCUE_HORIZON && slot.run.first_height >= head_height {
                 break;
             }
         }
+        self.limit_flows_for_late_run(max_late_length);
         let quota_height = self.get_quota_height();
         for run in late_runs.into_iter().filter(|run| run.first_height <= quota_height) {
             if Some(run) == head {
@@ -155,8 +167,15 @@ impl<S: Storage> Coordinator<S> {
         // The estimate of a reply that has not started is unconfirmed: if it counted, each new
         // staller would postpone the next request, and they would be tried in turn.
         let is_arriving = |attempt: &Attempt| {
-            self.peers[&attempt.peer].link.is_delivering(self.now, attempt.id, DOUBLING_INTERVAL)
-                && self.estimate_attempt(attempt) <= EXPLORATION_AGE
+            let link = &self.peers[&attempt.peer].link;
+            // A full link makes an honest reply overdue too, so at first only its rate counts.
+            let arrival = if age <= STARVATION_AGE {
+                link.estimate_arrival(self.now, attempt.id)
+            } else {
+                self.estimate_attempt(attempt)
+            };
+            link.is_delivering(self.now, attempt.id, DOUBLING_INTERVAL)
+                && arrival <= EXPLORATION_AGE
         };
         let is_imminent = self.estimate_slot(slot) == 0.0 || slot.attempts.iter().any(is_arriving);
         let search = if is_imminent || age <= EXPLORATION_AGE {

@@ -4,8 +4,10 @@
 use std::time::Duration;
 
 use chainsync_sim::Fault;
+use chainsync_sim::scenario::run_scenario;
+use chainsync_testbed::scenario::Scenario;
 
-use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
+use crate::fixture::{Fixture, PROTOCOLS, build_scenario, describe_chain};
 
 #[test]
 fn head_block_does_not_wait_for_late_replies_on_a_slow_link() {
@@ -163,4 +165,20 @@ fn head_block_leaves_a_peer_whose_first_estimate_was_long() {
     fixture.run_for(10.0);
     let seconds = fixture.run_to_height(201);
     assert!(seconds < 3.0, "{seconds}");
+}
+
+/// An equal part of the link carries the largest body in 2.4 s, and a liar may get it first.
+#[test]
+fn large_bodies_among_the_first_blocks_cause_no_long_gap() {
+    let peers = [
+        "behavior = 'honest', count = 40, bandwidth = '20MB/s'",
+        "behavior = 'stall', count = 5, bandwidth = '60MB/s'",
+    ];
+    let chain = "protocol = 'native', blocks = 600, confirmation_depth = 10, \
+                 body_size = { distribution = 'lognormal', mean = '1500kB', max = '8MB' }";
+    for seed in 0..20 {
+        let scenario = Scenario { seed, ..build_scenario(chain, "downlink = '125MB/s'", &peers) };
+        let report = run_scenario(scenario, Duration::from_millis(5)).unwrap();
+        assert!(report.max_commit_gap_seconds < 2.0, "seed {seed}: {report}");
+    }
 }

@@ -121,3 +121,14 @@ fn stall_reason_changes_when_the_body_arrives_during_a_hold() {
     assert!(fixture.status().downloaded_height > 0);
     assert_eq!(fixture.get_stall_code(), Some("header_unavailable"));
 }
+
+#[test]
+fn duplicate_to_another_liar_does_not_restart_the_wait() {
+    let liars = "behavior = 'drip', count = 8, bandwidth = '50MB/s', honest_until = '3s'";
+    let peers = ["behavior = 'honest', count = 4, bandwidth = '5MB/s'", liars];
+    let chain = describe_chain("native", 3000, "100kB");
+    let mut fixture = Fixture::new(&chain, "downlink = '50MB/s'", &peers);
+    fixture.run_to_tip();
+    let gap = fixture.metrics().max_commit_gap;
+    assert!(gap.as_secs_f64() < 0.9, "{gap:?}");
+}
