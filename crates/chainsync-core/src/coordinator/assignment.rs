@@ -99,6 +99,8 @@ impl<S: Storage> Coordinator<S> {
             _ if link.is_draining(self.now) => false,
             // Only the reply to a later request shows that a silent peer skipped this one.
             1 if link.is_reply_overdue(self.now) && peer.is_reliable() => true,
+            // A peer that ignores header requests may still serve bodies.
+            _ if peer.body_requests.is_empty() && link.is_reply_overdue(self.now) => true,
             count => {
                 count < MAX_PIPELINED_REQUESTS / 2
                     && link.get_backlog() < peer.get_body_credit()
