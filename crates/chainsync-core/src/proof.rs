@@ -9,8 +9,9 @@ use crate::{PeerId, Work};
 /// A claim must overtake the best chain within this time: the 20 s of an adequately fast peer, and
 /// its round trips. It must stay below the 30 s of the progress promise.
 pub(crate) const PROOF_DURATION: Seconds = 25.0;
-/// A lease lasts this long, beyond two round trips, after the claim or the latest evidence.
-const REPLY_TIMEOUT: Seconds = 2.0;
+/// A lease lasts this long, beyond two round trips, after the claim or the latest evidence. An
+/// honest peer may pause for 2 s; the rest covers the gaps between its packets and local delays.
+pub(crate) const REPLY_TIMEOUT: Seconds = 2.5;
 /// After the initial period, a claim holds for at most this long without new work. Bytes and
 /// reconnects cost a liar nothing, and this adds to the 20 s of an honest peer's header sync.
 const MAX_DELIVERY_INTERVAL: Seconds = 8.0;
@@ -62,7 +63,7 @@ pub(crate) struct Proof {
     delivered_at: Seconds,
     /// When a reply was last in transfer.
     transferred_at: Seconds,
-    /// The part of the time since `started_at` that does not count against the pace.
+    /// The longest silence since `started_at`. It does not count against the pace.
     excused_time: Seconds,
     /// Failed requests and reconnects since it last delivered new work.
     pub(crate) failure_count: u32,
@@ -133,6 +134,8 @@ impl Proof {
     /// Records that the peer is not silent: bytes of a header reply or of a reply ahead of it have
     /// arrived, or it has no request to answer.
     pub(crate) fn record_transfer(&mut self, clock: Clock) {
+        let silence = clock.time - self.transferred_at.max(self.started_at);
+        self.excused_time = self.excused_time.max(silence.min(self.timeout));
         self.transferred_at = clock.time;
     }
 
@@ -223,17 +226,13 @@ impl Interruption {
         Self { proof, peer, claimed_work, failed_at, started_at: clock.time, remaining_lease }
     }
 
-    /// Returns the proof for the new connection. The first outage does not lower the pace. The
-    /// deadline stays, which bounds what a liar gains.
+    /// Returns the proof for the new connection. The deadline stays.
     pub(crate) fn resume(self, clock: Clock) -> Proof {
         let mut proof = self.proof;
         let is_excused = std::mem::take(&mut proof.is_outage_excused);
         proof.expires_at =
             self.remaining_lease + if is_excused { clock.time } else { self.started_at };
         proof.reconnect_count += 1;
-        if proof.excused_time == 0.0 {
-            proof.excused_time = clock.time - self.started_at;
-        }
         proof
     }
 }

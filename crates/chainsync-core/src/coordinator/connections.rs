@@ -7,6 +7,7 @@ use super::bodies::Failure;
 use crate::link::Link;
 use crate::meter::Seconds;
 use crate::peer::Peer;
+use crate::proof::REPLY_TIMEOUT;
 use crate::tree::Result;
 use crate::wire::{Claim, PayloadKind};
 use crate::{Action, DisconnectCause, PeerId, PeerState, RequestId, Storage};
@@ -159,7 +160,10 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn maintain_connections(&mut self) -> Result<()> {
         let mut timeouts = Vec::new();
         for (id, peer) in &mut self.peers {
-            timeouts.extend(peer.link.poll_timeout(self.now).into_iter().map(|r| (*id, r)));
+            // A pause that a proof survives must not void its reply, which may be half of it.
+            if peer.headers.jobs.is_empty() || peer.link.get_silence(self.now) > REPLY_TIMEOUT {
+                timeouts.extend(peer.link.poll_timeout(self.now).into_iter().map(|r| (*id, r)));
+            }
         }
         for (id, request) in timeouts {
             self.fail_request(id, request, Failure::Timeout);

@@ -126,7 +126,8 @@ impl<S: Storage> Coordinator<S> {
                 <= self.tree.get_pin(id).id.height + MAX_FOLLOWER_LAG
                 && peer.common_height.saturating_add(self.config.confirmation_depth)
                     >= best.id.height;
-            if !is_following {
+            // Nor does a proof that starts at the best tip.
+            if !is_following && peer.common_height < best.id.height {
                 let resume_at = peer.resume_at.max(self.now + BODY_DELAY);
                 self.get_peer_mut(id).resume_at = resume_at;
             }

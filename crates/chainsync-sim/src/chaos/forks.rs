@@ -1,8 +1,10 @@
-//! Draws the seeds of the `forks` profile: fast liars with anchored forks race one slow honest peer.
+//! Draws the seeds of the `forks` and `outages` profiles: fast liars with anchored forks race one
+//! slow honest peer.
 //!
 //! The honest peer stays within the assumptions of promise 2. It is dialed in the first round, each
 //! outage is shorter than 2 s, and its proof takes less than 20 s with all outages included.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,12 +26,30 @@ use super::draw::{
 };
 use crate::{Attachment, Fault, HostId, NodeFault, NodeSettings, Setup, create_address};
 
-/// The longest outage of the honest peer. With [`RECONNECT_SECONDS`] it is the 2 s of the promise.
-const MAX_OUTAGE_SECONDS: f64 = 2.0 - RECONNECT_SECONDS;
-/// A handshake and the first request at the longest round trip.
-const RECONNECT_SECONDS: f64 = 3.0 * MAX_ROUND_TRIP_SECONDS;
-/// The honest peer has connected by this time.
-const FIRST_OUTAGE_SECONDS: f64 = 1.0;
+/// The ranges from which the honest peer's path and outages are drawn.
+#[derive(Debug)]
+pub(super) struct HonestPeerRanges {
+    round_trip_seconds: RangeInclusive<f64>,
+    outage_counts: &'static [usize],
+    outage_seconds: RangeInclusive<f64>,
+    /// The honest peer has connected by this time.
+    first_outage_seconds: f64,
+}
+
+/// A handshake and the first request count toward the 2 s of an outage.
+pub(super) const DISTANT_PEER: HonestPeerRanges = HonestPeerRanges {
+    round_trip_seconds: 0.05..=MAX_ROUND_TRIP_SECONDS,
+    outage_counts: &[0, 0, 0, 1, 1, 2],
+    outage_seconds: 0.02..=2.0 - 3.0 * MAX_ROUND_TRIP_SECONDS,
+    first_outage_seconds: 1.0,
+};
+/// Round trips give its lease no slack, and an outage may come before it has shown any pace.
+pub(super) const NEAR_PEER: HonestPeerRanges = HonestPeerRanges {
+    round_trip_seconds: 0.001..=0.03,
+    outage_counts: &[1, 1, 2],
+    outage_seconds: 1.7..=2.0,
+    first_outage_seconds: 0.2,
+};
 /// The least time between two outages, so that they do not form a longer one.
 const OUTAGE_INTERVAL_SECONDS: f64 = 4.0;
 /// The faults after which a new process dials a new first round.
@@ -45,6 +65,7 @@ const RESTART_KINDS: [FaultKind; 5] = [
 #[derive(Debug)]
 struct Race {
     parameters: Parameters,
+    ranges: &'static HonestPeerRanges,
     /// The time in which the honest peer's uplink carries its proof.
     proof_seconds: f64,
     /// Times at which the honest peer is cut off.
@@ -53,14 +74,18 @@ struct Race {
     anchor_height: u64,
 }
 
-pub(super) fn draw_seed(seed: u64, rng: &mut SmallRng) -> anyhow::Result<(Parameters, Setup)> {
-    let mut race = Race::draw(seed, rng)?;
+pub(super) fn draw_seed(
+    seed: u64,
+    rng: &mut SmallRng,
+    ranges: &'static HonestPeerRanges,
+) -> anyhow::Result<(Parameters, Setup)> {
+    let mut race = Race::draw(seed, rng, ranges)?;
     let peers = race.draw_peers(rng)?;
     race.parameters.rate = race.parameters.draw_rate(rng, &peers);
     let proof_rate = race.compute_proof_rate(&peers);
     race.parameters.rate = race.parameters.rate.max(proof_rate);
     let attach = |(host, peer): (HostId, Arc<ScriptedPeer>)| {
-        let attachment = draw_attachment(rng, host, &peer, proof_rate);
+        let attachment = draw_attachment(rng, host, &peer, proof_rate, ranges);
         (peer, attachment)
     };
     let peers: Vec<_> = peers.into_iter().enumerate().map(attach).collect();
@@ -96,9 +121,10 @@ fn draw_attachment(
     host: HostId,
     peer: &ScriptedPeer,
     proof_rate: f64,
+    ranges: &HonestPeerRanges,
 ) -> Attachment {
     let (factors, round_trips) = match peer.script().behavior {
-        _ if host == RELIABLE_PEER => (1.0..=1.0, 0.05..=MAX_ROUND_TRIP_SECONDS),
+        _ if host == RELIABLE_PEER => (1.0..=1.0, ranges.round_trip_seconds.clone()),
         Behavior::Fork { .. } if host == 1 => (2.0..=1000.0, 0.002..=0.05),
         Behavior::Fork { .. } | Behavior::LowWork { .. } => (0.3..=1000.0, 0.002..=0.1),
         Behavior::InvalidBlock { .. } => (1.0..=1000.0, 0.002..=0.1),
@@ -111,8 +137,12 @@ fn draw_attachment(
 }
 
 impl Race {
-    fn draw(seed: u64, rng: &mut SmallRng) -> anyhow::Result<Self> {
-        let outage_count = draw_item(rng, &[0, 0, 0, 1, 1, 2]);
+    fn draw(
+        seed: u64,
+        rng: &mut SmallRng,
+        ranges: &'static HonestPeerRanges,
+    ) -> anyhow::Result<Self> {
+        let outage_count = draw_item(rng, ranges.outage_counts);
         let max_seconds = TRANSFER_SECONDS - 2.0 * outage_count as f64;
         let proof_seconds = max_seconds * rng.random_range(0.2..1.3_f64).min(1.0);
         let chaos_duration =
@@ -144,7 +174,7 @@ impl Race {
             has_small_spool: rng.random_bool(0.25),
             node_count: 1,
         };
-        Ok(Self { parameters, proof_seconds, outage_count, anchor_height })
+        Ok(Self { parameters, ranges, proof_seconds, outage_count, anchor_height })
     }
 
     fn draw_time(&self, rng: &mut SmallRng) -> Duration {
@@ -232,10 +262,10 @@ impl Race {
     }
 
     fn plan_outages(&mut self, rng: &mut SmallRng, node_host: HostId) {
-        let mut at = Duration::from_secs_f64(FIRST_OUTAGE_SECONDS);
+        let mut at = Duration::from_secs_f64(self.ranges.first_outage_seconds);
         for _ in 0..self.outage_count {
             at += self.draw_time(rng).mul_f64(rng.random::<f64>() / self.outage_count as f64);
-            let end = at + draw_duration(rng, 0.02..=MAX_OUTAGE_SECONDS);
+            let end = at + draw_duration(rng, self.ranges.outage_seconds.clone());
             let outages = [
                 (FaultKind::KillPeer, Fault::SetDown as fn(bool) -> Fault),
                 (FaultKind::PausePeer, Fault::SetPaused),

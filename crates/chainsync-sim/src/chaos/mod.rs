@@ -37,6 +37,8 @@ pub enum Profile {
     Mixed,
     /// Fast liars with anchored forks race one slow honest peer.
     Forks,
+    /// The same race, with a near honest peer whose outages are as long as the promise allows.
+    Outages,
 }
 
 /// What seeds exercised.
@@ -104,12 +106,13 @@ struct Run {
 
 impl Run {
     fn new(profile: Profile, seed: u64) -> Verdict<Self> {
-        let draw_seed = match profile {
-            Profile::Mixed => draw::draw_seed,
-            Profile::Forks => forks::draw_seed,
-        };
         let mut rng = SmallRng::seed_from_u64(seed);
-        let (parameters, setup) = draw_seed(seed, &mut rng)
+        let draw = match profile {
+            Profile::Mixed => draw::draw_seed(seed, &mut rng),
+            Profile::Forks => forks::draw_seed(seed, &mut rng, &forks::DISTANT_PEER),
+            Profile::Outages => forks::draw_seed(seed, &mut rng, &forks::NEAR_PEER),
+        };
+        let (parameters, setup) = draw
             .map_err(|error| Violation { rule: Rule::Contract, evidence: format!("{error:#}") })?;
         tracing::debug!("{:?}\n{parameters:?}\nstep {:?}", setup.tree.plan(), setup.step);
         for (host, (peer, attachment)) in setup.peers.iter().enumerate() {

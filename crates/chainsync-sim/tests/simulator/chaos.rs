@@ -12,16 +12,21 @@ fn fixed_seeds_keep_every_rule_and_inject_every_fault() {
     assert!((1..totals.seed_count).contains(&totals.bitcoin_seed_count));
 }
 
-fn run_fork_seeds(seeds: impl IntoParallelIterator<Item = u64>) {
+fn run_profile_seeds(profile: Profile, seeds: impl IntoParallelIterator<Item = u64>) {
     seeds.into_par_iter().for_each(|seed| {
-        let result = run_profile_seed(Profile::Forks, seed);
-        result.unwrap_or_else(|violation| panic!("forks seed {seed}: {violation}"));
+        let result = run_profile_seed(profile, seed);
+        result.unwrap_or_else(|violation| panic!("{profile:?} seed {seed}: {violation}"));
     });
+}
+
+fn run_fork_seeds(seeds: impl IntoParallelIterator<Item = u64>) {
+    run_profile_seeds(Profile::Forks, seeds);
 }
 
 #[test]
 fn fixed_fork_races_keep_every_rule() {
     run_fork_seeds(0..60);
+    run_profile_seeds(Profile::Outages, 0..60);
 }
 
 /// The honest connection breaks twice before any chain is anchored, or once while a branch that

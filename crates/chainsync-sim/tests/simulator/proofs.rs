@@ -76,6 +76,36 @@ fn pause_of_the_node_does_not_count_as_an_outage() {
     });
 }
 
+/// A near peer's lease gets no slack from its round trip, and an early outage leaves no pace.
+#[test]
+fn outage_of_two_seconds_of_a_near_peer_keeps_the_hold() {
+    let outages: [fn(bool) -> Fault; 4] =
+        [Fault::SetPaused, Fault::SetBusy, Fault::SetDown, |is_cut| {
+            Fault::SetPartition(is_cut.into())
+        }];
+    for (protocol, bandwidth) in [("native", "40kB/s"), ("bitcoin", "13kB/s")] {
+        let honest = format!("behavior = 'honest', bandwidth = '{bandwidth}'");
+        let groups = [&honest, "behavior = 'fork', fork_height = 0, fork_blocks = 2390"];
+        let chain = describe_chain(protocol, 2400, "200B");
+        for create_fault in outages {
+            for seconds in [0.05, 0.2, 0.7, 3.0] {
+                println!("{protocol}: {:?} at {seconds} s", create_fault(true));
+                let mut fixture =
+                    Fixture::with_setup(&chain, "anchor_height = 2000", &groups, |it| {
+                        it.peers
+                            .iter_mut()
+                            .for_each(|peer| peer.1.round_trip = Duration::from_millis(1));
+                    });
+                fixture.run_for(seconds);
+                fixture.apply_fault(HONEST_HOST, create_fault(true));
+                fixture.run_for(2.0);
+                fixture.apply_fault(HONEST_HOST, create_fault(false));
+                fixture.run_to_height(1);
+            }
+        }
+    }
+}
+
 /// Every dial of the first round fails, and the near liar is the first to be back.
 #[test]
 fn node_that_starts_without_a_network_waits_for_another_round_of_dials() {
