@@ -44,6 +44,7 @@ class SlowLink:
         self.fault: str | None = None
         self.deadline = float("inf")
         self.send_time = 0.0
+        self.packet_time = float("inf")
 
     async def write_bytes(self, writer: asyncio.StreamWriter, data: bytes) -> None:
         offset = 0
@@ -54,6 +55,7 @@ class SlowLink:
             packet = data[offset : offset + PACKET_LENGTH]
             offset += len(packet)
             writer.write(packet)
+            self.record_silence()
             await writer.drain()
             # Up to 20 ms of credit makes up for late timers.
             self.send_time = max(self.send_time, time.monotonic() - 0.02)
@@ -61,6 +63,12 @@ class SlowLink:
             await asyncio.sleep(self.send_time - time.monotonic())
         writer.write(data[offset:])
         await writer.drain()
+
+    def record_silence(self) -> None:
+        """Record a long interval between packets. An overloaded machine can lengthen a pause."""
+        previous_time, self.packet_time = self.packet_time, time.monotonic()
+        if (duration := self.packet_time - previous_time) > 1:
+            self.recorder.write_event("link_silence", duration=round(duration, 3))
 
     def reset_connections(self) -> None:
         self.connected.clear()
@@ -89,7 +97,7 @@ class SlowLink:
         )
         while True:
             await self.connected.wait()
-            await asyncio.sleep(self.rng.uniform(0.2, 3))
+            await asyncio.sleep(self.rng.uniform(0.1, 2.5))
             outage = self.rng.choice((self.max_outage, self.rng.uniform(0, self.max_outage)))
             start_time = time.monotonic()
             if start_time + outage + self.proof_seconds + PROOF_MARGIN_SECONDS > self.deadline:

@@ -122,7 +122,7 @@ def main() -> int:
     parser.add_argument("--sweep", action="store_true", help="add a case for each behavior")
     parser.add_argument("--race", action="store_true", help="run the fork races instead")
     parser.add_argument("--race-outage", type=float, default=1.9, help="longest, in seconds")
-    parser.add_argument("--runs", type=int, default=1, help="consecutive seeds for each case")
+    parser.add_argument("--runs", type=int, default=1, help="of each case, each with a new seed")
     parser.add_argument("--jobs", type=int, default=len(CASES), help="cases that run at once")
     parser.add_argument("--binary-directory", type=Path, default=Path("target/release"))
     parser.add_argument("--record-directory", type=Path, help="keep the records and logs there")
@@ -135,7 +135,10 @@ def main() -> int:
         parser.error(f"--record-directory {arguments.record_directory} exists; name a new one")
     names = arguments.case or list(RACE_CASES if arguments.race else CASES)
     names += list(SWEEP_CASES) if arguments.sweep and not arguments.case else []
-    runs = [(name, arguments.seed + index) for index in range(arguments.runs) for name in names]
+    runs = [
+        (name, arguments.seed + (index if arguments.runs > 1 else 0))
+        for index, name in enumerate(names * arguments.runs)
+    ]
     # Distinct loopback subnets, at random so that several audits can run at once.
     subnet_indexes = random.sample(range(254**2), len(runs))
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(arguments.jobs) as pool:
