@@ -62,7 +62,8 @@ pub struct Options {
     /// Bytes after which a new segment file starts. It is the unit of pruning and preallocation.
     pub segment_length: u32,
     /// Most pruned segments that are kept to be overwritten, which is faster than allocating new
-    /// ones; see `journal/store-writes.md`. Default: 4.
+    /// ones; see `journal/store-writes.md`. They never raise the peak disk use, and background
+    /// maintenance removes those that the recent write rate does not need. Default: 64.
     pub max_spare_segments: usize,
     /// Whether a thread of the store calls [`crate::Store::prune`] after each commit, and
     /// [`crate::Store::flush`] twice a second. Default: `true`; deterministic tests turn it off.
@@ -77,7 +78,7 @@ impl Default for Options {
             access: Access::ReadWrite,
             direct_io: true,
             segment_length: 64 << 20,
-            max_spare_segments: 4,
+            max_spare_segments: 64,
             background_maintenance: true,
             file_system: Arc::new(OsFileSystem),
         }

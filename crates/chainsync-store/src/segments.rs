@@ -112,6 +112,8 @@ struct Tail {
     segment: Arc<Segment>,
     length: u32,
     end_height: u64,
+    /// Whether the file was a spare.
+    is_reused: bool,
 }
 
 #[derive(Debug)]
@@ -245,12 +247,14 @@ impl Segments {
             tail.end_height = tail.end_height.max(run.last.height + 1);
         }
         drop(guard);
-        full.map_or(Ok(()), Tail::close)
+        // Truncating a reused file would free blocks that its next use allocates again.
+        full.map_or(Ok(()), |tail| if tail.is_reused { tail.seal() } else { tail.close() })
     }
 
     fn create_tail(&self, padded_length: u32) -> io::Result<Tail> {
         let number = self.next_number.load(SeqCst);
-        let mode = if self.rename_spare(number)? { OpenMode::Write } else { OpenMode::Create };
+        let is_reused = self.rename_spare(number)?;
+        let mode = if is_reused { OpenMode::Write } else { OpenMode::Create };
         let segment = self.open(number, mode)?;
         let length = self.segment_length.max(DATA_OFFSET + padded_length);
         if let Err(error) = segment.file.preallocate(length.into()) {
@@ -262,7 +266,7 @@ impl Segments {
         written.retain(|segment| segment.strong_count() > 0);
         written.push(Arc::downgrade(&segment));
         self.next_number.store(number + 1, SeqCst);
-        Ok(Tail { segment, length: DATA_OFFSET, end_height: 0 })
+        Ok(Tail { segment, length: DATA_OFFSET, end_height: 0, is_reused })
     }
 
     /// Gives `number` to the lowest spare. Returns `false` if there is none.
@@ -272,6 +276,21 @@ impl Segments {
         self.directory.rename_file(&format_name(*spare), &format_name(number))?;
         spares.pop_front();
         Ok(true)
+    }
+
+    /// Removes the highest spares until at most `max_count` are left.
+    pub(crate) fn trim_spares(&self, max_count: usize) -> io::Result<()> {
+        loop {
+            let mut spares = self.spares.lock();
+            let Some(&number) = spares.back().filter(|_| spares.len() > max_count) else {
+                return Ok(());
+            };
+            // The handle outlives the lock, because the last close of a removed file is slow.
+            let _segment = allow_missing(self.open(number, OpenMode::Read))?;
+            self.directory.remove_file(&format_name(number))?;
+            spares.pop_back();
+            drop(spares);
+        }
     }
 
     /// Seals the segment that receives writes.
@@ -334,9 +353,13 @@ impl Segments {
 }
 
 impl Tail {
+    fn seal(&self) -> io::Result<()> {
+        self.segment.write_seal(self.end_height)
+    }
+
     /// Seals the segment and frees the space that it did not use.
     fn close(self) -> io::Result<()> {
-        self.segment.write_seal(self.end_height)?;
+        self.seal()?;
         self.segment.file.truncate(self.length.into())
     }
 }

@@ -117,3 +117,15 @@ fn background_thread_flushes_staged_bodies_and_prunes() {
         longer_chain.has_intact_body(&snapshot, 104)
     });
 }
+
+#[test]
+fn idle_store_removes_all_but_four_spare_segments() {
+    let (mut disk, chain) = Disk::with_chain(0, 400);
+    disk.options.max_spare_segments = 64;
+    disk.options.background_maintenance = true;
+    let store = disk.open();
+    assert!(disk.list("segments").len() > 10);
+    store.commit(&chain.build_state(400, 400)).unwrap();
+    wait_until(|| disk.list("segments").len() == 1 + 4);
+    assert!(chain.has_intact_body(&store, 400));
+}
