@@ -30,7 +30,7 @@ impl PendingWrite {
     pub(crate) fn submit(mut self, shared: &Arc<Shared>) {
         // The padding reaches the disk, and must not hold an earlier user's data.
         self.bodies.buffer[self.length..self.length.next_multiple_of(ALIGNMENT)].fill(0);
-        shared.write_queue.0.lock().push_back(self);
+        shared.write_queue.insert(self);
         // There is one job per run, so a job may find that an earlier one has taken its run.
         let (writers, shared) = (&shared.workers.writers, shared.clone());
         writers.submit_batched(move || write_batch(&shared));
@@ -42,6 +42,15 @@ impl PendingWrite {
 pub(crate) struct WriteQueue(Mutex<VecDeque<PendingWrite>>);
 
 impl WriteQueue {
+    /// Keeps the runs in height order. A late run would otherwise wait behind the whole queue,
+    /// while everything written meanwhile stays in memory because it cannot be executed.
+    fn insert(&self, write: PendingWrite) {
+        let get_key = |write: &PendingWrite| (write.inputs.session(), write.run.first_height);
+        let mut queue = self.0.lock();
+        let index = queue.partition_point(|other| get_key(other) <= get_key(&write));
+        queue.insert(index, write);
+    }
+
     /// Whether a full batch is waiting for a writer.
     pub(crate) fn has_backlog(&self) -> bool {
         let mut bytes = 0;
@@ -51,7 +60,7 @@ impl WriteQueue {
         })
     }
 
-    /// Removes the oldest runs. They are of one session, which a failed write is reported to.
+    /// Removes the lowest runs. They are of one session, which a failed write is reported to.
     fn take_batch(&self, max_bytes: usize) -> Vec<PendingWrite> {
         let mut queue = self.0.lock();
         let Some(first) = queue.pop_front() else { return Vec::new() };
@@ -99,25 +108,28 @@ mod tests {
     use crate::buffer_pool::BufferPool;
 
     #[test]
-    fn batch_ends_at_the_byte_limit_and_at_a_new_session() {
+    fn batch_is_in_height_order_and_ends_at_the_byte_limit_and_at_a_new_session() {
         let (queue, inputs) = (WriteQueue::default(), InputSender::create_channel().0);
         let (pool, length) = (BufferPool::new(0).unwrap(), MAX_BATCH_BYTES / 3);
-        for session in [0, 0, 0, 0, 0, 1, 1] {
+        for (session, first_height) in [(0, 4), (0, 7), (1, 1), (0, 3), (0, 5), (1, 2), (0, 6)] {
             let bodies = Bodies {
-                first_height: 1,
+                first_height,
                 headers: HeaderRecords::with_capacity(1, 0),
                 ranges: Vec::new(),
                 decoded: Vec::new(),
                 buffer: pool.allocate(0).unwrap(),
                 reservation: Budget::new(0).try_reserve(0, 0).unwrap(),
             };
-            let run = Run { first_height: 1, last: BlockId::default() };
+            let run = Run { first_height, last: BlockId::default() };
             let inputs = inputs.bind_to_session(session);
-            queue.0.lock().push_back(PendingWrite { inputs, run, length, bodies });
+            queue.insert(PendingWrite { inputs, run, length, bodies });
         }
         assert!(queue.has_backlog());
         let limits = [0, MAX_BATCH_BYTES, MAX_BATCH_BYTES];
-        assert_eq!(limits.map(|max_bytes| queue.take_batch(max_bytes).len()), [1, 3, 1]);
+        let heights = limits.map(|max_bytes| -> Vec<_> {
+            queue.take_batch(max_bytes).iter().map(|write| write.run.first_height).collect()
+        });
+        assert_eq!(heights, [vec![3], vec![4, 5, 6], vec![7]]);
         assert!(!queue.has_backlog());
     }
 }
