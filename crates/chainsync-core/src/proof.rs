@@ -65,6 +65,8 @@ pub(crate) struct Proof {
     transferred_at: Seconds,
     /// The longest silence since `started_at`. It does not count against the pace.
     excused_time: Seconds,
+    /// The time in which it waited for a request. Nor does that count.
+    wait_time: Seconds,
     /// Failed requests and reconnects since it last delivered new work.
     pub(crate) failure_count: u32,
     pub(crate) reconnect_count: u32,
@@ -95,6 +97,7 @@ impl Proof {
             delivered_at: clock.time,
             transferred_at: Seconds::NEG_INFINITY,
             excused_time: 0.0,
+            wait_time: 0.0,
             failure_count: 0,
             reconnect_count: 0,
             has_grace,
@@ -115,7 +118,8 @@ impl Proof {
     /// Starts the deadline and the lease again.
     pub(crate) fn restart(&mut self, clock: Clock) {
         (self.started_at, self.delivered_at) = (clock.time, clock.time);
-        (self.new_work, self.received_bytes, self.excused_time) = (0.0, 0, 0.0);
+        (self.new_work, self.received_bytes) = (0.0, 0);
+        (self.excused_time, self.wait_time) = (0.0, 0.0);
         self.grant_lease(clock.time);
     }
 
@@ -132,11 +136,21 @@ impl Proof {
     }
 
     /// Records that the peer is not silent: bytes of a header reply or of a reply ahead of it have
-    /// arrived, or it has no request to answer.
+    /// arrived, or the node throttles it.
     pub(crate) fn record_transfer(&mut self, clock: Clock) {
         let silence = clock.time - self.transferred_at.max(self.started_at);
         self.excused_time = self.excused_time.max(silence.min(self.timeout));
         self.transferred_at = clock.time;
+    }
+
+    /// Records that the node has left the peer's headers to others since its last reply, or had no
+    /// memory for them. That uses none of a lease that is in force.
+    pub(crate) fn record_wait(&mut self, clock: Clock) {
+        let duration = clock.time - self.transferred_at.max(self.started_at);
+        if self.has_lease(clock) {
+            self.expires_at = (self.expires_at + duration).min(clock.time + self.timeout);
+            (self.wait_time, self.transferred_at) = (self.wait_time + duration, clock.time);
+        }
     }
 
     /// Extends the lease if the work so far, or the bytes in transfer, are on pace. Work counts only
@@ -179,7 +193,7 @@ impl Proof {
 
     /// Time since the start for which the peer is accountable.
     fn compute_elapsed(&self, clock: Clock) -> Seconds {
-        (clock.time - self.started_at - self.excused_time).max(f64::EPSILON)
+        (clock.time - self.started_at - self.excused_time - self.wait_time).max(f64::EPSILON)
     }
 
     fn compute_remaining_time(&self, clock: Clock) -> Seconds {

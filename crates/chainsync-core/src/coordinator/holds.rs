@@ -146,7 +146,10 @@ impl<S: Storage> Coordinator<S> {
         headers.proof.take_if(|_| is_overtaken(claim.work, best));
         let Some(proof) = &mut headers.proof else { return };
         if headers.jobs.is_empty() && !headers.has_refused {
-            proof.record_transfer(clock);
+            match headers.retry_at <= self.now {
+                true => proof.record_wait(clock),
+                false => proof.record_transfer(clock),
+            }
         }
         let is_leading =
             Some(self.tree.get_pin(id)) == best && headers.advanced_at > self.passed_at - 0.1;

@@ -163,6 +163,7 @@ fn round_of_dials_counts_from_the_first_connection() {
 #[test]
 fn deferred_request_keeps_the_hold() {
     run_fork_seeds([765, 1220]);
+    run_profile_seeds(Profile::Outages, [7260]);
 }
 
 #[test]
