@@ -75,6 +75,20 @@ The checker now fails as soon as a forged block is within the commit limit. Befo
 Counting the deadline from the claim instead of from the anchor would bound the first commit at 28 s. It was rejected: on a chain whose headers take longer
 than 25 s, every honest proof would then have expired before the first fork is anchored.
 
+### Outages at the limit
+
+The audit's race on real processes then committed the fork in 43 of 1,280 runs, each time just after an outage of 1.7 to 1.9 s. I had taken 60,000 clean
+`forks` seeds for proof of the documented 2 s, but that profile's outages end at 1.1 s, start after 1 s, and have 50 ms or more of round trip as slack.
+The `outages` profile draws 1.7 to 2 s, from 0.2 s on, at 1 to 30 ms.
+
+| Found by | Cause | Fix |
+| --- | --- | --- |
+| The audit | The node's own backoff after `Busy`, and its redial delay, came on top of the 2 s | A lease lasts 2.5 s. Bare claims cost 0.5 s more |
+| A directed grid of outages | After an outage in the first 0.2 s, the mean pace was too low to extend the lease | The longest silence does not count against the pace |
+| The same, on Bitcoin | A link timeout at 2 s voided a 12 s reply | Header requests time out after 2.5 s |
+| 7260 | The node left the honest peer's headers to a liar for 1.5 s, which used up most of the lease | Waiting for a request uses none of it |
+| 24692, 40521 | A pause of the node hid the time between two outages | A pause renews each lease |
+
 Three directed tests for 489789 passed with the fix reverted, so the seed is the test.
 
 ## Holds that lasted too long

@@ -182,10 +182,10 @@ impl Dialer {
         }
     }
 
-    /// Extends the round by time in which this process did not run.
+    /// Starts an open round again after this process did not run for `duration`.
     pub(crate) fn handle_pause(&mut self, now: Seconds, duration: Seconds) {
         if !self.has_round_ended(now - duration) {
-            self.started_at += duration;
+            self.started_at = now;
             self.is_round_extended = true;
         }
     }

@@ -169,6 +169,14 @@ impl Proof {
         }
     }
 
+    /// Renews a lease that is in force after this process did not run. The peer may have been
+    /// available meanwhile, so an outage before the pause and one after it are not one outage.
+    pub(crate) fn handle_pause(&mut self, clock: Clock) {
+        if self.has_lease(clock) {
+            self.grant_lease(clock.time);
+        }
+    }
+
     fn grant_lease(&mut self, evidence_at: Seconds) {
         if evidence_at + self.timeout > self.expires_at {
             (self.expires_at, self.is_outage_excused) = (evidence_at + self.timeout, true);

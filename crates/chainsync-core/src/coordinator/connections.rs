@@ -152,6 +152,12 @@ impl<S: Storage> Coordinator<S> {
             peer.link.active_at = self.now;
             peer.useful_at += duration;
         }
+        let proofs = self.peers.values_mut().filter_map(|peer| peer.headers.proof.as_mut());
+        let interruptions =
+            self.dialer.entries.iter_mut().filter_map(|it| it.interruption.as_mut());
+        for proof in proofs.chain(interruptions.map(|it| &mut it.proof)) {
+            proof.handle_pause(self.holds.clock);
+        }
         self.dialer.handle_pause(self.now, duration);
         self.progress.handle_pause(duration);
         self.bodies.head_since += duration;

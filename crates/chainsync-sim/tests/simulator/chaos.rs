@@ -155,6 +155,11 @@ fn reload_in_mid_reply_keeps_the_hold() {
 }
 
 #[test]
+fn pause_of_the_node_does_not_join_two_outages() {
+    run_profile_seeds(Profile::Outages, [24_692, 40_521]);
+}
+
+#[test]
 fn round_of_dials_counts_from_the_first_connection() {
     run_fork_seeds([8411, 9475, 11_643]);
 }
