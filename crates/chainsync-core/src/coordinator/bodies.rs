@@ -64,10 +64,11 @@ pub(super) struct State {
     /// Heights that were reported lost and are not yet back in the window.
     lost_heights: BTreeSet<u64>,
     refill_height: u64,
-    /// The last result of the quota check, its time, and the window's end at that time.
+    /// The last result of the quota check, its time, and the window's end at that time, unless it
+    /// has been truncated since.
     quota_height: u64,
     quota_checked_at: Seconds,
-    quota_end_height: u64,
+    quota_end_height: Option<u64>,
 }
 
 impl<S: Storage> Coordinator<S> {
@@ -135,7 +136,7 @@ impl<S: Storage> Coordinator<S> {
 
     /// Walks the whole window, so it runs only when the window has grown or on a timer.
     pub(super) fn update_quota_height(&mut self) {
-        let is_unchecked = self.bodies.quota_end_height != self.window.end_height;
+        let is_unchecked = self.bodies.quota_end_height != Some(self.window.end_height);
         if is_unchecked || self.now - self.bodies.quota_checked_at >= QUOTA_INTERVAL {
             let consumed_height = self.commit.get_consumed_height();
             self.bodies.quota_height = self.window.find_quota_height(
@@ -144,7 +145,7 @@ impl<S: Storage> Coordinator<S> {
                 self.chain.max_body_length(),
             );
             (self.bodies.quota_checked_at, self.bodies.quota_end_height) =
-                (self.now, self.window.end_height);
+                (self.now, Some(self.window.end_height));
         }
     }
 
@@ -168,6 +169,7 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn truncate_window(&mut self, height: u64) {
+        self.bodies.quota_end_height = None;
         for attempt in self.window.truncate(height).into_iter().flat_map(|slot| slot.attempts) {
             self.withdraw_attempt(attempt.peer, attempt.id);
         }

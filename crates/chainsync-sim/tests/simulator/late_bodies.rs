@@ -182,3 +182,21 @@ fn large_bodies_among_the_first_blocks_cause_no_long_gap() {
         assert!(report.max_commit_gap_seconds < 2.0, "seed {seed}: {report}");
     }
 }
+
+/// The window ends at the same height before and after the reorg. The simulator checks the quota.
+#[test]
+fn staging_quota_applies_at_once_to_the_longer_bodies_of_a_new_branch() {
+    let peers = ["behavior = 'low-work', fork_blocks = 60", "behavior = 'honest', count = 8"];
+    let node = "anchor_height = 1, execution_rate = '0B/s', config = { staging_quota = '2MB' }";
+    let chain = describe_chain("native", 60, "1MB");
+    for milliseconds in [20, 30, 40, 50] {
+        let mut fixture = Fixture::with_setup(&chain, node, &peers, |setup| {
+            for (index, (_, attachment)) in setup.peers.iter_mut().enumerate() {
+                let round_trip = if index == 0 { 2 } else { milliseconds };
+                attachment.round_trip = Duration::from_millis(round_trip);
+            }
+        });
+        fixture.run_for(3.0);
+        assert_eq!(fixture.status().counters.reorgs, 1);
+    }
+}
