@@ -125,5 +125,95 @@ it late, at half weight, which is after 2 s. On real processes that gave `liars_
 
 On seeds 201 to 232, `link_1gbit`, `hold_head` and `liars_with_top_score` still have two to four gaps above 2 s each,
 at most 3.6 s. Five of the six that I traced are a body of 7 to 8 MB among the first twenty blocks. No peer is measured
-yet, and about 40 flows share the link equally, so the body gets 3 MB/s. Fewer flows at start would shorten that and
-slow down the measurement of the peers; it was not built.
+yet, and about 40 flows share the link equally, so the body gets 3 MB/s. The next section removes these gaps.
+
+## Large bodies on a full link
+
+The traces showed three causes, often in series: the equal part of the link (2.4 s for 8 MB); a `stall` peer that kept a
+large body for 1.2 s, because a duplicate had to beat its estimate by half of a 2.4 s transfer; and a duplicate that went
+to another liar and started the 1 s slack again. All figures are from the simulator unless stated. Seeds 301 to 348:
+
+| Rule | `link_1gbit`: longest gap, s | Seeds above 2 s | `liars_with_top_score`: median, longest | Seeds above 2 s |
+| --- | --- | --- | --- | --- |
+| None | 2.99 | 5 | 1.29, 2.38 | 2 |
+| The head run's age counts against the slack | 3.17 | 6 | 0.92, 2.38 | 2 |
+| A reply that is 0.3 s late to start is duplicated | 2.57 | 5 | 1.32, 2.38 | 2 |
+| Fewer flows while a run is late | 2.54 | 4 | 1.27, 2.44 | 1 |
+| All three | 1.30 | 0 | 0.81, 1.37 | 0 |
+
+The flow limit costs throughput where the peers are the limit. I expected a check that the total rate stays above 90% to
+prevent that, and it did not. Efficiency with 34 equal peers, no downlink cap and 2,000 blocks, on 12 seeds:
+
+| Condition for the limit | 240 Mbit/s in total | 800 Mbit/s |
+| --- | --- | --- |
+| No limit | 0.982 | 0.962 |
+| Total rate above 90% | 0.937, redundant 0.04 | 0.948 |
+| Above 97% | 0.952 | 0.951 |
+| Above 90%, at least 5 flows, and a pause of 30 s after the rate fell | 0.981 | 0.953 |
+| Above 90%, at least 5 flows, and the senders have been faster before (chosen) | 0.982 | 0.962 |
+
+How much faster, with 40 equal peers and 5 `stall` peers on 1 Gbit/s, bodies of 1.5 MB on average, and 200 seeds:
+
+| Least slowdown | Longest gap, s | Seeds above 2 s |
+| --- | --- | --- |
+| None of the three rules | 3.86 | 18 |
+| 1.15 | 2.17 | 5 |
+| 1.15, with peak rates from 20 ms of transfer instead of 100 ms | 1.89 | 0 |
+| 1.05 (chosen; it leaves the reported bottleneck alone) | 1.87 | 0, and 1 of the next 200 |
+| Not required | 1.48 | 0 |
+
+On real TCP, noise may well exceed 1.05, and the cost of one to two points in a 20 s run would then apply. That
+was not measured. Further steps:
+
+- A transfer time that falls from 0.8 s to 0.25 s with the head run's age took the longest `link_1gbit` gap on seeds 301
+  to 372 from 2.00 s to 1.54 s. That seed had a `stall` peer and then a `corrupt-body` peer.
+- One seed had a redundant ratio of 0.195. An honest 8 MB reply with 0.14 s left was overdue by 2 s, so it did not count
+  as arriving and went to 26 idle peers. For the first 4.5 s only its rate counts now. The slowdown of 1.05 hides that
+  seed too, so this has no figure of its own.
+- In a swarm, duplicating replies that had not started raised the redundant ratio of `nodes_30` from 0.0008 to 0.003. It is
+  off there.
+
+Fresh seeds 1001 to 1060, `f03fad9` against `5d4070f`. The simulator counts the wait for the first commit as a gap.
+
+| Workload | Longest gap, s | Seeds above 2 s | Mean efficiency | Highest redundant ratio |
+| --- | --- | --- | --- | --- |
+| `link_1gbit` | 3.27, 2.21 | 6, 1 | 0.9889, 0.9892 | 0.0008, 0.0006 |
+| `hold_head` | 2.37, 1.29 | 2, 0 | 0.9906, 0.9899 | 0, 0 |
+| `liars_with_top_score` | 2.63, 1.32 | 4, 0 | 0.9909, 0.9909 | 0, 0 |
+| `fastest_peer_dies` | 2.78, 1.20 | 3, 0 | 0.9896, 0.9904 | 0.0008, 0.0008 |
+
+The one left is a first commit: block 1 has 8 MB and comes from a peer that sends 3.9 MB/s. `link_1gbit` on seeds 2001 to
+2120 has at most 1.38 s. Twelve other workloads, on 6 or 12 seeds, changed by -0.006 (`ten_times_peers`) to +0.014. On real
+processes with the store on tmpfs, seeds 301 and 308 (2.99 s and 2.79 s in the old simulator) have gaps of 1.0 s and 0.8 s,
+and efficiency 0.991 and 0.996.
+
+## Peers that ignore header requests
+
+In `peer_limited` the two `fake-tip` peers sent no body for 6 s. Efficiency on the ten of seeds 401 to 412 that do not ban
+the `bad-header` peer:
+
+| Rule | Efficiency |
+| --- | --- |
+| None | 0.919-0.943 |
+| A peer whose header reply is overdue gets a body request | 0.919-0.943 |
+| A claim that only extends the best tip does not block body requests | 0.919-0.943 |
+| Both (chosen) | 0.935-0.943 |
+| Both, and overtaken requests do not count against the credit | 0.935-0.943; not kept |
+
+Fresh seeds gain less. Of seeds 1001 to 1018, the 16 without that ban average 0.933 before and 0.934 after, and the worst
+has 0.918 and 0.919. The seeds with the ban stay at 0.81.
+
+## Further late commits
+
+| Seed | Cause | Rule now |
+| --- | --- | --- |
+| 412993, `forks` 414457 | The round trip estimate was too low again. The second request to a peer with an overdue reply kept the connection from ever being idle, so the estimate could not rise | After 5 s in which every reply took longer than the credit lasts, the queue drains once for an idle sample |
+| 3616526, 3739198 | Bodies above the commit limit, of 12 s each, were queued before the skeleton and header requests of a new claim | Such a body goes only to a peer that has no open claim and has been idle for a round trip, unless it takes under 1 s |
+| `forks` 461223 | A head request was expected after 62 s, behind header replies that turned out short. The peer then answered only header requests, so the body always looked 0.1 s away and was never overdue | The deadline of a head request falls with its estimate |
+| `forks` 308382, 187464 | A hold had no stall reason, so the node reported `syncing` or kept an earlier reason | A hold is `header_unavailable` after 25 s, or at once if the node is stalled already |
+| `outages` 17438 | A reorg left the end of the window unchanged, so the quota height of the old, shorter bodies stayed in force for 0.1 s | A truncation forces a new check |
+
+A minimum over all recent delays, without the drain, was rejected on paper: a sender that needs a fixed time for each
+block gives the same samples as a long path, and the estimate would grow to its cap. My first rule for bodies above the
+limit required only an empty queue. The claim arrives just after the last body, and lost that race: 19 s in the test.
+`forks` 438932 reported `body_unavailable` too, but its cause was a pin on a discarded spool.
