@@ -197,11 +197,18 @@ the `bad-header` peer:
 | None | 0.919-0.943 |
 | A peer whose header reply is overdue gets a body request | 0.919-0.943 |
 | A claim that only extends the best tip does not block body requests | 0.919-0.943 |
-| Both (chosen) | 0.935-0.943 |
-| Both, and overtaken requests do not count against the credit | 0.935-0.943; not kept |
+| Both | 0.935-0.943 |
+| Both, and overtaken requests do not count against the credit (chosen) | 0.935-0.943 |
 
-Fresh seeds gain less. Of seeds 1001 to 1018, the 16 without that ban average 0.933 before and 0.934 after, and the worst
-has 0.918 and 0.919. The seeds with the ban stay at 0.81.
+I first dropped the last rule as useless. On seeds 1001 and 1007, ignored header requests then took a quarter of one
+peer's credit for tens of seconds: 0.920 and 0.919 without the rule, 0.933 and 0.942 with it. Other seeds gain little:
+
+| Seeds without that ban | Mean before, after | Worst before, after |
+| --- | --- | --- |
+| 16 of 1001 to 1018 | 0.933, 0.937 | 0.918, 0.930 |
+| 14 of 3001 to 3018 (fresh) | 0.936, 0.939 | 0.929, 0.925 |
+
+The six seeds with the ban have 0.80 to 0.81, before and after.
 
 ## Further late commits
 

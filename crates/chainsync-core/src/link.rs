@@ -275,6 +275,12 @@ impl Link {
         self.queue.iter().map(Pending::get_remaining_length).sum()
     }
 
+    /// The same without the requests that later replies have overtaken, which use none of the rate.
+    pub(crate) fn get_active_backlog(&self) -> f64 {
+        let active = self.queue.iter().filter(|pending| !self.is_overtaken(pending.id));
+        active.map(Pending::get_remaining_length).sum()
+    }
+
     pub(crate) fn get_request_count(&self) -> usize {
         self.queue.len()
     }
@@ -364,6 +370,15 @@ mod tests {
         let id = link.push(now + 0.25, BODIES, 1000);
         link.handle_progress(now + 0.3, id, 1, 1000);
         assert!(link.round_trip <= round_trip && !link.is_draining(now + 0.3));
+    }
+
+    #[test]
+    fn ignored_header_request_is_no_active_backlog() {
+        let mut link = Link::new(0.0, 0.1);
+        link.push(0.0, Some(PayloadKind::Headers), 1000);
+        let id = link.push(0.0, BODIES, 100);
+        link.handle_progress(0.2, id, 40, 100);
+        assert_eq!((link.get_backlog(), link.get_active_backlog()), (1060.0, 60.0));
     }
 
     #[test]

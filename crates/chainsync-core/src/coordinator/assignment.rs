@@ -103,7 +103,7 @@ impl<S: Storage> Coordinator<S> {
             _ if peer.body_requests.is_empty() && link.is_reply_overdue(self.now) => true,
             count => {
                 count < MAX_PIPELINED_REQUESTS / 2
-                    && link.get_backlog() < peer.get_body_credit()
+                    && link.get_active_backlog() < peer.get_body_credit()
                     && link.is_sending(self.now)
             }
         };
