@@ -23,6 +23,8 @@ ConnectionHandler = Callable[[asyncio.StreamReader, asyncio.StreamWriter], Await
 # Promise 2 assumes a proof within this time. The link is slow until then.
 PROOF_TIMEOUT_SECONDS = 20
 PROOF_MARGIN_SECONDS = 1
+# Promise 2 assumes that the peer serves for this long between two outages.
+MIN_SERVING_SECONDS = 1.0
 PACKET_LENGTH = 1448
 SKELETON_STRIDE = 1024
 LIAR_SESSIONS = (OtherBranch, FakeTip, Silent, HeaderDrip, BodyAttack)
@@ -95,9 +97,13 @@ class SlowLink:
         self.recorder.write_event(
             "peer_start", behavior="honest", address="{}:{}".format(*address), is_honest=True
         )
+        min_delay = 0.0
         while True:
             await self.connected.wait()
-            await asyncio.sleep(self.rng.uniform(0.1, 2.5))
+            await asyncio.sleep(
+                min_delay + self.rng.uniform(0, 2.5 - min_delay) * self.rng.random()
+            )
+            min_delay = MIN_SERVING_SECONDS
             outage = self.rng.choice((self.max_outage, self.rng.uniform(0, self.max_outage)))
             start_time = time.monotonic()
             if start_time + outage + self.proof_seconds + PROOF_MARGIN_SECONDS > self.deadline:
