@@ -17,8 +17,8 @@ const ORPHAN_PIN_DURATION: Seconds = 30.0;
 const MAX_ORPHAN_PINS: usize = 64;
 /// The accepting side of a handshake cannot measure the round trip. This is lowered by replies.
 const INBOUND_ROUND_TRIP: Seconds = 0.15;
-/// A connection without a cancel message is closed if its replies would take longer than this,
-/// which is twice the credit at the longest round trip.
+/// A connection is closed if replies that cannot be cancelled would take longer than this, which
+/// is twice the credit at the longest round trip.
 const MAX_BACKLOG_DURATION: Seconds = 5.0;
 /// A slow peer may have a few requests that take long, and must be able to finish them.
 const MIN_OVERLOAD_REQUEST_COUNT: usize = 8;
@@ -185,12 +185,28 @@ impl<S: Storage> Coordinator<S> {
         if self.connections.dialed_at.is_none_or(|at| self.now - at >= 0.05) {
             self.connections.dialed_at = Some(self.now);
             self.close_overloaded_connections();
+            self.close_blocked_connections();
             let slot_count = self.rotate_peers();
             for (peer, address) in self.dialer.poll_dials(self.now, slot_count) {
                 self.actions.push_back(Action::Dial { peer, address });
             }
         }
         Ok(())
+    }
+
+    /// Replaces each connection on which only withdrawn bodies delay a proof for long. The lease
+    /// outlives the connection, and a liar can no longer extend it with the bytes of those bodies.
+    fn close_blocked_connections(&mut self) {
+        let is_blocked = |peer: &Peer| {
+            let is_delayed = |id| peer.link.estimate_queue_delay(id) > MAX_BACKLOG_DURATION;
+            self.holds.is_holding(peer)
+                && peer.body_requests.is_empty()
+                && peer.headers.jobs.keys().copied().any(is_delayed)
+        };
+        let blocked = self.peers.iter().filter(|(_, peer)| is_blocked(peer));
+        for id in blocked.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.disconnect(id, &DisconnectCause::Closed("closed to request headers first".into()));
+        }
     }
 
     /// Without a cancel message, only closing the connection stops replies. This is needed when

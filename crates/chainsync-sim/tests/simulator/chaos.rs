@@ -160,6 +160,11 @@ fn pause_of_the_node_does_not_join_two_outages() {
 }
 
 #[test]
+fn withdrawn_body_does_not_prolong_the_hold_of_a_bare_claim() {
+    run_profile_seeds(Profile::Mixed, [5_010_594]);
+}
+
+#[test]
 fn round_of_dials_counts_from_the_first_connection() {
     run_fork_seeds([8411, 9475, 11_643]);
 }
