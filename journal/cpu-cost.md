@@ -88,3 +88,48 @@ the digest 0.025. Start-up adds up to 7 CPU s, nearly all first touches of 1.0 t
 pool, which this VM serves at up to 5 s per GB. That is up to 0.07 per GB at 100 GB and nothing at 2 TB.
 A smaller pool needs a shorter out-of-order window, which is the scheduler's choice. The idle VM was
 not profiled.
+
+## The pool's size was the cache's choice
+
+`two_cores` had fallen to an efficiency of 0.90. I suspected inline verification on the only network
+thread, which was wrong. In the first 10 s of a slow run that thread spent 7.3 s in the kernel, RSS
+grew by 150 to 200 MB/s to 1.7 GB, and the node wrote 0.4 to 0.7 GB/s. It was touching new pages for a
+cache that could take two seconds of arrivals at once. Runs without an early burst were fine.
+
+The cache now starts at 128 MiB and grows by an eighth of the bytes that it evicts, so it pays for a
+first touch only after read-backs have cost about as much. No other divisor was measured. In the same
+step, the write queue was sorted by height, so that a late run no longer waits behind it, and the store
+got more spare segments ([store-writes.md](store-writes.md)). The three were not measured one by one.
+
+Alternating on seeds 311 to 313, on 16 cores, with simulations on the other 16:
+
+| Workload | Figure | Before | After |
+| --- | --- | --- | --- |
+| `two_cores` | Efficiency | 0.964, 0.914, 0.910 | 0.974, 0.975, 0.977 |
+| | Peak RSS, MB | 722, 1,898, 1,912 | 540, 574, 646 |
+| `unshaped` | GB/s | 1.84, 2.63, 2.54 | 3.55, 3.64, 3.47 |
+| | Share of the measured disk rate | 0.31, 0.48, 0.50 | 0.76, 0.67, 0.75 |
+| | CPU s per GB | 0.89, 0.64, 0.69 | 0.55, 0.56, 0.57 |
+| | Peak RSS, MB | 1,987, 1,957, 1,978 | 1,112, 1,055, 1,051 |
+
+In single runs of 60 GB, read-back fell from 18.7 to 1.5 GB. A second network thread on two cores gave
+0.950 against 0.952 at 25,000 blocks and 14% more CPU time, and was not kept.
+
+The target of 0.5 is still missed. The steady state's samples are: BLAKE3 37%, the socket copy 24%, the
+digest 7%, writers about 7% and the coordinator about 6%. Hashing each part as it arrives would keep it
+in the L2 cache, but needs an incremental interface in `Chain`, and was not built.
+
+## Ten times the headers
+
+One earlier run took 13 times as long as `empty_blocks`, with its first commit after 28 s. That did not
+recur. On seed 301:
+
+| Blocks | Time, s | First commit, s | CPU s per GB |
+| --- | --- | --- | --- |
+| 2,000,000 | 5.5, 5.6, with one gap of 2.5 and 2.9 s | 1.25, 1.25 | 18.2, 19.1 |
+| 20,000,000 | 33.1, 30.8 | 11.7, 11.8 | 17.0, 16.4 |
+
+The first figure of each pair is from before the changes above. Both phases ran at a flat rate:
+1,700,000 headers/s, then 1,050,000 blocks/s. The coordinator's thread was busy 85% of the time, half of
+it in the kernel. The 28 s probably came from first touches of 6 GB of page cache, as in
+[store-headers.md](store-headers.md); I could not confirm that. Nothing was changed.

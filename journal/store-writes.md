@@ -82,3 +82,54 @@ Writes of 4 MiB are slower than writes of 1 MB on this disk, in the store too (1
 writes and takes the faster of a first write and an overwrite.
 That was still too low: in four idle runs the node exceeded it by 2 to 11%. It now takes the fastest of seven passes
 with 2 to 8 threads.
+
+## Four spare segments were too few
+
+In an unshaped sync of 60 GB, the disk discarded 26 GB, which took 140 to 530 ms of each second.
+Pruning comes in bursts of more than four segments, and the rest were removed. Each full segment was also
+truncated, and extended again at its next use. The store now keeps up to 64 spares, trims them to what
+the last 2 s filled, and does not truncate a reused segment. Discards fell to 0.1 to 0.3 GB. Peak disk use
+cannot rise, because a spare is always used before a new file. [cpu-cost.md](cpu-cost.md) has the rates.
+
+## The disk's sustained rate
+
+`fio --rw=write --direct=1 --ioengine=libaio --bs=7680k`, overwriting a file of 6 GB from huge pages
+(`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`), with simulations on half of the cores:
+
+| Writes in flight | GB/s |
+| --- | --- |
+| 1, 2 | 3.2, 3.2 |
+| 4 | 3.8; 4.0 with `fdatasync` after every third write; 4.6 on a file of 2 GB |
+| 32, for 150 GB | 5.28; single seconds from 4.5 to 7.1 |
+| 32, for 15 to 20 GB | 5.2, 4.5, 4.4 |
+| 128 | 3.6 |
+| 4 or 32 writes of 8 MiB from 4 KiB pages, during a build | 1.6 |
+
+In the same hour, `measure_direct_write_rate` mostly gave 4.6 to 6.1. So it is about 10% above the
+sustained mean, and within the rates that the disk holds for seconds. It was not changed. I suspected
+that its 240 MiB source stays in the host's caches, but a `pwrite` loop on 4 to 32 threads averaged 4.9,
+5.0 and 5.0 GB/s from 240, 960 and 1,920 MiB.
+
+The node's steady rate is 3.6 to 4.1 GB/s. A commit is in progress for 65% of the time and then allows one
+write in flight, and the 200 flushes a second take about 1 ms each. A deeper queue makes commits slower,
+and everything that waits for a commit must stay in the cache or be read back. One run of 60 GB for each
+option; none was kept:
+
+| Option | GB/s | Read back, GB | Peak RSS, MB |
+| --- | --- | --- | --- |
+| Defaults | 3.51, 3.80, 3.43 | 1.5 | 956 to 1,040 |
+| Sleep 50 ms before each commit | 3.28 | 4.7 | 1,396 |
+| 32 MiB in flight during a commit | 3.05 | 13.9 | 1,844 |
+| Both | 2.63 | 19.7 | 1,842 |
+| A commit syncs its segments concurrently | 3.56 | 1.3 | 1,011 |
+| The same with writes of 24 MiB | 3.70 | 3.4 | 1,246 |
+| The same with 16 MiB in flight during a commit | 3.37 | 2.6 | 1,078 |
+| 256 MiB segments | 3.88 | 1.4 | 996 |
+| The same with concurrent syncs; 16 MiB in flight; a sleep of 15 ms | 3.67; 3.47; 3.67 | 1.4; 3.0; 2.5 | 1,002; 1,176; 1,204 |
+| 12 writers | 3.76 | 2.7 | 1,224 |
+| The same with 80 ms between commits | 3.44 | 4.7 | 1,372 |
+| The same with 256 MiB segments too | 1.80 | 36.7 | 1,879 |
+| Writes of 32 MiB, 80 ms between commits, 256 MiB segments | 3.68 | 6.5 | 1,662 |
+
+The run at 1.80 GB/s never recovered from an early lag of the executor, probably because 12 writers leave
+its 4 readers too little of the disk.
