@@ -70,6 +70,7 @@ The checker now fails as soon as a forged block is within the commit limit. Befo
 | 489789 | A reload withdrew a Bitcoin header request. The peer answered it anyway, and the drained reply looked like 2.2 s of silence | Without a cancel message a request is never withdrawn for a local cause. That also removed the rule about the first empty reply |
 | 487964 | A liar with real work at half of the needed pace held the first commit for 18 s after a header sync of 12 s | The tolerance falls from 3 to 1.5 over 10 s. A steady honest proof with 4 s of outages needs 1.4 |
 | 438932 | The honest pin stayed on discarded headers that another peer had since supplied, so its bodies were never requested | Such a pin moves to the main log |
+| 563649 | A corrupt record of another peer's spool voided a Bitcoin reply of 15 s, and the second one missed the deadline | The reply is linked again once the spool is dropped. If it is lost, the deadline starts again |
 | Mixed 5010594 | A bare claim's request waited behind a cancelled body of 118 s, whose bytes extended the lease. Counting that body against the pace would also cut off a slow honest peer | The connection is replaced |
 | Mixed 5001856 | After a wipe, the executor was one block above the limit of a chain that had stopped growing, and the node reported `syncing` | It reports an `executor` stall with the remedy |
 

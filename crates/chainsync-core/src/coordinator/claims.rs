@@ -2,6 +2,7 @@
 
 use super::Coordinator;
 use super::bodies::Failure;
+use super::repair::ROUND_INTERVAL;
 use crate::meter::Seconds;
 use crate::peer::HeaderJobKind;
 use crate::tree::Node;
@@ -117,6 +118,13 @@ impl<S: Storage> Coordinator<S> {
             }
             peer.headers.proof.iter_mut().for_each(|proof| proof.restart(self.holds.clock));
         }
+    }
+
+    /// Starts the proof again after a corrupt record has voided a reply. The same request would
+    /// fail again now, and keep the peer from answering a repair.
+    pub(super) fn postpone_claim(&mut self, id: PeerId) {
+        self.restart_claim(id);
+        self.peers.entry(id).and_modify(|peer| peer.headers.retry_at = self.now + ROUND_INTERVAL);
     }
 
     pub(super) fn fail_header_request(&mut self, id: PeerId, request: RequestId, failure: Failure) {

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use super::Coordinator;
 use super::claims::BUSY_RETRY_DELAY;
 use super::header_requests::SKELETON_STRIDE;
-use super::repair::ROUND_INTERVAL;
 use crate::meter::Seconds;
 use crate::peer::{HeaderJob, HeaderJobKind, HeaderState, Peer};
 use crate::tree::{Node, Rejection, Result, Tree};
 use crate::wire::{MAX_HEADER_COUNT, MAX_SKELETON_LENGTH};
 use crate::{
-    BlockHash, BlockId, DisconnectCause, HeaderBatch, HeaderError, PeerId, RequestId, Storage,
+    BlockHash, BlockId, DisconnectCause, HeaderBatch, HeaderError, LogId, PeerId, RequestId,
+    Storage, StorageError,
 };
 
 /// A lookahead segment is dropped once its sender's route has not advanced for this long.
@@ -117,12 +117,15 @@ impl<S: Storage> Coordinator<S> {
         match (job.kind, parent.copied()) {
             (HeaderJobKind::Repair, _) => self.finish_header_repair(&batch)?,
             (HeaderJobKind::Linked, Some(parent)) => {
-                let result = self.link_reply(id, &job, parent, &batch);
-                // The same request would fail again, and keep the peer from answering a repair.
-                if let Some(peer) = self.peers.get_mut(&id).filter(|_| result.is_err()) {
-                    peer.headers.retry_at = self.now + ROUND_INTERVAL;
+                while let Err(error) = self.link_reply(id, &job, parent, &batch) {
+                    let StorageError::Corrupt { log, index } = error else { return Err(error) };
+                    self.handle_corrupt_header(log, index)?;
+                    // A corrupt spool without a repair is gone, and the reply can be linked now.
+                    if log == LogId::MAIN || self.header_repair.is_some() {
+                        self.postpone_claim(id);
+                        break;
+                    }
                 }
-                result?;
             }
             (HeaderJobKind::Lookahead, Some(parent)) => self.hold_segment(id, &job, parent, batch),
             (HeaderJobKind::Linked, None)

@@ -178,7 +178,7 @@ fn deferred_request_keeps_the_hold() {
 
 #[test]
 fn corrupt_record_in_mid_proof_keeps_the_hold() {
-    run_fork_seeds([709, 971]);
+    run_fork_seeds([709, 971, 563_649]);
 }
 
 #[test]
