@@ -91,8 +91,10 @@ impl SafetyChecker {
         let is_monotonic = committed.height >= previous.committed.height;
         require!(is_monotonic, CommitRegression, "{state:?} follows {previous:?}");
         require!(store.is_on_main(committed), Contract, "{committed:?} is not in the main log");
-        let previous_limit = Some(previous.limit).filter(|limit| store.is_on_main(*limit));
-        let known_height = previous_limit.unwrap_or(previous.committed).height;
+        // These were checked against the anchor of their time.
+        let known =
+            [previous.limit, previous.released].into_iter().find(|id| store.is_on_main(*id));
+        let known_height = known.unwrap_or(previous.committed).height;
         for block in [committed, released, limit] {
             let is_allowed =
                 block.height <= known_height || self.is_within_limit(config, oracle, block);

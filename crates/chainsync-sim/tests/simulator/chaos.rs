@@ -164,6 +164,12 @@ fn withdrawn_body_does_not_prolong_the_hold_of_a_bare_claim() {
     run_profile_seeds(Profile::Mixed, [5_010_594]);
 }
 
+/// A new checkpoint excludes the branch of a released block, which then fails execution.
+#[test]
+fn released_block_stays_released_under_a_new_anchor() {
+    run_fork_seeds([788_113]);
+}
+
 #[test]
 fn round_of_dials_counts_from_the_first_connection() {
     run_fork_seeds([8411, 9475, 11_643]);
