@@ -277,7 +277,10 @@ impl Run {
         let node: &Node = &self.world.nodes()[index];
         let stall_reason = node.status().and_then(|status| status.stall_reason.as_ref());
         let height = node.get_executor_height();
-        if !matches!(stall_reason, Some(StallReason::Executor { .. })) || height <= final_height {
+        let is_waiting = matches!(stall_reason, Some(StallReason::Executor { detail, .. })
+            if detail.contains("above the commit limit"));
+        let was_wiped = self.statistics.fault_counts.contains_key(&FaultKind::WipeKeepingExecutor);
+        if !is_waiting || !was_wiped || height <= final_height {
             return Ok(());
         }
         let tree = &self.parameters.tree;
