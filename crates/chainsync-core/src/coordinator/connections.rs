@@ -185,7 +185,7 @@ impl<S: Storage> Coordinator<S> {
         if self.connections.dialed_at.is_none_or(|at| self.now - at >= 0.05) {
             self.connections.dialed_at = Some(self.now);
             self.close_overloaded_connections();
-            self.close_blocked_connections();
+            self.reconnect_delayed_proofs();
             let slot_count = self.rotate_peers();
             for (peer, address) in self.dialer.poll_dials(self.now, slot_count) {
                 self.actions.push_back(Action::Dial { peer, address });
@@ -196,7 +196,7 @@ impl<S: Storage> Coordinator<S> {
 
     /// Replaces each connection on which only withdrawn bodies delay a proof for long. The lease
     /// outlives the connection, and a liar can no longer extend it with the bytes of those bodies.
-    fn close_blocked_connections(&mut self) {
+    fn reconnect_delayed_proofs(&mut self) {
         let is_blocked = |peer: &Peer| {
             let is_delayed = |id| peer.link.estimate_queue_delay(id) > MAX_BACKLOG_DURATION;
             self.holds.is_holding(peer)
