@@ -125,6 +125,8 @@ a fork counts as deep.
 - An honest peer that gets no slot in a round of dials, or connects after it while a liar is connected, cannot hold blocks that were already within the limit.
 - A Bitcoin peer whose heavier chain is not longer gets no allowance for locating the fork.
 - A Bitcoin liar can hold the first commit until 25 s after a round of dials, with one slow reply of known headers.
+- `headers_min_work` on seed 503 waits 7 s at the fork height, where the code before the lease did not wait. Two liars deliver mined headers within the
+  early tolerance, and their last lease then runs out. Seeds 501 and 502 take the same time as before in the simulator.
 - Seed 187464 waits over 30 s for its first commit. A liar delivers real work at the pace that would overtake the honest chain, so it cannot be
   told from an honest proof until its deadline.
 - In seed 495499, slow Bitcoin replies of known headers held commits for 25 s, then a heavier branch failed execution, and others held them for another 25 s.
