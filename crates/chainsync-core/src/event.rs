@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::wire::{Claim, Message};
+use crate::wire::{Capabilities, Claim, Message, ProtocolKind};
 use crate::{
     Anchor, BlockId, BodyError, Chain, HeaderBatch, HeaderError, HeaderRecords, PeerId, RequestId,
     Reservation,
@@ -142,12 +142,21 @@ pub enum DisconnectCause {
     Violation(String),
 }
 
+/// What a handshake established.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ConnectionInfo {
+    /// What both ends of this connection can express.
+    pub capabilities: Capabilities,
+    /// The peer's [`crate::wire::Hello::nonce`]. An unproven claim.
+    pub node_id: u64,
+}
+
 /// An input. Events for a peer or request that the coordinator has forgotten are harmless.
 #[derive(Debug)]
 #[allow(missing_docs, reason = "each variant's description covers its fields")]
 pub enum Event {
     /// The handshake finished. `round_trip` is the time from sending the first bytes until then.
-    Connected { peer: PeerId, claim: Claim, round_trip: Duration },
+    Connected { peer: PeerId, claim: Claim, round_trip: Duration, info: ConnectionInfo },
     /// A connection or dial ended. The driver has dropped the reservations of its requests.
     Disconnected { peer: PeerId, cause: DisconnectCause },
     /// A claim, have, skeleton, not-found or busy message. The driver serves requests by itself.
@@ -191,7 +200,7 @@ pub enum Event {
 #[allow(missing_docs, reason = "each variant's description covers its fields")]
 pub enum Action {
     /// Connects and handshakes, with a timeout. Ends in `Connected` or `Disconnected`.
-    Dial { peer: PeerId, address: String },
+    Dial { peer: PeerId, address: String, protocol: ProtocolKind },
     /// Closes the connection at once. The coordinator has already forgotten `peer`.
     Disconnect { peer: PeerId },
     /// Sends a message that expects no payload.

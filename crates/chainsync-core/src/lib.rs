@@ -7,6 +7,7 @@
 mod anchor;
 mod budget;
 mod chain;
+mod clock;
 #[cfg(feature = "test-utils")]
 pub mod codec_harness;
 mod config;
@@ -17,8 +18,10 @@ mod headers_batch;
 mod height_set;
 mod link;
 mod median_time;
+mod memory;
 mod meter;
 mod peer;
+mod peers;
 mod primitives;
 mod proof;
 pub mod serve;
@@ -35,9 +38,11 @@ pub use chain::{Ancestor, BodyError, Chain, HeaderError, HeaderFields};
 pub use config::{Config, Policy};
 pub use coordinator::{Coordinator, StartError};
 pub use event::{
-    Action, BodyRequest, CommitState, DisconnectCause, Event, HeaderRequest, Recovered, Run,
+    Action, BodyRequest, CommitState, ConnectionInfo, DisconnectCause, Event, HeaderRequest,
+    Recovered, Run,
 };
 pub use headers_batch::HeaderBatch;
+pub use memory::{Memory, MemoryClass};
 pub use primitives::{BlockHash, BlockId, Now, PeerId, RequestId, Work};
 pub use status::{Bottleneck, Counters, PeerState, PeerStatus, StallReason, Status, SyncState};
 pub use storage::{HeaderRecord, HeaderRecords, LogId, Storage, StorageError};

@@ -6,7 +6,7 @@ use crate::height_set::HeightSet;
 use crate::link::Link;
 use crate::meter::Seconds;
 use crate::proof::Proof;
-use crate::wire::Claim;
+use crate::wire::{Capabilities, Claim};
 use crate::{BlockId, Budget, RequestId, Run};
 
 /// A peer's record of late deliveries is forgiven at this pace.
@@ -96,6 +96,7 @@ impl HeaderState {
 #[derive(Debug)]
 pub(crate) struct Peer {
     pub(crate) is_inbound: bool,
+    pub(crate) capabilities: Capabilities,
     pub(crate) connected_at: Seconds,
     pub(crate) link: Link,
     pub(crate) claim: Claim,
@@ -125,6 +126,7 @@ impl Peer {
     pub(crate) fn new(
         now: Seconds,
         is_inbound: bool,
+        capabilities: Capabilities,
         link: Link,
         claim: Claim,
         lookahead_share: Budget,
@@ -149,6 +151,7 @@ impl Peer {
         };
         Self {
             is_inbound,
+            capabilities,
             connected_at: now,
             link,
             claim,

@@ -26,6 +26,15 @@ pub const MAX_RUN_BYTES: usize = 256 * 1024;
 /// Most unanswered requests that a client has on one connection.
 pub const MAX_PIPELINED_REQUESTS: usize = 256;
 
+/// Which of a node's protocols a connection speaks. On the native chain they are the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum ProtocolKind {
+    /// The chain's own protocol.
+    Chain,
+    /// The protocol between chainsync nodes.
+    Native,
+}
+
 /// What a protocol can express.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Capabilities {

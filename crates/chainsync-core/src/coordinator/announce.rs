@@ -6,7 +6,7 @@ use super::Coordinator;
 use crate::meter::Seconds;
 use crate::tree::Result;
 use crate::wire::{Claim, MAX_HAVE_RANGES, Message};
-use crate::{Action, PeerId, Run, Storage};
+use crate::{PeerId, Run, Storage};
 
 /// New bodies are announced in batches. Each hop of a block through a fleet waits for one.
 const HAVE_INTERVAL: Seconds = 0.04;
@@ -53,10 +53,10 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn announce_to_new_peer(&mut self, peer: PeerId) {
         let Some(claim) = self.announcer.claim else { return };
-        self.actions.push_back(Action::Send { peer, message: Message::Claim(claim) });
+        self.peers.send(peer, Message::Claim(claim));
         let ranges: Vec<_> = self.announcer.written.iter().take(MAX_HAVE_RANGES).cloned().collect();
         if !ranges.is_empty() {
-            self.actions.push_back(Action::Send { peer, message: Message::Have(ranges) });
+            self.peers.send(peer, Message::Have(ranges));
         }
     }
 
@@ -70,17 +70,15 @@ impl<S: Storage> Coordinator<S> {
         if unannounced.is_empty() || !self.capabilities.skeletons {
             return Ok(());
         }
-        for (id, peer) in &self.peers {
+        self.peers.broadcast(|peer| {
             let held_height = peer.claim.last_body_height.unwrap_or(peer.claim.height);
             let is_needed = |range: &&std::ops::RangeInclusive<u64>| {
                 *range.end() > held_height && !peer.announced.contains(*range.start(), *range.end())
             };
             let ranges = unannounced.iter().filter(is_needed).take(MAX_HAVE_RANGES);
             let ranges: Vec<_> = ranges.cloned().collect();
-            if !ranges.is_empty() {
-                self.actions.push_back(Action::Send { peer: *id, message: Message::Have(ranges) });
-            }
-        }
+            (!ranges.is_empty()).then_some(Message::Have(ranges))
+        });
         Ok(())
     }
 
@@ -105,9 +103,7 @@ impl<S: Storage> Coordinator<S> {
         }
         (state.claim, state.claimed_at) = (Some(claim), self.now);
         state.written.remove(0..=written_height);
-        for &peer in self.peers.keys() {
-            self.actions.push_back(Action::Send { peer, message: Message::Claim(claim) });
-        }
+        self.peers.broadcast(|_| Some(Message::Claim(claim)));
         Ok(())
     }
 }

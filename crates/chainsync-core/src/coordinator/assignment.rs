@@ -10,7 +10,7 @@ use crate::peer::Peer;
 use crate::tree::Result;
 use crate::window::Slot;
 use crate::wire::MAX_PIPELINED_REQUESTS;
-use crate::{PeerId, Run, Storage};
+use crate::{MemoryClass, PeerId, Run, Storage};
 
 /// How much later than due a run may be expected to arrive.
 const ASSIGNMENT_SLACK: Seconds = 0.3;
@@ -179,7 +179,7 @@ impl<S: Storage> Coordinator<S> {
     /// Unwritten bytes at which no more bodies are requested.
     fn compute_write_queue_limit(&self, max_load: f64) -> f64 {
         let limit = MAX_WRITE_QUEUE_TIME * self.bodies.peak_rate;
-        limit.min(self.budget.limit() as f64 / 4.0).max(MIN_WRITE_QUEUE_TIME * max_load)
+        limit.min(self.memory.budget().limit() as f64 / 4.0).max(MIN_WRITE_QUEUE_TIME * max_load)
     }
 
     /// Returns how many of the first candidates to leave to peers that lack the last one, such as
@@ -238,10 +238,10 @@ impl<S: Storage> Coordinator<S> {
             let peer = &self.peers[&id];
             let share = match (peer.failure_count, peer.verified_bytes) {
                 (0 | 1, 1..) => None,
-                (0, 0) => Some(self.unproven_share.clone()),
-                _ => Some(self.suspect_share.clone()),
+                (0, 0) => Some(self.memory.get_share(MemoryClass::UnprovenBody).clone()),
+                _ => Some(self.memory.get_share(MemoryClass::SuspectBody).clone()),
             };
-            let budget = share.clone().unwrap_or_else(|| self.budget.clone());
+            let budget = share.clone().unwrap_or_else(|| self.memory.budget().clone());
             let first_height = candidates[index].run.first_height;
             if self.request_run(id, first_height, &budget, self.get_headroom())? {
                 candidates[index].is_taken = true;

@@ -12,8 +12,8 @@ use crate::tree::Result;
 use crate::window::Attempt;
 use crate::wire::{MAX_RUN_COUNT, PayloadKind};
 use crate::{
-    Action, BodyError, BodyRequest, Budget, DisconnectCause, HeaderRecords, Now, PeerId, RequestId,
-    Run, Storage, round_up_capacity,
+    Action, BodyError, BodyRequest, Budget, DisconnectCause, HeaderRecords, MemoryClass, Now,
+    PeerId, RequestId, Run, Storage, round_up_capacity,
 };
 
 /// Bounds on the unwritten part of the window, which bound its memory and the cost of a pass.
@@ -74,7 +74,7 @@ pub(super) struct State {
 impl<S: Storage> Coordinator<S> {
     /// Budget that ordinary requests leave free, so that the head block always has memory.
     pub(super) fn get_headroom(&self) -> usize {
-        round_up_capacity(self.chain.max_body_length()) + (1 << 20)
+        self.memory.get_headroom(MemoryClass::Body)
     }
 
     pub(super) fn get_head_run(&self) -> Option<Run> {
@@ -151,7 +151,7 @@ impl<S: Storage> Coordinator<S> {
 
     fn get_staging_quota(&self) -> u64 {
         if self.config.policy.memory_window {
-            return self.config.staging_quota.min(self.budget.limit() as u64 * 3 / 4);
+            return self.config.staging_quota.min(self.memory.budget().limit() as u64 * 3 / 4);
         }
         self.config.staging_quota
     }
@@ -248,8 +248,17 @@ impl<S: Storage> Coordinator<S> {
         }
         let headers = self.tree.read_main(first_height, run.block_count())?;
         let now = self.now;
+        let request = BodyRequest { run, headers, max_length, reservation, headroom };
+        let create_action =
+            |request_id| Action::RequestBodies { peer: id, id: request_id, request };
+        let request = self.peers.send_request(
+            now,
+            id,
+            Some(PayloadKind::Bodies),
+            length as usize,
+            create_action,
+        );
         let peer = self.get_peer_mut(id);
-        let request = peer.link.push(now, Some(PayloadKind::Bodies), length as usize);
         peer.body_requests.insert(request, first_height);
         let expected_at = now + peer.link.estimate_arrival(now, request);
         if let Some(slot) = self.window.find_slot(run) {
@@ -257,12 +266,6 @@ impl<S: Storage> Coordinator<S> {
             slot.requested_at.get_or_insert(now);
             slot.attempts.push(Attempt { peer: id, id: request, sent_at: now, expected_at });
         }
-        let body_request = BodyRequest { run, headers, max_length, reservation, headroom };
-        self.actions.push_back(Action::RequestBodies {
-            peer: id,
-            id: request,
-            request: body_request,
-        });
         self.connections.has_requests = true;
         Ok(true)
     }
@@ -279,7 +282,7 @@ impl<S: Storage> Coordinator<S> {
     /// Cancels a request without blaming the peer.
     pub(super) fn withdraw_attempt(&mut self, id: PeerId, request: RequestId) {
         if self.remove_attempt(id, request).is_some() {
-            self.cancel_request(id, request);
+            self.peers.cancel_request(id, request);
         }
     }
 
@@ -294,7 +297,7 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn fail_body_request(&mut self, id: PeerId, request: RequestId, failure: Failure) {
         let Some(first_height) = self.remove_attempt(id, request) else { return };
-        self.cancel_request(id, request);
+        self.peers.cancel_request(id, request);
         let (now, Some(peer)) = (self.now, self.peers.get_mut(&id)) else { return };
         if failure != Failure::Timeout {
             peer.add_refusal(now);

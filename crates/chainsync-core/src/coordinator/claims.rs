@@ -124,7 +124,9 @@ impl<S: Storage> Coordinator<S> {
     /// fail again now, and keep the peer from answering a repair.
     pub(super) fn postpone_claim(&mut self, id: PeerId) {
         self.restart_claim(id);
-        self.peers.entry(id).and_modify(|peer| peer.headers.retry_at = self.now + ROUND_INTERVAL);
+        if let Some(peer) = self.peers.get_mut(&id) {
+            peer.headers.retry_at = self.now + ROUND_INTERVAL;
+        }
     }
 
     pub(super) fn fail_header_request(&mut self, id: PeerId, request: RequestId, failure: Failure) {
@@ -136,6 +138,6 @@ impl<S: Storage> Coordinator<S> {
         } else {
             self.fail_claim(id, "it did not answer a header request");
         }
-        self.cancel_request(id, request);
+        self.peers.cancel_request(id, request);
     }
 }

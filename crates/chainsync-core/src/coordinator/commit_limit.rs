@@ -87,7 +87,7 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn update_commit_limit(&mut self) -> Result<()> {
-        for (id, peer) in &mut self.peers {
+        for (id, peer) in self.peers.iter_mut() {
             peer.common_height = self.tree.find_fork(self.tree.get_pin(*id)).id.height;
         }
         let checkpoint_height =

@@ -9,8 +9,8 @@ use crate::meter::Seconds;
 use crate::peer::Peer;
 use crate::proof::REPLY_TIMEOUT;
 use crate::tree::Result;
-use crate::wire::{Claim, PayloadKind};
-use crate::{Action, DisconnectCause, PeerId, PeerState, RequestId, Storage};
+use crate::wire::{Claim, PayloadKind, ProtocolKind};
+use crate::{Action, ConnectionInfo, DisconnectCause, PeerId, PeerState, RequestId, Storage};
 
 /// A disconnected peer's unproven headers are kept this long, so that it can resume its proof.
 const ORPHAN_PIN_DURATION: Seconds = 30.0;
@@ -31,7 +31,13 @@ pub(super) struct State {
 }
 
 impl<S: Storage> Coordinator<S> {
-    pub(super) fn handle_connected(&mut self, id: PeerId, claim: Claim, round_trip: Seconds) {
+    pub(super) fn handle_connected(
+        &mut self,
+        id: PeerId,
+        claim: Claim,
+        round_trip: Seconds,
+        info: ConnectionInfo,
+    ) {
         let is_inbound = self.dialer.inbound.contains_key(&id);
         let share = self.get_header_share(is_inbound);
         let share = share.create_share(share.limit() / 2);
@@ -41,8 +47,14 @@ impl<S: Storage> Coordinator<S> {
         }
         let round_trip = if is_inbound { round_trip.max(INBOUND_ROUND_TRIP) } else { round_trip };
 
-        let mut peer =
-            Peer::new(self.now, is_inbound, Link::new(self.now, round_trip), claim, share);
+        let mut peer = Peer::new(
+            self.now,
+            is_inbound,
+            info.capabilities,
+            Link::new(self.now, round_trip),
+            claim,
+            share,
+        );
         if let Some(entry) = entry {
             entry.state = PeerState::Connected;
             (peer.headers.failed_at, peer.refusals) = (entry.claim_failed_at, entry.refusals);
@@ -65,8 +77,14 @@ impl<S: Storage> Coordinator<S> {
 
     /// Closes a connection. Only [`DisconnectCause::Violation`] bans the peer.
     pub(super) fn disconnect(&mut self, id: PeerId, cause: &DisconnectCause) {
-        self.actions.push_back(Action::Disconnect { peer: id });
-        self.remove_peer(id, cause);
+        self.peers.close(id, cause.clone());
+        self.remove_closed_peers();
+    }
+
+    pub(super) fn remove_closed_peers(&mut self) {
+        while let Some((id, cause)) = self.peers.poll_close() {
+            self.remove_peer(id, &cause);
+        }
     }
 
     /// Closes a connection for a scheduling `reason`, unless that would hinder a proof that holds
@@ -137,16 +155,6 @@ impl<S: Storage> Coordinator<S> {
         self.fail_body_request(id, request, failure);
     }
 
-    /// Frees a request's memory. Its bytes still occupy the link if the protocol has no cancel.
-    pub(super) fn cancel_request(&mut self, id: PeerId, request: RequestId) {
-        if let Some(peer) = self.peers.get_mut(&id) {
-            if self.capabilities.answers_every_request {
-                peer.link.remove_unstarted(request);
-            }
-            self.actions.push_back(Action::Cancel { peer: id, id: request });
-        }
-    }
-
     pub(super) fn handle_pause(&mut self, duration: Seconds) {
         for peer in self.peers.values_mut() {
             peer.link.active_at = self.now;
@@ -165,7 +173,7 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn maintain_connections(&mut self) -> Result<()> {
         let mut timeouts = Vec::new();
-        for (id, peer) in &mut self.peers {
+        for (id, peer) in self.peers.iter_mut() {
             // A pause that a proof survives must not void its reply, which may be half of it.
             if peer.headers.jobs.is_empty() || peer.link.get_silence(self.now) > REPLY_TIMEOUT {
                 timeouts.extend(peer.link.poll_timeout(self.now).into_iter().map(|r| (*id, r)));
@@ -188,7 +196,11 @@ impl<S: Storage> Coordinator<S> {
             self.reconnect_delayed_proofs();
             let slot_count = self.rotate_peers();
             for (peer, address) in self.dialer.poll_dials(self.now, slot_count) {
-                self.actions.push_back(Action::Dial { peer, address });
+                self.actions.push_back(Action::Dial {
+                    peer,
+                    address,
+                    protocol: ProtocolKind::Chain,
+                });
             }
         }
         Ok(())

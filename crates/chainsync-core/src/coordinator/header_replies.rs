@@ -201,7 +201,9 @@ impl<S: Storage> Coordinator<S> {
             }
             Some(rejection) => {
                 // No other route avoids the rejected header, so the hold ends now.
-                self.peers.entry(claimant).and_modify(|peer| peer.headers.proof = None);
+                if let Some(peer) = self.peers.get_mut(&claimant) {
+                    peer.headers.proof = None;
+                }
                 self.fail_claim(claimant, &rejection.to_string());
             }
         }
@@ -254,7 +256,7 @@ impl<S: Storage> Coordinator<S> {
         let is_match = |job: &HeaderJob| job.kind != HeaderJobKind::Repair && is_obsolete(job);
         let obsolete = peer.headers.jobs.extract_if(.., |_, job| is_match(job));
         for request in obsolete.map(|(request, _)| request).collect::<Vec<_>>() {
-            self.cancel_request(id, request);
+            self.peers.cancel_request(id, request);
         }
     }
 

@@ -16,8 +16,8 @@ use crate::wire::{
     MAX_HEADER_COUNT, MAX_PIPELINED_REQUESTS, MAX_SKELETON_LENGTH, Message, PayloadKind,
 };
 use crate::{
-    Action, BlockHash, BlockId, Budget, HeaderBatch, HeaderRequest, PeerId, RequestId, Reservation,
-    Storage, round_up_capacity,
+    Action, BlockHash, BlockId, Budget, HeaderBatch, HeaderRequest, MemoryClass, PeerId, RequestId,
+    Reservation, Storage, round_up_capacity,
 };
 
 /// Distance between skeleton hashes. One segment for each of 50 peers fits in a 64 MiB budget.
@@ -101,10 +101,11 @@ impl<S: Storage> Coordinator<S> {
 
     /// Withdraws requests that trickle in, sooner when others are waiting for their memory.
     fn expire_header_jobs(&mut self) {
-        let is_memory_short = self.header_share.available() < self.header_share.limit() / 8;
+        let is_memory_short = self.memory.get_share(MemoryClass::Headers).available()
+            < self.memory.get_share(MemoryClass::Headers).limit() / 8;
 
         let mut expired = Vec::new();
-        for (id, peer) in &mut self.peers {
+        for (id, peer) in self.peers.iter_mut() {
             let is_holding = self.holds.is_holding(peer);
             let headers = &mut peer.headers;
             // Without skeletons a reply cannot be made shorter, so a slow proof needs all its time.
@@ -153,8 +154,14 @@ impl<S: Storage> Coordinator<S> {
             self.get_peer_mut(id).headers.retry_at = now + length as f64 / rate;
             return Ok(());
         }
-        let max_used = if throttle.is_some() { self.header_share.limit() / 8 } else { usize::MAX };
-        while self.header_share.used() < max_used && self.request_lookahead(id, pass) {}
+        let max_used = if throttle.is_some() {
+            self.memory.get_share(MemoryClass::Headers).limit() / 8
+        } else {
+            usize::MAX
+        };
+        while self.memory.get_share(MemoryClass::Headers).used() < max_used
+            && self.request_lookahead(id, pass)
+        {}
         Ok(())
     }
 
@@ -173,15 +180,14 @@ impl<S: Storage> Coordinator<S> {
             None => (HeaderJobKind::Skeleton, self.build_locator(id, leader, peer.claim.height)?),
         };
         let now = self.now;
-        let peer = self.get_peer_mut(id);
-        let request = peer.link.push(now, None, 0);
         let references = locator.iter().map(|&entry| entry.into()).collect();
-        peer.headers
-            .jobs
-            .insert(request, HeaderJob { kind, locator, end: None, count: 0, sent_at: now });
-        let stride = SKELETON_STRIDE as u32;
-        let message = Message::GetSkeleton { id: request, locator: references, stride };
-        self.actions.push_back(Action::Send { peer: id, message });
+        let request = self.peers.send_request(now, id, None, 0, |request| {
+            let stride = SKELETON_STRIDE as u32;
+            let message = Message::GetSkeleton { id: request, locator: references, stride };
+            Action::Send { peer: id, message }
+        });
+        let job = HeaderJob { kind, locator, end: None, count: 0, sent_at: now };
+        self.get_peer_mut(id).headers.jobs.insert(request, job);
         Ok(())
     }
 
@@ -286,7 +292,11 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn get_header_share(&self, is_inbound: bool) -> &Budget {
-        if is_inbound { &self.inbound_header_share } else { &self.header_share }
+        if is_inbound {
+            self.memory.get_share(MemoryClass::InboundHeaders)
+        } else {
+            self.memory.get_share(MemoryClass::Headers)
+        }
     }
 
     /// Liars can fill the header share with requests that they never answer. So an outbound peer
@@ -300,7 +310,7 @@ impl<S: Storage> Coordinator<S> {
         } else {
             self.get_headroom()
         };
-        reservation.or_else(|| self.budget.try_reserve(capacity, headroom))
+        reservation.or_else(|| self.memory.budget().try_reserve(capacity, headroom))
     }
 
     /// Whether the peer should leave a segment to the requests that already cover it.
@@ -357,10 +367,11 @@ impl<S: Storage> Coordinator<S> {
         let capacity =
             HeaderBatch::compute_capacity(count as usize, self.capabilities.header_stride);
         // A third of the share stays free for linked requests, which always make progress.
-        let share_limit = self.header_share.limit();
+        let share_limit = self.memory.get_share(MemoryClass::Headers).limit();
         let allowance = share_limit / 128 + 2 * headers.linked_bytes;
         let is_allowed = headers.lookahead_share.used() <= allowance
-            && self.header_share.available() >= capacity + share_limit / 3;
+            && self.memory.get_share(MemoryClass::Headers).available()
+                >= capacity + share_limit / 3;
         let headroom = self.get_headroom();
         let reservation =
             is_allowed.then(|| headers.lookahead_share.try_reserve(capacity, headroom));
@@ -388,15 +399,15 @@ impl<S: Storage> Coordinator<S> {
         let has_stop = self.capabilities.skeletons || job.kind != HeaderJobKind::Linked;
         let stop = job.end.filter(|_| has_stop).map(|end| end.hash);
         let locator = job.locator.iter().map(|&entry| entry.into()).collect();
-        let peer = self.get_peer_mut(id);
-        let request = peer.link.push(job.sent_at, Some(PayloadKind::Headers), max_length);
-        peer.headers.jobs.insert(request, job);
-        self.actions.push_back(Action::RequestHeaders {
+        let create_action = |request| Action::RequestHeaders {
             peer: id,
             id: request,
             message: Message::GetHeaders { id: request, locator, stop, max_count: count as u32 },
             request: HeaderRequest { max_length, reservation },
-        });
+        };
+        let kind = Some(PayloadKind::Headers);
+        let request = self.peers.send_request(job.sent_at, id, kind, max_length, create_action);
+        self.get_peer_mut(id).headers.jobs.insert(request, job);
         request
     }
 

@@ -20,7 +20,7 @@ mod rotation;
 mod start;
 mod swarm;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,21 +28,20 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 pub use start::StartError;
 
+use crate::clock::Clock;
 use crate::dialer::Dialer;
 use crate::meter::{Meter, Seconds};
-use crate::peer::Peer;
+use crate::peers::PeerTable;
 use crate::tree::{Result, Tree};
 use crate::window::Window;
 use crate::wire::{Capabilities, Message};
-use crate::{Action, Budget, Chain, Config, Counters, Event, Now, PeerId, Storage, StorageError};
+use crate::{Action, Chain, Config, Counters, Event, Memory, Now, PeerId, Storage, StorageError};
 
 /// Events that arrive within this time share one scheduling pass.
 const MIN_PASS_INTERVAL: Seconds = 0.005;
 /// Time between passes without events, while requests are outstanding and while none is.
 const BUSY_PASS_INTERVAL: Seconds = 0.02;
 const IDLE_PASS_INTERVAL: Seconds = 0.1;
-/// A longer gap between calls means that this process was paused, which is no peer's fault.
-const PAUSE_THRESHOLD: Seconds = 0.5;
 
 /// Takes a node from its recovered state to the tip.
 ///
@@ -55,15 +54,9 @@ pub struct Coordinator<S> {
     config: Config,
     chain: Arc<dyn Chain>,
     capabilities: Capabilities,
-    budget: Budget,
-    /// Caps header replies, in flight and held.
-    header_share: Budget,
-    /// The part of `header_share` that inbound peers may use.
-    inbound_header_share: Budget,
-    /// Cap the requests to peers that have delivered no body yet, and to peers that just failed.
-    unproven_share: Budget,
-    suspect_share: Budget,
+    memory: Memory,
     rng: SmallRng,
+    clock: Clock,
     now: Seconds,
     unix_seconds: u64,
     passed_at: Seconds,
@@ -71,7 +64,7 @@ pub struct Coordinator<S> {
     actions: VecDeque<Action>,
     counters: Counters,
     dialer: Dialer,
-    peers: BTreeMap<PeerId, Peer>,
+    peers: PeerTable,
     connections: connections::State,
     rotation: rotation::State,
     tree: Tree<S>,
@@ -96,13 +89,13 @@ impl<S: Storage> Coordinator<S> {
         self.has_pending_work |=
             !matches!(event, Event::Progress { received, length, .. } if received < length);
         let result = self.dispatch_event(event);
-        self.absorb_corruption(result)
+        self.finish_step(result)
     }
 
     fn dispatch_event(&mut self, event: Event) -> Result<()> {
         match event {
-            Event::Connected { peer, claim, round_trip } => {
-                self.handle_connected(peer, claim, round_trip.as_secs_f64());
+            Event::Connected { peer, claim, round_trip, info } => {
+                self.handle_connected(peer, claim, round_trip.as_secs_f64(), info);
             }
             Event::Disconnected { peer, cause } => self.remove_peer(peer, &cause),
             Event::Message { peer, message } => return self.handle_message(peer, message),
@@ -172,7 +165,7 @@ impl<S: Storage> Coordinator<S> {
         ];
         for step in steps {
             let result = step(self);
-            self.absorb_corruption(result)?;
+            self.finish_step(result)?;
         }
         self.update_progress();
         Ok(())
@@ -180,7 +173,7 @@ impl<S: Storage> Coordinator<S> {
 
     /// Returns the next output.
     pub fn poll_action(&mut self) -> Option<Action> {
-        self.actions.pop_front()
+        self.actions.pop_front().or_else(|| self.peers.poll_action())
     }
 
     /// The monotonic time at which [`Coordinator::handle_tick`] has work to do.
@@ -192,7 +185,7 @@ impl<S: Storage> Coordinator<S> {
         } else {
             IDLE_PASS_INTERVAL
         };
-        Duration::from_secs_f64((self.passed_at + interval).max(0.0))
+        self.clock.convert_to_monotonic(self.passed_at + interval)
     }
 
     /// The anchor in force: the last one that a reload offered and that was usable.
@@ -219,16 +212,19 @@ impl<S: Storage> Coordinator<S> {
 
     fn set_time(&mut self, now: Now) {
         let gap = now.monotonic.as_secs_f64() - self.now;
-        (self.now, self.unix_seconds) = (now.monotonic.as_secs_f64(), now.unix_seconds);
-        if gap > PAUSE_THRESHOLD {
-            self.handle_pause(gap);
+        let pause = self.clock.advance(now);
+        (self.now, self.unix_seconds) = (self.clock.now(), self.clock.unix_seconds());
+        if let Some(duration) = pause {
+            self.handle_pause(duration);
         } else if self.header_repair.is_none() {
             // A corrupt record can keep replies from being linked, which is no peer's fault either.
             self.holds.clock.advance(gap);
         }
     }
 
-    fn absorb_corruption(&mut self, result: Result<()>) -> io::Result<()> {
+    /// Applies the disconnects and the storage error that an event or a step left.
+    fn finish_step(&mut self, result: Result<()>) -> io::Result<()> {
+        self.remove_closed_peers();
         let result = match result {
             Err(StorageError::Corrupt { log, index }) => self.handle_corrupt_header(log, index),
             other => other,

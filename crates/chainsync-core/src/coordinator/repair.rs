@@ -5,7 +5,9 @@ use crate::meter::Seconds;
 use crate::peer::{HeaderJob, HeaderJobKind};
 use crate::tree::{Node, Result};
 use crate::wire::MAX_HEADER_COUNT;
-use crate::{BlockId, HeaderBatch, HeaderRecord, HeaderRecords, LogId, Storage, StorageError};
+use crate::{
+    BlockId, HeaderBatch, HeaderRecord, HeaderRecords, LogId, MemoryClass, Storage, StorageError,
+};
 
 /// The number of peers asked doubles at this interval.
 pub(super) const ROUND_INTERVAL: Seconds = 0.5;
@@ -152,7 +154,11 @@ impl<S: Storage> Coordinator<S> {
         let capacity =
             HeaderBatch::compute_capacity(count as usize, self.capabilities.header_stride);
         for id in ids {
-            let Some(reservation) = self.header_share.try_reserve(capacity, 0) else { break };
+            let Some(reservation) =
+                self.memory.get_share(MemoryClass::Headers).try_reserve(capacity, 0)
+            else {
+                break;
+            };
             let kind = HeaderJobKind::Repair;
             let job = HeaderJob {
                 kind,

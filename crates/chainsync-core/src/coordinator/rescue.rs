@@ -248,7 +248,7 @@ impl<S: Storage> Coordinator<S> {
         };
         // Duplicates leave the reserve to the executor, which frees memory.
         let headroom = if is_head && slot.attempts.is_empty() { 0 } else { self.get_headroom() };
-        if self.request_run(id, run.first_height, &self.budget.clone(), headroom)? {
+        if self.request_run(id, run.first_height, &self.memory.budget().clone(), headroom)? {
             return Ok(true);
         }
         if is_head {
@@ -288,7 +288,8 @@ impl<S: Storage> Coordinator<S> {
         let slot = &self.window.slots[&head.first_height];
         let max_length = self.chain.max_body_length();
         let capacity = self.compute_reservation(head, slot.length.unwrap_or(max_length));
-        let mut needed = (capacity + self.get_headroom()) as f64 - self.budget.available() as f64;
+        let mut needed =
+            (capacity + self.get_headroom()) as f64 - self.memory.budget().available() as f64;
         let mut revoked: Vec<(PeerId, _)> = Vec::new();
         for other in self.window.slots.values().rev().filter(|other| other.run != head) {
             for attempt in &other.attempts {

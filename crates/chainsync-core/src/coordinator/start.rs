@@ -1,24 +1,22 @@
 //! Builds a coordinator from the recovered store, and applies a changed anchor.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use super::{Coordinator, IDLE_PASS_INTERVAL, commit, commit_limit, report, rotation};
+use crate::clock::Clock;
 use crate::dialer::Dialer;
 use crate::meter::Meter;
 use crate::tree::{Node, Result, Tree};
 use crate::window::Window;
 use crate::wire::Capabilities;
 use crate::{
-    Anchor, BlockId, Budget, Chain, Config, Counters, DisconnectCause, LogId, Now, Recovered,
-    Storage, StorageError, Work,
+    Anchor, BlockId, Budget, Chain, Config, Counters, DisconnectCause, LogId, Memory, Now,
+    Recovered, Storage, StorageError, Work,
 };
-
-/// More memory for headers gains nothing: it covers 200 ms at 10 Gbit/s.
-const MAX_HEADER_SHARE: usize = 256 << 20;
 
 /// Why a coordinator cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -82,16 +80,13 @@ impl<S: Storage> Coordinator<S> {
             }
         }
         let seconds = now.monotonic.as_secs_f64();
-        let header_share = budget.create_share((actual / 4).min(MAX_HEADER_SHARE));
+        let memory = Memory::new(budget, &*chain);
         let mut coordinator = Self {
             chain,
             capabilities,
-            inbound_header_share: header_share.create_share(header_share.limit() / 4),
-            header_share,
-            unproven_share: budget.create_share(actual / 3),
-            suspect_share: budget.create_share(actual / 16),
-            budget,
+            memory,
             rng: SmallRng::seed_from_u64(config.seed),
+            clock: Clock::new(now),
             now: seconds,
             unix_seconds: now.unix_seconds,
             passed_at: seconds - IDLE_PASS_INTERVAL,
@@ -99,7 +94,7 @@ impl<S: Storage> Coordinator<S> {
             actions: VecDeque::new(),
             counters: Counters::default(),
             dialer: Dialer::new(seconds),
-            peers: BTreeMap::new(),
+            peers: Default::default(),
             connections: Default::default(),
             tree,
             headers: Default::default(),

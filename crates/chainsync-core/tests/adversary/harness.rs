@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use chainsync_core::wire::{Capabilities, Claim, Message};
 use chainsync_core::{
-    Action, Anchor, BlockId, Budget, Chain, CommitState, Config, Coordinator, DisconnectCause,
-    Event, HeaderBatch, HeaderRecord, HeaderRecords, LogId, Now, PeerId, Recovered, RequestId,
-    Reservation, Run, Status, Storage, Work, serve,
+    Action, Anchor, BlockId, Budget, Chain, CommitState, Config, ConnectionInfo, Coordinator,
+    DisconnectCause, Event, HeaderBatch, HeaderRecord, HeaderRecords, LogId, Now, PeerId,
+    Recovered, RequestId, Reservation, Run, Status, Storage, Work, serve,
 };
 
 use crate::chain::{BODY_LENGTH, Branch, HEADER_LENGTH, TestChain};
@@ -124,7 +124,7 @@ pub(crate) struct Harness {
     pub coordinator: Coordinator<HeaderLogs>,
     pub servers: Vec<Server>,
     honest: Rc<Branch>,
-    is_native: bool,
+    capabilities: Capabilities,
     connections: BTreeMap<PeerId, Connection>,
     time: Duration,
 }
@@ -152,7 +152,7 @@ impl Harness {
         let coordinator =
             Coordinator::new(config, chain, capabilities, budget, storage, recovered, now).unwrap();
         let (honest, connections, time) = (honest.clone(), BTreeMap::new(), Duration::ZERO);
-        let mut harness = Self { coordinator, servers, honest, is_native, connections, time };
+        let mut harness = Self { coordinator, servers, honest, capabilities, connections, time };
         harness.emit(Event::ExecutorReady { position: genesis });
         harness
     }
@@ -233,7 +233,9 @@ impl Harness {
 
     fn run_action(&mut self, action: Action) {
         match action {
-            Action::Dial { peer, address } => self.open_connection(peer, address.parse().unwrap()),
+            Action::Dial { peer, address, .. } => {
+                self.open_connection(peer, address.parse().unwrap())
+            }
             Action::Disconnect { peer } => drop(self.connections.remove(&peer)),
             Action::Send { peer, message: message @ Message::GetSkeleton { .. } } => {
                 self.send_request(peer, &message, None);
@@ -252,7 +254,7 @@ impl Harness {
                 let is_match = |(_, reply): &(f64, Reply)| matches!(reply, Reply::Headers(it, _) | Reply::Bodies(it, _) if *it == id);
                 let index = connection.replies.iter().position(is_match);
                 let index = index.filter(|index| *index > 0 || connection.received == 0);
-                if let Some(index) = index.filter(|_| self.is_native) {
+                if let Some(index) = index.filter(|_| self.capabilities.skeletons) {
                     connection.replies.remove(index);
                 }
             }
@@ -288,9 +290,13 @@ impl Harness {
         let mut connection = self.connections.remove(&peer).unwrap();
         if connection.ready_at.take_if(|ready_at| *ready_at <= now).is_some() {
             let Server { claim, round_trip, .. } = self.servers[connection.server_index];
-            let claim = Claim { work: claim.work.filter(|_| self.is_native), ..claim };
+            let claim = Claim { work: claim.work.filter(|_| self.capabilities.skeletons), ..claim };
             let round_trip = Duration::from_secs_f64(round_trip);
-            self.emit(Event::Connected { peer, claim, round_trip });
+            let info = ConnectionInfo {
+                capabilities: self.capabilities,
+                node_id: connection.server_index as u64,
+            };
+            self.emit(Event::Connected { peer, claim, round_trip, info });
         }
         let mut allowance = (connection.bytes_per_second * STEP.as_secs_f64()) as usize;
         while let Some((_, reply)) = connection.replies.front().filter(|(at, _)| *at <= now) {

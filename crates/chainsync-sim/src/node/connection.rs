@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use chainsync_core::wire::{Decoded, Message, PayloadKind, WireError};
 use chainsync_core::{
-    BodyRequest, DisconnectCause, Event, HeaderBatch, HeaderRequest, PeerId, RequestId,
+    BodyRequest, ConnectionInfo, DisconnectCause, Event, HeaderBatch, HeaderRequest, PeerId,
+    RequestId,
 };
 
 use super::driver::{Driver, Job, Outcome, Process};
@@ -217,11 +218,15 @@ impl Driver<'_> {
         while connection.close_cause.is_none() {
             match connection.endpoint.decode_next(self.port, &mut input) {
                 Ok(None) => break,
-                Ok(Some(Decoded::Ready { claim, .. })) => {
+                Ok(Some(Decoded::Ready { claim, nonce })) => {
                     connection.is_ready = true;
+                    let info = ConnectionInfo {
+                        capabilities: self.environment.capabilities,
+                        node_id: nonce,
+                    };
                     let round_trip = self.now - connection.opened_at;
                     // The daemon starts this clock after the transport's own round trip.
-                    self.emit(Event::Connected { peer, claim, round_trip: round_trip / 2 })?;
+                    self.emit(Event::Connected { peer, claim, round_trip: round_trip / 2, info })?;
                 }
                 Ok(Some(Decoded::Message(message))) => self.handle_message(connection, message)?,
                 Ok(Some(Decoded::Payload { id, kind, .. })) => {

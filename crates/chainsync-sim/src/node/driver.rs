@@ -241,7 +241,7 @@ impl Driver<'_> {
                 describe_action(&action)
             );
             match action {
-                Action::Dial { peer, address } => self.dial(peer, parse_address(&address))?,
+                Action::Dial { peer, address, .. } => self.dial(peer, parse_address(&address))?,
                 Action::Disconnect { peer } => {
                     if let Some(&id) = self.process.connection_ids.get(&peer) {
                         self.remove_connection(id);

@@ -121,7 +121,7 @@ impl Session {
     fn run_actions(&mut self) -> Result<(), Interruption> {
         while let Some(action) = self.coordinator.poll_action() {
             match action {
-                Action::Dial { peer, address } => self.connect(peer, Origin::Dial(address)),
+                Action::Dial { peer, address, .. } => self.connect(peer, Origin::Dial(address)),
                 Action::Disconnect { peer } => drop(self.connections.remove(&peer)),
                 Action::Send { peer, message: Message::Claim(claim) } => {
                     // The peer's next request must find at least what the claim announces.

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use chainsync_core::wire::{Claim, Decoded, MAX_CONTROL_LENGTH, Message, PayloadKind, WireError};
-use chainsync_core::{DisconnectCause, Event, RequestId, Reservation};
+use chainsync_core::{ConnectionInfo, DisconnectCause, Event, RequestId, Reservation};
 
 use super::connection::{Connection, ConnectionResult};
 use super::describe_close;
@@ -91,7 +91,8 @@ impl Connection {
         }
         (self.is_ready, self.silent_seconds) = (true, 0);
         let round_trip = now - self.started_at;
-        self.inputs.send(Event::Connected { peer: self.peer, claim, round_trip });
+        let info = ConnectionInfo { capabilities: self.shared.capabilities, node_id: nonce };
+        self.inputs.send(Event::Connected { peer: self.peer, claim, round_trip, info });
         Ok(())
     }
 

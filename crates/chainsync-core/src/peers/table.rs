@@ -1,0 +1,104 @@
+//! The connected peers. Every request, cancel and disconnect passes through here, so that each
+//! link's queue matches what was sent.
+
+use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::ops::Deref;
+
+use crate::meter::Seconds;
+use crate::peer::Peer;
+use crate::wire::{Message, PayloadKind};
+use crate::{Action, DisconnectCause, PeerId, RequestId};
+
+/// Dereferences to the map of peers for reading.
+#[derive(Debug, Default)]
+pub(crate) struct PeerTable {
+    peers: BTreeMap<PeerId, Peer>,
+    actions: VecDeque<Action>,
+    closes: VecDeque<(PeerId, DisconnectCause)>,
+}
+
+impl Deref for PeerTable {
+    type Target = BTreeMap<PeerId, Peer>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.peers
+    }
+}
+
+impl PeerTable {
+    pub(crate) fn insert(&mut self, id: PeerId, peer: Peer) {
+        self.peers.insert(id, peer);
+    }
+
+    pub(crate) fn remove(&mut self, id: &PeerId) -> Option<Peer> {
+        self.peers.remove(id)
+    }
+
+    pub(crate) fn get_mut(&mut self, id: &PeerId) -> Option<&mut Peer> {
+        self.peers.get_mut(id)
+    }
+
+    pub(crate) fn iter_mut(&mut self) -> btree_map::IterMut<'_, PeerId, Peer> {
+        self.peers.iter_mut()
+    }
+
+    pub(crate) fn values_mut(&mut self) -> btree_map::ValuesMut<'_, PeerId, Peer> {
+        self.peers.values_mut()
+    }
+
+    /// Sends a message that has no reply.
+    pub(crate) fn send(&mut self, peer: PeerId, message: Message) {
+        self.actions.push_back(Action::Send { peer, message });
+    }
+
+    /// Sends each peer the message that `create_message` returns for it, if any.
+    pub(crate) fn broadcast(&mut self, mut create_message: impl FnMut(&Peer) -> Option<Message>) {
+        for (&id, peer) in &self.peers {
+            let action = create_message(peer).map(|message| Action::Send { peer: id, message });
+            self.actions.extend(action);
+        }
+    }
+
+    /// Sends the request that `create_action` builds from its id, to a connected peer. The reply
+    /// should have about `length` bytes; `kind` is `None` if it is not a payload.
+    pub(crate) fn send_request(
+        &mut self,
+        now: Seconds,
+        id: PeerId,
+        kind: Option<PayloadKind>,
+        length: usize,
+        create_action: impl FnOnce(RequestId) -> Action,
+    ) -> RequestId {
+        let peer = self.peers.get_mut(&id).expect("requests go only to connected peers");
+        let request = peer.link.push(now, kind, length);
+        self.actions.push_back(create_action(request));
+        request
+    }
+
+    /// Frees a request's memory. Its bytes still occupy the link if the protocol has no cancel.
+    pub(crate) fn cancel_request(&mut self, id: PeerId, request: RequestId) {
+        if let Some(peer) = self.peers.get_mut(&id) {
+            if peer.capabilities.answers_every_request {
+                peer.link.remove_unstarted(request);
+            }
+            self.actions.push_back(Action::Cancel { peer: id, id: request });
+        }
+    }
+
+    /// Closes a connection after the current event or step; the peer stays in the table until
+    /// then. Only [`DisconnectCause::Violation`] bans it.
+    pub(crate) fn close(&mut self, id: PeerId, cause: DisconnectCause) {
+        self.closes.push_back((id, cause));
+    }
+
+    /// Returns the next connection that every component must forget.
+    pub(crate) fn poll_close(&mut self) -> Option<(PeerId, DisconnectCause)> {
+        let (peer, cause) = self.closes.pop_front()?;
+        self.actions.push_back(Action::Disconnect { peer });
+        Some((peer, cause))
+    }
+
+    pub(crate) fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+}
