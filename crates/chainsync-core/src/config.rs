@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Anchor, Chain, round_up_capacity};
+use crate::{Anchor, Chain, SiteMap, round_up_capacity};
 
 /// Settings of the coordinator. The memory budget is passed separately.
 #[derive(Clone, Debug)]
@@ -28,6 +28,8 @@ pub struct Config {
     pub retain_blocks: Option<u64>,
     /// Whether the node serves peers, and so announces its chain to them.
     pub is_serving: bool,
+    /// The sites of this node and its peers.
+    pub sites: SiteMap,
     /// Seeds backoff jitter and block selection.
     pub seed: u64,
     /// Alternatives that lost a measurement.
@@ -48,6 +50,7 @@ impl Config {
             header_spool_quota: 6_000_000_000,
             retain_blocks: None,
             is_serving: false,
+            sites: SiteMap::default(),
             seed: 0,
             policy: Policy::default(),
         }
