@@ -12,7 +12,7 @@ use memmap2::{Advice, MmapMut, MmapOptions, MmapRaw, UncheckedAdvice};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
-const PAGE_LENGTH: usize = 4096;
+/// The unit in which the arena counts as resident. A multiple of every base page length.
 const HUGE_PAGE_LENGTH: usize = 2 << 20;
 /// Memory that stays unused for a whole interval is returned to the operating system. On a VM,
 /// touching it again can cost seconds per GB, so the interval outlasts the gaps between bursts.
@@ -50,19 +50,28 @@ impl State {
 #[derive(Debug)]
 struct Arena {
     mapping: MmapRaw,
+    /// The kernel's page length. Buffers are aligned to 4 KiB only, so several may share a page.
+    page_length: usize,
     state: Mutex<State>,
 }
 
 impl Arena {
-    /// Returns `range`, which must be free, to the operating system.
-    fn discard(&self, state: &mut State, range: Range<usize>) {
-        // SAFETY: no slice refers to a free range, and `state` is locked, so it stays free.
-        let result = unsafe {
-            self.mapping.unchecked_advise_range(UncheckedAdvice::DontNeed, range.start, range.len())
-        };
-        if result.is_ok() {
-            state.touched.remove(range);
+    /// Returns the whole pages in `range`, which must be free, to the operating system. Returns
+    /// their length.
+    fn discard(&self, state: &mut State, range: Range<usize>) -> usize {
+        let pages = self.round_up_to_page(range.start)..self.round_down_to_page(range.end);
+        if pages.is_empty() {
+            return 0;
         }
+        // SAFETY: the kernel zeroes every page that the range overlaps, and these are all inside
+        // a free range. No slice refers to that, and `state` is locked, so it stays free.
+        let result = unsafe {
+            self.mapping.unchecked_advise_range(UncheckedAdvice::DontNeed, pages.start, pages.len())
+        };
+        result.map_or(0, |()| {
+            state.touched.remove(pages.clone());
+            pages.len()
+        })
     }
 
     /// Discards the highest idle memory until the resident bytes are within the limit.
@@ -70,10 +79,18 @@ impl Arena {
         let mut excess = state.count_resident_bytes().saturating_sub(state.limit);
         let mut idle_ranges = if excess > 0 { state.find_idle_ranges() } else { Vec::new() };
         while let Some(range) = idle_ranges.pop().filter(|_| excess > 0) {
-            let length = range.len().min(excess);
-            self.discard(state, range.end - length..range.end);
-            excess -= length;
+            let end = self.round_down_to_page(range.end);
+            let start = end.saturating_sub(excess.next_multiple_of(self.page_length));
+            excess = excess.saturating_sub(self.discard(state, start.max(range.start)..end));
         }
+    }
+
+    fn round_down_to_page(&self, offset: usize) -> usize {
+        offset - (self.mapping.as_ptr().addr() + offset) % self.page_length
+    }
+
+    fn round_up_to_page(&self, offset: usize) -> usize {
+        self.round_down_to_page(offset + self.page_length - 1)
     }
 }
 
@@ -85,11 +102,18 @@ pub(crate) struct BufferPool(Arc<Arena>);
 impl BufferPool {
     /// Maps `limit` bytes of address space. Memory is used only when a buffer is.
     pub(crate) fn new(limit: usize) -> io::Result<Self> {
+        Self::with_page_length(limit, rustix::param::page_size())
+    }
+
+    fn with_page_length(limit: usize, page_length: usize) -> io::Result<Self> {
         let limit = limit.max(HUGE_PAGE_LENGTH) / HUGE_PAGE_LENGTH * HUGE_PAGE_LENGTH;
         let mapping =
             MmapOptions::new().len(limit + HUGE_PAGE_LENGTH).no_reserve_swap().map_anon()?;
-        // Without transparent huge pages, the pool only costs more CPU time.
-        mapping.advise(Advice::HugePage).ok();
+        // A huge page is what one page of 8-byte entries maps: 32 or 512 MiB with pages of 16 or
+        // 64 KiB, so one touch could exceed the limit. Without them the pool only costs CPU time.
+        let has_small_huge_pages = page_length * (page_length / 8) <= HUGE_PAGE_LENGTH;
+        let advice = if has_small_huge_pages { Advice::HugePage } else { Advice::NoHugePage };
+        mapping.advise(advice).ok();
         let start = mapping.as_ptr().align_offset(HUGE_PAGE_LENGTH);
         let mut free = RangeSet::new();
         free.insert(start..start + limit);
@@ -103,7 +127,7 @@ impl BufferPool {
             recent_end: 0,
             trimmed_at,
         };
-        Ok(Self(Arc::new(Arena { mapping: mapping.into(), state: state.into() })))
+        Ok(Self(Arc::new(Arena { mapping: mapping.into(), page_length, state: state.into() })))
     }
 
     /// Returns a buffer of `round_up_capacity(length)` bytes with arbitrary content. The lowest
@@ -125,7 +149,7 @@ impl BufferPool {
             Memory::Arena(start..end)
         } else {
             let mapping = MmapMut::map_anon(capacity)?;
-            state.overflow_bytes += capacity;
+            state.overflow_bytes += capacity.next_multiple_of(arena.page_length);
             Memory::Overflow(mapping)
         };
         state.live_bytes += capacity;
@@ -140,7 +164,7 @@ impl BufferPool {
     /// Changes the limit of live plus idle memory. Returns the resident bytes under it.
     pub(crate) fn set_limit(&self, limit: usize) -> usize {
         let mut state = self.0.state.lock();
-        state.limit = limit / PAGE_LENGTH * PAGE_LENGTH;
+        state.limit = limit;
         self.0.enforce_limit(&mut state);
         state.count_resident_bytes()
     }
@@ -207,7 +231,9 @@ impl Drop for Buffer {
         state.live_bytes -= self.len();
         match &self.memory {
             Memory::Arena(range) => state.free.insert(range.clone()),
-            Memory::Overflow(mapping) => state.overflow_bytes -= mapping.len(),
+            Memory::Overflow(mapping) => {
+                state.overflow_bytes -= mapping.len().next_multiple_of(self.arena.page_length);
+            }
         }
     }
 }
@@ -230,6 +256,27 @@ mod tests {
         assert_eq!(pool.set_limit(1 << 20), 1 << 20);
         pool.trim(Instant::now() + 3 * TRIM_INTERVAL);
         assert_eq!(pool.0.state.lock().count_resident_bytes(), 0);
+    }
+
+    /// The kernel discards every page that an advised range overlaps, so a range that is not
+    /// page-aligned zeroes a part of the neighboring buffers.
+    #[test]
+    fn large_pages_that_hold_a_part_of_a_buffer_are_not_discarded() {
+        for page_length in [16 << 10, 64 << 10] {
+            let page_length = rustix::param::page_size().max(page_length);
+            let pool = BufferPool::with_page_length(8 << 20, page_length).unwrap();
+            let buffers: Vec<_> = (0..200).map(|_| pool.allocate(27_000).unwrap()).collect();
+            let buffers: Vec<_> = buffers.into_iter().step_by(7).collect();
+            assert!(pool.set_limit(0) <= buffers.len() * (28_672 + 2 * page_length));
+            let (base, touched) =
+                (pool.0.mapping.as_ptr().addr(), pool.0.state.lock().touched.clone());
+            for buffer in &buffers {
+                let Range { start, end } = buffer.as_ptr_range();
+                let pages = start.addr() / page_length * page_length - base
+                    ..end.addr().next_multiple_of(page_length) - base;
+                assert_eq!(touched.gaps(&pages).next(), None, "page_length is {page_length}");
+            }
+        }
     }
 
     #[test]
