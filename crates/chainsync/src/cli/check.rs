@@ -3,8 +3,9 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use chainsync::config::Settings;
-use chainsync::units::ByteSize;
+use chainsync::config::{ConfigFile, Settings};
+use chainsync::units::{ByteSize, TimeSpan};
+use serde_json::Value;
 
 use super::ConfigArgument;
 use super::format::{format_size, format_table};
@@ -16,7 +17,7 @@ pub(super) fn check_config(config: &ConfigArgument) -> anyhow::Result<ExitCode> 
     write!(
         output,
         "{}",
-        format_table(describe_settings(&settings, node.compute_minimum_budget()))
+        format_table(describe_settings(&settings, node.compute_minimum_budget())?)
     )?;
     for warning in list_warnings(&settings) {
         writeln!(io::stderr(), "warning: {warning}")?;
@@ -25,38 +26,69 @@ pub(super) fn check_config(config: &ConfigArgument) -> anyhow::Result<ExitCode> 
     Ok(ExitCode::SUCCESS)
 }
 
-fn describe_settings(settings: &Settings, minimum_budget: usize) -> Vec<[String; 2]> {
-    let Settings { file, definition, anchor, override_names } = settings;
-    let chain = &definition.chain;
-    let genesis_hash = chain.format_hash(&chain.hash_header(chain.genesis_header()));
-    let budget = ByteSize(settings.memory_budget() as u64);
-    let peers = match settings.dns_seeds().len() {
-        0 => file.peers.len().to_string(),
-        seed_count => format!("from {seed_count} DNS seeds"),
-    };
-    let last_checkpoint = anchor.checkpoints.last_key_value().map(|(height, hash)| {
-        let (count, hash) = (anchor.checkpoints.len(), chain.format_hash(hash));
-        format!("{count}, the last at height {height} with hash {hash}")
+/// Returns a row for every config key, with the value in effect.
+fn describe_settings(
+    settings: &Settings,
+    minimum_budget: usize,
+) -> serde_json::Result<Vec<[String; 2]>> {
+    let document = serde_json::to_value(fill_defaults(settings))?;
+    let rows = ConfigFile::list_keys().into_iter().map(|key| {
+        let value = key.split('.').fold(&document, |table, field| &table[field]);
+        let text = summarize_key(settings, &key, minimum_budget).or_else(|| match value {
+            Value::Null => None,
+            _ if key.contains("password") => Some("set".into()),
+            Value::String(text) => Some(text.clone()),
+            _ => Some(value.to_string()),
+        });
+        (key, text)
     });
-    let socket = file.executor_socket.as_ref().map(|path| path.display().to_string());
-    [
-        ("chain", Some(format!("{} (genesis {genesis_hash})", definition.name))),
-        ("data_directory", Some(file.data_directory.display().to_string())),
-        (
-            "memory_budget",
-            Some(format!("{budget} (minimum {})", format_size(minimum_budget as u64))),
-        ),
-        ("peers", Some(peers)),
-        ("listen_address", file.listen_address.map(|address| address.to_string())),
-        ("api_address", Some(settings.api_address().to_string())),
-        ("retain_blocks", Some(file.retain_blocks.map_or("all".into(), |count| count.to_string()))),
-        ("executor", Some(socket.unwrap_or("built-in".into()))),
-        ("min_chain_work", Some(format!("{:#x}", anchor.min_chain_work))),
-        ("checkpoints", last_checkpoint),
-        ("overrides", Some(override_names.join(", ")).filter(|names| !names.is_empty())),
-    ]
-    .map(|(key, value)| [key.to_owned(), value.unwrap_or("none".into())])
-    .into()
+    let names = Some(settings.override_names.join(", ")).filter(|names| !names.is_empty());
+    let rows = rows.chain([("overrides".into(), names)]);
+    Ok(rows.map(|(key, text)| [key, text.unwrap_or("none".into())]).collect())
+}
+
+fn fill_defaults(settings: &Settings) -> ConfigFile {
+    let config = settings.build_config(Vec::new());
+    ConfigFile {
+        api_address: Some(settings.api_address()),
+        confirmation_depth: Some(config.confirmation_depth),
+        max_tip_age: Some(TimeSpan(config.max_tip_age)),
+        max_peers: Some(config.max_peers),
+        max_inbound_peers: Some(config.max_inbound_peers),
+        staging_quota: Some(ByteSize(config.staging_quota)),
+        log_format: Some(settings.file.log_format.unwrap_or_default()),
+        ..settings.file.clone()
+    }
+}
+
+/// Describes the keys whose value is long, or says less than what the node derives from it.
+fn summarize_key(settings: &Settings, key: &str, minimum_budget: usize) -> Option<String> {
+    let Settings { file, definition, anchor, .. } = settings;
+    let chain = &definition.chain;
+    Some(match key {
+        "chain" => {
+            let genesis_hash = chain.format_hash(&chain.hash_header(chain.genesis_header()));
+            format!("{} (genesis {genesis_hash})", definition.name)
+        }
+        "memory_budget" => {
+            let budget = ByteSize(settings.memory_budget() as u64);
+            format!("{budget} (minimum {})", format_size(minimum_budget as u64))
+        }
+        "peers" => match settings.dns_seeds().len() {
+            0 => file.peers.len().to_string(),
+            seed_count => format!("from {seed_count} DNS seeds"),
+        },
+        "retain_blocks" if file.retain_blocks.is_none() => "all".into(),
+        "upload_rate" if file.upload_rate.is_none() => "unlimited".into(),
+        "execution_rate" if file.execution_rate.is_none() => "unlimited".into(),
+        "anchor.min_chain_work" => format!("{:#x}", anchor.min_chain_work),
+        "anchor.checkpoints" => {
+            let (height, hash) = anchor.checkpoints.last_key_value()?;
+            let (count, hash) = (anchor.checkpoints.len(), chain.format_hash(hash));
+            format!("{count}, the last at height {height} with hash {hash}")
+        }
+        _ => return None,
+    })
 }
 
 /// Returns the settings that are valid but rarely intended.

@@ -4,6 +4,7 @@ mod anchor;
 mod chain;
 mod environment;
 mod file;
+mod keys;
 mod settings;
 
 pub use anchor::{AnchorDocument, AnchorError, AnchorTable, Checkpoint};

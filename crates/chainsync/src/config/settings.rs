@@ -69,11 +69,11 @@ impl Settings {
         if self.file.peers.is_empty() { &self.definition.dns_seeds } else { &[] }
     }
 
-    /// Describes the node that dials `addresses`, and validates it.
-    pub fn build_node(&self, addresses: Vec<String>) -> Result<Node, ConfigError> {
+    /// Returns the settings of a coordinator that dials `addresses`, with the defaults applied.
+    pub fn build_config(&self, addresses: Vec<String>) -> Config {
         let file = &self.file;
         let defaults = Config::new(self.anchor.clone(), addresses);
-        let config = Config {
+        Config {
             confirmation_depth: file.confirmation_depth.unwrap_or(defaults.confirmation_depth),
             max_tip_age: file.max_tip_age.map_or(defaults.max_tip_age, |span| span.0),
             max_peers: file.max_peers.unwrap_or(defaults.max_peers),
@@ -82,7 +82,12 @@ impl Settings {
             retain_blocks: file.retain_blocks,
             policy: file.policy.scheduling,
             ..defaults
-        };
+        }
+    }
+
+    /// Describes the node that dials `addresses`, and validates it.
+    pub fn build_node(&self, addresses: Vec<String>) -> Result<Node, ConfigError> {
+        let (file, config) = (&self.file, self.build_config(addresses));
         let ChainDefinition { chain, protocol, .. } = self.definition.clone();
         let mut node = Node::new(chain, protocol, &file.data_directory, config)
             .memory_budget(self.memory_budget())

@@ -129,3 +129,32 @@ fn environment_overrides_the_file() {
     let output = expect_success(command.env("CHAINSYNC_MEMORY_BUDGET", "96MiB"));
     assert_contains(&output, &["96MiB", "CHAINSYNC_MEMORY_BUDGET"]);
 }
+
+#[test]
+fn misspelled_variable_stops_the_node_before_it_commits() {
+    let installation = Installation::new(&Branch::mine(1), &[]);
+    for arguments in [&["config", "check"][..], &["run"]] {
+        let mut command = create_command(arguments);
+        command.env("CHAINSYNC_CONFIG", installation.write_config());
+        let output = expect_failure(command.env("CHAINSYNC_EXECUTER_SOCKET", "engine.sock"));
+        assert_contains(&output, &["CHAINSYNC_EXECUTER_SOCKET", "CHAINSYNC_EXECUTOR_SOCKET"]);
+    }
+    assert!(!installation.get_path("data").exists());
+}
+
+#[test]
+fn check_prints_every_key_with_its_effective_value() {
+    let installation = Installation::new(&Branch::mine(1), &[]);
+    let mut command = create_command(&["config", "check", "-c", &installation.write_config()]);
+    command.env("CHAINSYNC_UPLOAD_RATE", "8Mbit/s").env("CHAINSYNC_MAX_TIP_AGE", "120s");
+    let output = expect_success(&mut command);
+    let find_value = |key: &str| {
+        let prefix = format!("{key} ");
+        output.lines().find_map(|line| line.strip_prefix(&prefix)).map(str::trim)
+    };
+    for key in chainsync::config::ConfigFile::list_keys() {
+        assert!(find_value(&key).is_some(), "{key} is missing from:\n{output}");
+    }
+    let keys = ["sidecar", "confirmation_depth", "upload_rate", "staging_quota", "max_tip_age"];
+    assert_eq!(keys.map(find_value), ["false", "10", "1MB/s", "4GB", "2m"].map(Some));
+}
