@@ -411,6 +411,7 @@ impl Codec for BitcoinCodec {
                 hash.map(build_inventory).map(NetworkMessage::NotFound)
             }
             Message::Have(_)
+            | Message::Signatures(_)
             | Message::GetSkeleton { .. }
             | Message::Skeleton { .. }
             | Message::GetBodies { .. }

@@ -142,6 +142,7 @@ impl Preset {
         Anchor {
             min_chain_work: Work::from(self.min_chain_work),
             checkpoints: self.checkpoints.iter().map(parse_checkpoint).collect(),
+            ..Anchor::default()
         }
     }
 

@@ -1,8 +1,9 @@
 //! The operator's trust anchor.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroUsize;
 
-use crate::{BlockHash, Work};
+use crate::{BlockHash, PublicKey, Work};
 
 /// What distinguishes the real chain from a valid but cheap one.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -11,9 +12,18 @@ pub struct Anchor {
     pub min_chain_work: Work,
     /// Hashes that the chain must have, by height.
     pub checkpoints: BTreeMap<u64, BlockHash>,
+    /// If not empty, a block above the last checkpoint needs a quorum of these keys.
+    pub signers: BTreeSet<PublicKey>,
+    /// How many of `signers` are a quorum; `None` for a majority.
+    pub signer_quorum: Option<NonZeroUsize>,
 }
 
 impl Anchor {
+    /// How many of `signers` must have signed a block or a descendant. At least 1.
+    pub fn get_quorum(&self) -> usize {
+        self.signer_quorum.map_or(self.signers.len() / 2 + 1, NonZeroUsize::get)
+    }
+
     /// Whether the anchor constrains nothing. A node refuses to start with such an anchor.
     pub fn is_empty(&self) -> bool {
         self.min_chain_work.is_zero() && self.last_checkpoint_height() == 0

@@ -25,6 +25,7 @@ mod peers;
 mod primitives;
 mod proof;
 pub mod serve;
+mod signatures;
 mod sites;
 mod status;
 mod storage;
@@ -45,6 +46,7 @@ pub use event::{
 pub use headers_batch::HeaderBatch;
 pub use memory::{Memory, MemoryClass};
 pub use primitives::{BlockHash, BlockId, Now, PeerId, RequestId, Work};
+pub use signatures::{BlockSignature, KeyError, PublicKey, SigningKey};
 pub use sites::{SiteId, SiteMap};
 pub use status::{Bottleneck, Counters, PeerState, PeerStatus, StallReason, Status, SyncState};
 pub use storage::{HeaderRecord, HeaderRecords, LogId, Storage, StorageError};

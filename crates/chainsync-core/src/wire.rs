@@ -7,7 +7,7 @@
 use std::fmt::Debug;
 use std::ops::RangeInclusive;
 
-use crate::{BlockHash, BlockId, RequestId, Work};
+use crate::{BlockHash, BlockId, BlockSignature, RequestId, Work};
 
 /// A codec never needs more contiguous input than this. It streams or skips longer messages.
 pub const MAX_CONTROL_LENGTH: usize = 20 * 1024;
@@ -19,6 +19,8 @@ pub const MAX_HEADER_COUNT: u32 = 2000;
 pub const MAX_SKELETON_LENGTH: u32 = 512;
 /// Most ranges in one [`Message::Have`].
 pub const MAX_HAVE_RANGES: usize = 1024;
+/// Most signatures in one [`Message::Signatures`], which keeps it within 1 KiB.
+pub const MAX_SIGNATURE_COUNT: usize = 7;
 /// Most blocks in one body request.
 pub const MAX_RUN_COUNT: u32 = 1024;
 /// Most body bytes in a request for more than one block.
@@ -87,6 +89,8 @@ pub enum Message {
     Claim(Claim),
     /// The sender also holds the bodies at these heights of its claimed chain.
     Have(Vec<RangeInclusive<u64>>),
+    /// Signatures that the sender has made or verified. An invalid one is a violation.
+    Signatures(Vec<BlockSignature>),
     /// Asks for the headers after the first `locator` entry that is on the server's chain.
     /// Answered by a header payload, which is empty if nothing follows.
     GetHeaders {

@@ -2,9 +2,9 @@
 
 use chainsync_core::wire::{
     BlockReference, Claim, MAX_HAVE_RANGES, MAX_HEADER_COUNT, MAX_LOCATOR_LENGTH, MAX_RUN_COUNT,
-    MAX_SKELETON_LENGTH, Message, WireError,
+    MAX_SIGNATURE_COUNT, MAX_SKELETON_LENGTH, Message, WireError,
 };
-use chainsync_core::{BlockHash, RequestId, Work};
+use chainsync_core::{BlockHash, BlockId, BlockSignature, PublicKey, RequestId, Work};
 
 /// The version of the wire protocol that this crate implements.
 pub const PROTOCOL_VERSION: u16 = 1;
@@ -29,6 +29,7 @@ pub(crate) mod frame_type {
     pub(crate) const CANCEL: u8 = 11;
     pub(crate) const NOT_FOUND: u8 = 12;
     pub(crate) const BUSY: u8 = 13;
+    pub(crate) const SIGNATURES: u8 = 14;
 }
 
 /// Appends one frame to a buffer.
@@ -65,6 +66,12 @@ impl<'a> FrameWriter<'a> {
         self.put_u64(reference.height.unwrap_or(u64::MAX)).put_bytes(&reference.hash.0)
     }
 
+    fn put_signature(self, entry: &BlockSignature) -> Self {
+        self.put_bytes(&entry.signer.0)
+            .put_reference(&entry.block.into())
+            .put_bytes(&entry.signature)
+    }
+
     pub(crate) fn put_claim(self, claim: &Claim) -> Self {
         self.put_u64(claim.height)
             .put_bytes(&claim.hash.unwrap_or_default().0)
@@ -85,6 +92,8 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
         Message::Claim(claim) => FrameWriter::new(output, frame_type::CLAIM).put_claim(claim),
         Message::Have(ranges) => FrameWriter::new(output, frame_type::HAVE)
             .put_list(ranges, |writer, range| writer.put_u64(*range.start()).put_u64(*range.end())),
+        Message::Signatures(signatures) => FrameWriter::new(output, frame_type::SIGNATURES)
+            .put_list(signatures, FrameWriter::put_signature),
         Message::GetHeaders { id, locator, stop, max_count } => {
             FrameWriter::new(output, frame_type::GET_HEADERS)
                 .put_u64(id.0)
@@ -176,6 +185,14 @@ impl FrameReader<'_> {
         Ok(first..=last)
     }
 
+    fn read_signature(&mut self) -> Result<BlockSignature, WireError> {
+        Ok(BlockSignature {
+            signer: PublicKey(self.read_array()?),
+            block: BlockId { height: self.read_u64()?, hash: self.read_hash()? },
+            signature: self.read_array()?,
+        })
+    }
+
     pub(crate) fn read_claim(&mut self) -> Result<Claim, WireError> {
         Ok(Claim {
             height: self.read_u64()?,
@@ -194,6 +211,11 @@ impl FrameReader<'_> {
             frame_type::HAVE => {
                 let count = self.read_count("range count", 0, MAX_HAVE_RANGES as u32)?;
                 Message::Have((0..count).map(|_| self.read_range()).collect::<Result<_, _>>()?)
+            }
+            frame_type::SIGNATURES => {
+                let count = self.read_count("signature count", 0, MAX_SIGNATURE_COUNT as u32)?;
+                let signatures = (0..count).map(|_| self.read_signature());
+                Message::Signatures(signatures.collect::<Result<_, _>>()?)
             }
             frame_type::GET_HEADERS => Message::GetHeaders {
                 id: self.read_id()?,

@@ -4,7 +4,7 @@ use chainsync_core::codec_harness::{Endpoint, Received, fuzz_stream};
 use chainsync_core::wire::{
     BlockReference, Claim, Decoded, Hello, Message, PayloadKind, WireError,
 };
-use chainsync_core::{BlockHash, RequestId, Work};
+use chainsync_core::{BlockHash, BlockId, RequestId, SigningKey, Work};
 use chainsync_native::{ChainSpec, HEADER_LENGTH, NativeChain, NativeProtocol};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -35,6 +35,8 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
     let last = BlockReference { hash: BlockHash(rng.random()), height: Some(rng.random()) };
     let (id, locator) = (RequestId(rng.random()), vec![last; get_length(101)]);
     let stop = rng.random::<bool>().then_some(last.hash);
+    let block = BlockId { height: rng.random(), hash: last.hash };
+    let signature = SigningKey::from_secret(&rng.random()).sign_block(last.hash, block);
     vec![
         Message::Claim(Claim {
             height: rng.random(),
@@ -53,6 +55,7 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
         Message::GetSkeleton { id, locator, stride: rng.random_range(1..=u32::MAX) },
         Message::Skeleton { id, base_height: rng.random(), hashes },
         Message::GetBodies { id, last, count: get_length(1024) as u32 },
+        Message::Signatures(vec![signature; get_length(7)]),
         Message::Cancel(id),
         Message::NotFound(id),
         Message::Busy(id),
@@ -92,7 +95,7 @@ fn messages_round_trip_at_any_split() {
 #[test]
 fn counts_above_their_limit_are_violations() {
     let messages = generate_messages(&mut StdRng::seed_from_u64(1), |limit| limit + 1);
-    for message in &messages[1..6] {
+    for message in &messages[1..7] {
         let mut sender = connect_endpoint();
         sender.send_message(message);
         let result = connect_endpoint().receive_bytes(&sender.output);

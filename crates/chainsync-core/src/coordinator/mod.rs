@@ -136,6 +136,7 @@ impl<S: Storage> Coordinator<S> {
             Message::GetHeaders { .. }
             | Message::GetSkeleton { .. }
             | Message::GetBodies { .. }
+            | Message::Signatures(_)
             | Message::Cancel(_) => {}
         }
         Ok(())

@@ -246,7 +246,9 @@ impl Driver<'_> {
 
     fn handle_message(&mut self, connection: &mut Connection, message: Message) -> Outcome {
         match message {
-            Message::Claim(_) | Message::Have(_) => connection.charge_unrequested(self.now, 0),
+            Message::Claim(_) | Message::Have(_) | Message::Signatures(_) => {
+                connection.charge_unrequested(self.now, 0)
+            }
             Message::NotFound(id) | Message::Busy(id) | Message::Skeleton { id, .. } => {
                 if connection.take_request(id).is_none() {
                     return Ok(());

@@ -228,7 +228,7 @@ impl Connection {
                     self.encode(&Message::NotFound(id));
                 }
             }
-            Message::Claim(_) | Message::Have(_) => {
+            Message::Claim(_) | Message::Have(_) | Message::Signatures(_) => {
                 self.limiter.charge(length);
                 self.forward_message(message);
             }
@@ -253,6 +253,7 @@ impl Connection {
     fn forward_message(&self, message: Message) {
         let heap_bytes = match &message {
             Message::Have(ranges) => size_of_val(&ranges[..]),
+            Message::Signatures(signatures) => size_of_val(&signatures[..]),
             Message::Skeleton { hashes, .. } => size_of_val(&hashes[..]),
             _ => 0,
         };

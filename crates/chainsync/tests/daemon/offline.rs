@@ -153,7 +153,10 @@ fn anchor_from_a_running_node_starts_another_node() {
         branch.blocks[..50].iter().map(|(header, _)| Header::decode(header).difficulty);
     let genesis_difficulty = Header::decode(branch.chain.genesis_header()).difficulty;
     let min_chain_work = Work::from(genesis_difficulty + difficulties.sum::<u64>());
-    assert_eq!(anchor, Anchor { min_chain_work, checkpoints: checkpoints.into() });
+    assert_eq!(
+        anchor,
+        Anchor { min_chain_work, checkpoints: checkpoints.into(), ..Anchor::default() }
+    );
     assert_contains(&run_failing_verify(&installation), &["in use by another process"]);
     daemon.stop();
     expect_success(&mut create_command(&["verify", "--config", &config_path]));

@@ -1,0 +1,5 @@
+//! Signed anchors: trusted nodes sign what they commit, and any peer relays the signatures.
+
+mod key;
+
+pub use key::{BlockSignature, KeyError, PublicKey, SigningKey};
