@@ -1,5 +1,7 @@
 //! The header rules of a Bitcoin-family chain.
 
+use std::time::Duration;
+
 use bitcoin::Target;
 use chainsync_core::{Ancestor, BlockHash, BodyError, Chain, HeaderError, HeaderFields, Work};
 use rayon::prelude::*;
@@ -75,6 +77,26 @@ impl Chain for BitcoinChain {
 
     fn max_body_length(&self) -> usize {
         MAX_BLOCK_WEIGHT
+    }
+
+    fn block_interval(&self) -> Duration {
+        self.preset.block_interval
+    }
+
+    fn max_future_drift(&self) -> Duration {
+        Duration::from_secs(2 * 60 * 60)
+    }
+
+    fn default_confirmation_depth(&self) -> u64 {
+        self.preset.confirmation_depth
+    }
+
+    fn max_anchor_age(&self) -> Option<Duration> {
+        self.preset.max_anchor_age
+    }
+
+    fn has_steady_work_rate(&self) -> bool {
+        self.preset.has_steady_work_rate
     }
 
     fn context_depth(&self) -> usize {

@@ -1,5 +1,7 @@
 //! The parameters of each supported network.
 
+use std::time::Duration;
+
 use bitcoin::block::{Header, Version};
 use bitcoin::consensus::Params;
 use bitcoin::hashes::Hash;
@@ -28,6 +30,10 @@ pub struct Preset {
     dns_seeds: &'static [&'static str],
     min_chain_work: u128,
     checkpoints: &'static [(u64, &'static str)],
+    pub(crate) block_interval: Duration,
+    pub(crate) confirmation_depth: u64,
+    pub(crate) max_anchor_age: Option<Duration>,
+    pub(crate) has_steady_work_rate: bool,
     pub(crate) magic: Magic,
     /// Supplies the retargeting parameters.
     pub(crate) params: &'static Params,
@@ -69,6 +75,10 @@ impl Preset {
             (880_000, "000000000000000000010b17283c3c400507969a9c2afd1dcf2082ec5cca2880"),
             (912_683, "00000000000000000000611fd22f2df7c8fbd0688745c3a6c3bb5109cc2a12cb"),
         ],
+        block_interval: Duration::from_secs(600),
+        confirmation_depth: 288,
+        max_anchor_age: Some(Duration::from_secs(730 * 24 * 60 * 60)),
+        has_steady_work_rate: true,
         magic: Magic::BITCOIN,
         params: &Params::MAINNET,
         build_genesis: || bitcoin::constants::genesis_block(Network::Bitcoin).header,
@@ -89,6 +99,9 @@ impl Preset {
             91_000,
             "000000000000000180a58e7fa3b0db84b5ea76377524894f53660d93ac839d9b",
         )],
+        confirmation_depth: 100,
+        max_anchor_age: None,
+        has_steady_work_rate: false,
         magic: Magic::TESTNET4,
         params: &Params::TESTNET4,
         build_genesis: || bitcoin::constants::genesis_block(Network::Testnet4).header,
@@ -105,6 +118,8 @@ impl Preset {
         dns_seeds: &[],
         min_chain_work: 0,
         checkpoints: &[],
+        confirmation_depth: 100,
+        max_anchor_age: None,
         magic: Magic::REGTEST,
         params: &Params::REGTEST,
         build_genesis: || bitcoin::constants::genesis_block(Network::Regtest).header,
@@ -117,6 +132,7 @@ impl Preset {
     pub const LITECOIN_REGTEST: Self = Self {
         name: "litecoin-regtest",
         default_port: 19444,
+        block_interval: Duration::from_secs(150),
         build_genesis: build_litecoin_regtest_genesis,
         proof_of_work: ProofOfWork::Scrypt,
         min_versions: &[(1, BIP9_BASE_VERSION)],

@@ -83,6 +83,9 @@ pub trait Chain: Debug + Send + Sync + 'static {
     /// Upper bound on the length of a valid body.
     fn max_body_length(&self) -> usize;
 
+    /// The time between blocks that difficulty retargeting aims for. Not zero.
+    fn block_interval(&self) -> Duration;
+
     /// Number of ancestors that [`Chain::check_context`] needs.
     fn context_depth(&self) -> usize;
 
@@ -138,7 +141,24 @@ pub trait Chain: Debug + Send + Sync + 'static {
     /// How far a timestamp may be ahead of the local clock. A later header is ignored until its
     /// time comes, and blames nobody.
     fn max_future_drift(&self) -> Duration {
-        Duration::from_secs(2 * 60 * 60)
+        (12 * self.block_interval()).max(Duration::from_secs(10))
+    }
+
+    /// The `confirmation_depth` of a node that does not configure one.
+    fn default_confirmation_depth(&self) -> u64 {
+        100
+    }
+
+    /// The work rule commits nothing while both the anchor and the committed block are older than
+    /// this. The network's work rate must not grow by much more than half within that time.
+    fn max_anchor_age(&self) -> Option<Duration> {
+        None
+    }
+
+    /// Whether the honest chain keeps at least half of its earlier work rate. If not, as on a test
+    /// network, the work rule checks only the depth.
+    fn has_steady_work_rate(&self) -> bool {
+        true
     }
 
     /// Whether the usual hex spelling of a hash reverses its bytes, as Bitcoin's does.

@@ -1,5 +1,7 @@
 //! The consensus rules of a native chain.
 
+use std::time::Duration;
+
 use chainsync_core::{Ancestor, BlockHash, BodyError, Chain, HeaderError, HeaderFields, Work};
 
 use crate::{
@@ -82,6 +84,10 @@ impl Chain for NativeChain {
 
     fn max_body_length(&self) -> usize {
         self.spec.max_body_length as usize
+    }
+
+    fn block_interval(&self) -> Duration {
+        Duration::from_millis(self.spec.block_interval_ms)
     }
 
     fn context_depth(&self) -> usize {

@@ -4,7 +4,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use chainsync::offline::import_blocks;
 use chainsync::{
@@ -18,6 +18,7 @@ const HEADER_LENGTH: usize = 80;
 /// A valid hash starts with a zero byte, which takes this many attempts on average.
 const DIFFICULTY: u64 = 256;
 const BLOCK_COUNT: u64 = 100;
+const BLOCK_INTERVAL_SECONDS: u64 = 60;
 
 /// A log of text messages with constant difficulty and increasing timestamps.
 #[derive(Debug)]
@@ -34,6 +35,10 @@ impl Chain for MessageChain {
 
     fn max_body_length(&self) -> usize {
         1024
+    }
+
+    fn block_interval(&self) -> Duration {
+        Duration::from_secs(BLOCK_INTERVAL_SECONDS)
     }
 
     fn context_depth(&self) -> usize {
@@ -105,11 +110,12 @@ fn start_node(data_directory: &Path, config: Config) -> Result<NodeHandle, NodeE
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let directory = tempfile::tempdir()?;
-    let first_timestamp = UNIX_EPOCH.elapsed()?.as_secs() - BLOCK_COUNT;
+    let first_timestamp = UNIX_EPOCH.elapsed()?.as_secs() - BLOCK_COUNT * BLOCK_INTERVAL_SECONDS;
     let mut parent = MessageChain.hash_header(MessageChain.genesis_header());
     let blocks = (1..=BLOCK_COUNT).map(|height| {
         let body = format!("message {height}");
-        let header = mine_header(parent, first_timestamp + height, body.as_bytes());
+        let timestamp = first_timestamp + height * BLOCK_INTERVAL_SECONDS;
+        let header = mine_header(parent, timestamp, body.as_bytes());
         parent = MessageChain.hash_header(&header);
         (header, body)
     });

@@ -3,6 +3,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use chainsync_core::wire::Claim;
 use chainsync_core::{Ancestor, BlockHash, BodyError, Chain, HeaderError, HeaderFields, Work};
@@ -27,6 +28,10 @@ impl Chain for TestChain {
 
     fn max_body_length(&self) -> usize {
         BODY_LENGTH
+    }
+
+    fn block_interval(&self) -> Duration {
+        Duration::from_secs(1)
     }
 
     fn context_depth(&self) -> usize {

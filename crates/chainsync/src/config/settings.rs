@@ -74,7 +74,9 @@ impl Settings {
         let file = &self.file;
         let defaults = Config::new(self.anchor.clone(), addresses);
         Config {
-            confirmation_depth: file.confirmation_depth.unwrap_or(defaults.confirmation_depth),
+            confirmation_depth: file
+                .confirmation_depth
+                .unwrap_or(self.definition.chain.default_confirmation_depth()),
             max_tip_age: file.max_tip_age.map_or(defaults.max_tip_age, |span| span.0),
             max_peers: file.max_peers.unwrap_or(defaults.max_peers),
             max_inbound_peers: file.max_inbound_peers.unwrap_or(defaults.max_inbound_peers),
