@@ -12,6 +12,7 @@ use chainsync_core::wire::{
 };
 use chainsync_core::{BlockHash, RequestId};
 
+use crate::block_list::BlockLists;
 use crate::chain::{PARENT_OFFSET, read_field};
 use crate::frame::{
     FRAME_HEADER_LENGTH, FrameHeader, PROTOCOL_VERSION, PeerVersion, build_version, encode_frame,
@@ -86,6 +87,7 @@ impl Protocol for BitcoinProtocol {
             sent_locators: PendingRequests::default(),
             sent_blocks: PendingRequests::default(),
             received_blocks: PendingRequests::default(),
+            block_lists: BlockLists::default(),
             received_request_count: 0,
             announced_block_count: 0,
             last_announcement: None,
@@ -123,6 +125,7 @@ struct BitcoinCodec {
     sent_locators: PendingRequests<Vec<BlockHash>, MAX_PENDING_LOCATORS>,
     sent_blocks: PendingRequests<BlockHash, MAX_PENDING_BLOCKS>,
     received_blocks: PendingRequests<BlockHash, MAX_PENDING_BLOCKS>,
+    block_lists: BlockLists,
     received_request_count: u64,
     /// Blocks that the peer announced, which estimates how far its tip has advanced.
     announced_block_count: u64,
@@ -133,6 +136,10 @@ struct BitcoinCodec {
 
 fn convert_hash(hash: BlockHash) -> bitcoin::BlockHash {
     bitcoin::BlockHash::from_byte_array(hash.0)
+}
+
+fn build_block_inventory(hashes: &[BlockHash]) -> NetworkMessage {
+    NetworkMessage::Inv(hashes.iter().map(|hash| Inventory::Block(convert_hash(*hash))).collect())
 }
 
 /// Reads the count that starts a list message, and checks it against the message's length.
@@ -196,7 +203,10 @@ impl BitcoinCodec {
                 WireError::Violation(reason)
             });
         }
-        let is_control = matches!(frame.command, b"version" | b"verack" | b"ping" | b"getheaders");
+        let is_control = matches!(
+            frame.command,
+            b"version" | b"verack" | b"ping" | b"getheaders" | b"getblocks"
+        );
         let max_length =
             if is_control { MAX_CONTROL_LENGTH - FRAME_HEADER_LENGTH } else { MAX_MESSAGE_LENGTH };
         if length > max_length {
@@ -261,6 +271,12 @@ impl BitcoinCodec {
                 let (locator, stop) = read_get_headers(&mut content)?;
                 let (id, max_count) = (self.assign_request_id(), MAX_HEADER_COUNT);
                 return Ok(Decoded::Message(Message::GetHeaders { id, locator, stop, max_count }));
+            }
+            (b"getblocks", _, true) => {
+                let (locator, stop) = read_get_headers(&mut content)?;
+                let (id, genesis_hash) = (self.assign_request_id(), self.protocol.genesis_hash);
+                let request = self.block_lists.convert_request(id, locator, stop, genesis_hash);
+                return Ok(Decoded::Message(request));
             }
             _ => {}
         }
@@ -371,7 +387,7 @@ impl BitcoinCodec {
     fn build_announcement(&mut self, claim: &Claim) -> Option<NetworkMessage> {
         let announcement = (claim.hash?, get_served_height(claim));
         let is_new = self.last_announcement.replace(announcement) != Some(announcement);
-        is_new.then(|| NetworkMessage::Inv(vec![Inventory::Block(convert_hash(announcement.0))]))
+        is_new.then(|| build_block_inventory(&[announcement.0]))
     }
 }
 
@@ -410,10 +426,13 @@ impl Codec for BitcoinCodec {
                 let hash = self.received_blocks.remove_by_id(*id);
                 hash.map(build_inventory).map(NetworkMessage::NotFound)
             }
+            Message::Skeleton { id, hashes, .. } => {
+                let hashes = self.block_lists.select_hashes(*id, hashes);
+                (!hashes.is_empty()).then(|| build_block_inventory(hashes))
+            }
             Message::Have(_)
             | Message::Signatures(_)
             | Message::GetSkeleton { .. }
-            | Message::Skeleton { .. }
             | Message::GetBodies { .. }
             | Message::Cancel(_) => None,
         };
@@ -436,7 +455,12 @@ impl Codec for BitcoinCodec {
                 encode_frame_prefix(magic, "headers", &count, payload, output);
             }
             PayloadKind::Bodies => {
-                self.received_blocks.remove_by_id(id);
+                let hash = self.received_blocks.remove_by_id(id);
+                if hash.is_some_and(|hash| self.block_lists.take_continuation(hash))
+                    && let Some((tip, _)) = self.last_announcement
+                {
+                    self.send_message(build_block_inventory(&[tip]), output);
+                }
                 encode_frame_prefix(magic, "block", &[], payload, output);
             }
         }

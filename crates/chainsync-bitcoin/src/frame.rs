@@ -109,7 +109,7 @@ impl PeerVersion {
     }
 }
 
-/// Reads the locator and the stop hash of a `getheaders` message.
+/// Reads the locator and the stop hash of a `getheaders` or `getblocks` message.
 pub(crate) fn read_get_headers(
     reader: &mut Reader<'_>,
 ) -> Result<(Vec<BlockReference>, Option<BlockHash>), WireError> {

@@ -3,6 +3,7 @@
 //! A *body* is a whole serialized block, including its 80-byte header.
 
 mod block;
+mod block_list;
 mod chain;
 mod codec;
 mod difficulty;

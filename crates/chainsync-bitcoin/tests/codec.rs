@@ -324,3 +324,44 @@ fn mutated_streams_never_panic_or_depend_on_the_split() {
     let rejected_count = fuzz_stream(create_client, &stream, 30_000, &mut StdRng::seed_from_u64(2));
     assert!((3000..27_000).contains(&rejected_count), "{rejected_count}");
 }
+
+#[test]
+fn getblocks_lists_500_hashes_and_the_last_block_announces_the_tip() {
+    let genesis_hash = BitcoinChain::new(&Preset::BITCOIN_REGTEST).genesis_hash();
+    let mut hashes: Vec<_> =
+        (0..=700u32).map(|n| bitcoin::BlockHash::hash(&n.to_le_bytes())).collect();
+    hashes[0] = bitcoin::BlockHash::from_byte_array(genesis_hash.0);
+    let chain: Vec<_> = hashes.iter().map(|hash| build_reference(*hash).hash).collect();
+    let build_inventory = |heights: std::ops::RangeInclusive<usize>| {
+        NetworkMessage::Inv(hashes[heights].iter().copied().map(Inventory::Block).collect())
+    };
+    let (mut endpoint, _) = connect_endpoint(9);
+    endpoint.send_message(&Message::Claim(Claim { hash: Some(chain[700]), ..ARCHIVE }));
+    endpoint.output.clear();
+    let mut list_blocks = |start, stop| {
+        let request = bitcoin::p2p::message_blockdata::GetBlocksMessage::new(vec![start], stop);
+        let received = receive_messages(&mut endpoint, [NetworkMessage::GetBlocks(request)]);
+        let Decoded::Message(Message::GetSkeleton { id, locator, stride }) = &received[0].0 else {
+            panic!("{received:?}")
+        };
+        let reply = chainsync_core::serve::resolve_skeleton(&chain[..], *id, locator, *stride);
+        endpoint.send_message(&reply);
+        take_messages(&mut endpoint)
+    };
+    let (none, unknown) = (bitcoin::BlockHash::all_zeros(), bitcoin::BlockHash::hash(b""));
+    assert_eq!(list_blocks(hashes[10], hashes[20]), [build_inventory(11..=19)]);
+    assert_eq!(list_blocks(hashes[700], none), []);
+    assert_eq!(list_blocks(unknown, none), [build_inventory(1..=500)]);
+
+    let block = build_block(0);
+    for (height, announcement) in [(499, None), (500, Some(build_inventory(700..=700)))] {
+        let request = NetworkMessage::GetData(vec![Inventory::WitnessBlock(hashes[height])]);
+        let received = receive_messages(&mut endpoint, [request]);
+        let Decoded::Message(Message::GetBodies { id, .. }) = received[0].0 else {
+            panic!("{received:?}")
+        };
+        endpoint.send_payload(id, PayloadKind::Bodies, &serialize(&block));
+        let expected = announcement.into_iter().chain([NetworkMessage::Block(block.clone())]);
+        assert_eq!(take_messages(&mut endpoint), expected.collect::<Vec<_>>());
+    }
+}
