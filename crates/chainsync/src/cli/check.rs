@@ -78,6 +78,7 @@ fn summarize_key(settings: &Settings, key: &str, minimum_budget: usize) -> Optio
             0 => file.peers.len().to_string(),
             seed_count => format!("from {seed_count} DNS seeds"),
         },
+        "sidecar" => file.sidecar.to_string(),
         "retain_blocks" if file.retain_blocks.is_none() => "all".into(),
         "upload_rate" if file.upload_rate.is_none() => "unlimited".into(),
         "execution_rate" if file.execution_rate.is_none() => "unlimited".into(),
