@@ -18,7 +18,15 @@ from native import (
 )
 from reference import CONFIRMATION_DEPTH, Reference, compute_state_digests
 
-SPEC = ChainSpec(name="audit", max_body_length=4_000_000)
+# Long compared with a run, so that the work rule accepts a chain that does not grow.
+BLOCK_INTERVAL_SECONDS = 600
+SPEC = ChainSpec(
+    name="audit",
+    genesis_timestamp=1,
+    block_interval_ms=BLOCK_INTERVAL_SECONDS * 1000,
+    max_difficulty=40,
+    max_body_length=4_000_000,
+)
 # A forged branch starts below the commit limit and outweighs the honest chain, so a node that
 # accepts its first header also commits it.
 FORGERY_DEPTH = CONFIRMATION_DEPTH + 50
@@ -43,7 +51,7 @@ FORGERIES: dict[str, Forgery] = {
         header, timestamp=compute_median_time(chain) - 1
     ).mine(),
     "future_timestamp": lambda header, _: replace(
-        header, timestamp=header.timestamp + 86_400
+        header, timestamp=int(time.time()) + 86_400
     ).mine(),
     "bad_body_length": forge_body_length,
 }
@@ -73,8 +81,10 @@ def build_template(chain: list[Header], timestamp: int, extra_data: bytes, lengt
 def extend_branch(
     rng: random.Random, chain: list[Header], block_count: int, first_timestamp: int, spacing: int
 ) -> list[Header]:
+    """Append blocks that are `spacing` block intervals apart, until they reach the present."""
+    now = int(time.time())
     for index in range(block_count):
-        timestamp = first_timestamp + index * spacing
+        timestamp = min(first_timestamp + index * spacing * BLOCK_INTERVAL_SECONDS, now)
         chain.append(build_template(chain, timestamp, b"\0" + rng.randbytes(157), 600).mine())
     return chain
 
@@ -85,10 +95,10 @@ def mine_honest_chain(rng: random.Random, lengths: list[int]) -> tuple[list[Head
     with ProcessPoolExecutor() as pool:
         summaries = list(pool.map(summarize_body, extra_data, lengths, chunksize=50))
     chain = [SPEC.build_genesis()]
-    first_timestamp = int(time.time()) - len(lengths)
+    first_timestamp = int(time.time()) - (len(lengths) - 1) * BLOCK_INTERVAL_SECONDS
     for index, (root, _) in enumerate(summaries):
         difficulty = SPEC.compute_next_difficulty(chain)
-        timestamp = first_timestamp + index
+        timestamp = first_timestamp + index * BLOCK_INTERVAL_SECONDS
         header = Header(
             chain[-1].hash, root, timestamp, difficulty, lengths[index], extra_data[index]
         )

@@ -17,4 +17,4 @@ pub use check::{Rule, Violation};
 pub use environment::create_address;
 pub use network::{Attachment, HostId};
 pub use node::{Node, NodeFault, NodeMetrics, NodeSettings};
-pub use world::{Fault, Setup, World, compute_max_tip_age};
+pub use world::{Fault, Setup, World};

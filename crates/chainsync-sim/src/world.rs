@@ -6,7 +6,7 @@ use std::time::Duration;
 use chainsync_core::wire::Claim;
 use chainsync_core::{Anchor, BlockId, PeerStatus};
 use chainsync_testbed::behavior::{Behavior, ScriptedPeer};
-use chainsync_testbed::chain::{BlockTree, Branch, DEFAULT_TIP_TIME};
+use chainsync_testbed::chain::{BlockTree, Branch};
 use rayon::prelude::*;
 
 use crate::check::{Verdict, Violation};
@@ -16,16 +16,8 @@ use crate::node::{Node, NodeFault, NodeSettings};
 use crate::oracle::Oracle;
 use crate::peer::PeerHost;
 
-/// The wall clock at virtual time 0: a year after the honest tip, so that no header of a longer
-/// branch is in the future.
-const UNIX_ORIGIN: u64 = DEFAULT_TIP_TIME + 365 * 24 * 60 * 60;
 /// With fewer nodes, handing a step to other threads costs more than running it.
 const MIN_PARALLEL_NODE_COUNT: usize = 24;
-
-/// Returns the `max_tip_age` under which the honest tip is recent for a day of virtual time.
-pub fn compute_max_tip_age(tree: &BlockTree) -> Duration {
-    tree.compute_max_tip_age(UNIX_ORIGIN + 24 * 60 * 60)
-}
 
 /// Everything that determines a simulation, except its faults. Hosts are numbered from 0: first
 /// the peers, then the nodes.
@@ -251,7 +243,7 @@ fn create_environment(setup: &Setup, peers: &[Arc<ScriptedPeer>]) -> Environment
         protocol: rules.protocol.clone(),
         capabilities: rules.protocol.capabilities(),
         oracle,
-        unix_origin: UNIX_ORIGIN,
+        unix_origin: setup.tree.get_tip_time(),
         is_honest: is_honest.chain(setup.nodes.iter().map(|_| true)).collect(),
         spool_allowance: (2 * selectable_count * rules.chain.header_length()) as u64,
         checks_every_step: setup.checks_every_step,

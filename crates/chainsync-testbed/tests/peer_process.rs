@@ -233,7 +233,6 @@ fn standalone_peer_serves_what_generate_describes() {
     for key in ["chain", "anchor_file"] {
         chainsync::read_toml_file::<toml::Table>(settings[key].as_str().unwrap().as_ref()).unwrap();
     }
-    assert_eq!(settings["max_tip_age"].as_str(), Some("2d"));
     let plan = chainsync::read_toml_file(&directory.path().join("chain/plan.toml")).unwrap();
     let tree = BlockTree::open(plan, Backend::Memory).unwrap();
     let script = "behavior = 'honest', last_height = 25";

@@ -15,7 +15,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::FaultKind;
-use crate::{Attachment, Fault, HostId, NodeSettings, Setup, compute_max_tip_age, create_address};
+use crate::{Attachment, Fault, HostId, NodeSettings, Setup, create_address};
 
 /// The host of the honest peer that the liveness phase relies on.
 pub(super) const RELIABLE_PEER: usize = 0;
@@ -308,7 +308,6 @@ impl Parameters {
         let addresses = (0..listed_count).map(|host| create_address(host).to_string()).collect();
         let mut config = Config::new(self.anchor.clone(), addresses);
         config.confirmation_depth = self.tree.plan().chain.confirmation_depth;
-        config.max_tip_age = compute_max_tip_age(&self.tree);
         config.is_serving = self.node_count > 1 || rng.random_bool(0.3);
         config.retain_blocks = rng.random_bool(0.3).then(|| draw_item(rng, &[0, 1, 10, 300]));
         config.seed = rng.random();

@@ -12,7 +12,7 @@ use chainsync_testbed::chain::{Backend, BlockTree};
 use chainsync_testbed::scenario::Plan;
 use rayon::prelude::*;
 
-use crate::{Attachment, NodeSettings, Setup, compute_max_tip_age, create_address};
+use crate::{Attachment, NodeSettings, Setup, create_address};
 
 /// Bytes per second of a link without a limit: one TCP stream on loopback.
 const UNSHAPED_RATE: u64 = 5_800_000_000;
@@ -55,7 +55,6 @@ fn create_node(
     let defaults = Config::new(anchor, addresses.collect());
     let config = Config {
         confirmation_depth: scenario.chain.confirmation_depth,
-        max_tip_age: compute_max_tip_age(tree),
         max_peers: file.max_peers.unwrap_or(hosts.len()),
         max_inbound_peers: file.max_inbound_peers.unwrap_or(defaults.max_inbound_peers),
         staging_quota: file.staging_quota.map_or(defaults.staging_quota, |size| size.0),

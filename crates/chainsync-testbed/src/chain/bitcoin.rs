@@ -1,6 +1,7 @@
 //! Blocks of the Bitcoin-family regtest chains. A body is a whole block, header included.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use chainsync_bitcoin::{
     BitcoinChain, BitcoinProtocol, HEADER_LENGTH, MIN_GENERATED_LENGTH, Preset,
@@ -19,17 +20,21 @@ use super::rules::{
 
 /// Offset of the least significant byte of the compact target in a header.
 const BITS_OFFSET: usize = 72;
+const LITECOIN_BLOCK_SPACING: u64 = 150;
 
 /// Creates the rules of `preset`, with timestamps spaced so that twice `block_count` blocks fit
 /// between genesis and the tip.
 pub(super) fn create_rules(preset: &'static Preset, block_count: u64) -> Rules {
     let chain = Arc::new(BitcoinChain::new(preset));
     let time_span = DEFAULT_TIP_TIME - chain.parse_header(chain.genesis_header()).timestamp;
+    let is_litecoin = preset.name == Preset::LITECOIN_REGTEST.name;
+    let max_spacing = if is_litecoin { LITECOIN_BLOCK_SPACING } else { MAX_BLOCK_SPACING };
+    let spacing = (time_span / 2 / block_count.max(1)).clamp(1, max_spacing);
     Rules {
         protocol: Arc::new(BitcoinProtocol::new(&chain)),
         selector: ChainSelector::Preset(preset.name),
         body_part_length: chain.max_body_length(),
-        block_spacing: (time_span / 2 / block_count.max(1)).clamp(1, MAX_BLOCK_SPACING),
+        block_spacing: Duration::from_secs(spacing),
         builder: Box::new(BitcoinBuilder { chain: Arc::clone(&chain) }),
         chain,
     }
@@ -67,7 +72,9 @@ impl BlockBuilder for BitcoinBuilder {
     }
 
     fn mine_header(&self, draft: &HeaderDraft<'_>, output: &mut [u8]) -> BlockHash {
-        let mut header = build_regtest_header(&draft.parent, &draft.root, draft.timestamp as u32);
+        let min_timestamp = self.chain.compute_min_timestamp(draft.body.height, draft.ancestors);
+        let timestamp = draft.select_timestamp(min_timestamp) as u32;
+        let mut header = build_regtest_header(&draft.parent, &draft.root, timestamp);
         if draft.fault == Some(HeaderFault::Difficulty) {
             header[BITS_OFFSET] -= 1;
         }

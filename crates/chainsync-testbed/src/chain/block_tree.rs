@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use chainsync::units::ByteSize;
@@ -13,12 +13,13 @@ use super::branch::Branch;
 use super::description::{
     BodySize, ChainDescription, ChainPlan, DEFAULT_TIP_TIME, Distribution, ProtocolKind,
 };
-use super::generator::{Backend, SegmentSpec, compute_duration, extend_branch};
+use super::generator::{Backend, SegmentSpec, extend_branch};
 use super::lengths::{BodyLengths, NEAR_EMPTY_LENGTH};
 use super::random::derive_seed;
 use super::recording::read_recording;
 use super::rules::{HeaderFault, Rules};
 use super::segment::BodySeed;
+use super::timestamps::Timestamps;
 use super::{bitcoin, native};
 
 /// Separates the seeds of hostile branches from those of honest ones.
@@ -36,27 +37,39 @@ pub struct BlockTree {
     honest_branches: Vec<Arc<Branch>>,
 }
 
+fn create_rules(description: &ChainDescription) -> anyhow::Result<Rules> {
+    description.validate()?;
+    let preset = match description.protocol {
+        ProtocolKind::Native => return native::create_rules(description),
+        ProtocolKind::Bitcoin => &Preset::BITCOIN_REGTEST,
+        ProtocolKind::Litecoin => &Preset::LITECOIN_REGTEST,
+    };
+    Ok(bitcoin::create_rules(preset, description.blocks))
+}
+
 impl BlockTree {
+    /// Like [`BlockTree::open`], for nodes on the real clock: `tip_time` defaults to the present.
+    /// It is rounded down, so that consecutive runs share the cached chain, by at most two block
+    /// intervals and an eighth of the time that the confirmations take.
+    pub fn open_at_present(mut plan: ChainPlan, backend: Backend) -> anyhow::Result<Self> {
+        let spacing = create_rules(&plan.chain)?.block_spacing.as_secs();
+        let step = (spacing * (plan.chain.confirmation_depth.min(15) + 1) / 8).max(1);
+        let now = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
+        plan.chain.tip_time.get_or_insert(now - now % step);
+        Self::open(plan, backend)
+    }
+
     /// Generates the honest branches of `plan`, or loads them from the cache.
     pub fn open(plan: ChainPlan, backend: Backend) -> anyhow::Result<Self> {
         let description = &plan.chain;
-        description.validate()?;
-        let rules = match description.protocol {
-            ProtocolKind::Native => native::create_rules(description)?,
-            ProtocolKind::Bitcoin => {
-                bitcoin::create_rules(&Preset::BITCOIN_REGTEST, description.blocks)
-            }
-            ProtocolKind::Litecoin => {
-                bitcoin::create_rules(&Preset::LITECOIN_REGTEST, description.blocks)
-            }
-        };
+        let rules = create_rules(description)?;
         let genesis = Arc::new(Branch::create_genesis(Arc::new(rules)));
         let (lengths, final_height) =
             (BodyLengths::new(description), description.compute_final_height());
         let mut tree =
             Self { plan, backend: Some(backend), lengths, honest_branches: vec![genesis] };
         let mut spec = tree.create_spec(derive_seed(tree.plan.seed, 0), 0, final_height);
-        spec.base_timestamp = tree.find_start_time(final_height, false, "chain.blocks")?;
+        tree.end_at_tip_time(&mut spec.timestamps, tree.plan.chain.blocks, "chain.blocks")?;
         tree.honest_branches = vec![tree.build_branch(0, &spec)?];
         for (index, reorg) in tree.plan.reorgs.clone().into_iter().enumerate() {
             let (tip_height, depth) = (tree.compute_tip_height(index, reorg.at.0), reorg.depth);
@@ -66,7 +79,8 @@ impl BlockTree {
             let mut spec = tree.create_spec(derive_seed(tree.plan.seed, reorg_count), 0, count);
             // The base may be above the tip of the initial chain.
             spec.base_height = base_height;
-            spec.base_timestamp = tree.get_timestamp(index, base_height);
+            spec.timestamps.base_timestamp = tree.honest_branches[index].get_timestamp(base_height);
+            spec.timestamps.initial_tip_height += reorg_count;
             let branch = tree.build_branch(index, &spec)?;
             tree.honest_branches.push(branch);
         }
@@ -112,26 +126,26 @@ impl BlockTree {
         self.plan.chain.blocks + self.plan.chain.count_grown_blocks(elapsed) + reorg_count as u64
     }
 
-    /// Returns the least `max_tip_age` under which the initial honest tip counts as recent until
-    /// the wall clock reads `end_unix_seconds`. Each older block is ten minutes older, or less in
-    /// a chain of more than 360,000 blocks.
-    pub fn compute_max_tip_age(&self, end_unix_seconds: u64) -> Duration {
-        let timestamp = self.get_timestamp(0, self.plan.chain.blocks);
-        Duration::from_secs(end_unix_seconds.saturating_sub(timestamp) + 1)
+    /// Returns the timestamp of the initial honest tip, which is the start of the run.
+    pub fn get_tip_time(&self) -> u64 {
+        self.plan.chain.tip_time.unwrap_or(DEFAULT_TIP_TIME)
     }
 
-    fn get_timestamp(&self, reorg_count: usize, height: u64) -> u64 {
-        let header = self.honest_branches[reorg_count].get_header(height);
-        self.rules().chain.parse_header(header).timestamp
-    }
-
-    /// Returns the base timestamp from which `count` blocks after genesis end at the tip time.
-    fn find_start_time(&self, count: u64, is_slow: bool, key: &str) -> anyhow::Result<u64> {
-        let tip_time = self.plan.chain.tip_time.unwrap_or(DEFAULT_TIP_TIME);
-        let start_time = tip_time.checked_sub(compute_duration(self.rules(), count, is_slow));
-        start_time.filter(|time| *time >= self.get_timestamp(0, 0)).with_context(|| {
-            format!("{count} blocks do not fit before tip_time = {tip_time}; lower {key}")
-        })
+    /// Moves `timestamps` so that `count` blocks after genesis end at the tip time.
+    fn end_at_tip_time(
+        &self,
+        timestamps: &mut Timestamps,
+        count: u64,
+        key: &str,
+    ) -> anyhow::Result<()> {
+        let (tip_time, genesis_time) =
+            (self.get_tip_time(), self.honest_branches[0].get_timestamp(0));
+        let start_time = tip_time.checked_sub(timestamps.compute_duration(count));
+        timestamps.base_timestamp =
+            start_time.filter(|time| *time >= genesis_time).with_context(|| {
+                format!("{count} blocks do not fit before tip_time = {tip_time}; lower {key}")
+            })?;
+        Ok(())
     }
 
     /// Describes `count` ordinary blocks on top of the initial honest chain at `base_height`.
@@ -141,15 +155,24 @@ impl BlockTree {
             count,
             bodies: BodySeed { seed, invalid_height: None },
             lengths: self.lengths,
-            base_timestamp: self.get_timestamp(0, base_height),
-            is_slow: false,
+            timestamps: Timestamps {
+                base_timestamp: self.honest_branches[0].get_timestamp(base_height),
+                spacing: self.rules().block_spacing,
+                is_slow: false,
+                tip_time: self.get_tip_time(),
+                initial_tip_height: self.plan.chain.blocks,
+                growth_interval: self.plan.chain.block_interval.unwrap_or_default().0,
+            },
             fault: None,
         }
     }
 
     fn create_hostile_spec(&self, peer_seed: u64, base_height: u64, count: u64) -> SegmentSpec {
         let seed = derive_seed(derive_seed(self.plan.seed, HOSTILE_SEED_INDEX), peer_seed);
-        self.create_spec(seed, base_height, count)
+        let mut spec = self.create_spec(seed, base_height, count);
+        // The whole branch exists from the start.
+        spec.timestamps.initial_tip_height = base_height + count;
+        spec
     }
 
     fn build_branch(&self, reorg_count: usize, spec: &SegmentSpec) -> anyhow::Result<Arc<Branch>> {
@@ -169,7 +192,7 @@ impl BlockTree {
         count: u64,
     ) -> anyhow::Result<Arc<Branch>> {
         let mut spec = self.create_hostile_spec(peer_seed, base_height, count);
-        spec.is_slow = base_height + count >= self.plan.chain.blocks;
+        spec.timestamps.is_slow = base_height + count >= self.plan.chain.blocks;
         self.build_branch(0, &spec)
     }
 
@@ -197,8 +220,8 @@ impl BlockTree {
         );
         let mut spec = self.create_hostile_spec(peer_seed, 0, count);
         spec.lengths = BodyLengths::Fixed(NEAR_EMPTY_LENGTH);
-        spec.base_timestamp = self.find_start_time(count, true, "fork_blocks")?;
-        spec.is_slow = true;
+        spec.timestamps.is_slow = true;
+        self.end_at_tip_time(&mut spec.timestamps, count, "fork_blocks")?;
         self.build_branch(0, &spec)
     }
 

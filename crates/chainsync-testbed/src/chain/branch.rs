@@ -82,6 +82,11 @@ impl Branch {
         &entry[..self.rules.chain.header_length()]
     }
 
+    /// Returns the timestamp at `height`.
+    pub fn get_timestamp(&self, height: u64) -> u64 {
+        self.rules.chain.parse_header(self.get_header(height)).timestamp
+    }
+
     /// Returns the hash at `height`.
     pub fn get_hash(&self, height: u64) -> BlockHash {
         BlockHash(self.read_entry(Column::Hash, height))

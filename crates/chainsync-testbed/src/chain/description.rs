@@ -6,8 +6,7 @@ use anyhow::ensure;
 use chainsync::units::{ByteSize, TimeSpan};
 use serde::{Deserialize, Serialize};
 
-/// Default timestamp of the last honest block: 2025-01-01. It is constant so that a seed gives the
-/// same chain on every machine and day.
+/// Default timestamp of the initial honest tip, and the start of simulated time: 2025-01-01.
 pub const DEFAULT_TIP_TIME: u64 = 1_735_689_600;
 /// Leaves room for later blocks in Bitcoin's 32-bit timestamps.
 const MAX_TIP_TIME: u64 = 4_000_000_000;
@@ -75,7 +74,10 @@ pub struct ChainDescription {
     /// How long the honest chain grows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub growth_duration: Option<TimeSpan>,
-    /// Timestamp of the last honest block, in Unix seconds. Default: [`DEFAULT_TIP_TIME`].
+    /// The block interval of the native chain's spec. If set, difficulty may also rise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub target_interval: Option<TimeSpan>,
+    /// Timestamp of the block at height `blocks`, in Unix seconds. Default: the start of the run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tip_time: Option<u64>,
     /// Lengths of bodies.
@@ -95,6 +97,7 @@ impl ChainDescription {
             confirmation_depth: get_default_confirmation_depth(),
             block_interval: None,
             growth_duration: None,
+            target_interval: None,
             tip_time: None,
             body_size,
         }
@@ -150,6 +153,16 @@ impl ChainDescription {
             self.block_interval.is_none_or(|interval| !interval.0.is_zero()),
             "chain.block_interval is 0s; set it to a positive duration"
         );
+        if let Some(interval) = self.target_interval {
+            ensure!(
+                self.protocol == ProtocolKind::Native,
+                "chain.target_interval needs chain.protocol = \"native\"; remove it"
+            );
+            ensure!(
+                self.block_interval.is_none_or(|block_interval| block_interval == interval),
+                "chain.block_interval differs from chain.target_interval; set both to {interval}"
+            );
+        }
         let final_height = self.compute_final_height();
         ensure!(
             final_height <= MAX_BLOCK_COUNT,

@@ -14,15 +14,12 @@ use super::random::{derive_seed, fill_random};
 use super::rules::{BodySpec, BodySummary, HeaderDraft, HeaderFault, Rules};
 use super::segment::{BodySeed, BodySource, Layout, Segment};
 use super::segment_writer::SegmentWriter;
+use super::timestamps::Timestamps;
 
 /// Changes whenever equal inputs give a different segment.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 /// Blocks whose summaries are in memory at once.
 const BATCH_LENGTH: usize = 16_384;
-/// Blocks at the start of a slow segment that are [`SLOW_FACTOR`] times further apart. That takes
-/// the native chain's difficulty to its minimum.
-const SLOW_BLOCK_COUNT: u64 = 64;
-const SLOW_FACTOR: u64 = 4;
 
 /// Where generated blocks are kept.
 #[derive(Clone, Debug)]
@@ -44,18 +41,9 @@ pub(super) struct SegmentSpec {
     pub(super) count: u64,
     pub(super) bodies: BodySeed,
     pub(super) lengths: BodyLengths,
-    /// The timestamp from which spacing counts.
-    pub(super) base_timestamp: u64,
-    /// Whether the first blocks are spaced so that difficulty falls.
-    pub(super) is_slow: bool,
+    pub(super) timestamps: Timestamps,
     /// The fault of the first header.
     pub(super) fault: Option<HeaderFault>,
-}
-
-/// Returns the seconds that `count` blocks take.
-pub(super) fn compute_duration(rules: &Rules, count: u64, is_slow: bool) -> u64 {
-    let slow_count = if is_slow { count.min(SLOW_BLOCK_COUNT) } else { 0 };
-    (count + slow_count * (SLOW_FACTOR - 1)) * rules.block_spacing
 }
 
 /// Returns the branch that has the blocks of `parent` through the base height, then the segment.
@@ -103,8 +91,7 @@ impl Generator<'_> {
         let summary = self.summarize_body(&sample, &mut Vec::new());
         let base = self.parent.get_id(self.spec.base_height);
         let state = StateDigest::default().fold_block(&base.hash, summary.digest);
-        let (spec, layout, spacing) = (self.spec, self.layout, self.rules.block_spacing);
-        let text = format!("{:?}", (FORMAT_VERSION, spec, layout, spacing, summary, state));
+        let text = format!("{:?}", (FORMAT_VERSION, self.spec, self.layout, summary, state));
         blake3::hash(text.as_bytes()).to_hex()[..32].to_owned()
     }
 
@@ -159,22 +146,17 @@ impl Generator<'_> {
 
     fn mine_block(&self, writer: &mut SegmentWriter<'_>, body: BodySpec, summary: BodySummary) {
         let (spec, block_count) = (self.spec, body.height - self.spec.base_height);
-        let duration = compute_duration(self.rules, block_count, spec.is_slow);
         writer.append_block(body.length, summary.digest, |parent, ancestors, header| {
             let mut draft = HeaderDraft {
                 body,
                 root: summary.root,
                 parent,
                 ancestors,
-                timestamp: spec.base_timestamp + duration,
+                timestamp: spec.timestamps.compute_timestamp(spec.base_height, body.height),
                 fault: spec.fault.filter(|_| block_count == 1),
             };
-            match draft.fault {
-                Some(HeaderFault::Link) => {
-                    fill_random(derive_seed(body.seed, 2), 0, &mut draft.parent.0)
-                }
-                Some(HeaderFault::Timestamp) => draft.timestamp = 0,
-                _ => {}
+            if draft.fault == Some(HeaderFault::Link) {
+                fill_random(derive_seed(body.seed, 2), 0, &mut draft.parent.0);
             }
             self.rules.builder.mine_header(&draft, header)
         });

@@ -17,6 +17,7 @@ mod segment;
 mod segment_writer;
 #[cfg(test)]
 pub(crate) mod tests;
+mod timestamps;
 
 pub use block_tree::BlockTree;
 pub use branch::Branch;

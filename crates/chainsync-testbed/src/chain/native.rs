@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use chainsync_core::wire::{Codec, MAX_RUN_BYTES, PayloadKind};
 use chainsync_core::{BlockHash, Chain};
@@ -24,14 +25,21 @@ const BODY_PART_LENGTH: usize = 1024 * TRANSACTION_LENGTH;
 const LOW_WORK_LENGTH_FACTOR: u64 = 8;
 
 pub(super) fn create_rules(description: &ChainDescription) -> anyhow::Result<Rules> {
-    let block_spacing = (DEFAULT_TIP_TIME / LOW_WORK_LENGTH_FACTOR / description.blocks)
+    let default_seconds = (DEFAULT_TIP_TIME / LOW_WORK_LENGTH_FACTOR / description.blocks)
         .clamp(1, MAX_BLOCK_SPACING);
+    let defaults = ChainSpec::default();
+    let (block_spacing, max_difficulty) = match description.target_interval {
+        Some(interval) => (interval.0, defaults.max_difficulty),
+        // Growth and reorgs are far faster than the block interval, and must not raise difficulty.
+        None => (Duration::from_secs(default_seconds), defaults.initial_difficulty),
+    };
     let max_body_length = description.compute_max_body_length().max(TRANSACTION_LENGTH as u64);
     let spec = ChainSpec {
         genesis_timestamp: 1,
-        block_interval_ms: block_spacing * 1000,
+        block_interval_ms: block_spacing.as_millis().try_into()?,
+        max_difficulty,
         max_body_length: max_body_length.try_into()?,
-        ..ChainSpec::default()
+        ..defaults
     };
     let selector = ChainSelector::SpecFile(spec.to_toml());
     let chain = NativeChain::new(spec)?;
@@ -81,7 +89,7 @@ impl BlockBuilder for NativeBuilder {
         let mut header = Header {
             parent: draft.parent,
             body_root: draft.root,
-            timestamp: draft.timestamp,
+            timestamp: draft.select_timestamp(self.chain.compute_min_timestamp(draft.ancestors)),
             difficulty: self.chain.compute_next_difficulty(draft.body.height, draft.ancestors),
             body_length: draft.body.length as u32,
             extra_data: [0; EXTRA_DATA_LENGTH],

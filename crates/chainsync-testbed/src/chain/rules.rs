@@ -2,6 +2,7 @@
 
 use std::fmt::Debug;
 use std::sync::Arc;
+use std::time::Duration;
 
 use chainsync_core::wire::{Codec, Protocol};
 use chainsync_core::{Ancestor, BlockHash, Chain, RequestId};
@@ -10,7 +11,8 @@ use serde::{Deserialize, Serialize};
 /// Computes the checksum in the frame of a body.
 pub(super) type ChecksumFunction = fn(&[u8]) -> [u8; 4];
 
-/// Longest spacing of timestamps. With it, a chain one block behind the tip is measurably older.
+/// Default seconds between timestamps. The work rule accepts a chain that has stopped growing for
+/// a number of block intervals, so they must be long compared with a run.
 pub(super) const MAX_BLOCK_SPACING: u64 = 600;
 
 /// The rule that an invalid header breaks.
@@ -53,8 +55,19 @@ pub(super) struct HeaderDraft<'a> {
     pub(super) parent: BlockHash,
     /// Ends with the parent.
     pub(super) ancestors: &'a [Ancestor],
+    /// Raised to the least valid timestamp, unless `fault` is [`HeaderFault::Timestamp`].
     pub(super) timestamp: u64,
     pub(super) fault: Option<HeaderFault>,
+}
+
+impl HeaderDraft<'_> {
+    /// Returns the header's timestamp, given the least valid one.
+    pub(super) fn select_timestamp(&self, min_timestamp: u64) -> u64 {
+        match self.fault {
+            Some(HeaderFault::Timestamp) => 0,
+            _ => self.timestamp.max(min_timestamp),
+        }
+    }
 }
 
 /// Builds the blocks of one protocol family.
@@ -101,8 +114,8 @@ pub struct Rules {
     pub selector: ChainSelector,
     /// A body can be derived in parts of this length, of which the last may be shorter.
     pub body_part_length: usize,
-    /// Seconds between honest timestamps.
-    pub(super) block_spacing: u64,
+    /// Time between honest timestamps before the start of the run.
+    pub block_spacing: Duration,
     pub(super) builder: Box<dyn BlockBuilder>,
 }
 

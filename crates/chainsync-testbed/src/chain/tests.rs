@@ -161,15 +161,29 @@ fn reorg_during_growth_replaces_its_depth_with_a_heavier_branch() {
 }
 
 #[test]
-fn max_tip_age_admits_the_tip_but_not_its_parent() {
-    let tree = open_tree(create_plan(ProtocolKind::Native, 10));
-    let (start, end) = (1_900_000_000, 1_900_000_300);
-    let header = |height| tree.honest_branches()[0].get_header(height);
-    let compute_age =
-        |height, now: u64| now - tree.rules().chain.parse_header(header(height)).timestamp;
-    let max_age = tree.compute_max_tip_age(end).as_secs();
-    assert!(compute_age(10, end) < max_age);
-    assert!(compute_age(9, start) > max_age);
+fn honest_blocks_have_constant_work_and_the_time_at_which_they_appear() {
+    for protocol in PROTOCOLS {
+        let mut plan = create_plan(protocol, 100);
+        plan.chain.block_interval = Some(TimeSpan(Duration::from_secs(2)));
+        plan.chain.growth_duration = Some(TimeSpan(Duration::from_secs(200)));
+        plan.reorgs = vec![Reorg { at: TimeSpan(Duration::from_secs(10)), depth: 8 }];
+        let tree = open_tree(plan);
+        let (tip_time, spacing) = (tree.get_tip_time(), tree.rules().block_spacing.as_secs());
+        for (reorg_count, branch) in tree.honest_branches().iter().enumerate() {
+            assert_eq!(branch.get_timestamp(90), tip_time - 10 * spacing);
+            for seconds in [10, 200] {
+                let height = tree.compute_tip_height(reorg_count, Duration::from_secs(seconds));
+                assert_eq!(branch.get_timestamp(height), tip_time + seconds);
+            }
+            let get_work =
+                |height| branch.get_total_work(height) - branch.get_total_work(height - 1);
+            assert_eq!(get_work(200), get_work(1));
+        }
+        // Bitcoin's median rule admits about six blocks a second.
+        let long_fork = tree.build_fork(1, 90, 300).unwrap();
+        assert!(long_fork.get_timestamp(390) <= tip_time + 60);
+        assert_eq!(find_header_error(&long_fork), None);
+    }
 }
 
 #[test]

@@ -4,7 +4,6 @@ use std::fs::File;
 use std::io::Write;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
@@ -12,10 +11,6 @@ use serde::Serialize;
 use crate::chain::ProtocolKind;
 use crate::run::{Directories, SyncFigures, run_litecoind, run_scenario};
 use crate::scenario::{Outcome, Plan, Scenario};
-
-/// `litecoind` uses only one peer while its best header is a day old, so the tip must be recent.
-/// Rounding its timestamp down to a multiple of this lets runs share the cached chain.
-const TIP_TIME_STEP_SECONDS: u64 = 12 * 60 * 60;
 
 /// What syncs from the scenario's peers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -155,8 +150,6 @@ fn create_plan(mut scenario: Scenario) -> Result<Plan> {
     ensure!(chain.protocol == ProtocolKind::Litecoin, r#"set chain.protocol to "litecoin""#);
     ensure!(node.count == 1, "node.count is {}; set it to 1", node.count);
     ensure!(events.is_empty(), "compare injects no events; remove them");
-    let now = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
-    chain.tip_time.get_or_insert(now - now % TIP_TIME_STEP_SECONDS);
     Plan::new(scenario)
 }
 

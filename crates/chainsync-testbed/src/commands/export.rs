@@ -3,20 +3,15 @@
 use std::fmt::Write;
 use std::fs;
 use std::path::PathBuf;
-use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use chainsync::config::{AnchorTable, ConfigFile};
-use chainsync::units::TimeSpan;
 use serde_json::{Value, json};
 
 use super::generate::{PLAN_FILE, SPEC_FILE, write_file};
 use crate::behavior::Behavior;
 use crate::chain::{Backend, BlockTree, Cache, ChainSelector};
 use crate::scenario::{Host, Plan, Scenario};
-
-/// How long after the export a node still accepts the chain's tip as recent.
-const VALIDITY_SECONDS: u64 = 30 * 24 * 60 * 60;
 
 /// Write a scenario's chain, node config and peers to files, for a run on several hosts
 #[derive(Debug, clap::Args)]
@@ -39,7 +34,7 @@ impl ExportArguments {
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         let plan = Plan::new(scenario)?;
         let backend = Backend::Cache(Cache::default());
-        let tree = BlockTree::open(plan.scenario.create_chain_plan(), backend)?;
+        let tree = BlockTree::open_at_present(plan.scenario.create_chain_plan(), backend)?;
         fs::create_dir_all(&self.output)
             .with_context(|| format!("cannot create --output {}", self.output.display()))?;
         let write_output = |name: &str, text: &str| write_file(&self.output.join(name), text);
@@ -57,14 +52,12 @@ impl ExportArguments {
 fn format_config(scenario: &Scenario, tree: &BlockTree, chain: &str) -> Result<String> {
     let (node, branch) = (&scenario.node, &tree.honest_branches()[0]);
     let anchor = branch.create_anchor(node.anchor, scenario.get_anchor_height());
-    let end_seconds = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() + VALIDITY_SECONDS;
     let mut config = toml::Table::try_from(ConfigFile {
         chain: chain.into(),
         data_directory: "data".into(),
         memory_budget: Some(node.memory_budget),
         retain_blocks: node.retain_blocks,
         confirmation_depth: Some(scenario.chain.confirmation_depth),
-        max_tip_age: Some(TimeSpan(tree.compute_max_tip_age(end_seconds))),
         max_peers: node.peer_count,
         execution_rate: node.execution_rate,
         anchor: Some(AnchorTable::from_anchor(&anchor, &*tree.rules().chain)),

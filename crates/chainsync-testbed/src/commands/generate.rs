@@ -21,7 +21,6 @@ const ANCHOR_FILES: [(AnchorKind, &str); 3] = [
 ];
 pub(super) const PLAN_FILE: &str = "plan.toml";
 pub(super) const SPEC_FILE: &str = "chain.toml";
-const SECONDS_PER_DAY: u64 = 24 * 60 * 60;
 
 /// Build a synthetic chain, its chain spec and its anchors
 #[derive(Debug, clap::Args)]
@@ -47,7 +46,7 @@ pub struct GenerateArguments {
     /// Seeds every body
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Timestamp of the last block: Unix seconds or "now" [default: 2025-01-01]
+    /// Timestamp of the tip: Unix seconds or "now" [default: within the last 20 minutes]
     #[arg(long, value_name = "TIME", value_parser = parse_tip_time)]
     tip_time: Option<u64>,
     /// Time between the blocks that peers add after they start
@@ -56,6 +55,9 @@ pub struct GenerateArguments {
     /// How long peers add blocks
     #[arg(long, value_name = "DURATION", requires = "block_interval")]
     growth_duration: Option<TimeSpan>,
+    /// Block interval of the native chain's spec [default: 10m, or less in a long chain]
+    #[arg(long, value_name = "DURATION")]
+    target_interval: Option<TimeSpan>,
     /// Height of the anchors [default: 90% of --blocks]
     #[arg(long, value_name = "HEIGHT")]
     anchor_height: Option<u64>,
@@ -83,6 +85,7 @@ impl GenerateArguments {
         let chain = ChainDescription {
             block_interval: self.block_interval,
             growth_duration: self.growth_duration,
+            target_interval: self.target_interval,
             tip_time: self.tip_time,
             ..ChainDescription::new(self.protocol, self.blocks, body_size)
         };
@@ -97,7 +100,8 @@ impl GenerateArguments {
             blocks == 0 || (1..=blocks).contains(&anchor_height),
             "--anchor-height is {anchor_height}; set it from 1 to {blocks}"
         );
-        let tree = BlockTree::open(self.create_plan(), Backend::Cache(Cache::default()))?;
+        let tree =
+            BlockTree::open_at_present(self.create_plan(), Backend::Cache(Cache::default()))?;
         let (branch, chain) = (&tree.honest_branches()[0], &*tree.rules().chain);
         let directory = std::path::absolute(&self.output)?;
         fs::create_dir_all(&directory)
@@ -123,11 +127,9 @@ impl GenerateArguments {
         );
         let plan_path = directory.join(PLAN_FILE);
         eprintln!("serve it: chainsync-testbed peer --plan {plan_path:?} --listen 127.0.0.1:9333");
-        let tip_age = tree.compute_max_tip_age(read_unix_seconds()).as_secs();
         let quote_path = |path: &Path| toml::Value::from(&*path.to_string_lossy());
         println!("chain = {}", quote_path(&chain_value));
         println!("anchor_file = {}", quote_path(&directory.join(ANCHOR_FILES[2].1)));
-        println!("max_tip_age = \"{}d\"", tip_age.div_ceil(SECONDS_PER_DAY) + 1);
         Ok(())
     }
 }

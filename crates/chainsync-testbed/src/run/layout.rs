@@ -3,7 +3,6 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use chainsync::config::{AnchorTable, ConfigFile};
@@ -20,9 +19,6 @@ pub(super) const NODE_PORT: u16 = 23_998;
 const API_PORT: u16 = 23_999;
 /// Node `n` dials every host on this port plus `n`, which tells the host whose link to shape.
 const FIRST_LINK_PORT: u16 = 24_000;
-
-/// Time allowed, beyond `timeout`, for the checks that follow the outcome.
-const AUDIT_ALLOWANCE: Duration = Duration::from_secs(120);
 
 /// Everything about a run that is constant.
 #[derive(Debug)]
@@ -156,7 +152,6 @@ impl Layout<'_> {
         };
         let branch = &self.tree.honest_branches()[0];
         let anchor = branch.create_anchor(scenario.node.anchor, scenario.get_anchor_height());
-        let end_time = SystemTime::UNIX_EPOCH.elapsed()? + scenario.timeout.0 + AUDIT_ALLOWANCE;
         let hosts = &self.plan.peer_lists[node];
         let mut config = toml::Table::try_from(ConfigFile {
             chain,
@@ -170,7 +165,6 @@ impl Layout<'_> {
             api_address: Some(self.get_api_address(node)),
             retain_blocks: scenario.node.retain_blocks,
             confirmation_depth: Some(scenario.chain.confirmation_depth),
-            max_tip_age: Some(TimeSpan(self.tree.compute_max_tip_age(end_time.as_secs()))),
             max_peers: Some(hosts.len()),
             execution_rate: execution_rate.map(ByteRate),
             anchor: Some(AnchorTable::from_anchor(&anchor, &*self.tree.rules().chain)),

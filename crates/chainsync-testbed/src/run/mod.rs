@@ -93,7 +93,8 @@ fn run_in_sandbox<T>(
     eprintln!("Preparing a chain of {} blocks", HumanCount(plan.scenario.chain.blocks));
     let cache = Cache::default();
     let cache_directory = std::path::absolute(&cache.directory)?;
-    let tree = BlockTree::open(plan.scenario.create_chain_plan(), Backend::Cache(cache))?;
+    let tree =
+        BlockTree::open_at_present(plan.scenario.create_chain_plan(), Backend::Cache(cache))?;
     let layout = Layout {
         plan,
         tree: &tree,

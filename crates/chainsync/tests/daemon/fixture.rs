@@ -19,6 +19,8 @@ use tempfile::TempDir;
 use crate::process::wait_until;
 
 pub(crate) const CONFIRMATION_DEPTH: u64 = 10;
+/// Long compared with a test, so that the work rule accepts a chain that does not grow.
+const BLOCK_INTERVAL_SECONDS: u64 = 600;
 const ACCOUNT_COUNT: u8 = 50;
 
 /// A chain from genesis. A clone starts a fork.
@@ -28,15 +30,21 @@ pub(crate) struct Branch {
     /// Index 0 has height 1.
     pub(crate) blocks: Vec<(RawHeader, Vec<u8>)>,
     pub(crate) miner: Miner,
-    first_timestamp: u64,
+    /// The height and timestamp of the first tip. Later blocks have the same timestamp.
+    initial_tip: (u64, u64),
 }
 
 impl Branch {
     pub(crate) fn mine(block_count: u64) -> Self {
-        let spec = ChainSpec { max_body_length: 100_000, ..ChainSpec::default() };
+        let spec = ChainSpec {
+            block_interval_ms: BLOCK_INTERVAL_SECONDS * 1000,
+            max_difficulty: ChainSpec::default().initial_difficulty,
+            max_body_length: 100_000,
+            ..ChainSpec::default()
+        };
         let chain = Arc::new(NativeChain::new(spec).unwrap());
-        let first_timestamp = UNIX_EPOCH.elapsed().unwrap().as_secs() - 10_000;
-        Self { miner: Miner::new(&chain), chain, blocks: Vec::new(), first_timestamp }
+        let initial_tip = (block_count, UNIX_EPOCH.elapsed().unwrap().as_secs());
+        Self { miner: Miner::new(&chain), chain, blocks: Vec::new(), initial_tip }
             .extend(block_count, 0)
     }
 
@@ -66,7 +74,9 @@ impl Branch {
     }
 
     fn append_body(&mut self, body: Vec<u8>) {
-        let timestamp = self.first_timestamp + self.blocks.len() as u64;
+        let (tip_height, tip_time) = self.initial_tip;
+        let depth = tip_height.saturating_sub(self.blocks.len() as u64 + 1);
+        let timestamp = tip_time - depth * BLOCK_INTERVAL_SECONDS;
         let header = self.miner.mine_header(timestamp, body.len() as u32, compute_body_root(&body));
         self.blocks.push((header, body));
     }

@@ -18,6 +18,8 @@ use rand::{RngCore, SeedableRng};
 use tempfile::TempDir;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
+/// Long compared with a test, so that the work rule accepts a chain that does not grow.
+const BLOCK_INTERVAL_SECONDS: u64 = 600;
 pub(crate) const MAX_BODY_LENGTH: usize = 1_000_000;
 
 /// Every vector is indexed by height.
@@ -32,7 +34,11 @@ pub(crate) struct TestChain {
 
 impl TestChain {
     pub(crate) fn generate(block_count: u64, get_length: impl Fn(u64) -> usize) -> Arc<Self> {
-        let spec = ChainSpec { max_body_length: MAX_BODY_LENGTH as u32, ..ChainSpec::default() };
+        let spec = ChainSpec {
+            block_interval_ms: BLOCK_INTERVAL_SECONDS * 1000,
+            max_body_length: MAX_BODY_LENGTH as u32,
+            ..ChainSpec::default()
+        };
         let rules = Arc::new(NativeChain::new(spec).unwrap());
         let (mut miner, mut rng) = (Miner::new(&rules), SmallRng::seed_from_u64(1));
         let mut chain = Self {
@@ -43,14 +49,15 @@ impl TestChain {
             anchor: Anchor::default(),
             rules,
         };
-        let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() - block_count;
+        let tip_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
         let mut digest = StateDigest::default();
         for height in 1..=block_count {
             let mut body = vec![0; get_length(height)];
             rng.fill_bytes(&mut body);
             make_body_valid(&mut body);
             let root = compute_body_root(&body);
-            let header = miner.mine_header(start_time + height, body.len() as u32, root);
+            let timestamp = tip_time - (block_count - height) * BLOCK_INTERVAL_SECONDS;
+            let header = miner.mine_header(timestamp, body.len() as u32, root);
             digest = digest.fold_block(&miner.tip().hash, digest_body(&body).unwrap());
             chain.hashes.push(miner.tip().hash);
             chain.headers.push(header.to_vec());
