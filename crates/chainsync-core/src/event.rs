@@ -1,6 +1,6 @@
 //! The coordinator's inputs and outputs.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use crate::wire::{Capabilities, Claim, Message, ProtocolKind};
@@ -97,8 +97,12 @@ pub struct CommitState {
     pub released: BlockId,
     /// The commit limit, so that a restart need not wait for claims again.
     pub limit: BlockId,
-    /// Bodies below this height may be deleted once the record is durable. At least 1.
+    /// The store holds every body from this height up to `committed`. At least 1. It decreases
+    /// only when `backfill` reaches it.
     pub first_body_height: u64,
+    /// While pruned bodies are fetched again in ascending order, the heights of those that are
+    /// durable. It may be empty, and ends below `first_body_height`.
+    pub backfill: Option<Range<u64>>,
     /// Blocks that failed execution, oldest first. At most [`CommitState::MAX_INVALID_BLOCKS`].
     pub invalid_blocks: Vec<BlockId>,
 }
@@ -114,8 +118,20 @@ impl CommitState {
             released: genesis,
             limit: genesis,
             first_body_height: 1,
+            backfill: None,
             invalid_blocks: Vec::new(),
         }
+    }
+
+    /// Bodies below this height may be deleted once the record is durable.
+    pub fn get_lowest_body_height(&self) -> u64 {
+        self.backfill.as_ref().map_or(self.first_body_height, |heights| heights.start)
+    }
+
+    /// Whether the body at `height` is neither pruned nor waiting for the backfill.
+    pub fn holds_body(&self, height: u64) -> bool {
+        height >= self.first_body_height
+            || self.backfill.as_ref().is_some_and(|heights| heights.contains(&height))
     }
 }
 
@@ -177,13 +193,13 @@ pub enum Event {
     /// The last [`Action::Commit`] is durable.
     Committed,
     /// The executor started or restarted with this durable position. It waits for
-    /// [`Action::Execute`].
+    /// [`Action::Execute`]. Pruned bodies above the position are fetched again.
     ExecutorReady { position: BlockId },
     /// The executor has accepted every block up to `height`, and persisted up to
     /// `durable_height`.
     Executed { height: u64, durable_height: u64 },
-    /// The executor's verdict is that `block` is invalid; it accepted all before it. It ignores
-    /// every [`Action::Execute`] until one has a higher `epoch` than the last that it saw.
+    /// The executor's verdict is that `block`, above its last [`Event::Executed`], is invalid. It
+    /// ignores every [`Action::Execute`] until one has a higher `epoch`.
     ExecutionRejected { block: BlockId, reason: String },
     /// The executor is unavailable until the next [`Event::ExecutorReady`]. Not a verdict.
     ExecutorFailed { reason: String },

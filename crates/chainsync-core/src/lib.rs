@@ -10,6 +10,7 @@ mod chain;
 mod clock;
 #[cfg(feature = "test-utils")]
 pub mod codec_harness;
+mod commit;
 mod config;
 mod coordinator;
 mod dialer;

@@ -1,5 +1,7 @@
 //! Snapshots of the coordinator for operators.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{BlockId, Work};
@@ -29,6 +31,11 @@ pub enum StallReason {
     BelowAnchor { height: u64, header_height: u64 },
     #[error("no peer supplies the body at height {height} of the most-work chain")]
     BodyUnavailable { height: u64 },
+    #[error(
+        "no peer supplies the old body at height {height}, which retain_blocks or the executor's \
+         position requires; add an archive to peers"
+    )]
+    BackfillUnavailable { height: u64 },
     #[error("no peer supplies the header at height {height} of the most-work chain")]
     HeaderUnavailable { height: u64 },
     #[error(
@@ -58,6 +65,7 @@ impl StallReason {
             Self::NoPeers { .. } => "no_peers",
             Self::BelowAnchor { .. } => "below_anchor",
             Self::BodyUnavailable { .. } => "body_unavailable",
+            Self::BackfillUnavailable { .. } => "backfill_unavailable",
             Self::HeaderUnavailable { .. } => "header_unavailable",
             Self::DeepFork { .. } => "deep_fork",
             Self::StaleTip { .. } => "stale_tip",
@@ -131,8 +139,11 @@ pub struct Status {
     pub main_tip: BlockId,
     /// Total work of `main_tip`.
     pub main_work: Work,
-    /// Lowest height whose body is kept.
+    /// The store holds every body from this height up to the committed one.
     pub first_body_height: u64,
+    /// Lower heights whose bodies the retention or the executor requires, and that are yet to be
+    /// fetched. The node is not synced while there are any.
+    pub backfill_heights: Option<Range<u64>>,
     /// Recent payload bytes per second from all peers.
     pub download_rate: f64,
     /// Connections that finished their handshake.

@@ -82,6 +82,10 @@ impl CommitRecord {
             copy.put_u64_le(block.height);
             copy.put_slice(&block.hash.0);
         }
+        // Last, so that the zero padding of a record without these fields means no backfill.
+        let backfill = state.backfill.clone().unwrap_or_default();
+        copy.put_u64_le(backfill.start);
+        copy.put_u64_le(backfill.end);
         copy.resize(COPY_LENGTH, 0);
         write_checksum(0, &mut copy);
         copy
@@ -108,6 +112,8 @@ impl CommitRecord {
             limit: decode_block()?,
             first_body_height,
             invalid_blocks: (0..invalid_count).map(|_| decode_block()).collect::<Result<_, _>>()?,
+            backfill: Some(payload.try_get_u64_le()?..payload.try_get_u64_le()?)
+                .filter(|heights| heights.start > 0),
         };
         Ok(Self { genesis_hash, sequence, header_count, segments, state })
     }
@@ -120,6 +126,10 @@ impl CommitRecord {
             && self.segments.start <= self.segments.end
             && self.segments.end < u32::MAX / 2
             && self.state.invalid_blocks.len() <= CommitState::MAX_INVALID_BLOCKS
+            && self.state.backfill.as_ref().is_none_or(|heights| {
+                (1..=heights.end).contains(&heights.start)
+                    && heights.end < self.state.first_body_height
+            })
     }
 }
 

@@ -3,7 +3,7 @@
 //! The first page of a segment is its seal: a bound on the heights in it, written once it is full.
 //! Only pruning reads a seal, and it searches the index if one is missing, so seals need no sync.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::SeqCst};
@@ -116,6 +116,15 @@ struct Tail {
     is_reused: bool,
 }
 
+/// The sealed segments that a backfill may have filled.
+#[derive(Debug, Default)]
+struct BackfillSegments {
+    /// The end height and the number of each.
+    seals: BTreeSet<(u64, u32)>,
+    /// No seal has been read from this number up.
+    end_number: u32,
+}
+
 #[derive(Debug)]
 pub(crate) struct Segments {
     directory: Directory,
@@ -134,6 +143,7 @@ pub(crate) struct Segments {
     cache: Mutex<VecDeque<Arc<Segment>>>,
     /// Nothing can be pruned while the first body height is lower. The lock serializes pruning.
     next_prune_height: Mutex<u64>,
+    backfill: Mutex<BackfillSegments>,
 }
 
 impl Segments {
@@ -150,6 +160,7 @@ impl Segments {
             tail: Mutex::default(),
             cache: Mutex::default(),
             next_prune_height: Mutex::default(),
+            backfill: Mutex::default(),
         }
     }
 
@@ -330,6 +341,30 @@ impl Segments {
             self.retire_segment(number, segment.is_some() && !is_referenced)?;
             // `segment` outlives the lock, because the last close of a removed file is slow.
             self.cache.lock().retain(|segment| segment.number != number);
+        }
+        Ok(())
+    }
+
+    /// Removes segments whose bodies are all below `lowest_height`, though earlier ones must stay:
+    /// a backfill puts low heights behind high ones. Considers the segments below `end_number`, and
+    /// those of earlier calls. A segment without a seal is left to [`Segments::prune`].
+    pub(crate) fn prune_backfill(&self, lowest_height: u64, end_number: u32) -> io::Result<()> {
+        // The lock keeps `first_number` constant, so that no spare is removed.
+        let (_prune_lock, mut backfill) = (self.next_prune_height.lock(), self.backfill.lock());
+        let first_number = self.first_number.load(SeqCst);
+        let numbers = backfill.end_number.max(first_number)..end_number;
+        for number in numbers.take_while(|number| !self.is_referenced(*number)) {
+            let seal = self.get(number)?.map_or(Ok(None), |segment| segment.read_seal())?;
+            backfill.seals.extend(seal.map(|end_height| (end_height, number)));
+            backfill.end_number = number + 1;
+        }
+        for (_, number) in backfill.seals.extract_if(..=(lowest_height, u32::MAX), |_| true) {
+            if number >= first_number {
+                // The handle outlives the lock, because the last close of a removed file is slow.
+                let _segment = self.get(number)?;
+                self.directory.remove_file(&format_name(number))?;
+                self.cache.lock().retain(|segment| segment.number != number);
+            }
         }
         Ok(())
     }

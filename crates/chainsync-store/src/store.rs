@@ -176,7 +176,7 @@ impl Store {
     }
 
     /// Makes every header appended and every run published so far durable, and then `state`.
-    /// Writers continue meanwhile. A `first_body_height` below the previous one is raised to it.
+    /// Writers continue meanwhile. `first_body_height` is raised above what may have been pruned.
     pub fn commit(&self, state: &CommitState) -> io::Result<()> {
         self.shared.commit(&self.shared.commit_file.lock(), state.clone())?;
         self.wake_maintenance();
@@ -189,7 +189,7 @@ impl Store {
         self.shared.flush()
     }
 
-    /// Removes the segments that hold only bodies below the durable `first_body_height`, and
+    /// Removes the segments that hold only bodies below the durable record's lowest, and
     /// frees deleted spools. Needed only without [`Options::background_maintenance`].
     pub fn prune(&self) -> io::Result<()> {
         self.shared.prune()
@@ -271,15 +271,19 @@ impl Shared {
         hashes: impl ExactSizeIterator<Item = BlockHash>,
     ) -> io::Result<Vec<Option<BodyLocation>>> {
         let mut locations = self.index.locate(first_height, hashes)?;
-        let pruned_count = self.record.lock().state.first_body_height.saturating_sub(first_height);
-        locations.iter_mut().take(pruned_count as usize).for_each(|location| *location = None);
+        let record = self.record.lock();
+        for (height, location) in (first_height..record.state.first_body_height).zip(&mut locations)
+        {
+            location.take_if(|_| !record.state.holds_body(height));
+        }
         Ok(locations)
     }
 
     fn commit(&self, commit_file: &Handle, mut state: CommitState) -> io::Result<()> {
         self.poison.check()?;
         let previous = self.get_record();
-        state.first_body_height = state.first_body_height.max(previous.state.first_body_height);
+        state.first_body_height =
+            state.first_body_height.max(previous.state.get_lowest_body_height());
         let header_count = self.headers.main.get_count();
         let mut record = CommitRecord { header_count, state, ..previous.clone() };
         let (height, previous_height) =
@@ -358,8 +362,9 @@ impl Shared {
         self.headers.close_deleted_spools();
         self.poison.check()?;
         let CommitRecord { state, segments, .. } = self.get_record();
+        let lowest_height = state.get_lowest_body_height();
         let find_retained_height = |number| {
-            let height = self.index.find_height_in_segment(number, state.first_body_height)?;
+            let height = self.index.find_height_in_segment(number, lowest_height)?;
             // The search may have seen the entries of a commit in progress, which must be durable
             // before the bodies that they replace are removed.
             drop(self.commit_file.lock());
@@ -367,7 +372,9 @@ impl Shared {
         };
         // The record's last segment may be the tail.
         let end_number = segments.end.saturating_sub(1);
-        self.segments.prune(state.first_body_height, end_number, find_retained_height)
+        self.segments.prune(lowest_height, end_number, find_retained_height)?;
+        let has_backfill = state.backfill.is_some() && lowest_height > 1;
+        self.segments.prune_backfill(lowest_height, if has_backfill { end_number } else { 0 })
     }
 }
 

@@ -83,7 +83,9 @@ impl<S: Storage> Coordinator<S> {
     }
 
     fn announce_claim(&mut self) -> Result<()> {
-        let written_height = self.window.get_written_height(self.commit.get_consumed_height());
+        let held_height =
+            self.commit.get_consumed_height().max(self.commit.first_body_height() - 1);
+        let written_height = self.window.get_written_height(held_height);
         let main_tip = self.tree.get_main_tip();
         let height = if self.capabilities.skeletons { main_tip.id.height } else { written_height };
         let Some(tip) = self.tree.read_ancestor(main_tip, height)? else { return Ok(()) };
@@ -91,7 +93,7 @@ impl<S: Storage> Coordinator<S> {
             height,
             hash: Some(tip.id.hash),
             work: Some(tip.work),
-            first_body_height: self.commit.first_body_height,
+            first_body_height: self.commit.first_body_height(),
             last_body_height: Some(written_height),
         };
         let state = &mut self.announcer;

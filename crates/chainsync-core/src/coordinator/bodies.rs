@@ -4,12 +4,11 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use super::Coordinator;
-use super::commit::ExecutorState;
 use super::congestion::FlowLimit;
 use crate::meter::Seconds;
 use crate::peer::Peer;
 use crate::tree::Result;
-use crate::window::Attempt;
+use crate::window::{Attempt, Slot};
 use crate::wire::{MAX_RUN_COUNT, PayloadKind};
 use crate::{
     Action, BodyError, BodyRequest, Budget, DisconnectCause, HeaderRecords, MemoryClass, Now,
@@ -18,6 +17,7 @@ use crate::{
 
 /// Bounds on the unwritten part of the window, which bound its memory and the cost of a pass.
 const MAX_SLOT_COUNT: usize = 2048;
+const MAX_BACKFILL_SLOT_COUNT: usize = 512;
 const MAX_WINDOW_BLOCKS: u64 = 512 * 1024;
 /// Headers read in one step of filling the window.
 const FILL_COUNT: u64 = MAX_RUN_COUNT as u64;
@@ -95,21 +95,20 @@ impl<S: Storage> Coordinator<S> {
 
     /// Slides the window as far as the quota allows. There is no low-water mark.
     pub(super) fn fill_window(&mut self) -> Result<()> {
-        let first_body_height = self.commit.durable.first_body_height;
         while let Some(&height) = self.bodies.lost_heights.first() {
-            let is_kept = (first_body_height..=self.window.end_height).contains(&height);
+            let is_kept =
+                self.commit.durable().holds_body(height) && height <= self.window.end_height;
             if is_kept && !self.window.is_missing(height) {
                 self.insert_blocks(height, 1, false)?;
                 self.counters.repairs += 1;
             }
             self.bodies.lost_heights.remove(&height);
         }
-        let pruned = self.window.slots.extract_if(..first_body_height, |_, slot| slot.is_queued());
-        pruned.for_each(drop);
-        // An executor that attaches to an empty store makes the bodies below it unnecessary.
-        if matches!(self.commit.executor, ExecutorState::Attaching(_))
-            && self.commit.irreversible_height == 0
-        {
+        let lowest_height = self.commit.get_lowest_body_height();
+        let is_pruned = |slot: &Slot| slot.is_queued() && slot.run.last.height < lowest_height;
+        self.window.slots.extract_if(..lowest_height, |_, slot| is_pruned(slot)).for_each(drop);
+        self.queue_backfill()?;
+        if !self.commit.needs_new_bodies() {
             return Ok(());
         }
         let max_height = self.find_max_window_height();
@@ -126,6 +125,25 @@ impl<S: Storage> Coordinator<S> {
             self.insert_blocks(end_height + 1, count, true)?;
         }
         self.has_pending_work = true;
+        Ok(())
+    }
+
+    /// Queues the next pruned bodies that the retention or the executor requires.
+    fn queue_backfill(&mut self) -> Result<()> {
+        for _ in 0..FILL_STEP_COUNT {
+            let Some(heights) = self.commit.find_unqueued_heights() else { break };
+            if self.window.slots.range(..heights.start).count() >= MAX_BACKFILL_SLOT_COUNT {
+                break;
+            }
+            // Slots of an earlier backfill may still be in the window.
+            let (first_height, is_queued) = (heights.start, self.window.is_missing(heights.start));
+            let heights = heights.take(MAX_BACKFILL_SLOT_COUNT / 2);
+            let count = heights.take_while(|it| self.window.is_missing(*it) == is_queued).count();
+            if !is_queued {
+                self.insert_blocks(first_height, count as u64, false)?;
+            }
+            self.commit.mark_queued(first_height + count as u64);
+        }
         Ok(())
     }
 
@@ -201,12 +219,12 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn handle_body_lost(&mut self, height: u64) {
-        if height > self.commit.executed_height {
+        if height > self.commit.executed_height() {
             self.commit.lower_executable_height(height - 1);
         }
         if self.bodies.lost_heights.len() < MAX_SLOT_COUNT
             && self.window.slots.len() < 4 * MAX_SLOT_COUNT
-            || height > self.commit.executed_height
+            || height > self.commit.executed_height()
         {
             self.bodies.lost_heights.insert(height);
         }
@@ -367,6 +385,9 @@ impl<S: Storage> Coordinator<S> {
         self.window.slots.remove(&run.first_height);
         self.window.add_written(run, length);
         self.counters.stored_bytes += length as u64;
+        if self.commit.handle_written(run) {
+            self.progress.handle_backfill(self.now);
+        }
         self.announcer.handle_written(run);
         true
     }

@@ -23,7 +23,7 @@ impl<S: Storage> Coordinator<S> {
         let Some(work) = claim.work else { return true };
         if anchor.is_satisfied_by(leader.id.height, leader.work) {
             // Equal work ends a deep fork, because a tie goes to the committed chain.
-            let is_deep = self.tree.find_fork(leader).id.height < self.commit.irreversible_height;
+            let is_deep = self.tree.find_fork(leader).id.height < self.commit.irreversible_height();
             // It also wins if it is the branch whose discarded headers must be sent again.
             let is_discarded =
                 || self.tree.find_best().is_some_and(|it| !self.tree.is_extendable(it));

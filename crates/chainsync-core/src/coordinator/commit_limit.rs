@@ -44,7 +44,7 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn select_chain(&mut self) -> Result<()> {
         self.limit.is_selection_complete = false;
         for _ in 0..SELECTION_STEP_COUNT {
-            match self.tree.select(self.commit.irreversible_height)? {
+            match self.tree.select(self.commit.irreversible_height())? {
                 Selection::Extended => continue,
                 Selection::Reorg(height) => {
                     self.handle_reorg(height);

@@ -29,6 +29,7 @@ use rand::rngs::SmallRng;
 pub use start::StartError;
 
 use crate::clock::Clock;
+use crate::commit::Committer;
 use crate::dialer::Dialer;
 use crate::meter::{Meter, Seconds};
 use crate::peers::PeerTable;
@@ -74,7 +75,7 @@ pub struct Coordinator<S> {
     window: Window,
     bodies: bodies::State,
     congestion: congestion::State,
-    commit: commit::State,
+    commit: Committer,
     announcer: announce::State,
     header_repair: Option<repair::HeaderRepair>,
     progress: report::Progress,
@@ -111,13 +112,15 @@ impl<S: Storage> Coordinator<S> {
             Event::BodyLost { height } => self.handle_body_lost(height),
             Event::HeaderLost { height } => self.start_header_repair(height)?,
             Event::Committed => self.handle_committed(),
-            Event::ExecutorReady { position } => self.handle_executor_ready(position),
+            Event::ExecutorReady { position } => self.commit.handle_executor_ready(position),
             Event::Executed { height, durable_height } => {
-                self.handle_executed(height, durable_height);
+                self.commit.handle_executed(self.now, height, durable_height);
             }
-            Event::ExecutionRejected { block, reason } => self.handle_rejection(block, reason),
-            Event::ExecutorFailed { reason } => self.handle_executor_failure(reason),
-            Event::RetainFrom { height } => self.commit.retained_height = height,
+            Event::ExecutionRejected { block, reason } => {
+                self.commit.handle_rejection(block, reason)
+            }
+            Event::ExecutorFailed { reason } => self.commit.handle_executor_failure(reason),
+            Event::RetainFrom { height } => self.commit.set_consumer_height(height),
             Event::Reload { addresses, anchor } => return self.reload(&addresses, anchor),
             Event::ClearInvalidBlocks => self.clear_invalid_blocks(),
         }

@@ -91,12 +91,12 @@ impl<S: Storage> Coordinator<S> {
             return Ok(());
         };
         // Peers may have replaced the blocks above this one, but not the block itself.
-        let released = self.commit.durable.released;
+        let released = self.commit.durable().released;
         let is_split = (parent.id.height + 1..last.height).contains(&released.height)
-            && released.height <= self.commit.irreversible_height;
+            && released.height <= self.commit.irreversible_height();
         let last = if is_split { released } else { last };
         if last.height - parent.id.height > MAX_HEADER_COUNT.into() {
-            if parent.id.height >= self.commit.irreversible_height {
+            if parent.id.height >= self.commit.irreversible_height() {
                 return self.cut_main(parent.id.height);
             }
             return Err(StorageError::Io(std::io::Error::other(format!(
@@ -130,7 +130,7 @@ impl<S: Storage> Coordinator<S> {
             // All unconfirmed records go at once, since each further corrupt one costs these rounds.
             let tip_height = self.tree.get_main_tip().id.height;
             let min_height = tip_height.saturating_sub(self.config.confirmation_depth);
-            let min_height = min_height.min(parent.height).max(self.commit.irreversible_height);
+            let min_height = min_height.min(parent.height).max(self.commit.irreversible_height());
             return match parent.height >= min_height {
                 true => self.cut_main_between(min_height, parent.height + 1),
                 false => self.start_header_repair(parent.height + 1),

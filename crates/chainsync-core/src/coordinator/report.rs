@@ -1,8 +1,8 @@
 //! Derives the state, the stall reason and the bottleneck that operators see.
 
 use super::Coordinator;
-use super::commit::ExecutorState;
-use crate::meter::Seconds;
+use crate::commit::ExecutorState;
+use crate::meter::{Meter, Seconds};
 use crate::peer::Peer;
 use crate::tree::Node;
 use crate::{
@@ -33,6 +33,9 @@ pub(super) struct Progress {
     /// Height and timestamp of the main tip.
     tip: Option<(crate::BlockId, u64)>,
     stall_reason: Option<StallReason>,
+    /// Time of the last body of the backfill, or of the last moment without a backfill.
+    backfilled_at: Seconds,
+    execution_meter: Meter,
 }
 
 impl Progress {
@@ -45,7 +48,17 @@ impl Progress {
             anchor_fraction: 0.0,
             tip: None,
             stall_reason: None,
+            backfilled_at: now,
+            execution_meter: Meter::new(1.0),
         }
+    }
+
+    pub(super) fn handle_backfill(&mut self, now: Seconds) {
+        self.backfilled_at = now;
+    }
+
+    pub(super) fn handle_executed(&mut self, now: Seconds, bytes: u64) {
+        self.execution_meter.add(now, bytes as f64);
     }
 
     pub(super) fn handle_commit(&mut self, now: Seconds) {
@@ -71,7 +84,7 @@ impl Progress {
 impl<S: Storage> Coordinator<S> {
     /// Time for which a commit has been waiting for peers.
     pub(super) fn get_commit_wait(&self) -> Seconds {
-        let is_executor_busy = self.commit.executed_height < self.commit.executable_height
+        let is_executor_busy = self.commit.executed_height() < self.commit.executable_height()
             && self.header_repair.is_none();
         if is_executor_busy { 0.0 } else { self.now - self.progress.committed_at }
     }
@@ -100,12 +113,12 @@ impl<S: Storage> Coordinator<S> {
         if fraction >= self.progress.anchor_fraction + MIN_ANCHOR_PROGRESS {
             (self.progress.anchor_fraction, self.progress.advanced_at) = (fraction, self.now);
         }
-        let committed_height = self.commit.durable.committed.height;
+        let committed_height = self.commit.durable().committed.height;
         let is_confirmed = |peer: &Peer| peer.common_height >= committed_height;
         let is_caught_up = self.tree.find_best() == Some(tip)
             && committed_height >= self.limit.unheld_height
-            && self.commit.executor == ExecutorState::Ready
-            && self.commit.executed_height >= committed_height
+            && *self.commit.executor() == ExecutorState::Ready
+            && self.commit.executed_height() >= committed_height
             && self.get_tip_age() <= self.config.max_tip_age.as_secs()
             && self.dialer.has_round_ended(self.now)
             // After a cut, the claims are challenged again only in the next pass.
@@ -125,12 +138,20 @@ impl<S: Storage> Coordinator<S> {
         let previous =
             self.progress.stall_reason.take().filter(|_| !has_advanced && !self.is_replaying());
         self.progress.stall_reason = self.find_stall_reason(previous.is_some()).or(previous);
+        match self.commit.find_backfill_heights() {
+            Some(heights) if self.now - self.progress.backfilled_at > MAX_TRANSFER_TIME => {
+                let reason = StallReason::BackfillUnavailable { height: heights.start };
+                self.progress.stall_reason.get_or_insert(reason);
+            }
+            Some(_) => {}
+            None => self.progress.handle_backfill(self.now),
+        }
     }
 
     fn is_replaying(&self) -> bool {
         let commit = &self.commit;
-        commit.executed_height < commit.durable.committed.height
-            && self.now - commit.executed_at < STALL_TIME
+        commit.executed_height() < commit.durable().committed.height
+            && self.now - commit.executed_at() < STALL_TIME
     }
 
     /// Whether the main chain ends just below a block that failed execution, and no outbound
@@ -148,14 +169,17 @@ impl<S: Storage> Coordinator<S> {
     /// that no longer applies.
     fn find_stall_reason(&self, is_stalled: bool) -> Option<StallReason> {
         let commit = &self.commit;
-        let height = commit.durable.committed.height + 1;
+        let height = commit.durable().committed.height + 1;
         if let Some(fork_height) = self.limit.deep_fork_height {
-            return Some(StallReason::DeepFork { fork_height, height: commit.irreversible_height });
+            return Some(StallReason::DeepFork {
+                fork_height,
+                height: commit.irreversible_height(),
+            });
         }
         if self.now - self.progress.advanced_at < STALL_TIME || self.is_replaying() {
             return None;
         }
-        let executor_detail = match &commit.executor {
+        let executor_detail = match commit.executor() {
             ExecutorState::Unavailable(reason) | ExecutorState::Retrying { reason, .. } => {
                 Some(&**reason)
             }
@@ -168,8 +192,8 @@ impl<S: Storage> Coordinator<S> {
                      checkpoint at that height",
                 )
             }
-            _ if commit.executed_height < commit.executable_height => {
-                if self.now - commit.executed_at < STALL_TIME / 2.0 {
+            _ if commit.executed_height() < commit.executable_height() => {
+                if self.now - commit.executed_at() < STALL_TIME / 2.0 {
                     return None;
                 }
                 Some("it is not responding")
@@ -186,8 +210,8 @@ impl<S: Storage> Coordinator<S> {
         Some(if let Some(repair) = &self.header_repair {
             StallReason::HeaderUnavailable { height: repair.parent.id.height + 1 }
         } else if let Some(detail) = executor_detail {
-            StallReason::Executor { height: commit.executed_height + 1, detail: detail.into() }
-        } else if commit.is_pending() && self.now - commit.requested_at > STALL_TIME / 2.0 {
+            StallReason::Executor { height: commit.executed_height() + 1, detail: detail.into() }
+        } else if commit.get_pending_since().is_some_and(|at| self.now - at > STALL_TIME / 2.0) {
             StallReason::DiskError { height, detail: "a sync has not returned".into() }
         } else if self.peers.is_empty() {
             StallReason::NoPeers { height }
@@ -204,8 +228,8 @@ impl<S: Storage> Coordinator<S> {
             && self.limit.unheld_height < height
         {
             StallReason::StaleTip { height: main_height, age_seconds: self.get_tip_age() }
-        } else if commit.is_pending()
-            || (height <= self.limit.height && commit.executor == ExecutorState::Ready)
+        } else if commit.get_pending_since().is_some()
+            || (height <= self.limit.height && *commit.executor() == ExecutorState::Ready)
             || (height <= self.limit.unheld_height && remaining_time > 0.0)
         {
             return None;
@@ -222,14 +246,14 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn find_bottleneck(&self) -> Bottleneck {
         let is_recent = |at: Option<Seconds>| at.is_some_and(|at| self.now - at < 0.5);
         let commit = &self.commit;
-        let execution_rate = commit.execution_meter.get_rate(self.now);
-        let backlog = commit.executable_height.saturating_sub(commit.executed_height) as f64;
+        let execution_rate = self.progress.execution_meter.get_rate(self.now);
+        let backlog = commit.executable_height().saturating_sub(commit.executed_height()) as f64;
         if backlog > 0.0
-            && self.window.count_written_up_to(commit.executable_height) as f64 > execution_rate
+            && self.window.count_written_up_to(commit.executable_height()) as f64 > execution_rate
         {
             Bottleneck::Executor
         } else if is_recent(self.bodies.disk_wait_at)
-            || (commit.is_pending() && self.now - commit.requested_at > 1.0)
+            || commit.get_pending_since().is_some_and(|at| self.now - at > 1.0)
         {
             Bottleneck::Disk
         } else if is_recent(self.bodies.memory_wait_at) {
@@ -253,9 +277,10 @@ impl<S: Storage> Coordinator<S> {
     /// Returns a snapshot as of the last `handle_*` call.
     pub fn get_status(&self, now: Now) -> Status {
         let stall_reason = self.progress.stall_reason.clone();
-        let committed = self.commit.durable.committed;
+        let committed = self.commit.durable().committed;
         let main_tip = self.tree.get_main_tip();
         let is_near_tip = self.limit.unheld_height <= committed.height + 16
+            && self.commit.find_backfill_heights().is_none()
             && self.tree.anchor.is_satisfied_by(main_tip.id.height, main_tip.work)
             && self.progress.tip.is_some_and(|(id, _)| id == main_tip.id)
             && self.get_tip_age() <= self.config.max_tip_age.as_secs();
@@ -275,7 +300,7 @@ impl<S: Storage> Coordinator<S> {
             },
             committed,
             commit_limit: self.limit.height.max(committed.height),
-            executed_height: self.commit.executed_height,
+            executed_height: self.commit.executed_height(),
             downloaded_height: written_height.max(committed.height),
             header_height: self
                 .tree
@@ -285,7 +310,8 @@ impl<S: Storage> Coordinator<S> {
                 .height,
             main_tip: main_tip.id,
             main_work: main_tip.work,
-            first_body_height: self.commit.first_body_height,
+            first_body_height: self.commit.first_body_height(),
+            backfill_heights: self.commit.find_backfill_heights(),
             download_rate: self.download_meter.get_rate(now.monotonic.as_secs_f64().max(self.now)),
             peer_count: self.peers.len(),
             invalid_blocks: self.tree.invalid_blocks.clone(),

@@ -89,7 +89,7 @@ impl<S: Storage> Coordinator<S> {
         let head_sender = senders.max_by_key(|id| self.peers[id].link.get_rate() as u64);
         let rank = |id: &PeerId| {
             let peer = &self.peers[id];
-            let is_current = peer.common_height >= self.commit.durable.committed.height;
+            let is_current = peer.common_height >= self.commit.durable().committed.height;
             let rate = if peer.link.received_bytes > 0 { peer.link.get_rate() } else { 0.0 };
             (is_active(peer), head_sender == Some(*id), is_current, rate as u64)
         };

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use super::{Coordinator, IDLE_PASS_INTERVAL, commit, commit_limit, report, rotation};
+use super::{Coordinator, IDLE_PASS_INTERVAL, commit_limit, report, rotation};
 use crate::clock::Clock;
+use crate::commit::Committer;
 use crate::dialer::Dialer;
 use crate::meter::Meter;
 use crate::tree::{Node, Result, Tree};
@@ -103,7 +104,7 @@ impl<S: Storage> Coordinator<S> {
             window: Window::new(state.committed.height),
             bodies: Default::default(),
             congestion: Default::default(),
-            commit: commit::State::new(seconds, state),
+            commit: Committer::new(seconds, state, config.retain_blocks),
             announcer: Default::default(),
             header_repair: None,
             progress: report::Progress::new(seconds),
@@ -143,7 +144,7 @@ impl<S: Storage> Coordinator<S> {
                 result => return result,
             }
         }
-        let id = self.commit.durable.released;
+        let id = self.commit.durable().released;
         if id.height != min_height {
             return self.cut_main(min_height);
         }
@@ -158,7 +159,7 @@ impl<S: Storage> Coordinator<S> {
             return Err(StartError::EmptyAnchor);
         }
         let main_tip = self.tree.get_main_tip();
-        let mut kept_height = self.commit.irreversible_height;
+        let mut kept_height = self.commit.irreversible_height();
         for (&height, &hash) in anchor.checkpoints.range(..=main_tip.id.height) {
             match self.tree.is_on_main(BlockId { height, hash }) {
                 Ok(true) => kept_height = kept_height.max(height),

@@ -116,6 +116,13 @@ impl SafetyChecker {
             Pruning,
             "first_body_height {first_body_height} prunes above height {max_pruned_height}"
         );
+        require!(
+            state.get_lowest_body_height()
+                <= previous.get_lowest_body_height().max(max_pruned_height + 1),
+            Pruning,
+            "the backfill {:?} prunes above height {max_pruned_height}",
+            state.backfill
+        );
         Ok(())
     }
 

@@ -295,6 +295,7 @@ fn state_must_be_true() {
             main_tip: honest.get_id(40),
             main_work,
             first_body_height: 1,
+            backfill_heights: None,
             download_rate: 0.0,
             peer_count: 1,
             invalid_blocks: Vec::new(),

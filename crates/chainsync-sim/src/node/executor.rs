@@ -118,6 +118,8 @@ impl Driver<'_> {
         if is_false_verdict || !self.environment.oracle[&block.hash].is_executable {
             let thread = &mut self.process.executor;
             (thread.granted_height, thread.min_epoch) = (0, thread.last_epoch + 1);
+            let ExecutorPosition { executed, durable, .. } = self.machine.position;
+            self.emit(Event::Executed { height: executed.height, durable_height: durable.height })?;
             return self.emit(Event::ExecutionRejected { block, reason: "invalid payment".into() });
         }
         let position = &mut self.machine.position;

@@ -150,7 +150,7 @@ impl MemoryStore {
 
     /// Returns the index entry of `block`.
     pub(crate) fn find_body(&self, block: BlockId) -> Option<StoredBody> {
-        let is_pruned = block.height < self.commit_state().first_body_height;
+        let is_pruned = !self.commit_state().holds_body(block.height);
         self.bodies.get(&block.height).copied().filter(|body| body.hash == block.hash && !is_pruned)
     }
 
@@ -185,7 +185,7 @@ impl MemoryStore {
     /// Starts to sync everything written so far, and then `state`.
     pub(crate) fn begin_commit(&mut self, mut state: CommitState) {
         state.first_body_height =
-            state.first_body_height.max(self.commit_state().first_body_height);
+            state.first_body_height.max(self.commit_state().get_lowest_body_height());
         let header_count = self.count_headers(LogId::MAIN);
         let point = SyncPoint { header_count, body_sequence: self.body_sequence };
         self.pending_sync = Some((point, state));
@@ -196,7 +196,7 @@ impl MemoryStore {
         if let Some((point, state)) = self.pending_sync.take() {
             self.synced = point;
             while let Some(entry) = self.bodies.first_entry()
-                && *entry.key() < state.first_body_height
+                && *entry.key() < state.get_lowest_body_height()
             {
                 entry.remove();
             }

@@ -37,8 +37,7 @@ fn build_synced_world() -> World {
     world
 }
 
-/// Corrupts the coordinator's state with a verdict for a block above its main tip, which no driver
-/// sends. The irreversible height then exceeds that tip.
+/// Sends a rejection of a block above the main tip.
 fn reject_unknown_block(world: &mut World) {
     let now = Now { monotonic: world.now(), unix_seconds: 0 };
     let State::Running(process) = &mut world.nodes_mut()[0].state else { panic!("not running") };
@@ -55,10 +54,11 @@ fn assert_fires(verdict: Verdict, expected_rule: Rule, expected_evidence: &str) 
 }
 
 #[test]
-fn irreversible_height_above_the_main_tip_breaks_an_invariant() {
+fn rejection_of_an_unknown_block_breaks_no_invariant() {
     let mut world = build_synced_world();
     reject_unknown_block(&mut world);
-    assert_fires(world.run_until(2 * SYNC_DURATION), Rule::Invariant, "out of order");
+    world.run_until(2 * SYNC_DURATION).unwrap();
+    assert_eq!(world.nodes()[0].status().unwrap().invalid_blocks, []);
 }
 
 #[test]

@@ -115,6 +115,36 @@ fn read_of_a_pruned_segment_reports_loss() {
 }
 
 #[test]
+fn backfill_survives_a_power_cut_and_is_pruned_behind_retained_segments() {
+    let (mut disk, chain) = Disk::with_chain(0, 400);
+    disk.options.max_spare_segments = 0;
+    let commit_ranges = |store: &chainsync_store::Store, first_body_height, backfill| {
+        let state = chain.build_state(400, first_body_height);
+        store.commit(&chainsync_core::CommitState { backfill, ..state }).unwrap();
+        store.prune().unwrap();
+        disk.list("segments").len()
+    };
+    let store = disk.open();
+    let retained_count = commit_ranges(&store, 380, None);
+    commit_ranges(&store, 380, Some(1..1));
+    (1..300).step_by(4).for_each(|height| chain.store_run(&store, height..=height + 3));
+    assert!(commit_ranges(&store, 380, Some(1..301)) > retained_count + 10);
+    drop(store);
+    disk.file_system.cut_power(Tail::Complete);
+
+    let store = disk.open();
+    assert_eq!(store.get_commit_state().backfill, Some(1..301));
+    assert!((1..=300).all(|height| chain.has_intact_body(&store, height)));
+    let stale_entries = store.find_bodies(301, &chain.get_records(301..380)).unwrap();
+    assert!(stale_entries.iter().all(Option::is_none));
+    assert!(commit_ranges(&store, 380, Some(290..301)) <= retained_count + 4);
+    chain.store_run(&store, 301..=379);
+    commit_ranges(&store, 290, None);
+    assert!((290..=400).all(|height| chain.has_intact_body(&store, height)));
+    assert_eq!(store.get_commit_state().first_body_height, 290);
+}
+
+#[test]
 fn index_may_start_above_a_gap() {
     let (disk, chain) = (Disk::new(0), TestChain::generate(0, 5000));
     let mut store = disk.open();

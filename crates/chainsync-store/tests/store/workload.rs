@@ -111,6 +111,7 @@ impl Workload {
             released: self.chain.get_block(released),
             limit: self.chain.get_block(self.chain.get_count() - 1),
             first_body_height: first_retained.max(self.reported.first_body_height),
+            backfill: None,
             invalid_blocks: vec![BlockId::default(); self.rng.random_range(0..3)],
         };
         self.attempted = Some(state.clone());

@@ -10,18 +10,18 @@ use crate::driver::{Input, InputSender};
 
 /// The content of an `Action::Execute`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Grant {
-    pub(super) height: u64,
-    pub(super) epoch: u64,
+pub(crate) struct Grant {
+    pub(crate) height: u64,
+    pub(crate) epoch: u64,
 }
 
 /// What the executor's thread is to do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Directive {
+pub(crate) struct Directive {
     /// The session whose coordinator is running.
-    pub(super) session: Option<u64>,
-    pub(super) grant: Option<Grant>,
-    pub(super) is_stopping: bool,
+    pub(crate) session: Option<u64>,
+    pub(crate) grant: Option<Grant>,
+    pub(crate) is_stopping: bool,
 }
 
 #[derive(Debug, Default)]
@@ -78,7 +78,7 @@ impl ExecutorLink {
     }
 
     /// Sends an event after which the executor waits for a new grant.
-    pub(super) fn interrupt_execution(&self, inputs: &InputSender, event: Event) {
+    pub(crate) fn interrupt_execution(&self, inputs: &InputSender, event: Event) {
         let mut state = self.state.lock();
         if state.directive.session == inputs.session() {
             state.directive.grant = None;
@@ -87,12 +87,12 @@ impl ExecutorLink {
         }
     }
 
-    pub(super) fn get_directive(&self) -> Directive {
+    pub(crate) fn get_directive(&self) -> Directive {
         self.state.lock().directive
     }
 
     /// Waits until the directive differs from `previous`, for at most `timeout`.
-    pub(super) fn wait_for_change(&self, previous: Directive, timeout: Duration) {
+    pub(crate) fn wait_for_change(&self, previous: Directive, timeout: Duration) {
         let is_unchanged = |state: &mut State| state.directive == previous;
         self.changed.wait_while_for(&mut self.state.lock(), is_unchanged, timeout);
     }

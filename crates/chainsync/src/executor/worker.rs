@@ -204,7 +204,9 @@ impl<'a> Attachment<'a> {
             )));
         }
         self.reset_feed(block.height - 1);
-        self.acknowledged.received_height = block.height - 1;
+        let (height, durable_height) = (block.height - 1, self.acknowledged.durable_height);
+        self.acknowledged.received_height = height;
+        self.inputs.send(Event::Executed { height, durable_height });
         self.shared
             .executor
             .interrupt_execution(&self.inputs, Event::ExecutionRejected { block, reason });

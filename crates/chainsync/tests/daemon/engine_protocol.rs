@@ -164,18 +164,21 @@ fn start_with_engine(branch: &Branch, archive: &Archive) -> (Daemon, UnixListene
 }
 
 #[test]
-fn engine_attaches_at_its_height_to_an_empty_store() {
+fn emptied_archive_fetches_the_bodies_below_its_engine() {
     let branch = Branch::mine(110);
     let archive = Archive::start(&branch);
     let (daemon, listener, installation) = start_with_engine(&branch, &archive);
     let mut engine = Engine::accept(&listener, branch.get_block_id(70), u64::MAX);
     engine.receive_heights(71, 100);
     engine.send_ack(100, 100);
-    assert_eq!(daemon.wait_until_synced(100).first_body_height, 71);
-    assert_eq!(daemon.get_response("/blocks/70").status(), 404);
+    assert_eq!(daemon.wait_until_synced(100).first_body_height, 1);
+    for height in [1, 70] {
+        let mut body = daemon.get_response(&format!("/blocks/{height}")).into_body();
+        assert_eq!(body.read_to_vec().unwrap(), branch.get_body(height));
+    }
     daemon.stop();
     let mut command = create_command(&["verify", "--config", &installation.write_config()]);
-    assert_contains(&expect_success(&mut command), &["30 bodies"]);
+    assert_contains(&expect_success(&mut command), &["100 bodies"]);
 }
 
 #[test]

@@ -1,0 +1,429 @@
+//! The commit sequence: written, then durable and released, then executed, then committed.
+
+mod retention;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+
+use retention::{BodyRanges, Retention};
+
+use crate::meter::Seconds;
+use crate::tree::Result;
+use crate::{Action, BlockId, CommitState, Run};
+
+/// Least time between commits. Each costs several disk syncs.
+const COMMIT_INTERVAL: Seconds = 0.02;
+/// A block that is known to be valid is executed again this long after its rejection.
+const EXECUTION_RETRY_DELAY: Seconds = 2.0;
+
+/// What is known about the executor.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum ExecutorState {
+    /// It has not reported a position, for this reason.
+    Unavailable(String),
+    /// Its position is not yet verified against the chain.
+    Attaching(BlockId),
+    Ready,
+    /// Its rejection is not yet applied.
+    Rejected {
+        block: BlockId,
+        reason: String,
+    },
+    Retrying {
+        at: Seconds,
+        reason: String,
+    },
+}
+
+/// What a [`Committer`] reads of the selected chain.
+pub(crate) trait MainChain {
+    /// The commit limit.
+    fn get_limit_height(&self) -> u64;
+    /// Blocks up to this height are valid whatever the executor says.
+    fn get_trusted_height(&self) -> u64;
+    /// Height up to which the window lacks no body above `height`.
+    fn get_written_height(&self, height: u64) -> u64;
+    fn get_invalid_blocks(&self) -> &[BlockId];
+    fn read_block_id(&self, height: u64) -> Result<BlockId>;
+    fn contains_block(&self, block: BlockId) -> Result<bool>;
+}
+
+/// A report of the executor that concerns other components.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ExecutorOutcome {
+    /// The executor is at a block of another chain.
+    Mismatch(BlockId),
+    /// The executor is so far ahead of the store that the window restarts above this height.
+    Skipped(u64),
+    /// The block must be marked invalid and cut off, and then [`Committer::finish_rejection`] called.
+    Rejected(BlockId),
+}
+
+/// A record that is being written.
+#[derive(Debug)]
+struct PendingCommit {
+    state: CommitState,
+    /// The height that becomes executable with it.
+    executable_height: u64,
+}
+
+/// Owns the commit record, the executor's position and the retention of bodies.
+#[derive(Debug)]
+pub(crate) struct Committer {
+    retain_blocks: Option<u64>,
+    durable: CommitState,
+    pending: Option<PendingCommit>,
+    requested_at: Seconds,
+    is_behind: bool,
+    irreversible_height: u64,
+    executable_height: u64,
+    /// The height in the last [`Action::Execute`], unless the executor has stopped since.
+    granted_height: Option<u64>,
+    executed_height: u64,
+    executed_at: Seconds,
+    executor_durable_height: u64,
+    executor: ExecutorState,
+    epoch: u64,
+    /// Bodies from this height up are kept for a consumer.
+    consumer_height: u64,
+    retention: Retention,
+}
+
+impl Committer {
+    pub(crate) fn new(now: Seconds, durable: CommitState, retain_blocks: Option<u64>) -> Self {
+        Self {
+            retain_blocks,
+            pending: None,
+            requested_at: now - COMMIT_INTERVAL,
+            is_behind: false,
+            irreversible_height: durable.released.height,
+            executable_height: durable.committed.height,
+            granted_height: None,
+            executed_height: durable.committed.height,
+            executed_at: now,
+            executor_durable_height: 0,
+            executor: ExecutorState::Unavailable("it has not started".into()),
+            epoch: 0,
+            consumer_height: u64::MAX,
+            retention: Retention::new(&durable),
+            durable,
+        }
+    }
+
+    /// The last durable record.
+    pub(crate) fn durable(&self) -> &CommitState {
+        &self.durable
+    }
+
+    /// The executor may have persisted blocks up to here, so no reorg may replace them.
+    pub(crate) fn irreversible_height(&self) -> u64 {
+        self.irreversible_height
+    }
+
+    /// Every body above the executed height and up to here is durable and within the limit.
+    pub(crate) fn executable_height(&self) -> u64 {
+        self.executable_height
+    }
+
+    /// The executor's position. Below the committed height during a replay.
+    pub(crate) fn executed_height(&self) -> u64 {
+        self.executed_height
+    }
+
+    /// When the executor last advanced, or got blocks after it had none.
+    pub(crate) fn executed_at(&self) -> Seconds {
+        self.executed_at
+    }
+
+    pub(crate) fn executor(&self) -> &ExecutorState {
+        &self.executor
+    }
+
+    /// The store holds every body from this height up to the committed one.
+    pub(crate) fn first_body_height(&self) -> u64 {
+        self.retention.ranges().first_body_height.max(self.durable.first_body_height)
+    }
+
+    /// No body below this height is kept or needed.
+    pub(crate) fn get_lowest_body_height(&self) -> u64 {
+        self.durable.get_lowest_body_height()
+    }
+
+    /// Height up to which the executor needs no bodies. It may be ahead of the store.
+    pub(crate) fn get_consumed_height(&self) -> u64 {
+        self.executed_height.min(self.executable_height)
+    }
+
+    /// When the record that is being written was requested.
+    pub(crate) fn get_pending_since(&self) -> Option<Seconds> {
+        self.pending.as_ref().map(|_| self.requested_at)
+    }
+
+    /// Whether a commit is waiting only for [`COMMIT_INTERVAL`].
+    pub(crate) fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
+    /// Whether the window should grow. An executor that attaches to an empty store decides where
+    /// it starts, and one that replays pruned blocks needs the staging quota for those.
+    pub(crate) fn needs_new_bodies(&self) -> bool {
+        let is_attaching = matches!(self.executor, ExecutorState::Attaching(_));
+        !(is_attaching && self.irreversible_height == 0)
+            && self.get_consumed_height() + 1 >= self.retention.ranges().first_body_height
+    }
+
+    /// Returns the heights below [`Committer::first_body_height`] whose bodies the retention or the
+    /// executor requires, and that are not durable yet.
+    pub(crate) fn find_backfill_heights(&self) -> Option<Range<u64>> {
+        let required_height = self.find_required_height();
+        let stored = self.durable.backfill.as_ref().filter(|it| it.contains(&required_height));
+        let heights = stored.map_or(required_height, |stored| stored.end)..self.first_body_height();
+        (!heights.is_empty()).then_some(heights)
+    }
+
+    /// Returns the next heights of the backfill that are neither written nor in the window.
+    pub(crate) fn find_unqueued_heights(&self) -> Option<Range<u64>> {
+        self.retention.find_unqueued_heights()
+    }
+
+    /// Records that the window has taken the unqueued heights below `end_height`.
+    pub(crate) fn mark_queued(&mut self, end_height: u64) {
+        self.retention.mark_queued(end_height);
+    }
+
+    /// Records a run that is added to the store's index. Returns whether it advances the backfill.
+    pub(crate) fn handle_written(&mut self, run: Run) -> bool {
+        self.retention.handle_written(run.heights())
+    }
+
+    pub(crate) fn set_consumer_height(&mut self, height: u64) {
+        self.consumer_height = height;
+    }
+
+    /// Makes the executor wait at `height` until a later commit covers more.
+    pub(crate) fn lower_executable_height(&mut self, height: u64) {
+        self.executable_height = self.executable_height.min(height);
+        if let Some(pending) = &mut self.pending {
+            pending.executable_height = pending.executable_height.min(height);
+        }
+        self.granted_height = None;
+    }
+
+    /// Makes an executor that is waiting for a repaired header try again.
+    pub(crate) fn wake_executor(&mut self) {
+        self.granted_height = None;
+    }
+
+    pub(crate) fn handle_executor_ready(&mut self, position: BlockId) {
+        self.executor = ExecutorState::Attaching(position);
+    }
+
+    pub(crate) fn handle_executor_failure(&mut self, reason: String) {
+        self.executor = ExecutorState::Unavailable(reason);
+    }
+
+    pub(crate) fn handle_rejection(&mut self, block: BlockId, reason: String) {
+        self.executor = ExecutorState::Rejected { block, reason };
+    }
+
+    /// Drops a rejection that is not applied yet.
+    pub(crate) fn cancel_rejection(&mut self) {
+        if matches!(self.executor, ExecutorState::Rejected { .. }) {
+            self.resume_executor();
+        }
+    }
+
+    pub(crate) fn handle_executed(&mut self, now: Seconds, height: u64, durable_height: u64) {
+        if matches!(self.executor, ExecutorState::Attaching(_)) {
+            return;
+        }
+        if height > self.executed_height {
+            (self.executed_height, self.executed_at) = (height, now);
+        }
+        self.executor_durable_height = durable_height;
+    }
+
+    /// Makes the pending record the durable one. Returns whether the committed height rose.
+    pub(crate) fn handle_committed(&mut self, now: Seconds) -> bool {
+        let Some(PendingCommit { state, executable_height }) = self.pending.take() else {
+            return false;
+        };
+        if self.executable_height <= self.executed_height {
+            self.executed_at = now;
+        }
+        self.executable_height = self.executable_height.max(executable_height);
+        self.retention.handle_committed(&state);
+        std::mem::replace(&mut self.durable, state).committed != self.durable.committed
+    }
+
+    /// Checks the executor's position or rejection against `chain`.
+    pub(crate) fn update_executor(
+        &mut self,
+        now: Seconds,
+        chain: &impl MainChain,
+    ) -> Result<Option<ExecutorOutcome>> {
+        match self.executor.clone() {
+            ExecutorState::Attaching(position) => return self.attach_executor(position, chain),
+            ExecutorState::Rejected { block, reason } => {
+                return self.check_rejection(now, block, &reason, chain);
+            }
+            ExecutorState::Retrying { at, .. } if at <= now => self.resume_executor(),
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    fn resume_executor(&mut self) {
+        self.executor = ExecutorState::Ready;
+        self.epoch += 1;
+        self.granted_height = None;
+    }
+
+    /// Accepts the executor's position once it is irreversible or within the commit limit.
+    fn attach_executor(
+        &mut self,
+        position: BlockId,
+        chain: &impl MainChain,
+    ) -> Result<Option<ExecutorOutcome>> {
+        let height = position.height;
+        if height > self.irreversible_height.max(chain.get_limit_height()) {
+            return Ok(None);
+        }
+        if !chain.contains_block(position)? {
+            return Ok(Some(ExecutorOutcome::Mismatch(position)));
+        }
+        let is_store_obsolete = self.irreversible_height == 0
+            || self.find_first_retained_height(height) > self.irreversible_height + 1;
+        let is_skipping =
+            is_store_obsolete && chain.get_written_height(self.get_consumed_height()) < height;
+        self.irreversible_height = self.irreversible_height.max(height);
+        (self.executed_height, self.executor_durable_height) = (height, height);
+        if is_skipping {
+            self.retention.skip_bodies(height);
+            self.executable_height = height;
+        } else if height + 1 < self.first_body_height() {
+            self.lower_executable_height(height);
+        }
+        // An earlier replay may have stopped below this position.
+        let replayed_height = height.min(self.get_recorded_height());
+        self.executable_height = self.executable_height.max(replayed_height);
+        self.resume_executor();
+        Ok(is_skipping.then_some(ExecutorOutcome::Skipped(height)))
+    }
+
+    fn check_rejection(
+        &mut self,
+        now: Seconds,
+        block: BlockId,
+        reason: &str,
+        chain: &impl MainChain,
+    ) -> Result<Option<ExecutorOutcome>> {
+        if !chain.contains_block(block)? {
+            self.resume_executor();
+            return Ok(None);
+        }
+        let record = self.pending.as_ref().map_or(&self.durable, |pending| &pending.state);
+        let accepted_height = record.committed.height.max(self.executed_height);
+        if block.height <= chain.get_trusted_height().max(accepted_height) {
+            let reason = format!("it rejects a block that is known to be valid: {reason}");
+            self.executor = ExecutorState::Retrying { at: now + EXECUTION_RETRY_DELAY, reason };
+            return Ok(None);
+        }
+        // The record in flight may name blocks that are about to be removed.
+        Ok(self.pending.is_none().then_some(ExecutorOutcome::Rejected(block)))
+    }
+
+    /// Withdraws the release of every block that the executor has not accepted, and resumes it.
+    pub(crate) fn finish_rejection(&mut self) {
+        if let ExecutorState::Rejected { block, reason } = &self.executor {
+            tracing::warn!(height = block.height, ?reason, "a block failed execution");
+        }
+        let accepted_height = self.executed_height.max(self.durable.committed.height);
+        self.irreversible_height = self.irreversible_height.min(accepted_height);
+        self.lower_executable_height(accepted_height);
+        self.resume_executor();
+    }
+
+    /// Returns the [`Action::Execute`] for newly executable blocks.
+    pub(crate) fn grant_execution(&mut self) -> Option<Action> {
+        let height = self.executable_height;
+        (self.executor == ExecutorState::Ready
+            && height > self.executed_height
+            && self.granted_height.replace(height) != Some(height))
+        .then_some(Action::Execute { height, epoch: self.epoch })
+    }
+
+    /// Returns the next [`Action::Commit`], if it is due and would record anything new.
+    pub(crate) fn request_commit(
+        &mut self,
+        now: Seconds,
+        chain: &impl MainChain,
+    ) -> Result<Option<Action>> {
+        let consumed_height = self.get_consumed_height();
+        let committed_height = consumed_height.max(self.get_recorded_height());
+        let ranges = self.plan_body_ranges();
+        // An empty store stays empty until the executor has said from which height it needs bodies.
+        let is_attaching = matches!(self.executor, ExecutorState::Attaching(_))
+            || (self.irreversible_height == 0 && self.executor != ExecutorState::Ready);
+        let allowed_height = if is_attaching { 0 } else { chain.get_limit_height() };
+        let executable_height = (chain.get_written_height(consumed_height))
+            .min(ranges.find_covered_height(consumed_height))
+            .min(allowed_height.max(self.irreversible_height));
+        let has_changes = committed_height > self.durable.committed.height
+            || executable_height > self.executable_height
+            || ranges.first_body_height != self.durable.first_body_height
+            || ranges.backfill != self.durable.backfill
+            || chain.get_invalid_blocks() != self.durable.invalid_blocks;
+        let is_blocked =
+            self.pending.is_some() || matches!(self.executor, ExecutorState::Rejected { .. });
+        self.is_behind = has_changes && !is_blocked;
+        if !self.is_behind || now - self.requested_at < COMMIT_INTERVAL {
+            return Ok(None);
+        }
+        let released_height = executable_height.max(self.irreversible_height);
+        let state = CommitState {
+            committed: chain.read_block_id(committed_height)?,
+            released: chain.read_block_id(released_height)?,
+            limit: chain.read_block_id(chain.get_limit_height().max(released_height))?,
+            first_body_height: ranges.first_body_height,
+            backfill: ranges.backfill.clone(),
+            invalid_blocks: chain.get_invalid_blocks().to_vec(),
+        };
+        self.retention.apply_ranges(ranges);
+        (self.irreversible_height, self.requested_at) = (released_height, now);
+        self.pending = Some(PendingCommit { state: state.clone(), executable_height });
+        Ok(Some(Action::Commit(state)))
+    }
+
+    fn find_first_retained_height(&self, committed_height: u64) -> u64 {
+        committed_height.saturating_sub(self.retain_blocks.unwrap_or(u64::MAX)) + 1
+    }
+
+    /// The reported height, which lags the record being written, or else the height up to which
+    /// an attached executor made the bodies unnecessary.
+    fn get_recorded_height(&self) -> u64 {
+        self.durable.committed.height.max(self.retention.ranges().first_body_height - 1)
+    }
+
+    /// The lowest height whose body the node must hold.
+    fn find_required_height(&self) -> u64 {
+        self.find_first_retained_height(self.get_recorded_height()).min(self.executed_height + 1)
+    }
+
+    /// Never prunes what the executor has not made durable, or a consumer has yet to fetch.
+    fn plan_body_ranges(&self) -> BodyRanges {
+        let is_ready = self.executor == ExecutorState::Ready;
+        let executor_height = if is_ready { self.executor_durable_height + 1 } else { 0 };
+        let protected_height = executor_height.min(self.consumer_height);
+        self.retention.plan_ranges(self.find_required_height(), protected_height)
+    }
+
+    pub(crate) fn check_invariants(&self, main_height: u64) -> std::result::Result<(), String> {
+        let heights = [self.durable.committed.height, self.irreversible_height, main_height];
+        if heights.is_sorted() && self.executable_height <= self.irreversible_height {
+            return Ok(());
+        }
+        Err(format!("commit heights are out of order below the main tip {main_height}: {self:?}"))
+    }
+}
