@@ -10,11 +10,12 @@ mod node;
 mod oracle;
 mod peer;
 pub mod scenario;
+pub mod search;
 mod timeline;
 mod world;
 
 pub use check::{Rule, Violation};
 pub use environment::create_address;
-pub use network::{Attachment, HostId};
+pub use network::{Attachment, HostId, Site};
 pub use node::{Node, NodeFault, NodeMetrics, NodeSettings};
 pub use world::{Fault, Setup, World};

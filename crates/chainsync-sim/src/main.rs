@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
 use chainsync::units::TimeSpan;
 use chainsync_sim::chaos::{Profile, Statistics, run_profile_seed};
 use chainsync_sim::scenario::{choose_step, run_scenario};
+use chainsync_sim::search::{Search, parse_seeds};
 use chainsync_testbed::scenario::Scenario;
 use clap::{Args, Parser, Subcommand};
 use rayon::prelude::*;
@@ -41,6 +41,8 @@ enum Command {
     },
     /// Run a testbed scenario, and print its figures.
     Run(RunArguments),
+    /// Run random workloads, and print the distribution of their figures and the worst ones.
+    Search(Search),
 }
 
 #[derive(Debug, Args)]
@@ -79,18 +81,6 @@ fn run_scenario_file(arguments: &RunArguments) -> anyhow::Result<bool> {
         print!("{report}");
     }
     Ok(report.outcome == expected && report.violation.is_none())
-}
-
-fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
-    let parse = |text: &str| {
-        text.trim().parse::<u64>().context("expected a seed such as 7, or a range such as 0..1000")
-    };
-    let seeds = match text.split_once("..") {
-        Some((start, end)) => parse(start)?..parse(end)?,
-        None => parse(text)?..parse(text)?.saturating_add(1),
-    };
-    anyhow::ensure!(!seeds.is_empty(), "the range is empty; its end must exceed its start");
-    Ok(seeds)
 }
 
 fn run_chaos(profile: Profile, seeds: Range<u64>) -> bool {
@@ -141,6 +131,11 @@ fn main() -> anyhow::Result<ExitCode> {
     rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global()?;
     let has_passed = match arguments.command {
         Command::Chaos { seeds, profile } => run_chaos(profile, seeds),
+        Command::Search(search) => {
+            let summary = search.run()?;
+            print!("{summary}");
+            summary.count_failures() == 0
+        }
         Command::Run(arguments) => run_scenario_file(&arguments)?,
     };
     Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -129,6 +129,11 @@ impl World {
         self.network.get_sent_body_bytes(host)
     }
 
+    /// The most body bytes that have entered one site from the others.
+    pub fn find_max_imported_bytes(&self) -> f64 {
+        self.network.find_max_imported_bytes()
+    }
+
     /// Applies `fault` to `host` now. A fault that does not apply to that kind of host is ignored.
     pub fn apply_fault(&mut self, host: HostId, fault: Fault) -> Result<(), Violation> {
         tracing::debug!("{:.3?} fault on host {host}: {fault:?}", self.now);

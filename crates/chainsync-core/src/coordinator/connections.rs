@@ -230,7 +230,9 @@ impl<S: Storage> Coordinator<S> {
                 && link.get_request_count() >= MIN_OVERLOAD_REQUEST_COUNT
                 && backlog > MAX_BACKLOG_DURATION * link.get_rate()
         };
-        let overloaded = self.peers.iter().filter(|(_, peer)| is_overloaded(&peer.link));
+        // The rate of a new connection shows only its slow start.
+        let measured = self.peers.iter().filter(|(_, peer)| self.now - peer.connected_at > 3.0);
+        let overloaded = measured.filter(|(_, peer)| is_overloaded(&peer.link));
         for id in overloaded.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.close_unless_holding(id, "closed to cancel its requests");
         }

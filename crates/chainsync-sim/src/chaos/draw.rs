@@ -332,7 +332,10 @@ impl Parameters {
         let downlink = self.compute_adequate_downlink(host_count);
         let uplink = (self.rate * draw_logarithmic(rng, 0.3..=10.0)).max(1e6);
         let mesh_round_trip = Some(draw_duration(rng, 0.002..=0.1));
-        (settings, Attachment { uplink, downlink, round_trip: Duration::ZERO, mesh_round_trip })
+        (
+            settings,
+            Attachment { downlink, mesh_round_trip, ..Attachment::new(uplink, Duration::ZERO) },
+        )
     }
 }
 

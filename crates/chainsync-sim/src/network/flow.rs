@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::congestion::CongestionWindow;
 use super::port::MIN_SEND_BUFFER;
 use super::{ConnectionId, Content, Frame, HostId, Input, Port};
 
@@ -18,8 +19,14 @@ struct Segment {
     end: f64,
 }
 
-/// Bytes pass the source's uplink (`sent`), then the target's downlink (`received`), and reach
-/// the target `latency` later.
+impl Segment {
+    fn is_body(&self) -> bool {
+        matches!(&self.frame, Frame::Payload { content, .. } if !matches!(content, Content::Headers(_)))
+    }
+}
+
+/// Bytes pass the source's uplink (`sent`) and any link between sites (`forwarded`), enter the
+/// target's queue (`queued`), pass its downlink (`received`), and reach it `latency` later.
 #[derive(Debug)]
 pub(super) struct Flow {
     pub connection: ConnectionId,
@@ -28,9 +35,13 @@ pub(super) struct Flow {
     pub latency: Duration,
     pub rate_limit: f64,
     pub is_target_reading: bool,
-    /// Whether the flow is in the lists of its two links.
+    pub site_link: Option<usize>,
+    pub window: CongestionWindow,
+    /// Whether the flow is in the lists of its links.
     pub is_active: bool,
     pub sent: f64,
+    pub forwarded: f64,
+    pub queued: f64,
     pub received: f64,
     written: u64,
     write_limit: u64,
@@ -42,7 +53,10 @@ pub(super) struct Flow {
 /// What one call of [`Flow::receive`] delivered.
 #[derive(Debug, Default)]
 pub(super) struct Receipt {
+    /// The length of the body payloads that it completed.
     pub body_bytes: u64,
+    /// The bytes that belong to body payloads, complete or not.
+    pub partial_body_bytes: f64,
     pub is_closed: bool,
 }
 
@@ -61,7 +75,11 @@ impl Flow {
             rate_limit: f64::INFINITY,
             is_target_reading: true,
             is_active: false,
+            site_link: None,
+            window: CongestionWindow::default(),
             sent: 0.0,
+            forwarded: 0.0,
+            queued: 0.0,
             received: 0.0,
             written: 0,
             write_limit: MIN_SEND_BUFFER,
@@ -94,7 +112,7 @@ impl Flow {
 
     pub(super) fn discard_queue(&mut self) {
         self.segments.clear();
-        (self.sent, self.received) = (self.written as f64, self.written as f64);
+        [self.sent, self.forwarded, self.queued, self.received] = [self.written as f64; 4];
     }
 
     fn deliver(&mut self, departure: Duration, input: Input, target: &mut Port) {
@@ -124,16 +142,18 @@ impl Flow {
         self.received += bytes;
         let mut receipt = Receipt::default();
         let reach = self.received + OFFSET_TOLERANCE;
+        let started = self.segments.iter().take_while(|segment| segment.start < self.received);
+        receipt.partial_body_bytes = (started.filter(|segment| segment.is_body()))
+            .map(|segment| segment.end.min(self.received) - segment.start.max(previous))
+            .sum();
         while let Some(segment) = self.segments.pop_front_if(|segment| segment.end <= reach) {
             let seconds = (segment.end - previous) / bytes_per_second;
             let delay = Duration::try_from_secs_f64(seconds).unwrap_or_default();
             let departure = start.saturating_add(delay).min(end);
-            match &segment.frame {
-                Frame::Payload { content: Content::Headers(_), .. } => {}
-                Frame::Payload { .. } => receipt.body_bytes += (segment.end - segment.start) as u64,
-                Frame::Close => receipt.is_closed = true,
-                _ => {}
+            if segment.is_body() {
+                receipt.body_bytes += (segment.end - segment.start) as u64;
             }
+            receipt.is_closed |= matches!(segment.frame, Frame::Close);
             self.deliver(departure, Input::Frame(segment.frame), target);
             self.next_progress = Duration::ZERO;
         }

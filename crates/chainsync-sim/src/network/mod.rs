@@ -1,14 +1,18 @@
 //! A fluid network model that advances in fixed steps.
 //!
-//! In each step every uplink, then every downlink, divides its capacity max-min fairly between
-//! the flows that have data. A flow may have only one fair share of its downlink between the two,
-//! so a full downlink slows its senders and frees their uplinks for other flows.
+//! Bytes pass the sender's congestion window and uplink, the link between the two sites, and the
+//! queue in front of the receiver's downlink. In each step every link divides its capacity, and
+//! every queue its free space, max-min fairly between the flows that have data. A full queue slows
+//! its senders instead of dropping bytes, and delays every frame to its host.
 
+mod congestion;
 mod flow;
 mod frame;
+mod link;
 mod port;
 #[cfg(test)]
 mod tests;
+mod transfer;
 
 use std::time::Duration;
 
@@ -17,6 +21,7 @@ use slab::Slab;
 
 use self::flow::Flow;
 pub(crate) use self::frame::{Content, Frame};
+use self::link::{Link, Queue};
 pub(crate) use self::port::{ConnectionId, Input, Port, Socket};
 use self::port::{MIN_SEND_BUFFER, Output};
 
@@ -26,41 +31,23 @@ pub type HostId = usize;
 /// A connection that is cut off or not read for this long is closed, as by the daemon.
 const DEAD_CONNECTION_TIMEOUT: Duration = Duration::from_secs(15);
 const TIMEOUT_SCAN_INTERVAL: Duration = Duration::from_millis(500);
+/// The queue in front of a downlink holds this much of its time.
+const QUEUE_TIME: Duration = Duration::from_millis(50);
 
-/// One direction of a host's attachment.
-#[derive(Debug)]
-struct Link {
-    bytes_per_second: f64,
-    /// The most bytes that one flow could get in the last step.
-    fair_share: f64,
-    /// Bytes of small frames that bypassed the link and still count against it.
-    debt: f64,
-    flows: Vec<usize>,
+/// A host's site, and the link from it to each other site.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Site {
+    /// Counts from 0.
+    pub index: usize,
+    /// Added to the round trip to a host of another site, in place of `mesh_round_trip`.
+    pub round_trip: Duration,
+    /// What all hosts of the site send to one other site together.
+    pub bytes_per_second: f64,
 }
 
-impl Link {
-    fn new(bytes_per_second: f64) -> Self {
-        Self { bytes_per_second, fair_share: 0.0, debt: 0.0, flows: Vec::new() }
-    }
-
-    /// Sets `fair_share` so that `demands`, each capped by it, fill the link for one step.
-    fn divide_capacity(&mut self, step_seconds: f64, demands: &[f64]) {
-        let payment = self.debt.min(self.bytes_per_second * step_seconds / 2.0);
-        self.debt -= payment;
-        let capacity = self.bytes_per_second * step_seconds - payment;
-        let (mut share, mut last_count) = (0.0, usize::MAX);
-        self.fair_share = loop {
-            let satisfied: f64 = demands.iter().filter(|demand| **demand <= share).sum();
-            let count = demands.iter().filter(|demand| **demand > share).count();
-            if count == 0 {
-                break capacity - satisfied + demands.iter().copied().fold(0.0, f64::max);
-            }
-            if count >= last_count {
-                break share;
-            }
-            (share, last_count) = ((capacity - satisfied) / count as f64, count);
-        };
-    }
+impl Site {
+    /// The site of every host in a network without sites.
+    pub const ONLY: Self = Self { index: 0, round_trip: Duration::ZERO, bytes_per_second: 0.0 };
 }
 
 /// How a host is attached to the network.
@@ -74,6 +61,8 @@ pub struct Attachment {
     pub round_trip: Duration,
     /// Added to the round trip between two hosts that both have a value.
     pub mesh_round_trip: Option<Duration>,
+    /// Where it is.
+    pub site: Site,
 }
 
 impl Attachment {
@@ -84,6 +73,7 @@ impl Attachment {
             downlink: bytes_per_second,
             round_trip,
             mesh_round_trip: None,
+            site: Site::ONLY,
         }
     }
 }
@@ -92,11 +82,20 @@ impl Attachment {
 struct Interface {
     uplink: Link,
     downlink: Link,
+    queue: Queue,
     attachment: Attachment,
     /// Hosts in different partitions cannot reach each other.
     partition: usize,
     is_paused: bool,
     sent_body_bytes: u64,
+}
+
+impl Interface {
+    fn compute_queue_delay(&self) -> Duration {
+        let seconds = self.queue.length() / self.downlink.bytes_per_second;
+        // A queue exceeds its limit for a while after the rate falls.
+        Duration::try_from_secs_f64(seconds).unwrap_or_default().min(QUEUE_TIME)
+    }
 }
 
 #[derive(Debug)]
@@ -112,6 +111,10 @@ struct Connection {
 pub(crate) struct Network {
     step: Duration,
     interfaces: Vec<Interface>,
+    /// From site `a` to site `b` at `a * site_count + b`.
+    site_links: Vec<Link>,
+    /// Body bytes that have entered each site from the others.
+    imported_bytes: Vec<f64>,
     flows: Slab<Flow>,
     connections: FxHashMap<ConnectionId, Connection>,
     is_idle: bool,
@@ -121,22 +124,27 @@ pub(crate) struct Network {
 
 impl Network {
     pub(crate) fn new(step: Duration, attachments: impl IntoIterator<Item = Attachment>) -> Self {
-        let create_interface = |attachment: Attachment| {
-            let mut downlink = Link::new(attachment.downlink);
-            downlink.fair_share = attachment.downlink * step.as_secs_f64();
-            let uplink = Link::new(attachment.uplink);
-            Interface {
-                uplink,
-                downlink,
-                attachment,
-                partition: 0,
-                is_paused: false,
-                sent_body_bytes: 0,
-            }
+        let create_interface = |attachment: Attachment| Interface {
+            uplink: Link::new(attachment.uplink, step),
+            downlink: Link::new(attachment.downlink, step),
+            queue: Queue::default(),
+            attachment,
+            partition: 0,
+            is_paused: false,
+            sent_body_bytes: 0,
+        };
+        let interfaces: Vec<_> = attachments.into_iter().map(create_interface).collect();
+        let sites = || interfaces.iter().map(|interface| interface.attachment.site);
+        let site_count = sites().map(|site| site.index + 1).max().unwrap_or(1);
+        let create_site_link = |index: usize| {
+            let source = sites().find(|site| site.index == index / site_count);
+            Link::new(source.map_or(0.0, |site| site.bytes_per_second), step)
         };
         Self {
             step,
-            interfaces: attachments.into_iter().map(create_interface).collect(),
+            site_links: (0..site_count * site_count).map(create_site_link).collect(),
+            imported_bytes: vec![0.0; site_count],
+            interfaces,
             flows: Slab::new(),
             connections: FxHashMap::default(),
             is_idle: true,
@@ -174,6 +182,11 @@ impl Network {
     /// Bytes of whole body payloads from `host` that have arrived.
     pub(crate) fn get_sent_body_bytes(&self, host: HostId) -> u64 {
         self.interfaces[host].sent_body_bytes
+    }
+
+    /// The most body bytes that have entered one site from the others.
+    pub(crate) fn find_max_imported_bytes(&self) -> f64 {
+        self.imported_bytes.iter().copied().fold(0.0, f64::max)
     }
 
     /// The next time at which [`Network::advance`] has work; zero while data is moving.
@@ -222,8 +235,8 @@ impl Network {
             }
             Output::Reset => {
                 connection.is_reset = true;
-                self.flows[incoming].discard_queue();
-                self.flows[outgoing].discard_queue();
+                self.discard_data(incoming);
+                self.discard_data(outgoing);
                 self.flows[outgoing].is_target_reading = true;
                 self.flows[outgoing].rate_limit = f64::INFINITY;
                 self.send(now, outgoing, Frame::Close, ports);
@@ -234,9 +247,17 @@ impl Network {
     fn create_connection(&mut self, now: Duration, id: ConnectionId, from: HostId, to: HostId) {
         let [dialer, listener] = [from, to].map(|host| self.interfaces[host].attachment);
         let mesh = dialer.mesh_round_trip.zip(listener.mesh_round_trip).map(|(a, b)| a.max(b));
-        let round_trip = dialer.round_trip + listener.round_trip + mesh.unwrap_or_default();
-        let flows = [(from, to), (to, from)]
-            .map(|hosts| self.flows.insert(Flow::new(id, hosts, round_trip / 2, now + round_trip)));
+        let is_cross_site = dialer.site.index != listener.site.index;
+        let path = if is_cross_site { dialer.site.round_trip } else { mesh.unwrap_or_default() };
+        let round_trip = dialer.round_trip + listener.round_trip + path;
+        let flows = [(from, to), (to, from)].map(|(source, target)| {
+            let [source_site, target_site] =
+                [source, target].map(|host| self.interfaces[host].attachment.site.index);
+            let mut flow = Flow::new(id, (source, target), round_trip / 2, now + round_trip);
+            flow.site_link =
+                is_cross_site.then_some(source_site * self.imported_bytes.len() + target_site);
+            self.flows.insert(flow)
+        });
         self.connections.insert(id, Connection { flows, is_reset: false, blocked_since: None });
         if !self.is_reachable(from, to) {
             self.next_timeout_scan = self.next_timeout_scan.min(now + TIMEOUT_SCAN_INTERVAL);
@@ -245,9 +266,16 @@ impl Network {
 
     fn remove_connection(&mut self, id: ConnectionId) {
         for index in self.connections.remove(&id).into_iter().flat_map(|entry| entry.flows) {
+            self.discard_data(index);
             self.deactivate_flow(index);
             self.flows.remove(index);
         }
+    }
+
+    fn discard_data(&mut self, index: usize) {
+        let flow = &mut self.flows[index];
+        flow.discard_queue();
+        self.interfaces[flow.target].queue.detach_flow(index);
     }
 
     fn deactivate_flow(&mut self, index: usize) {
@@ -255,6 +283,9 @@ impl Network {
         if std::mem::take(&mut flow.is_active) {
             self.interfaces[flow.source].uplink.flows.retain(|other| *other != index);
             self.interfaces[flow.target].downlink.flows.retain(|other| *other != index);
+            if let Some(link) = flow.site_link {
+                self.site_links[link].flows.retain(|other| *other != index);
+            }
         }
     }
 
@@ -266,7 +297,8 @@ impl Network {
             self.interfaces[flow.source].uplink.debt += length;
             self.interfaces[flow.target].downlink.debt += length;
             let (is_close, id) = (matches!(frame, Frame::Close), flow.connection);
-            flow.deliver_directly(now, frame, &mut ports[flow.target]);
+            let departure = now + self.interfaces[flow.target].compute_queue_delay();
+            flow.deliver_directly(departure, frame, &mut ports[flow.target]);
             flow.notify_writable(now, 0.0, &mut ports[flow.source]);
             if is_close {
                 self.remove_connection(id);
@@ -278,6 +310,9 @@ impl Network {
         if !std::mem::replace(&mut flow.is_active, true) {
             self.interfaces[flow.source].uplink.flows.push(index);
             self.interfaces[flow.target].downlink.flows.push(index);
+            if let Some(link) = flow.site_link {
+                self.site_links[link].flows.push(index);
+            }
         }
     }
 
@@ -290,74 +325,8 @@ impl Network {
             return;
         }
         ports.iter_mut().for_each(|port| self.advance_uplink(now, port));
+        (0..self.site_links.len()).for_each(|link| self.advance_site_link(link));
         ports.iter_mut().for_each(|port| self.advance_downlink(now, port));
-    }
-
-    fn advance_uplink(&mut self, now: Duration, port: &mut Port) {
-        let host = port.host();
-        if self.interfaces[host].uplink.flows.is_empty() {
-            self.interfaces[host].uplink.debt = 0.0;
-            return;
-        }
-        let step_seconds = self.step.as_secs_f64();
-        self.demands.clear();
-        for index in &self.interfaces[host].uplink.flows {
-            let flow = &self.flows[*index];
-            let is_moving = !is_blocked(&self.interfaces, flow);
-            self.is_idle &= !is_moving;
-            let window = self.interfaces[flow.target].downlink.fair_share;
-            let room = (window - (flow.sent - flow.received)).max(0.0);
-            let demand = flow.count_unsent_bytes().min(room).min(flow.rate_limit * step_seconds);
-            self.demands.push(if is_moving { demand } else { 0.0 });
-        }
-        self.interfaces[host].uplink.divide_capacity(step_seconds, &self.demands);
-        let uplink = &self.interfaces[host].uplink;
-        for (index, demand) in uplink.flows.iter().zip(&self.demands) {
-            let flow = &mut self.flows[*index];
-            flow.sent += demand.min(uplink.fair_share);
-            let downlink_share = self.interfaces[flow.target].downlink.fair_share;
-            let share = uplink.fair_share.min(downlink_share).min(flow.rate_limit * step_seconds);
-            flow.notify_writable(now, 1.5 * share, port);
-        }
-    }
-
-    fn advance_downlink(&mut self, now: Duration, port: &mut Port) {
-        let host = port.host();
-        let step_seconds = self.step.as_secs_f64();
-        let downlink = &mut self.interfaces[host].downlink;
-        if downlink.flows.is_empty() {
-            (downlink.debt, downlink.fair_share) = (0.0, downlink.bytes_per_second * step_seconds);
-            return;
-        }
-        self.demands.clear();
-        for index in &self.interfaces[host].downlink.flows {
-            let flow = &self.flows[*index];
-            let is_moving = !is_blocked(&self.interfaces, flow);
-            self.demands.push(if is_moving { (flow.sent - flow.received).max(0.0) } else { 0.0 });
-        }
-        self.interfaces[host].downlink.divide_capacity(step_seconds, &self.demands);
-        let fair_share = self.interfaces[host].downlink.fair_share;
-        let (mut drained, mut closed) = (Vec::new(), Vec::new());
-        for (position, demand) in self.demands.iter().enumerate() {
-            let index = self.interfaces[host].downlink.flows[position];
-            let flow = &mut self.flows[index];
-            if is_blocked(&self.interfaces, flow) {
-                continue;
-            }
-            let source = &mut self.interfaces[flow.source];
-            let rate =
-                (fair_share.min(source.uplink.fair_share) / step_seconds).min(flow.rate_limit);
-            let interval = (now.saturating_sub(self.step), now);
-            let receipt = flow.receive(demand.min(fair_share), rate, interval, port);
-            source.sent_body_bytes += receipt.body_bytes;
-            if receipt.is_closed {
-                closed.push(flow.connection);
-            } else if flow.is_empty() {
-                drained.push(index);
-            }
-        }
-        drained.into_iter().for_each(|index| self.deactivate_flow(index));
-        closed.into_iter().for_each(|id| self.remove_connection(id));
     }
 
     fn close_dead_connections(&mut self, now: Duration, ports: &mut [Port]) {

@@ -10,15 +10,17 @@ struct Fixture {
 }
 
 impl Fixture {
-    /// Creates hosts with these uplinks and downlinks in MB/s, and round trips of 40 ms.
+    /// Creates hosts with these uplinks and downlinks in MB/s, and no latency.
     fn new(rates: &[(f64, f64)]) -> Self {
-        let attachments = rates.iter().map(|(uplink, downlink)| Attachment {
+        let attach = |(uplink, downlink): &(f64, f64)| Attachment {
             uplink: uplink * 1e6,
-            downlink: downlink * 1e6,
-            round_trip: Duration::from_millis(20),
-            mesh_round_trip: None,
-        });
-        let ports = (0..rates.len()).map(Port::new).collect();
+            ..Attachment::new(downlink * 1e6, Duration::ZERO)
+        };
+        Self::with_hosts(rates.iter().map(attach).collect())
+    }
+
+    fn with_hosts(attachments: Vec<Attachment>) -> Self {
+        let ports = (0..attachments.len()).map(Port::new).collect();
         Self { now: Duration::ZERO, network: Network::new(STEP, attachments), ports }
     }
 
@@ -63,7 +65,7 @@ fn downlink_is_shared_max_min_fairly() {
     fixture.send_payload(2, 0, 9 * MEGABYTE);
     fixture.send_payload(3, 0, 19 * MEGABYTE);
     fixture.run_for(4);
-    fixture.assert_arrivals(0, &[1.02, 2.02, 3.02]);
+    fixture.assert_arrivals(0, &[1.08, 2.0, 3.0]);
 }
 
 #[test]
@@ -72,8 +74,8 @@ fn slow_receiver_leaves_the_uplink_to_other_flows() {
     fixture.send_payload(0, 1, 3 * MEGABYTE);
     fixture.send_payload(0, 2, 9 * MEGABYTE);
     fixture.run_for(4);
-    fixture.assert_arrivals(1, &[3.02]);
-    fixture.assert_arrivals(2, &[1.02]);
+    fixture.assert_arrivals(1, &[3.0]);
+    fixture.assert_arrivals(2, &[1.0]);
     assert_eq!(fixture.network.get_sent_body_bytes(0), 12 * MEGABYTE as u64);
 }
 
@@ -85,7 +87,7 @@ fn message_waits_behind_a_rate_limited_payload() {
     socket.send(&mut fixture.ports[0], Frame::Bytes(vec![0; 10]));
     assert!(!socket.is_writable());
     fixture.run_for(3);
-    fixture.assert_arrivals(1, &[2.02, 2.02]);
+    fixture.assert_arrivals(1, &[2.0, 2.0]);
 }
 
 #[test]
@@ -97,7 +99,7 @@ fn short_partition_delays_and_long_partition_closes() {
     fixture.run_for(10);
     fixture.network.set_partition(1, 0);
     fixture.run_for(2);
-    fixture.assert_arrivals(1, &[12.02]);
+    fixture.assert_arrivals(1, &[12.0]);
     fixture.network.set_partition(1, 1);
     fixture.run_for(14);
     fixture.assert_arrivals(0, &[]);
@@ -105,4 +107,48 @@ fn short_partition_delays_and_long_partition_closes() {
     for host in 0..2 {
         assert!(matches!(fixture.take_frames(host)[..], [(_, Frame::Close)]));
     }
+}
+
+#[test]
+fn slow_start_delays_a_new_or_idle_connection_but_not_a_warm_one() {
+    let mut fixture = Fixture::with_hosts(vec![Attachment::new(1e9, Duration::from_millis(50)); 2]);
+    let mut socket = fixture.send_payload(0, 1, 4 * MEGABYTE);
+    fixture.run_for(1);
+    // 4 MB are 276 initial windows: about eight doublings of 100 ms.
+    fixture.assert_arrivals(1, &[0.81]);
+    for (idle_seconds, expected) in [(0, 1.05), (10, 12.61)] {
+        fixture.run_for(idle_seconds);
+        let frame = Frame::Payload { length: MEGABYTE, content: Content::Corrupt };
+        socket.send(&mut fixture.ports[0], frame);
+        fixture.run_for(1);
+        fixture.assert_arrivals(1, &[expected]);
+    }
+}
+
+#[test]
+fn full_queue_delays_a_message_on_another_connection() {
+    let mut fixture = Fixture::new(&[(10.0, 1.0), (10.0, 10.0), (10.0, 10.0)]);
+    fixture.send_payload(1, 0, 9 * MEGABYTE);
+    fixture.run_for(1);
+    let mut socket = fixture.ports[2].connect(0);
+    socket.send(&mut fixture.ports[2], Frame::Bytes(vec![0; 10]));
+    fixture.run_for(1);
+    fixture.assert_arrivals(0, &[1.0 + QUEUE_TIME.as_secs_f64()]);
+}
+
+#[test]
+fn flows_between_two_sites_share_one_link() {
+    let attach = |index| Attachment {
+        site: Site { index, round_trip: Duration::ZERO, bytes_per_second: 2e6 },
+        ..Attachment::new(1e7, Duration::ZERO)
+    };
+    let mut fixture = Fixture::with_hosts([0, 0, 1, 1, 2].map(attach).to_vec());
+    for (source, target) in [(0, 2), (1, 3), (0, 4), (1, 0)] {
+        fixture.send_payload(source, target, 2 * MEGABYTE);
+    }
+    fixture.run_for(3);
+    for (host, expected) in [(2, 2.0), (3, 2.0), (4, 1.0), (0, 0.22)] {
+        fixture.assert_arrivals(host, &[expected]);
+    }
+    assert_eq!(fixture.network.find_max_imported_bytes().round(), 4e6);
 }

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use chainsync_core::SyncState;
 use chainsync_testbed::chain::BlockTree;
+use chainsync_testbed::report::Percentiles;
 use chainsync_testbed::scenario::{
     Action, Conditions, Host, Outcome, Plan, Scenario, Step, Timeline,
 };
 
-pub use self::report::{Percentiles, Report};
+pub use self::report::Report;
 pub use self::setup::create_setup;
 use self::setup::{convert_execution_rate, convert_link_rate};
 use crate::check::Verdict;
@@ -47,6 +48,14 @@ pub fn run_scenario(scenario: Scenario, step: Duration) -> anyhow::Result<Report
     };
     let result = run.run_to_outcome();
     Ok(run.build_report(result))
+}
+
+/// One node's time to tip and its two bounds, in seconds.
+#[derive(Debug)]
+struct Finish {
+    seconds: f64,
+    limit: f64,
+    tight_limit: f64,
 }
 
 #[derive(Debug)]
@@ -155,7 +164,12 @@ impl Run<'_> {
                 (Action::Kill | Action::Wipe, _) => vec![Fault::SetDown(condition.is_down())],
                 (Action::Pause, _) => vec![Fault::SetPaused(condition.is_paused())],
                 (Action::Partition, _) => {
-                    vec![Fault::SetPartition(if condition.is_partitioned() { host + 1 } else { 0 })]
+                    let partition = match condition.is_site_partitioned() {
+                        _ if condition.is_partitioned() => host + 1,
+                        true => usize::MAX - self.plan.get_site(*target),
+                        false => 0,
+                    };
+                    vec![Fault::SetPartition(partition)]
                 }
                 (Action::SetBandwidth, Host::Peer(_)) => vec![Fault::SetUplink(rate)],
                 (Action::SetBandwidth, Host::Node(_)) => vec![Fault::SetDownlink(rate)],
@@ -177,16 +191,24 @@ impl Run<'_> {
         Ok(())
     }
 
+    /// Returns each node's time and bounds, for `bytes` of headers and bodies.
+    fn list_finishes(&self, bytes: u64) -> Vec<Finish> {
+        let (plan, disk_rate) = (self.plan, Some(NodeSettings::DEFAULT_DISK_RATE as u64));
+        let describe = |(node, time): (usize, &Option<Duration>)| Finish {
+            seconds: time.unwrap_or(self.world.now()).as_secs_f64(),
+            limit: plan.compute_limit_seconds(node, bytes, &self.steps, disk_rate),
+            tight_limit: plan.compute_tight_limit_seconds(node, bytes, &self.steps, disk_rate),
+        };
+        self.finish_times.iter().enumerate().map(describe).collect()
+    }
+
     fn build_report(&self, result: Result<Outcome, Violation>) -> Report {
         let (plan, nodes) = (self.plan, self.world.nodes());
         let branch = self.tree.honest_branches().last().expect("the initial branch always exists");
         let body_bytes = branch.get_total_body_bytes(self.compute_final_height());
+        let chain_bytes = branch.get_total_body_bytes(branch.tip_height()).max(1) as f64;
         let header_bytes = branch.tip_height() * branch.get_header(0).len() as u64;
-        let disk_rate = Some(NodeSettings::DEFAULT_DISK_RATE as u64);
-        let limit_seconds =
-            plan.compute_limit_seconds(0, header_bytes + body_bytes, &self.steps, disk_rate);
-        let finish_times = self.finish_times.iter().map(|time| time.unwrap_or(self.world.now()));
-        let finish_seconds = Percentiles::compute(finish_times.map(|time| time.as_secs_f64()));
+        let finishes = self.list_finishes(header_bytes + body_bytes);
         let sources = (0..plan.peers.len()).filter(|index| plan.is_honest(Host::Peer(*index)));
         let source_bytes: u64 = sources.map(|host| self.world.get_sent_body_bytes(host)).sum();
         let metrics = || nodes.iter().map(Node::metrics);
@@ -194,16 +216,23 @@ impl Run<'_> {
         let first_commits: Option<Vec<_>> = metrics().map(|it| it.first_commit_at).collect();
         let stall_reason = nodes.iter().find_map(|node| node.status()?.stall_reason.as_ref());
         let outcome = result.clone().unwrap_or(Outcome::Timeout);
+        // Returns the bound and the efficiency of the least efficient node.
+        let score = |select: fn(&Finish) -> f64| {
+            let scores = finishes.iter().map(|it| (select(it), select(it) / it.seconds));
+            let (limit, efficiency) = scores.min_by(|a, b| a.1.total_cmp(&b.1)).unwrap_or_default();
+            (limit, if outcome == Outcome::Tip { efficiency } else { 0.0 })
+        };
+        let (limit_seconds, efficiency) = score(|it| it.limit);
+        let (tight_limit_seconds, tight_efficiency) = score(|it| it.tight_limit);
+        let finish_seconds = Percentiles::compute(finishes.iter().map(|it| it.seconds));
         Report {
             outcome,
             violation: result.err().map(|violation| violation.to_string()),
             elapsed_seconds: finish_seconds.max,
             limit_seconds,
-            efficiency: if outcome == Outcome::Tip {
-                limit_seconds / finish_seconds.max
-            } else {
-                0.0
-            },
+            efficiency,
+            tight_limit_seconds,
+            tight_efficiency,
             first_commit_seconds: first_commits
                 .into_iter()
                 .flatten()
@@ -212,8 +241,9 @@ impl Run<'_> {
             max_commit_gap_seconds: find_max(|it| it.max_commit_gap.as_secs_f64()),
             redundant_ratio: find_max(|it| it.redundant_body_bytes as f64)
                 / body_bytes.max(1) as f64,
-            source_egress_ratio: source_bytes as f64
-                / branch.get_total_body_bytes(branch.tip_height()).max(1) as f64,
+            source_egress_ratio: source_bytes as f64 / chain_bytes,
+            cross_site_copies: self.world.find_max_imported_bytes() / chain_bytes,
+            finish_ratios: Percentiles::compute(finishes.iter().map(|it| it.seconds / it.limit)),
             finish_seconds,
             peak_buffered_bytes: metrics().map(|it| it.peak_buffered_bytes).max().unwrap_or(0),
             committed_height: nodes.iter().map(|it| it.get_committed().height).min().unwrap_or(0),

@@ -6,13 +6,13 @@ use std::time::Duration;
 use anyhow::Context;
 use chainsync::config::ConfigFile;
 use chainsync::units::ByteRate;
-use chainsync_core::Config;
+use chainsync_core::{Config, SiteMap};
 use chainsync_testbed::behavior::ScriptedPeer;
 use chainsync_testbed::chain::{Backend, BlockTree};
-use chainsync_testbed::scenario::Plan;
+use chainsync_testbed::scenario::{Host, Plan, format_site_name};
 use rayon::prelude::*;
 
-use crate::{Attachment, NodeSettings, Setup, create_address};
+use crate::{Attachment, NodeSettings, Setup, Site, create_address};
 
 /// Bytes per second of a link without a limit: one TCP stream on loopback.
 const UNSHAPED_RATE: u64 = 5_800_000_000;
@@ -33,7 +33,11 @@ pub fn create_setup(plan: &Plan, step: Duration) -> anyhow::Result<Setup> {
         let peer = &plan.peers[index];
         let script = plan.get_group(index).create_script(peer.seed);
         let unshaped = Attachment::new(convert_link_rate(None), peer.latency);
-        let attachment = Attachment { uplink: convert_link_rate(peer.bandwidth), ..unshaped };
+        let attachment = Attachment {
+            uplink: convert_link_rate(peer.bandwidth),
+            site: create_site(plan, peer.site),
+            ..unshaped
+        };
         Ok((ScriptedPeer::new(&tree, script)?, attachment))
     };
     let peers =
@@ -43,6 +47,23 @@ pub fn create_setup(plan: &Plan, step: Duration) -> anyhow::Result<Setup> {
     Ok(Setup { nodes: nodes.collect(), tree, peers, step, checks_every_step: false })
 }
 
+fn create_site(plan: &Plan, index: usize) -> Site {
+    let sites = &plan.scenario.sites;
+    let unshaped_rate = UNSHAPED_RATE * plan.nodes.len() as u64;
+    let bytes_per_second = sites.bandwidth.map_or(unshaped_rate, |rate| rate.0) as f64;
+    Site { index, round_trip: sites.latency.0, bytes_per_second }
+}
+
+fn create_site_map(plan: &Plan, node: Host) -> SiteMap {
+    let get_ip = |host| create_address(plan.get_host_index(host)).ip();
+    let mut sites = SiteMap::default();
+    for host in plan.list_hosts().filter(|_| plan.has_configured_sites()) {
+        sites.insert_range(&format_site_name(plan.get_site(host)), get_ip(host).into());
+    }
+    sites.set_own_site(sites.find_site(get_ip(node)));
+    sites
+}
+
 fn create_node(
     plan: &Plan,
     tree: &BlockTree,
@@ -50,6 +71,7 @@ fn create_node(
     index: usize,
 ) -> (NodeSettings, Attachment) {
     let (scenario, node, hosts) = (&plan.scenario, &plan.scenario.node, &plan.peer_lists[index]);
+    let planned = plan.nodes[index];
     let anchor = tree.honest_branches()[0].create_anchor(node.anchor, scenario.get_anchor_height());
     let addresses = hosts.iter().map(|host| create_address(plan.get_host_index(*host)).to_string());
     let defaults = Config::new(anchor, addresses.collect());
@@ -59,7 +81,8 @@ fn create_node(
         max_inbound_peers: file.max_inbound_peers.unwrap_or(defaults.max_inbound_peers),
         staging_quota: file.staging_quota.map_or(defaults.staging_quota, |size| size.0),
         policy: file.policy.scheduling,
-        retain_blocks: node.retain_blocks,
+        retain_blocks: planned.retain_blocks,
+        sites: create_site_map(plan, Host::Node(index)),
         is_serving: true,
         seed: scenario.seed.rotate_left(32) ^ index as u64,
         ..defaults
@@ -71,10 +94,11 @@ fn create_node(
         ..NodeSettings::new(config)
     };
     let attachment = Attachment {
-        uplink: convert_link_rate(unwrap_rate(
-            node.uplink.into_iter().chain(file.upload_rate).min(),
-        )),
-        downlink: convert_link_rate(unwrap_rate(node.downlink)),
+        uplink: convert_link_rate(
+            planned.uplink.into_iter().chain(unwrap_rate(file.upload_rate)).min(),
+        ),
+        downlink: convert_link_rate(planned.downlink),
+        site: create_site(plan, planned.site),
         round_trip: Duration::ZERO,
         mesh_round_trip: Some(node.latency.0),
     };

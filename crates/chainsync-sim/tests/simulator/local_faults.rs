@@ -49,7 +49,11 @@ fn late_duplicates_cost_no_penalty_and_no_memory() {
 
 #[test]
 fn failed_or_faulty_executor_blames_no_peer() {
-    let mut fixture = Fixture::new(&describe_chain("native", 400, "200kB"), "", &[HONEST]);
+    // An executor that persists at once replays nothing, so the rejected block is not committed.
+    let chain = describe_chain("native", 400, "200kB");
+    let mut fixture = Fixture::with_setup(&chain, "", &[HONEST], |setup| {
+        setup.nodes[0].0.persist_interval = std::time::Duration::ZERO;
+    });
     fixture.run_to_height(50);
     fixture.apply_node_fault(NodeFault::SetExecutorDown(true));
     fixture.run_for(300.0);

@@ -10,4 +10,5 @@ mod proofs;
 mod resources;
 mod rotation;
 mod scenarios;
+mod search;
 mod stalls;

@@ -79,6 +79,7 @@ impl PeerArguments {
         endpoint.uplink().set_rate(self.bandwidth.map(|rate| rate.0));
         endpoint.set_start_time(read_clock());
         let listener = Listener {
+            site_link: None,
             address: self.listen,
             node_endpoint: Endpoint::create_private(0)?,
             node_address: self.node_address,

@@ -29,6 +29,7 @@ pub(super) struct Link {
     pub(super) peer: Arc<ScriptedPeer>,
     pub(super) endpoint: Endpoint,
     pub(super) node_endpoint: Endpoint,
+    pub(super) site_link: Option<Endpoint>,
     /// Index of the counters in `endpoint`.
     pub(super) listener_index: usize,
     pub(super) latency: Duration,
@@ -87,7 +88,8 @@ pub(super) async fn serve_connection(link: &Link, stream: TcpStream, is_outbound
         skip_length: 0,
         codec_output,
         outbox: Outbox::default(),
-        flow: Flow::new(link.endpoint.clone(), link.node_endpoint.clone(), now),
+        flow: Flow::new(link.endpoint.clone(), link.node_endpoint.clone(), now)
+            .with_site_link(link.site_link.clone()),
         drip_bucket: Bucket::new(None),
         drip_meter: Meter::default(),
     };

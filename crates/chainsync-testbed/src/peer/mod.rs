@@ -9,4 +9,4 @@ mod system;
 
 pub use relay::Relay;
 pub use server::{Listener, PeerServer};
-pub use spec::{ListenerSpec, PeerSpec, RelaySpec, RouteSpec};
+pub use spec::{ListenerSpec, PeerSpec, RelaySpec, RouteSpec, SiteLinkSpec};

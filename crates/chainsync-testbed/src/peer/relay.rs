@@ -34,6 +34,7 @@ struct Route {
     spec: RouteSpec,
     client: Endpoint,
     server: Endpoint,
+    site_links: [Option<Endpoint>; 2],
 }
 
 /// Forwards the routes of a [`RelaySpec`].
@@ -73,7 +74,11 @@ impl Relay {
                 .with_context(|| format!("cannot bind {}", route.listen_address))?;
             let (client, server) =
                 (open_once(&route.client_endpoint)?, open_once(&route.server_endpoint)?);
-            routes.push((Route { spec: route.clone(), client, server }, socket));
+            let site_links = match &route.site_links {
+                Some([up, down]) => [Some(open_once(up)?), Some(open_once(down)?)],
+                None => [None, None],
+            };
+            routes.push((Route { spec: route.clone(), client, server, site_links }, socket));
         }
         let ready_endpoint = spec.ready_endpoint.as_deref().map(open_once).transpose()?;
         Ok(Self { routes, ready_endpoint })
@@ -108,12 +113,14 @@ async fn accept_connections(route: Arc<Route>, listener: TcpListener) {
 }
 
 async fn relay_connection(route: Arc<Route>, client: TcpStream) -> io::Result<()> {
-    let Route { spec, client: client_endpoint, server: server_endpoint } = &*route;
+    let Route { spec, client: client_endpoint, server: server_endpoint, site_links } = &*route;
     // One round trip is the TCP handshake, which loopback has completed at once.
     let delay = compensate_timer(spec.latency.0);
     tokio::time::sleep(delay).await;
-    let mut upstream = Flow::new(client_endpoint.clone(), server_endpoint.clone(), read_clock());
-    let downstream = Flow::new(server_endpoint.clone(), client_endpoint.clone(), read_clock());
+    let mut upstream = Flow::new(client_endpoint.clone(), server_endpoint.clone(), read_clock())
+        .with_site_link(site_links[0].clone());
+    let downstream = Flow::new(server_endpoint.clone(), client_endpoint.clone(), read_clock())
+        .with_site_link(site_links[1].clone());
     upstream.wait_until_reachable().await;
     let server = limit_buffers(bind_source(spec.client_ip)?)?.connect(spec.server_address).await?;
     // One direction has the whole delay, since half of 2 ms is below the timer's resolution.

@@ -33,6 +33,8 @@ pub struct Listener {
     pub node_endpoint: Endpoint,
     /// The address that a `flood` peer dials.
     pub node_address: Option<SocketAddr>,
+    /// The link to the node's site and its round-trip time, if that is another site.
+    pub site_link: Option<(Endpoint, Duration)>,
 }
 
 /// A scripted peer on real sockets.
@@ -80,7 +82,11 @@ impl PeerServer {
                 None => Endpoint::create_private(0)?,
             };
             let (address, node_address) = (listener.address, listener.node_address);
-            listeners.push(Listener { address, node_endpoint, node_address });
+            let site_link = match &listener.site_link {
+                Some(link) => Some((open_endpoint(&link.endpoint)?, link.latency.0)),
+                None => None,
+            };
+            listeners.push(Listener { address, node_endpoint, node_address, site_link });
         }
         let peer = ScriptedPeer::new(&tree, spec.script)?;
         Self::bind(peer, open_endpoint(&spec.endpoint)?, spec.latency.0, listeners)
@@ -111,13 +117,15 @@ impl PeerServer {
         peer.set_reorg_count(endpoint.get_reorg_count());
         let (run_state, mut tasks) = (watch::Sender::new((false, 0)), JoinSet::new());
         for (listener_index, (listener, socket)) in listeners.into_iter().enumerate() {
-            let Listener { address, node_endpoint, node_address } = listener;
+            let Listener { address, node_endpoint, node_address, site_link } = listener;
+            let (site_link, site_latency) = site_link.unzip();
             let link = Arc::new(Link {
                 peer: Arc::clone(&peer),
                 endpoint: endpoint.clone(),
                 node_endpoint,
                 listener_index,
-                latency,
+                site_link,
+                latency: latency + site_latency.unwrap_or_default(),
                 run_state: run_state.subscribe(),
             });
             let listener =

@@ -40,6 +40,18 @@ pub struct ListenerSpec {
     pub node_endpoint: Option<PathBuf>,
     /// The node's own listen address, which a `flood` peer dials.
     pub node_address: Option<SocketAddr>,
+    /// Present if the node is in another site.
+    pub site_link: Option<SiteLinkSpec>,
+}
+
+/// The link from a peer's site to a node's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SiteLinkSpec {
+    /// The [`crate::shaping::Endpoint`] file whose uplink is that link.
+    pub endpoint: PathBuf,
+    /// Added to the peer's round-trip time.
+    pub latency: TimeSpan,
 }
 
 /// The TOML file of `chainsync-testbed relay --spec`.
@@ -68,6 +80,8 @@ pub struct RouteSpec {
     pub client_endpoint: PathBuf,
     /// The server's [`crate::shaping::Endpoint`] file.
     pub server_endpoint: PathBuf,
+    /// Between sites, the endpoint files of the links toward the server and toward the client.
+    pub site_links: Option<[PathBuf; 2]>,
     /// Round-trip time.
     pub latency: TimeSpan,
 }

@@ -25,6 +25,7 @@ pub struct Assertions {
     pub max_cpu_seconds_per_gb: Option<f64>,
     pub max_redundant_ratio: Option<f64>,
     pub max_source_egress_ratio: Option<f64>,
+    pub max_cross_site_copies: Option<f64>,
     pub max_p95_finish_ratio: Option<f64>,
     pub max_finish_ratio: Option<f64>,
     pub stall_codes: Option<Vec<String>>,
@@ -43,8 +44,6 @@ impl Assertions {
         events.sort_unstable();
         events.dedup();
         let recovery = (figures.restart_count > 0).then_some(figures.max_recovery_seconds);
-        let finish = &report.finish_seconds;
-        let limit = figures.limit_seconds;
 
         let bounds = [
             ("min_efficiency", self.min_efficiency, Some(figures.efficiency)),
@@ -74,8 +73,9 @@ impl Assertions {
                 self.max_source_egress_ratio,
                 Some(figures.source_egress_ratio),
             ),
-            ("max_p95_finish_ratio", self.max_p95_finish_ratio, Some(finish.p95 / limit)),
-            ("max_finish_ratio", self.max_finish_ratio, Some(finish.max / limit)),
+            ("max_cross_site_copies", self.max_cross_site_copies, Some(report.cross_site_copies)),
+            ("max_p95_finish_ratio", self.max_p95_finish_ratio, Some(report.finish_ratios.p95)),
+            ("max_finish_ratio", self.max_finish_ratio, Some(report.finish_ratios.max)),
         ];
         let mut failures: Vec<String> = bounds
             .into_iter()

@@ -11,6 +11,8 @@ pub struct Figures {
     pub elapsed_seconds: f64,
     pub limit_seconds: f64,
     pub efficiency: f64,
+    pub tight_limit_seconds: f64,
+    pub tight_efficiency: f64,
     pub goodput_bytes_per_second: f64,
     pub blocks_per_second: f64,
     pub last_tenth_ratio: Option<f64>,
@@ -53,7 +55,7 @@ impl Figures {
         record: &NodeRecord,
         chain: &dyn HonestChain,
         chain_bytes: u64,
-        limit_seconds: f64,
+        [limit_seconds, tight_limit_seconds]: [f64; 2],
         has_reached_tip: bool,
     ) -> Self {
         let status = record.get_measured_samples().last().map(|sample| &sample.status);
@@ -68,10 +70,14 @@ impl Figures {
         let first_commit = record.samples.iter().find(|it| it.status.committed_height > 0);
         let is_same_process = |a: &Sample, b: &Sample| a.restart_count == b.restart_count;
         let last_samples = record.samples.chunk_by(is_same_process).filter_map(<[Sample]>::last);
+        let compute_efficiency =
+            |limit| if has_reached_tip { limit / elapsed_seconds } else { 0.0 };
         Self {
             elapsed_seconds,
             limit_seconds,
-            efficiency: if has_reached_tip { limit_seconds / elapsed_seconds } else { 0.0 },
+            efficiency: compute_efficiency(limit_seconds),
+            tight_limit_seconds,
+            tight_efficiency: compute_efficiency(tight_limit_seconds),
             goodput_bytes_per_second: committed_bytes as f64 / elapsed_seconds,
             blocks_per_second: height as f64 / elapsed_seconds,
             last_tenth_ratio: record.compute_last_tenth_ratio(sum_bytes),
@@ -102,15 +108,16 @@ impl Figures {
     }
 
     /// Returns the worse value of each field. The time, speed and position are all those of the
-    /// node that finished last or got least far, and `source_egress_ratio` is the sum.
+    /// node with the least efficiency or height, and `source_egress_ratio` is the sum.
     pub(super) fn merge_worst(self, other: Self) -> Self {
-        let is_slower = (other.elapsed_seconds, self.committed_height)
-            > (self.elapsed_seconds, other.committed_height);
+        let is_slower =
+            (other.efficiency, other.committed_height) < (self.efficiency, self.committed_height);
         let (slow, fast) = if is_slower { (other, self) } else { (self, other) };
         let stalls = [&slow.longest_stall, &fast.longest_stall].into_iter().flatten();
         let first_commits = slow.first_commit_seconds.zip(fast.first_commit_seconds);
         Self {
             first_commit_seconds: first_commits.map(|(first, second)| first.max(second)),
+            tight_efficiency: slow.tight_efficiency.min(fast.tight_efficiency),
             max_commit_gap_seconds: slow.max_commit_gap_seconds.max(fast.max_commit_gap_seconds),
             p99_commit_gap_seconds: slow.p99_commit_gap_seconds.max(fast.p99_commit_gap_seconds),
             max_recovery_seconds: slow.max_recovery_seconds.max(fast.max_recovery_seconds),

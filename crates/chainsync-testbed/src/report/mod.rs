@@ -36,6 +36,8 @@ pub struct Observations {
     pub needed_bytes: u64,
     /// The length of all honest bodies.
     pub chain_bytes: u64,
+    /// The most bytes that entered one site from the others.
+    pub cross_site_bytes: u64,
     /// The disk's direct write rate, if the bound needs it.
     pub disk_rate: Option<u64>,
     /// Faults that could not be injected.
@@ -57,19 +59,30 @@ pub struct Report {
     pub disk_bytes_per_second: Option<u64>,
     pub late_peer_delay_seconds: Option<f64>,
     pub finish_seconds: Percentiles,
+    pub finish_ratios: Percentiles,
+    pub cross_site_copies: f64,
     pub steps: Vec<StepReport>,
     pub peers: Vec<PeerTraffic>,
     pub nodes: Vec<NodeReport>,
 }
 
-/// The distribution of the nodes' `elapsed_seconds`.
-#[derive(Clone, Debug, Serialize)]
+/// The distribution of a figure.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[allow(missing_docs, reason = "the names are the definitions")]
 pub struct Percentiles {
     pub min: f64,
     pub p50: f64,
     pub p95: f64,
     pub max: f64,
+}
+
+impl Percentiles {
+    /// Each is zero if there are no `values`.
+    pub fn compute(values: impl Iterator<Item = f64>) -> Self {
+        let values: Vec<_> = values.collect();
+        let select = |fraction| compute_percentile(values.iter().copied(), fraction).unwrap_or(0.0);
+        Self { min: select(0.0), p50: select(0.5), p95: select(0.95), max: select(1.0) }
+    }
 }
 
 /// An entry of `steps`.
@@ -123,17 +136,18 @@ impl Report {
         let Observations { steps, needed_bytes, chain_bytes, disk_rate, .. } = observations;
         let records = || observations.nodes.iter().map(|(_, record)| record);
         let build_node = |(index, (outcome, record)): (usize, &(Outcome, NodeRecord))| {
-            let limit = plan.compute_limit_seconds(index, *needed_bytes, steps, *disk_rate);
+            let limits = [Plan::compute_limit_seconds, Plan::compute_tight_limit_seconds]
+                .map(|compute| compute(plan, index, *needed_bytes, steps, *disk_rate));
             let figures =
-                Figures::compute(record, chain, *chain_bytes, limit, *outcome == Outcome::Tip);
+                Figures::compute(record, chain, *chain_bytes, limits, *outcome == Outcome::Tip);
             NodeReport { outcome: *outcome, figures, series: build_series(&record.samples) }
         };
         let nodes: Vec<NodeReport> =
             observations.nodes.iter().enumerate().map(build_node).collect();
         let figures = nodes.iter().map(|node| node.figures.clone());
-        let finish_times = || nodes.iter().map(|node| node.figures.elapsed_seconds);
-        let [min, p50, p95, max] =
-            [0.0, 0.5, 0.95, 1.0].map(|it| compute_percentile(finish_times(), it).unwrap_or(0.0));
+        let summarize = |select: fn(&Figures) -> f64| {
+            Percentiles::compute(nodes.iter().map(|node| select(&node.figures)))
+        };
         let checks = records().enumerate().map(|(index, record)| check_node(index, record, chain));
         let mut report = Self {
             seed: plan.scenario.seed,
@@ -145,7 +159,9 @@ impl Report {
             worst: figures.reduce(Figures::merge_worst).unwrap_or_default(),
             disk_bytes_per_second: *disk_rate,
             late_peer_delay_seconds: measure_late_peer_delay(plan, records()),
-            finish_seconds: Percentiles { min, p50, p95, max },
+            finish_seconds: summarize(|it| it.elapsed_seconds),
+            finish_ratios: summarize(|it| it.elapsed_seconds / it.limit_seconds),
+            cross_site_copies: observations.cross_site_bytes as f64 / (*chain_bytes).max(1) as f64,
             steps: steps.iter().map(|step| describe_step(plan, step)).collect(),
             peers: observations.peers.clone(),
             nodes,
@@ -163,16 +179,14 @@ impl Report {
             && self.testbed_errors.is_empty()
     }
 
-    /// A correct node beats the bound in two cases, which are no error: it downloads ahead of an
-    /// executor that speeds up later, or gets valid bodies from a provable liar before the proof.
+    /// A correct node beats the bound if it gets valid bodies from a provable liar before the proof.
     fn find_impossible_efficiency(&self, plan: &Plan, needed_bytes: u64) -> Option<String> {
-        let has_rate_change = self.steps.iter().any(|it| it.action == Action::SetExecutionRate);
         let is_excluded = |index: &usize| plan.get_group(*index).is_excluded_from_limit();
         let excluded = (0..self.peers.len()).filter(is_excluded);
         let excluded_bytes: u64 = excluded.map(|index| self.peers[index].sent_body_bytes).sum();
         let counted_share = 1.0 - excluded_bytes as f64 / needed_bytes as f64;
         let best = self.nodes.iter().map(|node| node.figures.efficiency).fold(0.0, f64::max);
-        (!has_rate_change && best * counted_share > MAX_EFFICIENCY).then(|| {
+        (best * counted_share > MAX_EFFICIENCY).then(|| {
             format!("efficiency {best:.3} exceeds {MAX_EFFICIENCY}, so limit_seconds is no bound")
         })
     }

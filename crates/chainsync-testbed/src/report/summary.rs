@@ -4,7 +4,7 @@ use std::fmt;
 
 use indicatif::{DecimalBytes, HumanCount};
 
-use super::{Figures, Report};
+use super::{Figures, Percentiles, Report};
 use crate::scenario::Outcome;
 
 fn describe_outcome(outcome: Outcome) -> &'static str {
@@ -16,6 +16,15 @@ fn describe_outcome(outcome: Outcome) -> &'static str {
 }
 
 impl Report {
+    fn list_fleet_rows(&self) -> Vec<(&'static str, String)> {
+        let rows = [
+            ("Fleet finish", format!("{} s", self.finish_seconds)),
+            ("Over own bound", self.finish_ratios.to_string()),
+            ("Into one site", format!("at most {:.2} copies of the chain", self.cross_site_copies)),
+        ];
+        if self.nodes.len() > 1 { rows.into() } else { Vec::new() }
+    }
+
     fn list_rows(&self) -> Vec<(&'static str, String)> {
         let figures = &self.worst;
         let Figures { elapsed_seconds, limit_seconds, efficiency, cpu_seconds, .. } = figures;
@@ -37,7 +46,10 @@ impl Report {
             ("Outcome", format!("{outcome} after {elapsed_seconds:.1} s, at height {height}")),
             (
                 "Efficiency",
-                format!("{efficiency:.3} (physical bound {limit_seconds:.1} s), {goodput}/s"),
+                format!(
+                    "{efficiency:.3} (physical bound {limit_seconds:.1} s; {:.3} of the tight bound), {goodput}/s",
+                    figures.tight_efficiency
+                ),
             ),
             ("First commit", first_commit.unwrap_or("none".into())),
             (
@@ -69,19 +81,21 @@ impl Report {
                 format!("{duration:.1} s, reported after {delay:.1} s: {reason:?}"),
             ));
         }
-        if self.nodes.len() > 1 {
-            let super::Percentiles { min, p50, p95, max } = self.finish_seconds;
-            let text =
-                format!("first {min:.1} s, median {p50:.1} s, p95 {p95:.1} s, last {max:.1} s");
-            rows.push(("Fleet finish", text));
-        }
         rows
+    }
+}
+
+impl fmt::Display for Percentiles {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { min, p50, p95, max } = self;
+        write!(formatter, "min {min:.3}, median {p50:.3}, p95 {p95:.3}, max {max:.3}")
     }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut rows = self.list_rows();
+        rows.extend(self.list_fleet_rows());
         if self.outcome != self.expect {
             rows.push(("Expected", describe_outcome(self.expect).into()));
         }

@@ -20,6 +20,7 @@ fn build_report(records: Vec<NodeRecord>, other_keys: &str) -> Report {
         nodes: records.into_iter().map(|record| (Outcome::Tip, record)).collect(),
         needed_bytes: 50_000,
         chain_bytes: 100_000,
+        cross_site_bytes: 120_000,
         disk_rate: None,
         errors: Vec::new(),
     };
@@ -80,6 +81,7 @@ fn each_assertion_passes_at_the_measured_value_and_fails_beyond_it() {
         ("max_cpu_seconds_per_gb", "20", "19"),
         ("max_redundant_ratio", "0.01", "0.009"),
         ("max_source_egress_ratio", "1.5", "1.4"),
+        ("max_cross_site_copies", "1.2", "1.1"),
         ("max_p95_finish_ratio", "2", "1.9"),
         ("max_finish_ratio", "2", "1.9"),
         ("stall_codes", "['no_peers']", "['deep_fork']"),

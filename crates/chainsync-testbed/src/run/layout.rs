@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use super::sandbox::Sandbox;
 use crate::chain::{BlockTree, Branch, ChainSelector};
-use crate::peer::{ListenerSpec, PeerSpec, RelaySpec, RouteSpec};
+use crate::peer::{ListenerSpec, PeerSpec, RelaySpec, RouteSpec, SiteLinkSpec};
 use crate::scenario::{Host, Plan};
 
 /// Every host has its own address, so ports are constant. They are below the ephemeral range.
@@ -63,6 +63,19 @@ impl Layout<'_> {
         self.get_path(host, "endpoint")
     }
 
+    /// Returns the endpoint file of the link from the site `source` to the site `target`.
+    pub(super) fn get_site_link_path(&self, source: usize, target: usize) -> PathBuf {
+        self.sandbox.get_directory().join(format!("site-{source}-{target}.endpoint"))
+    }
+
+    /// Returns the links from `source` to `target` and back, if they are in different sites.
+    fn find_site_links(&self, source: Host, target: Host) -> Option<[PathBuf; 2]> {
+        let [source, target] = [source, target].map(|host| self.plan.get_site(host));
+        let paths =
+            [self.get_site_link_path(source, target), self.get_site_link_path(target, source)];
+        (source != target).then_some(paths)
+    }
+
     pub(super) fn get_data_directory(&self, node: usize) -> PathBuf {
         self.get_path(Host::Node(node), "data")
     }
@@ -107,6 +120,9 @@ impl Layout<'_> {
             address: self.get_link_address(node, host),
             node_endpoint: Some(self.get_endpoint_path(Host::Node(node))),
             node_address: Some(self.get_address(Host::Node(node), NODE_PORT)),
+            site_link: self.find_site_links(host, Host::Node(node)).map(|[endpoint, _]| {
+                SiteLinkSpec { endpoint, latency: self.plan.scenario.sites.latency }
+            }),
         };
         PeerSpec {
             parent_process_id: Some(std::process::id()),
@@ -128,7 +144,11 @@ impl Layout<'_> {
             client_ip: self.get_address(Host::Node(client), 0).ip(),
             client_endpoint: self.get_endpoint_path(Host::Node(client)),
             server_endpoint: self.get_endpoint_path(server),
-            latency: self.plan.scenario.node.latency,
+            site_links: self.find_site_links(Host::Node(client), server),
+            latency: match self.plan.nodes[client].site == self.plan.nodes[node].site {
+                true => self.plan.scenario.node.latency,
+                false => self.plan.scenario.sites.latency,
+            },
         };
         RelaySpec {
             parent_process_id: Some(std::process::id()),
@@ -163,7 +183,7 @@ impl Layout<'_> {
                 .collect(),
             listen_address: Some(self.get_address(Host::Node(node), NODE_PORT)),
             api_address: Some(self.get_api_address(node)),
-            retain_blocks: scenario.node.retain_blocks,
+            retain_blocks: self.plan.nodes[node].retain_blocks,
             confirmation_depth: Some(scenario.chain.confirmation_depth),
             max_peers: Some(hosts.len()),
             execution_rate: execution_rate.map(ByteRate),

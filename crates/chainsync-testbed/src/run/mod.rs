@@ -130,6 +130,7 @@ fn observe_run(layout: &Layout<'_>, hierarchy: Option<&Hierarchy>) -> Result<Obs
     eprintln!("Syncing {} on {} node(s)", DecimalBytes(chain_bytes), nodes.len());
     let conclusion = supervise_nodes(layout, &mut network, &nodes)?;
     nodes.par_iter().for_each(Node::stop_process);
+    let cross_site_bytes = network.find_max_cross_site_bytes();
     drop(network);
     eprintln!("Checking the stored blocks against the honest chain");
     nodes.iter().try_for_each(audit::audit_store)?;
@@ -142,6 +143,7 @@ fn observe_run(layout: &Layout<'_>, hierarchy: Option<&Hierarchy>) -> Result<Obs
         nodes: node_outcomes.into_iter().zip(nodes.into_iter().map(Node::into_record)).collect(),
         needed_bytes: header_bytes + branch.get_total_body_bytes(layout.get_target_height()),
         chain_bytes,
+        cross_site_bytes,
         disk_rate: disk_rate.map(|rate| rate as u64),
         errors,
     })

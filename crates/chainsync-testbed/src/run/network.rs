@@ -34,6 +34,9 @@ pub(super) struct Network<'a> {
     servers: Vec<Server>,
     /// For each peer, the node of each listener.
     clients: Vec<Vec<usize>>,
+    /// The link from each site to each other site.
+    site_links: Vec<([usize; 2], Endpoint)>,
+    partitioned_sites: Vec<bool>,
 }
 
 impl<'a> Network<'a> {
@@ -41,8 +44,23 @@ impl<'a> Network<'a> {
     pub(super) fn start(layout: &'a Layout<'a>) -> Result<Self> {
         let plan = layout.plan;
         let clients = (0..plan.peers.len()).map(|peer| layout.list_clients(Host::Peer(peer)));
-        let mut network =
-            Self { layout, endpoints: Vec::new(), servers: Vec::new(), clients: clients.collect() };
+        let sites = &plan.scenario.sites;
+        let pairs =
+            (0..sites.count).flat_map(|source| (0..sites.count).map(move |it| [source, it]));
+        let create_site_link = |[source, target]: [usize; 2]| {
+            let endpoint = Endpoint::create(&layout.get_site_link_path(source, target), 0)?;
+            endpoint.uplink().set_rate(sites.bandwidth.map(|rate| rate.0));
+            Ok(([source, target], endpoint))
+        };
+        let site_links = pairs.filter(|[source, target]| source != target).map(create_site_link);
+        let mut network = Self {
+            layout,
+            endpoints: Vec::new(),
+            servers: Vec::new(),
+            clients: clients.collect(),
+            site_links: site_links.collect::<Result<_>>()?,
+            partitioned_sites: vec![false; sites.count],
+        };
         for host in plan.list_hosts() {
             network.add_host(host)?;
         }
@@ -73,7 +91,7 @@ impl<'a> Network<'a> {
                     &path,
                     layout.get_final_branch().tip_height() as usize + 1,
                 )?;
-                endpoint.uplink().set_rate(layout.plan.scenario.node.uplink.map(|rate| rate.0));
+                endpoint.uplink().set_rate(layout.plan.nodes[index].uplink);
                 self.endpoints.push(endpoint);
                 let spec = layout.create_relay_spec(index);
                 if spec.routes.is_empty() {
@@ -117,6 +135,10 @@ impl<'a> Network<'a> {
 
     /// Brings the host's link, and a peer's process, into `condition`.
     pub(super) fn apply_condition(&mut self, host: Host, condition: &HostCondition) -> Result<()> {
+        self.partitioned_sites[self.layout.plan.get_site(host)] = condition.is_site_partitioned();
+        for (sites, link) in &self.site_links {
+            link.set_partitioned(sites.iter().any(|site| self.partitioned_sites[*site]));
+        }
         let endpoint = self.get_endpoint(host);
         endpoint.set_partitioned(condition.is_partitioned());
         let Host::Peer(index) = host else {
@@ -152,6 +174,15 @@ impl<'a> Network<'a> {
             accept_count: self.read_links(index).map(|(_, it)| it.accept_count).sum(),
         };
         self.layout.plan.peers.iter().enumerate().map(sum_links).collect()
+    }
+
+    /// Returns the most bytes that have entered one site from the others.
+    pub(super) fn find_max_cross_site_bytes(&self) -> u64 {
+        let sum_bytes = |site: usize| {
+            let links = self.site_links.iter().filter(|([_, target], _)| *target == site);
+            links.map(|(_, link)| link.uplink().get_charged_bytes()).sum()
+        };
+        (0..self.partitioned_sites.len()).map(sum_bytes).max().unwrap_or(0)
     }
 
     /// Adds what the peers sent to `node` to its record.

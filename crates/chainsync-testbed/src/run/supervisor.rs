@@ -170,8 +170,9 @@ impl<'a, 'b> Supervisor<'a, 'b> {
         for peer in (0..plan.peers.len()).filter(|peer| plan.is_honest(Host::Peer(*peer))) {
             let is_peer_online = self.conditions.is_honest_peer_online(peer, elapsed);
             for (node, counters) in self.network.read_links(peer) {
-                let is_reachable =
-                    is_peer_online && self.conditions.get(Host::Node(node)).is_online();
+                let is_reachable = is_peer_online
+                    && self.conditions.get(Host::Node(node)).is_online()
+                    && self.conditions.are_sites_connected(Host::Node(node), Host::Peer(peer));
                 let link = self.idle_links.entry((peer, node)).or_default();
                 if !is_reachable
                     || counters.open_connection_count > 0

@@ -37,6 +37,7 @@ pub struct HostCondition {
     kill_count: usize,
     pause_count: usize,
     partition_count: usize,
+    site_partition_count: usize,
     /// A peer's bandwidth or a node's downlink.
     pub bandwidth: Rate,
     /// A node's execution rate.
@@ -61,6 +62,11 @@ impl HostCondition {
         self.partition_count > 0
     }
 
+    /// Whether traffic between the host's site and the others is dropped.
+    pub fn is_site_partitioned(&self) -> bool {
+        self.site_partition_count > 0
+    }
+
     /// Whether the host can exchange data.
     pub fn is_online(&self) -> bool {
         let is_cut_off = self.is_partitioned() || self.bandwidth.get() == Some(0);
@@ -79,17 +85,16 @@ pub struct Conditions<'a> {
 impl<'a> Conditions<'a> {
     /// Returns the state at the start of a run.
     pub fn new(plan: &'a Plan) -> Self {
-        let node = &plan.scenario.node;
         let peers = plan.peers.iter().map(|peer| HostCondition {
             bandwidth: Rate::new(peer.bandwidth),
             ..HostCondition::default()
         });
-        let node_condition = HostCondition {
-            bandwidth: Rate::new(node.downlink.map(|rate| rate.0)),
-            execution_rate: Rate::new(node.execution_rate.map(|rate| rate.0)),
+        let nodes = plan.nodes.iter().map(|node| HostCondition {
+            bandwidth: Rate::new(node.downlink),
+            execution_rate: Rate::new(plan.scenario.node.execution_rate.map(|rate| rate.0)),
             ..HostCondition::default()
-        };
-        let hosts = peers.chain(std::iter::repeat_n(node_condition, node.count)).collect();
+        });
+        let hosts = peers.chain(nodes).collect();
         Self { plan, hosts, reorg_count: 0 }
     }
 
@@ -115,6 +120,9 @@ impl<'a> Conditions<'a> {
             match event.action {
                 Action::Kill | Action::Wipe => update(&mut host.kill_count),
                 Action::Pause => update(&mut host.pause_count),
+                Action::Partition if event.parse_target_site().is_some() => {
+                    update(&mut host.site_partition_count)
+                }
                 Action::Partition => update(&mut host.partition_count),
                 Action::SetBandwidth => host.bandwidth.apply_step(step, rate),
                 Action::SetExecutionRate => host.execution_rate.apply_step(step, rate),
@@ -122,6 +130,12 @@ impl<'a> Conditions<'a> {
                 Action::CorruptBodies | Action::CorruptHeaders => {}
             }
         }
+    }
+
+    /// Whether no partition of a site separates the two hosts.
+    pub fn are_sites_connected(&self, first: Host, second: Host) -> bool {
+        self.plan.get_site(first) == self.plan.get_site(second)
+            || !(self.get(first).is_site_partitioned() || self.get(second).is_site_partitioned())
     }
 
     /// Whether scripted peer `index` is reachable and behaves honestly at `elapsed`.
@@ -149,11 +163,14 @@ impl<'a> Conditions<'a> {
         let depth = if is_checkpointed { 0 } else { scenario.chain.confirmation_depth };
         let required_tip = anchor_height.max(height + depth);
 
-        let is_online = |host: Host| self.get(host).is_online();
+        let is_online = |host: Host| {
+            self.get(host).is_online() && self.are_sites_connected(Host::Node(node), host)
+        };
         let can_reach = |first_height: u64, last_height: u64| {
             self.plan.can_reach_peer(node, is_online, |peer| {
                 let group = self.plan.get_group(peer);
                 self.is_honest_peer_online(peer, elapsed)
+                    && is_online(Host::Peer(peer))
                     && group.first_height <= first_height
                     && group.last_height.unwrap_or(u64::MAX).min(honest_tip) >= last_height
             })

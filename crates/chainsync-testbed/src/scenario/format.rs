@@ -14,6 +14,9 @@ use crate::report::Assertions;
 /// The `target` of an event that acts on nodes.
 pub const NODE_TARGET: &str = "node";
 
+/// With the site's index, the `target` of an event that cuts a site off from the others.
+const SITE_TARGET_PREFIX: &str = "site-";
+
 /// Most reorgs in one run. Each is generated in advance.
 pub(super) const MAX_REORG_COUNT: usize = 1000;
 
@@ -48,6 +51,9 @@ pub struct Scenario {
     /// The nodes under test.
     #[serde(default)]
     pub node: NodeSettings,
+    /// How the hosts are split over sites.
+    #[serde(default)]
+    pub sites: SiteSettings,
     /// The scripted peers.
     #[serde(default)]
     pub peers: Vec<PeerGroup>,
@@ -89,12 +95,18 @@ pub struct NodeSettings {
     pub downlink: Option<ByteRate>,
     /// Shared by all of a node's connections.
     pub uplink: Option<ByteRate>,
+    /// Each node's downlink is drawn between this and `downlink`.
+    pub min_downlink: Option<ByteRate>,
+    /// Each node's uplink is drawn between this and `uplink`.
+    pub min_uplink: Option<ByteRate>,
     /// The form of the trust anchor.
     pub anchor: AnchorKind,
     /// Default: 90% of the chain's blocks.
     pub anchor_height: Option<u64>,
     /// If absent, the node is an archive.
     pub retain_blocks: Option<u64>,
+    /// The number of nodes that `retain_blocks` applies to. Default: all.
+    pub pruned_count: Option<usize>,
     /// Throttles the built-in executor.
     pub execution_rate: Option<ByteRate>,
     /// Pins each node to this many cores.
@@ -117,9 +129,12 @@ impl Default for NodeSettings {
             memory_budget: ByteSize(2_000_000_000),
             downlink: None,
             uplink: None,
+            min_downlink: None,
+            min_uplink: None,
             anchor: AnchorKind::MinWork,
             anchor_height: None,
             retain_blocks: None,
+            pruned_count: None,
             execution_rate: None,
             cores: None,
             cgroup_memory_limit: false,
@@ -127,6 +142,31 @@ impl Default for NodeSettings {
             config: toml::Table::new(),
         }
     }
+}
+
+/// The `[sites]` table. Nodes are split evenly, and scripted peers are in the first site.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SiteSettings {
+    /// Number of sites.
+    pub count: usize,
+    /// Round trip between sites.
+    pub latency: TimeSpan,
+    /// All that one site sends to another.
+    pub bandwidth: Option<ByteRate>,
+    /// If false, the nodes' configs have no `[sites]`.
+    pub in_node_config: bool,
+}
+
+impl Default for SiteSettings {
+    fn default() -> Self {
+        Self { count: 1, latency: TimeSpan::default(), bandwidth: None, in_node_config: true }
+    }
+}
+
+/// Returns what events and node configs call the site `index`.
+pub fn format_site_name(index: usize) -> String {
+    format!("{SITE_TARGET_PREFIX}{index}")
 }
 
 /// One `[[peers]]` table.
@@ -160,6 +200,9 @@ pub struct PeerGroup {
     pub honest_until: Option<TimeSpan>,
     /// The peers are unreachable until then.
     pub start_at: Option<TimeSpan>,
+    /// Splits the peers evenly over the sites.
+    #[serde(default)]
+    pub in_all_sites: bool,
 }
 
 impl PeerGroup {
@@ -247,7 +290,7 @@ pub struct Event {
     pub at_height: Option<u64>,
     /// What happens.
     pub action: Action,
-    /// [`NODE_TARGET`], or the name of a peer group.
+    /// [`NODE_TARGET`], or the name of a peer group or a site.
     pub target: String,
     /// Members to draw for each repetition. Default: all.
     pub count: Option<usize>,
@@ -261,6 +304,13 @@ pub struct Event {
     pub depth: Option<u64>,
     /// For the actions that corrupt the store.
     pub heights: Option<Vec<u64>>,
+}
+
+impl Event {
+    /// Returns the site that `target` names, if it names one.
+    pub fn parse_target_site(&self) -> Option<usize> {
+        self.target.strip_prefix(SITE_TARGET_PREFIX)?.parse().ok()
+    }
 }
 
 impl Scenario {

@@ -11,7 +11,10 @@ mod timeline;
 mod validation;
 
 pub use conditions::{Conditions, HostCondition, Rate};
-pub use format::{Action, Event, Latency, NODE_TARGET, NodeSettings, Outcome, PeerGroup, Scenario};
-pub use plan::{Host, Plan, PlannedPeer};
+pub use format::{
+    Action, Event, Latency, NODE_TARGET, NodeSettings, Outcome, PeerGroup, Scenario, SiteSettings,
+    format_site_name,
+};
+pub use plan::{Host, Plan, PlannedNode, PlannedPeer};
 pub use timeline::{Step, Timeline};
 pub use validation::MAX_HOST_COUNT;

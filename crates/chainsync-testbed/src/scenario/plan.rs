@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use chainsync::units::ByteRate;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -26,10 +27,25 @@ pub struct PlannedPeer {
     pub group_index: usize,
     /// Bytes per second, or `None` for no limit.
     pub bandwidth: Option<u64>,
-    /// The round trip to any node.
+    /// Counts from 0.
+    pub site: usize,
+    /// The round trip to any node of its site.
     pub latency: Duration,
     /// Seeds the peer's behavior.
     pub seed: u64,
+}
+
+/// One node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PlannedNode {
+    /// Counts from 0.
+    pub site: usize,
+    /// Bytes per second, or `None` for no limit.
+    pub downlink: Option<u64>,
+    /// Bytes per second, or `None` for no limit.
+    pub uplink: Option<u64>,
+    /// If absent, the node is an archive.
+    pub retain_blocks: Option<u64>,
 }
 
 /// A scenario with its random choices made. The same scenario and seed give the same plan.
@@ -39,6 +55,8 @@ pub struct Plan {
     pub scenario: Scenario,
     /// The scripted peers, in the order of their groups.
     pub peers: Vec<PlannedPeer>,
+    /// The nodes.
+    pub nodes: Vec<PlannedNode>,
     /// For each node, the hosts that it dials, in the order of its config.
     pub peer_lists: Vec<Vec<Host>>,
 }
@@ -53,8 +71,9 @@ impl Plan {
     pub fn new(scenario: Scenario) -> anyhow::Result<Self> {
         scenario.validate()?;
         let groups = scenario.peers.iter().enumerate();
-        let peers = groups.flat_map(|(index, group)| draw_peers(scenario.seed, index, group));
-        let mut plan = Self { peers: peers.collect(), scenario, peer_lists: Vec::new() };
+        let peers = groups.flat_map(|(index, group)| draw_peers(&scenario, index, group));
+        let (peers, nodes) = (peers.collect(), draw_nodes(&scenario));
+        let mut plan = Self { peers, nodes, scenario, peer_lists: Vec::new() };
         plan.draw_peer_lists();
         Ok(plan)
     }
@@ -70,6 +89,19 @@ impl Plan {
             Host::Peer(index) => index,
             Host::Node(index) => self.peers.len() + index,
         }
+    }
+
+    /// Returns the site of `host`.
+    pub fn get_site(&self, host: Host) -> usize {
+        match host {
+            Host::Peer(index) => self.peers[index].site,
+            Host::Node(index) => self.nodes[index].site,
+        }
+    }
+
+    /// Whether the nodes' configs have a `[sites]` table.
+    pub fn has_configured_sites(&self) -> bool {
+        self.scenario.sites.count > 1 && self.scenario.sites.in_node_config
     }
 
     /// Returns the name that logs and reports use.
@@ -149,6 +181,7 @@ impl Plan {
     pub(super) fn draw_targets(&self, event_index: usize, repetition: u32) -> Vec<Host> {
         let event = &self.scenario.events[event_index];
         let is_member = |host: &Host| match *host {
+            _ if let Some(site) = event.parse_target_site() => self.get_site(*host) == site,
             Host::Peer(index) => self.get_group(index).name == event.target,
             Host::Node(_) => event.target == NODE_TARGET,
         };
@@ -161,8 +194,23 @@ impl Plan {
     }
 }
 
-fn draw_peers(seed: u64, group_index: usize, group: &PeerGroup) -> Vec<PlannedPeer> {
-    let mut rng = create_rng(seed, &format!("group {group_index}"));
+fn draw_nodes(scenario: &Scenario) -> Vec<PlannedNode> {
+    let (settings, mut rng) = (&scenario.node, create_rng(scenario.seed, "nodes"));
+    let mut draw_rate = |min: Option<ByteRate>, max: Option<ByteRate>| {
+        max.map(|max| rng.random_range(min.unwrap_or(max).0..=max.0))
+    };
+    let pruned_count = settings.pruned_count.unwrap_or(settings.count);
+    let draw_node = |index: usize| PlannedNode {
+        site: index % scenario.sites.count,
+        downlink: draw_rate(settings.min_downlink, settings.downlink),
+        uplink: draw_rate(settings.min_uplink, settings.uplink),
+        retain_blocks: settings.retain_blocks.filter(|_| index < pruned_count),
+    };
+    (0..settings.count).map(draw_node).collect()
+}
+
+fn draw_peers(scenario: &Scenario, group_index: usize, group: &PeerGroup) -> Vec<PlannedPeer> {
+    let mut rng = create_rng(scenario.seed, &format!("group {group_index}"));
     let compute_weight = |index: usize| (index as f64 + 1.0).powf(-group.bandwidth_skew);
     let total_weight: f64 = (0..group.count).map(compute_weight).sum();
     let draw_peer = |index: usize| {
@@ -174,6 +222,7 @@ fn draw_peers(seed: u64, group_index: usize, group: &PeerGroup) -> Vec<PlannedPe
             name: format!("{}-{index}", group.name),
             group_index,
             bandwidth: group.bandwidth.map(|rate| rate.0).or(share),
+            site: if group.in_all_sites { index % scenario.sites.count } else { 0 },
             latency: rng.random_range(minimum..=maximum),
             seed: rng.random::<u32>().into(),
         }

@@ -48,6 +48,10 @@ fn invalid_scenario_names_the_key() {
         (HONEST, "node.config.max_pers = 1".into(), "unknown field `max_pers`"),
         (HONEST, "node.config.memory_budget = '1GB'".into(), "node.config.memory_budget"),
         (HONEST, "node.anchor_height = 1001".into(), "node.anchor_height is 1001"),
+        (HONEST, "sites.count = 2".into(), "sites.count is 2"),
+        (HONEST, "node.min_uplink = '1MB/s'".into(), "needs a node.uplink"),
+        (HONEST, "node.pruned_count = 1".into(), "needs node.retain_blocks"),
+        (HONEST, event("at = '1s', action = 'kill', target = 'site-0'"), "a site can only be"),
         (HONEST, "expect = 'timeout'".into(), "expect must be"),
         ("", String::new(), "have 0 peers"),
         ("{ behavior = 'honest', drip_rate = '1B/s' }", String::new(), "unknown field `drip_rate`"),
@@ -219,7 +223,8 @@ fn limit_follows_rate_changes_but_not_outages() {
         ("action = 'kill', target = 'honest'", 10.0),
         ("action = 'set-bandwidth', target = 'honest', rate = '10B/s'", 42.0),
         ("action = 'set-bandwidth', target = 'node', rate = '50B/s', duration = '4s'", 12.0),
-        ("action = 'set-execution-rate', target = 'node', rate = '0B/s', duration = '3s'", 13.0),
+        ("action = 'set-execution-rate', target = 'node', rate = '0B/s', duration = '3s'", 10.0),
+        ("action = 'set-execution-rate', target = 'node', rate = '0B/s', duration = '8s'", 13.2),
     ] {
         assert_eq!(
             compute_limit(HONEST, &format!("events = [{{ at = '2s', {keys} }}]")),
@@ -227,6 +232,43 @@ fn limit_follows_rate_changes_but_not_outages() {
             "{keys}"
         );
     }
+}
+
+#[test]
+fn limit_lets_a_bursty_executor_use_what_was_downloaded_meanwhile() {
+    let keys = "node.execution_rate = '200B/s'
+        events = [{ at = '0s', action = 'set-execution-rate', target = 'node', rate = '0B/s', duration = '8s' }]";
+    assert_eq!(compute_limit(HONEST, keys), 13.0);
+}
+
+#[test]
+fn tight_limit_adds_outages_round_trips_and_the_budget() {
+    let distant = "{ behavior = 'honest', bandwidth = '100B/s', latency = '1s' }";
+    let event = |keys: &str| format!("events = [{{ at = '2s', duration = '3s', {keys} }}]");
+    for (peers, keys, expected) in [
+        (HONEST, event("action = 'kill', target = 'node'"), 13.0),
+        (HONEST, event("action = 'wipe', target = 'node'"), 15.0),
+        (HONEST, event("action = 'partition', target = 'honest', count = 1"), 11.5),
+        (distant, String::new(), 13.0),
+        (distant, "node.memory_budget = '20B'".into(), 53.0),
+    ] {
+        let plan = build_plan(peers, &keys);
+        let actual = plan.compute_tight_limit_seconds(0, 1000, &list_steps(&plan, 300), None);
+        assert_eq!(actual, expected, "{keys}");
+    }
+    let mut plan = build_plan(distant, "");
+    (plan.scenario.chain.protocol, plan.scenario.chain.blocks) = (ProtocolKind::Bitcoin, 100_000);
+    assert_eq!(plan.compute_tight_limit_seconds(0, 1000, &[], None), 53.0);
+}
+
+#[test]
+fn site_partition_suspends_the_progress_promise_only_in_that_site() {
+    let keys = "node.count = 6\nsites.count = 3
+        events = [{ at = '1s', action = 'partition', target = 'site-1' }]";
+    let plan = build_plan(HONEST, keys);
+    let conditions = replay_steps(&plan, 5);
+    let is_due = |node| conditions.is_commit_due(node, 1, 1000, Duration::from_secs(5));
+    assert_eq!([0, 1, 2, 3, 4, 5].map(is_due), [true, false, true, true, false, true]);
 }
 
 #[test]

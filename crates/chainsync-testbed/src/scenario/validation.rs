@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use chainsync::config::ConfigFile;
+use chainsync::units::ByteRate;
 
 use super::format::MAX_REORG_COUNT;
 use super::{Action, Event, NODE_TARGET, Outcome, PeerGroup, Scenario};
@@ -11,6 +12,7 @@ use super::{Action, Event, NODE_TARGET, Outcome, PeerGroup, Scenario};
 /// Most nodes, and most scripted peers, in one scenario.
 pub const MAX_HOST_COUNT: usize = 5000;
 
+const MAX_SITE_COUNT: usize = 64;
 const MAX_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 const MIN_PERIOD: Duration = Duration::from_millis(50);
 
@@ -38,6 +40,7 @@ impl Scenario {
         ensure!(is_in_range, "timeout is {}; set it above 0s and to at most 7d", self.timeout);
         self.chain.validate()?;
         self.validate_node()?;
+        self.validate_fleet()?;
         let peer_count = self.peers.iter().fold(0, |sum, group| group.count.saturating_add(sum));
         ensure!(
             (1..=MAX_HOST_COUNT).contains(&peer_count),
@@ -82,6 +85,29 @@ impl Scenario {
         Ok(())
     }
 
+    fn validate_fleet(&self) -> Result<()> {
+        let (node, sites) = (&self.node, &self.sites);
+        ensure!(
+            (1..=node.count.min(MAX_SITE_COUNT)).contains(&sites.count),
+            "sites.count is {}; set it from 1 to node.count, and to at most {MAX_SITE_COUNT}",
+            sites.count
+        );
+        ensure!(sites.bandwidth != Some(ByteRate(0)), "sites.bandwidth is 0B/s; raise it");
+        let rates = [
+            ("downlink", node.min_downlink, node.downlink),
+            ("uplink", node.min_uplink, node.uplink),
+        ];
+        for (key, min, max) in rates {
+            ensure!(min <= max, "node.min_{key} needs a node.{key} that is at least as high");
+        }
+        ensure!(
+            node.pruned_count
+                .is_none_or(|count| count <= node.count && node.retain_blocks.is_some()),
+            "node.pruned_count needs node.retain_blocks, and must be at most node.count"
+        );
+        Ok(())
+    }
+
     fn validate_group(&self, group: &PeerGroup, earlier_groups: &[PeerGroup]) -> Result<()> {
         let is_taken =
             !group.name.is_empty() && earlier_groups.iter().any(|it| it.name == group.name);
@@ -109,6 +135,12 @@ impl Scenario {
     }
 
     fn validate_target(&self, event: &Event) -> Result<()> {
+        if let Some(site) = event.parse_target_site() {
+            ensure!(site < self.sites.count, "target is site {site}; set it below sites.count");
+            let is_partition = event.action == Action::Partition && event.count.is_none();
+            ensure!(is_partition, "a site can only be the target of a partition without count");
+            return Ok(());
+        }
         let group = self.peers.iter().find(|group| group.name == event.target);
         let member_count = match group {
             Some(group) => group.count,

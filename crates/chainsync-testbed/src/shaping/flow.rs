@@ -13,6 +13,8 @@ pub struct Flow {
     receiver: Endpoint,
     uplink_meter: Meter,
     downlink_meter: Meter,
+    /// The uplink of this endpoint is the link between the two sites.
+    site_link: Option<(Endpoint, Meter)>,
 }
 
 impl Flow {
@@ -22,12 +24,24 @@ impl Flow {
         receiver.downlink().flow_count.fetch_add(1, Relaxed);
         let mut meter = Meter::default();
         meter.mark_idle_until(now);
-        Self { sender, receiver, uplink_meter: meter, downlink_meter: meter }
+        Self { sender, receiver, uplink_meter: meter, downlink_meter: meter, site_link: None }
     }
 
-    /// Waits while either endpoint is partitioned.
+    /// Also passes the flow through the uplink of `site_link`, if there is one.
+    pub fn with_site_link(mut self, site_link: Option<Endpoint>) -> Self {
+        if let Some(link) = site_link {
+            link.uplink().flow_count.fetch_add(1, Relaxed);
+            self.site_link = Some((link, self.uplink_meter));
+        }
+        self
+    }
+
+    /// Waits while either endpoint, or the link between their sites, is partitioned.
     pub async fn wait_until_reachable(&mut self) {
-        while self.sender.is_partitioned() || self.receiver.is_partitioned() {
+        while self.sender.is_partitioned()
+            || self.receiver.is_partitioned()
+            || self.site_link.as_ref().is_some_and(|(link, _)| link.is_partitioned())
+        {
             tokio::time::sleep(BLOCKED_POLL_INTERVAL).await;
             self.mark_idle_until(read_clock());
         }
@@ -37,18 +51,25 @@ impl Flow {
     pub fn mark_idle_until(&mut self, now: Duration) {
         self.uplink_meter.mark_idle_until(now);
         self.downlink_meter.mark_idle_until(now);
+        self.site_link.iter_mut().for_each(|(_, meter)| meter.mark_idle_until(now));
     }
 
-    /// Returns what both links allow at `now`.
+    /// Returns what all links allow at `now`.
     pub fn get_allowance(&self, now: Duration) -> Allowance {
         let uplink = self.uplink_meter.get_allowance(self.sender.uplink(), now);
-        uplink.intersect(self.downlink_meter.get_allowance(self.receiver.downlink(), now))
+        let downlink = self.downlink_meter.get_allowance(self.receiver.downlink(), now);
+        let site =
+            self.site_link.iter().map(|(link, meter)| meter.get_allowance(link.uplink(), now));
+        site.fold(uplink.intersect(downlink), Allowance::intersect)
     }
 
-    /// Records `length` sent bytes on both links.
+    /// Records `length` sent bytes on all links.
     pub fn record_sent(&mut self, length: usize, now: Duration) {
         self.uplink_meter.record_sent(self.sender.uplink(), length, now);
         self.downlink_meter.record_sent(self.receiver.downlink(), length, now);
+        if let Some((link, meter)) = &mut self.site_link {
+            meter.record_sent(link.uplink(), length, now);
+        }
     }
 }
 
@@ -59,5 +80,9 @@ impl Drop for Flow {
         self.downlink_meter.flush(self.receiver.downlink(), now);
         self.sender.uplink().flow_count.fetch_sub(1, Relaxed);
         self.receiver.downlink().flow_count.fetch_sub(1, Relaxed);
+        if let Some((link, meter)) = &mut self.site_link {
+            meter.flush(link.uplink(), now);
+            link.uplink().flow_count.fetch_sub(1, Relaxed);
+        }
     }
 }

@@ -104,7 +104,12 @@ impl Fixture {
             latency: TimeSpan(latency),
             plan: self.tree.plan().clone(),
             script: toml::from_str(&keys.replace(", ", "\n")).unwrap(),
-            listeners: vec![ListenerSpec { address, node_endpoint, node_address: None }],
+            listeners: vec![ListenerSpec {
+                address,
+                node_endpoint,
+                node_address: None,
+                site_link: None,
+            }],
         }
     }
 
@@ -137,6 +142,7 @@ impl Fixture {
             parent_process_id: Some(std::process::id()),
             ready_endpoint: Some(server_endpoint.clone()),
             routes: vec![RouteSpec {
+                site_links: None,
                 listen_address: address,
                 server_address,
                 client_ip: address.ip(),
