@@ -59,3 +59,28 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has an invalid config and would not restart"
+
+      - alert: ChainsyncSignerQuorumLost
+        expr: count(chainsync_stalled{code="no_signer_quorum"})
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} nodes receive no quorum of signatures"
+
+      - alert: ChainsyncSignerConflict
+        expr: count(chainsync_stalled{code="signer_conflict"})
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} nodes have seen a quorum of signers approve a conflicting chain"
+
+      # One alert for each signer, from the best view of it in the fleet.
+      - alert: ChainsyncSignerBehind
+        expr: >-
+          max by (signer) (chainsync_signer_height)
+          < max by (signer) (
+            chainsync_signer_height * 0 + ignoring (signer) group_left chainsync_committed_height offset 5m
+          )
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Signer {{ $labels.signer }} has stopped signing"

@@ -88,3 +88,28 @@ tests:
         exp_alerts:
           - exp_labels: { instance: bad, state: connected, severity: warning }
             exp_annotations: { summary: bad has fewer than 2 peers }
+
+  - interval: 1m
+    input_series:
+      - { series: 'chainsync_stalled{instance="a", code="no_signer_quorum"}', values: 1+0x20 }
+      - { series: 'chainsync_stalled{instance="b", code="no_signer_quorum"}', values: 1+0x20 }
+      - { series: 'chainsync_stalled{instance="c", code="signer_conflict"}', values: 1+0x20 }
+      - { series: 'chainsync_committed_height{instance="d"}', values: 5+1x20 }
+      - { series: 'chainsync_signer_height{instance="d", signer="bad"}', values: 5+0x20 }
+      - { series: 'chainsync_signer_height{instance="d", signer="good"}', values: 4+1x20 }
+    alert_rule_test:
+      - alertname: ChainsyncSignerQuorumLost
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: 2 nodes receive no quorum of signatures }
+      - alertname: ChainsyncSignerConflict
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: 1 nodes have seen a quorum of signers approve a conflicting chain }
+      - alertname: ChainsyncSignerBehind
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { signer: bad, severity: warning }
+            exp_annotations: { summary: Signer bad has stopped signing }

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use crate::{Anchor, Chain, SiteMap, round_up_capacity};
+use crate::{Anchor, Chain, SigningKey, SiteMap, round_up_capacity};
 
 /// Settings of the coordinator. The memory budget is passed separately.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// Must not be empty.
     pub anchor: Anchor,
+    /// Makes the node sign what it commits. It then commits by the work rule even if `anchor` has
+    /// signers.
+    pub signing_key: Option<SigningKey>,
     /// Verified headers that must be on top of a block above the last checkpoint.
     pub confirmation_depth: u64,
     /// The node is synced only while its best header is newer than this.
@@ -41,6 +44,7 @@ impl Config {
     pub fn new(anchor: Anchor, addresses: Vec<String>) -> Self {
         Self {
             anchor,
+            signing_key: None,
             confirmation_depth: 100,
             max_tip_age: Duration::from_secs(24 * 60 * 60),
             addresses,

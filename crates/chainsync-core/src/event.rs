@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use crate::wire::{Capabilities, Claim, Message, ProtocolKind};
 use crate::{
-    Anchor, BlockId, BodyError, Chain, HeaderBatch, HeaderError, HeaderRecords, PeerId, RequestId,
-    Reservation,
+    Anchor, BlockId, BodyError, Chain, DeepFork, HeaderBatch, HeaderError, HeaderRecords, PeerId,
+    RequestId, Reservation, SigningKey,
 };
 
 /// Consecutive blocks that are requested, verified and written as one unit.
@@ -105,6 +105,8 @@ pub struct CommitState {
     pub backfill: Option<Range<u64>>,
     /// Blocks that failed execution, oldest first. At most [`CommitState::MAX_INVALID_BLOCKS`].
     pub invalid_blocks: Vec<BlockId>,
+    /// A heavier chain that forks below `released`.
+    pub deep_fork: Option<DeepFork>,
 }
 
 impl CommitState {
@@ -120,6 +122,7 @@ impl CommitState {
             first_body_height: 1,
             backfill: None,
             invalid_blocks: Vec::new(),
+            deep_fork: None,
         }
     }
 
@@ -207,6 +210,8 @@ pub enum Event {
     RetainFrom { height: u64 },
     /// The operator changed the peers or the anchor.
     Reload { addresses: Vec<String>, anchor: Anchor },
+    /// The operator set, replaced or removed this node's signing key.
+    SetSigningKey(Option<SigningKey>),
     /// The operator cleared the marks of blocks that failed execution.
     ClearInvalidBlocks,
 }

@@ -13,6 +13,7 @@ pub mod codec_harness;
 mod commit;
 mod config;
 mod coordinator;
+mod deep_fork;
 mod dialer;
 mod event;
 mod headers_batch;
@@ -40,6 +41,7 @@ pub use budget::{Budget, Reservation, round_up_capacity};
 pub use chain::{Ancestor, BodyError, Chain, HeaderError, HeaderFields};
 pub use config::{Config, Policy};
 pub use coordinator::{Coordinator, StartError};
+pub use deep_fork::DeepFork;
 pub use event::{
     Action, BodyRequest, CommitState, ConnectionInfo, DisconnectCause, Event, HeaderRequest,
     Recovered, Run,
@@ -49,6 +51,9 @@ pub use memory::{Memory, MemoryClass};
 pub use primitives::{BlockHash, BlockId, Now, PeerId, RequestId, Work};
 pub use signatures::{BlockSignature, KeyError, PublicKey, SigningKey};
 pub use sites::{SiteId, SiteMap};
-pub use status::{Bottleneck, Counters, PeerState, PeerStatus, StallReason, Status, SyncState};
+pub use status::{
+    Bottleneck, Counters, PeerState, PeerStatus, SignerStatus, SignersStatus, StallReason, Status,
+    SyncState,
+};
 pub use storage::{HeaderRecord, HeaderRecords, LogId, Storage, StorageError};
 pub use upload::UploadScheduler;

@@ -44,6 +44,17 @@ pub enum StallReason {
     )]
     DeepFork { fork_height: u64, height: u64 },
     #[error(
+        "the block at height {height} has signatures of {signer_count} signers and needs \
+         {quorum}; signers are down, unreachable or on another chain"
+    )]
+    NoSignerQuorum { height: u64, signer_count: usize, quorum: usize },
+    #[error(
+        "a quorum of signers has signed block {hash} at height {height}, which conflicts with the \
+         signed or committed block {other_hash} at height {other_height}; replace the keys that \
+         signed the wrong chain"
+    )]
+    SignerConflict { height: u64, hash: String, other_height: u64, other_hash: String },
+    #[error(
         "the best verified header, at height {height}, is {age_seconds} s old, which exceeds \
          max_tip_age; no peer has a newer one"
     )]
@@ -68,6 +79,8 @@ impl StallReason {
             Self::BackfillUnavailable { .. } => "backfill_unavailable",
             Self::HeaderUnavailable { .. } => "header_unavailable",
             Self::DeepFork { .. } => "deep_fork",
+            Self::NoSignerQuorum { .. } => "no_signer_quorum",
+            Self::SignerConflict { .. } => "signer_conflict",
             Self::StaleTip { .. } => "stale_tip",
             Self::Executor { .. } => "executor",
             Self::InvalidBlock { .. } => "invalid_block",
@@ -116,6 +129,27 @@ pub struct Counters {
     pub reorgs: u64,
 }
 
+/// What the node knows of one key in the anchor.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignerStatus {
+    /// The key in hex.
+    pub public_key: String,
+    /// The highest block of the selected chain that it has signed, or 0.
+    pub signed_height: u64,
+}
+
+/// A snapshot of signing and of the anchor's signers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SignersStatus {
+    /// This node's public key in hex, if it signs what it commits.
+    pub signing_key: Option<String>,
+    /// The highest block that a quorum covers, if this node's commits need one.
+    pub signed_height: Option<u64>,
+    /// Each key in the anchor.
+    pub signers: Vec<SignerStatus>,
+}
+
 /// A snapshot of the coordinator. Depends on verified headers only, never on a claim.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Status {
@@ -150,6 +184,8 @@ pub struct Status {
     pub peer_count: usize,
     /// Blocks that failed execution.
     pub invalid_blocks: Vec<BlockId>,
+    /// Signing, and the anchor's signers.
+    pub signers: SignersStatus,
     /// Totals since start.
     pub counters: Counters,
 }

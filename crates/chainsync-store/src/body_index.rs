@@ -161,6 +161,13 @@ impl BodyIndex {
         Ok(None)
     }
 
+    /// Removes the file's entries from `end_height` up. After a crash they may be back, which costs
+    /// a failed read for each one whose segment is pruned.
+    pub(crate) fn truncate(&self, end_height: u64) -> io::Result<()> {
+        self.file_end_height.fetch_min(end_height, SeqCst);
+        self.file.truncate(end_height * ENTRY_LENGTH as u64)
+    }
+
     /// Takes the pending entries. They stay visible until [`BodyIndex::finish_flush`].
     pub(crate) fn start_flush(&self) -> Arc<Batch> {
         let mut batches = self.batches.lock();

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use bytes::{Buf, BufMut, TryGetError};
-use chainsync_core::{BlockHash, BlockId, CommitState};
+use chainsync_core::{BlockHash, BlockId, CommitState, DeepFork, Work};
 
 use crate::OpenError;
 use crate::checksum::{verify_checksum, write_checksum};
@@ -82,10 +82,14 @@ impl CommitRecord {
             copy.put_u64_le(block.height);
             copy.put_slice(&block.hash.0);
         }
-        // Last, so that the zero padding of a record without these fields means no backfill.
+        // Last, so that the zero padding of a record without these fields means none.
         let backfill = state.backfill.clone().unwrap_or_default();
         copy.put_u64_le(backfill.start);
         copy.put_u64_le(backfill.end);
+        if let Some(fork) = state.deep_fork {
+            copy.put_u64_le(fork.fork_height);
+            copy.put_slice(&fork.work.to_le_bytes::<32>());
+        }
         copy.resize(COPY_LENGTH, 0);
         write_checksum(0, &mut copy);
         copy
@@ -114,6 +118,7 @@ impl CommitRecord {
             invalid_blocks: (0..invalid_count).map(|_| decode_block()).collect::<Result<_, _>>()?,
             backfill: Some(payload.try_get_u64_le()?..payload.try_get_u64_le()?)
                 .filter(|heights| heights.start > 0),
+            deep_fork: decode_deep_fork(payload)?,
         };
         Ok(Self { genesis_hash, sequence, header_count, segments, state })
     }
@@ -139,6 +144,12 @@ pub(crate) const MAX_HEIGHT: u64 = 1 << 40;
 fn decode_version(copy: &mut &[u8]) -> Option<u32> {
     *copy = copy.strip_prefix(MAGIC)?;
     copy.try_get_u32_le().ok()
+}
+
+fn decode_deep_fork(payload: &mut &[u8]) -> Result<Option<DeepFork>, TryGetError> {
+    let fork_height = payload.try_get_u64_le()?;
+    let work = Work::from_le_bytes(decode_hash(payload)?.0);
+    Ok((!work.is_zero()).then_some(DeepFork { fork_height, work }))
 }
 
 fn decode_hash(payload: &mut &[u8]) -> Result<BlockHash, TryGetError> {

@@ -189,6 +189,39 @@ impl Store {
         self.shared.flush()
     }
 
+    /// Makes the committed block at `height` the last one, in one atomic step, and returns the new
+    /// state. This is the only call that lowers the committed height. Bodies above `height` stay
+    /// in the index, so that a block that is selected again is not downloaded again.
+    pub fn rewind(&self, height: u64) -> Result<CommitState, StorageError> {
+        self.check_health()?;
+        let commit_file = self.shared.commit_file.lock();
+        let mut record = self.shared.get_record();
+        let (state, committed_height) =
+            (&mut record.state, self.get_commit_state().committed.height);
+        if height > committed_height {
+            let reason =
+                format!("height {height} is above the committed height {committed_height}");
+            return Err(build_input_error(reason).into());
+        }
+        let block =
+            BlockId { height, hash: self.read_headers(LogId::MAIN, height, 1)?.get(0).hash };
+        let is_pruned = height + 1 < state.first_body_height;
+        (state.committed, state.released, state.limit) = (block, block, block);
+        state.first_body_height = state.first_body_height.min(height + 1);
+        if let Some(heights) = state.backfill.take_if(|heights| heights.end > height) {
+            state.first_body_height = state.first_body_height.min(heights.start);
+        }
+        state.deep_fork.take_if(|fork| fork.fork_height >= height);
+        record.header_count = height + 1;
+        self.shared.write_record(&commit_file, record)?;
+        self.shared.headers.main.truncate(height + 1);
+        self.shared.headers.trim_main()?;
+        if is_pruned {
+            self.shared.index.truncate(height + 1)?;
+        }
+        Ok(self.get_commit_state())
+    }
+
     /// Removes the segments that hold only bodies below the durable record's lowest, and
     /// frees deleted spools. Needed only without [`Options::background_maintenance`].
     pub fn prune(&self) -> io::Result<()> {

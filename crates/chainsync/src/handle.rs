@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use chainsync_core::{Anchor, BlockId, Chain, Event, PeerStatus, Work};
+use chainsync_core::{Anchor, BlockId, Chain, Event, PeerStatus, SigningKey, Work};
 use tokio::sync::{broadcast, watch};
 
 use crate::driver::{Control, Input};
@@ -104,6 +104,11 @@ impl NodeHandle {
         }
         self.control().shared.inputs.send(Event::Reload { addresses, anchor });
         Ok(())
+    }
+
+    /// Replaces [`crate::Config::signing_key`].
+    pub fn set_signing_key(&self, key: Option<SigningKey>) {
+        self.control().shared.inputs.send(Event::SetSigningKey(key));
     }
 
     /// Clears the marks of blocks that failed execution, so that they are executed again.

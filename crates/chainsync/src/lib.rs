@@ -26,8 +26,8 @@ mod worker_pool;
 mod write_queue;
 
 pub use chainsync_core::{
-    Anchor, BlockHash, BlockId, Chain, Config, PeerState, PeerStatus, StallReason, Status,
-    SyncState, Work, wire,
+    Anchor, BlockHash, BlockId, Chain, Config, PeerState, PeerStatus, PublicKey, SigningKey,
+    StallReason, Status, SyncState, Work, wire,
 };
 pub use error::{NodeError, ReadError};
 pub use executor::{

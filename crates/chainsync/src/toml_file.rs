@@ -49,7 +49,7 @@ fn suggest_fix(error: &toml::de::Error, text: &str) -> Option<&'static str> {
     }
 }
 
-fn read_text(path: &Path) -> io::Result<String> {
+pub(crate) fn read_text(path: &Path) -> io::Result<String> {
     let mut bytes = Vec::new();
     File::open(path)?.take(MAX_FILE_LENGTH + 1).read_to_end(&mut bytes)?;
     if bytes.len() as u64 > MAX_FILE_LENGTH {

@@ -10,7 +10,7 @@ use retention::{BodyRanges, Retention};
 
 use crate::meter::Seconds;
 use crate::tree::Result;
-use crate::{Action, BlockId, CommitState, Run};
+use crate::{Action, BlockId, CommitState, DeepFork, Run};
 
 /// Least time between commits. Each costs several disk syncs.
 const COMMIT_INTERVAL: Seconds = 0.02;
@@ -45,6 +45,9 @@ pub(crate) trait MainChain {
     /// Height up to which the window lacks no body above `height`.
     fn get_written_height(&self, height: u64) -> u64;
     fn get_invalid_blocks(&self) -> &[BlockId];
+    fn get_deep_fork(&self) -> Option<DeepFork> {
+        None
+    }
     fn read_block_id(&self, height: u64) -> Result<BlockId>;
     fn contains_block(&self, block: BlockId) -> Result<bool>;
 }
@@ -374,6 +377,7 @@ impl Committer {
             || executable_height > self.executable_height
             || ranges.first_body_height != self.durable.first_body_height
             || ranges.backfill != self.durable.backfill
+            || chain.get_deep_fork() != self.durable.deep_fork
             || chain.get_invalid_blocks() != self.durable.invalid_blocks;
         let is_blocked =
             self.pending.is_some() || matches!(self.executor, ExecutorState::Rejected { .. });
@@ -388,6 +392,7 @@ impl Committer {
             limit: chain.read_block_id(chain.get_limit_height().max(released_height))?,
             first_body_height: ranges.first_body_height,
             backfill: ranges.backfill.clone(),
+            deep_fork: chain.get_deep_fork(),
             invalid_blocks: chain.get_invalid_blocks().to_vec(),
         };
         self.retention.apply_ranges(ranges);

@@ -22,6 +22,9 @@ impl<S: Storage> Coordinator<S> {
         let anchor = &self.tree.anchor;
         let Some(work) = claim.work else { return true };
         if anchor.is_satisfied_by(leader.id.height, leader.work) {
+            if self.tree.missing_signed_height.is_some_and(|height| claim.height >= height) {
+                return true;
+            }
             // Equal work ends a deep fork, because a tie goes to the committed chain.
             let is_deep = self.tree.find_fork(leader).id.height < self.commit.irreversible_height();
             // It also wins if it is the branch whose discarded headers must be sent again.

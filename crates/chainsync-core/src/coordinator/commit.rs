@@ -4,7 +4,7 @@ use super::Coordinator;
 use crate::commit::{Committer, ExecutorOutcome, MainChain};
 use crate::tree::{Result, Tree};
 use crate::window::Window;
-use crate::{Action, BlockId, CommitState, Storage};
+use crate::{Action, BlockId, CommitState, DeepFork, Storage};
 
 struct MainChainView<'a, S> {
     tree: &'a Tree<S>,
@@ -27,6 +27,10 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
 
     fn get_invalid_blocks(&self) -> &[BlockId] {
         &self.tree.invalid_blocks
+    }
+
+    fn get_deep_fork(&self) -> Option<DeepFork> {
+        self.tree.deep_fork
     }
 
     fn read_block_id(&self, height: u64) -> Result<BlockId> {

@@ -21,8 +21,6 @@ pub(super) struct State {
     pub(super) unheld_height: u64,
     /// When `unheld_height` first reached each value. Only an earlier claim may hold that value.
     candidates: VecDeque<(Seconds, u64)>,
-    /// Height at which a heavier chain forks below the irreversible height.
-    pub(super) deep_fork_height: Option<u64>,
     /// Whether the main log has all that is available of the winning chain.
     pub(super) is_selection_complete: bool,
     collected_at: Seconds,
@@ -50,8 +48,7 @@ impl<S: Storage> Coordinator<S> {
                     self.handle_reorg(height);
                     continue;
                 }
-                Selection::Complete => self.limit.deep_fork_height = None,
-                Selection::DeepFork(height) => self.limit.deep_fork_height = Some(height),
+                Selection::Complete | Selection::DeepFork(_) => {}
             }
             self.limit.is_selection_complete = true;
             break;
@@ -96,6 +93,11 @@ impl<S: Storage> Coordinator<S> {
             let confirmed_height = best.id.height.saturating_sub(self.config.confirmation_depth);
             confirmed_height.min(self.tree.find_fork(best).id.height)
         });
+        self.signatures.expect_height(self.now, confirmed_height, &self.tree);
+        let confirmed_height =
+            self.signatures.get_signed_height(&self.tree).unwrap_or(confirmed_height);
+        let confirmed_height =
+            confirmed_height.min(self.tree.deep_fork.map_or(u64::MAX, |fork| fork.fork_height));
         let unheld_height = confirmed_height.max(checkpoint_height);
         let holds = self.collect_holds();
         let limit = &mut self.limit;

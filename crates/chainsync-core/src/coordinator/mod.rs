@@ -33,6 +33,7 @@ use crate::commit::Committer;
 use crate::dialer::Dialer;
 use crate::meter::{Meter, Seconds};
 use crate::peers::PeerTable;
+use crate::signatures::Signatures;
 use crate::tree::{Result, Tree};
 use crate::window::Window;
 use crate::wire::{Capabilities, Message};
@@ -69,6 +70,7 @@ pub struct Coordinator<S> {
     connections: connections::State,
     rotation: rotation::State,
     tree: Tree<S>,
+    signatures: Signatures,
     headers: header_replies::State,
     holds: holds::State,
     limit: commit_limit::State,
@@ -122,6 +124,7 @@ impl<S: Storage> Coordinator<S> {
             Event::ExecutorFailed { reason } => self.commit.handle_executor_failure(reason),
             Event::RetainFrom { height } => self.commit.set_consumer_height(height),
             Event::Reload { addresses, anchor } => return self.reload(&addresses, anchor),
+            Event::SetSigningKey(key) => self.signatures.set_signing_key(key),
             Event::ClearInvalidBlocks => self.clear_invalid_blocks(),
         }
         Ok(())
@@ -131,6 +134,7 @@ impl<S: Storage> Coordinator<S> {
         match message {
             Message::Claim(claim) => self.handle_claim(id, claim),
             Message::Have(ranges) => self.handle_have(id, ranges),
+            Message::Signatures(signatures) => self.signatures.handle_signatures(id, signatures),
             Message::Skeleton { id: request, base_height, hashes } => {
                 return self.handle_skeleton(id, request, base_height, &hashes);
             }
@@ -139,7 +143,6 @@ impl<S: Storage> Coordinator<S> {
             Message::GetHeaders { .. }
             | Message::GetSkeleton { .. }
             | Message::GetBodies { .. }
-            | Message::Signatures(_)
             | Message::Cancel(_) => {}
         }
         Ok(())
@@ -153,9 +156,10 @@ impl<S: Storage> Coordinator<S> {
         }
         (self.passed_at, self.has_pending_work) = (self.now, false);
         // A corrupt record aborts only the step that read it; the others go on during the repair.
-        let steps: [fn(&mut Self) -> Result<()>; 12] = [
+        let steps: [fn(&mut Self) -> Result<()>; _] = [
             Self::maintain_connections,
             Self::advance_routes,
+            Self::update_signatures,
             Self::select_chain,
             Self::request_header_repair,
             Self::request_headers,
@@ -173,6 +177,10 @@ impl<S: Storage> Coordinator<S> {
         }
         self.update_progress();
         Ok(())
+    }
+
+    fn update_signatures(&mut self) -> Result<()> {
+        self.signatures.update(self.now, self.commit.durable(), &mut self.tree, &mut self.peers)
     }
 
     /// Returns the next output.

@@ -117,6 +117,7 @@ impl<S: Storage> Coordinator<S> {
         let is_confirmed = |peer: &Peer| peer.common_height >= committed_height;
         let is_caught_up = self.tree.find_best() == Some(tip)
             && committed_height >= self.limit.unheld_height
+            && self.find_missing_quorum().is_none()
             && *self.commit.executor() == ExecutorState::Ready
             && self.commit.executed_height() >= committed_height
             && self.get_tip_age() <= self.config.max_tip_age.as_secs()
@@ -148,6 +149,17 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
+    fn find_chain_conflict(&self) -> Option<StallReason> {
+        self.signatures.find_conflict(&self.tree, &*self.chain).or_else(|| {
+            let fork_height = self.tree.deep_fork?.fork_height;
+            Some(StallReason::DeepFork { fork_height, height: self.commit.irreversible_height() })
+        })
+    }
+
+    fn find_missing_quorum(&self) -> Option<StallReason> {
+        self.signatures.find_missing_quorum(self.commit.durable().committed.height)
+    }
+
     fn is_replaying(&self) -> bool {
         let commit = &self.commit;
         commit.executed_height() < commit.durable().committed.height
@@ -170,11 +182,8 @@ impl<S: Storage> Coordinator<S> {
     fn find_stall_reason(&self, is_stalled: bool) -> Option<StallReason> {
         let commit = &self.commit;
         let height = commit.durable().committed.height + 1;
-        if let Some(fork_height) = self.limit.deep_fork_height {
-            return Some(StallReason::DeepFork {
-                fork_height,
-                height: commit.irreversible_height(),
-            });
+        if let Some(reason) = self.find_chain_conflict() {
+            return Some(reason);
         }
         if self.now - self.progress.advanced_at < STALL_TIME || self.is_replaying() {
             return None;
@@ -224,6 +233,8 @@ impl<S: Storage> Coordinator<S> {
             StallReason::InvalidBlock { height: main_height + 1 }
         } else if self.tree.find_best().is_none() {
             StallReason::BelowAnchor { height, header_height: self.tree.find_leader().id.height }
+        } else if let Some(reason) = self.find_missing_quorum() {
+            reason
         } else if self.get_tip_age() > self.config.max_tip_age.as_secs()
             && self.limit.unheld_height < height
         {
@@ -315,6 +326,7 @@ impl<S: Storage> Coordinator<S> {
             download_rate: self.download_meter.get_rate(now.monotonic.as_secs_f64().max(self.now)),
             peer_count: self.peers.len(),
             invalid_blocks: self.tree.invalid_blocks.clone(),
+            signers: self.signatures.get_status(&self.tree),
             counters: self.counters,
         }
     }

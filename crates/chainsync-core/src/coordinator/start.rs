@@ -11,6 +11,7 @@ use crate::clock::Clock;
 use crate::commit::Committer;
 use crate::dialer::Dialer;
 use crate::meter::Meter;
+use crate::signatures::Signatures;
 use crate::tree::{Node, Result, Tree};
 use crate::window::Window;
 use crate::wire::Capabilities;
@@ -75,6 +76,7 @@ impl<S: Storage> Coordinator<S> {
         let mut tree = Tree::new(chain.clone(), storage, &config, main_tip);
         let mut state = recovered.state;
         tree.invalid_blocks.clone_from(&state.invalid_blocks);
+        tree.deep_fork = state.deep_fork;
         for id in [&mut state.released, &mut state.limit] {
             if id.height < state.committed.height || matches!(tree.is_on_main(*id), Ok(false)) {
                 *id = state.committed;
@@ -98,6 +100,7 @@ impl<S: Storage> Coordinator<S> {
             peers: Default::default(),
             connections: Default::default(),
             tree,
+            signatures: Signatures::new(config.signing_key.clone()),
             headers: Default::default(),
             holds: Default::default(),
             limit: commit_limit::State::new(state.limit.height),

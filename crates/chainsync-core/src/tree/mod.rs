@@ -14,8 +14,8 @@ pub(crate) use extend::Rejection;
 pub(crate) use select::Selection;
 
 use crate::{
-    Ancestor, Anchor, BlockId, Chain, HeaderRecord, HeaderRecords, LogId, PeerId, Storage,
-    StorageError, Work,
+    Ancestor, Anchor, BlockId, Chain, DeepFork, HeaderRecord, HeaderRecords, LogId, PeerId,
+    Storage, StorageError, Work,
 };
 
 pub(crate) type Result<T> = std::result::Result<T, StorageError>;
@@ -90,6 +90,11 @@ pub(crate) struct Tree<S> {
     chain: Arc<dyn Chain>,
     pub(crate) anchor: Anchor,
     pub(crate) invalid_blocks: Vec<BlockId>,
+    /// Outlives the branch that proved it. Nothing is committed while it is set.
+    pub(crate) deep_fork: Option<DeepFork>,
+    /// A quorum has signed blocks from this height up that the main log lacks. A chain that may
+    /// have them is worth fetching, whatever its work.
+    pub(crate) missing_signed_height: Option<u64>,
     branches: BTreeMap<LogId, Branch>,
     pins: BTreeMap<PeerId, Node>,
     /// Peers whose pin moved backward, so that they must prove their chain again.
@@ -122,6 +127,8 @@ impl<S: Storage> Tree<S> {
             chain,
             anchor: config.anchor.clone(),
             invalid_blocks: Vec::new(),
+            deep_fork: None,
+            missing_signed_height: None,
             branches: BTreeMap::from([(LogId::MAIN, main)]),
             pins: BTreeMap::new(),
             reset_peers: Vec::new(),

@@ -4,12 +4,15 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Branch, Node, Result, Tree};
-use crate::{LogId, Storage};
+use crate::deep_fork::MainChain;
+use crate::{DeepFork, LogId, PeerId, Storage};
 
 /// Records copied in one step, which bounds both memory and the time between events.
 const COPY_COUNT: u64 = 4096;
 /// Branches beyond one per pin that may exist before spools are merged.
 const SPARE_BRANCH_COUNT: usize = 32;
+/// Owns the pin of the block that a quorum has signed. No connection has this id.
+const SIGNED_PIN: PeerId = PeerId(u64::MAX);
 
 /// What one step of fork choice did.
 #[derive(Debug, PartialEq, Eq)]
@@ -27,6 +30,20 @@ pub(crate) enum Selection {
 impl<S: Storage> Tree<S> {
     fn is_anchored(&self, node: Node) -> bool {
         self.anchor.is_satisfied_by(node.id.height, node.work)
+            && self.pins.get(&SIGNED_PIN).is_none_or(|signed| self.is_ancestor(*signed, node))
+    }
+
+    /// Excludes every chain without `node` from fork choice, as a checkpoint would.
+    pub(crate) fn set_signed_node(&mut self, node: Option<Node>) {
+        match node {
+            Some(node) => self.set_pin(SIGNED_PIN, node),
+            None => self.remove_pin(SIGNED_PIN),
+        }
+    }
+
+    /// The last argument of [`Tree::set_signed_node`], its highest remaining ancestor, or genesis.
+    pub(crate) fn get_signed_node(&self) -> Node {
+        self.get_pin(SIGNED_PIN)
     }
 
     /// The tip with the most work that satisfies the anchor. On a tie, the chain that follows the
@@ -60,6 +77,22 @@ impl<S: Storage> Tree<S> {
 
     /// Takes one bounded step toward the winning chain. Never replaces `irreversible_height`.
     pub(crate) fn select(&mut self, irreversible_height: u64) -> Result<Selection> {
+        let selection = self.move_toward_target(irreversible_height)?;
+        let observed = match selection {
+            Selection::DeepFork(fork_height) => {
+                Some(DeepFork { fork_height, work: self.find_target().0.work })
+            }
+            _ => None,
+        };
+        let tip = self.get_main_tip();
+        let signed_height = self.find_fork(self.get_signed_node()).id.height;
+        let trusted_height = self.anchor.find_checkpoint_height(tip.id.height).max(signed_height);
+        let main = MainChain { work: tip.work, irreversible_height, trusted_height };
+        self.deep_fork = DeepFork::merge(self.deep_fork, observed, main);
+        Ok(selection)
+    }
+
+    fn move_toward_target(&mut self, irreversible_height: u64) -> Result<Selection> {
         let (target, target_height) = self.find_target();
         let fork = self.find_fork(target);
         let spooled = self.walk_path(target).take_while(|node| node.log != LogId::MAIN).last();
@@ -112,7 +145,7 @@ impl<S: Storage> Tree<S> {
     fn reset_pins(&mut self, node: Node, is_affected: impl Fn(&Node) -> bool) {
         for (peer, pin) in self.pins.iter_mut().filter(|(_, pin)| is_affected(pin)) {
             *pin = node;
-            self.reset_peers.push(*peer);
+            self.reset_peers.extend((*peer != SIGNED_PIN).then_some(*peer));
         }
         self.version += 1;
     }

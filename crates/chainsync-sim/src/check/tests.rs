@@ -284,6 +284,7 @@ fn state_must_be_true() {
     let Fixture { config, honest, .. } = Fixture::new();
     let check = |state, main_work, idle_time, tip_age| {
         let status = Status {
+            signers: Default::default(),
             state,
             stall_reason: None,
             bottleneck: Bottleneck::None,

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::io;
 
 use anyhow::{Context, bail, ensure};
-use chainsync_core::{BlockId, CommitState, LogId, Recovered, Storage, StorageError};
+use chainsync_core::{
+    BlockId, CommitState, DeepFork, LogId, Recovered, Storage, StorageError, Work,
+};
 use chainsync_store::Store;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -113,6 +115,9 @@ impl Workload {
             first_body_height: first_retained.max(self.reported.first_body_height),
             backfill: None,
             invalid_blocks: vec![BlockId::default(); self.rng.random_range(0..3)],
+            deep_fork: committed
+                .is_multiple_of(3)
+                .then(|| DeepFork { fork_height: previous, work: Work::from(released + 1) }),
         };
         self.attempted = Some(state.clone());
         store.commit(&state)?;

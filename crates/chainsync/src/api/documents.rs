@@ -1,6 +1,6 @@
 //! The JSON documents of the HTTP API. Hashes are in the chain's usual hex spelling.
 
-use chainsync_core::{BlockId, Bottleneck, Chain, Counters, Status, SyncState};
+use chainsync_core::{BlockId, Bottleneck, Chain, Counters, SignersStatus, Status, SyncState};
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeStatus, StoredHeader};
@@ -46,6 +46,9 @@ pub struct StatusDocument {
     pub peer_count: usize,
     /// Blocks that failed execution.
     pub invalid_blocks: Vec<BlockReference>,
+    /// The fields `signing_key`, `signed_height` and `signers`.
+    #[serde(flatten)]
+    pub signers: SignersStatus,
     /// Totals since start.
     pub counters: Counters,
 }
@@ -135,6 +138,7 @@ impl StatusDocument {
             eta_seconds,
             peer_count: sync.peer_count,
             invalid_blocks: invalid_blocks.map(|block| BlockReference::new(block, chain)).collect(),
+            signers: sync.signers.clone(),
             counters: sync.counters,
         }
     }

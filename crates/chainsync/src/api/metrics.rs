@@ -26,6 +26,7 @@ fn render_metrics(api: &Api) -> Result<String> {
     let status = api.node.get_status();
     metrics.add_states(&status)?;
     metrics.add_heights(&status)?;
+    metrics.add_signers(&status)?;
     metrics.add_levels(&status)?;
     metrics.add_counters(&status)?;
     metrics.add_peers(&api.node.get_peers())?;
@@ -90,6 +91,12 @@ impl Metrics {
         ]
         .into_iter()
         .try_for_each(|(name, help, height)| self.add_gauge(name, help, height as f64))
+    }
+
+    fn add_signers(&self, NodeStatus { sync, .. }: &NodeStatus) -> Result<()> {
+        let signers = sync.signers.signers.iter();
+        let heights = signers.map(|signer| (&signer.public_key, signer.signed_height as f64));
+        self.add_family("signer_height", "Highest block that a signer signed.", "signer", heights)
     }
 
     fn add_levels(&self, status: &NodeStatus) -> Result<()> {

@@ -1,10 +1,13 @@
-//! `chainsync anchor export`.
+//! `chainsync anchor export` and `chainsync anchor keygen`.
 
 use std::io::{self, Write};
 use std::num::NonZeroU64;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-use chainsync::config::AnchorTable;
+use anyhow::Context;
+use chainsync::Anchor;
+use chainsync::config::{AnchorTable, create_key_file};
 use chainsync::offline::export_anchor;
 
 use super::ConfigArgument;
@@ -22,6 +25,24 @@ pub(super) fn print_anchor(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let settings = arguments.config.load_settings()?;
     let chain = &*settings.definition.chain;
     let anchor = export_anchor(chain, &settings.file.data_directory, arguments.interval)?;
+    let Anchor { signers, signer_quorum, .. } = settings.anchor;
+    let anchor = Anchor { signers, signer_quorum, ..anchor };
     io::stdout().write_all(AnchorTable::from_anchor(&anchor, chain).to_string().as_bytes())?;
+    Ok(ExitCode::SUCCESS)
+}
+
+#[derive(Debug, clap::Args)]
+pub(super) struct KeygenArguments {
+    /// The file to create, for a signer's signing_key_file
+    #[arg(long, short, value_name = "FILE")]
+    output: PathBuf,
+}
+
+pub(super) fn generate_key(
+    KeygenArguments { output }: &KeygenArguments,
+) -> anyhow::Result<ExitCode> {
+    let key =
+        create_key_file(output).with_context(|| format!("cannot create {}", output.display()))?;
+    writeln!(io::stdout(), "{key}")?;
     Ok(ExitCode::SUCCESS)
 }

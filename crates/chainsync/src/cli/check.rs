@@ -82,6 +82,14 @@ fn summarize_key(settings: &Settings, key: &str, minimum_budget: usize) -> Optio
         "retain_blocks" if file.retain_blocks.is_none() => "all".into(),
         "upload_rate" if file.upload_rate.is_none() => "unlimited".into(),
         "execution_rate" if file.execution_rate.is_none() => "unlimited".into(),
+        "signing_key_file" => {
+            let key = settings.read_signing_key().ok()??.public_key();
+            format!("{} (public key {key})", file.signing_key_file.as_ref()?.display())
+        }
+        "anchor.signers" if !anchor.signers.is_empty() => {
+            format!("{:?}", Vec::from_iter(&anchor.signers))
+        }
+        "anchor.signer_quorum" if !anchor.signers.is_empty() => anchor.get_quorum().to_string(),
         "anchor.min_chain_work" => format!("{:#x}", anchor.min_chain_work),
         "anchor.checkpoints" => {
             let (height, hash) = anchor.checkpoints.last_key_value()?;
@@ -95,6 +103,8 @@ fn summarize_key(settings: &Settings, key: &str, minimum_budget: usize) -> Optio
 /// Returns the settings that are valid but rarely intended.
 pub(super) fn list_warnings(settings: &Settings) -> impl Iterator<Item = &'static str> {
     let file = &settings.file;
+    let signers = &settings.anchor.signers;
+    let signing_key = settings.read_signing_key().ok().flatten();
     [
         (
             file.peers.is_empty() && settings.dns_seeds().is_empty(),
@@ -104,6 +114,10 @@ pub(super) fn list_warnings(settings: &Settings) -> impl Iterator<Item = &'stati
             !settings.api_address().ip().is_loopback(),
             "api_address is not loopback, and the API has no authentication",
         ),
+(signing_key.is_some_and(|key| !signers.is_empty() && !signers.contains(&key.public_key())),
+"signing_key_file is not one of anchor.signers, yet it exempts this node from their quorum"),
+(settings.anchor.get_quorum() <= signers.len() / 2,
+"signer_quorum is not a majority, so two groups of signers can approve different chains"),
         (
             file.confirmation_depth == Some(0),
             "confirmation_depth is 0, so a one-block reorg stalls the node permanently",

@@ -142,6 +142,9 @@ impl Daemon {
         );
         let (node, anchor) = (self.node.clone(), loaded.anchor.clone());
         tokio::task::spawn_blocking(move || check_committed_checkpoints(&node, &anchor)).await??;
+        self.node.set_signing_key(loaded.read_signing_key()?);
+        self.settings.file.signing_key_file.clone_from(&loaded.file.signing_key_file);
+        list_warnings(&loaded).for_each(|warning| tracing::warn!("{warning}"));
         let ConfigFile { peers, anchor, anchor_file, execution_rate, .. } = loaded.file.clone();
         let file = self.settings.file.clone();
         self.settings.file = ConfigFile { peers, anchor, anchor_file, execution_rate, ..file };

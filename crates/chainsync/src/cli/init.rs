@@ -6,7 +6,8 @@ use std::path::{self, Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, bail};
-use chainsync::config::{ChainDefinition, ConfigFile, Settings, normalize_address};
+use chainsync::PublicKey;
+use chainsync::config::{AnchorTable, ChainDefinition, ConfigFile, Settings, normalize_address};
 
 use super::ConfigArgument;
 
@@ -27,6 +28,12 @@ pub(super) struct Arguments {
     /// A file written by `chainsync anchor export`
     #[arg(long, value_name = "FILE")]
     anchor_file: Option<PathBuf>,
+    /// A public key from `chainsync anchor keygen`; repeat it or separate keys by commas
+    #[arg(long = "signer", value_name = "PUBLIC_KEY", value_delimiter = ',')]
+    signers: Vec<PublicKey>,
+    /// Makes this node a signer, with a file written by `chainsync anchor keygen`
+    #[arg(long, value_name = "FILE")]
+    signing_key_file: Option<PathBuf>,
     /// Where the store goes [default: "data" beside the config file]
     #[arg(long, value_name = "DIRECTORY")]
     data_directory: Option<PathBuf>,
@@ -42,6 +49,12 @@ enum Role {
     Validator,
 }
 
+impl Arguments {
+    fn format_signers(&self) -> Option<Vec<String>> {
+        (!self.signers.is_empty()).then(|| self.signers.iter().map(ToString::to_string).collect())
+    }
+}
+
 fn describe_chain_argument() -> String {
     format!("The path of a chain spec, or a preset: {}", ChainDefinition::list_presets().join(", "))
 }
@@ -52,8 +65,13 @@ pub(super) fn write_config(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         data_directory: "data".into(),
         peers: arguments.peers.clone(),
         anchor_file: arguments.anchor_file.clone(),
+        anchor: arguments
+            .format_signers()
+            .map(|signers| AnchorTable { signers, ..Default::default() }),
+        signing_key_file: arguments.signing_key_file.clone(),
         ..Default::default()
     })?;
+    settings.read_signing_key()?;
     let path = &arguments.config.path;
     let text = render_config(arguments)?;
     match File::create_new(path).and_then(|mut file| file.write_all(text.as_bytes())) {
@@ -68,7 +86,11 @@ pub(super) fn write_config(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         writeln!(output, "  add addresses to peers")?;
     }
     if settings.anchor.is_empty() {
-        writeln!(output, "  append the output of `chainsync anchor export` from a node you trust")?;
+        writeln!(output, "  set anchor_file to the `chainsync anchor export` of a node you trust")?;
+    }
+    if settings.anchor.signers.is_empty() && arguments.signing_key_file.is_none() {
+        writeln!(output, "  for a fleet, run `chainsync anchor keygen` on three nodes; set their")?;
+        writeln!(output, "    signing_key_file, and anchor.signers on every node")?;
     }
     writeln!(output, "  chainsync run --config {}", path.display())?;
     Ok(ExitCode::SUCCESS)
@@ -89,18 +111,21 @@ fn render_config(arguments: &Arguments) -> io::Result<String> {
     };
     let data_directory = arguments.data_directory.as_deref().map(convert_path).transpose()?;
     let is_archive = arguments.role == Role::Archive;
-    let values: [(&str, Option<toml::Value>); 6] = [
+    let values: [(&str, Option<toml::Value>); _] = [
         ("chain", Some(chain)),
         ("data_directory", Some(data_directory.unwrap_or("data".into()))),
         ("peers", Some(arguments.peers.clone().into())),
         ("listen_address", is_archive.then(|| "0.0.0.0:9333".into())),
         ("retain_blocks", (!is_archive).then(|| VALIDATOR_RETAIN_BLOCKS.into())),
+        ("signing_key_file", arguments.signing_key_file.as_deref().map(convert_path).transpose()?),
+        ("signers", arguments.format_signers().map(Into::into)),
         ("anchor_file", arguments.anchor_file.as_deref().map(convert_path).transpose()?),
     ];
     let render_line = |line: &str| {
         let key = line.strip_prefix('#').and_then(|line| Some(line.split_once(" = ")?.0));
         match values.iter().find(|(name, _)| Some(*name) == key) {
             Some((name, Some(value))) => format!("{name} = {value}\n"),
+            _ if line == "#[anchor]" && !arguments.signers.is_empty() => "[anchor]\n".into(),
             _ => format!("{line}\n"),
         }
     };

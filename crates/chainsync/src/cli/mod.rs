@@ -9,6 +9,7 @@ mod init;
 mod invalid_blocks;
 mod logging;
 mod progress;
+mod rewind;
 mod run;
 mod seeds;
 mod status;
@@ -39,6 +40,8 @@ enum Command {
     Status(status::Arguments),
     /// Re-check a stopped node's store from disk
     Verify(ConfigArgument),
+    /// Cut a stopped node's store back to a height, undoing the commits above it
+    Rewind(rewind::Arguments),
     /// Work with trust anchors
     #[command(subcommand)]
     Anchor(AnchorCommand),
@@ -54,6 +57,8 @@ enum Command {
 enum AnchorCommand {
     /// Print a trust anchor from a node that you trust, running or stopped
     Export(anchor::Arguments),
+    /// Write a new signing key to a file, and print its public key
+    Keygen(anchor::KeygenArguments),
 }
 
 #[derive(Debug, Subcommand)]
@@ -95,6 +100,8 @@ impl Arguments {
             Command::Status(arguments) => status::print_status(&arguments),
             Command::Verify(config) => verify::verify_store(&config),
             Command::Anchor(AnchorCommand::Export(arguments)) => anchor::print_anchor(&arguments),
+            Command::Anchor(AnchorCommand::Keygen(arguments)) => anchor::generate_key(&arguments),
+            Command::Rewind(arguments) => rewind::rewind_node(&arguments),
             Command::Config(ConfigCommand::Check(config)) => check::check_config(&config),
             Command::InvalidBlocks(InvalidBlocksCommand::Clear(arguments)) => {
                 invalid_blocks::clear_marks(&arguments)

@@ -1,9 +1,14 @@
 //! The text form of a trust anchor.
 
+use std::collections::BTreeSet;
 use std::fmt;
+use std::num::NonZeroUsize;
 
-use chainsync_core::{Anchor, Chain, Work};
+use chainsync_core::{Anchor, Chain, KeyError, PublicKey, Work};
 use serde::{Deserialize, Serialize};
+
+/// Every node verifies and relays each signer's signatures, about five a second.
+const MAX_SIGNER_COUNT: usize = 16;
 
 /// A file that holds only an `[anchor]` table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +26,11 @@ pub struct AnchorTable {
     pub min_chain_work: Option<String>,
     /// Hashes that the chain must have.
     pub checkpoints: Vec<Checkpoint>,
+    /// Public keys of the nodes whose signatures a commit needs.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub signers: Vec<String>,
+    /// How many of `signers` must sign. If absent, a majority.
+    pub signer_quorum: Option<NonZeroUsize>,
 }
 
 /// The hash that the chain must have at one height.
@@ -45,6 +55,16 @@ pub enum AnchorError {
     Hash { height: u64, value: String },
     #[error("anchor.checkpoints has two different hashes at height {height}; remove one")]
     Conflict { height: u64 },
+    #[error("anchor.signers: key {number} is invalid: {cause}; use what `anchor keygen` printed")]
+    Signer { number: usize, cause: KeyError },
+    #[error("anchor.signers lists {key} twice; each signer needs its own key")]
+    RepeatedSigner { key: PublicKey },
+    #[error("anchor.signers has {count} keys, expected at most {MAX_SIGNER_COUNT}")]
+    SignerCount { count: usize },
+    #[error("anchor.signer_quorum is {quorum}, but anchor.signers has only {count} keys")]
+    Quorum { quorum: usize, count: usize },
+    #[error("anchor.{key} differs between [anchor] and anchor_file; set it in only one of them")]
+    Ambiguous { key: &'static str },
 }
 
 impl AnchorTable {
@@ -57,6 +77,8 @@ impl AnchorTable {
             checkpoints: checkpoints
                 .map(|(height, hash)| Checkpoint { height: *height, hash: chain.format_hash(hash) })
                 .collect(),
+            signers: anchor.signers.iter().map(ToString::to_string).collect(),
+            signer_quorum: anchor.signer_quorum,
         }
     }
 
@@ -64,6 +86,7 @@ impl AnchorTable {
     pub fn to_anchor(&self, chain: &dyn Chain) -> Result<Anchor, AnchorError> {
         let mut anchor = Anchor::default();
         self.add_to(&mut anchor, chain)?;
+        check_signers(&anchor)?;
         Ok(anchor)
     }
 
@@ -82,8 +105,39 @@ impl AnchorTable {
                 return Err(AnchorError::Conflict { height });
             }
         }
+        self.add_signers_to(anchor)
+    }
+
+    /// A union of two lists would keep a key that the operator has removed from one of them.
+    fn add_signers_to(&self, anchor: &mut Anchor) -> Result<(), AnchorError> {
+        let mut signers = BTreeSet::new();
+        for (text, number) in self.signers.iter().zip(1..) {
+            let key = text.parse().map_err(|cause| AnchorError::Signer { number, cause })?;
+            if !signers.insert(key) {
+                return Err(AnchorError::RepeatedSigner { key });
+            }
+        }
+        if anchor.signers.is_empty() {
+            anchor.signers = signers;
+        } else if !signers.is_empty() && signers != anchor.signers {
+            return Err(AnchorError::Ambiguous { key: "signers" });
+        }
+        if self.signer_quorum.is_some_and(|it| *anchor.signer_quorum.get_or_insert(it) != it) {
+            return Err(AnchorError::Ambiguous { key: "signer_quorum" });
+        }
         Ok(())
     }
+}
+
+pub(super) fn check_signers(anchor: &Anchor) -> Result<(), AnchorError> {
+    let (count, quorum) = (anchor.signers.len(), anchor.signer_quorum.map_or(0, NonZeroUsize::get));
+    if count > MAX_SIGNER_COUNT {
+        return Err(AnchorError::SignerCount { count });
+    }
+    if quorum > count {
+        return Err(AnchorError::Quorum { quorum, count });
+    }
+    Ok(())
 }
 
 fn strip_hex_prefix(text: &str) -> Option<&str> {
@@ -103,6 +157,12 @@ impl fmt::Display for AnchorTable {
         writeln!(formatter, "[anchor]")?;
         if let Some(work) = &self.min_chain_work {
             writeln!(formatter, "min_chain_work = {work:?}")?;
+        }
+        if !self.signers.is_empty() {
+            writeln!(formatter, "signers = {:#?}", self.signers)?;
+        }
+        if let Some(quorum) = self.signer_quorum {
+            writeln!(formatter, "signer_quorum = {quorum}")?;
         }
         writeln!(formatter, "checkpoints = [")?;
         for Checkpoint { height, hash } in &self.checkpoints {

@@ -57,6 +57,8 @@ pub struct ConfigFile {
     pub executor_socket: Option<PathBuf>,
     /// The format of log lines.
     pub log_format: Option<LogFormat>,
+    /// A key from `chainsync anchor keygen`, with which the node signs what it commits.
+    pub signing_key_file: Option<PathBuf>,
     /// A file that holds the `[anchor]` table, as `chainsync anchor export` prints it.
     pub anchor_file: Option<PathBuf>,
     /// The trust anchor.

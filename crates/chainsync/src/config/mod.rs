@@ -4,12 +4,14 @@ mod anchor;
 mod chain;
 mod environment;
 mod file;
+mod key_file;
 mod keys;
 mod settings;
 
 pub use anchor::{AnchorDocument, AnchorError, AnchorTable, Checkpoint};
 pub use chain::ChainDefinition;
 pub use file::{ConfigFile, DEFAULT_API_ADDRESS, LogFormat, PolicyTable};
+pub use key_file::{create_key_file, read_key_file};
 pub use settings::{Settings, normalize_address};
 
 use crate::NodeError;

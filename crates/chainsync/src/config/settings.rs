@@ -6,10 +6,12 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use chainsync_core::{Anchor, Config};
+use chainsync_core::{Anchor, Config, SigningKey};
 
+use super::anchor::check_signers;
 use super::{
     AnchorDocument, AnchorTable, ChainDefinition, ConfigError, ConfigFile, DEFAULT_API_ADDRESS,
+    read_key_file,
 };
 use crate::{Node, read_toml_file};
 
@@ -87,9 +89,21 @@ impl Settings {
         }
     }
 
+    /// Reads `signing_key_file`. Only a running node needs it, so loading a config does not.
+    pub fn read_signing_key(&self) -> Result<Option<SigningKey>, ConfigError> {
+        let Some(path) = &self.file.signing_key_file else { return Ok(None) };
+        read_key_file(path).map(Some).map_err(|error| {
+            let cause =
+                format!("{}: {error}; `chainsync anchor keygen` writes a key", path.display());
+            ConfigError::invalid_value("signing_key_file", cause)
+        })
+    }
+
     /// Describes the node that dials `addresses`, and validates it.
     pub fn build_node(&self, addresses: Vec<String>) -> Result<Node, ConfigError> {
-        let (file, config) = (&self.file, self.build_config(addresses));
+        let file = &self.file;
+        let config =
+            Config { signing_key: self.read_signing_key()?, ..self.build_config(addresses) };
         let ChainDefinition { chain, protocol, .. } = self.definition.clone();
         let mut node = Node::new(chain, protocol, &file.data_directory, config)
             .memory_budget(self.memory_budget())
@@ -106,8 +120,12 @@ impl Settings {
 }
 
 fn resolve_paths(file: &mut ConfigFile, directory: &Path) {
-    let paths =
-        [Some(&mut file.data_directory), file.anchor_file.as_mut(), file.executor_socket.as_mut()];
+    let paths = [
+        Some(&mut file.data_directory),
+        file.anchor_file.as_mut(),
+        file.signing_key_file.as_mut(),
+        file.executor_socket.as_mut(),
+    ];
     for path in paths.into_iter().flatten() {
         if !path.as_os_str().is_empty() && !path.starts_with("~") {
             *path = directory.join(&path);
@@ -210,6 +228,11 @@ fn load_anchor(file: &ConfigFile, definition: &ChainDefinition) -> Result<Anchor
     let mut anchor = Anchor::default();
     for table in tables {
         table.add_to(&mut anchor, chain)?;
+    }
+    check_signers(&anchor)?;
+    if anchor.is_empty() && !anchor.signers.is_empty() {
+        let Anchor { signers, signer_quorum, .. } = anchor;
+        anchor = Anchor { signers, signer_quorum, ..definition.shipped_anchor.clone() };
     }
     let genesis_hash = chain.hash_header(chain.genesis_header());
     if anchor.checkpoints.get(&0).is_some_and(|hash| *hash != genesis_hash) {

@@ -132,6 +132,18 @@ impl BuiltinExecutor {
         }
     }
 
+    /// Durably removes the saved state if it is above `height`, since a digest cannot be rolled
+    /// back. Returns whether it did.
+    pub(crate) fn remove_state_above(data_directory: &Path, height: u64) -> io::Result<bool> {
+        let path = data_directory.join(STATE_FILE_NAME);
+        let is_above = State::load(&path)?.block.height > height;
+        if is_above {
+            fs::remove_file(path)?;
+            File::open(data_directory)?.sync_all()?;
+        }
+        Ok(is_above)
+    }
+
     /// The rate limit, initially none.
     pub fn rate(&self) -> ExecutionRate {
         self.rate.clone()

@@ -20,6 +20,9 @@ pub fn export_anchor(
     if committed_height == 0 {
         return Err(OfflineError::NothingCommitted);
     }
+    if let Some(fork) = recovered.state.deep_fork {
+        return Err(OfflineError::DeepFork { fork_height: fork.fork_height });
+    }
     let mut anchor = Anchor::default();
     for index in 1..=committed_height.div_ceil(interval.get()) {
         let height = committed_height.min(index.saturating_mul(interval.get()));

@@ -3,6 +3,7 @@
 mod context;
 mod export;
 mod import;
+mod rewind;
 mod verify;
 
 use std::io;
@@ -12,6 +13,7 @@ use chainsync_core::{Chain, Recovered, StorageError};
 use chainsync_store::{Access, Genesis, OpenError, Options, Store};
 pub use export::export_anchor;
 pub use import::import_blocks;
+pub use rewind::{Rewind, rewind_store};
 pub use verify::{Damage, Verification, VerificationReport};
 
 /// Why an operation on a data directory did not finish.
@@ -27,6 +29,16 @@ pub enum OfflineError {
     Io(#[from] io::Error),
     #[error("the node has committed no block, so it has no anchor to export; let it sync first")]
     NothingCommitted,
+    #[error(
+        "the node knows of a chain with more work that forks at height {fork_height}, below its \
+         commits, so they may be forged; export from another node, or end the deep_fork stall with \
+         a checkpoint or `chainsync rewind`"
+    )]
+    DeepFork { fork_height: u64 },
+    #[error(
+        "height {height} is above the committed height {committed_height}; nothing was changed"
+    )]
+    AboveCommitted { height: u64, committed_height: u64 },
     #[error("the store already has headers up to height {height}; import into a new directory")]
     NotEmpty { height: u64 },
     #[error("the block at height {height} is invalid: {cause}")]

@@ -8,6 +8,8 @@ mod monitoring;
 mod offline;
 mod process;
 mod python_engine;
+mod recovery;
 mod run;
+mod signers;
 mod status;
 mod store_format;

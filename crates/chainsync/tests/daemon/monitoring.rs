@@ -56,6 +56,8 @@ fn prometheus_sees_the_bottleneck_and_every_query_has_data() {
     let mut installations =
         [Installation::new(&branch, &[&archive]), Installation::new(&branch, &[])];
     installations[0].config.execution_rate = Some(ByteRate(200_000));
+    let signer = chainsync::SigningKey::from_secret(&[1; 32]).public_key();
+    installations[1].config.anchor.as_mut().unwrap().signers.push(signer.to_string());
     let [throttled, stalled] = installations.each_ref().map(Daemon::start);
     let targets = [throttled.api_address.as_str(), &stalled.api_address];
     let prometheus = Prometheus::start(&installations[0], &targets);

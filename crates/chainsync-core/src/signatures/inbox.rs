@@ -1,0 +1,106 @@
+//! Received signatures that wait to be checked. Bounds their memory and the CPU time of checking.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
+
+use crate::meter::Seconds;
+use crate::{BlockSignature, PeerId};
+
+/// 4.4 kB for each connection.
+const MAX_QUEUE_LENGTH: usize = 32;
+/// Over all peers. A check takes about 40 µs, so this is 2% of one core.
+const CHECKS_PER_SECOND: f64 = 500.0;
+/// Bounds the delay that checks add to one scheduling pass.
+const MAX_BURST_COUNT: f64 = 64.0;
+
+/// One queue for each peer, served in turn, so that a flood delays only its sender's signatures.
+#[derive(Debug, Default)]
+pub(super) struct Inbox {
+    queues: BTreeMap<PeerId, VecDeque<BlockSignature>>,
+    last_served: Option<PeerId>,
+    /// The time at which the checks so far are within the rate.
+    paid_at: Seconds,
+}
+
+impl Inbox {
+    /// Urgent signatures are served newest first and before the others. A full queue drops the
+    /// signature that it would serve last.
+    pub(super) fn push(&mut self, peer: PeerId, signature: BlockSignature, is_urgent: bool) {
+        let queue = self.queues.entry(peer).or_default();
+        if queue.len() == MAX_QUEUE_LENGTH && is_urgent {
+            queue.pop_back();
+        }
+        if queue.len() < MAX_QUEUE_LENGTH {
+            queue.insert(if is_urgent { 0 } else { queue.len() }, signature);
+        }
+    }
+
+    /// Returns the next signature for which `is_new` holds, if the rate allows another check.
+    pub(super) fn pop(
+        &mut self,
+        now: Seconds,
+        is_new: impl Fn(&BlockSignature) -> bool,
+    ) -> Option<(PeerId, BlockSignature)> {
+        self.paid_at = self.paid_at.max(now);
+        while self.paid_at - now < MAX_BURST_COUNT / CHECKS_PER_SECOND {
+            let start = self.last_served.map_or(Bound::Unbounded, Bound::Excluded);
+            let mut order = self.queues.range((start, Bound::Unbounded)).chain(&self.queues);
+            let peer = *self.last_served.insert(*order.next()?.0);
+            let queue = self.queues.get_mut(&peer)?;
+            if let Some(signature) = std::iter::from_fn(|| queue.pop_front()).find(&is_new) {
+                self.paid_at += 1.0 / CHECKS_PER_SECOND;
+                return Some((peer, signature));
+            }
+            self.queues.remove(&peer);
+        }
+        None
+    }
+
+    pub(super) fn retain_peers(&mut self, is_kept: impl Fn(&PeerId) -> bool) {
+        self.queues.retain(|peer, _| is_kept(peer));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{BlockId, PublicKey};
+
+    fn build_signature(height: u64) -> BlockSignature {
+        let block = BlockId { height, ..BlockId::default() };
+        BlockSignature { signer: PublicKey([0; 32]), block, signature: [0; 64] }
+    }
+
+    #[test]
+    fn flood_has_bounded_cost_and_does_not_starve_another_peer() {
+        let (mut inbox, honest_peer) = (Inbox::default(), PeerId(75));
+        let (mut check_count, mut served_at) = (0, None);
+        for step in 0..200 {
+            let now = f64::from(step) / 100.0;
+            for peer in (0..150).map(PeerId).filter(|peer| *peer != honest_peer) {
+                (0..100).for_each(|height| inbox.push(peer, build_signature(height), true));
+            }
+            if step == 100 {
+                inbox.push(honest_peer, build_signature(1), true);
+            }
+            while let Some((peer, _)) = inbox.pop(now, |_| true) {
+                check_count += 1;
+                served_at = served_at.or((peer == honest_peer).then_some(now));
+            }
+            assert!(inbox.queues.values().all(|queue| queue.capacity() <= MAX_QUEUE_LENGTH));
+        }
+        assert!((1000..=1065).contains(&check_count), "{check_count}");
+        assert!(served_at.is_some_and(|time| time <= 1.31), "{served_at:?}");
+    }
+
+    #[test]
+    fn urgent_signature_displaces_others_and_known_ones_cost_nothing() {
+        let mut inbox = Inbox::default();
+        for peer in (0..100).map(PeerId) {
+            (0..100).for_each(|height| inbox.push(peer, build_signature(height), height == 50));
+        }
+        assert_eq!(inbox.pop(0.0, |_| true), Some((PeerId(0), build_signature(50))));
+        assert_eq!(inbox.pop(0.0, |_| false), None);
+        assert!(inbox.queues.is_empty());
+    }
+}

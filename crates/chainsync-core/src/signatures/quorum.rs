@@ -1,0 +1,180 @@
+//! The signatures of the anchor's signers, and the highest block that a quorum of them covers.
+
+use std::collections::BTreeSet;
+
+use crate::tree::{Node, Result, Tree};
+use crate::{BlockId, BlockSignature, LogId, PublicKey, Storage};
+
+/// Where a signed block is in the tree of verified headers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Position {
+    MainLog,
+    SideBranch,
+    /// No branch has it, and the main log has another block at its height.
+    UnknownBranch,
+    /// No branch has it, and the main log ends below it.
+    AboveTip,
+}
+
+/// A signature, and where its block was at the last update.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Vote {
+    signature: BlockSignature,
+    position: Position,
+    node: Option<Node>,
+}
+
+impl Vote {
+    pub(super) fn locate(signature: BlockSignature, tree: &Tree<impl Storage>) -> Result<Self> {
+        let node = tree.locate(tree.get_genesis(), signature.block)?;
+        let position = match node {
+            Some(node) if node.log == LogId::MAIN => Position::MainLog,
+            Some(_) => Position::SideBranch,
+            None if signature.block.height > tree.get_main_tip().id.height => Position::AboveTip,
+            None => Position::UnknownBranch,
+        };
+        Ok(Self { signature, position, node })
+    }
+
+    fn get_height(&self) -> u64 {
+        self.signature.block.height
+    }
+
+    fn get_group(&self) -> (PublicKey, Position) {
+        (self.signature.signer, self.position)
+    }
+}
+
+/// Two blocks that cannot both be on one chain. A quorum has signed `signed`; `other` is signed
+/// by a quorum too, or committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Conflict {
+    pub(super) signed: BlockId,
+    pub(super) other: BlockId,
+}
+
+/// Keeps at most five signatures of each signer: the highest in each [`Position`], and the lowest
+/// above the tip, which headers reach even if newer signatures always arrive ahead of them.
+#[derive(Debug, Default)]
+pub(super) struct Quorum {
+    votes: Vec<Vote>,
+    /// Never moves to another branch, and never decreases, while the signers stay the same.
+    signed: Option<BlockId>,
+    conflict: Option<Conflict>,
+}
+
+impl Quorum {
+    pub(super) fn iter(&self) -> impl Iterator<Item = BlockSignature> {
+        self.votes.iter().map(|vote| vote.signature)
+    }
+
+    pub(super) fn get_conflict(&self) -> Option<Conflict> {
+        self.conflict
+    }
+
+    /// The highest block of the main log that `signer` has signed.
+    pub(super) fn find_main_height(&self, signer: PublicKey) -> Option<u64> {
+        self.iter_heights((signer, Position::MainLog)).max()
+    }
+
+    fn iter_heights(&self, group: (PublicKey, Position)) -> impl Iterator<Item = u64> {
+        self.votes.iter().filter(move |vote| vote.get_group() == group).map(Vote::get_height)
+    }
+
+    /// Whether `vote` is worth verifying. A replayed signature is not.
+    pub(super) fn is_improved_by(&self, vote: &Vote) -> bool {
+        self.iter_heights(vote.get_group()).all(|height| height < vote.get_height())
+    }
+
+    /// Adds a vote whose signature is valid.
+    pub(super) fn insert(&mut self, vote: Vote) {
+        self.votes.push(vote);
+        self.remove_superseded_votes();
+    }
+
+    fn remove_superseded_votes(&mut self) {
+        for index in (0..self.votes.len()).rev() {
+            let vote = self.votes.remove(index);
+            let is_lowest = self.iter_heights(vote.get_group()).all(|it| it > vote.get_height());
+            if self.is_improved_by(&vote) || (is_lowest && vote.position == Position::AboveTip) {
+                self.votes.insert(index, vote);
+            }
+        }
+    }
+
+    /// Forgets every conclusion, and the votes of keys that are not in `signers`.
+    pub(super) fn reset(&mut self, signers: &BTreeSet<PublicKey>) {
+        self.votes.retain(|vote| signers.contains(&vote.signature.signer));
+        (self.signed, self.conflict) = (None, None);
+    }
+
+    /// Finds each signed block again after a change of `tree`.
+    pub(super) fn locate_votes(&mut self, tree: &Tree<impl Storage>) -> Result<()> {
+        let votes = self.iter().map(|signature| Vote::locate(signature, tree));
+        self.votes = votes.collect::<Result<_>>()?;
+        self.remove_superseded_votes();
+        Ok(())
+    }
+
+    /// Returns the highest verified header that `quorum` signers have signed, or signed a
+    /// descendant of. Returns `None` if there is none or there is a conflict.
+    pub(super) fn find_signed_node(
+        &mut self,
+        tree: &Tree<impl Storage>,
+        quorum: usize,
+        irreversible: BlockId,
+    ) -> Result<Option<Node>> {
+        let covered = self.votes.iter().filter(|vote| self.count_signers(tree, vote) >= quorum);
+        let mut blocks: Vec<_> = covered.map(|vote| (vote.signature.block, vote.node)).collect();
+        let locate = |block| tree.locate(tree.get_genesis(), block).map(|node| (block, node));
+        blocks.extend(self.signed.map(locate).transpose()?);
+        blocks.sort_by_key(|(block, _)| *block);
+        blocks.dedup();
+        let highest = blocks.iter().rev().find_map(|(_, node)| *node);
+        // Blocks that are all ancestors of the highest one agree with each other.
+        let references = [Some(locate(irreversible)?), highest.map(|node| (node.id, Some(node)))];
+        let pairs = references.iter().flatten().flat_map(|it| blocks.iter().map(move |b| (b, it)));
+        for (signed, other) in pairs.chain(blocks.iter().zip(blocks.iter().skip(1))) {
+            if self.conflict.is_none() && are_conflicting(tree, *signed, *other)? {
+                self.conflict = Some(Conflict { signed: signed.0, other: other.0 });
+            }
+        }
+        self.signed = highest.map(|node| node.id).max(self.signed);
+        Ok(highest.filter(|_| self.conflict.is_none()))
+    }
+
+    /// The lowest height above the signed block of a vote outside the main log, if `quorum`
+    /// signers have such a vote.
+    pub(super) fn find_missing_height(&self, quorum: usize) -> Option<u64> {
+        let signed_height = self.signed.map_or(0, |block| block.height);
+        let missing = self
+            .votes
+            .iter()
+            .filter(|vote| vote.position != Position::MainLog && vote.get_height() > signed_height);
+        let signers: BTreeSet<_> = missing.clone().map(|vote| vote.signature.signer).collect();
+        missing.map(Vote::get_height).min().filter(|_| signers.len() >= quorum)
+    }
+
+    fn count_signers(&self, tree: &Tree<impl Storage>, target: &Vote) -> usize {
+        let covers = |vote: &&Vote| match target.node.zip(vote.node) {
+            Some((target, node)) => tree.is_ancestor(target, node),
+            None => vote.signature.block == target.signature.block,
+        };
+        let signers = self.votes.iter().filter(covers).map(|vote| vote.signature.signer);
+        signers.collect::<BTreeSet<_>>().len()
+    }
+}
+
+/// Whether it is proven that neither block is an ancestor of the other.
+fn are_conflicting(
+    tree: &Tree<impl Storage>,
+    left: (BlockId, Option<Node>),
+    right: (BlockId, Option<Node>),
+) -> Result<bool> {
+    let ((lower, _), (higher, node)) = if left.0 < right.0 { (left, right) } else { (right, left) };
+    Ok(match node {
+        _ if lower.height == higher.height => lower != higher,
+        Some(node) => tree.read_ancestor(node, lower.height)?.is_some_and(|it| it.id != lower),
+        None => false,
+    })
+}

@@ -1,0 +1,67 @@
+//! `chainsync rewind`.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use chainsync::config::Settings;
+use chainsync::offline::{Rewind, rewind_store};
+
+use super::ConfigArgument;
+
+#[derive(Debug, clap::Args)]
+pub(super) struct Arguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// The last block to keep; after a deep_fork stall, the height of the fork
+    #[arg(long)]
+    height: u64,
+}
+
+pub(super) fn rewind_node(arguments: &Arguments) -> anyhow::Result<ExitCode> {
+    let settings = arguments.config.load_settings()?;
+    let chain = &*settings.definition.chain;
+    let rewind = rewind_store(chain, &settings.file.data_directory, arguments.height)?;
+    let (previous_height, block) = (rewind.previous.committed.height, rewind.current.committed);
+    let (height, hash) = (block.height, chain.format_hash(&block.hash));
+    let mut output = io::stdout();
+    writeln!(output, "rewound from height {previous_height} to height {height}, block {hash}")?;
+    for step in list_next_steps(&settings, &rewind) {
+        writeln!(output, "{step}")?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn list_next_steps(settings: &Settings, rewind: &Rewind) -> Vec<String> {
+    let Rewind { previous, current, is_executor_reset } = rewind;
+    let (height, pruned_height) = (current.committed.height, current.first_body_height - 1);
+    let mut steps = vec![if settings.file.executor_socket.is_some() {
+        format!(
+            "executor: roll your engine back to height {height} or lower before you start the \
+             node; the node replays the blocks above the engine's height"
+        )
+    } else if *is_executor_reset {
+        "executor: the built-in executor was reset, and will execute again from height 1".into()
+    } else {
+        "executor: the built-in executor is not above this height, and needs no change".into()
+    }];
+    if pruned_height > 0 {
+        steps.push(format!(
+            "pruning: a replay from below height {pruned_height} downloads the pruned blocks again"
+        ));
+    }
+    if let Some(fork) = current.deep_fork {
+        steps.push(format!(
+            "fork: the chain with more work forks at height {}; rewind to that height to follow it",
+            fork.fork_height
+        ));
+    }
+    if settings.file.signing_key_file.is_some() && height < previous.committed.height {
+        steps.push(
+            "signing: this node's signatures of the removed blocks stay valid; if they were of \
+             the wrong chain, run `chainsync anchor keygen` and replace its key in every node's \
+             anchor.signers"
+                .into(),
+        );
+    }
+    steps
+}

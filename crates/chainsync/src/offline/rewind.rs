@@ -1,0 +1,39 @@
+//! Cuts a stopped node's store back to a committed block.
+
+use std::path::Path;
+
+use chainsync_core::{Chain, CommitState};
+use chainsync_store::Access;
+
+use super::{OfflineError, open_store};
+use crate::BuiltinExecutor;
+
+/// What [`rewind_store`] changed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rewind {
+    /// The commit record before.
+    pub previous: CommitState,
+    /// The commit record now.
+    pub current: CommitState,
+    /// Whether the built-in executor was above the new height, and now starts from genesis.
+    pub is_executor_reset: bool,
+}
+
+/// Makes the block at `height` the last committed one. An external executor that is above it must
+/// be rolled back before the node starts. If the call is interrupted, it can be repeated.
+pub fn rewind_store(
+    chain: &dyn Chain,
+    data_directory: &Path,
+    height: u64,
+) -> Result<Rewind, OfflineError> {
+    // Opening for writing would create a store at a mistyped path.
+    open_store(chain, data_directory, Access::ReadOnly)?;
+    let (store, recovered) = open_store(chain, data_directory, Access::ReadWrite)?;
+    let committed_height = recovered.state.committed.height;
+    if height > committed_height {
+        return Err(OfflineError::AboveCommitted { height, committed_height });
+    }
+    let current = store.rewind(height)?;
+    let is_executor_reset = BuiltinExecutor::remove_state_above(data_directory, height)?;
+    Ok(Rewind { previous: recovered.state, current, is_executor_reset })
+}

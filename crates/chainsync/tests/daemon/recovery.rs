@@ -1,0 +1,109 @@
+//! A node whose commits lost to a heavier chain, and `chainsync rewind`.
+
+use std::process::Command;
+
+use crate::fixture::{Archive, Branch, Installation};
+use crate::process::{
+    Daemon, assert_contains, create_command, expect_failure, expect_success, wait_until,
+};
+use crate::signers::{get_anchor, install_key, start_server};
+
+fn create_rewind_command(installation: &Installation, height: u64) -> Command {
+    create_command(&[
+        "rewind",
+        "--config",
+        &installation.write_config(),
+        "--height",
+        &height.to_string(),
+    ])
+}
+
+fn create_export_command(installation: &Installation) -> Command {
+    create_command(&["anchor", "export", "--config", &installation.write_config()])
+}
+
+/// Syncs `installation` to `height`, and checks that its state equals that of a fresh node.
+fn assert_same_state(
+    installation: &Installation,
+    branch: &Branch,
+    archive: &Archive,
+    height: u64,
+) -> u64 {
+    let fresh_installation = Installation::new(branch, &[archive]);
+    let [actual, expected] = [installation, &fresh_installation].map(|installation| {
+        let daemon = Daemon::start(installation);
+        let status = daemon.wait_until_synced(height);
+        daemon.stop();
+        status
+    });
+    assert_eq!(
+        (actual.committed_hash, actual.state_digest),
+        (expected.committed_hash, expected.state_digest)
+    );
+    expect_success(&mut create_command(&["verify", "--config", &installation.write_config()]));
+    actual.counters.stored_bytes
+}
+
+#[test]
+fn deep_fork_stops_export_and_signing_across_a_restart_until_a_rewind() {
+    let trunk = Branch::mine(200);
+    let (lighter, heavier) = (trunk.clone().extend(20, 1), trunk.extend(25, 2));
+    let archives = [&lighter, &heavier].map(Archive::start);
+    let mut installation = Installation::new(&lighter, &[&archives[0]]);
+    let public_key = install_key(&mut installation, "signer.key");
+    let daemon = Daemon::start(&installation);
+    daemon.wait_until_synced(210);
+    expect_success(&mut create_export_command(&installation));
+
+    installation.config.peers.push(archives[1].get_address());
+    daemon.reload(&installation);
+    daemon.wait_until_stalled("deep_fork");
+    wait_until("export refuses", || {
+        !create_export_command(&installation).output().unwrap().status.success()
+    });
+    assert_contains(&expect_failure(&mut create_rewind_command(&installation, 200)), &["in use"]);
+    drop(daemon);
+
+    installation.config.peers.pop();
+    let (daemon, address) = start_server(&mut installation);
+    let mut follower_installation = Installation::new(&lighter, &[]);
+    follower_installation.config.peers = vec![address];
+    get_anchor(&mut follower_installation).signers = vec![public_key];
+    let status = Daemon::start(&follower_installation).wait_until_stalled("no_signer_quorum");
+    assert_eq!(status.committed_height, 1);
+    daemon.wait_until_stalled("deep_fork");
+    assert_contains(
+        &expect_failure(&mut create_export_command(&installation)),
+        &["forks at height 200"],
+    );
+    daemon.stop();
+
+    assert_contains(
+        &expect_failure(&mut create_rewind_command(&installation, 211)),
+        &["committed height 210"],
+    );
+    let output = expect_success(&mut create_rewind_command(&installation, 205));
+    assert_contains(&output, &["was reset", "forks at height 200", "anchor keygen"]);
+    expect_failure(&mut create_export_command(&installation));
+    let output = expect_success(&mut create_rewind_command(&installation, 200));
+    assert_contains(&output, &[&heavier.format_hash(200)]);
+    installation.config.peers = vec![archives[1].get_address()];
+    let stored_bytes = assert_same_state(&installation, &heavier, &archives[1], 215);
+    assert!(stored_bytes <= (201..=225).map(|height| heavier.get_body(height).len() as u64).sum());
+    assert_contains(
+        &expect_success(&mut create_export_command(&installation)),
+        &[&heavier.format_hash(215)],
+    );
+}
+
+#[test]
+fn rewind_names_the_engine_step_and_creates_no_store() {
+    let branch = Branch::mine(50);
+    let mut installation = Installation::new(&branch, &[]);
+    expect_failure(&mut create_rewind_command(&installation, 0));
+    assert!(!installation.get_path("data").exists());
+    branch.import_into(&installation.get_path("data"));
+    installation.config.executor_socket = Some("engine.sock".into());
+    let output = expect_success(&mut create_rewind_command(&installation, 0));
+    assert_contains(&output, &["roll your engine back to height 0"]);
+}
