@@ -3,7 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use crate::wire::{Capabilities, Claim, Message, ProtocolKind};
+use crate::wire::{Capabilities, Claim, Message, ProtocolKind, WireError};
 use crate::{
     Anchor, BlockId, BodyError, Chain, DeepFork, HeaderBatch, HeaderError, HeaderRecords, PeerId,
     RequestId, Reservation, SigningKey,
@@ -159,6 +159,22 @@ pub enum DisconnectCause {
     OwnAddress,
     /// Proof of misbehavior. The peer is banned.
     Violation(String),
+}
+
+impl DisconnectCause {
+    /// Creates a [`DisconnectCause::Closed`].
+    pub fn closed(reason: impl ToString) -> Self {
+        Self::Closed(reason.to_string())
+    }
+}
+
+impl From<WireError> for DisconnectCause {
+    fn from(error: WireError) -> Self {
+        match error {
+            WireError::Incompatible(reason) => Self::Incompatible(reason),
+            WireError::Violation(reason) => Self::Violation(reason),
+        }
+    }
 }
 
 /// What a handshake established.

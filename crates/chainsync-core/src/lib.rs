@@ -12,6 +12,7 @@ mod clock;
 pub mod codec_harness;
 mod commit;
 mod config;
+pub mod connection;
 mod coordinator;
 mod deep_fork;
 mod dialer;
@@ -31,6 +32,7 @@ mod signatures;
 mod sites;
 mod status;
 mod storage;
+mod token_bucket;
 mod tree;
 mod upload;
 mod window;
@@ -56,4 +58,5 @@ pub use status::{
     SyncState,
 };
 pub use storage::{HeaderRecord, HeaderRecords, LogId, Storage, StorageError};
+pub use token_bucket::TokenBucket;
 pub use upload::UploadScheduler;

@@ -43,7 +43,8 @@ impl Memory {
         Self::with_max_body_length(budget, chain.max_body_length())
     }
 
-    pub(crate) fn with_max_body_length(budget: Budget, max_body_length: usize) -> Self {
+    /// Divides `budget` for bodies of up to `max_body_length` bytes.
+    pub fn with_max_body_length(budget: Budget, max_body_length: usize) -> Self {
         let headers = budget.create_share((budget.limit() / 4).min(MAX_HEADER_SHARE));
         Self {
             body_capacity: round_up_capacity(max_body_length),

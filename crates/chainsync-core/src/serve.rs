@@ -8,6 +8,7 @@ use std::ops::{Range, RangeInclusive};
 
 use crate::wire::{
     BlockReference, MAX_HEADER_COUNT, MAX_RUN_BYTES, MAX_RUN_COUNT, MAX_SKELETON_LENGTH, Message,
+    PayloadKind,
 };
 use crate::{BlockHash, RequestId};
 
@@ -37,6 +38,83 @@ impl HeaderSource for [BlockHash] {
         let find_height = |hash| self.iter().rposition(|entry| entry == hash);
         hashes.iter().map(|hash| find_height(hash).map(|index| index as u64)).collect()
     }
+}
+
+/// The answer to a request. `P` is the server's type for a payload.
+#[derive(Debug)]
+pub enum Reply<P> {
+    /// A skeleton or a refusal.
+    Message(Message),
+    /// An empty header payload.
+    NoHeaders(RequestId),
+    /// Headers or bodies.
+    Payload {
+        /// Id of the request.
+        id: RequestId,
+        /// What the bytes are.
+        kind: PayloadKind,
+        /// The bytes.
+        payload: P,
+    },
+}
+
+impl<P> Reply<P> {
+    /// Returns the reply of a node that does not have what `request` asks for.
+    pub fn empty(id: RequestId, request: &Message) -> Self {
+        match request {
+            Message::GetHeaders { .. } => Self::NoHeaders(id),
+            _ => Self::Message(Message::NotFound(id)),
+        }
+    }
+}
+
+/// A served chain that also loads payloads.
+pub trait PayloadSource: HeaderSource {
+    /// The loaded bytes, with their memory.
+    type Payload;
+    /// Why a load failed.
+    type Error;
+
+    /// Loads the headers at `heights`, which is not empty, or a prefix of them.
+    fn load_headers(&mut self, heights: Range<u64>) -> Result<Self::Payload, Self::Error>;
+
+    /// Loads the bodies at `heights`. Returns `None` unless they end with the block `last_hash`
+    /// and satisfy [`is_valid_run_length`].
+    fn load_bodies(
+        &mut self,
+        heights: RangeInclusive<u64>,
+        last_hash: BlockHash,
+    ) -> Result<Option<Self::Payload>, Self::Error>;
+}
+
+/// Returns the reply to `request`, whose id is `id`.
+pub fn build_reply<S: PayloadSource>(
+    source: &mut S,
+    id: RequestId,
+    request: &Message,
+) -> Result<Reply<S::Payload>, S::Error> {
+    let loaded = match request {
+        Message::GetSkeleton { locator, stride, .. } => {
+            return Ok(Reply::Message(resolve_skeleton(source, id, locator, *stride)));
+        }
+        Message::GetHeaders { locator, stop, max_count, .. } => {
+            match resolve_headers(source, locator, *stop, *max_count) {
+                heights if heights.is_empty() => None,
+                heights => Some((PayloadKind::Headers, source.load_headers(heights)?)),
+            }
+        }
+        Message::GetBodies { last, count, .. } => match resolve_bodies(source, *last, *count) {
+            Some(heights) => {
+                source.load_bodies(heights, last.hash)?.map(|bodies| (PayloadKind::Bodies, bodies))
+            }
+            None => None,
+        },
+        _ => None,
+    };
+    Ok(match loaded {
+        Some((kind, payload)) => Reply::Payload { id, kind, payload },
+        None => Reply::empty(id, request),
+    })
 }
 
 /// Returns the height of the first of `references` that is on the served chain.

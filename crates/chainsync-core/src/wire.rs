@@ -227,6 +227,12 @@ pub trait Codec: Debug + Send {
 
     /// Encodes a keep-alive that the peer's codec answers.
     fn encode_ping(&mut self, output: &mut Vec<u8>);
+
+    /// Returns the part of its protocol's `capabilities` that the peer has too. Called after
+    /// [`Decoded::Ready`].
+    fn restrict_capabilities(&self, capabilities: Capabilities) -> Capabilities {
+        capabilities
+    }
 }
 
 /// A wire protocol, bound to one chain.

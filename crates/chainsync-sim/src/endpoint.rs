@@ -1,13 +1,87 @@
 //! One end of a connection, which speaks through the protocol's real codec.
 
+use std::sync::Arc;
+
 use chainsync_core::RequestId;
-use chainsync_core::wire::{Codec, Decoded, Hello, Message, PayloadKind, Protocol, WireError};
+use chainsync_core::wire::{
+    Capabilities, Codec, Decoded, Hello, Message, PayloadKind, Protocol, WireError,
+};
 
 use crate::network::{Content, Frame, Port, Socket};
 
 /// No codec reads further into a payload to match it with its request.
 const MAX_PEEK_LENGTH: usize = 1024;
 
+/// Returns what codecs see instead of `length` bytes of bodies: `header`, which is how a Bitcoin
+/// block starts, and then the length.
+pub(crate) fn create_descriptor(header: &[u8], length: usize) -> Vec<u8> {
+    [header, &length.to_le_bytes()].concat()
+}
+
+/// Returns the frame for `output`, which ends with the prefix of `payload`.
+pub(crate) fn create_prefix(mut output: Vec<u8>, payload: &[u8]) -> Frame {
+    output.extend_from_slice(&payload[..payload.len().min(MAX_PEEK_LENGTH)]);
+    Frame::Prefix(output)
+}
+
+/// A protocol whose codecs consume a whole [`Frame::Prefix`], and report the length that a
+/// descriptor stands for.
+#[derive(Debug)]
+pub(crate) struct DescriptorProtocol(pub Arc<dyn Protocol>);
+
+impl Protocol for DescriptorProtocol {
+    fn capabilities(&self) -> Capabilities {
+        self.0.capabilities()
+    }
+
+    fn create_codec(&self, hello: Hello, output: &mut Vec<u8>) -> Box<dyn Codec> {
+        Box::new(DescriptorCodec(self.0.create_codec(hello, output)))
+    }
+}
+
+#[derive(Debug)]
+struct DescriptorCodec(Box<dyn Codec>);
+
+impl Codec for DescriptorCodec {
+    fn decode(
+        &mut self,
+        input: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<Option<(usize, Decoded)>, WireError> {
+        let mut result = self.0.decode(input, output)?;
+        if let Some((consumed_length, Decoded::Payload { kind, length, .. })) = &mut result {
+            *consumed_length = input.len().min(*consumed_length + *length);
+            if let (PayloadKind::Bodies, Some(bytes)) = (kind, input.last_chunk()) {
+                *length = usize::from_le_bytes(*bytes);
+            }
+        }
+        Ok(result)
+    }
+
+    fn encode(&mut self, message: &Message, output: &mut Vec<u8>) {
+        self.0.encode(message, output);
+    }
+
+    fn encode_payload_prefix(
+        &mut self,
+        id: RequestId,
+        kind: PayloadKind,
+        payload: &[u8],
+        output: &mut Vec<u8>,
+    ) {
+        self.0.encode_payload_prefix(id, kind, payload, output);
+    }
+
+    fn encode_ping(&mut self, output: &mut Vec<u8>) {
+        self.0.encode_ping(output);
+    }
+
+    fn restrict_capabilities(&self, capabilities: Capabilities) -> Capabilities {
+        self.0.restrict_capabilities(capabilities)
+    }
+}
+
+/// A scripted peer's end of a connection.
 #[derive(Debug)]
 pub(crate) struct Endpoint {
     pub socket: Socket,
@@ -55,8 +129,7 @@ impl Endpoint {
         self.socket.send(port, Frame::Payload { length, content });
     }
 
-    /// Sends a descriptor of `length` bytes. The codecs see `header` instead of the bodies, which
-    /// is how a Bitcoin block starts.
+    /// Sends a descriptor of `length` bytes of bodies, the last of which has `header`.
     pub(crate) fn send_bodies(
         &mut self,
         port: &mut Port,
@@ -65,16 +138,14 @@ impl Endpoint {
         length: usize,
         content: Content,
     ) {
-        self.send_prefix(port, id, PayloadKind::Bodies, header);
+        self.send_prefix(port, id, PayloadKind::Bodies, &create_descriptor(header, length));
         self.socket.send(port, Frame::Payload { length, content });
     }
 
     fn send_prefix(&mut self, port: &mut Port, id: RequestId, kind: PayloadKind, payload: &[u8]) {
-        let peeked = &payload[..payload.len().min(MAX_PEEK_LENGTH)];
-        let mut output = Vec::with_capacity(peeked.len() + 32);
+        let mut output = Vec::new();
         self.codec.encode_payload_prefix(id, kind, payload, &mut output);
-        output.extend_from_slice(peeked);
-        self.socket.send(port, Frame::Prefix(output));
+        self.socket.send(port, create_prefix(output, payload));
     }
 
     /// Decodes the next item of one frame and removes it from `input`.
@@ -88,8 +159,7 @@ impl Endpoint {
         self.send_bytes(port, output);
         let Some((consumed, decoded)) = result? else { return Ok(None) };
         let skipped = match decoded {
-            Decoded::Skip { length } => length,
-            Decoded::Payload { .. } => input.len(),
+            Decoded::Skip { length } | Decoded::Payload { length, .. } => length,
             Decoded::Ready { .. } | Decoded::Message(_) => 0,
         };
         *input = input.get(consumed + skipped..).unwrap_or_default();

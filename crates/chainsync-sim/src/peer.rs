@@ -156,7 +156,7 @@ impl PeerHost {
             return;
         };
         if !connection.session.is_reading(now) && std::mem::take(&mut connection.is_reading) {
-            port.stop_reading(id);
+            port.set_reading(id, false);
         }
         for _ in 0..MAX_OUTPUTS_PER_STEP {
             if !connection.endpoint.socket.is_writable() {

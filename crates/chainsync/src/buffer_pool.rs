@@ -96,7 +96,7 @@ impl Arena {
 
 /// Callers reserve a buffer's capacity from the budget before they allocate it. The pool adds
 /// that idle memory never raises the total above its limit.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct BufferPool(Arc<Arena>);
 
 impl BufferPool {

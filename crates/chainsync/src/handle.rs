@@ -7,7 +7,8 @@ use bytes::Bytes;
 use chainsync_core::{Anchor, BlockId, Chain, Event, PeerStatus, SigningKey, Work};
 use tokio::sync::{broadcast, watch};
 
-use crate::driver::{Control, Input};
+use crate::driver::Control;
+use crate::input::Input;
 use crate::{NodeError, NodeStatus, ReadError};
 
 /// A header of the selected chain.
@@ -38,7 +39,7 @@ struct Owner(Arc<Control>);
 
 impl Drop for Owner {
     fn drop(&mut self) {
-        self.0.shared.inputs.send(Input::Shutdown);
+        self.0.inputs().send(Input::Shutdown);
     }
 }
 
@@ -57,7 +58,7 @@ impl NodeHandle {
 
     /// The chain that the node syncs.
     pub fn chain(&self) -> &Arc<dyn Chain> {
-        &self.control().shared.chain
+        self.control().chain()
     }
 
     /// The bound listen address, which tells the port if 0 was configured.
@@ -102,28 +103,28 @@ impl NodeHandle {
         if anchor.is_empty() {
             return Err(NodeError::EmptyAnchor);
         }
-        self.control().shared.inputs.send(Event::Reload { addresses, anchor });
+        self.control().inputs().send(Event::Reload { addresses, anchor });
         Ok(())
     }
 
     /// Replaces [`crate::Config::signing_key`].
     pub fn set_signing_key(&self, key: Option<SigningKey>) {
-        self.control().shared.inputs.send(Event::SetSigningKey(key));
+        self.control().inputs().send(Event::SetSigningKey(key));
     }
 
     /// Clears the marks of blocks that failed execution, so that they are executed again.
     pub fn clear_invalid_blocks(&self) {
-        self.control().shared.inputs.send(Event::ClearInvalidBlocks);
+        self.control().inputs().send(Event::ClearInvalidBlocks);
     }
 
     /// Keeps the bodies from `height` up, whatever `retain_blocks` says, until the next call.
     pub fn retain_from(&self, height: u64) {
-        self.control().shared.inputs.send(Event::RetainFrom { height });
+        self.control().inputs().send(Event::RetainFrom { height });
     }
 
     /// Asks the node to stop. [`NodeHandle::wait`] tells when it has.
     pub fn shutdown(&self) {
-        self.control().shared.inputs.send(Input::Shutdown);
+        self.control().inputs().send(Input::Shutdown);
     }
 
     /// Blocks until the node has ended and released its data directory.

@@ -3,30 +3,27 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
+use chainsync_core::connection::CONNECTION_BYTES;
 use chainsync_core::wire::Protocol;
 use chainsync_core::{Chain, Config};
 use chainsync_store::Options;
 use chainsync_store::fs::FileSystem;
 
+use crate::net::Protocols;
 use crate::{Executor, NodeError, NodeHandle};
-
-/// Memory that one connection needs for its input buffer and queued control messages.
-pub(crate) const CONNECTION_BYTES: usize = 32 * 1024;
 
 /// The settings of a node that has not started yet.
 #[derive(Clone, Debug)]
 pub struct Node {
     pub(crate) chain: Arc<dyn Chain>,
-    pub(crate) protocol: Arc<dyn Protocol>,
+    pub(crate) protocols: Protocols,
     pub(crate) data_directory: PathBuf,
     pub(crate) config: Config,
     pub(crate) memory_budget: usize,
     pub(crate) listen_address: Option<SocketAddr>,
     pub(crate) upload_limit: Option<u64>,
     pub(crate) retain_from: Option<u64>,
-    pub(crate) sidecar_flush_interval: Option<Duration>,
     pub(crate) store_options: Options,
 }
 
@@ -45,14 +42,13 @@ impl Node {
     ) -> Self {
         Self {
             chain,
-            protocol,
+            protocols: Protocols { chain: protocol, sidecar: None },
             data_directory: data_directory.into(),
             config,
             memory_budget: Self::DEFAULT_MEMORY_BUDGET,
             listen_address: None,
             upload_limit: None,
             retain_from: None,
-            sidecar_flush_interval: None,
             store_options: Options::default(),
         }
     }
@@ -89,11 +85,11 @@ impl Node {
         self
     }
 
-    /// Treats every inbound peer as a Bitcoin-family full node that has no other peer, and that
-    /// writes its block index at least every `flush_interval`. It gets headers ahead of bodies, and
-    /// no body is pruned until its requests show that it has written that block.
-    pub fn sidecar(mut self, flush_interval: Duration) -> Self {
-        self.sidecar_flush_interval = Some(flush_interval);
+    /// Makes [`Node::listen_address`] the listener for a Bitcoin-family full node that has no other
+    /// peer. Its clients speak `protocol`, get headers ahead of bodies, and never time out. No body
+    /// is pruned until [`NodeHandle::retain_from`] allows it.
+    pub fn sidecar(mut self, protocol: Arc<dyn Protocol>) -> Self {
+        self.protocols.sidecar = Some(protocol);
         self.retain_from(0)
     }
 

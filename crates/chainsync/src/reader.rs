@@ -4,12 +4,18 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use chainsync_core::{Budget, Event, HeaderRecords, Reservation, StorageError, round_up_capacity};
+use chainsync_core::{
+    Budget, Chain, Event, HeaderRecords, Memory, MemoryClass, Reservation, StorageError,
+    round_up_capacity,
+};
 use chainsync_store::{ReadPlan, Store};
+use parking_lot::Mutex;
 
 use crate::bodies::Bodies;
-use crate::driver::Input;
-use crate::shared::Shared;
+use crate::buffer_pool::BufferPool;
+use crate::cache::BodyCache;
+use crate::input::{Input, InputSender};
+use crate::store_slot::StoreSlot;
 
 /// Why stored data was not loaded.
 #[derive(Debug)]
@@ -40,47 +46,61 @@ impl From<StorageError> for LoadError {
     }
 }
 
-impl LoadError {
+/// The store, with the cache and the memory that its readers use.
+#[derive(Debug)]
+pub(crate) struct BlockReader {
+    pub(crate) chain: Arc<dyn Chain>,
+    pub(crate) memory: Memory,
+    pub(crate) pool: BufferPool,
+    pub(crate) cache: Mutex<BodyCache>,
+    pub(crate) store: StoreSlot,
+    /// Reaches whichever session is current.
+    pub(crate) inputs: InputSender,
+}
+
+impl BlockReader {
     /// Makes the coordinator repair the cause. For readers other than the executor, to which a
     /// missing body is an error only if it is committed and not pruned.
-    pub(crate) fn report(&self, shared: &Shared) {
+    pub(crate) fn report_error(&self, error: &LoadError) {
         let is_retained = |store: &Store, height| {
             let state = store.get_commit_state();
             (state.first_body_height..=state.committed.height).contains(&height)
         };
-        let input = match *self {
-            Self::Missing { height }
-                if shared.with_store(|store| is_retained(store, height)) == Some(true) =>
+        let input = match *error {
+            LoadError::Missing { height }
+                if self.store.with(|store| is_retained(store, height)) == Some(true) =>
             {
                 Input::from(Event::BodyLost { height })
             }
-            Self::CorruptBody { height } => Event::BodyLost { height }.into(),
-            Self::CorruptHeader { height } => Event::HeaderLost { height }.into(),
-            Self::Io(ref error) => Input::Fault(io::Error::new(error.kind(), error.to_string())),
-            Self::Missing { .. } | Self::NoMemory | Self::Closed => return,
+            LoadError::CorruptBody { height } => Event::BodyLost { height }.into(),
+            LoadError::CorruptHeader { height } => Event::HeaderLost { height }.into(),
+            LoadError::Io(ref error) => {
+                Input::Fault(io::Error::new(error.kind(), error.to_string()))
+            }
+            LoadError::Missing { .. } | LoadError::NoMemory | LoadError::Closed => return,
         };
-        shared.inputs.send(input);
+        self.inputs.send(input);
     }
-}
 
-/// Runs `operation` on the open store.
-pub(crate) fn read_store<T>(
-    shared: &Shared,
-    operation: impl FnOnce(&Store) -> Result<T, LoadError>,
-) -> Result<T, LoadError> {
-    shared.with_store(operation).unwrap_or(Err(LoadError::Closed))
-}
+    /// Runs `operation` on the open store.
+    pub(crate) fn read_store<T>(
+        &self,
+        operation: impl FnOnce(&Store) -> Result<T, LoadError>,
+    ) -> Result<T, LoadError> {
+        self.store.with(operation).unwrap_or(Err(LoadError::Closed))
+    }
 
-/// Reads exactly `count` records of the main log.
-pub(crate) fn read_headers(
-    shared: &Shared,
-    first_height: u64,
-    count: usize,
-) -> Result<HeaderRecords, LoadError> {
-    read_store(shared, |store| {
-        let records = store.read_main_headers(first_height, count)?;
-        records.ok_or(LoadError::Missing { height: first_height })
-    })
+    /// Reads exactly `count` records of the main log.
+    pub(crate) fn read_headers(
+        &self,
+        first_height: u64,
+        count: usize,
+    ) -> Result<HeaderRecords, LoadError> {
+        self.read_store(|store| {
+            let records = store.read_main_headers(first_height, count)?;
+            records.ok_or(LoadError::Missing { height: first_height })
+        })
+    }
 }
 
 /// Stored bodies that are located, but not yet read.
@@ -94,13 +114,13 @@ pub(crate) struct LoadPlan {
 impl LoadPlan {
     /// Locates from 1 to `max_count` bodies, which fit in `max_buffer_length` if there are several.
     pub(crate) fn new(
-        shared: &Shared,
+        reader: &BlockReader,
         first_height: u64,
         max_count: usize,
         max_buffer_length: usize,
     ) -> Result<Self, LoadError> {
-        let headers = read_headers(shared, first_height, max_count)?;
-        let locations = read_store(shared, |store| {
+        let headers = reader.read_headers(first_height, max_count)?;
+        let locations = reader.read_store(|store| {
             store.locate_bodies(first_height, &headers).map_err(LoadError::Io)
         })?;
         let reads = ReadPlan::new(locations.into_iter().map_while(|body| body), max_buffer_length);
@@ -108,7 +128,7 @@ impl LoadPlan {
             0 => return Err(LoadError::Missing { height: first_height }),
             count => headers.as_bytes()[..count * headers.record_length()].to_vec(),
         };
-        let headers = HeaderRecords::from_bytes(shared.chain.header_length(), header_bytes);
+        let headers = HeaderRecords::from_bytes(reader.chain.header_length(), header_bytes);
         Ok(Self { first_height, headers, reads })
     }
 
@@ -124,20 +144,20 @@ impl LoadPlan {
     /// Reads the bodies and verifies each against its header.
     pub(crate) fn load(
         self,
-        shared: &Shared,
+        reader: &BlockReader,
         reservation: Reservation,
     ) -> Result<Bodies, LoadError> {
         let Self { first_height, headers, reads } = self;
-        let buffer = shared.pool.allocate(reads.get_buffer_length());
+        let buffer = reader.pool.allocate(reads.get_buffer_length());
         let mut buffer = buffer.map_err(|_| LoadError::NoMemory)?;
         // After an incomplete read, verification finds the first body that is affected.
-        read_store(shared, |store| store.read_bodies(&reads, &mut buffer).map_err(LoadError::Io))?;
+        reader.read_store(|store| store.read_bodies(&reads, &mut buffer).map_err(LoadError::Io))?;
         let ranges = reads.get_body_ranges().to_vec();
         let bodies =
             Bodies { first_height, headers, ranges, decoded: Vec::new(), buffer, reservation };
         for height in first_height..=bodies.last_height() {
             let block = bodies.get_block(height);
-            let result = shared.chain.verify_body(height, block.header, block.body);
+            let result = reader.chain.verify_body(height, block.header, block.body);
             result.map_err(|_| LoadError::CorruptBody { height })?;
         }
         Ok(bodies)
@@ -155,21 +175,22 @@ impl Lease {
     /// Returns bodies that include `height`, from the cache or else from the store. Loads at most
     /// what [`LoadPlan::new`] allows, and leaves `spare_quota` bytes of `quota` free.
     pub(crate) fn acquire(
-        shared: &Shared,
+        reader: &BlockReader,
         height: u64,
         (max_count, max_buffer_length): (usize, usize),
         (quota, spare_quota): (&Budget, usize),
     ) -> Result<Self, LoadError> {
         let reserve_quota =
             |bytes| quota.try_reserve(bytes, spare_quota).ok_or(LoadError::NoMemory);
-        let cached = shared.cache.lock().get(height);
+        let cached = reader.cache.lock().get(height);
         if let Some(bodies) = cached {
             return Ok(Self { _quota: reserve_quota(bodies.reservation.bytes())?, bodies });
         }
-        let plan = LoadPlan::new(shared, height, max_count, max_buffer_length)?;
+        let plan = LoadPlan::new(reader, height, max_count, max_buffer_length)?;
         let quota = reserve_quota(plan.compute_capacity())?;
-        let reservation = shared.budget.try_reserve(plan.compute_capacity(), shared.headroom);
-        let bodies = plan.load(shared, reservation.ok_or(LoadError::NoMemory)?)?;
+        let reservation =
+            reader.memory.try_reserve(MemoryClass::Auxiliary, plan.compute_capacity());
+        let bodies = plan.load(reader, reservation.ok_or(LoadError::NoMemory)?)?;
         Ok(Self { bodies: Arc::new(bodies), _quota: quota })
     }
 

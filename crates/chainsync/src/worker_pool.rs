@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::driver::{Input, InputSender};
+use crate::input::{Input, InputSender};
 
 /// Batched jobs wake at most one thread per interval. On a VM, a wakeup costs as much CPU time as
 /// hashing 250 kB. See `journal/cpu-cost.md`.

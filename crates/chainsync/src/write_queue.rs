@@ -8,8 +8,9 @@ use chainsync_store::{ALIGNMENT, RunData};
 use parking_lot::Mutex;
 
 use crate::bodies::Bodies;
-use crate::driver::{Input, InputSender};
-use crate::shared::Shared;
+use crate::input::{Input, InputSender};
+use crate::store_slot::StoreSlot;
+use crate::worker_pool::WorkerPool;
 
 /// Most bytes of one write, unless a single run is longer. See `journal/cpu-cost.md`.
 const MAX_BATCH_BYTES: usize = 8 << 20;
@@ -25,21 +26,43 @@ pub(crate) struct PendingWrite {
     pub(crate) bodies: Bodies,
 }
 
-impl PendingWrite {
+/// Writes verified runs on its own threads.
+#[derive(Debug)]
+pub(crate) struct Writer {
+    queue: WriteQueue,
+    store: StoreSlot,
+    workers: WorkerPool,
+    executor_readers: Arc<WorkerPool>,
+}
+
+impl Writer {
+    pub(crate) fn new(
+        store: StoreSlot,
+        workers: WorkerPool,
+        executor_readers: Arc<WorkerPool>,
+    ) -> Self {
+        Self { queue: WriteQueue::default(), store, workers, executor_readers }
+    }
+
     /// Writes the run, and then sends [`Input::Written`] or [`Input::Fault`].
-    pub(crate) fn submit(mut self, shared: &Arc<Shared>) {
+    pub(crate) fn submit_write(self: &Arc<Self>, mut write: PendingWrite) {
         // The padding reaches the disk, and must not hold an earlier user's data.
-        self.bodies.buffer[self.length..self.length.next_multiple_of(ALIGNMENT)].fill(0);
-        shared.write_queue.insert(self);
+        write.bodies.buffer[write.length..write.length.next_multiple_of(ALIGNMENT)].fill(0);
+        self.queue.insert(write);
         // There is one job per run, so a job may find that an earlier one has taken its run.
-        let (writers, shared) = (&shared.workers.writers, shared.clone());
-        writers.submit_batched(move || write_batch(&shared));
+        let writer = self.clone();
+        self.workers.submit_batched(move || write_batch(&writer));
+    }
+
+    /// Whether a full batch is waiting for a thread.
+    pub(crate) fn has_backlog(&self) -> bool {
+        self.queue.has_backlog()
     }
 }
 
 /// The queue has no cap of its own, because each run holds a reservation.
 #[derive(Debug, Default)]
-pub(crate) struct WriteQueue(Mutex<VecDeque<PendingWrite>>);
+struct WriteQueue(Mutex<VecDeque<PendingWrite>>);
 
 impl WriteQueue {
     /// Keeps the runs in height order. A late run would otherwise wait behind the whole queue,
@@ -51,8 +74,7 @@ impl WriteQueue {
         queue.insert(index, write);
     }
 
-    /// Whether a full batch is waiting for a writer.
-    pub(crate) fn has_backlog(&self) -> bool {
+    fn has_backlog(&self) -> bool {
         let mut bytes = 0;
         self.0.lock().iter().take(MAX_BACKLOG_SCAN_COUNT).any(|write| {
             bytes += write.length;
@@ -76,10 +98,10 @@ impl WriteQueue {
     }
 }
 
-fn write_batch(shared: &Shared) {
+fn write_batch(writer: &Writer) {
     // Long writes would take most of the disk from an executor that is behind, and keep it there.
-    let is_reading = shared.workers.executor_readers.has_queued_jobs();
-    let batch = shared.write_queue.take_batch(if is_reading { 0 } else { MAX_BATCH_BYTES });
+    let is_reading = writer.executor_readers.has_queued_jobs();
+    let batch = writer.queue.take_batch(if is_reading { 0 } else { MAX_BATCH_BYTES });
     let Some(first) = batch.first() else { return };
     let runs = batch.iter().map(|PendingWrite { run, length, bodies, .. }| RunData {
         run: *run,
@@ -87,7 +109,7 @@ fn write_batch(shared: &Shared) {
         length: *length,
     });
     let runs: Vec<_> = runs.collect();
-    match shared.with_store(|store| store.write_runs(&runs)) {
+    match writer.store.with(|store| store.write_runs(&runs)) {
         Some(Ok(extents)) => {
             for (PendingWrite { inputs, run, length, bodies }, extent) in
                 batch.into_iter().zip(extents)

@@ -157,15 +157,14 @@ impl Flow {
             self.deliver(departure, Input::Frame(segment.frame), target);
             self.next_progress = Duration::ZERO;
         }
-        if let Some(&Segment { frame: Frame::Payload { length, .. }, start, .. }) =
-            self.segments.front()
+        if let Some(&Segment { frame: Frame::Payload { .. }, start, .. }) = self.segments.front()
             && end >= self.next_progress
             && bytes > 0.0
             && self.received >= start + 1.0
         {
             let received = (self.received - start) as usize;
             self.next_progress = end + PROGRESS_INTERVAL;
-            self.deliver(end, Input::Progress { received, length }, target);
+            self.deliver(end, Input::Progress { received }, target);
         }
         receipt
     }

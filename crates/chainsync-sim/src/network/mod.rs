@@ -229,8 +229,9 @@ impl Network {
             Output::LimitRate { bytes_per_second } => {
                 self.flows[outgoing].rate_limit = bytes_per_second;
             }
-            Output::StopReading => {
-                self.flows[incoming].is_target_reading = false;
+            Output::SetReading(is_reading) => {
+                self.flows[incoming].is_target_reading = is_reading;
+                self.is_idle &= !is_reading;
                 self.next_timeout_scan = self.next_timeout_scan.min(now + TIMEOUT_SCAN_INTERVAL);
             }
             Output::Reset => {

@@ -15,8 +15,8 @@ pub(crate) struct ConnectionId(u64);
 pub(crate) enum Input {
     /// A whole frame has arrived.
     Frame(Frame),
-    /// Only `received` of the `length` bytes of a payload have arrived.
-    Progress { received: usize, length: usize },
+    /// Only the first `received` bytes of a payload have arrived.
+    Progress { received: usize },
     /// The send buffer has room up to this stream offset.
     Writable { limit: u64 },
 }
@@ -27,7 +27,7 @@ pub(super) enum Output {
     Connect { target: HostId },
     Send(Frame),
     LimitRate { bytes_per_second: f64 },
-    StopReading,
+    SetReading(bool),
     Reset,
 }
 
@@ -68,9 +68,9 @@ impl Port {
         self.outputs.push((id, Output::LimitRate { bytes_per_second }));
     }
 
-    /// Stops reading from a connection, so that the other end's send buffer fills.
-    pub(crate) fn stop_reading(&mut self, id: ConnectionId) {
-        self.outputs.push((id, Output::StopReading));
+    /// Stops or resumes reading from a connection. While stopped, the other end's send buffer fills.
+    pub(crate) fn set_reading(&mut self, id: ConnectionId, is_reading: bool) {
+        self.outputs.push((id, Output::SetReading(is_reading)));
     }
 }
 

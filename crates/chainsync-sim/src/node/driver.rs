@@ -2,18 +2,20 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
+use chainsync_core::connection::{Command, Context, TICK_INTERVAL};
 use chainsync_core::wire::{BlockReference, Message};
 use chainsync_core::{
     Action, BodyRequest, Budget, CommitState, Config, Coordinator, DisconnectCause, Event, Now,
-    PeerId, RequestId, Reservation, UploadScheduler, round_up_capacity,
+    PeerId, RequestId, Reservation, round_up_capacity,
 };
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
 use super::cache::BodyCache;
-use super::connection::{Connection, Pending};
+use super::connection::Connection;
 use super::executor::ExecutorThread;
 use super::{Machine, MemoryStore};
 use crate::check::{Rule, Violation, check_body_request, check_request_count, require};
@@ -60,7 +62,8 @@ pub(super) enum Job {
     PublishBodies { bodies: BodyRequest, length: usize },
     Commit,
     ExpireDial(ConnectionId),
-    RetryServing(ConnectionId),
+    WakeConnection(ConnectionId),
+    TickConnections,
 }
 
 /// Everything that a crash destroys.
@@ -69,9 +72,7 @@ pub(super) struct Process {
     pub coordinator: Coordinator<MemoryStore>,
     pub budget: Budget,
     pub connection_reservation: Reservation,
-    /// Caps the memory of replies to peers.
-    pub serving_quota: Budget,
-    pub uploads: UploadScheduler,
+    pub context: Arc<Context>,
     pub connections: FxHashMap<ConnectionId, Box<Connection>>,
     pub connection_ids: FxHashMap<PeerId, ConnectionId>,
     pub jobs: Timeline<Job>,
@@ -96,7 +97,7 @@ impl Process {
             _ => 0,
         };
         self.connection_reservation.bytes()
-            + self.connections.values().map(|it| it.count_reserved_bytes()).sum::<usize>()
+            + self.connections.values().map(|it| it.state.count_reserved_bytes()).sum::<usize>()
             + self.jobs.iter().map(count_job_bytes).sum::<usize>()
             + self.writes.iter().map(|(bodies, _)| bodies.reservation.bytes()).sum::<usize>()
             + self.cache.count_reserved_bytes()
@@ -198,12 +199,17 @@ impl Driver<'_> {
                 self.emit(Event::Committed)
             }
             Job::ExpireDial(id) => match self.process.connections.get(&id) {
-                Some(connection) if !connection.is_ready => {
+                Some(connection) if !connection.state.is_ready() => {
                     self.close_connection(id, DisconnectCause::Closed("timed out".into()))
                 }
                 _ => Ok(()),
             },
-            Job::RetryServing(id) => self.with_connection(id, Self::retry_serving),
+            Job::WakeConnection(id) => self.with_connection(id, |_| Ok(())),
+            Job::TickConnections => {
+                self.process.jobs.push(self.now + TICK_INTERVAL, Job::TickConnections);
+                let mut ids = self.process.list_connections().into_iter();
+                ids.try_for_each(|id| self.with_connection(id, |it| Ok(it.state.handle_tick()?)))
+            }
         }
     }
 
@@ -248,28 +254,15 @@ impl Driver<'_> {
                     }
                 }
                 Action::Send { peer, message } => {
-                    let skeleton = match message {
-                        Message::GetSkeleton { id, .. } => Some((id, Pending::Skeleton)),
-                        _ => None,
-                    };
-                    self.send(peer, &message, skeleton)?;
+                    self.send_command(peer, Command::Send(message))?
                 }
                 Action::RequestHeaders { peer, id, message, request } => {
-                    self.send(peer, &message, Some((id, Pending::Headers(request))))?;
+                    self.send_command(peer, Command::RequestHeaders { id, message, request })?;
                 }
                 Action::RequestBodies { peer, id, request } => {
-                    let Environment { oracle, capabilities, .. } = self.environment;
-                    check_body_request(oracle, *capabilities, &request)?;
-                    let last = BlockReference::from(request.run.last);
-                    let count = request.run.block_count() as u32;
-                    let message = Message::GetBodies { id, last, count };
-                    self.send(peer, &message, Some((id, Pending::Bodies(request))))?;
+                    self.send_command(peer, Command::RequestBodies { id, request })?;
                 }
-                Action::Cancel { peer, id } => {
-                    if self.process.find_connection(peer).is_some_and(|it| it.cancel_request(id)) {
-                        self.send(peer, &Message::Cancel(id), None)?;
-                    }
-                }
+                Action::Cancel { peer, id } => self.send_command(peer, Command::Cancel(id))?,
                 Action::Commit(state) => self.begin_commit(state)?,
                 Action::Execute { height, epoch } => self.process.executor.grant(height, epoch),
                 Action::Reorg { height } => self.process.cache.truncate(height),
@@ -285,23 +278,21 @@ impl Driver<'_> {
         }
         let socket = self.port.connect(target);
         self.process.jobs.push(self.now + CONNECT_TIMEOUT, Job::ExpireDial(socket.id));
-        self.open_connection(peer, target, socket, true);
-        Ok(())
+        self.open_connection(peer, target, socket, true)
     }
 
-    fn send(
-        &mut self,
-        peer: PeerId,
-        message: &Message,
-        request: Option<(RequestId, Pending)>,
-    ) -> Outcome {
-        let Some(connection) = self.process.find_connection(peer) else { return Ok(()) };
-        require!(connection.is_ready, Contract, "{message:?} precedes the handshake of {peer:?}");
-        connection.endpoint.send_message(self.port, message);
-        if let Some((id, request)) = request {
-            check_request_count(connection.insert_request(id, request))?;
-        }
-        Ok(())
+    fn send_command(&mut self, peer: PeerId, command: Command) -> Outcome {
+        let Some(&id) = self.process.connection_ids.get(&peer) else { return Ok(()) };
+        let oracle = &self.environment.oracle;
+        let run_command = |Connection { state, .. }: &mut Connection| -> Outcome {
+            require!(state.is_ready(), Contract, "{command:?} precedes the handshake of {peer:?}");
+            if let Command::RequestBodies { request, .. } = &command {
+                check_body_request(oracle, state.capabilities(), request)?;
+            }
+            state.handle_command(command);
+            Ok(check_request_count(state.count_active_requests())?)
+        };
+        self.with_connection(id, |connection| Ok(run_command(connection)?))
     }
 
     /// The only correct exit: an executor attaches to an empty store, and the main log has a block

@@ -11,14 +11,16 @@ mod store;
 #[cfg(test)]
 mod tests;
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use chainsync_core::connection::{Context, TICK_INTERVAL};
 use chainsync_core::{BlockId, Budget, Coordinator, DisconnectCause, Event, PeerStatus, Status};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rangemap::RangeInclusiveSet;
 
-use self::driver::{Driver, Halt, Outcome, Process};
+use self::driver::{Driver, Halt, Job, Outcome, Process};
 pub(crate) use self::executor::ExecutorPosition;
 use self::monitor::Monitor;
 pub use self::monitor::NodeMetrics;
@@ -27,6 +29,7 @@ pub(crate) use self::store::MemoryStore;
 use crate::check::{Rule, SafetyChecker, Verdict, Violation};
 use crate::environment::Environment;
 use crate::network::{Frame, Input, Port};
+use crate::timeline::Timeline;
 
 const REOPEN_DELAY: Duration = Duration::from_millis(250);
 
@@ -41,6 +44,7 @@ struct Machine {
     rejects_next_block: bool,
     safety: SafetyChecker,
     event_count: u64,
+    /// Of the processes that have ended.
     busy_reply_count: u64,
     /// The heights whose body an honest host has sent.
     received_heights: RangeInclusiveSet<u64>,
@@ -213,15 +217,18 @@ impl Node {
             recovered,
             environment.read_clocks(now),
         );
+        let is_serving = settings.config.is_serving;
+        let context = Context::new(environment.chain.clone(), budget.clone(), is_serving, None);
+        let mut jobs = Timeline::default();
+        jobs.push(now + TICK_INTERVAL, Job::TickConnections);
         self.state = State::Running(Box::new(Process {
             coordinator: coordinator.map_err(|error| reject(format!("cannot start: {error}")))?,
-            serving_quota: Budget::new(settings.compute_serving_quota(&*environment.chain)),
+            context: Arc::new(context),
             budget,
             connection_reservation,
-            uploads: Default::default(),
             connections: Default::default(),
             connection_ids: Default::default(),
-            jobs: Default::default(),
+            jobs,
             cache: Default::default(),
             executor: Default::default(),
             writes: Default::default(),
@@ -246,6 +253,7 @@ impl Node {
             State::Stopped { store, .. } => std::mem::take(&mut **store),
             State::Running(process) => {
                 process.list_connections().into_iter().for_each(|id| port.reset(id));
+                self.machine.busy_reply_count += process.context.uplink.get_busy_reply_count();
                 std::mem::take(process.coordinator.storage_mut())
             }
         };

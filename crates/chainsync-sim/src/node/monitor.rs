@@ -166,7 +166,8 @@ impl Monitor {
         metrics.ban_count += status.counters.bans - previous.bans;
         metrics.peak_buffered_bytes = metrics.peak_buffered_bytes.max(process.budget.peak());
         metrics.event_count = machine.event_count;
-        metrics.busy_reply_count = machine.busy_reply_count;
+        metrics.busy_reply_count =
+            machine.busy_reply_count + process.context.uplink.get_busy_reply_count();
     }
 
     fn audit_resources(
@@ -177,7 +178,7 @@ impl Monitor {
         process: &Process,
     ) -> Verdict {
         self.audited_at = now;
-        if process.connections.values().any(|connection| connection.is_ready) {
+        if process.connections.values().any(|connection| connection.state.is_ready()) {
             self.connected_at = now;
         }
         let is_quiescent = now >= self.connected_at + QUIESCENCE_DELAY;

@@ -1,61 +1,53 @@
-//! Answers the requests of peers, with the daemon's admission control and memory limits.
+//! Loads the replies to peers from the simulated store, and sends them.
 
-use std::collections::VecDeque;
-use std::time::Duration;
+use std::cell::Cell;
+use std::ops::{Range, RangeInclusive};
 
-use chainsync_core::serve::{self, HeaderSource};
-use chainsync_core::wire::{BlockReference, Message};
+use chainsync_core::connection::{Load, LoadKind};
+use chainsync_core::serve::{self, HeaderSource, PayloadSource, Reply};
+use chainsync_core::wire::Capabilities;
 use chainsync_core::{
-    BlockHash, BlockId, LogId, RequestId, Reservation, Storage, round_up_capacity,
+    BlockHash, BlockId, LogId, MemoryClass, Reservation, Storage, round_up_capacity,
 };
 
-use super::connection::Connection;
-use super::driver::{Driver, Job, Outcome};
+use super::connection::{Connection, Interruption};
+use super::driver::{Driver, Outcome, Process};
 use super::store::{Loss, MemoryStore};
-use crate::network::Content;
+use crate::endpoint::{create_descriptor, create_prefix};
+use crate::network::{Content, Frame};
 use crate::oracle::Oracle;
 
-const RETRY_DELAY: Duration = Duration::from_millis(10);
-/// Attempts that find no memory before the request is answered with `Busy`.
-const MAX_ATTEMPT_COUNT: u32 = 20;
-
-/// A payload that is not yet wholly in the send buffer.
+/// A loaded payload.
 #[derive(Debug)]
-struct Upload {
+pub(super) struct Upload {
+    /// Headers, or the descriptor of bodies.
+    bytes: Vec<u8>,
+    /// Absent for headers.
+    bodies: Option<Content>,
     length: usize,
-    is_scheduled: bool,
-    _quota: Reservation,
-    memory: Reservation,
+    _reservations: [Reservation; 2],
 }
 
-/// The requests of one connection.
-#[derive(Debug, Default)]
-pub(super) struct ServeQueue {
-    requests: VecDeque<(RequestId, Message)>,
-    upload: Option<Upload>,
-    attempt_count: u32,
-    is_retry_pending: bool,
-}
-
-impl ServeQueue {
-    pub(super) fn count_reserved_bytes(&self) -> usize {
-        self.upload.as_ref().map_or(0, |upload| upload.memory.bytes())
+impl AsRef<[u8]> for Upload {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
 }
 
-#[derive(Debug)]
-enum Reply {
-    Message(Message),
-    Headers(Vec<u8>),
-    Bodies { last: BlockId, count: usize, length: usize },
+enum LoadError {
+    NoMemory,
+    Lost(Loss),
 }
 
-/// The main log as peers see it.
+/// The main log as one request sees it.
 struct ServedChain<'a> {
+    process: &'a Process,
     store: &'a MemoryStore,
     oracle: &'a Oracle,
+    capabilities: Capabilities,
+    load_kind: LoadKind,
     tip_height: u64,
-    loss: std::cell::Cell<Option<Loss>>,
+    loss: Cell<Option<Loss>>,
 }
 
 impl HeaderSource for ServedChain<'_> {
@@ -76,41 +68,51 @@ impl HeaderSource for ServedChain<'_> {
     }
 }
 
-impl ServedChain<'_> {
-    fn build_reply(&self, id: RequestId, request: &Message, stride: usize) -> Reply {
-        match request {
-            Message::GetSkeleton { locator, stride, .. } => {
-                Reply::Message(serve::resolve_skeleton(self, id, locator, *stride))
-            }
-            Message::GetHeaders { locator, stop, max_count, .. } => {
-                let heights = serve::resolve_headers(self, locator, *stop, *max_count);
-                let mut bytes = Vec::new();
-                if heights.clone().all(|height| self.get_hash(height).is_some()) {
-                    let records =
-                        self.store.read_headers(LogId::MAIN, heights.start, heights.count());
-                    for (index, record) in records.iter().flat_map(|it| it.iter()).enumerate() {
-                        bytes.extend_from_slice(record.header);
-                        bytes.resize((index + 1) * stride, 0);
-                    }
-                }
-                Reply::Headers(bytes)
-            }
-            Message::GetBodies { last, count, .. } => {
-                self.load_bodies(*last, *count).unwrap_or(Reply::Message(Message::NotFound(id)))
-            }
-            _ => Reply::Message(Message::NotFound(id)),
+impl PayloadSource for ServedChain<'_> {
+    type Payload = Upload;
+    type Error = LoadError;
+
+    fn load_headers(&mut self, heights: Range<u64>) -> Result<Upload, LoadError> {
+        let count = heights.clone().map_while(|height| self.get_hash(height)).count();
+        self.store.read_hash(heights.start).map_err(LoadError::Lost)?;
+        let stride = self.capabilities.header_stride;
+        let (mut bytes, length) = (Vec::new(), count * stride);
+        let _reservations = self.reserve_memory(length, false).ok_or(LoadError::NoMemory)?;
+        let records = self.store.read_headers(LogId::MAIN, heights.start, count);
+        for (index, record) in records.iter().flat_map(|it| it.iter()).enumerate() {
+            bytes.extend_from_slice(record.header);
+            bytes.resize((index + 1) * stride, 0);
         }
+        Ok(Upload { bytes, bodies: None, length, _reservations })
     }
 
-    fn load_bodies(&self, last: BlockReference, count: u32) -> Option<Reply> {
-        let heights = serve::resolve_bodies(self, last, count)?;
-        let (last, mut length) = (BlockId { height: *heights.end(), hash: last.hash }, 0);
+    fn load_bodies(
+        &mut self,
+        heights: RangeInclusive<u64>,
+        last: BlockHash,
+    ) -> Result<Option<Upload>, LoadError> {
+        let (last_height, count, mut length) = (*heights.end(), heights.clone().count(), 0);
         for height in heights {
-            let body = self.store.read_body(height);
-            length += body.inspect_err(|loss| self.loss.set(Some(*loss))).ok()?.1;
+            length += self.store.read_body(height).map_err(LoadError::Lost)?.1;
         }
-        let reply = Reply::Bodies { last, count: count as usize, length };
-        serve::is_valid_run_length(count, length).then_some(reply)
+        if !serve::is_valid_run_length(count as u32, length) {
+            return Ok(None);
+        }
+        let is_cached = count == 1 && self.process.cache.find_block(last_height).is_some();
+        let _reservations = self.reserve_memory(length, is_cached).ok_or(LoadError::NoMemory)?;
+        let bytes = create_descriptor(self.store.get_main_header(last_height), length);
+        let bodies = Some(Content::Bodies { last, count });
+        Ok(Some(Upload { bytes, bodies, length, _reservations }))
+    }
+}
+
+impl ServedChain<'_> {
+    fn reserve_memory(&self, length: usize, is_cached: bool) -> Option<[Reservation; 2]> {
+        let (context, capacity) = (&self.process.context, round_up_capacity(length));
+        let (quota, spare_quota) = context.uplink.select_quota(self.load_kind);
+        let (class, bytes) =
+            if is_cached { (MemoryClass::Head, 0) } else { (MemoryClass::Auxiliary, capacity) };
+        Some([quota.try_reserve(capacity, spare_quota)?, context.memory.try_reserve(class, bytes)?])
     }
 
     /// Returns the corruption that a reply met. A missing body counts only if it is committed.
@@ -123,141 +125,64 @@ impl ServedChain<'_> {
 }
 
 impl Driver<'_> {
-    fn is_scheduled(&self, request: &Message) -> bool {
-        self.environment.capabilities.answers_every_request
-            && matches!(request, Message::GetBodies { .. })
-    }
-
-    /// Queues or refuses a request, or applies a cancel.
-    pub(super) fn handle_request(
+    /// Sends the connection's output, and replies while the send buffer has room.
+    pub(super) fn serve_requests(
         &mut self,
         connection: &mut Connection,
-        request: Message,
-    ) -> Outcome {
-        let Connection { peer, endpoint, server, .. } = connection;
-        match request {
-            Message::Cancel(id) => {
-                let index = server.requests.iter().position(|(other, _)| *other == id);
-                if let Some((_, request)) = index.and_then(|index| server.requests.remove(index)) {
-                    if self.is_scheduled(&request) {
-                        self.process.uploads.finish(self.now, *peer, None);
-                    }
-                    endpoint.send_message(self.port, &Message::NotFound(id));
-                }
+    ) -> Result<(), Interruption> {
+        self.send_output(connection);
+        let Connection { state, socket, upload, .. } = connection;
+        while socket.is_writable() {
+            if let Some(Upload { length, .. }) = upload.take() {
+                state.record_upload(self.now, length);
+                state.finish_upload(self.now, length);
             }
-            Message::GetHeaders { id, .. }
-            | Message::GetSkeleton { id, .. }
-            | Message::GetBodies { id, .. } => {
-                if self.is_scheduled(&request) && !self.process.uploads.try_admit(self.now, *peer) {
-                    self.machine.busy_reply_count += 1;
-                    endpoint.send_message(self.port, &Message::Busy(id));
-                } else {
-                    server.requests.push_back((id, request));
-                }
+            // Loads take no time here, so none runs ahead of the reply in transfer.
+            let Some(load) = state.serve_queue_mut().poll_load(self.now) else { break };
+            let reply = self.run_load(&load, state.capabilities())?;
+            state.serve_queue_mut().finish_load(self.now, load.sequence, reply);
+            *upload = state.poll_upload(self.now)?;
+            if let Some(Upload { bytes, bodies, length, .. }) = upload {
+                socket.send(self.port, create_prefix(std::mem::take(state.output_mut()), bytes));
+                let content = bodies.take().unwrap_or(Content::Headers(std::mem::take(bytes)));
+                socket.send(self.port, Frame::Payload { length: *length, content });
             }
-            _ => {}
         }
-        self.serve_requests(connection)
-    }
-
-    pub(super) fn retry_serving(&mut self, connection: &mut Connection) -> Outcome {
-        connection.server.is_retry_pending = false;
-        self.serve_requests(connection)
-    }
-
-    /// Sends replies while the send buffer has room.
-    pub(super) fn serve_requests(&mut self, connection: &mut Connection) -> Outcome {
-        while connection.endpoint.socket.is_writable() && !connection.server.is_retry_pending {
-            if let Some(upload) = connection.server.upload.take() {
-                self.process.uploads.record_sent(self.now, upload.length);
-                if upload.is_scheduled {
-                    self.process.uploads.finish(self.now, connection.peer, Some(upload.length));
-                }
-            }
-            let Some((id, request)) = connection.server.requests.pop_front() else { break };
-            let reply = self.build_reply(id, &request)?;
-            if self.send_reply(connection, id, self.is_scheduled(&request), reply) {
-                connection.server.attempt_count = 0;
-                continue;
-            }
-            connection.server.requests.push_front((id, request));
-            connection.server.is_retry_pending = true;
-            let job = Job::RetryServing(connection.endpoint.socket.id);
-            self.process.jobs.push(self.now + RETRY_DELAY, job);
-        }
+        self.send_output(connection);
         Ok(())
     }
 
-    fn build_reply(&mut self, id: RequestId, request: &Message) -> Outcome<Reply> {
-        let (coordinator, capabilities) =
-            (&self.process.coordinator, self.environment.capabilities);
-        let store = coordinator.storage();
-        let mut tip_height = store.get_main_tip().height;
-        if !self.machine.settings.config.is_serving {
-            tip_height = 0;
-        } else if !capabilities.answers_every_request {
-            tip_height = tip_height.min(coordinator.get_claim().height);
+    fn send_output(&mut self, Connection { state, socket, .. }: &mut Connection) {
+        if !state.output_mut().is_empty() {
+            socket.send(self.port, Frame::Bytes(std::mem::take(state.output_mut())));
         }
-        let oracle = &self.environment.oracle;
-        let chain = ServedChain { store, oracle, tip_height, loss: None.into() };
-        let reply = chain.build_reply(id, request, capabilities.header_stride);
+    }
+
+    /// Returns `None` if the reply must wait for memory.
+    fn run_load(
+        &mut self,
+        load: &Load,
+        capabilities: Capabilities,
+    ) -> Outcome<Option<Reply<Upload>>> {
+        let (process, oracle) = (&*self.process, &self.environment.oracle);
+        let (store, load_kind, loss) = (process.coordinator.storage(), load.kind, Cell::default());
+        let mut tip_height = store.get_main_tip().height;
+        if !capabilities.answers_every_request {
+            tip_height = tip_height.min(process.coordinator.get_claim().height);
+        }
+        let mut chain =
+            ServedChain { process, store, oracle, capabilities, load_kind, tip_height, loss };
+        let reply = match serve::build_reply(&mut chain, load.id, &load.request) {
+            Ok(reply) => Some(reply),
+            Err(LoadError::NoMemory) => None,
+            Err(LoadError::Lost(loss)) => {
+                chain.loss.set(Some(loss));
+                Some(Reply::empty(load.id, &load.request))
+            }
+        };
         if let Some(loss) = chain.take_loss() {
             self.emit(loss.into())?;
         }
         Ok(reply)
-    }
-
-    /// Returns `false` if the reply must wait for memory.
-    fn send_reply(
-        &mut self,
-        connection: &mut Connection,
-        id: RequestId,
-        is_scheduled: bool,
-        mut reply: Reply,
-    ) -> bool {
-        let Connection { peer, endpoint, server, .. } = connection;
-        if !matches!(reply, Reply::Message(_)) {
-            server.upload = self.reserve_upload(&reply, is_scheduled);
-            if server.upload.is_none() {
-                server.attempt_count += 1;
-                let has_busy_reply = self.environment.capabilities.answers_every_request;
-                if server.attempt_count < MAX_ATTEMPT_COUNT || !has_busy_reply {
-                    return false;
-                }
-                self.machine.busy_reply_count += 1;
-                reply = Reply::Message(Message::Busy(id));
-            }
-        }
-        match reply {
-            Reply::Message(message) => {
-                if is_scheduled {
-                    self.process.uploads.finish(self.now, *peer, None);
-                }
-                endpoint.send_message(self.port, &message);
-            }
-            Reply::Headers(headers) => endpoint.send_headers(self.port, id, headers),
-            Reply::Bodies { last, count, length } => {
-                let header = self.process.coordinator.storage().get_main_header(last.height);
-                let content = Content::Bodies { last: last.hash, count };
-                endpoint.send_bodies(self.port, id, header, length, content);
-            }
-        }
-        true
-    }
-
-    fn reserve_upload(&self, reply: &Reply, is_scheduled: bool) -> Option<Upload> {
-        let (length, is_cached) = match reply {
-            Reply::Bodies { last, count, length } => {
-                (*length, *count == 1 && self.process.cache.find_block(last.height).is_some())
-            }
-            Reply::Headers(headers) => (headers.len(), false),
-            Reply::Message(_) => (0, true),
-        };
-        let capacity = round_up_capacity(length);
-        let _quota = self.process.serving_quota.try_reserve(capacity, 0)?;
-        let (bytes, headroom) =
-            if is_cached { (0, 0) } else { (capacity, self.compute_headroom()) };
-        let memory = self.process.budget.try_reserve(bytes, headroom)?;
-        Some(Upload { length, is_scheduled, _quota, memory })
     }
 }

@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use chainsync_core::{BlockId, Chain, Config, round_up_capacity};
-
-/// Memory that the daemon reserves for each connection slot.
-const CONNECTION_BYTES: usize = 32 * 1024;
+use chainsync_core::connection::CONNECTION_BYTES;
+use chainsync_core::{BlockId, Chain, Config};
 
 /// A node's config and hardware.
 #[derive(Clone, Debug)]
@@ -53,11 +51,6 @@ impl NodeSettings {
     pub(super) fn compute_connection_bytes(&self) -> usize {
         let inbound_count = if self.config.is_serving { self.config.max_inbound_peers } else { 0 };
         (self.config.max_peers + inbound_count) * CONNECTION_BYTES
-    }
-
-    pub(super) fn compute_serving_quota(&self, chain: &dyn Chain) -> usize {
-        let minimum = 2 * round_up_capacity(chain.max_body_length()) + (4 << 20);
-        (self.memory_budget / 4).min(256 << 20).max(minimum)
     }
 }
 

@@ -2,9 +2,6 @@
 //! `litecoind` checks every script.
 
 use std::net::SocketAddr;
-use std::time::Duration;
-
-use chainsync::units::TimeSpan;
 
 use crate::daemon::Daemon;
 use crate::full_node::FullNode;
@@ -47,37 +44,6 @@ fn full_node_validates_while_the_sidecar_downloads_and_follows_a_reorg() {
     wait_for_same_state(&node, &miner);
     miner.replace_blocks(2);
     wait_for_same_state(&node, &miner);
-}
-
-#[test]
-#[ignore = "needs litecoind"]
-fn pruned_sidecar_keeps_unfetched_blocks_across_restarts() {
-    const BLOCK_COUNT: u64 = 2600;
-    const STOP_HEIGHT: u64 = 1300;
-    let miner = FullNode::start_miner(BLOCK_COUNT);
-    let (mut sidecar, address) = create_sidecar(&miner);
-    sidecar.config.retain_blocks = Some(10);
-    // The full node stops cleanly, which writes its index.
-    sidecar.config.sidecar_flush_interval = Some(TimeSpan(Duration::ZERO));
-    sidecar.restart();
-    sidecar.wait_for_tip(BLOCK_COUNT);
-    // Without a source, a block that is pruned too early is lost.
-    let expected_state_hash = miner.fetch_state_hash();
-    drop(miner);
-    sidecar.stop_and_verify();
-    sidecar.restart();
-    assert_eq!(sidecar.wait_for_tip(BLOCK_COUNT).first_body_height, 1);
-
-    let mut node = FullNode::start(&[address], &[&format!("-stopatheight={STOP_HEIGHT}")]);
-    node.process.take().unwrap().wait_for_success();
-    sidecar.wait_for_status("blocks are pruned", |status| status.first_body_height > 200);
-    sidecar.restart();
-    assert!(sidecar.wait_for_tip(BLOCK_COUNT).first_body_height <= STOP_HEIGHT);
-
-    node.restart(&[address], &[]);
-    node.wait_for_height(BLOCK_COUNT);
-    assert_eq!(node.fetch_state_hash(), expected_state_hash);
-    sidecar.wait_for_status("more are pruned", |status| status.first_body_height > STOP_HEIGHT);
 }
 
 #[test]

@@ -4,7 +4,6 @@ use std::collections::HashSet;
 use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use chainsync_core::{Anchor, Config, SigningKey};
 
@@ -14,9 +13,6 @@ use super::{
     read_key_file,
 };
 use crate::{Node, read_toml_file};
-
-/// Bitcoin Core writes its block index every 50 to 70 minutes, and older versions every hour.
-const DEFAULT_SIDECAR_FLUSH_INTERVAL: Duration = Duration::from_secs(75 * 60);
 
 /// A config with its chain and anchor loaded.
 #[derive(Clone, Debug)]
@@ -47,10 +43,7 @@ impl Settings {
     pub fn from_file(mut file: ConfigFile) -> Result<Self, ConfigError> {
         check_values(&file)?;
         file.peers = normalize_peers(&file.peers)?;
-        let mut definition = ChainDefinition::load(&file.chain)?;
-        if file.sidecar {
-            definition.protocol = definition.create_sidecar_protocol()?;
-        }
+        let definition = ChainDefinition::load(&file.chain)?;
         let anchor = load_anchor(&file, &definition)?;
         Ok(Self { file, definition, anchor, override_names: Vec::new() })
     }
@@ -111,8 +104,7 @@ impl Settings {
             .upload_limit(file.upload_rate.map(|rate| rate.0))
             .buffered_writes(file.policy.buffered_writes);
         if file.sidecar {
-            let interval = file.sidecar_flush_interval.map(|span| span.0);
-            node = node.sidecar(interval.unwrap_or(DEFAULT_SIDECAR_FLUSH_INTERVAL));
+            node = node.sidecar(self.definition.create_sidecar_protocol()?);
         }
         node.validate()?;
         Ok(node)

@@ -6,12 +6,13 @@ use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use chainsync_core::{BlockId, HeaderRecord, PeerStatus, Status};
+use chainsync_core::{BlockId, Budget, Chain, HeaderRecord, PeerStatus, Status};
 use parking_lot::Mutex;
 use tokio::sync::{broadcast, watch};
 
-use crate::reader::{Lease, LoadError, read_headers};
-use crate::shared::Shared;
+use super::Components;
+use crate::input::InputSender;
+use crate::reader::{Lease, LoadError};
 use crate::{NodeError, NodeStatus, ReadError, StoredBody, StoredHeader};
 
 const MEMORY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -19,7 +20,9 @@ const MEMORY_RETRY_DELAY: Duration = Duration::from_millis(2);
 
 #[derive(Debug)]
 pub(crate) struct Control {
-    pub(crate) shared: Arc<Shared>,
+    pub(super) components: Arc<Components>,
+    /// Caps the bodies that callers of [`Control::read_body`] hold. Peers cannot use it up.
+    pub(super) read_quota: Budget,
     pub(crate) listen_address: Option<SocketAddr>,
     pub(crate) status: watch::Receiver<NodeStatus>,
     pub(crate) peers: Mutex<Vec<PeerStatus>>,
@@ -28,9 +31,17 @@ pub(crate) struct Control {
 }
 
 impl Control {
+    pub(crate) fn chain(&self) -> &Arc<dyn Chain> {
+        &self.components.reader.chain
+    }
+
+    pub(crate) fn inputs(&self) -> &InputSender {
+        &self.components.inputs
+    }
+
     pub(crate) fn read_header(&self, height: u64) -> Result<StoredHeader, ReadError> {
         let committed_height = self.get_committed_height();
-        let records = read_headers(&self.shared, height, 1);
+        let records = self.components.reader.read_headers(height, 1);
         let records = records.map_err(|error| self.convert_error(error, height))?;
         Ok(describe_header(records.get(0), height, committed_height))
     }
@@ -39,9 +50,10 @@ impl Control {
         let committed_height = self.get_committed_height();
         let deadline = Instant::now() + MEMORY_TIMEOUT;
         let lease = loop {
-            match Lease::acquire(&self.shared, height, (1, 0), (&self.shared.uplink.api_quota, 0)) {
+            match Lease::acquire(&self.components.reader, height, (1, 0), (&self.read_quota, 0)) {
                 Err(LoadError::NoMemory) if Instant::now() < deadline => {
-                    self.shared.uplink.record_shortage();
+                    let Components { network, clocks, .. } = &*self.components;
+                    network.connections.uplink.record_shortage(clocks.get_uptime());
                     thread::sleep(MEMORY_RETRY_DELAY);
                 }
                 result => break result.map_err(|error| self.convert_error(error, height))?,
@@ -58,7 +70,7 @@ impl Control {
     }
 
     fn convert_error(&self, error: LoadError, height: u64) -> ReadError {
-        error.report(&self.shared);
+        self.components.reader.report_error(&error);
         match error {
             LoadError::Missing { .. } => ReadError::NotFound { height },
             LoadError::CorruptHeader { .. } | LoadError::CorruptBody { .. } => {
@@ -81,21 +93,21 @@ fn describe_header(record: HeaderRecord<'_>, height: u64, committed_height: u64)
 }
 
 /// Adds the driver's own figures to the coordinator's status.
-pub(super) fn build_status(shared: &Shared, sync: Status) -> NodeStatus {
-    let totals = &shared.totals;
+pub(super) fn build_status(components: &Components, sync: Status) -> NodeStatus {
+    let (executor, uplink) = (&components.executor, &components.network.connections.uplink);
     let (execution, buffered_bytes) =
-        (*shared.executor.acknowledgement.lock(), shared.budget.used());
+        (*components.executor.link.acknowledgement.lock(), components.budget.used());
     NodeStatus {
         sync,
         execution,
         buffered_bytes,
-        peak_buffered_bytes: shared.budget.peak().max(buffered_bytes),
-        memory_budget_bytes: shared.budget.limit(),
-        cached_bytes: shared.cache.lock().bytes(),
-        executed_bytes: totals.executed_bytes.load(Relaxed),
-        read_back_bytes: totals.read_back_bytes.load(Relaxed),
-        served_bytes: totals.served_bytes.load(Relaxed),
-        busy_replies: totals.busy_replies.load(Relaxed),
-        storage_faults: totals.storage_faults.load(Relaxed),
+        peak_buffered_bytes: components.budget.peak().max(buffered_bytes),
+        memory_budget_bytes: components.budget.limit(),
+        cached_bytes: components.reader.cache.lock().bytes(),
+        executed_bytes: executor.executed_bytes.load(Relaxed),
+        read_back_bytes: executor.read_back_bytes.load(Relaxed),
+        served_bytes: uplink.get_served_bytes(),
+        busy_replies: uplink.get_busy_reply_count(),
+        storage_faults: components.storage_fault_count.load(Relaxed),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::shared::Shared;
+use super::Components;
 
 const HEAP_TRIM_INTERVAL: Duration = Duration::from_millis(250);
 /// Each thread's heap keeps its own peak, so the allocator may hold this multiple of the peak of
@@ -23,20 +23,21 @@ impl MemoryBalancer {
         Self { peak_heap_bytes: 0, trimmed_at: Instant::now() }
     }
 
-    pub(super) fn rebalance(&mut self, shared: &Shared) {
-        let (budget, now) = (&shared.budget, Instant::now());
-        let body_bytes = shared.pool.get_live_bytes() + shared.unallocated.used();
+    pub(super) fn rebalance(&mut self, components: &Components) {
+        let (budget, now) = (&components.budget, Instant::now());
+        let body_bytes = components.reader.pool.get_live_bytes()
+            + components.network.connections.unallocated.used();
         let heap_bytes = budget.used().saturating_sub(body_bytes);
-        let pool_bytes = shared.pool.set_limit(budget.limit() - heap_bytes);
-        shared.pool.trim(now);
-        let connection_bytes = shared.connection_budget.limit();
+        let pool_bytes = components.reader.pool.set_limit(budget.limit() - heap_bytes);
+        components.reader.pool.trim(now);
+        let connection_bytes = components.network.connection_budget.limit();
         self.peak_heap_bytes =
             self.peak_heap_bytes.max(heap_bytes.saturating_sub(connection_bytes));
         if pool_bytes + HEAP_RETENTION_FACTOR * self.peak_heap_bytes > budget.limit()
             && now >= self.trimmed_at + HEAP_TRIM_INTERVAL
         {
             *self = Self::new();
-            shared.workers.verifiers.submit(trim_heap);
+            components.network.verifier.workers.submit(trim_heap);
         }
     }
 }

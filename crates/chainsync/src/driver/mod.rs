@@ -4,8 +4,8 @@
 //! the session, and the next one recovers from the disk as a new process would. Threads, the
 //! budget and the executor outlive sessions.
 
+mod components;
 mod control;
-mod input;
 mod memory;
 mod session;
 mod startup;
@@ -21,13 +21,12 @@ use chainsync_store::{Store, is_disk_full};
 use crossbeam_channel::Receiver;
 use tokio::sync::watch;
 
+use crate::input::{Envelope, Input};
 use crate::net::NetworkThreads;
-use crate::shared::{Shared, add_to_total};
 use crate::{Node, NodeError, NodeStatus};
+use components::Components;
 pub(crate) use control::Control;
 use control::build_status;
-use input::Envelope;
-pub(crate) use input::{Input, InputSender};
 use memory::MemoryBalancer;
 use session::{Interruption, Session};
 pub(crate) use startup::start;
@@ -50,7 +49,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 struct Driver {
     /// Follows reloads, so that a later session starts with the current settings.
     node: Node,
-    shared: Arc<Shared>,
+    components: Arc<Components>,
     control: Arc<Control>,
     status: watch::Sender<NodeStatus>,
     receiver: Receiver<Envelope>,
@@ -87,20 +86,21 @@ impl Driver {
         session: &mut Session,
     ) -> Result<std::convert::Infallible, Interruption> {
         if let Some(height) = self.node.retain_from {
-            session.handle_input(self.shared.read_clocks(), Event::RetainFrom { height }.into())?;
+            session
+                .handle_input(self.components.clocks.read(), Event::RetainFrom { height }.into())?;
         }
         self.session_start = Some(Instant::now());
         let (mut status_at, mut peers_at) = (Duration::ZERO, Duration::ZERO);
         loop {
-            let now = self.shared.read_clocks();
+            let now = self.components.clocks.read();
             session.handle_tick(now)?;
-            self.memory.rebalance(&self.shared);
+            self.memory.rebalance(&self.components);
             if std::mem::take(&mut session.has_committed) || now.monotonic >= status_at {
                 status_at = now.monotonic + STATUS_INTERVAL;
                 session.coordinator.storage().check_health()?;
-                *self.shared.claim.lock() = session.coordinator.get_claim();
+                *self.components.network.server.claim.lock() = session.coordinator.get_claim();
                 let status = session.coordinator.get_status(now);
-                self.shared.commit_limit.store(status.commit_limit, Relaxed);
+                self.components.network.server.commit_limit.store(status.commit_limit, Relaxed);
                 self.publish_status(status);
             }
             if now.monotonic >= peers_at {
@@ -119,7 +119,7 @@ impl Driver {
         mut now: Now,
         deadline: Duration,
     ) -> Result<(), Interruption> {
-        let started_at = self.shared.started_at;
+        let started_at = self.components.clocks.started_at;
         if self.receiver.len() < MAX_BATCH_COUNT {
             let batch_end = started_at + now.monotonic + BATCH_INTERVAL;
             thread::sleep(batch_end.saturating_duration_since(Instant::now()));
@@ -153,7 +153,7 @@ impl Driver {
             status.stall_reason = Some(fault.clone());
             status.bottleneck = Bottleneck::Disk;
         }
-        self.status.send_replace(build_status(&self.shared, status));
+        self.status.send_replace(build_status(&self.components, status));
     }
 
     /// Shows the fault with the heights that were last reported.
@@ -175,7 +175,7 @@ impl Driver {
 
     /// Starts the next session once the store opens. Returns `None` at shutdown.
     fn recover(&mut self, error: &io::Error) -> Result<Option<Session>, NodeError> {
-        add_to_total(&self.shared.totals.storage_faults, 1);
+        self.components.storage_fault_count.fetch_add(1, Relaxed);
         self.report_fault(error);
         let mut is_full = is_disk_full(error);
         let mut deferred_inputs = Vec::new();
@@ -189,17 +189,17 @@ impl Driver {
                 continue;
             }
             self.reopen_delay = (self.reopen_delay * 2).min(MAX_REOPEN_DELAY);
-            let Some(mut store) = self.shared.store.try_write_for(SHUTDOWN_TIMEOUT) else {
+            if self.components.reader.store.take(SHUTDOWN_TIMEOUT).is_err() {
                 continue;
-            };
-            *store = None;
-            drop(store);
-            match open_coordinator(&self.node, &self.shared) {
+            }
+            match open_coordinator(&self.node, &self.components) {
                 Ok(coordinator) => {
                     let reported_height = self.status.borrow().sync.committed.height;
                     check_recovered_height(coordinator.storage(), reported_height, &self.node)?;
                     self.session_id += 1;
-                    deferred_inputs.into_iter().for_each(|input| self.shared.inputs.send(input));
+                    deferred_inputs
+                        .into_iter()
+                        .for_each(|input| self.components.inputs.send(input));
                     // Headers that were not yet durable are gone, and may come back changed.
                     self.control.reorgs.send(reported_height).ok();
                     let (network, id) = (self.network.create_handle(), self.session_id);
@@ -229,16 +229,16 @@ impl Driver {
                 _ => {}
             }
         }
-        self.memory.rebalance(&self.shared);
+        self.memory.rebalance(&self.components);
         let status = self.status.borrow().sync.clone();
-        self.status.send_replace(build_status(&self.shared, status));
+        self.status.send_replace(build_status(&self.components, status));
         Ok(true)
     }
 
     /// Stops the executor, closes the store, and then tells the handles.
     fn finish(self, result: Result<(), NodeError>) {
-        let Self { shared, control, receiver, network, executor_exit, status, .. } = self;
-        shared.executor.stop();
+        let Self { components, control, receiver, network, executor_exit, status, .. } = self;
+        components.executor.link.stop();
         // Not waiting for threads that resolve host names, which cannot be interrupted.
         network.shut_down(STATUS_INTERVAL);
         drop(receiver);
@@ -246,9 +246,9 @@ impl Driver {
             tracing::warn!(timeout = ?SHUTDOWN_TIMEOUT, "the executor is blocked; abandoning it");
         }
         // The committer runs its jobs in order, so no commit outlives this one.
-        let store = shared.store.try_write_for(SHUTDOWN_TIMEOUT).and_then(|mut store| store.take());
+        let store = components.reader.store.take(SHUTDOWN_TIMEOUT).ok().flatten();
         let (sender, flushed) = crossbeam_channel::bounded(1);
-        shared.workers.committer.submit(move || {
+        components.committer.submit(move || {
             sender.send(store.map(|store| store.flush())).ok();
         });
         if let Ok(Some(Err(error))) = flushed.recv() {

@@ -4,15 +4,16 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
-use chainsync_core::wire::Message;
-use chainsync_core::{Action, CommitState, Coordinator, Event, Now, PeerId};
+use chainsync_core::connection::Command;
+use chainsync_core::wire::{Message, ProtocolKind};
+use chainsync_core::{Action, CommitState, Coordinator, Event, MemoryClass, Now, PeerId};
 use chainsync_store::Store;
 use tokio::sync::broadcast;
 
-use super::{Input, InputSender, describe_panic};
+use super::{Components, describe_panic};
 use crate::NodeError;
-use crate::net::{Command, ConnectionHandle, NetworkHandle, Origin};
-use crate::shared::Shared;
+use crate::input::{Input, InputSender};
+use crate::net::{ConnectionHandle, NetworkHandle, Origin};
 
 /// Why a session ends.
 #[derive(Debug)]
@@ -32,7 +33,7 @@ pub(super) struct Session {
     pub(super) inputs: InputSender,
     /// Whether the status has changed in a way that is reported at once.
     pub(super) has_committed: bool,
-    shared: Arc<Shared>,
+    components: Arc<Components>,
     network: NetworkHandle,
     reorgs: broadcast::Sender<u64>,
     connections: HashMap<PeerId, ConnectionHandle>,
@@ -41,19 +42,19 @@ pub(super) struct Session {
 impl Session {
     pub(super) fn new(
         coordinator: Coordinator<Store>,
-        shared: Arc<Shared>,
+        components: Arc<Components>,
         id: u64,
         network: NetworkHandle,
         reorgs: broadcast::Sender<u64>,
     ) -> Self {
-        *shared.claim.lock() = coordinator.get_claim();
-        *shared.store.write() = Some(coordinator.storage().clone());
-        shared.executor.attach(Some(id));
+        *components.network.server.claim.lock() = coordinator.get_claim();
+        components.reader.store.set(coordinator.storage().clone());
+        components.executor.link.attach(Some(id));
         Self {
             coordinator,
-            inputs: shared.inputs.bind_to_session(id),
+            inputs: components.inputs.bind_to_session(id),
             has_committed: false,
-            shared,
+            components,
             network,
             reorgs,
             connections: HashMap::new(),
@@ -70,12 +71,12 @@ impl Session {
             Input::ExecutorInterrupt(event) => {
                 // Grants from before the event must be seen as stale.
                 self.run_actions()?;
-                self.shared.executor.finish_interrupt(&event);
+                self.components.executor.link.finish_interrupt(&event);
                 self.handle_event(now, event)?;
             }
-            Input::Inbound { stream, address, permit } => {
+            Input::Inbound { stream, address, protocol, permit } => {
                 if let Some(peer) = self.coordinator.handle_inbound(now, address) {
-                    self.connect(peer, Origin::Accepted(stream));
+                    self.connect(peer, protocol, Origin::Accepted(stream));
                 }
                 drop(permit);
             }
@@ -86,7 +87,7 @@ impl Session {
                     let lengths: Vec<_> =
                         bodies.ranges.iter().map(|range| range.len() as u32).collect();
                     self.coordinator.storage().publish_run(extent, &bodies.headers, &lengths)?;
-                    self.shared.cache.lock().insert(bodies);
+                    self.components.reader.cache.lock().insert(bodies);
                 }
             }
             Input::Fault(error) => return Err(error.into()),
@@ -110,10 +111,11 @@ impl Session {
     /// Runs timers and scheduling, and then the actions.
     pub(super) fn handle_tick(&mut self, now: Now) -> Result<(), Interruption> {
         // Requests have priority over the cache, which only saves a read.
-        let Shared { budget, headroom, .. } = &*self.shared;
+        let memory = &self.components.reader.memory;
+        let (budget, headroom) = (memory.budget(), memory.get_headroom(MemoryClass::Auxiliary));
         let free_bytes = 2 * headroom + (budget.limit() / 16).max(2 << 20);
-        self.shared.cache.lock().make_room(budget, free_bytes);
-        self.shared.cache.lock().enforce_limit(now.monotonic);
+        self.components.reader.cache.lock().make_room(budget, free_bytes);
+        self.components.reader.cache.lock().enforce_limit(now.monotonic);
         self.coordinator.handle_tick(now)?;
         self.run_actions()
     }
@@ -121,11 +123,13 @@ impl Session {
     fn run_actions(&mut self) -> Result<(), Interruption> {
         while let Some(action) = self.coordinator.poll_action() {
             match action {
-                Action::Dial { peer, address, .. } => self.connect(peer, Origin::Dial(address)),
+                Action::Dial { peer, address, protocol } => {
+                    self.connect(peer, protocol, Origin::Dial(address))
+                }
                 Action::Disconnect { peer } => drop(self.connections.remove(&peer)),
                 Action::Send { peer, message: Message::Claim(claim) } => {
                     // The peer's next request must find at least what the claim announces.
-                    *self.shared.claim.lock() = claim;
+                    *self.components.network.server.claim.lock() = claim;
                     self.send(peer, Command::Send(Message::Claim(claim)));
                 }
                 Action::Send { peer, message } => self.send(peer, Command::Send(message)),
@@ -138,10 +142,10 @@ impl Session {
                 Action::Cancel { peer, id } => self.send(peer, Command::Cancel(id)),
                 Action::Commit(state) => self.commit(state),
                 Action::Execute { height, epoch } => {
-                    self.shared.executor.grant_height(height, epoch)
+                    self.components.executor.link.grant_height(height, epoch)
                 }
                 Action::Reorg { height } => {
-                    self.shared.cache.lock().truncate(height);
+                    self.components.reader.cache.lock().truncate(height);
                     self.reorgs.send(height).ok();
                 }
                 Action::Abort { reason } => {
@@ -152,10 +156,17 @@ impl Session {
         Ok(())
     }
 
-    fn connect(&mut self, peer: PeerId, origin: Origin) {
-        let (shared, inputs) = (self.shared.clone(), self.inputs.clone());
-        let connection =
-            ConnectionHandle::spawn(self.network.get_runtime(peer), shared, inputs, peer, origin);
+    fn connect(&mut self, peer: PeerId, protocol: ProtocolKind, origin: Origin) {
+        let (context, inputs) = (self.components.network.clone(), self.inputs.clone());
+        let service = context.protocols.select_service(protocol, matches!(origin, Origin::Dial(_)));
+        let connection = ConnectionHandle::spawn(
+            self.network.get_runtime(peer),
+            context,
+            inputs,
+            peer,
+            service,
+            origin,
+        );
         self.connections.insert(peer, connection);
     }
 
@@ -168,7 +179,7 @@ impl Session {
     fn commit(&self, state: CommitState) {
         // The clone ties the job to this session's store, and delays reopening until it is done.
         let (store, inputs) = (self.coordinator.storage().clone(), self.inputs.clone());
-        self.shared.workers.committer.submit(move || {
+        self.components.committer.submit(move || {
             let result = store.commit(&state);
             drop(store);
             inputs.send(result.map_or_else(Input::Fault, |()| Event::Committed.into()));
@@ -178,7 +189,7 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
-        self.shared.executor.attach(None);
-        self.shared.cache.lock().truncate(0);
+        self.components.executor.link.attach(None);
+        self.components.reader.cache.lock().truncate(0);
     }
 }

@@ -6,16 +6,17 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock};
 use std::thread;
 
-use chainsync_core::{Coordinator, PeerId, StartError, StorageError};
+use chainsync_core::wire::ProtocolKind;
+use chainsync_core::{Budget, Coordinator, PeerId, StartError, StorageError};
 use chainsync_store::{Genesis, OpenError, Store};
 use tokio::sync::{broadcast, watch};
 
 use super::memory::MemoryBalancer;
 use super::session::{Interruption, Session};
-use super::{Control, Driver, InputSender, MIN_REOPEN_DELAY, build_status, describe_panic};
+use super::{Components, Control, Driver, MIN_REOPEN_DELAY, build_status, describe_panic};
 use crate::executor::run_executor;
+use crate::input::InputSender;
 use crate::net::{NetworkHandle, NetworkThreads, accept_connections, bind_listener};
-use crate::shared::Shared;
 use crate::worker_pool::spawn_thread;
 use crate::{Executor, Node, NodeError, NodeHandle};
 
@@ -28,10 +29,10 @@ pub(crate) fn start(mut node: Node, executor: Box<dyn Executor>) -> Result<NodeH
     }
     let internal = |error: io::Error| NodeError::Internal { reason: error.to_string() };
     let (inputs, receiver) = InputSender::create_channel();
-    let shared = Arc::new(
-        Shared::new(&node, executor.get_body_decoder(), inputs.clone()).map_err(internal)?,
+    let components = Arc::new(
+        Components::new(&node, executor.get_body_decoder(), inputs.clone()).map_err(internal)?,
     );
-    let coordinator = open_coordinator(&node, &shared).map_err(|error| match error {
+    let coordinator = open_coordinator(&node, &components).map_err(|error| match error {
         Interruption::Exit(Err(error)) => error,
         Interruption::Exit(Ok(())) => unreachable!("opening is never shut down"),
         Interruption::Fault(error) => describe_store_error(&node, error),
@@ -41,13 +42,15 @@ pub(crate) fn start(mut node: Node, executor: Box<dyn Executor>) -> Result<NodeH
             .map_err(|error| NodeError::Listen { address, reason: error.to_string() })
     });
     let listener = listener.transpose()?;
-    let initial_status = build_status(&shared, coordinator.get_status(shared.read_clocks()));
+    let initial_status =
+        build_status(&components, coordinator.get_status(components.clocks.read()));
     let (status, status_receiver) = watch::channel(initial_status);
     let control = Arc::new(Control {
-        shared: shared.clone(),
+        components: components.clone(),
+        read_quota: Budget::new(components.network.connections.uplink.get_quota_limit()),
         listen_address: listener.as_ref().and_then(|listener| listener.local_addr().ok()),
         status: status_receiver,
-        peers: coordinator.get_peers(shared.read_clocks()).into(),
+        peers: coordinator.get_peers(components.clocks.read()).into(),
         reorgs: broadcast::Sender::new(REORG_QUEUE_LENGTH),
         outcome: OnceLock::new(),
     });
@@ -57,7 +60,7 @@ pub(crate) fn start(mut node: Node, executor: Box<dyn Executor>) -> Result<NodeH
     let handle = NodeHandle::new(control.clone());
     let mut driver = Driver {
         node,
-        shared: shared.clone(),
+        components: components.clone(),
         control,
         status,
         receiver,
@@ -75,7 +78,7 @@ pub(crate) fn start(mut node: Node, executor: Box<dyn Executor>) -> Result<NodeH
     };
     thread::Builder::new().name("coordinator".into()).spawn(run_driver).map_err(internal)?;
     spawn_thread("executor", inputs, move || {
-        run_executor(&shared, executor);
+        run_executor(&components.executor, executor);
         drop(exit_sender);
     })
     .map_err(internal)?;
@@ -87,7 +90,7 @@ fn start_network(listener: Option<TcpListener>, inputs: InputSender) -> io::Resu
     if let Some(listener) = listener {
         let runtime = threads.create_handle().get_runtime(PeerId(0)).clone();
         let _context = runtime.enter();
-        runtime.spawn(accept_connections(listener.try_into()?, inputs));
+        runtime.spawn(accept_connections(listener.try_into()?, ProtocolKind::Chain, inputs));
     }
     Ok(threads)
 }
@@ -99,7 +102,7 @@ fn describe_store_error(node: &Node, error: impl ToString) -> NodeError {
 /// Opens the store and recovers a coordinator from it. Only a fault is worth a retry.
 pub(super) fn open_coordinator(
     node: &Node,
-    shared: &Shared,
+    components: &Components,
 ) -> Result<Coordinator<Store>, Interruption> {
     let genesis = Genesis::from_chain(&*node.chain);
     let opened = Store::open(&node.data_directory, &genesis, &node.store_options);
@@ -108,14 +111,22 @@ pub(super) fn open_coordinator(
         OpenError::Locked { .. } => Interruption::Fault(io::Error::other(error)),
         error => Interruption::Exit(Err(describe_store_error(node, error))),
     })?;
-    let (config, chain, budget) = (node.config.clone(), node.chain.clone(), shared.budget.clone());
-    let now = shared.read_clocks();
-    Coordinator::new(config, chain, shared.capabilities, budget, store, recovered, now).map_err(
-        |error| match error {
-            StartError::Storage(StorageError::Io(error)) => Interruption::Fault(error),
-            error => Interruption::Exit(Err(NodeError::Aborted { reason: error.to_string() })),
-        },
+    let (config, chain, budget) =
+        (node.config.clone(), node.chain.clone(), components.budget.clone());
+    let now = components.clocks.read();
+    Coordinator::new(
+        config,
+        chain,
+        node.protocols.chain.capabilities(),
+        budget,
+        store,
+        recovered,
+        now,
     )
+    .map_err(|error| match error {
+        StartError::Storage(StorageError::Io(error)) => Interruption::Fault(error),
+        error => Interruption::Exit(Err(NodeError::Aborted { reason: error.to_string() })),
+    })
 }
 
 pub(super) fn create_session(
@@ -124,5 +135,5 @@ pub(super) fn create_session(
     network: NetworkHandle,
     id: u64,
 ) -> Session {
-    Session::new(coordinator, control.shared.clone(), id, network, control.reorgs.clone())
+    Session::new(coordinator, control.components.clone(), id, network, control.reorgs.clone())
 }

@@ -2,15 +2,16 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use chainsync_core::wire::MAX_RUN_COUNT;
 use crossbeam_channel::Receiver;
 
+use super::ExecutorContext;
 use crate::Block;
 use crate::bodies::Bodies;
 use crate::reader::{LoadError, LoadPlan};
-use crate::shared::{Shared, add_to_total};
 
 /// Covers a read latency of 40 ms at 3 GB/s.
 const MAX_PREFETCH_BYTES: usize = 128 << 20;
@@ -37,7 +38,7 @@ struct Slot {
 /// A queue of consecutive blocks that starts above the last one that the executor has taken.
 #[derive(Debug)]
 pub(super) struct Feed {
-    shared: Arc<Shared>,
+    context: Arc<ExecutorContext>,
     slots: VecDeque<Slot>,
     queued_bytes: usize,
     taken_height: u64,
@@ -46,8 +47,8 @@ pub(super) struct Feed {
 }
 
 impl Feed {
-    pub(super) fn new(shared: Arc<Shared>, taken_height: u64) -> Self {
-        Self { shared, slots: VecDeque::new(), queued_bytes: 0, taken_height, lookup_count: 16 }
+    pub(super) fn new(context: Arc<ExecutorContext>, taken_height: u64) -> Self {
+        Self { context, slots: VecDeque::new(), queued_bytes: 0, taken_height, lookup_count: 16 }
     }
 
     pub(super) fn taken_height(&self) -> u64 {
@@ -65,7 +66,7 @@ impl Feed {
     /// Queues blocks up to `max_height`, and waits up to `timeout` for the first. An error
     /// concerns the first slot, so that every block before a lost one is executed.
     pub(super) fn fill(&mut self, max_height: u64, timeout: Duration) -> Result<(), LoadError> {
-        let max_bytes = MAX_PREFETCH_BYTES.min(self.shared.budget.limit() / 8);
+        let max_bytes = MAX_PREFETCH_BYTES.min(self.context.reader.memory.budget().limit() / 8);
         while self.queued_bytes < max_bytes {
             let height = self.slots.back().map_or(self.taken_height, |slot| slot.last_height) + 1;
             if height > max_height {
@@ -90,7 +91,7 @@ impl Feed {
     }
 
     fn create_slot(&mut self, height: u64, max_height: u64) -> Result<Slot, LoadError> {
-        let cache = self.shared.cache.lock();
+        let cache = self.context.reader.cache.lock();
         if let Some(bodies) = cache.get(height) {
             // The part of a run above `max_height` may still be replaced by a reorg.
             let last_height = bodies.last_height().min(max_height);
@@ -100,18 +101,21 @@ impl Feed {
         let end_height = cache.find_next_height(height).unwrap_or(u64::MAX).min(max_height + 1);
         drop(cache);
         let max_count = self.lookup_count.min((end_height - height) as usize);
-        let plan = LoadPlan::new(&self.shared, height, max_count, MAX_READ_LENGTH)?;
+        let plan = LoadPlan::new(&self.context.reader, height, max_count, MAX_READ_LENGTH)?;
         self.lookup_count = (2 * plan.block_count()).min(MAX_RUN_COUNT as usize);
         let bytes = plan.compute_capacity();
-        self.shared.cache.lock().make_room(&self.shared.budget, bytes);
-        let reservation = self.shared.budget.try_reserve(bytes, 0).ok_or(LoadError::NoMemory)?;
+        self.context.reader.cache.lock().make_room(self.context.reader.memory.budget(), bytes);
+        let reservation =
+            self.context.reader.memory.budget().try_reserve(bytes, 0).ok_or(LoadError::NoMemory)?;
         let last_height = height + plan.block_count() as u64 - 1;
         let (sender, receiver) = crossbeam_channel::bounded(1);
-        let shared = self.shared.clone();
-        self.shared.workers.executor_readers.submit(move || {
-            let result = plan.load(&shared, reservation);
+        let context = self.context.clone();
+        self.context.workers.submit(move || {
+            let result = plan.load(&context.reader, reservation);
             let ranges = result.iter().flat_map(|bodies| &bodies.ranges);
-            add_to_total(&shared.totals.read_back_bytes, ranges.map(|range| range.len()).sum());
+            context
+                .read_back_bytes
+                .fetch_add(ranges.map(|range| range.len() as u64).sum(), Relaxed);
             sender.send(result).ok();
         });
         Ok(Slot { last_height, bytes, content: Content::Loading(receiver) })

@@ -6,7 +6,7 @@ use chainsync_core::Event;
 use parking_lot::{Condvar, Mutex};
 
 use crate::Acknowledgement;
-use crate::driver::{Input, InputSender};
+use crate::input::{Input, InputSender};
 
 /// The content of an `Action::Execute`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

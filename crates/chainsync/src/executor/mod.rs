@@ -1,6 +1,7 @@
 //! The interface to the engine that executes blocks.
 
 mod builtin;
+mod context;
 mod feed;
 mod link;
 mod worker;
@@ -8,6 +9,7 @@ mod worker;
 use chainsync_core::{BlockHash, BlockId};
 
 pub use builtin::{BuiltinExecutor, ExecutionRate};
+pub(crate) use context::ExecutorContext;
 pub(crate) use link::ExecutorLink;
 pub(crate) use worker::run_executor;
 

@@ -1,17 +1,18 @@
 //! The thread that calls the executor.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use chainsync_core::{BlockId, Event};
 use chainsync_store::Genesis;
 
+use super::context::ExecutorContext;
 use super::feed::Feed;
 use super::link::Directive;
 use super::{Acknowledgement, Executor, ExecutorError};
-use crate::driver::{Input, InputSender};
+use crate::input::{Input, InputSender};
 use crate::reader::LoadError;
-use crate::shared::{Shared, add_to_total};
 
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PIPELINE_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -21,8 +22,8 @@ const RATE_WINDOW: Duration = Duration::from_millis(500);
 const MAX_CACHE_WAIT: Duration = Duration::from_secs(1);
 
 /// Runs `executor` until the node stops.
-pub(crate) fn run_executor(shared: &Arc<Shared>, mut executor: Box<dyn Executor>) {
-    let link = &shared.executor;
+pub(crate) fn run_executor(context: &Arc<ExecutorContext>, mut executor: Box<dyn Executor>) {
+    let link = &context.link;
     let mut last_failure = None;
     loop {
         let directive = link.get_directive();
@@ -33,8 +34,8 @@ pub(crate) fn run_executor(shared: &Arc<Shared>, mut executor: Box<dyn Executor>
             link.wait_for_change(directive, IDLE_POLL_INTERVAL);
             continue;
         };
-        let inputs = shared.inputs.bind_to_session(session);
-        let result = Attachment::start(shared, &mut *executor, inputs.clone());
+        let inputs = context.reader.inputs.bind_to_session(session);
+        let result = Attachment::start(context, &mut *executor, inputs.clone());
         if result.is_ok() {
             last_failure = None;
         }
@@ -78,7 +79,7 @@ impl Throughput {
 
 /// The time from one successful [`Executor::start`] until a failure or the end of the session.
 struct Attachment<'a> {
-    shared: &'a Arc<Shared>,
+    context: &'a Arc<ExecutorContext>,
     executor: &'a mut dyn Executor,
     inputs: InputSender,
     feed: Feed,
@@ -89,24 +90,24 @@ struct Attachment<'a> {
 
 impl<'a> Attachment<'a> {
     fn start(
-        shared: &'a Arc<Shared>,
+        context: &'a Arc<ExecutorContext>,
         executor: &'a mut dyn Executor,
         inputs: InputSender,
     ) -> Result<Self, ExecutorError> {
-        let genesis = || Genesis::from_chain(&*shared.chain).to_block_id();
+        let genesis = || Genesis::from_chain(&*context.reader.chain).to_block_id();
         let position = executor.start()?.unwrap_or_else(genesis);
         // The status shows the position once the first batch has returned its digest.
         let acknowledged = Acknowledgement::durable_at(position.height);
-        shared.cache.lock().advance(position.height, false);
-        shared.executor.interrupt_execution(&inputs, Event::ExecutorReady { position });
-        let feed = Feed::new(shared.clone(), position.height);
+        context.reader.cache.lock().advance(position.height, false);
+        context.link.interrupt_execution(&inputs, Event::ExecutorReady { position });
+        let feed = Feed::new(context.clone(), position.height);
         let throughput = Throughput::default();
-        Ok(Self { shared, executor, inputs, feed, acknowledged, epoch: None, throughput })
+        Ok(Self { context, executor, inputs, feed, acknowledged, epoch: None, throughput })
     }
 
     fn run(mut self) -> Result<(), ExecutorError> {
         loop {
-            let directive = self.shared.executor.get_directive();
+            let directive = self.context.link.get_directive();
             if directive.session != self.inputs.session() {
                 return Ok(());
             }
@@ -126,18 +127,18 @@ impl<'a> Attachment<'a> {
             if self.feed.taken_height() >= max_height {
                 let is_idle = self.acknowledged.executed_height == self.feed.taken_height();
                 let timeout = if is_idle { IDLE_POLL_INTERVAL } else { PIPELINE_POLL_INTERVAL };
-                self.shared.executor.wait_for_change(directive, timeout);
+                self.context.link.wait_for_change(directive, timeout);
             }
         }
     }
 
     fn reset_feed(&mut self, taken_height: u64) {
-        self.feed = Feed::new(self.shared.clone(), taken_height);
+        self.feed = Feed::new(self.context.clone(), taken_height);
     }
 
     fn handle_load_error(&mut self, error: LoadError, directive: Directive) {
         self.reset_feed(self.feed.taken_height());
-        let link = &self.shared.executor;
+        let link = &self.context.link;
         match error {
             LoadError::Missing { height } | LoadError::CorruptBody { height } => {
                 link.interrupt_execution(&self.inputs, Event::BodyLost { height });
@@ -175,16 +176,16 @@ impl<'a> Attachment<'a> {
         }
         let taken_count = received_height - previous_height;
         let taken_bytes = blocks[..taken_count as usize].iter().map(|block| block.body.len());
-        add_to_total(&self.shared.totals.executed_bytes, taken_bytes.sum());
+        self.context.executed_bytes.fetch_add(taken_bytes.sum::<usize>() as u64, Relaxed);
         if !blocks.is_empty() {
             self.throughput.record_batch(taken_count, started_at.elapsed());
         }
         self.feed.advance(received_height);
         let granted_count = max_height.saturating_sub(received_height);
         let is_backlogged = self.throughput.is_backlogged(granted_count);
-        self.shared.cache.lock().advance(received_height, is_backlogged);
+        self.context.reader.cache.lock().advance(received_height, is_backlogged);
         let previous = std::mem::replace(&mut self.acknowledged, acknowledgement);
-        *self.shared.executor.acknowledgement.lock() = acknowledgement;
+        *self.context.link.acknowledgement.lock() = acknowledgement;
         if (executed_height, durable_height) != (previous.executed_height, previous.durable_height)
         {
             self.inputs.send(Event::Executed { height: executed_height, durable_height });
@@ -207,8 +208,8 @@ impl<'a> Attachment<'a> {
         let (height, durable_height) = (block.height - 1, self.acknowledged.durable_height);
         self.acknowledged.received_height = height;
         self.inputs.send(Event::Executed { height, durable_height });
-        self.shared
-            .executor
+        self.context
+            .link
             .interrupt_execution(&self.inputs, Event::ExecutionRejected { block, reason });
         Ok(())
     }

@@ -1,155 +1,144 @@
-//! The event loop of one connection: commands, writes and timeouts.
+//! The event loop that runs the core's [`Connection`] on a socket.
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use chainsync_core::wire::{Codec, Hello, Message, PayloadKind};
-use chainsync_core::{Budget, DisconnectCause, PeerId, Reservation};
+use bytes::Bytes;
+use chainsync_core::connection::{
+    CONNECTION_BYTES, Command, Connection, ConnectionResult, TICK_INTERVAL,
+};
+use chainsync_core::wire::Hello;
+use chainsync_core::{Budget, DisconnectCause, MemoryClass, PeerId, Reservation};
 use socket2::SockRef;
 use tokio::net::TcpStream;
-use tokio::sync::mpsc::{self, UnboundedReceiver};
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
-use super::limiter::Limiter;
+use super::context::{NetworkContext, Service};
 use super::outbox::Outbox;
-use super::payload::Payload;
-use super::requests::{Pending, Requests};
 use super::socket_reader::SocketReader;
-use super::{Command, describe_close};
-use crate::driver::InputSender;
-use crate::node::CONNECTION_BYTES;
-use crate::serving::{Loaded, Reply, ServeQueue};
-use crate::shared::{Shared, add_to_total};
+use crate::input::InputSender;
+use crate::serving::{Client, Loaded};
+use crate::verifier::PayloadBuffer;
 
-/// Timeouts count wakeups of this interval instead of elapsed time, so that a pause of this
-/// process counts as one second however long it lasts.
-const TICK_INTERVAL: Duration = Duration::from_secs(1);
-const HANDSHAKE_TIMEOUT_SECONDS: u32 = 8;
-const PING_INTERVAL_SECONDS: u32 = 4;
-const SILENCE_TIMEOUT_SECONDS: u32 = 15;
 /// Unsent bytes that the kernel may hold, which a request or a `Cancel` cannot overtake.
 const MAX_UNSENT_KERNEL_BYTES: u32 = 128 * 1024;
-/// With more control bytes unsent, `Have` messages are dropped; a later claim covers them.
-const HAVE_BACKLOG_LIMIT: usize = 16 * 1024;
-/// An honest peer never leaves this many control bytes unread.
-const MAX_CONTROL_BACKLOG: usize = 128 * 1024;
 /// The task yields after this much work, in bytes moved, so that no peer monopolizes a thread.
 const YIELD_BYTES: usize = 2 << 20;
 const ITERATION_COST_BYTES: usize = 32 * 1024;
 
-pub(super) type ConnectionResult<T = ()> = Result<T, DisconnectCause>;
-
 #[derive(Debug)]
-pub(super) struct Connection {
-    pub(super) shared: Arc<Shared>,
+pub(super) struct ConnectionTask {
+    pub(super) context: Arc<NetworkContext>,
     pub(super) inputs: InputSender,
-    pub(super) peer: PeerId,
     pub(super) stream: TcpStream,
-    pub(super) codec: Box<dyn Codec>,
-    pub(super) started_at: Instant,
-    pub(super) is_ready: bool,
+    pub(super) connection: Connection<PayloadBuffer, Bytes>,
     pub(super) input: SocketReader,
-    pub(super) payload: Option<Payload>,
-    pub(super) requests: Requests,
-    pub(super) outbox: Outbox,
-    pub(super) server: ServeQueue,
-    pub(super) limiter: Limiter,
     /// Counts the events that the coordinator has yet to handle.
     pub(super) inbox: Budget,
-    /// Reading and decoding are paused until then.
-    pub(super) resume_at: Option<Instant>,
-    pub(super) report_at: Option<Instant>,
-    pub(super) silent_seconds: u32,
-    loaded_replies: UnboundedReceiver<Loaded>,
+    /// Reading and decoding are paused until then, because `inbox` is full.
+    pub(super) inbox_retry_at: Option<Duration>,
+    pub(super) report_at: Option<Duration>,
+    outbox: Outbox,
+    is_full_node: bool,
+    hint_height: Option<u64>,
     _reservation: Reservation,
 }
 
-impl Connection {
+impl ConnectionTask {
     pub(super) fn new(
-        shared: Arc<Shared>,
+        context: Arc<NetworkContext>,
         inputs: InputSender,
-        peer: PeerId,
+        (peer, service): (PeerId, &Service),
         stream: TcpStream,
         is_outbound: bool,
     ) -> ConnectionResult<Self> {
-        let reservation = (shared.connection_budget.try_reserve(CONNECTION_BYTES, 0))
-            .or_else(|| shared.budget.try_reserve(CONNECTION_BYTES, shared.headroom))
-            .ok_or_else(|| describe_close("the memory budget has no room for a connection"))?;
-        stream.set_nodelay(true).map_err(describe_close)?;
+        let memory = &context.connections.memory;
+        let reservation = (context.connection_budget.try_reserve(CONNECTION_BYTES, 0))
+            .or_else(|| memory.try_reserve(MemoryClass::Auxiliary, CONNECTION_BYTES))
+            .ok_or_else(|| {
+                DisconnectCause::closed("the memory budget has no room for a connection")
+            })?;
+        stream.set_nodelay(true).map_err(DisconnectCause::closed)?;
         let socket = SockRef::from(&stream);
-        socket.set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES).map_err(describe_close)?;
-        let (nonce, claim) = (shared.nonce, *shared.claim.lock());
-        let unix_seconds = shared.read_clocks().unix_seconds;
-        let mut outbox = Outbox::default();
-        let hello = Hello { nonce, is_outbound, unix_seconds, claim };
-        let codec = shared.protocol.create_codec(hello, &mut outbox.control);
-        let (results, loaded_replies) = mpsc::unbounded_channel();
-        let now = Instant::now();
+        socket.set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES).map_err(DisconnectCause::closed)?;
+        let (now, claim) = (context.clocks.read(), *context.server.claim.lock());
+        let hello =
+            Hello { nonce: context.nonce, is_outbound, unix_seconds: now.unix_seconds, claim };
+        let (shared, protocol) = (context.connections.clone(), &*service.protocol);
         Ok(Self {
-            server: ServeQueue::new(shared.clone(), peer, is_outbound, results),
-            shared,
+            connection: Connection::new(shared, peer, protocol, hello, now.monotonic),
+            context,
             inputs,
-            peer,
             stream,
-            codec,
-            started_at: now,
-            is_ready: false,
             input: SocketReader::default(),
-            payload: None,
-            requests: Requests::default(),
-            outbox,
-            limiter: Limiter::new(now),
             inbox: Budget::new(usize::MAX),
-            resume_at: None,
+            inbox_retry_at: None,
             report_at: None,
-            silent_seconds: 0,
-            loaded_replies,
+            outbox: Outbox::default(),
+            is_full_node: service.is_sidecar,
+            hint_height: None,
             _reservation: reservation,
         })
     }
 
-    pub(super) async fn run(
-        mut self,
+    /// Runs the connection until it ends.
+    pub(super) async fn run(mut self, commands: UnboundedReceiver<Command>) -> DisconnectCause {
+        let Err(cause) = self.run_loop(commands).await;
+        if cause == DisconnectCause::OwnAddress {
+            // The dialing end needs this end's handshake to reach the same conclusion.
+            self.outbox.write(&self.stream, self.connection.output_mut()).ok();
+        }
+        cause
+    }
+
+    async fn run_loop(
+        &mut self,
         mut commands: UnboundedReceiver<Command>,
     ) -> ConnectionResult<Infallible> {
-        let mut tick_at = Instant::now() + TICK_INTERVAL;
-        let mut timer = std::pin::pin!(tokio::time::sleep_until(tick_at.into()));
+        let (clocks, uplink) = (self.context.clocks, self.context.connections.uplink.clone());
+        let (results, mut loaded_replies) = mpsc::unbounded_channel();
+        let mut tick_at = clocks.get_uptime() + TICK_INTERVAL;
+        let mut timer = std::pin::pin!(tokio::time::sleep(TICK_INTERVAL));
         let mut work_bytes = 0;
         loop {
-            let now = Instant::now();
+            let now = clocks.get_uptime();
             if now >= tick_at {
                 tick_at = now + TICK_INTERVAL;
-                self.count_second(now)?;
+                self.handle_tick(now)?;
             }
-            if self.resume_at.take_if(|resume_at| *resume_at <= now).is_some() {
+            self.advance_upload(now)?;
+            if self.is_input_paused() {
                 self.decode_input()?;
             }
-            let report_at = self.report_progress(now)?;
-            self.advance_server(now)?;
-            let write_at = self.outbox.schedule_write(&self.shared.uplink, now);
+            self.report_progress(now)?;
+            self.start_loads(now, &results);
+            self.connection.check_backlog()?;
+            let write_at = self.outbox.schedule_write(&uplink, self.connection.output_mut(), now);
             let can_write = write_at.is_some_and(|write_at| write_at <= now);
-            let write_at = write_at.filter(|_| !can_write);
             let deadlines = [
-                self.resume_at,
-                report_at,
-                write_at,
-                self.server.retry_at(),
+                self.inbox_retry_at.or(self.connection.resume_at()),
+                self.report_at,
+                write_at.filter(|_| !can_write),
+                self.connection.serve_queue_mut().retry_at().filter(|retry_at| *retry_at > now),
                 self.outbox.release_at(),
             ];
-            let deadline = deadlines.into_iter().flatten().fold(tick_at, Instant::min).into();
+            let deadline = deadlines.into_iter().flatten().fold(tick_at, Duration::min);
+            let deadline = (clocks.started_at + deadline).into();
             if deadline < timer.deadline() || timer.is_elapsed() {
                 timer.as_mut().reset(deadline);
             }
             tokio::select! {
                 command = commands.recv() => {
-                    self.handle_command(command.ok_or_else(|| describe_close("closed locally"))?);
+                    let command = command.ok_or_else(|| DisconnectCause::closed("closed locally"))?;
+                    self.connection.handle_command(command);
                     while let Ok(command) = commands.try_recv() {
-                        self.handle_command(command);
+                        self.connection.handle_command(command);
                     }
                 }
-                Some(loaded) = self.loaded_replies.recv() => self.server.handle_loaded(loaded, now),
+                Some(loaded) = loaded_replies.recv() => self.finish_load(loaded),
                 _ = self.stream.writable(), if can_write => work_bytes += self.write()?,
-                _ = self.stream.readable(), if self.resume_at.is_none() => {
+                _ = self.stream.readable(), if !self.is_input_paused() => {
                     work_bytes += self.read(false)?;
                 }
                 () = &mut timer => {}
@@ -162,122 +151,63 @@ impl Connection {
         }
     }
 
-    pub(super) fn encode(&mut self, message: &Message) {
-        self.codec.encode(message, &mut self.outbox.control);
-    }
-
-    fn handle_command(&mut self, command: Command) {
-        match command {
-            Command::Send(Message::Have(_)) if self.outbox.control.len() > HAVE_BACKLOG_LIMIT => {}
-            Command::Send(message) => {
-                if let Message::GetSkeleton { id, .. } = message {
-                    self.requests.insert(id, Pending::Skeleton);
-                }
-                self.encode(&message);
-            }
-            Command::RequestHeaders { id, message, request } => {
-                self.requests.insert(id, Pending::Headers(request));
-                self.encode(&message);
-            }
-            Command::RequestBodies { id, request } => {
-                let (last, count) = (request.run.last.into(), request.run.block_count() as u32);
-                let capacity =
-                    request.reservation.bytes().saturating_sub(request.headers.as_bytes().len());
-                let _unallocated = self.shared.unallocated.try_reserve(capacity, 0);
-                self.requests.insert(id, Pending::Bodies { request, _unallocated });
-                self.encode(&Message::GetBodies { id, last, count });
-            }
-            Command::Cancel(id) => {
-                if self.requests.cancel(id) {
-                    self.encode(&Message::Cancel(id));
-                } else if let Some(payload) = self.payload.as_mut().filter(|it| it.id == Some(id)) {
-                    payload.cancel();
-                }
-            }
-        }
-    }
-
-    /// Sends `reply`. Only an empty payload may be passed while another one is in transfer.
-    pub(super) fn send_reply(&mut self, reply: Reply, now: Instant) {
-        match reply {
-            Reply::Message(message) => {
-                self.limiter.charge(0);
-                self.encode(&message);
-            }
-            Reply::Payload { id, kind, bytes } => {
-                self.codec.encode_payload_prefix(id, kind, &bytes, &mut self.outbox.control);
-                if kind == PayloadKind::Headers && bytes.is_empty() {
-                    self.limiter.charge(0);
-                } else {
-                    self.outbox.start_transfer(kind, bytes, now);
-                }
-            }
-        }
-    }
-
-    fn advance_server(&mut self, now: Instant) -> ConnectionResult {
-        while !self.outbox.has_loaded_payload()
-            && let Some(reply) = self.server.pop_reply()
+    /// Starts, restores or releases the payload in transfer.
+    fn advance_upload(&mut self, now: Duration) -> ConnectionResult {
+        if !self.outbox.has_loaded_payload()
+            && let Some(payload) = self.connection.poll_upload(now)?
         {
             if !self.outbox.has_released_payload() {
-                self.send_reply(reply, now);
-            } else if !matches!(&reply, Reply::Payload { bytes, .. } if self.outbox.restore_payload(bytes.clone(), now))
-            {
-                return Err(describe_close("the reply in transfer is no longer stored"));
+                self.outbox.start_transfer(self.connection.output_mut().len(), payload, now);
+            } else if !self.outbox.restore_payload(payload, now) {
+                return Err(DisconnectCause::closed("the reply in transfer has changed"));
             }
         }
-        if self.outbox.try_release_payload(&self.shared.uplink, now) {
-            self.server.release_replies();
-        }
-        let is_suspended = self.outbox.has_released_payload() && self.outbox.release_at().is_some();
-        if !is_suspended {
-            self.server.start_loads(now);
-        }
-        if self.outbox.control.len() > MAX_CONTROL_BACKLOG {
-            return Err(describe_close("the peer does not read its input"));
+        if self.outbox.try_release_payload(&self.context.connections.uplink, now) {
+            self.connection.serve_queue_mut().release_replies();
         }
         Ok(())
     }
 
-    /// Returns the number of payload bytes written.
-    fn write(&mut self) -> ConnectionResult<usize> {
-        let written = self.outbox.write(&self.stream).map_err(describe_close)?;
-        let length = written.payload_length;
-        if length > 0 {
-            // On a slow link a ping waits behind the payload, but its progress shows a live peer.
-            self.silent_seconds = 0;
-            add_to_total(&self.shared.totals.served_bytes, length);
-            self.shared.uplink.scheduler.lock().record_sent(self.shared.get_uptime(), length);
+    fn start_loads(&mut self, now: Duration, results: &UnboundedSender<Loaded>) {
+        if self.outbox.has_released_payload() && self.outbox.release_at().is_some() {
+            return;
         }
-        if let Some((kind, length)) = written.completed {
-            self.limiter.credit_transfer();
-            if kind == PayloadKind::Bodies {
-                self.server.finish_upload(Some(length));
-            }
+        while let Some(load) = self.connection.serve_queue_mut().poll_load(now) {
+            let Self { is_full_node, hint_height, .. } = *self;
+            let capabilities = self.connection.capabilities();
+            let client = Client { capabilities, is_full_node, hint_height };
+            self.context.server.submit_load(load, client, results.clone());
         }
-        Ok(length)
     }
 
-    fn count_second(&mut self, now: Instant) -> ConnectionResult {
-        if self.outbox.count_second(now) {
-            return Err(describe_close("the peer reads too slowly"));
+    fn finish_load(&mut self, Loaded { sequence, reply, hint_height }: Loaded) {
+        self.hint_height = hint_height;
+        let now = self.context.clocks.get_uptime();
+        self.connection.serve_queue_mut().finish_load(now, sequence, reply);
+    }
+
+    /// Returns the number of payload bytes written.
+    fn write(&mut self) -> ConnectionResult<usize> {
+        let written = self.outbox.write(&self.stream, self.connection.output_mut());
+        let (written, now) =
+            (written.map_err(DisconnectCause::closed)?, self.context.clocks.get_uptime());
+        if written.payload_length > 0 {
+            self.connection.record_upload(now, written.payload_length);
         }
-        if self.resume_at.is_some() && self.is_ready {
+        if let Some(length) = written.completed_length {
+            self.connection.finish_upload(now, length);
+        }
+        Ok(written.payload_length)
+    }
+
+    fn handle_tick(&mut self, now: Duration) -> ConnectionResult {
+        // A full node neither reads nor answers pings while it flushes its state, for minutes.
+        if self.is_full_node && self.connection.is_ready() {
             return Ok(());
         }
-        self.silent_seconds += 1;
-        match (self.is_ready, self.silent_seconds) {
-            (false, HANDSHAKE_TIMEOUT_SECONDS..) => {
-                Err(describe_close(format!("no handshake within {HANDSHAKE_TIMEOUT_SECONDS} s")))
-            }
-            (true, SILENCE_TIMEOUT_SECONDS..) => {
-                Err(describe_close(format!("no input for {SILENCE_TIMEOUT_SECONDS} s")))
-            }
-            (true, seconds) if seconds.is_multiple_of(PING_INTERVAL_SECONDS) => {
-                self.codec.encode_ping(&mut self.outbox.control);
-                Ok(())
-            }
-            _ => Ok(()),
+        if self.outbox.count_second(self.connection.output_mut(), now) {
+            return Err(DisconnectCause::closed("the peer reads too slowly"));
         }
+        self.connection.handle_tick()
     }
 }

@@ -1,22 +1,21 @@
 //! Connections to peers: one tokio task each.
 
 mod connection;
-mod inline_quota;
-mod limiter;
+mod context;
 mod outbox;
-mod payload;
 mod receive;
-mod requests;
 mod socket_reader;
 mod threads;
 
+use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chainsync_core::wire::Message;
-use chainsync_core::{BodyRequest, DisconnectCause, Event, HeaderRequest, PeerId, RequestId};
+use chainsync_core::connection::Command;
+use chainsync_core::wire::ProtocolKind;
+use chainsync_core::{DisconnectCause, Event, PeerId};
 use rand::seq::SliceRandom;
 use socket2::{Domain, Socket, Type};
 use tokio::net::{TcpListener, TcpStream, lookup_host};
@@ -25,9 +24,9 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::driver::{Input, InputSender};
-use crate::shared::Shared;
-use connection::Connection;
+use crate::input::{Input, InputSender};
+use connection::ConnectionTask;
+pub(crate) use context::{NetworkContext, Protocols, Service};
 pub(crate) use threads::{NetworkHandle, NetworkThreads};
 
 /// Allows two retransmissions of the SYN, which follow after 1 and 3 seconds.
@@ -39,15 +38,6 @@ const LISTEN_BACKLOG: i32 = 1024;
 /// Accepted sockets that may wait for the coordinator's decision.
 const MAX_PENDING_INBOUND_COUNT: usize = 16;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-
-/// What the driver asks of a connection.
-#[derive(Debug)]
-pub(crate) enum Command {
-    Send(Message),
-    RequestHeaders { id: RequestId, message: Message, request: HeaderRequest },
-    RequestBodies { id: RequestId, request: BodyRequest },
-    Cancel(RequestId),
-}
 
 /// How a connection starts.
 #[derive(Debug)]
@@ -67,30 +57,38 @@ impl ConnectionHandle {
     /// Starts a task that ends by sending [`Event::Disconnected`].
     pub(crate) fn spawn(
         runtime: &Handle,
-        shared: Arc<Shared>,
+        context: Arc<NetworkContext>,
         inputs: InputSender,
         peer: PeerId,
+        service: Service,
         origin: Origin,
     ) -> Self {
         let (commands, receiver) = mpsc::unbounded_channel();
         let task_inputs = inputs.clone();
         let task = runtime.spawn(async move {
             let (stream, is_outbound) = match origin {
-                Origin::Dial(address) => (dial(&address).await.map_err(describe_close)?, true),
+                Origin::Dial(address) => {
+                    (dial(&address).await.map_err(DisconnectCause::closed)?, true)
+                }
                 Origin::Accepted(stream) => {
                     // Moves the socket from the listener's runtime to this one.
                     (
-                        stream.into_std().and_then(TcpStream::from_std).map_err(describe_close)?,
+                        stream
+                            .into_std()
+                            .and_then(TcpStream::from_std)
+                            .map_err(DisconnectCause::closed)?,
                         false,
                     )
                 }
             };
-            Connection::new(shared, task_inputs, peer, stream, is_outbound)?.run(receiver).await
+            let task =
+                ConnectionTask::new(context, task_inputs, (peer, &service), stream, is_outbound)?;
+            Err::<Infallible, _>(task.run(receiver).await)
         });
         let handle = Self { commands, task: task.abort_handle() };
         // Awaiting the task orders the event after the drop of its reservations, even on a panic.
         runtime.spawn(async move {
-            let cause = task.await.map_or_else(describe_close, |Err(cause)| cause);
+            let cause = task.await.map_or_else(DisconnectCause::closed, |Err(cause)| cause);
             inputs.send(Event::Disconnected { peer, cause });
         });
         handle
@@ -106,10 +104,6 @@ impl Drop for ConnectionHandle {
     fn drop(&mut self) {
         self.task.abort();
     }
-}
-
-fn describe_close(reason: impl ToString) -> DisconnectCause {
-    DisconnectCause::Closed(reason.to_string())
 }
 
 async fn dial(address: &str) -> io::Result<TcpStream> {
@@ -144,11 +138,17 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<std::net::TcpList
 }
 
 /// Passes every accepted socket to the driver.
-pub(crate) async fn accept_connections(listener: TcpListener, inputs: InputSender) {
+pub(crate) async fn accept_connections(
+    listener: TcpListener,
+    protocol: ProtocolKind,
+    inputs: InputSender,
+) {
     let permits = Arc::new(Semaphore::new(MAX_PENDING_INBOUND_COUNT));
     while let Ok(permit) = permits.clone().acquire_owned().await {
         match listener.accept().await {
-            Ok((stream, address)) => inputs.send(Input::Inbound { stream, address, permit }),
+            Ok((stream, address)) => {
+                inputs.send(Input::Inbound { stream, address, protocol, permit })
+            }
             Err(error) => {
                 tracing::debug!(%error, "cannot accept a connection");
                 sleep(ACCEPT_RETRY_DELAY).await;

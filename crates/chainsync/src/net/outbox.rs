@@ -1,13 +1,11 @@
 //! The bytes that one connection has yet to send.
 
 use std::io::{self, IoSlice};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
-use chainsync_core::wire::PayloadKind;
+use chainsync_core::connection::Uplink;
 use tokio::net::TcpStream;
-
-use crate::serving::Uplink;
 
 /// Capacity that the control buffer keeps while it is empty.
 const IDLE_CAPACITY: usize = 2048;
@@ -35,16 +33,15 @@ enum Content {
 /// The payload that is being sent.
 #[derive(Debug)]
 struct Transfer {
-    kind: PayloadKind,
     length: usize,
     /// Bytes at the start of the control buffer that precede the payload in the stream.
     prefix_length: usize,
     content: Content,
     /// A loaded payload is not released before this time.
-    held_until: Instant,
+    held_until: Duration,
     sent_length: usize,
     /// How many bytes the upload limit allows, and from when.
-    turn: (usize, Instant),
+    turn: (usize, Duration),
     blocked_seconds: usize,
 }
 
@@ -52,19 +49,17 @@ struct Transfer {
 #[derive(Debug, Default)]
 pub(super) struct Written {
     pub(super) payload_length: usize,
-    /// The kind and the length of the payload that this write completed.
-    pub(super) completed: Option<(PayloadKind, usize)>,
+    /// The length of the payload that this write completed.
+    pub(super) completed_length: Option<usize>,
 }
 
 /// Holds at most one payload, so a control message waits for no other.
 #[derive(Debug, Default)]
 pub(super) struct Outbox {
-    /// Codecs append here.
-    pub(super) control: Vec<u8>,
     transfer: Option<Transfer>,
     stalled_seconds: u32,
     /// Present while the socket is blocked: the time of the next check for a memory shortage.
-    release_at: Option<Instant>,
+    release_at: Option<Duration>,
 }
 
 impl Outbox {
@@ -77,13 +72,13 @@ impl Outbox {
     }
 
     /// The time at which [`Outbox::try_release_payload`] is due, if the socket is blocked.
-    pub(super) fn release_at(&self) -> Option<Instant> {
+    pub(super) fn release_at(&self) -> Option<Duration> {
         self.release_at
     }
 
     /// Frees the payload if its hold time is over, the socket is blocked and memory is short.
     /// Returns whether the replies that follow it are to be freed too.
-    pub(super) fn try_release_payload(&mut self, uplink: &Uplink, now: Instant) -> bool {
+    pub(super) fn try_release_payload(&mut self, uplink: &Uplink, now: Duration) -> bool {
         let Some(release_at) = self.release_at.as_mut().filter(|time| **time <= now) else {
             return false;
         };
@@ -99,7 +94,7 @@ impl Outbox {
 
     /// Continues a released transfer. Returns `false` if `payload` does not start with the bytes
     /// that were released, as after a reorg. It is longer if the header chain has grown.
-    pub(super) fn restore_payload(&mut self, payload: Bytes, now: Instant) -> bool {
+    pub(super) fn restore_payload(&mut self, payload: Bytes, now: Duration) -> bool {
         let Some(transfer) = &mut self.transfer else { return false };
         let actual = payload.get(..transfer.length).map(crc32fast::hash);
         let is_equal =
@@ -115,12 +110,11 @@ impl Outbox {
         self.has_released_payload() && self.release_at.is_none()
     }
 
-    /// Sends `payload` after the control bytes so far, which end with its prefix.
-    pub(super) fn start_transfer(&mut self, kind: PayloadKind, payload: Bytes, now: Instant) {
+    /// Sends `payload` after `prefix_length` control bytes, which end with its prefix.
+    pub(super) fn start_transfer(&mut self, prefix_length: usize, payload: Bytes, now: Duration) {
         self.transfer = Some(Transfer {
-            kind,
             length: payload.len(),
-            prefix_length: self.control.len(),
+            prefix_length,
             content: Content::Loaded(payload),
             held_until: now + RELEASE_DELAY,
             sent_length: 0,
@@ -130,12 +124,17 @@ impl Outbox {
     }
 
     /// Returns the time from which something can be written, if anything is left.
-    pub(super) fn schedule_write(&mut self, uplink: &Uplink, now: Instant) -> Option<Instant> {
+    pub(super) fn schedule_write(
+        &mut self,
+        uplink: &Uplink,
+        control: &[u8],
+        now: Duration,
+    ) -> Option<Duration> {
         if self.is_reloading() {
             return None;
         }
         let Some(transfer) = &mut self.transfer else {
-            return (!self.control.is_empty()).then_some(now);
+            return (!control.is_empty()).then_some(now);
         };
         if transfer.turn.0 == 0 {
             transfer.turn = uplink.acquire_turn(transfer.length - transfer.sent_length, now);
@@ -143,22 +142,26 @@ impl Outbox {
         Some(transfer.turn.1)
     }
 
-    pub(super) fn write(&mut self, stream: &TcpStream) -> io::Result<Written> {
-        let (control, payload) = match &self.transfer {
+    pub(super) fn write(
+        &mut self,
+        stream: &TcpStream,
+        control: &mut Vec<u8>,
+    ) -> io::Result<Written> {
+        let (prefix, payload) = match &self.transfer {
             Some(Transfer {
                 content: Content::Loaded(payload),
                 prefix_length,
                 sent_length,
                 turn,
                 ..
-            }) => (&self.control[..*prefix_length], &payload[*sent_length..][..turn.0]),
+            }) => (&control[..*prefix_length], &payload[*sent_length..][..turn.0]),
             Some(_) => {
                 self.release_at = None;
                 return Ok(Written::default());
             }
-            None => (&self.control[..], &[][..]),
+            None => (&control[..], &[][..]),
         };
-        let length = match stream.try_write_vectored(&[control, payload].map(IoSlice::new)) {
+        let length = match stream.try_write_vectored(&[prefix, payload].map(IoSlice::new)) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 let held_until = self.transfer.as_ref().map(|transfer| transfer.held_until);
                 self.release_at = self.release_at.or(held_until);
@@ -167,10 +170,10 @@ impl Outbox {
             result => result?,
         };
         (self.stalled_seconds, self.release_at) = (0, None);
-        let control_length = length.min(control.len());
-        self.control.drain(..control_length);
-        if self.control.is_empty() {
-            self.control.shrink_to(IDLE_CAPACITY);
+        let control_length = length.min(prefix.len());
+        control.drain(..control_length);
+        if control.is_empty() {
+            control.shrink_to(IDLE_CAPACITY);
         }
         let payload_length = length - control_length;
         let finished = self.transfer.take_if(|transfer| {
@@ -179,12 +182,11 @@ impl Outbox {
             transfer.sent_length += payload_length;
             transfer.prefix_length == 0 && transfer.sent_length == transfer.length
         });
-        let completed = finished.map(|transfer| (transfer.kind, transfer.length));
-        Ok(Written { payload_length, completed })
+        Ok(Written { payload_length, completed_length: finished.map(|transfer| transfer.length) })
     }
 
     /// Counts one second. Returns whether the peer has missed the write deadline.
-    pub(super) fn count_second(&mut self, now: Instant) -> bool {
+    pub(super) fn count_second(&mut self, control: &[u8], now: Duration) -> bool {
         let (mut is_too_slow, is_reloading) = (false, self.is_reloading());
         match &mut self.transfer {
             // Waiting for the upload limit or for a reload is a local cause.
@@ -196,7 +198,7 @@ impl Outbox {
                 is_too_slow = transfer.blocked_seconds
                     > TRANSFER_GRACE_SECONDS + transfer.length / MIN_BYTES_PER_SECOND;
             }
-            None if self.control.is_empty() => return false,
+            None if control.is_empty() => return false,
             None => {}
         }
         self.stalled_seconds += 1;
@@ -206,17 +208,18 @@ impl Outbox {
 
 #[cfg(test)]
 mod tests {
-    use chainsync_core::Budget;
+    use chainsync_core::{Budget, Memory};
 
     use super::*;
 
     #[test]
     fn payload_is_released_in_a_shortage_and_restored_only_with_the_same_bytes() {
-        let (uplink, now) = (Uplink::new(&Budget::new(0), 0, None), Instant::now());
+        let (uplink, now) =
+            (Uplink::new(&Memory::with_max_body_length(Budget::new(0), 0), None), Duration::ZERO);
         let mut outbox = Outbox { release_at: Some(now), ..Outbox::default() };
-        outbox.start_transfer(PayloadKind::Headers, "abc".into(), now);
+        outbox.start_transfer(0, "abc".into(), now);
         assert!(!outbox.try_release_payload(&uplink, now));
-        uplink.record_shortage();
+        uplink.record_shortage(now);
         assert!(!outbox.try_release_payload(&uplink, now + RELEASE_DELAY / 2));
         assert!(outbox.try_release_payload(&uplink, now + RELEASE_DELAY));
         for other_payload in ["ab", "abd"] {

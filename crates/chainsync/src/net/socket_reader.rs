@@ -4,11 +4,12 @@ use std::cell::RefCell;
 use std::io::{self, IoSliceMut};
 use std::os::fd::AsRawFd;
 
+use chainsync_core::connection::Incoming;
 use chainsync_core::wire::MAX_CONTROL_LENGTH;
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 
-use super::payload::Payload;
+use crate::verifier::PayloadBuffer;
 
 /// Most bytes that gather in the kernel before a wakeup. They are outside the memory budget.
 const MAX_LOW_WATER_MARK: usize = 512 * 1024;
@@ -47,6 +48,16 @@ impl SocketReader {
         self.start += length;
     }
 
+    /// Consumes the unread bytes that belong to `payload`.
+    pub(super) fn copy_into(&mut self, payload: &mut Incoming<PayloadBuffer>) {
+        let length = self.unread().len().min(payload.count_remaining());
+        if let Some(destination) = get_destination(payload) {
+            destination[..length].copy_from_slice(&self.unread()[..length]);
+        }
+        payload.received += length;
+        self.consume(length);
+    }
+
     /// Whether bytes may be waiting in the kernel although the socket is not readable.
     pub(super) fn is_batching(&self) -> bool {
         self.low_water_mark > 1
@@ -57,12 +68,12 @@ impl SocketReader {
     pub(super) fn read(
         &mut self,
         stream: &TcpStream,
-        payload: Option<&mut Payload>,
+        payload: Option<&mut Incoming<PayloadBuffer>>,
         is_forced: bool,
     ) -> io::Result<usize> {
         let Some(payload) = payload else { return self.read_into(stream, &mut [], is_forced) };
         let mut target_length = payload.count_remaining();
-        let length = match payload.get_destination() {
+        let length = match get_destination(payload) {
             Some(destination) => self.read_into(stream, destination, is_forced),
             None => DISCARD_BUFFER.with_borrow_mut(|buffer| {
                 target_length = target_length.min(DISCARD_LENGTH);
@@ -117,6 +128,12 @@ impl SocketReader {
         }
         Ok(())
     }
+}
+
+/// Returns the memory for the remaining bytes of `payload`, unless they are discarded.
+fn get_destination(payload: &mut Incoming<PayloadBuffer>) -> Option<&mut [u8]> {
+    let buffer = payload.target.as_mut()?.buffer.as_mut()?;
+    Some(&mut buffer.as_mut_slice()[payload.received..payload.length])
 }
 
 #[expect(unsafe_code, reason = "neither socket2 nor rustix has SO_RCVLOWAT")]

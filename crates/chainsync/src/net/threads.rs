@@ -7,7 +7,7 @@ use std::time::Duration;
 use chainsync_core::PeerId;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::shared::count_cores;
+use crate::system::count_cores;
 
 /// One thread receives and verifies about 3 GB/s.
 const MAX_THREAD_COUNT: usize = 4;

@@ -18,7 +18,7 @@ use rayon::prelude::*;
 
 use super::context::{Context, check_work};
 use super::{OfflineError, open_store};
-use crate::shared::count_cores;
+use crate::system::count_cores;
 
 const CHUNK_HEADER_COUNT: usize = 1024;
 const MIN_TASK_HEADER_COUNT: usize = 32;

@@ -1,31 +1,26 @@
 //! Builds the reply to one request from the store. Runs on reader threads.
 
-use std::ops::RangeInclusive;
-use std::sync::atomic::Ordering::Relaxed;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
-use chainsync_core::serve::{self, HeaderSource};
-use chainsync_core::wire::{MAX_RUN_BYTES, Message, PayloadKind};
-use chainsync_core::{BlockHash, HeaderRecords, RequestId, Reservation};
+use chainsync_core::serve::{self, HeaderSource, PayloadSource};
+use chainsync_core::wire::MAX_RUN_BYTES;
+use chainsync_core::{BlockHash, Budget, HeaderRecords, MemoryClass, Reservation};
 
-use super::LoadKind;
-use crate::reader::{Lease, LoadError, read_headers, read_store};
-use crate::shared::Shared;
+use super::Client;
+use crate::reader::{BlockReader, Lease, LoadError};
 
-/// The answer to a request.
+/// Why a reply was not built.
 #[derive(Debug)]
-pub(crate) enum Reply {
-    Message(Message),
-    Payload { id: RequestId, kind: PayloadKind, bytes: Bytes },
+pub(super) enum ReplyError {
+    /// The request waits for a body.
+    NotDownloaded,
+    Load(LoadError),
 }
 
-/// Returns the reply of a node that does not have what `request` asks for.
-pub(super) fn build_empty_reply(id: RequestId, request: &Message) -> Reply {
-    match request {
-        Message::GetHeaders { .. } => {
-            Reply::Payload { id, kind: PayloadKind::Headers, bytes: Bytes::new() }
-        }
-        _ => Reply::Message(Message::NotFound(id)),
+impl From<LoadError> for ReplyError {
+    fn from(error: LoadError) -> Self {
+        Self::Load(error)
     }
 }
 
@@ -43,13 +38,13 @@ impl AsRef<[u8]> for Assembly {
 
 /// The main log as one request sees it.
 pub(super) struct Responder<'a> {
-    shared: &'a Shared,
-    tip_height: u64,
+    pub(super) reader: &'a BlockReader,
+    pub(super) client: Client,
+    pub(super) tip_height: u64,
     /// A request for a body above this height waits until it is downloaded.
-    downloaded_height: u64,
-    load_kind: LoadKind,
-    /// Where to start a search by hash; afterward, the last height that was served.
-    pub(super) hint_height: Option<u64>,
+    pub(super) downloaded_height: u64,
+    /// The serving quota, and how much of it must stay free.
+    pub(super) quota: (&'a Budget, usize),
 }
 
 impl HeaderSource for Responder<'_> {
@@ -58,81 +53,70 @@ impl HeaderSource for Responder<'_> {
     }
 
     fn get_hash(&self, height: u64) -> Option<BlockHash> {
-        let records = read_headers(self.shared, height, 1);
-        Some(records.inspect_err(|error| error.report(self.shared)).ok()?.get(0).hash)
+        let records = self.reader.read_headers(height, 1);
+        Some(records.inspect_err(|error| self.reader.report_error(error)).ok()?.get(0).hash)
     }
 
     fn find_heights(&self, hashes: &[BlockHash]) -> Vec<Option<u64>> {
-        read_store(self.shared, |store| Ok(store.find_heights(hashes, self.hint_height)?))
-            .inspect_err(|error| error.report(self.shared))
+        self.reader
+            .read_store(|store| Ok(store.find_heights(hashes, self.client.hint_height)?))
+            .inspect_err(|error| self.reader.report_error(error))
             .unwrap_or_default()
     }
 }
 
-impl<'a> Responder<'a> {
-    pub(super) fn new(
-        shared: &'a Shared,
-        load_kind: LoadKind,
-        hint_height: Option<u64>,
-        is_full_node: bool,
-    ) -> Self {
-        let mut tip_height = shared.with_store(|store| store.get_header_count() - 1).unwrap_or(0);
-        let mut downloaded_height = u64::MAX;
-        if !shared.capabilities.answers_every_request {
-            // Such a client assumes that a server has the body of every header that it sends.
-            downloaded_height = shared.claim.lock().height;
-            // A sidecar's full node can wait for bodies, but requests none before its headers
-            // reach its own minimum chain work.
-            let final_height = if is_full_node { shared.commit_limit.load(Relaxed) } else { 0 };
-            tip_height = tip_height.min(downloaded_height.max(final_height));
-        }
-        Self { shared, tip_height, downloaded_height, load_kind, hint_height }
-    }
+impl PayloadSource for Responder<'_> {
+    type Payload = Bytes;
+    type Error = ReplyError;
 
-    /// Returns the reply to `request`, or `None` if its memory or its body is not there yet.
-    pub(super) fn build_reply(&mut self, id: RequestId, request: &Message) -> Option<Reply> {
-        let (kind, result) = match request {
-            Message::GetSkeleton { locator, stride, .. } => {
-                return Some(Reply::Message(serve::resolve_skeleton(self, id, locator, *stride)));
+    fn load_headers(&mut self, heights: Range<u64>) -> Result<Bytes, ReplyError> {
+        let (first_height, count) = (heights.start, heights.count());
+        let stride = self.client.capabilities.header_stride;
+        let mut assembly = self.allocate_assembly(count * stride)?;
+        let (records, _reservations) = match self.read_records(first_height, count) {
+            Err(error @ LoadError::CorruptHeader { height }) if height > first_height => {
+                self.reader.report_error(&error);
+                self.read_records(first_height, (height - first_height) as usize)?
             }
-            Message::GetHeaders { locator, stop, max_count, .. } => {
-                let heights = serve::resolve_headers(self, locator, *stop, *max_count);
-                (PayloadKind::Headers, self.load_headers(heights.start, heights.count()))
-            }
-            Message::GetBodies { last, count, .. } => {
-                match serve::resolve_bodies(self, *last, *count) {
-                    Some(heights) if *heights.end() > self.downloaded_height => return None,
-                    Some(heights) => (PayloadKind::Bodies, self.load_bodies(heights, last.hash)),
-                    None => (PayloadKind::Bodies, Ok(None)),
-                }
-            }
-            _ => return Some(build_empty_reply(id, request)),
+            result => result?,
         };
-        match result {
-            Ok(Some(bytes)) => Some(Reply::Payload { id, kind, bytes }),
-            Ok(None) => Some(build_empty_reply(id, request)),
-            Err(LoadError::NoMemory) => {
-                if self.load_kind != LoadKind::ReadAhead {
-                    self.shared.uplink.record_shortage();
-                }
-                None
-            }
-            Err(error) => {
-                error.report(self.shared);
-                Some(build_empty_reply(id, request))
-            }
+        for (index, record) in records.iter().enumerate() {
+            assembly.bytes.extend_from_slice(record.header);
+            assembly.bytes.resize((index + 1) * stride, 0);
         }
+        Ok(Bytes::from_owner(assembly))
     }
 
+    /// A reorg may replace the chain at any moment, and a wrong body gets this node banned. So
+    /// whatever is loaded is compared with the requested hash.
+    fn load_bodies(
+        &mut self,
+        heights: RangeInclusive<u64>,
+        last_hash: BlockHash,
+    ) -> Result<Option<Bytes>, ReplyError> {
+        let height = *heights.end();
+        if height > self.downloaded_height {
+            return Err(ReplyError::NotDownloaded);
+        }
+        self.client.hint_height = Some(height);
+        if *heights.start() < height {
+            return Ok(self.assemble_run(heights, last_hash)?);
+        }
+        let lease = self.acquire_lease(height, (1, 0))?;
+        Ok((lease.bodies.get_block(height).hash == last_hash).then(|| lease.into_body(height)))
+    }
+}
+
+impl Responder<'_> {
     fn reserve_memory(&self, bytes: usize) -> Result<[Reservation; 2], LoadError> {
-        let (quota, spare_quota) = self.shared.uplink.select_quota(self.load_kind);
+        let (quota, spare_quota) = self.quota;
         let quota = quota.try_reserve(bytes, spare_quota);
-        let memory = || self.shared.budget.try_reserve(bytes, self.shared.headroom);
+        let memory = || self.reader.memory.try_reserve(MemoryClass::Auxiliary, bytes);
         quota.and_then(|quota| Some([quota, memory()?])).ok_or(LoadError::NoMemory)
     }
 
     fn acquire_lease(&self, height: u64, limits: (usize, usize)) -> Result<Lease, LoadError> {
-        Lease::acquire(self.shared, height, limits, self.shared.uplink.select_quota(self.load_kind))
+        Lease::acquire(self.reader, height, limits, self.quota)
     }
 
     fn allocate_assembly(&self, capacity: usize) -> Result<Assembly, LoadError> {
@@ -147,45 +131,9 @@ impl<'a> Responder<'a> {
         first_height: u64,
         count: usize,
     ) -> Result<(HeaderRecords, [Reservation; 2]), LoadError> {
-        let record_length = HeaderRecords::PREFIX_LENGTH + self.shared.chain.header_length();
+        let record_length = HeaderRecords::PREFIX_LENGTH + self.reader.chain.header_length();
         let reservations = self.reserve_memory(count * record_length)?;
-        Ok((read_headers(self.shared, first_height, count)?, reservations))
-    }
-
-    fn load_headers(&self, first_height: u64, count: usize) -> Result<Option<Bytes>, LoadError> {
-        if count == 0 {
-            return Ok(None);
-        }
-        let stride = self.shared.capabilities.header_stride;
-        let mut assembly = self.allocate_assembly(count * stride)?;
-        let (records, _reservations) = match self.read_records(first_height, count) {
-            Err(error @ LoadError::CorruptHeader { height }) if height > first_height => {
-                error.report(self.shared);
-                self.read_records(first_height, (height - first_height) as usize)?
-            }
-            result => result?,
-        };
-        for (index, record) in records.iter().enumerate() {
-            assembly.bytes.extend_from_slice(record.header);
-            assembly.bytes.resize((index + 1) * stride, 0);
-        }
-        Ok(Some(Bytes::from_owner(assembly)))
-    }
-
-    /// A reorg may replace the chain at any moment, and a wrong body gets this node banned. So
-    /// whatever is loaded is compared with the requested hash.
-    fn load_bodies(
-        &mut self,
-        heights: RangeInclusive<u64>,
-        last_hash: BlockHash,
-    ) -> Result<Option<Bytes>, LoadError> {
-        let height = *heights.end();
-        self.hint_height = Some(height);
-        if *heights.start() < height {
-            return self.assemble_run(heights, last_hash);
-        }
-        let lease = self.acquire_lease(height, (1, 0))?;
-        Ok((lease.bodies.get_block(height).hash == last_hash).then(|| lease.into_body(height)))
+        Ok((self.reader.read_headers(first_height, count)?, reservations))
     }
 
     fn assemble_run(
@@ -195,7 +143,7 @@ impl<'a> Responder<'a> {
     ) -> Result<Option<Bytes>, LoadError> {
         let (first_height, count) = (*heights.start(), heights.count());
         let (records, _reservations) = self.read_records(first_height, count)?;
-        let get_length = |header| self.shared.chain.parse_header(header).body_length;
+        let get_length = |header| self.reader.chain.parse_header(header).body_length;
         let lengths = records.iter().map(|record| Some(get_length(record.header)? as usize));
         let total_length = lengths.sum::<Option<usize>>().unwrap_or(usize::MAX);
         if records.get(count - 1).hash != last_hash

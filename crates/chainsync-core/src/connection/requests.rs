@@ -1,35 +1,73 @@
 //! The requests that one connection has sent, each of which may be answered once.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
 
-use chainsync_core::wire::{MAX_PIPELINED_REQUESTS, PayloadKind};
-use chainsync_core::{BodyRequest, HeaderRequest, RequestId, Reservation};
+use crate::wire::{MAX_PIPELINED_REQUESTS, PayloadKind};
+use crate::{BodyRequest, HeaderRequest, RequestId, Reservation};
 
 /// A server without `Cancel` may never answer, so the oldest tombstones are dropped.
 const MAX_TOMBSTONE_COUNT: usize = 4 * MAX_PIPELINED_REQUESTS;
 
+/// A request that a payload answers, with the memory for that payload.
+#[derive(Debug)]
+pub enum Request {
+    /// For a [`PayloadKind::Headers`] payload.
+    Headers(HeaderRequest),
+    /// For a [`PayloadKind::Bodies`] payload.
+    Bodies(BodyRequest),
+}
+
+impl Request {
+    pub(super) fn count_reserved_bytes(&self) -> usize {
+        match self {
+            Self::Headers(request) => request.reservation.bytes(),
+            Self::Bodies(request) => request.reservation.bytes(),
+        }
+    }
+}
+
+/// The reply, other than a refusal, that a request may get.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ExpectedReply {
+    Skeleton,
+    Exactly(PayloadKind, u32),
+    AtMost(PayloadKind, u32),
+}
+
+impl ExpectedReply {
+    pub(super) fn matches_payload(self, kind: PayloadKind, length: usize) -> bool {
+        match self {
+            Self::Skeleton => false,
+            Self::Exactly(expected, exact) => kind == expected && length == exact as usize,
+            Self::AtMost(expected, maximum) => kind == expected && length <= maximum as usize,
+        }
+    }
+}
+
+impl fmt::Display for ExpectedReply {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Skeleton => write!(formatter, "a skeleton"),
+            Self::Exactly(kind, length) => write!(formatter, "{length} bytes of {kind:?}"),
+            Self::AtMost(kind, length) => write!(formatter, "at most {length} bytes of {kind:?}"),
+        }
+    }
+}
+
 /// An unanswered request.
 #[derive(Debug)]
-pub(super) enum Pending {
-    Headers(HeaderRequest),
-    Bodies {
-        request: BodyRequest,
-        _unallocated: Option<Reservation>,
-    },
-    Skeleton,
-    /// The payload that a cancelled request may still get.
-    Cancelled(Option<(PayloadKind, usize)>),
+pub(super) struct Pending {
+    pub(super) expected: ExpectedReply,
+    /// Absent for a skeleton, and after a cancel.
+    pub(super) request: Option<Request>,
+    /// See [`super::Context::unallocated`].
+    pub(super) _unallocated: Option<Reservation>,
 }
 
 impl Pending {
-    /// Returns the kind and the maximum length of the payload that answers the request.
-    pub(super) fn get_payload_limit(&self) -> Option<(PayloadKind, usize)> {
-        match self {
-            Self::Headers(request) => Some((PayloadKind::Headers, request.max_length)),
-            Self::Bodies { request, .. } => Some((PayloadKind::Bodies, request.max_length)),
-            Self::Skeleton => None,
-            Self::Cancelled(limit) => *limit,
-        }
+    pub(super) fn new(expected: ExpectedReply, request: Option<Request>) -> Self {
+        Self { expected, request, _unallocated: None }
     }
 }
 
@@ -45,7 +83,7 @@ pub(super) enum UnknownId {
 #[derive(Debug, Default)]
 pub(super) struct Requests {
     active: BTreeMap<RequestId, Pending>,
-    tombstones: VecDeque<(RequestId, Option<(PayloadKind, u32)>)>,
+    tombstones: VecDeque<(RequestId, ExpectedReply)>,
     highest_id: Option<RequestId>,
     highest_forgotten_id: Option<RequestId>,
 }
@@ -63,8 +101,7 @@ impl Requests {
             let forgotten_id = self.tombstones.pop_front().map(|(id, _)| id);
             self.highest_forgotten_id = self.highest_forgotten_id.max(forgotten_id);
         }
-        let limit = request.get_payload_limit().map(|(kind, length)| (kind, length as u32));
-        self.tombstones.push_back((id, limit));
+        self.tombstones.push_back((id, request.expected));
         true
     }
 
@@ -75,30 +112,38 @@ impl Requests {
         }
         let index = self.tombstones.iter().position(|(cancelled_id, _)| *cancelled_id == id);
         match index.and_then(|index| self.tombstones.remove(index)) {
-            Some((_, limit)) => {
-                Ok(Pending::Cancelled(limit.map(|(kind, length)| (kind, length as usize))))
-            }
+            Some((_, expected)) => Ok(Pending::new(expected, None)),
             None if Some(id) > self.highest_id => Err(UnknownId::NeverSent),
             None if Some(id) <= self.highest_forgotten_id => Err(UnknownId::Forgotten),
             None => Err(UnknownId::Answered),
         }
     }
+
+    pub(super) fn count_active(&self) -> usize {
+        self.active.len()
+    }
+
+    pub(super) fn count_reserved_bytes(&self) -> usize {
+        let requests = self.active.values().filter_map(|pending| pending.request.as_ref());
+        requests.map(Request::count_reserved_bytes).sum()
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use chainsync_core::Budget;
-
     use super::*;
+    use crate::Budget;
 
     #[test]
     fn cancelled_request_frees_its_memory_and_is_answered_once() {
         let (mut requests, budget, id) = (Requests::default(), Budget::new(10), RequestId(7));
         let reservation = budget.try_reserve(10, 0).unwrap();
-        requests.insert(id, Pending::Headers(HeaderRequest { max_length: 5, reservation }));
+        let request = Request::Headers(HeaderRequest { max_length: 5, reservation });
+        let expected = ExpectedReply::AtMost(PayloadKind::Headers, 5);
+        requests.insert(id, Pending::new(expected, Some(request)));
         assert!(requests.cancel(id));
         assert_eq!(budget.used(), 0);
-        assert_eq!(requests.take(id).unwrap().get_payload_limit(), Some((PayloadKind::Headers, 5)));
+        assert_eq!(requests.take(id).unwrap().expected, expected);
         assert_eq!(requests.take(id).unwrap_err(), UnknownId::Answered);
         assert_eq!(requests.take(RequestId(8)).unwrap_err(), UnknownId::NeverSent);
     }
@@ -107,7 +152,7 @@ mod tests {
     fn tombstones_are_bounded() {
         let mut requests = Requests::default();
         for id in (0..5000).map(RequestId) {
-            requests.insert(id, Pending::Skeleton);
+            requests.insert(id, Pending::new(ExpectedReply::Skeleton, None));
             requests.cancel(id);
         }
         assert_eq!(requests.tombstones.len(), MAX_TOMBSTONE_COUNT);

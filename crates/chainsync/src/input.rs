@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Instant;
 
+use chainsync_core::wire::ProtocolKind;
 use chainsync_core::{Event, Reservation, Run};
 use chainsync_store::Extent;
 use crossbeam_channel::{Receiver, Sender};
@@ -27,6 +28,7 @@ pub(crate) enum Input {
     Inbound {
         stream: TcpStream,
         address: SocketAddr,
+        protocol: ProtocolKind,
         permit: OwnedSemaphorePermit,
     },
     Written {
@@ -51,11 +53,11 @@ impl From<Event> for Input {
 
 #[derive(Debug)]
 pub(crate) struct Envelope {
-    pub(super) input: Input,
+    pub(crate) input: Input,
     /// The only session that `input` is valid in, if any.
-    pub(super) session: Option<u64>,
+    pub(crate) session: Option<u64>,
     /// The coordinator sees this time, so that batching does not distort its estimates.
-    pub(super) sent_at: Instant,
+    pub(crate) sent_at: Instant,
 }
 
 #[derive(Clone, Debug)]

@@ -1,6 +1,8 @@
 //! Bounds the CPU time that a peer's unrequested input costs.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use crate::TokenBucket;
 
 /// A small control message costs one token.
 const TOKENS_PER_SECOND: f64 = 2000.0;
@@ -16,9 +18,8 @@ const MAX_PAUSE: Duration = Duration::from_secs(5);
 
 /// A token bucket whose deficit pauses reading.
 #[derive(Debug)]
-pub(super) struct Limiter {
-    tokens: f64,
-    refilled_at: Instant,
+pub(super) struct FloodLimiter {
+    bucket: TokenBucket,
     total_pause: Duration,
 }
 
@@ -26,32 +27,33 @@ pub(super) struct Limiter {
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Flood;
 
-impl Limiter {
-    pub(super) fn new(now: Instant) -> Self {
-        Self { tokens: MAX_TOKENS, refilled_at: now, total_pause: Duration::ZERO }
+impl FloodLimiter {
+    pub(super) fn new() -> Self {
+        Self {
+            bucket: TokenBucket::new(TOKENS_PER_SECOND, MAX_TOKENS),
+            total_pause: Duration::ZERO,
+        }
     }
 
     /// Charges for one message of `length` bytes.
     pub(super) fn charge(&mut self, length: usize) {
-        self.tokens -= 1.0 + length as f64 / BYTES_PER_TOKEN;
+        self.bucket.charge(1.0 + length as f64 / BYTES_PER_TOKEN);
     }
 
     pub(super) fn credit_transfer(&mut self) {
-        self.tokens = (self.tokens + TOKENS_PER_TRANSFER).min(MAX_TOKENS);
+        self.bucket.deposit(TOKENS_PER_TRANSFER);
     }
 
     /// Returns how long reading must pause, if at all.
-    pub(super) fn take_pause(&mut self, now: Instant) -> Result<Option<Duration>, Flood> {
-        let earned = now.duration_since(self.refilled_at).as_secs_f64() * TOKENS_PER_SECOND;
-        self.tokens = (self.tokens + earned).min(MAX_TOKENS);
-        self.refilled_at = now;
-        if self.tokens >= MAX_TOKENS / 2.0 {
+    pub(super) fn take_pause(&mut self, now: Duration) -> Result<Option<Duration>, Flood> {
+        let balance = self.bucket.refill(now);
+        if balance >= MAX_TOKENS / 2.0 {
             self.total_pause = Duration::ZERO;
         }
-        if self.tokens >= 0.0 {
+        if balance >= 0.0 {
             return Ok(None);
         }
-        let pause = Duration::from_secs_f64((RESUME_TOKENS - self.tokens) / TOKENS_PER_SECOND);
+        let pause = self.bucket.compute_delay(RESUME_TOKENS);
         self.total_pause += pause;
         if self.total_pause > MAX_PAUSE { Err(Flood) } else { Ok(Some(pause)) }
     }
@@ -63,8 +65,8 @@ mod tests {
 
     /// Returns after how many of `count` messages, `interval` apart, the peer is disconnected.
     fn send_messages(count: usize, interval: Duration) -> Option<usize> {
-        let mut now = Instant::now();
-        let mut limiter = Limiter::new(now);
+        let mut now = Duration::ZERO;
+        let mut limiter = FloodLimiter::new();
         (0..count).find(|_| {
             limiter.charge(13);
             let result = limiter.take_pause(now);

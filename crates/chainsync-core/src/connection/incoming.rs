@@ -1,0 +1,51 @@
+//! The part of the stream that the codec does not decode.
+
+use super::Request;
+use crate::{Event, PeerId, RequestId};
+
+/// Where the bytes of a payload go.
+#[derive(Debug)]
+pub struct Target<B> {
+    /// The driver allocates it. Declared first, so that it is dropped before its reservation.
+    pub buffer: Option<B>,
+    /// The request that the payload answers.
+    pub request: Request,
+}
+
+/// A payload that is arriving, or bytes that are skipped.
+#[derive(Debug)]
+pub struct Incoming<B> {
+    /// `None` if nothing asked for these bytes.
+    pub id: Option<RequestId>,
+    /// Within the reservation of `target`.
+    pub length: usize,
+    /// The driver advances this, up to `length`.
+    pub received: usize,
+    /// `None` if the bytes are discarded.
+    pub target: Option<Target<B>>,
+    /// The value of `received` in the last [`Event::Progress`].
+    reported: usize,
+}
+
+impl<B> Incoming<B> {
+    pub(super) fn new(id: Option<RequestId>, length: usize, request: Option<Request>) -> Self {
+        let target = request.map(|request| Target { buffer: None, request });
+        Self { id, length, received: 0, target, reported: 0 }
+    }
+
+    /// Returns the number of bytes that have yet to arrive.
+    pub fn count_remaining(&self) -> usize {
+        self.length - self.received
+    }
+
+    /// Whether a reply has advanced since its last [`Event::Progress`].
+    pub fn has_unreported_bytes(&self) -> bool {
+        self.id.is_some() && self.received > self.reported
+    }
+
+    pub(super) fn take_progress(&mut self, peer: PeerId) -> Option<Event> {
+        self.reported = self.received;
+        let Self { id, received, length, .. } = *self;
+        Some(Event::Progress { peer, request: id?, received, length })
+    }
+}

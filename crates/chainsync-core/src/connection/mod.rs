@@ -1,0 +1,319 @@
+//! The rules of one connection: handshake, reply matching, flood limits, timeouts and serving.
+//!
+//! The daemon and the simulator both run this state machine, and add only sockets and storage.
+
+mod flood;
+mod incoming;
+mod receive;
+mod requests;
+mod serve_queue;
+mod uplink;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use self::flood::FloodLimiter;
+pub use self::incoming::{Incoming, Target};
+pub use self::requests::Request;
+use self::requests::{ExpectedReply, Pending, Requests};
+pub use self::serve_queue::{Load, ServeQueue};
+pub use self::uplink::{LoadKind, Uplink};
+use crate::serve::Reply;
+use crate::wire::{Capabilities, Codec, Hello, Message, PayloadKind, Protocol};
+use crate::{
+    BodyRequest, Budget, Chain, DisconnectCause, Event, HeaderRequest, Memory, PeerId, RequestId,
+    Reservation,
+};
+
+/// Memory that one connection needs for its input buffer and queued control messages.
+pub const CONNECTION_BYTES: usize = 32 * 1024;
+/// Time between calls of [`Connection::handle_tick`]. Timeouts count ticks instead of elapsed
+/// time, so that a pause of this process counts as one second however long it lasts.
+pub const TICK_INTERVAL: Duration = Duration::from_secs(1);
+const HANDSHAKE_TIMEOUT_SECONDS: u32 = 8;
+const PING_INTERVAL_SECONDS: u32 = 4;
+const SILENCE_TIMEOUT_SECONDS: u32 = 15;
+/// With more control bytes unsent, `Have` messages are dropped; a later claim covers them.
+const HAVE_BACKLOG_LIMIT: usize = 16 * 1024;
+/// An honest peer never leaves this many control bytes unread.
+const MAX_CONTROL_BACKLOG: usize = 128 * 1024;
+
+/// An error ends the connection.
+pub type ConnectionResult<T = ()> = Result<T, DisconnectCause>;
+
+/// What all connections of one node share.
+#[derive(Debug)]
+pub struct Context {
+    /// The chain that the node syncs.
+    pub chain: Arc<dyn Chain>,
+    /// The node's memory.
+    pub memory: Memory,
+    /// Counts the reserved bytes of body requests whose replies have not started.
+    pub unallocated: Budget,
+    /// The limits on serving.
+    pub uplink: Arc<Uplink>,
+    /// If not, every request gets an empty reply.
+    pub is_serving: bool,
+}
+
+impl Context {
+    /// Creates the context of a node. `upload_limit` is in bytes per second, and must not be 0.
+    pub fn new(
+        chain: Arc<dyn Chain>,
+        budget: Budget,
+        is_serving: bool,
+        upload_limit: Option<u64>,
+    ) -> Self {
+        let memory = Memory::new(budget, &*chain);
+        let uplink = Arc::new(Uplink::new(&memory, upload_limit));
+        Self { chain, memory, unallocated: Budget::new(usize::MAX), uplink, is_serving }
+    }
+}
+
+/// The part of an [`crate::Action`] that one connection carries out.
+#[derive(Debug)]
+#[allow(missing_docs, reason = "the actions of the same names document them")]
+pub enum Command {
+    Send(Message),
+    RequestHeaders { id: RequestId, message: Message, request: HeaderRequest },
+    RequestBodies { id: RequestId, request: BodyRequest },
+    Cancel(RequestId),
+}
+
+/// One connection, without I/O. `B` is the driver's buffer for a payload that it receives, and `P`
+/// its type for a payload that it sends.
+///
+/// - **Input:** while [`Connection::incoming_mut`] returns a payload, the driver fills it and then
+///   calls [`Connection::finish_payload`]. Otherwise it calls [`Connection::decode`].
+/// - **Output:** it sends [`Connection::output_mut`], and after that each payload of
+///   [`Connection::poll_upload`]. It runs the loads of [`Connection::serve_queue_mut`].
+/// - After any call it passes [`Connection::poll_event`] on to the coordinator.
+#[derive(Debug)]
+pub struct Connection<B, P> {
+    context: Arc<Context>,
+    peer: PeerId,
+    codec: Box<dyn Codec>,
+    capabilities: Capabilities,
+    /// Until the handshake is complete: the local nonce, and the time of the first output.
+    handshake: Option<(u64, Duration)>,
+    output: Vec<u8>,
+    events: VecDeque<(Event, Option<Reservation>)>,
+    requests: Requests,
+    incoming: Option<Incoming<B>>,
+    server: ServeQueue<P>,
+    /// A request that waits for room in `server`. Decoding is paused meanwhile.
+    blocked_request: Option<(RequestId, Message)>,
+    limiter: FloodLimiter,
+    /// Decoding is paused until then.
+    resume_at: Option<Duration>,
+    silent_seconds: u32,
+}
+
+impl<B, P: AsRef<[u8]>> Connection<B, P> {
+    /// Starts the handshake.
+    pub fn new(
+        context: Arc<Context>,
+        peer: PeerId,
+        protocol: &dyn Protocol,
+        hello: Hello,
+        now: Duration,
+    ) -> Self {
+        let (mut output, capabilities) = (Vec::new(), protocol.capabilities());
+        let has_busy_reply = capabilities.answers_every_request;
+        Self {
+            server: ServeQueue::new(context.uplink.clone(), peer, has_busy_reply),
+            context,
+            peer,
+            codec: protocol.create_codec(hello, &mut output),
+            capabilities,
+            handshake: Some((hello.nonce, now)),
+            output,
+            events: VecDeque::new(),
+            requests: Requests::default(),
+            incoming: None,
+            blocked_request: None,
+            limiter: FloodLimiter::new(),
+            resume_at: None,
+            silent_seconds: 0,
+        }
+    }
+
+    /// The coordinator's name for the connection.
+    pub fn peer(&self) -> PeerId {
+        self.peer
+    }
+
+    /// What the protocol can express; after the handshake, what both ends can.
+    pub fn capabilities(&self) -> Capabilities {
+        self.capabilities
+    }
+
+    /// Whether the handshake is complete.
+    pub fn is_ready(&self) -> bool {
+        self.handshake.is_none()
+    }
+
+    /// The encoded bytes to send. The driver removes those that it has sent.
+    pub fn output_mut(&mut self) -> &mut Vec<u8> {
+        &mut self.output
+    }
+
+    /// The peer's requests, whose replies the driver loads.
+    pub fn serve_queue_mut(&mut self) -> &mut ServeQueue<P> {
+        &mut self.server
+    }
+
+    /// Returns the next event, with the memory that it holds until the coordinator has handled it.
+    pub fn poll_event(&mut self) -> Option<(Event, Option<Reservation>)> {
+        self.events.pop_front()
+    }
+
+    /// Carries out an action of the coordinator.
+    pub fn handle_command(&mut self, command: Command) {
+        match command {
+            Command::Send(Message::Have(_)) if self.output.len() > HAVE_BACKLOG_LIMIT => {}
+            Command::Send(message) => {
+                if let Message::GetSkeleton { id, .. } = message {
+                    self.requests.insert(id, Pending::new(ExpectedReply::Skeleton, None));
+                }
+                self.encode(&message);
+            }
+            Command::RequestHeaders { id, message, request } => {
+                let expected =
+                    ExpectedReply::AtMost(PayloadKind::Headers, request.max_length as u32);
+                self.requests.insert(id, Pending::new(expected, Some(Request::Headers(request))));
+                self.encode(&message);
+            }
+            Command::RequestBodies { id, request } => self.request_bodies(id, request),
+            Command::Cancel(id) => {
+                if self.requests.cancel(id) {
+                    self.encode(&Message::Cancel(id));
+                } else if let Some(incoming) = self.incoming.as_mut().filter(|it| it.id == Some(id))
+                {
+                    incoming.target = None;
+                }
+            }
+        }
+    }
+
+    fn request_bodies(&mut self, id: RequestId, request: BodyRequest) {
+        let BodyRequest { run, headers, max_length, reservation, .. } = &request;
+        let (last, count) = (run.last.into(), run.block_count() as u32);
+        let expected = match self.context.chain.parse_header(headers.get(0).header).body_length {
+            Some(_) => ExpectedReply::Exactly(PayloadKind::Bodies, *max_length as u32),
+            None => ExpectedReply::AtMost(PayloadKind::Bodies, *max_length as u32),
+        };
+        let capacity = reservation.bytes().saturating_sub(headers.as_bytes().len());
+        let _unallocated = self.context.unallocated.try_reserve(capacity, 0);
+        let request = Some(Request::Bodies(request));
+        self.requests.insert(id, Pending { expected, request, _unallocated });
+        self.encode(&Message::GetBodies { id, last, count });
+    }
+
+    fn encode(&mut self, message: &Message) {
+        self.codec.encode(message, &mut self.output);
+    }
+
+    /// Encodes the loaded replies up to the next payload, which follows the output so far. The
+    /// driver calls this only while it holds no payload. After [`ServeQueue::release_replies`], it
+    /// gets the released payload again, with no second prefix.
+    pub fn poll_upload(&mut self, now: Duration) -> ConnectionResult<Option<P>> {
+        while let Some((reply, is_started)) = self.server.pop_reply() {
+            let payload = match reply {
+                Reply::Payload { payload, .. } if is_started => Some(payload),
+                _ if is_started => {
+                    return Err(DisconnectCause::closed(
+                        "the reply in transfer is no longer stored",
+                    ));
+                }
+                reply => self.encode_reply(reply),
+            };
+            if payload.is_some() {
+                return Ok(payload);
+            }
+            self.server.finish_reply(now, None);
+        }
+        Ok(None)
+    }
+
+    /// Returns the payload that follows what is encoded. A request that gets none counts against
+    /// the flood limit, since it costs the peer no bandwidth.
+    fn encode_reply(&mut self, reply: Reply<P>) -> Option<P> {
+        match reply {
+            Reply::Payload { id, kind, payload } => {
+                self.codec.encode_payload_prefix(id, kind, payload.as_ref(), &mut self.output);
+                return Some(payload);
+            }
+            Reply::NoHeaders(id) => {
+                self.codec.encode_payload_prefix(id, PayloadKind::Headers, &[], &mut self.output);
+            }
+            Reply::Message(message) => self.encode(&message),
+        }
+        self.limiter.charge(0);
+        None
+    }
+
+    /// Records that `length` bytes of a payload were sent.
+    pub fn record_upload(&mut self, now: Duration, length: usize) {
+        // On a slow link a ping waits behind the payload, but its progress shows a live peer.
+        self.record_activity();
+        self.context.uplink.record_sent(now, length);
+    }
+
+    /// Records that the payload from [`Connection::poll_upload`], of `length` bytes, is sent.
+    pub fn finish_upload(&mut self, now: Duration, length: usize) {
+        self.limiter.credit_transfer();
+        self.server.finish_reply(now, Some(length));
+    }
+
+    /// Restarts the silence timeout. The driver calls this when bytes arrive.
+    pub fn record_activity(&mut self) {
+        if self.is_ready() {
+            self.silent_seconds = 0;
+        }
+    }
+
+    /// Fails if the unsent output exceeds its limit.
+    pub fn check_backlog(&self) -> ConnectionResult {
+        match self.output.len() {
+            ..=MAX_CONTROL_BACKLOG => Ok(()),
+            _ => Err(DisconnectCause::closed("the peer does not read its input")),
+        }
+    }
+
+    /// Counts one [`TICK_INTERVAL`]: sends a ping or times out.
+    pub fn handle_tick(&mut self) -> ConnectionResult {
+        if self.is_input_paused() && self.is_ready() {
+            return Ok(());
+        }
+        self.silent_seconds += 1;
+        let reason = match (self.is_ready(), self.silent_seconds) {
+            (false, HANDSHAKE_TIMEOUT_SECONDS..) => {
+                format!("no handshake within {HANDSHAKE_TIMEOUT_SECONDS} s")
+            }
+            (true, SILENCE_TIMEOUT_SECONDS..) => {
+                format!("no input for {SILENCE_TIMEOUT_SECONDS} s")
+            }
+            (is_ready, seconds) => {
+                if is_ready && seconds.is_multiple_of(PING_INTERVAL_SECONDS) {
+                    self.codec.encode_ping(&mut self.output);
+                }
+                return Ok(());
+            }
+        };
+        Err(DisconnectCause::Closed(reason))
+    }
+
+    /// Returns the number of requests that are neither cancelled nor being answered.
+    pub fn count_active_requests(&self) -> usize {
+        self.requests.count_active()
+    }
+
+    /// Sums the reservations for the replies that the peer owes.
+    pub fn count_reserved_bytes(&self) -> usize {
+        let target = self.incoming.as_ref().and_then(|incoming| incoming.target.as_ref());
+        self.requests.count_reserved_bytes()
+            + target.map_or(0, |target| target.request.count_reserved_bytes())
+    }
+}

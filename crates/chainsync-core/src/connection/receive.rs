@@ -1,0 +1,223 @@
+//! The input side of a connection: decodes and checks what the peer sends.
+
+use std::time::Duration;
+
+use super::requests::{ExpectedReply, Pending, UnknownId};
+use super::serve_queue::Refusal;
+use super::{Connection, ConnectionResult, Incoming, Request};
+use crate::serve::Reply;
+use crate::wire::{Claim, Decoded, MAX_CONTROL_LENGTH, Message, PayloadKind};
+use crate::{ConnectionInfo, DisconnectCause, Event, RequestId};
+
+/// A longer message needs a reservation of its own while it waits for the coordinator.
+const MAX_SMALL_MESSAGE_BYTES: usize = 1024;
+
+impl<B, P: AsRef<[u8]>> Connection<B, P> {
+    /// Whether the driver must not read. It calls [`Connection::decode`] again at
+    /// [`Connection::resume_at`], and after [`Connection::poll_upload`].
+    pub fn is_input_paused(&self) -> bool {
+        self.resume_at.is_some() || self.blocked_request.is_some()
+    }
+
+    /// The end of the pause that the flood limit imposes.
+    pub fn resume_at(&self) -> Option<Duration> {
+        self.resume_at
+    }
+
+    /// The payload that is arriving, if any.
+    pub fn incoming_mut(&mut self) -> Option<&mut Incoming<B>> {
+        self.incoming.as_mut()
+    }
+
+    /// Handles one item from the front of `input`, and returns its length. Returns `None` if more
+    /// input is needed, or if input is paused.
+    pub fn decode(&mut self, now: Duration, input: &[u8]) -> ConnectionResult<Option<usize>> {
+        if let Some((id, request)) = self.blocked_request.take() {
+            self.handle_request(now, id, request);
+        }
+        if self.resume_at.is_none_or(|resume_at| resume_at <= now) {
+            let pause = self.limiter.take_pause(now);
+            let pause =
+                pause.map_err(|_| DisconnectCause::closed("the peer floods the connection"));
+            self.resume_at = pause?.map(|pause| now + pause);
+        }
+        if self.is_input_paused() {
+            return Ok(None);
+        }
+        let Some((consumed_length, decoded)) = self.codec.decode(input, &mut self.output)? else {
+            return match input.len() {
+                MAX_CONTROL_LENGTH.. => {
+                    Err(DisconnectCause::closed("a message exceeds the buffer"))
+                }
+                _ => Ok(None),
+            };
+        };
+        match decoded {
+            Decoded::Ready { nonce, claim } => self.finish_handshake(now, nonce, claim)?,
+            Decoded::Message(message) => self.handle_message(now, message, consumed_length)?,
+            Decoded::Payload { id, kind, length } => self.start_payload(id, kind, length)?,
+            Decoded::Skip { length } => self.skip_input(consumed_length, length),
+        }
+        Ok(Some(consumed_length))
+    }
+
+    /// Charges for an ignored item, of which `remaining_length` bytes have yet to be consumed.
+    pub fn skip_input(&mut self, consumed_length: usize, remaining_length: usize) {
+        self.limiter.charge(consumed_length + remaining_length);
+        self.incoming = (remaining_length > 0).then(|| Incoming::new(None, remaining_length, None));
+    }
+
+    /// Queues an [`Event::Progress`] for the reply that is arriving.
+    pub fn report_progress(&mut self) {
+        let event = self.incoming.as_mut().and_then(|incoming| incoming.take_progress(self.peer));
+        self.events.extend(event.map(|event| (event, None)));
+    }
+
+    /// Returns the payload if it is complete. The driver passes on the events, then verifies it.
+    pub fn finish_payload(&mut self) -> Option<Incoming<B>> {
+        let mut incoming = self.incoming.take_if(|incoming| incoming.count_remaining() == 0)?;
+        if let Some(event) = incoming.take_progress(self.peer) {
+            self.events.push_back((event, None));
+            self.limiter.credit_transfer();
+        }
+        Some(incoming)
+    }
+
+    fn finish_handshake(&mut self, now: Duration, nonce: u64, claim: Claim) -> ConnectionResult {
+        let Some((local_nonce, started_at)) = self.handshake.take() else { return Ok(()) };
+        if nonce == local_nonce {
+            return Err(DisconnectCause::OwnAddress);
+        }
+        self.record_activity();
+        self.capabilities = self.codec.restrict_capabilities(self.capabilities);
+        let info = ConnectionInfo { capabilities: self.capabilities, node_id: nonce };
+        let (peer, round_trip) = (self.peer, now.saturating_sub(started_at));
+        self.events.push_back((Event::Connected { peer, claim, round_trip, info }, None));
+        Ok(())
+    }
+
+    /// Returns the request that a reply answers, or `None` if the reply is to be ignored.
+    fn take_request(
+        &mut self,
+        id: RequestId,
+        is_refusal: bool,
+    ) -> ConnectionResult<Option<Pending>> {
+        let is_violation = match self.requests.take(id) {
+            Ok(request) => return Ok(Some(request)),
+            Err(UnknownId::NeverSent) => true,
+            // A refusal may answer a `Cancel` that crossed the reply, so a second one is no proof.
+            Err(UnknownId::Answered) => !is_refusal,
+            Err(UnknownId::Forgotten) => false,
+        };
+        if is_violation && self.capabilities.answers_every_request {
+            let reason = format!("reply to request {}, which is not outstanding", id.0);
+            return Err(DisconnectCause::Violation(reason));
+        }
+        Ok(None)
+    }
+
+    fn start_payload(
+        &mut self,
+        id: Option<RequestId>,
+        kind: PayloadKind,
+        length: usize,
+    ) -> ConnectionResult {
+        let pending = id.map_or(Ok(None), |id| self.take_request(id, false))?;
+        let (Some(id), Some(Pending { expected, mut request, .. })) = (id, pending) else {
+            self.skip_input(0, length);
+            return Ok(());
+        };
+        if !expected.matches_payload(kind, length) {
+            let reason = format!(
+                "reply to request {} has {length} bytes of {kind:?}, expected {expected}",
+                id.0
+            );
+            // Without ids the codec may have matched the reply to the wrong request.
+            return Err(match self.capabilities.answers_every_request {
+                true => DisconnectCause::Violation(reason),
+                false => DisconnectCause::Closed(reason),
+            });
+        }
+        if let Some(Request::Bodies(body_request)) = &mut request
+            && !body_request.fit_reservation(length)
+        {
+            request = None;
+            self.forward_message(Message::Busy(id));
+        }
+        self.incoming = Some(Incoming::new(Some(id), length, request));
+        Ok(())
+    }
+
+    fn handle_message(
+        &mut self,
+        now: Duration,
+        message: Message,
+        length: usize,
+    ) -> ConnectionResult {
+        match message {
+            Message::GetHeaders { id, .. }
+            | Message::GetSkeleton { id, .. }
+            | Message::GetBodies { id, .. } => self.handle_request(now, id, message),
+            Message::Cancel(id) => {
+                self.limiter.charge(length);
+                if self.server.cancel(now, id) {
+                    self.encode(&Message::NotFound(id));
+                }
+            }
+            Message::Claim(_) | Message::Have(_) | Message::Signatures(_) => {
+                self.limiter.charge(length);
+                self.forward_message(message);
+            }
+            Message::NotFound(id) | Message::Busy(id) | Message::Skeleton { id, .. } => {
+                let is_refusal = !matches!(message, Message::Skeleton { .. });
+                match self.take_request(id, is_refusal)?.map(|pending| pending.expected) {
+                    None => self.limiter.charge(length),
+                    Some(expected) if is_refusal || expected == ExpectedReply::Skeleton => {
+                        self.forward_message(message);
+                    }
+                    Some(expected) => {
+                        return Err(DisconnectCause::Violation(format!(
+                            "reply to request {} is a skeleton, expected {expected}",
+                            id.0
+                        )));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_request(&mut self, now: Duration, id: RequestId, request: Message) {
+        if !self.context.is_serving {
+            self.encode_reply(Reply::empty(id, &request));
+            return;
+        }
+        match self.server.push(now, id, request) {
+            Ok(()) => {}
+            Err(Refusal::Full(request)) if !self.capabilities.answers_every_request => {
+                self.blocked_request = Some((id, request));
+            }
+            Err(_) => {
+                self.context.uplink.record_busy_reply();
+                self.encode_reply(Reply::Message(Message::Busy(id)));
+            }
+        }
+    }
+
+    fn forward_message(&mut self, message: Message) {
+        let heap_bytes = match &message {
+            Message::Have(ranges) => size_of_val(&ranges[..]),
+            Message::Signatures(signatures) => size_of_val(&signatures[..]),
+            Message::Skeleton { hashes, .. } => size_of_val(&hashes[..]),
+            _ => 0,
+        };
+        let memory = self.context.memory.budget().try_reserve(heap_bytes, 0);
+        let message = match message {
+            _ if memory.is_some() || heap_bytes <= MAX_SMALL_MESSAGE_BYTES => message,
+            // Both are only hints, so they may be dropped when the budget is exhausted.
+            Message::Skeleton { id, .. } => Message::Busy(id),
+            _ => return,
+        };
+        self.events.push_back((Event::Message { peer: self.peer, message }, memory));
+    }
+}

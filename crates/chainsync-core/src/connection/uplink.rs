@@ -1,0 +1,126 @@
+//! The limits that all connections share when they serve.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::{Budget, Memory, MemoryClass, TokenBucket, UploadScheduler};
+
+const MAX_QUOTA_BYTES: usize = 256 << 20;
+/// Room for a header reply, or for a run with the buffers that it is assembled from.
+const MAX_ASSEMBLY_BYTES: usize = 2 << 20;
+/// Unused upload rate that is carried over, so that timer delays do not lower the mean rate.
+const MAX_BURST: Duration = Duration::from_millis(20);
+/// For this long after a load finds no memory, connections with a blocked socket release theirs.
+const SHORTAGE_PERIOD: Duration = Duration::from_secs(1);
+
+/// Why a reply is loaded, which decides how much of the serving quota it may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LoadKind {
+    /// It is the next reply of its connection.
+    Next,
+    /// It is partly sent, and was released.
+    Reload,
+    /// Other replies precede it.
+    ReadAhead,
+}
+
+/// The memory quota, admission control and rate limit of one server.
+#[derive(Debug)]
+pub struct Uplink {
+    /// Caps the memory that replies hold. It is not a share of the budget, because a reply from
+    /// the cache holds memory that is reserved there already.
+    quota: Budget,
+    /// The share of `quota` for released payloads. It leaves room for the largest new reply, so
+    /// that slow readers take turns among themselves.
+    reload_quota: Budget,
+    /// The last time that a load other than read-ahead found no memory.
+    shortage_at: Mutex<Option<Duration>>,
+    /// The upload limit, and the most bytes of one turn.
+    rate_limit: Option<(Mutex<TokenBucket>, usize)>,
+    served_bytes: AtomicU64,
+    busy_reply_count: AtomicU64,
+    /// Covers queued requests beyond those that fit in a connection's own reservation.
+    pub(super) queue_budget: Budget,
+    pub(super) scheduler: Mutex<UploadScheduler>,
+}
+
+impl Uplink {
+    /// Creates the limits for `memory`. `bytes_per_second` must not be 0.
+    pub fn new(memory: &Memory, bytes_per_second: Option<u64>) -> Self {
+        let budget = memory.budget();
+        // Read-ahead may use half, and the other half must hold the largest reply.
+        let max_reply_bytes = memory.get_headroom(MemoryClass::Auxiliary) + MAX_ASSEMBLY_BYTES;
+        let quota_bytes = (budget.limit() / 4).min(MAX_QUOTA_BYTES).max(2 * max_reply_bytes);
+        let quota = Budget::new(quota_bytes);
+        let create_limit = |rate: u64| {
+            let bucket = TokenBucket::new(rate as f64, rate as f64 * MAX_BURST.as_secs_f64());
+            (Mutex::new(bucket), (rate / 100).clamp(1, 1 << 20) as usize)
+        };
+        Self {
+            reload_quota: quota.create_share(quota_bytes - max_reply_bytes),
+            quota,
+            shortage_at: Mutex::default(),
+            rate_limit: bytes_per_second.map(create_limit),
+            served_bytes: AtomicU64::default(),
+            busy_reply_count: AtomicU64::default(),
+            queue_budget: budget.create_share(budget.limit() / 64),
+            scheduler: Mutex::default(),
+        }
+    }
+
+    /// Most bytes that all replies hold together.
+    pub fn get_quota_limit(&self) -> usize {
+        self.quota.limit()
+    }
+
+    /// Returns the budget for a load, and the bytes of the serving quota that it must leave free.
+    pub fn select_quota(&self, kind: LoadKind) -> (&Budget, usize) {
+        match kind {
+            LoadKind::Next => (&self.quota, 0),
+            LoadKind::Reload => (&self.reload_quota, 0),
+            LoadKind::ReadAhead => (&self.quota, self.quota.limit() / 2),
+        }
+    }
+
+    /// Records that a reader waits for memory.
+    pub fn record_shortage(&self, now: Duration) {
+        *self.shortage_at.lock() = Some(now);
+    }
+
+    /// Whether connections with a blocked socket must release their replies.
+    pub fn has_shortage(&self, now: Duration) -> bool {
+        self.shortage_at.lock().is_some_and(|time| now < time + SHORTAGE_PERIOD)
+    }
+
+    /// Takes a turn under the upload limit: returns how many of `length` bytes may be sent, and
+    /// from when. Turns are short and in order of arrival, so connections share the rate equally.
+    pub fn acquire_turn(&self, length: usize, now: Duration) -> (usize, Duration) {
+        let Some((bucket, max_length)) = &self.rate_limit else { return (length, now) };
+        let (mut bucket, length) = (bucket.lock(), length.min(*max_length));
+        bucket.refill(now);
+        let delay = bucket.compute_delay(0.0);
+        bucket.charge(length as f64);
+        (length, now + delay)
+    }
+
+    /// Payload bytes sent so far.
+    pub fn get_served_bytes(&self) -> u64 {
+        self.served_bytes.load(Relaxed)
+    }
+
+    /// Requests answered with `Busy` so far.
+    pub fn get_busy_reply_count(&self) -> u64 {
+        self.busy_reply_count.load(Relaxed)
+    }
+
+    pub(super) fn record_sent(&self, now: Duration, length: usize) {
+        self.served_bytes.fetch_add(length as u64, Relaxed);
+        self.scheduler.lock().record_sent(now, length);
+    }
+
+    pub(super) fn record_busy_reply(&self) {
+        self.busy_reply_count.fetch_add(1, Relaxed);
+    }
+}

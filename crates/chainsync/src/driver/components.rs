@@ -1,0 +1,111 @@
+//! Builds the parts of a node that outlive its sessions. Each gets only the handles that it uses.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Instant;
+
+use chainsync_core::connection::Context;
+use chainsync_core::{Budget, Reservation};
+
+use crate::buffer_pool::BufferPool;
+use crate::executor::{ExecutorContext, ExecutorLink};
+use crate::input::InputSender;
+use crate::net::NetworkContext;
+use crate::reader::BlockReader;
+use crate::serving::Server;
+use crate::store_slot::StoreSlot;
+use crate::system::{Clocks, count_cores};
+use crate::verifier::Verifier;
+use crate::worker_pool::WorkerPool;
+use crate::write_queue::Writer;
+use crate::{BodyDecoder, Node};
+
+/// Concurrent writes. Fewer leave the device idle between two writes.
+const WRITER_COUNT: usize = 4;
+/// Concurrent reads for the executor, and again for peers.
+const READER_COUNT: usize = 4;
+const MAX_VERIFIER_COUNT: usize = 16;
+
+/// Visible to the driver alone.
+#[derive(Debug)]
+pub(super) struct Components {
+    pub(super) clocks: Clocks,
+    pub(super) budget: Budget,
+    pub(super) reader: Arc<BlockReader>,
+    pub(super) network: Arc<NetworkContext>,
+    pub(super) executor: Arc<ExecutorContext>,
+    pub(super) committer: WorkerPool,
+    /// Reaches whichever session is current.
+    pub(super) inputs: InputSender,
+    pub(super) storage_fault_count: AtomicU64,
+    /// Covers [`NetworkContext::connection_budget`].
+    _connection_reservation: Option<Reservation>,
+}
+
+impl Components {
+    pub(super) fn new(
+        node: &Node,
+        body_decoder: Option<BodyDecoder>,
+        inputs: InputSender,
+    ) -> io::Result<Self> {
+        let (clocks, budget) =
+            (Clocks { started_at: Instant::now() }, Budget::new(node.memory_budget));
+        let (is_serving, connection_bytes) =
+            (node.config.is_serving, node.compute_connection_bytes());
+        let context =
+            Context::new(node.chain.clone(), budget.clone(), is_serving, node.upload_limit);
+        let reader = Arc::new(BlockReader {
+            chain: node.chain.clone(),
+            memory: context.memory.clone(),
+            pool: BufferPool::new(node.memory_budget - connection_bytes)?,
+            cache: Default::default(),
+            store: StoreSlot::default(),
+            inputs: inputs.clone(),
+        });
+        let executor_readers =
+            Arc::new(WorkerPool::start("executor-reader", READER_COUNT, &inputs)?);
+        let writers = WorkerPool::start("writer", WRITER_COUNT, &inputs)?;
+        let verifier = Verifier {
+            chain: node.chain.clone(),
+            workers: WorkerPool::start("verifier", count_cores().min(MAX_VERIFIER_COUNT), &inputs)?,
+            writer: Arc::new(Writer::new(reader.store.clone(), writers, executor_readers.clone())),
+            body_decoder,
+        };
+        let peer_reader_count = if is_serving { READER_COUNT } else { 0 };
+        let peer_readers = WorkerPool::start("peer-reader", peer_reader_count, &inputs)?;
+        let network = NetworkContext {
+            server: Arc::new(Server::new(
+                reader.clone(),
+                context.uplink.clone(),
+                peer_readers,
+                clocks,
+            )),
+            connections: Arc::new(context),
+            clocks,
+            protocols: node.protocols.clone(),
+            nonce: rand::random(),
+            connection_budget: Budget::new(connection_bytes),
+            pool: reader.pool.clone(),
+            verifier: Arc::new(verifier),
+        };
+        let executor = ExecutorContext {
+            link: ExecutorLink::default(),
+            reader: reader.clone(),
+            workers: executor_readers,
+            executed_bytes: AtomicU64::default(),
+            read_back_bytes: AtomicU64::default(),
+        };
+        Ok(Self {
+            clocks,
+            reader,
+            network: Arc::new(network),
+            executor: Arc::new(executor),
+            committer: WorkerPool::start("committer", 1, &inputs)?,
+            inputs,
+            storage_fault_count: AtomicU64::default(),
+            _connection_reservation: budget.try_reserve(connection_bytes, 0),
+            budget,
+        })
+    }
+}

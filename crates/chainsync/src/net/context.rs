@@ -1,0 +1,53 @@
+//! What a connection's task is given.
+
+use std::sync::Arc;
+
+use chainsync_core::Budget;
+use chainsync_core::connection::Context;
+use chainsync_core::wire::{Protocol, ProtocolKind};
+
+use crate::buffer_pool::BufferPool;
+use crate::serving::Server;
+use crate::system::Clocks;
+use crate::verifier::Verifier;
+
+/// What all connection tasks share.
+#[derive(Debug)]
+pub(crate) struct NetworkContext {
+    pub(crate) connections: Arc<Context>,
+    pub(crate) protocols: Protocols,
+    pub(crate) clocks: Clocks,
+    /// Identifies this node in handshakes.
+    pub(crate) nonce: u64,
+    /// Reserved at start, so that requests in flight never keep a peer from connecting.
+    pub(crate) connection_budget: Budget,
+    pub(crate) pool: BufferPool,
+    pub(crate) verifier: Arc<Verifier>,
+    pub(crate) server: Arc<Server>,
+}
+
+/// The properties that a connection takes from its listener, or from the address that it dials.
+#[derive(Clone, Debug)]
+pub(crate) struct Service {
+    pub(crate) protocol: Arc<dyn Protocol>,
+    /// Whether the peer is the node's own full node; see [`crate::Node::sidecar`].
+    pub(crate) is_sidecar: bool,
+}
+
+/// The protocols of one node.
+#[derive(Clone, Debug)]
+pub(crate) struct Protocols {
+    pub(crate) chain: Arc<dyn Protocol>,
+    /// Replaces `chain` on its listener, which is then a sidecar's.
+    pub(crate) sidecar: Option<Arc<dyn Protocol>>,
+}
+
+impl Protocols {
+    pub(crate) fn select_service(&self, kind: ProtocolKind, is_outbound: bool) -> Service {
+        let (protocol, is_sidecar) = match (kind, &self.sidecar) {
+            (ProtocolKind::Chain, Some(sidecar)) if !is_outbound => (sidecar, true),
+            _ => (&self.chain, false),
+        };
+        Service { protocol: protocol.clone(), is_sidecar }
+    }
+}

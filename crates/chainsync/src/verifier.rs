@@ -1,0 +1,125 @@
+//! Verifies received payloads, and passes bodies on for writing.
+
+use std::io;
+use std::sync::Arc;
+
+use chainsync_core::connection::Request;
+use chainsync_core::wire::Capabilities;
+use chainsync_core::{BodyRequest, Chain, Event, HeaderBatch, PeerId, RequestId};
+
+use crate::BodyDecoder;
+use crate::bodies::{Bodies, compute_ranges};
+use crate::buffer_pool::{Buffer, BufferPool};
+use crate::inline_quota::try_run_inline;
+use crate::input::InputSender;
+use crate::worker_pool::WorkerPool;
+use crate::write_queue::{PendingWrite, Writer};
+
+/// A longer payload has left the CPU cache, and would delay the thread's other connections.
+const MAX_INLINE_LENGTH: usize = 8 << 20;
+
+/// The memory that a payload is read into.
+#[derive(Debug)]
+pub(crate) enum PayloadBuffer {
+    Headers(Vec<u8>),
+    Bodies(Buffer),
+}
+
+impl PayloadBuffer {
+    /// Allocates `length` bytes, which `request` has reserved.
+    pub(crate) fn allocate(
+        pool: &BufferPool,
+        request: &Request,
+        length: usize,
+    ) -> io::Result<Self> {
+        Ok(match request {
+            Request::Headers(_) => Self::Headers(vec![0; length]),
+            Request::Bodies(_) => Self::Bodies(pool.allocate(length)?),
+        })
+    }
+
+    pub(crate) fn as_mut_slice(&mut self) -> &mut [u8] {
+        match self {
+            Self::Headers(buffer) => buffer,
+            Self::Bodies(buffer) => buffer,
+        }
+    }
+}
+
+/// A complete reply, in the first `length` bytes of `buffer`.
+#[derive(Debug)]
+pub(crate) struct Payload {
+    pub(crate) peer: PeerId,
+    pub(crate) id: RequestId,
+    pub(crate) capabilities: Capabilities,
+    pub(crate) length: usize,
+    pub(crate) buffer: PayloadBuffer,
+    pub(crate) request: Request,
+}
+
+#[derive(Debug)]
+pub(crate) struct Verifier {
+    pub(crate) chain: Arc<dyn Chain>,
+    pub(crate) workers: WorkerPool,
+    pub(crate) writer: Arc<Writer>,
+    pub(crate) body_decoder: Option<BodyDecoder>,
+}
+
+impl Verifier {
+    /// Verifies `payload` on this thread if that is cheap, and otherwise on a verifier thread.
+    pub(crate) fn submit_payload(self: &Arc<Self>, payload: Payload, inputs: InputSender) {
+        let Payload { peer, id, capabilities, length, buffer, request } = payload;
+        let verifier = self.clone();
+        match (buffer, request) {
+            (PayloadBuffer::Headers(bytes), Request::Headers(request)) => {
+                self.workers.submit(move || {
+                    let (chain, stride) = (&*verifier.chain, capabilities.header_stride);
+                    let result = HeaderBatch::verify(chain, bytes, stride, request.reservation);
+                    inputs.send(Event::HeadersVerified { peer, request: id, result });
+                })
+            }
+            (PayloadBuffer::Bodies(buffer), Request::Bodies(request)) => {
+                let verify =
+                    move || verifier.verify_bodies(inputs, (peer, id), request, buffer, length);
+                if !self.chain.is_body_verification_cheap() || length > MAX_INLINE_LENGTH {
+                    self.workers.submit_batched(verify);
+                } else if self.writer.has_backlog() {
+                    // Freeing this thread for reading would only lengthen the write queue.
+                    verify();
+                } else if let Err(verify) = try_run_inline(verify) {
+                    self.workers.submit_batched(verify);
+                }
+            }
+            _ => unreachable!("PayloadBuffer::allocate matches the buffer to its request"),
+        }
+    }
+
+    /// Reports whether the first `length` bytes of `buffer` answer `request`, and if so writes them.
+    fn verify_bodies(
+        &self,
+        inputs: InputSender,
+        (peer, id): (PeerId, RequestId),
+        request: BodyRequest,
+        buffer: Buffer,
+        length: usize,
+    ) {
+        let (run, result) = (request.run, request.verify(&*self.chain, &buffer[..length]));
+        let verified = result.map(|lengths| Bodies {
+            first_height: run.first_height,
+            ranges: compute_ranges(&lengths),
+            decoded: Vec::new(),
+            headers: request.headers,
+            buffer,
+            reservation: request.reservation,
+        });
+        let result = verified.as_ref().map(drop).map_err(Clone::clone);
+        let bodies = verified.ok();
+        inputs.send(Event::BodiesVerified { peer, request: id, run, result });
+        if let Some(mut bodies) = bodies {
+            if let Some(decoder) = self.body_decoder {
+                bodies.decode(decoder);
+            }
+            self.writer.submit_write(PendingWrite { inputs, run, length, bodies });
+        }
+    }
+}
