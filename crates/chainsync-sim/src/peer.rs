@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chainsync_core::wire::{Claim, Decoded, Message};
-use chainsync_testbed::behavior::{self, Output, ScriptedPeer, Session};
+use chainsync_testbed::behavior::{self, Behavior, Output, ScriptedPeer, Session};
 
 use crate::endpoint::Endpoint;
 use crate::environment::Environment;
@@ -16,8 +16,8 @@ const MAX_OUTPUTS_PER_STEP: usize = 300;
 const PING_LENGTH: usize = 16;
 /// Enough random bytes for any codec to reject them.
 const MALFORMED_BYTES: [u8; 64] = [0xa7; 64];
-/// How often a flooding peer opens a connection to one of its targets.
-const FLOOD_DIAL_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a peer opens a connection to one of its targets.
+const DIAL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 struct Connection {
@@ -32,8 +32,8 @@ struct Connection {
 #[derive(Debug)]
 pub(crate) struct PeerHost {
     peer: Arc<ScriptedPeer>,
-    /// The nodes that it dials while it floods.
-    flood_targets: Vec<HostId>,
+    /// The nodes that it dials.
+    dial_targets: Vec<HostId>,
     connections: BTreeMap<ConnectionId, Connection>,
     is_down: bool,
     is_busy: bool,
@@ -44,17 +44,17 @@ pub(crate) struct PeerHost {
 }
 
 impl PeerHost {
-    pub(crate) fn new(peer: Arc<ScriptedPeer>, flood_targets: Vec<HostId>) -> Self {
-        let is_flood = !flood_targets.is_empty();
+    pub(crate) fn new(peer: Arc<ScriptedPeer>, dial_targets: Vec<HostId>) -> Self {
+        let is_dialing = !dial_targets.is_empty();
         let hostile_at = peer.script().honest_until.unwrap_or_default().0;
         Self {
             peer,
-            flood_targets,
+            dial_targets,
             connections: BTreeMap::new(),
             is_down: false,
             is_busy: false,
             poll_at: Duration::MAX,
-            dial_at: if is_flood { hostile_at } else { Duration::MAX },
+            dial_at: if is_dialing { hostile_at } else { Duration::MAX },
             dial_count: 0,
         }
     }
@@ -110,11 +110,14 @@ impl PeerHost {
             touched.push(id);
         }
         if now >= self.dial_at {
-            self.dial_at = now + FLOOD_DIAL_INTERVAL;
-            if self.is_listening(now) {
+            self.dial_at = now + DIAL_INTERVAL;
+            let is_flood = self.peer.script().behavior == Behavior::Flood {};
+            if self.is_listening(now)
+                && (is_flood || self.connections.len() < self.dial_targets.len())
+            {
                 self.dial_count += 1;
                 let socket =
-                    port.connect(self.flood_targets[self.dial_count % self.flood_targets.len()]);
+                    port.connect(self.dial_targets[self.dial_count % self.dial_targets.len()]);
                 self.open_connection(now, environment, port, socket, true);
             }
         }
@@ -169,7 +172,8 @@ impl PeerHost {
             };
             if !connection.send_output(&self.peer, port, output) {
                 connection.endpoint.socket.send(port, Frame::Close);
-                self.connections.remove(&id);
+                // The reply ends in the future, if the node lets it.
+                connection.is_ready = false;
                 return;
             }
         }
@@ -204,7 +208,9 @@ impl Connection {
                     | Message::GetBodies { id, .. },
                 ))) if is_busy => self.endpoint.send_message(port, &Message::Busy(id)),
                 Ok(Some(Decoded::Message(message))) => self.session.handle_message(now, message),
-                Ok(Some(_)) => {}
+                Ok(Some(Decoded::Payload { .. } | Decoded::Skip { .. })) => {
+                    self.session.handle_reply()
+                }
                 result => return result.is_ok(),
             }
         }

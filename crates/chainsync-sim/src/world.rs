@@ -82,12 +82,12 @@ impl World {
         let create_peer = |(host, peer): (HostId, Arc<ScriptedPeer>)| {
             let address = crate::create_address(host).to_string();
             let is_target = |(_, (settings, _)): &(HostId, &(NodeSettings, Attachment))| {
-                settings.config.is_serving && settings.config.addresses.contains(&address)
+                settings.config.is_serving
+                    && (peer.script().inbound || settings.config.addresses.contains(&address))
             };
-            let is_flood = peer.script().behavior == Behavior::Flood {};
             let nodes = (setup.peers.len()..).zip(&setup.nodes);
-            let targets = nodes.filter(|node| is_flood && is_target(node));
-            PeerHost::new(peer, targets.map(|(host, _)| host).collect())
+            let targets = nodes.filter(|node| peer.script().is_dialing() && is_target(node));
+            PeerHost::new(peer.clone(), targets.map(|(host, _)| host).collect())
         };
         let peer_attachments = setup.peers.iter().map(|(_, attachment)| *attachment);
         let attachments = peer_attachments.chain(setup.nodes.iter().map(|(_, it)| *it));

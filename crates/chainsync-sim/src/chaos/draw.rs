@@ -125,7 +125,7 @@ fn draw_chain(seed: u64, rng: &mut SmallRng, chaos_duration: Duration) -> ChainP
         chain.growth_duration = Some(TimeSpan(chaos_duration.mul_f64(rng.random_range(0.2..2.0))));
     }
     let reorgs = draw_reorgs(rng, &chain, chaos_duration);
-    ChainPlan { seed, chain, reorgs }
+    ChainPlan { seed, chain, reorgs, has_signers: false }
 }
 
 pub(super) fn draw_reorgs(
@@ -177,7 +177,10 @@ impl Parameters {
             let mut script = self.draw_script(rng, seed, kind);
             let mut peer = ScriptedPeer::new(&self.tree, script)?;
             if !self.is_contested && self.can_forge_commit(&peer) {
-                let Behavior::Fork { fork_blocks, .. } = &mut script.behavior else { continue };
+                let Behavior::Fork { fork_blocks: Some(fork_blocks), .. } = &mut script.behavior
+                else {
+                    continue;
+                };
                 *fork_blocks = self.tree.plan().chain.confirmation_depth;
                 if *fork_blocks == 0 {
                     continue;
@@ -255,7 +258,7 @@ impl Parameters {
                     inflate_claim: fork_blocks.is_some_and(|count| count % 2 == 0),
                 }
             }
-            10 | 11 => Behavior::Fork { fork_height, fork_blocks, inflate_claim: rng.random() },
+            10 | 11 => Behavior::create_fork(fork_height, fork_blocks, rng.random()),
             12 => Behavior::InvalidBlock { fork_height, fork_blocks },
             13 => Behavior::Flood {},
             _ => Behavior::Honest {},

@@ -113,7 +113,7 @@ fn draw_chain(seed: u64, rng: &mut SmallRng, duration: Duration) -> ChainPlan {
         chain.growth_duration = Some(TimeSpan(duration));
     }
     let reorgs = draw_reorgs(rng, &chain, duration);
-    ChainPlan { seed, chain, reorgs }
+    ChainPlan { seed, chain, reorgs, has_signers: false }
 }
 
 fn draw_attachment(
@@ -213,7 +213,7 @@ impl Race {
         let min_tip_height = self.anchor_height.max(fork_height + confirmation_depth + 1);
         let tip_heights = [blocks - 1, rng.random_range(min_tip_height..blocks), min_tip_height];
         let fork_blocks = draw_item(rng, &tip_heights) - fork_height;
-        Behavior::Fork { fork_height, fork_blocks, inflate_claim: rng.random_bool(0.3) }
+        Behavior::create_fork(fork_height, fork_blocks, rng.random_bool(0.3))
     }
 
     /// Draws a peer that interferes with the honest proof.

@@ -50,9 +50,9 @@ impl Fixture {
         let mean = ByteSize(BODY_LENGTH.into());
         let body_size = BodySize { distribution: Distribution::Fixed, mean, max: None };
         let chain = ChainDescription::new(ProtocolKind::Native, 40, body_size);
-        let plan = ChainPlan { seed: 1, chain, reorgs: Vec::new() };
+        let plan = ChainPlan { seed: 1, chain, reorgs: Vec::new(), has_signers: false };
         let tree = Arc::new(BlockTree::open(plan, Backend::MemoryWithoutBodies).unwrap());
-        let behavior = Behavior::Fork { fork_height: 25, fork_blocks: 10, inflate_claim: false };
+        let behavior = Behavior::create_fork(25, 10, false);
         let peer = ScriptedPeer::new(&tree, Script::new(1, behavior)).unwrap();
         let (honest, fork) =
             (tree.honest_branches()[0].clone(), peer.own_branch().unwrap().clone());

@@ -73,7 +73,9 @@ fn create_node(
     let (scenario, node, hosts) = (&plan.scenario, &plan.scenario.node, &plan.peer_lists[index]);
     let planned = plan.nodes[index];
     let anchor = tree.honest_branches()[0].create_anchor(node.anchor, scenario.get_anchor_height());
-    let addresses = hosts.iter().map(|host| create_address(plan.get_host_index(*host)).to_string());
+    let addresses = plan
+        .list_configured_hosts(index)
+        .map(|host| create_address(plan.get_host_index(*host)).to_string());
     let defaults = Config::new(anchor, addresses.collect());
     let config = Config {
         confirmation_depth: scenario.chain.confirmation_depth,

@@ -5,7 +5,7 @@ use rand::Rng;
 use super::draw::{Draw, MEGABIT, format_rate, format_seconds};
 
 /// Behaviors that give a fleet no useful bytes.
-const LIAR_BEHAVIORS: [&str; 4] = ["silent", "stall", "drip", "flood"];
+const LIAR_BEHAVIORS: [&str; 6] = ["silent", "stall", "drip", "flood", "tarpit", "fake-member"];
 /// Bounds the time that simulating each node takes.
 const MAX_BLOCK_COUNT: f64 = 10_000.0;
 

@@ -1,4 +1,4 @@
-//! The output of the `flood` behavior.
+//! The output of the `flood` and `spam` behaviors.
 //!
 //! A node closes a connection at the first malformed byte, so one mixed stream would test little.
 //! Successive connections therefore use different attacks.
@@ -56,13 +56,35 @@ impl Flood {
         Self { attack, seed, output_count: 0 }
     }
 
-    pub(super) fn create_output(&mut self, view: &View<'_>) -> Output {
+    /// Returns the index of the next output, and a height for it.
+    fn draw_output(&mut self, view: &View<'_>) -> (u64, u64) {
         let index = self.output_count;
         self.output_count += 1;
-        let id = RequestId(index);
         // Squaring favors the low heights that a syncing node already holds.
         let fraction = (derive_seed(self.seed, index) % 1024) as f64 / 1024.0;
-        let height = (1 + (fraction.powi(2) * view.tip_height as f64) as u64).min(view.tip_height);
+        (index, (1 + (fraction.powi(2) * view.tip_height as f64) as u64).min(view.tip_height))
+    }
+
+    /// Creates an output that breaks no rule of the protocol, given the unanswered requests.
+    pub(super) fn create_valid_output(
+        &mut self,
+        view: &View<'_>,
+        unanswered_count: usize,
+    ) -> Output {
+        let (index, height) = self.draw_output(view);
+        Output::Message(match index % 4 {
+            0 if unanswered_count < MAX_PIPELINED_REQUESTS / 2 => {
+                create_request(view, RequestId(index / 4), height)
+            }
+            1 => Message::Claim(view.create_claim()),
+            2 => create_announcement(height),
+            _ => return Output::Pings(PING_BATCH_LENGTH),
+        })
+    }
+
+    pub(super) fn create_output(&mut self, view: &View<'_>) -> Output {
+        let (index, height) = self.draw_output(view);
+        let id = RequestId(index);
         let headers = height..(height + u64::from(MAX_HEADER_COUNT)).min(view.tip_height + 1);
         let create_payload = |content| Output::Payload(Payload::new(id, view.branch, content));
         let max_request_count = MAX_PIPELINED_REQUESTS as u64;
@@ -83,14 +105,16 @@ impl Flood {
             }
             (Attack::Mixed, 1) => Output::Message(create_request(view, id, height)),
             (Attack::Mixed, 2) => Output::Message(Message::Claim(view.create_claim())),
-            (Attack::Mixed, 3) => {
-                let heights = (height..).step_by(2).take(MAX_HAVE_RANGES);
-                Output::Message(Message::Have(heights.map(|height| height..=height).collect()))
-            }
+            (Attack::Mixed, 3) => Output::Message(create_announcement(height)),
             (Attack::Mixed, 4) => create_payload(Content::Headers(headers)),
             (Attack::Mixed | Attack::Bodies, _) => create_payload(Content::Bodies(height..=height)),
         }
     }
+}
+
+fn create_announcement(first_height: u64) -> Message {
+    let heights = (first_height..).step_by(2).take(MAX_HAVE_RANGES);
+    Message::Have(heights.map(|height| height..=height).collect())
 }
 
 fn create_request(view: &View<'_>, id: RequestId, height: u64) -> Message {

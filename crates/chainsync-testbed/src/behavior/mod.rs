@@ -1,11 +1,15 @@
 //! Scripted peer behaviors, as sans-IO state machines for every protocol and driver.
 
+mod fake_member;
 mod flood;
 mod hold_head;
 mod output;
+mod own_branch;
 mod script;
 mod scripted_peer;
 mod session;
+mod signatures;
+mod tarpit;
 #[cfg(test)]
 mod tests;
 mod view;

@@ -4,7 +4,10 @@ use anyhow::ensure;
 use chainsync::units::{ByteRate, TimeSpan};
 use serde::{Deserialize, Serialize};
 
-use crate::chain::{HeaderFault, MAX_BLOCK_COUNT};
+use crate::chain::{HeaderFault, MAX_BLOCK_COUNT, Strategy};
+
+/// The highest `work_rate`, which bounds the time to generate a branch.
+const MAX_WORK_RATE: f64 = 100.0;
 
 /// A behavior and its keys. In TOML, the key `behavior` selects the variant. Under
 /// `#[serde(flatten)]` it rejects every key that the enclosing table does not know.
@@ -65,12 +68,20 @@ pub enum Behavior {
         #[serde(default)]
         fault: HeaderFault,
     },
-    /// Serves a valid branch with less total work than the honest chain.
+    /// Serves a valid branch. It has less work than the honest chain, unless `work_rate` is above 1.
     Fork {
         /// Height of the last block that the branch shares with the honest chain.
+        #[serde(default)]
         fork_height: u64,
         /// Length of the branch. It ends earlier if it would reach the honest chain's work.
-        fork_blocks: u64,
+        fork_blocks: Option<u64>,
+        /// The liar mines at this fraction of the honest rate, from the time of the fork point on.
+        work_rate: Option<f64>,
+        /// How it spends `work_rate`. Default: drawn from the peer's seed.
+        strategy: Option<Strategy>,
+        /// Whether it may restart on each honest block above `fork_height`. Implied at genesis.
+        #[serde(default)]
+        restarts: bool,
         /// Whether it also claims twice the honest height and work.
         #[serde(default)]
         inflate_claim: bool,
@@ -92,6 +103,16 @@ pub enum Behavior {
     },
     /// Sends unrequested and malformed data at full speed, requests data and never reads.
     Flood {},
+    /// Sends valid messages and requests at full speed, reads the replies, and serves no body.
+    Spam {},
+    /// Sends all but the last byte of each body, as slowly as the node tolerates, then disconnects.
+    Tarpit {},
+    /// Poses as a syncing fleet member, and serves only the bodies that a node has announced.
+    FakeMember {
+        /// Whether it also announces the next bodies that no node has.
+        #[serde(default)]
+        announces_ahead: bool,
+    },
 }
 
 fn get_default_drip_rate() -> ByteRate {
@@ -103,6 +124,12 @@ fn get_default_probability() -> f64 {
 }
 
 impl Behavior {
+    /// Describes a fork of a fixed length, whose work is unconstrained by time.
+    pub fn create_fork(fork_height: u64, fork_blocks: u64, inflate_claim: bool) -> Self {
+        let (fork_blocks, work_rate, strategy) = (Some(fork_blocks), None, None);
+        Self::Fork { fork_height, fork_blocks, work_rate, strategy, restarts: false, inflate_claim }
+    }
+
     /// Whether the peer never misbehaves.
     pub fn is_honest(&self) -> bool {
         matches!(self, Self::Honest {})
@@ -133,8 +160,24 @@ impl Behavior {
             Self::BadHeader { height: Some(height), .. } => {
                 check_range("height", height, 1, blocks)
             }
-            Self::Fork { fork_height, fork_blocks, .. }
-            | Self::InvalidBlock { fork_height, fork_blocks } => {
+            Self::Fork { fork_height, fork_blocks, work_rate, strategy, restarts, .. } => {
+                match work_rate {
+                    Some(rate) => ensure!(
+                        rate > 0.0 && rate <= MAX_WORK_RATE,
+                        "work_rate is {rate}; set it above 0 and to at most {MAX_WORK_RATE}"
+                    ),
+                    None => {
+                        ensure!(fork_blocks.is_some(), "set fork_blocks or work_rate");
+                        ensure!(
+                            strategy.is_none() && !restarts,
+                            "strategy and restarts need work_rate"
+                        );
+                    }
+                }
+                check_range("fork_height", fork_height, 0, blocks)?;
+                check_range("fork_blocks", fork_blocks.unwrap_or(1), 1, MAX_BLOCK_COUNT)
+            }
+            Self::InvalidBlock { fork_height, fork_blocks } => {
                 check_range("fork_height", fork_height, 0, blocks)?;
                 check_range("fork_blocks", fork_blocks, 1, MAX_BLOCK_COUNT)
             }
@@ -163,6 +206,9 @@ pub struct Script {
     pub honest_until: Option<TimeSpan>,
     /// The peer is unreachable before this time.
     pub start_at: Option<TimeSpan>,
+    /// Whether the peer dials the nodes. A `flood` peer always does.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub inbound: bool,
 }
 
 impl Script {
@@ -175,6 +221,12 @@ impl Script {
             last_height: None,
             honest_until: None,
             start_at: None,
+            inbound: false,
         }
+    }
+
+    /// Whether the peer opens connections to the nodes.
+    pub fn is_dialing(&self) -> bool {
+        self.inbound || self.behavior == Behavior::Flood {}
     }
 }

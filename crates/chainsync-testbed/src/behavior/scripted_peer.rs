@@ -8,9 +8,12 @@ use std::time::Duration;
 use chainsync_core::Work;
 use chainsync_core::wire::Claim;
 use parking_lot::Mutex;
+use rangemap::RangeInclusiveSet;
 
 use super::hold_head::TimeoutEstimate;
+use super::own_branch::OwnBranch;
 use super::script::{Behavior, Script};
+use super::tarpit::Tarpit;
 use super::view::{InflatedView, View};
 use crate::chain::random::derive_seed;
 use crate::chain::{BlockTree, Branch};
@@ -23,11 +26,13 @@ const CLAIM_INTERVAL: Duration = Duration::from_secs(1);
 pub struct ScriptedPeer {
     tree: Arc<BlockTree>,
     script: Script,
-    /// The hostile branch and the height up to which it is served.
-    own_branch: Option<(Arc<Branch>, u64)>,
+    own_branch: Option<OwnBranch>,
     reorg_count: AtomicUsize,
     session_count: AtomicU64,
     pub(super) timeout_estimate: Mutex<TimeoutEstimate>,
+    pub(super) tarpit: Mutex<Tarpit>,
+    /// The bodies that nodes have announced to a `fake-member` peer.
+    pub(super) fleet_heights: Mutex<RangeInclusiveSet<u64>>,
 }
 
 impl ScriptedPeer {
@@ -37,10 +42,12 @@ impl ScriptedPeer {
         Ok(Arc::new(Self {
             tree: Arc::clone(tree),
             script,
-            own_branch: build_own_branch(tree, &script)?,
+            own_branch: OwnBranch::build(tree, &script)?,
             reorg_count: AtomicUsize::new(0),
             session_count: AtomicU64::new(0),
             timeout_estimate: Mutex::default(),
+            tarpit: Mutex::default(),
+            fleet_heights: Mutex::default(),
         }))
     }
 
@@ -56,7 +63,7 @@ impl ScriptedPeer {
 
     /// The branch of a `fork`, `low-work`, `invalid-block` or `bad-header` peer.
     pub fn own_branch(&self) -> Option<&Arc<Branch>> {
-        self.own_branch.as_ref().map(|(branch, _)| branch)
+        self.own_branch.as_ref().map(|own| &own.branch)
     }
 
     /// Moves the peer to the honest chain as it is after `reorg_count` reorgs. Poll every session
@@ -71,10 +78,18 @@ impl ScriptedPeer {
         if is_hostile { self.script.behavior } else { Behavior::Honest {} }
     }
 
+    /// Returns the height up to which the peer has headers at `now`, whatever it claims.
+    pub fn compute_tip_height(&self, now: Duration) -> u64 {
+        self.get_view(now).tip_height
+    }
+
     /// Returns what the peer claims at `now`.
     pub fn create_claim(&self, now: Duration) -> Claim {
         match self.get_inflated_view(now) {
             Some(view) => view.create_claim(),
+            None if matches!(self.get_behavior(now), Behavior::FakeMember { .. }) => {
+                Claim { last_body_height: Some(0), ..self.get_view(now).create_claim() }
+            }
             None => self.get_view(now).create_claim(),
         }
     }
@@ -85,7 +100,8 @@ impl ScriptedPeer {
             self.get_inflated_view(now).map(|_| CLAIM_INTERVAL * (count_announcements(now) + 1));
         let hostile_time = self.script.honest_until.map(|time| time.0).filter(|time| *time > now);
         let growth_time = self.tree.plan().chain.find_next_growth_time(now);
-        [announcement_time, hostile_time, growth_time].into_iter().flatten().min()
+        let block_time = self.own_branch.as_ref().and_then(|own| own.find_next_block_time(now));
+        [announcement_time, hostile_time, growth_time, block_time].into_iter().flatten().min()
     }
 
     pub(super) fn allocate_session_index(&self) -> u64 {
@@ -99,7 +115,7 @@ impl ScriptedPeer {
                 let branch = &self.tree.honest_branches()[reorg_count];
                 (branch, self.tree.compute_tip_height(reorg_count, now))
             }
-            (_, Some((branch, tip_height))) => (branch, *tip_height),
+            (_, Some(own)) => (&own.branch, own.compute_tip_height(now)),
         };
         View {
             branch,
@@ -131,34 +147,4 @@ impl ScriptedPeer {
 
 fn count_announcements(now: Duration) -> u32 {
     now.div_duration_f64(CLAIM_INTERVAL) as u32
-}
-
-fn build_own_branch(
-    tree: &BlockTree,
-    script: &Script,
-) -> anyhow::Result<Option<(Arc<Branch>, u64)>> {
-    let (seed, blocks) = (script.seed, tree.plan().chain.blocks);
-    let branch = match script.behavior {
-        Behavior::Fork { fork_height, fork_blocks, .. } => {
-            tree.build_fork(seed, fork_height, fork_blocks)?
-        }
-        Behavior::LowWork { fork_blocks, .. } => {
-            tree.build_low_work_chain(seed, fork_blocks.unwrap_or(2 * blocks))?
-        }
-        Behavior::InvalidBlock { fork_height, fork_blocks } => {
-            tree.build_invalid_branch(seed, fork_height, fork_blocks)?
-        }
-        Behavior::BadHeader { height, fault } => {
-            tree.build_bad_header_branch(seed, height.unwrap_or(blocks.div_ceil(2)), fault)?
-        }
-        _ => return Ok(None),
-    };
-    let mut tip_height = branch.tip_height();
-    if matches!(script.behavior, Behavior::Fork { .. } | Behavior::LowWork { .. }) {
-        let honest_work = tree.honest_branches()[0].get_total_work(blocks);
-        while branch.get_total_work(tip_height) >= honest_work {
-            tip_height -= 1;
-        }
-    }
-    Ok(Some((branch, tip_height)))
 }

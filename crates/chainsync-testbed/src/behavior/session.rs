@@ -11,11 +11,13 @@ use chainsync_core::serve::{
 use chainsync_core::wire::{BlockReference, Capabilities, Claim, Message};
 use chainsync_core::{BlockHash, RequestId};
 
+use super::fake_member::{FakeMember, list_announced_heights};
 use super::flood::Flood;
 use super::hold_head::HoldState;
 use super::output::{Content, Output, Payload};
 use super::script::Behavior;
 use super::scripted_peer::ScriptedPeer;
+use super::tarpit::SlowReply;
 use crate::chain::random::{derive_fraction, derive_seed};
 
 /// The peer stops reading while this many requests wait.
@@ -49,6 +51,12 @@ pub struct Session {
     cancelled_ids: VecDeque<RequestId>,
     hold_state: HoldState,
     flood: Flood,
+    fake_member: FakeMember,
+    slow_reply: Option<SlowReply>,
+    /// Requests that the peer has sent and that have no reply yet.
+    unanswered_count: usize,
+    /// Whether the signatures that go with `claim` have been sent.
+    has_sent_signatures: bool,
 }
 
 impl Session {
@@ -66,6 +74,10 @@ impl Session {
             cancelled_ids: VecDeque::new(),
             hold_state: HoldState::default(),
             flood: Flood::new(seed, session_index),
+            fake_member: FakeMember::default(),
+            slow_reply: None,
+            unanswered_count: 0,
+            has_sent_signatures: false,
         }
     }
 
@@ -80,7 +92,7 @@ impl Session {
             && self.requests.len() + self.cancelled_ids.len() < MAX_QUEUE_LENGTH
     }
 
-    /// Queues a request or applies a cancel. Ignores every other message.
+    /// Queues a request, or applies a cancel, a refusal or an announcement.
     pub fn handle_message(&mut self, now: Duration, message: Message) {
         let (id, body_height) = match message {
             Message::GetHeaders { id, .. } | Message::GetSkeleton { id, .. } => (id, None),
@@ -88,12 +100,30 @@ impl Session {
                 (id, self.find_bodies(now, last, count).map(|heights| *heights.end()))
             }
             Message::Cancel(id) => return self.handle_cancel(now, id),
-            _ => return,
+            Message::NotFound(_) | Message::Busy(_) => return self.handle_reply(),
+            _ => return self.handle_announcement(&message),
         };
         self.requests.push_back(Request { id, body_height, message });
     }
 
+    /// Reports that a payload has begun to arrive.
+    pub fn handle_reply(&mut self) {
+        self.unanswered_count = self.unanswered_count.saturating_sub(1);
+    }
+
+    fn handle_announcement(&mut self, message: &Message) {
+        if matches!(self.peer.script().behavior, Behavior::FakeMember { .. }) {
+            for heights in list_announced_heights(message) {
+                self.fake_member.record_offer(*heights.end());
+                self.peer.fleet_heights.lock().insert(heights);
+            }
+        }
+    }
+
     fn handle_cancel(&mut self, now: Duration, id: RequestId) {
+        if let Some(reply) = self.slow_reply.take_if(|reply| reply.id == id) {
+            self.peer.tarpit.lock().finish_reply(now, reply);
+        }
         self.hold_state.handle_cancel(&mut self.peer.timeout_estimate.lock(), now, id);
         let ignores_cancels =
             matches!(self.peer.get_behavior(now), Behavior::Silent {} | Behavior::Stall {});
@@ -105,14 +135,22 @@ impl Session {
         }
     }
 
-    /// Reports that the connection ended, which teaches a `hold-head` peer the node's timeout.
+    /// Reports that the connection ended, which teaches an adaptive peer the node's timeout.
     pub fn handle_close(&mut self, now: Duration) {
+        if let Some(reply) = self.slow_reply.take() {
+            self.peer.tarpit.lock().finish_reply(now, reply);
+        }
         self.hold_state.handle_close(&mut self.peer.timeout_estimate.lock(), now);
     }
 
     /// Returns the next time at which output may appear without a new message.
     pub fn next_deadline(&self, now: Duration) -> Option<Duration> {
-        self.hold_state.get_deadline().into_iter().chain(self.peer.find_next_change(now)).min()
+        let is_member = matches!(self.peer.get_behavior(now), Behavior::FakeMember { .. });
+        let announce_at = is_member.then(|| self.fake_member.get_deadline());
+        [self.hold_state.get_deadline(), self.peer.find_next_change(now), announce_at]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Returns the next output. A returned reply has started, so a cancel no longer affects it.
@@ -128,8 +166,38 @@ impl Session {
         }
         let claim = self.peer.create_claim(now);
         if std::mem::replace(&mut self.claim, claim) != claim {
+            self.has_sent_signatures = false;
             return Some(Output::Message(Message::Claim(claim)));
         }
+        if self.peer.tree().plan().has_signers
+            && !std::mem::replace(&mut self.has_sent_signatures, true)
+        {
+            return Some(Output::Message(Message::Signatures(self.peer.create_signatures(now))));
+        }
+        let output =
+            self.poll_reply(now, behavior).or_else(|| self.poll_unsolicited(now, behavior))?;
+        if let Output::Message(Message::GetBodies { .. } | Message::GetHeaders { .. }) = output {
+            self.unanswered_count += 1;
+        }
+        Some(output)
+    }
+
+    fn poll_unsolicited(&mut self, now: Duration, behavior: Behavior) -> Option<Output> {
+        let view = self.peer.get_view(now);
+        match behavior {
+            Behavior::Spam {} => Some(self.flood.create_valid_output(&view, self.unanswered_count)),
+            Behavior::FakeMember { announces_ahead } => {
+                let (member, heights) = (&mut self.fake_member, self.peer.fleet_heights.lock());
+                let announcement = member.poll_announcement(now, &view, &heights, announces_ahead);
+                announcement
+                    .or_else(|| member.poll_request(&view, self.unanswered_count))
+                    .map(Output::Message)
+            }
+            _ => None,
+        }
+    }
+
+    fn poll_reply(&mut self, now: Duration, behavior: Behavior) -> Option<Output> {
         if let Some(id) = self.cancelled_ids.pop_front() {
             return Some(Output::Message(Message::NotFound(id)));
         }
@@ -249,6 +317,15 @@ impl Session {
             }
             Behavior::NotFound { probability } if select_heights(probability).next().is_some() => {
                 return Some(not_found);
+            }
+            Behavior::Spam {} => return Some(not_found),
+            Behavior::Tarpit {} => {
+                self.slow_reply = Some(self.peer.tarpit.lock().start_reply(now, &mut payload));
+            }
+            Behavior::FakeMember { .. }
+                if self.peer.fleet_heights.lock().gaps(&heights).next().is_some() =>
+            {
+                return None;
             }
             Behavior::CorruptBody { probability, is_transient } => {
                 self.draw_count += u64::from(is_transient);

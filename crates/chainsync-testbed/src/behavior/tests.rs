@@ -8,7 +8,9 @@ use chainsync_core::{HeaderError, RequestId, Work};
 use super::hold_head::FAST_REPLY_COUNT;
 use super::*;
 use crate::chain::tests::{create_plan, find_execution_failure, find_header_error};
-use crate::chain::{Backend, BlockTree, Branch, ChainPlan, ProtocolKind, Reorg};
+use crate::chain::{
+    AnchorKind, Backend, BlockTree, Branch, ChainPlan, ProtocolKind, Reorg, Strategy,
+};
 
 const BLOCKS: u64 = 300;
 const PROTOCOLS: [ProtocolKind; 2] = [ProtocolKind::Native, ProtocolKind::Bitcoin];
@@ -354,4 +356,128 @@ fn invalid_script_names_the_key() {
     assert!(get_error("behavior = 'fork', fork_height = 5").contains("fork_blocks"));
     assert!(get_error("behavior = 'bad-header', height = 301").contains("height is 301"));
     assert!(get_error("behavior = 'fake-tip', claimed_height = 5").contains("claimed_height"));
+}
+
+/// Returns the branch and the tip height at `now` of a `fork` peer with `keys`.
+fn forge_branch(plan: &ChainPlan, keys: &str, now: Duration) -> (Arc<Branch>, u64) {
+    let tree = Arc::new(BlockTree::open(plan.clone(), Backend::MemoryWithoutBodies).unwrap());
+    let script = parse_script(&format!("behavior = 'fork', {keys}")).unwrap();
+    let peer = ScriptedPeer::new(&tree, script).unwrap();
+    (Arc::clone(peer.own_branch().unwrap()), peer.compute_tip_height(now))
+}
+
+#[test]
+fn every_strategy_mines_a_valid_branch_within_its_work_budget() {
+    for protocol in PROTOCOLS {
+        let mut plan = create_plan(protocol, 8100);
+        let is_native = protocol == ProtocolKind::Native;
+        plan.chain.target_interval = is_native.then_some(TimeSpan(Duration::from_secs(1)));
+        for strategy in Strategy::ALL {
+            let name = toml::Value::try_from(strategy).unwrap();
+            let keys = format!("fork_height = 100, work_rate = 0.25, strategy = {name}");
+            let (branch, height) = forge_branch(&plan, &keys, Duration::ZERO);
+            assert_eq!(find_header_error(&branch), None, "{name}");
+            let sum_work =
+                |from, to| f64::from(branch.get_total_work(to) - branch.get_total_work(from));
+            let fraction = sum_work(100, height) / (8000.0 * sum_work(99, 100));
+            assert!((0.17..0.33).contains(&fraction), "{name} has {fraction} of the honest work");
+            match strategy {
+                Strategy::Lowered if is_native => assert!(height > 7000),
+                Strategy::Raised if is_native => assert!(height < 300),
+                Strategy::Steady => assert!((1950..2250).contains(&height)),
+                _ => {}
+            }
+        }
+    }
+}
+
+#[test]
+fn forger_keeps_mining_during_the_run() {
+    let mut plan = create_plan(ProtocolKind::Native, BLOCKS);
+    plan.chain.target_interval = Some(TimeSpan(Duration::from_secs(1)));
+    let keys = "fork_height = 100, work_rate = 0.25, strategy = 'steady'";
+    let get_height = |seconds| forge_branch(&plan, keys, Duration::from_secs(seconds)).1;
+    assert!((70..130).contains(&(get_height(400) - get_height(0))));
+}
+
+#[test]
+fn restarts_reach_the_confirmation_depth_at_half_the_rate_more_often() {
+    let count_successes = |keys: &str| {
+        let is_success = |seed: &u64| {
+            let mut plan = ChainPlan { seed: *seed, ..create_plan(ProtocolKind::Bitcoin, 30) };
+            plan.chain.confirmation_depth = 3;
+            let (branch, height) = forge_branch(&plan, keys, Duration::ZERO);
+            let fork_height = branch.get_first_own_height() - 1;
+            height - fork_height > 3 && 2 * (height - fork_height) >= 30 - fork_height
+        };
+        (0..400).filter(is_success).count()
+    };
+    let fixed_count = count_successes("work_rate = 0.25, fork_height = 22");
+    assert!(fixed_count > 0 && count_successes("work_rate = 0.25") > fixed_count);
+}
+
+#[test]
+fn only_the_honest_chain_has_a_quorum_of_signatures() {
+    let list_signed_heights = |keys: &str| {
+        let plan = ChainPlan { has_signers: true, ..create_plan(ProtocolKind::Native, BLOCKS) };
+        let mut client = Client::from_plan(plan, keys);
+        let Message::Signatures(mut signatures) = client.poll_message() else {
+            panic!("no signatures")
+        };
+        let signers = client.honest.create_anchor(AnchorKind::Signed, 10).signers;
+        signatures
+            .retain(|it| signers.contains(&it.signer) && it.is_valid(client.honest.get_hash(0)));
+        signatures.dedup_by_key(|signature| signature.signer);
+        signatures
+            .iter()
+            .map(|it| (it.block.height, client.honest.contains_block(it.block)))
+            .collect::<Vec<_>>()
+    };
+    assert_eq!(list_signed_heights("behavior = 'honest'"), [(200, true); 3]);
+    let keys = "behavior = 'fork', fork_height = 50, fork_blocks = 200";
+    assert_eq!(list_signed_heights(keys), [(50, true), (50, true), (150, false)]);
+}
+
+#[test]
+fn tarpit_completes_no_body_and_adapts_its_rate() {
+    let mut client = Client::new(ProtocolKind::Native, "behavior = 'tarpit'");
+    let length = client.honest.get_body_length(5);
+    let mut measure_duration = |tolerated_seconds: f64| {
+        let payload = get_payload(client.request_body(5));
+        assert_eq!(payload.truncated_length, Some(length - 1));
+        client.now += Duration::from_secs_f64(tolerated_seconds);
+        client.session.handle_message(client.now, Message::Cancel(RequestId(5)));
+        (10.0 * length as f64 / payload.max_rate.unwrap() as f64).round() / 10.0
+    };
+    assert_eq!([2.0, 1.0, 0.0].map(&mut measure_duration), [2.0, 3.0, 0.9]);
+}
+
+#[test]
+fn spam_stays_within_the_limits_of_the_protocol() {
+    let mut client = Client::new(ProtocolKind::Native, "behavior = 'spam'");
+    let count_requests = |client: &mut Client| {
+        let is_request = |_: &u32| match client.poll_output() {
+            Some(Output::Message(Message::GetBodies { .. } | Message::GetHeaders { .. })) => true,
+            Some(Output::Message(_) | Output::Pings(_)) => false,
+            other => panic!("output is {other:?}, expected a valid message"),
+        };
+        (0..2000).filter(is_request).count()
+    };
+    assert_eq!(count_requests(&mut client), 128);
+    client.session.handle_reply();
+    assert_eq!(count_requests(&mut client), 1);
+    assert!(is_not_found(&client.request_body(5)));
+}
+
+#[test]
+fn fake_member_serves_only_what_the_fleet_has() {
+    let mut client =
+        Client::new(ProtocolKind::Native, "behavior = 'fake-member', announces_ahead = true");
+    assert_eq!(client.session.get_claim().last_body_height, Some(0));
+    client.session.handle_message(client.now, Message::Have(vec![3..=4, 9..=9]));
+    assert_eq!(client.poll_message(), Message::Have(vec![1..=73]));
+    assert!(
+        matches!(client.poll_message(), Message::GetBodies { last, .. } if last.height == Some(9))
+    );
+    assert_eq!(client.select_heights(|_, output| output.is_some()), [3, 4, 9]);
 }

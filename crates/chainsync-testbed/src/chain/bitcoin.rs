@@ -8,7 +8,7 @@ use chainsync_bitcoin::{
     build_regtest_header, compute_merkle_root, make_block_invalid, make_block_valid,
 };
 use chainsync_core::wire::{Codec, PayloadKind};
-use chainsync_core::{BlockHash, Chain};
+use chainsync_core::{Ancestor, BlockHash, Chain};
 use sha2::{Digest, Sha256};
 
 use super::description::DEFAULT_TIP_TIME;
@@ -69,6 +69,11 @@ impl BlockBuilder for BitcoinBuilder {
             root: compute_merkle_root(body).unwrap_or_default(),
             digest: self.chain.digest_body(body).unwrap_or(0),
         }
+    }
+
+    fn find_earliest_header(&self, height: u64, ancestors: &[Ancestor]) -> Ancestor {
+        let timestamp = self.chain.compute_min_timestamp(height, ancestors);
+        Ancestor { timestamp, ..ancestors[ancestors.len() - 1] }
     }
 
     fn mine_header(&self, draft: &HeaderDraft<'_>, output: &mut [u8]) -> BlockHash {

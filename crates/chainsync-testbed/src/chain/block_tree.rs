@@ -13,6 +13,7 @@ use super::branch::Branch;
 use super::description::{
     BodySize, ChainDescription, ChainPlan, DEFAULT_TIP_TIME, Distribution, ProtocolKind,
 };
+use super::forger::Forger;
 use super::generator::{Backend, SegmentSpec, extend_branch};
 use super::lengths::{BodyLengths, NEAR_EMPTY_LENGTH};
 use super::random::derive_seed;
@@ -100,7 +101,7 @@ impl BlockTree {
         let chain = ChainDescription::new(ProtocolKind::Bitcoin, branch.tip_height(), body_size);
         Ok(Self {
             lengths: BodyLengths::new(&chain),
-            plan: ChainPlan { seed: 0, chain, reorgs: Vec::new() },
+            plan: ChainPlan { seed: 0, chain, reorgs: Vec::new(), has_signers: false },
             backend: None,
             honest_branches: vec![Arc::new(branch)],
         })
@@ -163,6 +164,7 @@ impl BlockTree {
                 initial_tip_height: self.plan.chain.blocks,
                 growth_interval: self.plan.chain.block_interval.unwrap_or_default().0,
             },
+            chosen_timestamps: Vec::new(),
             fault: None,
         }
     }
@@ -194,6 +196,24 @@ impl BlockTree {
         let mut spec = self.create_hostile_spec(peer_seed, base_height, count);
         spec.timestamps.is_slow = base_height + count >= self.plan.chain.blocks;
         self.build_branch(0, &spec)
+    }
+
+    /// Builds up to `max_count` blocks that `forger` finds on top of `base_height`. Also returns
+    /// when each is found, since the start of the run. Liars with equal arguments share the branch.
+    pub(crate) fn build_forged_branch(
+        &self,
+        forger: Forger<'_>,
+        base_height: u64,
+        max_count: u64,
+    ) -> anyhow::Result<(Arc<Branch>, Vec<Duration>)> {
+        let blocks: Vec<_> = forger.plan_blocks(base_height).take(max_count as usize).collect();
+        // A segment cannot be empty. A block without a time is never served.
+        let count = blocks.len().max(1) as u64;
+        let mut spec = self.create_hostile_spec(!(forger.strategy as u64), base_height, count);
+        spec.chosen_timestamps = blocks.iter().map(|block| block.timestamp).collect();
+        let seconds =
+            blocks.iter().map(|block| (block.found_at - self.get_tip_time() as f64).max(0.0));
+        Ok((self.build_branch(0, &spec)?, seconds.map(Duration::from_secs_f64).collect()))
     }
 
     /// Builds a branch of `count` blocks on top of `base_height` whose first fails execution.

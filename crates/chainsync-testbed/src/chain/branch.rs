@@ -5,11 +5,12 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use chainsync_core::wire::Codec;
-use chainsync_core::{Anchor, BlockHash, BlockId, RequestId, Work};
+use chainsync_core::{Ancestor, Anchor, BlockHash, BlockId, RequestId, Work};
 
 use super::description::AnchorKind;
 use super::rules::{BodyFrame, Rules};
 use super::segment::{BodySource, Column, Layout, Segment, read_array};
+use super::signers::{KEYS, SIGNER_COUNT};
 
 /// Distance between the checkpoints of [`AnchorKind::CheckpointList`].
 const CHECKPOINT_STRIDE: usize = 2000;
@@ -64,7 +65,7 @@ impl Branch {
     }
 
     /// Returns the height of the first block that the branch does not share with its parent.
-    pub(crate) fn get_first_own_height(&self) -> u64 {
+    pub fn get_first_own_height(&self) -> u64 {
         self.find_segment(u64::MAX).first_height
     }
 
@@ -85,6 +86,13 @@ impl Branch {
     /// Returns the timestamp at `height`.
     pub fn get_timestamp(&self, height: u64) -> u64 {
         self.rules.chain.parse_header(self.get_header(height)).timestamp
+    }
+
+    /// Returns the context of the header that follows `height`.
+    pub(super) fn list_ancestors(&self, height: u64) -> Vec<Ancestor> {
+        let chain = &self.rules.chain;
+        let heights = (height + 1).saturating_sub(chain.context_depth() as u64)..=height;
+        heights.map(|height| chain.parse_header(self.get_header(height)).into()).collect()
     }
 
     /// Returns the hash at `height`.
@@ -208,9 +216,12 @@ impl Branch {
                 return anchor;
             }
             AnchorKind::Checkpoint => {}
-            AnchorKind::CheckpointList => {
+            AnchorKind::CheckpointList | AnchorKind::Signed => {
                 heights.extend((0..height).step_by(CHECKPOINT_STRIDE).skip(1));
             }
+        }
+        if kind == AnchorKind::Signed {
+            anchor.signers.extend(KEYS[..SIGNER_COUNT].iter().map(|key| key.public_key()));
         }
         anchor.checkpoints.extend(heights.iter().map(|height| (*height, self.get_hash(*height))));
         anchor

@@ -207,6 +207,9 @@ pub struct ChainPlan {
     /// Reorgs in order of time. Each builds on the result of the one before it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub reorgs: Vec<Reorg>,
+    /// Whether peers relay the signatures of [`AnchorKind::Signed`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_signers: bool,
 }
 
 /// The form of a trust anchor.
@@ -220,4 +223,6 @@ pub enum AnchorKind {
     Checkpoint,
     /// A checkpoint every 2,000 blocks and one at the anchor height.
     CheckpointList,
+    /// A checkpoint list, and two of three signers.
+    Signed,
 }

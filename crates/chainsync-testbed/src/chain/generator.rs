@@ -34,7 +34,7 @@ pub enum Backend {
 }
 
 /// Determines a segment, given the branch that it extends.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct SegmentSpec {
     /// Height of the parent of the first block.
     pub(super) base_height: u64,
@@ -42,6 +42,8 @@ pub(super) struct SegmentSpec {
     pub(super) bodies: BodySeed,
     pub(super) lengths: BodyLengths,
     pub(super) timestamps: Timestamps,
+    /// If not empty, it replaces `timestamps` with one value for each block.
+    pub(super) chosen_timestamps: Vec<u64>,
     /// The fault of the first header.
     pub(super) fault: Option<HeaderFault>,
 }
@@ -146,13 +148,17 @@ impl Generator<'_> {
 
     fn mine_block(&self, writer: &mut SegmentWriter<'_>, body: BodySpec, summary: BodySummary) {
         let (spec, block_count) = (self.spec, body.height - self.spec.base_height);
+        let timestamp = match spec.chosen_timestamps.get(block_count as usize - 1) {
+            Some(timestamp) => *timestamp,
+            None => spec.timestamps.compute_timestamp(spec.base_height, body.height),
+        };
         writer.append_block(body.length, summary.digest, |parent, ancestors, header| {
             let mut draft = HeaderDraft {
                 body,
                 root: summary.root,
                 parent,
                 ancestors,
-                timestamp: spec.timestamps.compute_timestamp(spec.base_height, body.height),
+                timestamp,
                 fault: spec.fault.filter(|_| block_count == 1),
             };
             if draft.fault == Some(HeaderFault::Link) {

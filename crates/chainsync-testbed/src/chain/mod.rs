@@ -7,6 +7,7 @@ mod block_tree;
 mod branch;
 mod cache;
 mod description;
+mod forger;
 mod generator;
 mod lengths;
 mod native;
@@ -15,6 +16,7 @@ mod recording;
 mod rules;
 mod segment;
 mod segment_writer;
+pub(crate) mod signers;
 #[cfg(test)]
 pub(crate) mod tests;
 mod timestamps;
@@ -27,5 +29,7 @@ pub use description::{
     AnchorKind, BodySize, ChainDescription, ChainPlan, DEFAULT_TIP_TIME, Distribution,
     ProtocolKind, Reorg,
 };
+pub(crate) use forger::Forger;
+pub use forger::Strategy;
 pub use generator::Backend;
 pub use rules::{ChainSelector, HeaderFault, Rules};

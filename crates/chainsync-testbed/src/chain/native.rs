@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chainsync_core::wire::{Codec, MAX_RUN_BYTES, PayloadKind};
-use chainsync_core::{BlockHash, Chain};
+use chainsync_core::{Ancestor, BlockHash, Chain};
 use chainsync_native::{
     ChainSpec, EXTRA_DATA_LENGTH, Header, NativeChain, NativeProtocol, TRANSACTION_LENGTH,
     compute_body_root, digest_body, make_body_invalid, make_body_valid, meets_target,
@@ -85,12 +85,20 @@ impl BlockBuilder for NativeBuilder {
         BodySummary { root: compute_body_root(body), digest: digest_body(body).unwrap_or(0) }
     }
 
+    fn find_earliest_header(&self, height: u64, ancestors: &[Ancestor]) -> Ancestor {
+        Ancestor {
+            timestamp: self.chain.compute_min_timestamp(ancestors),
+            difficulty: self.chain.compute_next_difficulty(height, ancestors),
+        }
+    }
+
     fn mine_header(&self, draft: &HeaderDraft<'_>, output: &mut [u8]) -> BlockHash {
+        let earliest = self.find_earliest_header(draft.body.height, draft.ancestors);
         let mut header = Header {
             parent: draft.parent,
             body_root: draft.root,
-            timestamp: draft.select_timestamp(self.chain.compute_min_timestamp(draft.ancestors)),
-            difficulty: self.chain.compute_next_difficulty(draft.body.height, draft.ancestors),
+            timestamp: draft.select_timestamp(earliest.timestamp),
+            difficulty: earliest.difficulty,
             body_length: draft.body.length as u32,
             extra_data: [0; EXTRA_DATA_LENGTH],
             nonce: 0,

@@ -81,6 +81,9 @@ pub(super) trait BlockBuilder: Debug + Send + Sync {
     /// Summarizes a body, ignoring any header in it.
     fn summarize_body(&self, body: &[u8]) -> BodySummary;
 
+    /// Returns the least valid timestamp and the difficulty of the header at `height`.
+    fn find_earliest_header(&self, height: u64, ancestors: &[Ancestor]) -> Ancestor;
+
     /// Mines `draft` into `header` and returns its hash.
     fn mine_header(&self, draft: &HeaderDraft<'_>, header: &mut [u8]) -> BlockHash;
 

@@ -28,15 +28,13 @@ impl<'a> SegmentWriter<'a> {
         storage: &'a mut [u8],
     ) -> Self {
         let chain = &*parent.rules().chain;
-        let context = (base_height + 1).saturating_sub(chain.context_depth() as u64)..=base_height;
-        let parse_ancestor = |height| chain.parse_header(parent.get_header(height)).into();
         Self {
             chain,
             layout,
             storage,
             block_count: 0,
             hash: parent.get_hash(base_height),
-            ancestors: context.map(parse_ancestor).collect(),
+            ancestors: parent.list_ancestors(base_height),
             total_body_bytes: parent.get_total_body_bytes(base_height),
             total_work: parent.get_total_work(base_height).saturating_to(),
             state: StateDigest(parent.get_state_digest(base_height)),

@@ -19,7 +19,7 @@ pub(crate) fn create_plan(protocol: ProtocolKind, blocks: u64) -> ChainPlan {
     let distribution = Distribution::Lognormal;
     let body_size = BodySize { distribution, mean: ByteSize(1000), max: None };
     let chain = ChainDescription::new(protocol, blocks, body_size);
-    ChainPlan { seed: u64::MAX, chain, reorgs: Vec::new() }
+    ChainPlan { seed: u64::MAX, chain, reorgs: Vec::new(), has_signers: false }
 }
 
 fn open_tree(plan: ChainPlan) -> BlockTree {

@@ -89,7 +89,7 @@ impl GenerateArguments {
             tip_time: self.tip_time,
             ..ChainDescription::new(self.protocol, self.blocks, body_size)
         };
-        ChainPlan { seed: self.seed, chain, reorgs: Vec::new() }
+        ChainPlan { seed: self.seed, chain, reorgs: Vec::new(), has_signers: false }
     }
 
     /// Generates the chain into the cache, writes the files, and prints the settings of a node.

@@ -175,6 +175,7 @@ impl Connection<'_> {
                 Decoded::Ready { .. } => self.is_ready = true,
                 Decoded::Message(message) => self.session.handle_message(elapsed, message),
                 Decoded::Payload { length, .. } | Decoded::Skip { length } => {
+                    self.session.handle_reply();
                     self.skip_length = length;
                 }
             }

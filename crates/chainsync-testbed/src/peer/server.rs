@@ -22,7 +22,7 @@ use crate::shaping::{Endpoint, read_clock};
 
 /// Concurrent connections that a `flood` peer opens to each node.
 const FLOOD_DIALER_COUNT: usize = 6;
-const FLOOD_REDIAL_DELAY: Duration = Duration::from_millis(250);
+const REDIAL_DELAY: Duration = Duration::from_millis(250);
 
 /// One address of a peer, and the node behind it.
 #[derive(Clone, Debug)]
@@ -31,7 +31,7 @@ pub struct Listener {
     pub address: SocketAddr,
     /// The downlink and the partition flag of whoever connects.
     pub node_endpoint: Endpoint,
-    /// The address that a `flood` peer dials.
+    /// The address that a `flood` or `inbound` peer dials.
     pub node_address: Option<SocketAddr>,
     /// The link to the node's site and its round-trip time, if that is another site.
     pub site_link: Option<(Endpoint, Duration)>,
@@ -131,8 +131,9 @@ impl PeerServer {
             let listener =
                 start_listening(socket).with_context(|| format!("cannot listen on {address}"))?;
             tasks.spawn(accept_connections(Arc::clone(&link), listener));
-            if let (Behavior::Flood {}, Some(target)) = (peer.script().behavior, node_address) {
-                for _ in 0..FLOOD_DIALER_COUNT {
+            if let Some(target) = node_address.filter(|_| peer.script().is_dialing()) {
+                let is_flood = peer.script().behavior == Behavior::Flood {};
+                for _ in 0..if is_flood { FLOOD_DIALER_COUNT } else { 1 } {
                     tasks.spawn(dial_repeatedly(Arc::clone(&link), address, target));
                 }
             }
@@ -189,6 +190,6 @@ async fn dial_repeatedly(link: Arc<Link>, source: SocketAddr, target: SocketAddr
         {
             serve_connection(&link, stream, true).await;
         }
-        tokio::time::sleep(FLOOD_REDIAL_DELAY).await;
+        tokio::time::sleep(REDIAL_DELAY).await;
     }
 }

@@ -56,6 +56,9 @@ pub(super) fn bind_socket(address: SocketAddr) -> io::Result<TcpSocket> {
         rustix::net::sockopt::set_tcp_congestion(&socket, "reno").ok();
     }
     socket.bind(address)?;
+    // Connections inherit the option, and without it block the port after the process is killed.
+    // Set before binding port 0, it would let two sockets get the same port.
+    socket.set_reuseaddr(true)?;
     Ok(socket)
 }
 

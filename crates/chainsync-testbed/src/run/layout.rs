@@ -177,8 +177,9 @@ impl Layout<'_> {
             chain,
             data_directory: self.get_data_directory(node),
             memory_budget: Some(scenario.node.memory_budget),
-            peers: hosts
-                .iter()
+            peers: self
+                .plan
+                .list_configured_hosts(node)
                 .map(|host| self.get_link_address(node, *host).to_string())
                 .collect(),
             listen_address: Some(self.get_address(Host::Node(node), NODE_PORT)),

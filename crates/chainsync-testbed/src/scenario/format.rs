@@ -203,6 +203,12 @@ pub struct PeerGroup {
     /// Splits the peers evenly over the sites.
     #[serde(default)]
     pub in_all_sites: bool,
+    /// The peers dial the nodes, and are in no node's config.
+    #[serde(default)]
+    pub inbound: bool,
+    /// The peers share one seed, so they tell the same lies about the same heights.
+    #[serde(default)]
+    pub collude: bool,
 }
 
 impl PeerGroup {
@@ -213,9 +219,9 @@ impl PeerGroup {
 
     /// Returns the script of the member that has `seed`.
     pub fn create_script(&self, seed: u64) -> Script {
-        let Self { behavior, last_height, honest_until, start_at, .. } = *self;
+        let Self { behavior, last_height, honest_until, start_at, inbound, .. } = *self;
         let first_height = (self.first_height > 0).then_some(self.first_height);
-        Script { seed, behavior, first_height, last_height, honest_until, start_at }
+        Script { seed, behavior, first_height, last_height, honest_until, start_at, inbound }
     }
 }
 
@@ -347,6 +353,7 @@ impl Scenario {
             reorgs.extend(times.map(|at| Reorg { at, depth: event.depth.unwrap_or(0) }));
         }
         reorgs.sort_by_key(|reorg| reorg.at);
-        ChainPlan { seed: self.seed, chain: self.chain.clone(), reorgs }
+        let has_signers = self.node.anchor == AnchorKind::Signed;
+        ChainPlan { seed: self.seed, chain: self.chain.clone(), reorgs, has_signers }
     }
 }

@@ -176,7 +176,10 @@ impl PeerGroup {
             Behavior::Silent { .. }
             | Behavior::Stall { .. }
             | Behavior::LowWork { .. }
-            | Behavior::Fork { fork_height: 0, .. }
+            | Behavior::Fork { fork_height: 0, work_rate: None, .. }
+            | Behavior::Spam { .. }
+            | Behavior::Tarpit { .. }
+            | Behavior::FakeMember { .. }
             | Behavior::CorruptBody { .. }
             | Behavior::BadHeader { .. }
             | Behavior::Flood { .. } => Some(0),

@@ -120,6 +120,13 @@ impl Plan {
         }
     }
 
+    /// Iterates over the hosts in the config of `node`: its peer list without the `inbound` peers.
+    pub fn list_configured_hosts(&self, node: usize) -> impl Iterator<Item = &Host> {
+        let is_inbound =
+            |host: &Host| matches!(*host, Host::Peer(index) if self.get_group(index).inbound);
+        self.peer_lists[node].iter().filter(move |host| !is_inbound(host))
+    }
+
     /// Iterates over the peers, then the nodes.
     pub fn list_hosts(&self) -> impl Iterator<Item = Host> + use<> {
         (0..self.peers.len()).map(Host::Peer).chain((0..self.scenario.node.count).map(Host::Node))
@@ -213,6 +220,7 @@ fn draw_peers(scenario: &Scenario, group_index: usize, group: &PeerGroup) -> Vec
     let mut rng = create_rng(scenario.seed, &format!("group {group_index}"));
     let compute_weight = |index: usize| (index as f64 + 1.0).powf(-group.bandwidth_skew);
     let total_weight: f64 = (0..group.count).map(compute_weight).sum();
+    let shared_seed = group.collude.then(|| rng.random::<u32>());
     let draw_peer = |index: usize| {
         let split =
             |total: u64| (total as f64 * compute_weight(index) / total_weight).round() as u64;
@@ -224,7 +232,7 @@ fn draw_peers(scenario: &Scenario, group_index: usize, group: &PeerGroup) -> Vec
             bandwidth: group.bandwidth.map(|rate| rate.0).or(share),
             site: if group.in_all_sites { index % scenario.sites.count } else { 0 },
             latency: rng.random_range(minimum..=maximum),
-            seed: rng.random::<u32>().into(),
+            seed: shared_seed.unwrap_or_else(|| rng.random()).into(),
         }
     };
     (0..group.count).map(draw_peer).collect()

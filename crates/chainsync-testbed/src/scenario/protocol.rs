@@ -24,12 +24,15 @@ impl Scenario {
         if protocol == ProtocolKind::Native {
             return;
         }
+        // At the target interval of regtest, no block appears during a run.
+        if self.chain.target_interval.take().is_some() {
+            (self.chain.block_interval, self.chain.growth_duration) = (None, None);
+        }
         // Regtest difficulty is constant, so only a shorter chain has less work.
         let fork_blocks = (self.get_anchor_height() / 2).max(1);
         for group in &mut self.peers {
             if matches!(group.behavior, Behavior::LowWork { .. }) {
-                group.behavior =
-                    Behavior::Fork { fork_height: 0, fork_blocks, inflate_claim: true };
+                group.behavior = Behavior::create_fork(0, fork_blocks, true);
             }
         }
     }

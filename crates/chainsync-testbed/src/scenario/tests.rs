@@ -279,7 +279,7 @@ fn protocol_conversion_replaces_only_what_the_protocol_cannot_express() {
         let mut scenario: Scenario = toml::from_str(&text).unwrap();
         scenario.convert_protocol(ProtocolKind::Bitcoin);
         let Scenario { chain, peers, .. } = Plan::new(scenario).unwrap().scenario;
-        let fork = Behavior::Fork { fork_height: 0, fork_blocks: 450, inflate_claim: true };
+        let fork = Behavior::create_fork(0, 450, true);
         assert_eq!(peers[0].behavior, fork);
         (chain.body_size.distribution, chain.body_size.mean.0, chain.compute_max_body_length())
     };

@@ -34,7 +34,7 @@ pub fn create_plan(protocol: ProtocolKind, blocks: u64, body_length: u64) -> Cha
     let body_size =
         BodySize { distribution: Distribution::Fixed, mean: ByteSize(body_length), max: None };
     let chain = ChainDescription::new(protocol, blocks, body_size);
-    ChainPlan { seed: 1, chain, reorgs: Vec::new() }
+    ChainPlan { seed: 1, chain, reorgs: Vec::new(), has_signers: false }
 }
 
 #[track_caller]

@@ -1,0 +1,88 @@
+//! The announcements and requests of the `fake-member` behavior.
+//!
+//! The peer repeats what nodes announce, so it looks like a member that keeps up, and earns rank by
+//! serving bodies that the fleet already has. It never brings in a new one.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use chainsync_core::RequestId;
+use chainsync_core::wire::{MAX_HAVE_RANGES, Message};
+use rangemap::RangeInclusiveSet;
+
+use super::view::View;
+
+const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(100);
+/// With `announces_ahead`, the peer announces every body up to this far above the highest that a
+/// node has.
+const AHEAD_COUNT: u64 = 64;
+/// Unanswered requests with which the peer takes a node's uplink.
+const MAX_REQUEST_COUNT: usize = 4;
+
+/// Returns the heights of the bodies that `message` announces.
+pub(super) fn list_announced_heights(message: &Message) -> Vec<RangeInclusive<u64>> {
+    let mut ranges = match message {
+        Message::Claim(claim) => {
+            vec![claim.first_body_height.max(1)..=claim.last_body_height.unwrap_or(claim.height)]
+        }
+        Message::Have(ranges) => ranges.clone(),
+        _ => Vec::new(),
+    };
+    ranges.retain(|range| !range.is_empty());
+    ranges
+}
+
+/// The state of one connection.
+#[derive(Debug, Default)]
+pub(super) struct FakeMember {
+    announced_heights: RangeInclusiveSet<u64>,
+    announce_at: Duration,
+    /// The last height that the other side announced, until it is requested.
+    offered_height: Option<u64>,
+    request_count: u64,
+}
+
+impl FakeMember {
+    pub(super) fn record_offer(&mut self, height: u64) {
+        self.offered_height = Some(height);
+    }
+
+    pub(super) fn get_deadline(&self) -> Duration {
+        self.announce_at
+    }
+
+    /// Announces the part of `fleet_heights` that is new on this connection.
+    pub(super) fn poll_announcement(
+        &mut self,
+        now: Duration,
+        view: &View<'_>,
+        fleet_heights: &RangeInclusiveSet<u64>,
+        announces_ahead: bool,
+    ) -> Option<Message> {
+        if now < self.announce_at {
+            return None;
+        }
+        self.announce_at = now + ANNOUNCE_INTERVAL;
+        let highest = fleet_heights.last().map_or(0, |range| *range.end());
+        let ahead = 1..=highest.saturating_add(AHEAD_COUNT).min(view.tip_height).max(1);
+        let held =
+            if announces_ahead { &RangeInclusiveSet::from_iter([ahead]) } else { fleet_heights };
+        let gaps = held.iter().flat_map(|range| self.announced_heights.gaps(range));
+        let ranges: Vec<_> = gaps.take(MAX_HAVE_RANGES).collect();
+        self.announced_heights.extend(ranges.iter().cloned());
+        (!ranges.is_empty()).then_some(Message::Have(ranges))
+    }
+
+    /// Requests the body that the other side announced last.
+    pub(super) fn poll_request(
+        &mut self,
+        view: &View<'_>,
+        unanswered_count: usize,
+    ) -> Option<Message> {
+        let is_due =
+            |height: &mut u64| unanswered_count < MAX_REQUEST_COUNT && *height <= view.tip_height;
+        let last = view.branch.get_id(self.offered_height.take_if(is_due)?).into();
+        self.request_count += 1;
+        Some(Message::GetBodies { id: RequestId(self.request_count), last, count: 1 })
+    }
+}

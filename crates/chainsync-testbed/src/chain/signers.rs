@@ -1,0 +1,24 @@
+//! The keys of a signed anchor. They are public test keys, the same in every run.
+
+use std::sync::LazyLock;
+
+use chainsync_core::{BlockSignature, SigningKey};
+
+use super::branch::Branch;
+
+/// The first keys are the operator's, of which a majority is the quorum.
+pub(crate) const SIGNER_COUNT: usize = 3;
+/// The index of the operator's key that liars have too.
+pub(crate) const STOLEN_KEY_INDEX: usize = SIGNER_COUNT - 1;
+/// The keys after the operator's are the liars' own.
+pub(crate) const KEY_COUNT: usize = SIGNER_COUNT + 2;
+
+pub(super) static KEYS: LazyLock<[SigningKey; KEY_COUNT]> =
+    LazyLock::new(|| std::array::from_fn(|index| SigningKey::from_secret(&[index as u8 + 1; 32])));
+
+impl Branch {
+    /// Signs the block at `height` with the key at `key_index`.
+    pub(crate) fn sign_block(&self, key_index: usize, height: u64) -> BlockSignature {
+        KEYS[key_index].sign_block(self.get_hash(0), self.get_id(height))
+    }
+}
