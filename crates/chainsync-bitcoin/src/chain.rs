@@ -75,6 +75,10 @@ impl Chain for BitcoinChain {
         &self.genesis
     }
 
+    fn network_name(&self) -> &str {
+        self.preset().name
+    }
+
     fn max_body_length(&self) -> usize {
         MAX_BLOCK_WEIGHT
     }

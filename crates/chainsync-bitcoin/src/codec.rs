@@ -74,6 +74,7 @@ impl Protocol for BitcoinProtocol {
             skeletons: false,
             body_runs: false,
             answers_every_request: false,
+            features: Default::default(),
         }
     }
 

@@ -133,6 +133,11 @@ pub trait Chain: Debug + Send + Sync + 'static {
         entries.try_for_each(|(entry, hash)| self.check_header(&entry[..length], hash))
     }
 
+    /// Distinguishes networks that share a genesis block, in the native protocol's handshake.
+    fn network_name(&self) -> &str {
+        ""
+    }
+
     /// Length of every header.
     fn header_length(&self) -> usize {
         self.genesis_header().len()

@@ -37,6 +37,16 @@ pub enum ProtocolKind {
     Native,
 }
 
+bitflags::bitflags! {
+    /// Optional parts of the native protocol. Each side lists its own in the handshake, and a
+    /// connection has those that both list. The values are the bits on the wire.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct Features: u64 {
+        /// Length tables, and so runs on a chain whose headers have no body length.
+        const BODY_LENGTHS = 1;
+    }
+}
+
 /// What a protocol can express.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Capabilities {
@@ -49,6 +59,8 @@ pub struct Capabilities {
     pub body_runs: bool,
     /// Whether a server answers every request exactly once, even a cancelled or unknown one.
     pub answers_every_request: bool,
+    /// The optional parts that are in use.
+    pub features: Features,
 }
 
 /// A peer's unproven statement about its chain.

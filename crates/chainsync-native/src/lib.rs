@@ -1,9 +1,7 @@
-//! Rules and wire protocol of the chainsync native chain. `docs/protocol.md` specifies both.
+//! Rules of the chainsync native chain. `docs/protocol.md` specifies them.
 
 mod body;
 mod chain;
-mod codec;
-mod frame;
 mod header;
 mod miner;
 mod spec;
@@ -13,8 +11,6 @@ pub use body::{
     decode_transactions, digest_body, make_body_invalid, make_body_valid,
 };
 pub use chain::NativeChain;
-pub use codec::NativeProtocol;
-pub use frame::PROTOCOL_VERSION;
 pub use header::{EXTRA_DATA_LENGTH, HEADER_LENGTH, Header, RawHeader, hash_header, meets_target};
 pub use miner::Miner;
 pub use spec::{ChainSpec, SpecError};

@@ -11,7 +11,7 @@ use chainsync::{
     Anchor, BlockHash, BuiltinExecutor, Chain, Config, Node, NodeError, NodeHandle, SyncState, Work,
 };
 use chainsync_core::{Ancestor, BodyError, HeaderError, HeaderFields};
-use chainsync_native::NativeProtocol;
+use chainsync_wire::NativeProtocol;
 
 /// Parent hash (32 bytes), body hash (32), timestamp (8), body length (4) and nonce (4).
 const HEADER_LENGTH: usize = 80;

@@ -12,9 +12,9 @@ use chainsync::{
     Acknowledgement, Anchor, Block, BlockId, Config, Executor, ExecutorError, Node, SyncState,
 };
 use chainsync_native::{
-    ChainSpec, Miner, NativeChain, NativeProtocol, TRANSACTION_LENGTH, compute_body_root,
-    decode_transactions,
+    ChainSpec, Miner, NativeChain, TRANSACTION_LENGTH, compute_body_root, decode_transactions,
 };
+use chainsync_wire::NativeProtocol;
 
 const BLOCK_COUNT: u64 = 200;
 /// Every byte of the example's bodies is 1, so this is the amount of each transaction.

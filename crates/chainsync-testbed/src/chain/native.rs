@@ -7,9 +7,10 @@ use std::time::Duration;
 use chainsync_core::wire::{Codec, MAX_RUN_BYTES, PayloadKind};
 use chainsync_core::{Ancestor, BlockHash, Chain};
 use chainsync_native::{
-    ChainSpec, EXTRA_DATA_LENGTH, Header, NativeChain, NativeProtocol, TRANSACTION_LENGTH,
-    compute_body_root, digest_body, make_body_invalid, make_body_valid, meets_target,
+    ChainSpec, EXTRA_DATA_LENGTH, Header, NativeChain, TRANSACTION_LENGTH, compute_body_root,
+    digest_body, make_body_invalid, make_body_valid, meets_target,
 };
+use chainsync_wire::NativeProtocol;
 use memmap2::MmapMut;
 
 use super::description::{ChainDescription, DEFAULT_TIP_TIME};

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use chainsync_bitcoin::{BitcoinChain, BitcoinProtocol, Preset};
 use chainsync_core::wire::Protocol;
 use chainsync_core::{Anchor, Chain};
-use chainsync_native::{NativeChain, NativeProtocol, StateDigest, digest_body};
+use chainsync_native::{NativeChain, StateDigest, digest_body};
+use chainsync_wire::NativeProtocol;
 
 use super::ConfigError;
 use crate::{Block, BodyDecoder, BuiltinExecutor, read_toml_file};

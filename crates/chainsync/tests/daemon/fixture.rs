@@ -9,9 +9,10 @@ use chainsync::config::{AnchorTable, ConfigFile, LogFormat};
 use chainsync::offline::import_blocks;
 use chainsync::{Anchor, BlockId, BuiltinExecutor, Chain, Config, Node, NodeHandle};
 use chainsync_native::{
-    ChainSpec, Miner, NativeChain, NativeProtocol, RawHeader, TRANSACTION_LENGTH,
-    compute_body_root, hash_header, make_body_invalid, make_body_valid,
+    ChainSpec, Miner, NativeChain, RawHeader, TRANSACTION_LENGTH, compute_body_root, hash_header,
+    make_body_invalid, make_body_valid,
 };
+use chainsync_wire::NativeProtocol;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 use tempfile::TempDir;

@@ -10,9 +10,9 @@ use chainsync::{
     Anchor, BlockHash, BuiltinExecutor, Chain, Config, Node, NodeHandle, NodeStatus, StallReason,
 };
 use chainsync_native::{
-    ChainSpec, Miner, NativeChain, NativeProtocol, StateDigest, compute_body_root, digest_body,
-    make_body_valid,
+    ChainSpec, Miner, NativeChain, StateDigest, compute_body_root, digest_body, make_body_valid,
 };
+use chainsync_wire::NativeProtocol;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use tempfile::TempDir;

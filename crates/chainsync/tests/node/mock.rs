@@ -10,7 +10,7 @@ use chainsync::wire::{
     BlockReference, Claim, Codec, Decoded, Hello, Message, PayloadKind, Protocol,
 };
 use chainsync_core::{RequestId, serve};
-use chainsync_native::NativeProtocol;
+use chainsync_wire::NativeProtocol;
 
 use crate::fixture::TestChain;
 

@@ -1,12 +1,12 @@
 //! The test vectors of `docs/protocol.md`, which a separate implementation computed.
 
 use chainsync_core::codec_harness::Endpoint;
-use chainsync_core::wire::{Claim, Hello, Message, PayloadKind};
+use chainsync_core::wire::{Claim, Features, Hello, Message, PayloadKind};
 use chainsync_core::{BlockId, Chain, RequestId};
 use chainsync_native::{
-    ChainSpec, Header, Miner, NativeChain, NativeProtocol, StateDigest, compute_body_root,
-    digest_body,
+    ChainSpec, Header, Miner, NativeChain, StateDigest, compute_body_root, digest_body,
 };
+use chainsync_wire::NativeProtocol;
 
 const GENESIS_HASH: &str = "0aa2e46c74a3fa9662ccdf26361d86db4a0dc16f4f0a5bfba2e29f1907e4b7e4";
 const BLOCK_HASH: &str = "526759affcfb3b02cd1cc3dde90c8658fa42f47112161b0431712521b9871137";
@@ -45,9 +45,10 @@ fn frames_match_the_vectors() {
         assert_eq!(hex::encode(endpoint.take_output()), expected.replace(' ', ""));
     };
     let expected = format!(
-        "4353594e 00 84000000 0100 0100 {GENESIS_HASH} 0700000000000000 0100000000000000 \
-         {BLOCK_HASH} 21{} 0100000000000000 ffffffffffffffff",
-        "00".repeat(31)
+        "4353594e 00 90000000 0100 0100 {GENESIS_HASH} 0700000000000000 0100000000000000 \
+         {BLOCK_HASH} 21{} 0100000000000000 ffffffffffffffff {} 00000000",
+        "00".repeat(31),
+        hex::encode(Features::all().bits().to_le_bytes())
     );
     assert_output(&mut endpoint, expected);
 

@@ -1,11 +1,13 @@
 //! Round trips, limits and fuzzing of the wire protocol.
 
+use chainsync_bitcoin::{BitcoinChain, Preset};
 use chainsync_core::codec_harness::{Endpoint, Received, fuzz_stream};
 use chainsync_core::wire::{
-    BlockReference, Claim, Decoded, Hello, Message, PayloadKind, WireError,
+    BlockReference, Claim, Decoded, Features, Hello, Message, PayloadKind, Protocol, WireError,
 };
 use chainsync_core::{BlockHash, BlockId, RequestId, SigningKey, Work};
-use chainsync_native::{ChainSpec, HEADER_LENGTH, NativeChain, NativeProtocol};
+use chainsync_native::{ChainSpec, HEADER_LENGTH, NativeChain};
+use chainsync_wire::NativeProtocol;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -151,6 +153,34 @@ fn other_chain_version_or_protocol_is_incompatible() {
     }
     let early_ping = [&b"CSYN"[..], &build_frame(1, 8, &[0; 8])].concat();
     assert!(matches!(receive_hello(&early_ping), Err(WireError::Violation(_))));
+}
+
+#[test]
+fn connection_has_the_features_that_both_sides_list() {
+    const FEATURES_OFFSET: usize = 141;
+    let protocol = NativeProtocol::new(&NativeChain::new(ChainSpec::default()).unwrap());
+    let negotiate = |hello: &[u8]| {
+        let mut endpoint = create_endpoint(ChainSpec::default());
+        assert_eq!(endpoint.receive_bytes(hello).map(|received| received.len()), Ok(1));
+        endpoint.codec.restrict_capabilities(protocol.capabilities())
+    };
+    let mut hello = create_endpoint(ChainSpec::default()).output;
+    hello[FEATURES_OFFSET..][..8].fill(0xff);
+    assert_eq!(negotiate(&hello), protocol.capabilities());
+    let released_hello = [&hello[..4], &build_frame(0, 132, &hello[9..FEATURES_OFFSET])].concat();
+    let capabilities = negotiate(&released_hello);
+    assert_eq!((capabilities.features, capabilities.body_runs), (Features::empty(), true));
+}
+
+#[test]
+fn other_network_with_the_same_genesis_is_incompatible() {
+    let chain = BitcoinChain::new(Preset::find_by_name("bitcoin").unwrap());
+    let hello = Hello { nonce: 3, is_outbound: false, unix_seconds: 0, claim: Claim::default() };
+    let mut endpoint = Endpoint::new(&NativeProtocol::new(&chain), hello);
+    let mut stream = endpoint.take_output();
+    *stream.last_mut().unwrap() = b'\n';
+    let expected = WireError::Incompatible(r#"network is "bitcoi\n", expected "bitcoin""#.into());
+    assert_eq!(endpoint.receive_bytes(&stream), Err(expected));
 }
 
 #[test]

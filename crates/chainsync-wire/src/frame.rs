@@ -58,6 +58,10 @@ impl<'a> FrameWriter<'a> {
         self.put_bytes(&value.to_le_bytes())
     }
 
+    pub(crate) fn put_text(self, text: &str) -> Self {
+        self.put_u32(text.len() as u32).put_bytes(text.as_bytes())
+    }
+
     fn put_list<T>(self, entries: &[T], put_entry: impl Fn(Self, &T) -> Self) -> Self {
         entries.iter().fold(self.put_u32(entries.len() as u32), put_entry)
     }
@@ -131,7 +135,7 @@ pub(crate) struct FrameReader<'a> {
     pub(crate) content: &'a [u8],
 }
 
-impl FrameReader<'_> {
+impl<'a> FrameReader<'a> {
     fn reject<T>(&self, reason: std::fmt::Arguments<'_>) -> Result<T, WireError> {
         Err(WireError::Violation(format!("frame of type {}: {reason}", self.frame_type)))
     }
@@ -146,6 +150,14 @@ impl FrameReader<'_> {
 
     pub(crate) fn read_u64(&mut self) -> Result<u64, WireError> {
         self.read_array().map(u64::from_le_bytes)
+    }
+
+    pub(crate) fn read_text(&mut self) -> Result<&'a [u8], WireError> {
+        let length = u32::from_le_bytes(self.read_array()?) as usize;
+        match self.content.split_off(..length) {
+            Some(text) => Ok(text),
+            None => self.reject(format_args!("content ends inside a field of {length} bytes")),
+        }
     }
 
     pub(crate) fn read_id(&mut self) -> Result<RequestId, WireError> {

@@ -1,8 +1,10 @@
 //! The connection state of the native wire protocol: handshake, framing and length limits.
 
+use std::sync::Arc;
+
 use chainsync_core::wire::{
-    Capabilities, Codec, Decoded, Hello, MAX_CONTROL_LENGTH, MAX_HEADER_COUNT, MAX_RUN_BYTES,
-    Message, PayloadKind, Protocol, WireError,
+    Capabilities, Codec, Decoded, Features, Hello, MAX_CONTROL_LENGTH, MAX_HEADER_COUNT,
+    MAX_RUN_BYTES, Message, PayloadKind, Protocol, WireError,
 };
 use chainsync_core::{BlockHash, Chain, RequestId};
 
@@ -13,25 +15,33 @@ use crate::frame::{
 
 /// Longest content of a frame that is not a payload.
 const MAX_CONTENT_LENGTH: usize = MAX_CONTROL_LENGTH - MAGIC.len() - FRAME_HEADER_LENGTH;
+const MAX_REPORTED_NAME_LENGTH: usize = 64;
 const ID_LENGTH: usize = size_of::<u64>();
 
 type DecodeResult = Result<Option<(usize, Decoded)>, WireError>;
 
 /// The native wire protocol, bound to one chain.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct NativeProtocol {
     genesis_hash: BlockHash,
+    network_name: Arc<str>,
     header_length: usize,
     max_bodies_length: usize,
+    /// Whether headers commit to the body length.
+    has_body_lengths: bool,
 }
 
 impl NativeProtocol {
-    /// Creates the protocol for `chain`, which may be any chain whose headers commit to the body
-    /// length.
+    /// Creates the protocol for `chain`.
     pub fn new(chain: &dyn Chain) -> Self {
-        let max_bodies_length = chain.max_body_length().max(MAX_RUN_BYTES);
-        let genesis_hash = chain.hash_header(chain.genesis_header());
-        Self { genesis_hash, header_length: chain.header_length(), max_bodies_length }
+        let genesis = chain.genesis_header();
+        Self {
+            genesis_hash: chain.hash_header(genesis),
+            network_name: chain.network_name().into(),
+            header_length: chain.header_length(),
+            max_bodies_length: chain.max_body_length().max(MAX_RUN_BYTES),
+            has_body_lengths: chain.parse_header(genesis).body_length.is_some(),
+        }
     }
 }
 
@@ -42,6 +52,7 @@ impl Protocol for NativeProtocol {
             skeletons: true,
             body_runs: true,
             answers_every_request: true,
+            features: Features::all(),
         }
     }
 
@@ -53,14 +64,18 @@ impl Protocol for NativeProtocol {
             .put_bytes(&self.genesis_hash.0)
             .put_u64(hello.nonce)
             .put_claim(&hello.claim)
+            .put_u64(self.capabilities().features.bits())
+            .put_text(&self.network_name)
             .finish(0);
-        Box::new(NativeCodec { protocol: *self, is_ready: false, ping_count: 0 })
+        let (protocol, peer_features) = (self.clone(), Features::empty());
+        Box::new(NativeCodec { protocol, peer_features, is_ready: false, ping_count: 0 })
     }
 }
 
 #[derive(Debug)]
 struct NativeCodec {
     protocol: NativeProtocol,
+    peer_features: Features,
     is_ready: bool,
     ping_count: u64,
 }
@@ -112,7 +127,19 @@ impl NativeCodec {
             )));
         }
         let ready = Decoded::Ready { nonce: reader.read_u64()?, claim: reader.read_claim()? };
-        self.is_ready = true;
+        // Release 0.1.0 sends no field after the claim.
+        let (feature_bits, actual) = match reader.content {
+            [] => (0, &[][..]),
+            _ => (reader.read_u64()?, reader.read_text()?),
+        };
+        let expected = &*self.protocol.network_name;
+        if actual != expected.as_bytes() {
+            let actual = actual[..actual.len().min(MAX_REPORTED_NAME_LENGTH)].escape_ascii();
+            return Err(WireError::Incompatible(format!(
+                "network is \"{actual}\", expected {expected:?}"
+            )));
+        }
+        (self.is_ready, self.peer_features) = (true, Features::from_bits_truncate(feature_bits));
         Ok(Some((MAGIC.len() + FRAME_HEADER_LENGTH + length, ready)))
     }
 
@@ -185,5 +212,11 @@ impl Codec for NativeCodec {
     fn encode_ping(&mut self, output: &mut Vec<u8>) {
         self.ping_count += 1;
         FrameWriter::new(output, frame_type::PING).put_u64(self.ping_count).finish(0);
+    }
+
+    fn restrict_capabilities(&self, capabilities: Capabilities) -> Capabilities {
+        let features = capabilities.features & self.peer_features;
+        let body_runs = self.protocol.has_body_lengths || features.contains(Features::BODY_LENGTHS);
+        Capabilities { features, body_runs, ..capabilities }
     }
 }

@@ -1,0 +1,8 @@
+//! The native wire protocol, which chainsync nodes speak to each other on any chain.
+//! `docs/protocol.md` specifies it.
+
+mod codec;
+mod frame;
+
+pub use codec::NativeProtocol;
+pub use frame::PROTOCOL_VERSION;
