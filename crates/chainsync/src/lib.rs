@@ -31,7 +31,7 @@ mod write_queue;
 
 pub use chainsync_core::{
     Anchor, BlockHash, BlockId, Chain, Config, PeerState, PeerStatus, PublicKey, SigningKey,
-    StallReason, Status, SyncState, Work, wire,
+    SiteMap, StallReason, Status, SyncState, Work, wire,
 };
 pub use error::{NodeError, ReadError};
 pub use executor::{

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use chainsync_core::connection::CONNECTION_BYTES;
 use chainsync_core::wire::Protocol;
-use chainsync_core::{Chain, Config};
+use chainsync_core::{Chain, Config, SiteMap};
 use chainsync_store::Options;
 use chainsync_store::fs::FileSystem;
 
@@ -62,6 +62,12 @@ impl Node {
     /// Accepts connections at `address` and serves peers. By default the node serves nobody.
     pub fn listen_address(mut self, address: impl Into<Option<SocketAddr>>) -> Self {
         self.listen_address = address.into();
+        self
+    }
+
+    /// Replaces [`Config::sites`].
+    pub fn sites(mut self, sites: SiteMap) -> Self {
+        self.config.sites = sites;
         self
     }
 

@@ -5,14 +5,14 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use chainsync::config::{AnchorTable, ConfigFile};
+use chainsync::config::{AnchorTable, ConfigFile, SitesTable};
 use chainsync::units::{ByteRate, TimeSpan};
 use serde::Serialize;
 
 use super::sandbox::Sandbox;
 use crate::chain::{BlockTree, Branch, ChainSelector};
 use crate::peer::{ListenerSpec, PeerSpec, RelaySpec, RouteSpec, SiteLinkSpec};
-use crate::scenario::{Host, Plan};
+use crate::scenario::{Host, Plan, format_site_name};
 
 /// Every host has its own address, so ports are constant. They are below the ephemeral range.
 pub(super) const NODE_PORT: u16 = 23_998;
@@ -157,6 +157,15 @@ impl Layout<'_> {
         }
     }
 
+    fn create_sites_table(&self) -> SitesTable {
+        let mut table = SitesTable::default();
+        for host in self.plan.list_hosts().filter(|_| self.plan.has_configured_sites()) {
+            let entries = table.0.entry(format_site_name(self.plan.get_site(host))).or_default();
+            entries.push(self.get_address(host, 0).ip().to_string());
+        }
+        table
+    }
+
     /// Writes the node's config, and the chain spec that it names.
     pub(super) fn write_node_config(&self, node: usize, execution_rate: Option<u64>) -> Result<()> {
         let scenario = &self.plan.scenario;
@@ -189,6 +198,7 @@ impl Layout<'_> {
             max_peers: Some(hosts.len()),
             execution_rate: execution_rate.map(ByteRate),
             anchor: Some(AnchorTable::from_anchor(&anchor, &*self.tree.rules().chain)),
+            sites: self.create_sites_table(),
             ..ConfigFile::default()
         })?;
         // The binary of another commit may not know every switch.

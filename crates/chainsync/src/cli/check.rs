@@ -79,6 +79,7 @@ fn summarize_key(settings: &Settings, key: &str, minimum_budget: usize) -> Optio
             seed_count => format!("from {seed_count} DNS seeds"),
         },
         "sidecar" => file.sidecar.to_string(),
+        "sites" if !file.sites.is_empty() => format!("{:?}", file.sites.0.keys()),
         "retain_blocks" if file.retain_blocks.is_none() => "all".into(),
         "upload_rate" if file.upload_rate.is_none() => "unlimited".into(),
         "execution_rate" if file.execution_rate.is_none() => "unlimited".into(),

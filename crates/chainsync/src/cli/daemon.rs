@@ -64,7 +64,9 @@ impl Daemon {
                 (Box::new(executor), Some(rate))
             }
         };
-        let node = settings.build_node(find_addresses(&settings).await)?.start(executor)?;
+        let sites = file.sites.resolve_map(file.listen_address.map(|address| address.ip()))?;
+        let node =
+            settings.build_node(find_addresses(&settings).await)?.sites(sites).start(executor)?;
         Ok(Self { settings, node, execution_rate, addresses_found_at: Instant::now() })
     }
 

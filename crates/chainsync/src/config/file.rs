@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use chainsync_core::Policy;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use super::AnchorTable;
+use super::{AnchorTable, SitesTable};
 use crate::units::{ByteRate, ByteSize, TimeSpan};
 
 /// Where the HTTP API listens unless `api_address` is set.
@@ -63,6 +63,9 @@ pub struct ConfigFile {
     pub anchor_file: Option<PathBuf>,
     /// The trust anchor.
     pub anchor: Option<AnchorTable>,
+    /// The sites of the fleet. Each body enters a site once.
+    #[serde(skip_serializing_if = "SitesTable::is_empty")]
+    pub sites: SitesTable,
     /// Alternatives that lost a measurement.
     pub policy: PolicyTable,
 }

@@ -7,12 +7,14 @@ mod file;
 mod key_file;
 mod keys;
 mod settings;
+mod sites;
 
 pub use anchor::{AnchorDocument, AnchorError, AnchorTable, Checkpoint};
 pub use chain::ChainDefinition;
 pub use file::{ConfigFile, DEFAULT_API_ADDRESS, LogFormat, PolicyTable};
 pub use key_file::{create_key_file, read_key_file};
 pub use settings::{Settings, normalize_address};
+pub use sites::SitesTable;
 
 use crate::NodeError;
 use crate::toml_file::TomlFileError;

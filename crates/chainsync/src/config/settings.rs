@@ -42,6 +42,7 @@ impl Settings {
     /// Checks `file`, whose paths are relative to the working directory.
     pub fn from_file(mut file: ConfigFile) -> Result<Self, ConfigError> {
         check_values(&file)?;
+        file.sites.validate()?;
         file.peers = normalize_peers(&file.peers)?;
         let definition = ChainDefinition::load(&file.chain)?;
         let anchor = load_anchor(&file, &definition)?;
