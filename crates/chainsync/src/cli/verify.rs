@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use chainsync::NodeError;
 use chainsync::offline::{Damage, Verification, VerificationReport};
+use chainsync_core::CommitState;
 use crossbeam_channel::RecvTimeoutError;
 
 use super::ConfigArgument;
@@ -25,17 +26,48 @@ pub(super) fn verify_store(config: &ConfigArgument) -> anyhow::Result<ExitCode> 
     let committed = verification.commit_state().committed;
     let mut output = io::stdout();
     writeln!(output, "checked {}", describe_progress(&report, start))?;
-    for Damage { height, cause } in &report.damage {
+    for Damage { height, cause } in report.damage.iter().chain(&report.read_error) {
         writeln!(output, "height {height}: {}", escape_text(cause))?;
     }
-    if report.damage_count > 0 {
-        let (count, listed_count) = (report.damage_count, report.damage.len());
-        writeln!(output, "DAMAGED: {count} failed checks, {listed_count} listed")?;
+    let retain_blocks = settings.file.retain_blocks;
+    if let Some(failure) = describe_failure(&report, verification.commit_state(), retain_blocks) {
+        writeln!(output, "{failure}")?;
         return Ok(ExitCode::FAILURE);
     }
     let hash = chain.format_hash(&committed.hash);
     writeln!(output, "OK: committed height {}, hash {hash}", committed.height)?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Returns the most serious reason for which the store does not pass.
+fn describe_failure(
+    report: &VerificationReport,
+    state: &CommitState,
+    retain_blocks: Option<u64>,
+) -> Option<String> {
+    let required_height =
+        state.committed.height.saturating_sub(retain_blocks.unwrap_or(u64::MAX)) + 1;
+    Some(if report.damage_count > 0 {
+        format!("DAMAGED: {} failed checks, {} listed", report.damage_count, report.damage.len())
+    } else if report.read_error_count > 0 {
+        format!(
+            "UNREADABLE: {} reads failed, and all that was read is intact; check the permissions \
+             and the disk, and verify again",
+            report.read_error_count
+        )
+    } else if report.is_unanchored {
+        "UNANCHORED: the store is intact, but its headers reach neither a checkpoint at or above \
+         the committed block nor min_chain_work; it predates the anchor or is on another chain"
+            .into()
+    } else if required_height < state.first_body_height {
+        format!(
+            "INCOMPLETE: the store is intact, but its bodies are complete only from height {}, and \
+             retain_blocks requires them from height {required_height}; run the node to fetch them",
+            state.first_body_height
+        )
+    } else {
+        return None;
+    })
 }
 
 fn run_with_progress(

@@ -5,6 +5,7 @@
 //! bodies. Memory is one read buffer per worker, whatever the length of the chain.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -46,10 +47,16 @@ pub struct VerificationReport {
     pub body_count: u64,
     /// Their total length.
     pub body_bytes: u64,
-    /// Number of failed checks.
+    /// Number of records that are wrong or missing.
     pub damage_count: u64,
     /// The 20 lowest of them.
     pub damage: BTreeSet<Damage>,
+    /// Number of reads that failed, which say nothing about the records' content.
+    pub read_error_count: u64,
+    /// The lowest of them.
+    pub read_error: Option<Damage>,
+    /// Whether the stored headers fail to prove that the anchor covers the committed block.
+    pub is_unanchored: bool,
 }
 
 /// A check of every stored header and every committed body. Keeps a node from starting.
@@ -96,8 +103,7 @@ impl<'a> Verification<'a> {
         self.report.lock().clone()
     }
 
-    /// Runs every check with read buffers of at most `memory_budget` bytes in total. A read error
-    /// counts as damage.
+    /// Runs every check with read buffers of at most `memory_budget` bytes in total.
     pub fn run(&self, memory_budget: usize) -> VerificationReport {
         *self.report.lock() = VerificationReport::default();
         let buffer_length = READ_LENGTH.max(self.chain.max_body_length());
@@ -123,10 +129,22 @@ impl<'a> Verification<'a> {
         }
     }
 
+    fn record_read_error(&self, height: u64, subject: &str, error: &io::Error) {
+        let mut report = self.report.lock();
+        report.read_error_count += 1;
+        if report.read_error.as_ref().is_none_or(|lowest| height < lowest.height) {
+            let cause = format!("cannot read the {subject}: {error}");
+            report.read_error = Some(Damage { height, cause });
+        }
+    }
+
     fn scan_headers(&self, jobs: Sender<Job>) {
         let header_count = self.store.get_header_count();
         let mut context = Context::default();
-        let mut is_anchored = self.state.committed.height == 0;
+        // The headers that met the anchor are removed together with a block that fails execution.
+        let committed_height = self.state.committed.height;
+        let mut is_anchored = committed_height == 0
+            || self.state.invalid_blocks.iter().any(|block| block.height > committed_height);
         let (mut first_height, mut max_count) = (0, CHUNK_HEADER_COUNT);
         while first_height < header_count {
             let count = (header_count - first_height).min(max_count as u64) as usize;
@@ -150,22 +168,20 @@ impl<'a> Verification<'a> {
                 // Narrows the read until it holds only the unreadable record.
                 Err(_) if count > 1 => max_count = count / 2,
                 Err(error) => {
-                    let cause = match error {
-                        StorageError::Corrupt { .. } => "the header fails its checksum".to_owned(),
-                        StorageError::Io(error) => format!("cannot read the header: {error}"),
-                    };
-                    self.record_damage(first_height, cause);
+                    match error {
+                        StorageError::Corrupt { .. } => {
+                            self.record_damage(first_height, "the header fails its checksum");
+                        }
+                        StorageError::Io(error) => {
+                            self.record_read_error(first_height, "header", &error)
+                        }
+                    }
                     context = Context::default();
                     first_height += 1;
                 }
             }
         }
-        if !is_anchored {
-            let cause = "the stored headers reach neither a checkpoint at or above this committed \
-                         block nor min_chain_work; the store is on another chain or predates the \
-                         anchor";
-            self.record_damage(self.state.committed.height, cause);
-        }
+        self.report.lock().is_unanchored = !is_anchored;
     }
 
     /// Compares a header with the commit record and the checkpoints. Returns whether it proves
@@ -191,16 +207,17 @@ impl<'a> Verification<'a> {
     }
 
     fn plan_bodies(&self, chunk: &Arc<Chunk>) -> Vec<Job> {
-        let heights = self.state.first_body_height..=self.state.committed.height;
+        let is_kept =
+            |height| height <= self.state.committed.height && self.state.holds_body(height);
         let mut indexes = (0..chunk.records.len())
-            .filter(|index| heights.contains(&(chunk.first_height + *index as u64)))
+            .filter(|index| is_kept(chunk.first_height + *index as u64))
             .peekable();
         let Some(first_index) = indexes.peek() else { return Vec::new() };
         let locations = match self.store.locate_bodies(chunk.first_height, &chunk.records) {
             Ok(locations) => locations,
             Err(error) => {
                 let height = chunk.first_height + *first_index as u64;
-                self.record_damage(height, format!("cannot read the body index: {error}"));
+                self.record_read_error(height, "body index", &error);
                 return Vec::new();
             }
         };
@@ -292,7 +309,10 @@ impl<'a> Verification<'a> {
                     Err(error) => format!("the body does not match its header: {error}"),
                 },
                 Ok(false) => "the body's segment file is missing or truncated".to_owned(),
-                Err(error) => format!("cannot read the body: {error}"),
+                Err(error) => {
+                    self.record_read_error(height, "body", error);
+                    continue;
+                }
             };
             self.record_damage(height, cause);
         }

@@ -136,6 +136,38 @@ fn verify_checks_the_anchor() {
 }
 
 #[test]
+fn verify_passes_a_store_whose_only_anchored_branch_failed_execution() {
+    let branch = Branch::mine(20).append_invalid_block().extend(30, 1);
+    let archive = Archive::start(&branch);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    let anchor = Anchor { min_chain_work: branch.miner.total_work(), ..Anchor::default() };
+    installation.config.anchor = Some(AnchorTable::from_anchor(&anchor, &*branch.chain));
+    let daemon = Daemon::start(&installation);
+    daemon.wait_for_status("the branch is cut off", |status| {
+        status.committed_height == 20 && !status.invalid_blocks.is_empty()
+    });
+    daemon.stop();
+    let mut command = create_command(&["verify", "--config", &installation.write_config()]);
+    assert_contains(&expect_success(&mut command), &["OK: committed height 20"]);
+}
+
+#[test]
+fn verify_does_not_call_an_unreadable_or_incomplete_store_damaged() {
+    let installation = create_store(&Branch::mine(20), |store| {
+        store.commit(&CommitState { first_body_height: 5, ..store.get_commit_state() }).unwrap();
+    });
+    assert_contains(&run_failing_verify(&installation), &["INCOMPLETE", "height 5", "height 1;"]);
+
+    // Permissions do not bind root, but a link to itself fails for every user.
+    let path = installation.get_path("data/segments/0000000000");
+    fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let output = run_failing_verify(&installation);
+    assert_contains(&output, &["UNREADABLE", "height 5: cannot read the body", "0000000000"]);
+    assert!(!output.contains("DAMAGED"));
+}
+
+#[test]
 fn anchor_from_a_running_node_starts_another_node() {
     let branch = Branch::mine(60);
     let archive = Archive::start(&branch);
