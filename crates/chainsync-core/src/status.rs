@@ -67,6 +67,8 @@ pub enum StallReason {
     DiskFull { height: u64, detail: String },
     #[error("the disk is failing or not responding; waiting to store height {height}: {detail}")]
     DiskError { height: u64, detail: String },
+    #[error("the coordinator thread has been blocked for {seconds} s; waiting for height {height}")]
+    Unresponsive { height: u64, seconds: u64 },
 }
 
 impl StallReason {
@@ -86,6 +88,7 @@ impl StallReason {
             Self::InvalidBlock { .. } => "invalid_block",
             Self::DiskFull { .. } => "disk_full",
             Self::DiskError { .. } => "disk_error",
+            Self::Unresponsive { .. } => "unresponsive",
         }
     }
 }
@@ -188,6 +191,13 @@ pub struct Status {
     pub signers: SignersStatus,
     /// Totals since start.
     pub counters: Counters,
+}
+
+impl Status {
+    /// Returns the number of [`Status::backfill_heights`].
+    pub fn count_backfill_blocks(&self) -> u64 {
+        self.backfill_heights.as_ref().map_or(0, |heights| heights.end - heights.start)
+    }
 }
 
 /// The state of a configured address or an inbound connection.

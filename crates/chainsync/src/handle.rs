@@ -68,7 +68,7 @@ impl NodeHandle {
 
     /// Returns the latest snapshot. It is updated on every commit and every 50 ms.
     pub fn get_status(&self) -> NodeStatus {
-        self.control().status.borrow().clone()
+        self.control().status.borrow().clone().check_age()
     }
 
     /// Returns a receiver of every new snapshot. It closes when the node has ended.

@@ -1,8 +1,13 @@
 //! The snapshot of a running node.
 
-use chainsync_core::Status;
+use std::time::{Duration, Instant};
+
+use chainsync_core::{StallReason, Status, SyncState};
 
 use crate::Acknowledgement;
+
+/// Longer than the driver ever waits between two snapshots, which is while it reopens the store.
+const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(12);
 
 /// A snapshot of a node.
 #[derive(Clone, Debug, PartialEq)]
@@ -30,4 +35,19 @@ pub struct NodeStatus {
     pub busy_replies: u64,
     /// Times that a storage fault made the node reopen its store.
     pub storage_faults: u64,
+    /// When the coordinator's thread took this snapshot.
+    pub captured_at: Instant,
+}
+
+impl NodeStatus {
+    /// Replaces the state of a snapshot that a blocked coordinator has not renewed.
+    pub(crate) fn check_age(mut self) -> Self {
+        let age = self.captured_at.elapsed();
+        if age > MAX_SNAPSHOT_AGE {
+            let (height, seconds) = (self.sync.committed.height + 1, age.as_secs());
+            self.sync.stall_reason = Some(StallReason::Unresponsive { height, seconds });
+            (self.sync.state, self.sync.download_rate) = (SyncState::Stalled, 0.0);
+        }
+        self
+    }
 }

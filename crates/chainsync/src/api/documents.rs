@@ -30,8 +30,11 @@ pub struct StatusDocument {
     pub downloaded_height: u64,
     /// Height of the most-work verified header.
     pub header_height: u64,
-    /// Lowest height whose body is kept.
+    /// The node holds every body from this height up to the committed one.
     pub first_body_height: u64,
+    /// Bodies below `first_body_height` that the node requires and has yet to fetch.
+    #[serde(default)]
+    pub backfill_blocks: u64,
     /// Bytes of the memory budget in use.
     pub buffered_bytes: u64,
     /// High-water mark of `buffered_bytes`.
@@ -131,6 +134,7 @@ impl StatusDocument {
             downloaded_height: sync.downloaded_height,
             header_height: sync.header_height,
             first_body_height: sync.first_body_height,
+            backfill_blocks: sync.count_backfill_blocks(),
             buffered_bytes: status.buffered_bytes as u64,
             peak_buffered_bytes: status.peak_buffered_bytes as u64,
             memory_budget_bytes: status.memory_budget_bytes as u64,

@@ -88,6 +88,11 @@ impl Metrics {
             ("commit_limit_height", "Highest block that may be committed.", sync.commit_limit),
             ("header_height", "Height of the most-work verified header.", sync.header_height),
             ("first_body_height", "Lowest height whose body is kept.", sync.first_body_height),
+            (
+                "backfill_blocks",
+                "Old bodies that are yet to be fetched.",
+                sync.count_backfill_blocks(),
+            ),
         ]
         .into_iter()
         .try_for_each(|(name, help, height)| self.add_gauge(name, help, height as f64))

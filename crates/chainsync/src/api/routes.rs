@@ -7,7 +7,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get};
 use axum::{Extension, Json, Router};
-use chainsync_core::{PeerStatus, SyncState};
+use chainsync_core::{PeerStatus, StallReason, SyncState};
 
 use super::blocks::{get_block, get_header};
 use super::events::stream_events;
@@ -55,7 +55,11 @@ async fn get_unconfirmed(State(api): State<Api>) -> Json<UnconfirmedDocument> {
 }
 
 async fn get_health(State(api): State<Api>) -> (StatusCode, &'static str) {
+    let stall_reason = api.node.get_status().sync.stall_reason;
     match api.node.watch_status().has_changed() {
+        Ok(_) if matches!(stall_reason, Some(StallReason::Unresponsive { .. })) => {
+            (StatusCode::SERVICE_UNAVAILABLE, "unresponsive\n")
+        }
         Ok(_) => (StatusCode::OK, "ok\n"),
         Err(_) => (StatusCode::SERVICE_UNAVAILABLE, "stopped\n"),
     }

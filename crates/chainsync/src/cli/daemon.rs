@@ -7,7 +7,6 @@ use anyhow::{Context, ensure};
 use chainsync::api::Api;
 use chainsync::config::{ConfigFile, Settings};
 use chainsync::{Anchor, ExecutionRate, Executor, NodeHandle, SocketExecutor, SyncState};
-use indicatif::ProgressBar;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -15,6 +14,7 @@ use tokio::time::MissedTickBehavior;
 
 use super::ConfigArgument;
 use super::check::list_warnings;
+use super::console::Console;
 use super::progress::ProgressReporter;
 use super::seeds::find_addresses;
 
@@ -76,11 +76,11 @@ impl Daemon {
         config: &ConfigArgument,
         exit_at_tip: bool,
         signals: &mut Signals,
-        bar: &ProgressBar,
+        console: &Console,
     ) -> anyhow::Result<()> {
         let api = Api::new(self.node.clone());
         tokio::spawn(api.clone().serve(self.bind_api().await?));
-        let mut reporter = ProgressReporter::new(bar.clone());
+        let mut reporter = ProgressReporter::new(console.clone());
         let mut ticks = tokio::time::interval(REPORT_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {

@@ -3,6 +3,7 @@
 mod anchor;
 mod check;
 mod client;
+mod console;
 mod daemon;
 mod format;
 mod init;

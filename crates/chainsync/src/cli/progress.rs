@@ -6,6 +6,7 @@ use chainsync::SyncState;
 use chainsync::api::StatusDocument;
 use indicatif::{ProgressBar, ProgressStyle};
 
+use super::console::Console;
 use super::format::{format_eta, format_rate, format_variant};
 
 const SYNCING_LOG_INTERVAL: Duration = Duration::from_secs(5);
@@ -21,15 +22,15 @@ pub(super) fn create_bar() -> ProgressBar {
 
 #[derive(Debug)]
 pub(super) struct ProgressReporter {
-    bar: ProgressBar,
+    console: Console,
     /// The state and stall code at `logged_at`.
     logged_state: (SyncState, Option<String>),
     logged_at: Instant,
 }
 
 impl ProgressReporter {
-    pub(super) fn new(bar: ProgressBar) -> Self {
-        Self { bar, logged_state: (SyncState::Syncing, None), logged_at: Instant::now() }
+    pub(super) fn new(console: Console) -> Self {
+        Self { console, logged_state: (SyncState::Syncing, None), logged_at: Instant::now() }
     }
 
     pub(super) fn report_status(&mut self, status: &StatusDocument) {
@@ -40,7 +41,7 @@ impl ProgressReporter {
             SyncState::Stalled => STALLED_LOG_INTERVAL,
             SyncState::Synced => SYNCED_LOG_INTERVAL,
         };
-        let is_periodic = self.bar.is_hidden() || status.state == SyncState::Stalled;
+        let is_periodic = !self.console.has_bar() || status.state == SyncState::Stalled;
         if state != self.logged_state || is_periodic && self.logged_at.elapsed() >= interval {
             log_status(status);
             (self.logged_state, self.logged_at) = (state, Instant::now());
@@ -52,19 +53,25 @@ impl ProgressReporter {
         let detail = match status.state {
             SyncState::Stalled => status.stall_code.clone().unwrap_or_default(),
             SyncState::Synced => format!("tip {}", status.header_height),
+            SyncState::Syncing if status.backfill_blocks > 0 => {
+                format!("{rate}, {} old bodies to fetch", status.backfill_blocks)
+            }
             SyncState::Syncing if status.commit_limit <= status.committed_height => {
                 format!("{rate}, headers at {}", status.header_height)
             }
             SyncState::Syncing => format!("{rate}, ETA {}", format_eta(status.eta_seconds)),
         };
         let bottleneck = format_variant(status.bottleneck);
-        self.bar.update(|state| {
-            state.set_len(status.commit_limit.max(status.committed_height).max(1));
-            state.set_pos(status.committed_height);
+        let message = format!("{detail}, peers: {}, limit: {bottleneck}", status.peer_count);
+        let &StatusDocument { state, commit_limit, committed_height, .. } = status;
+        self.console.update_bar(move |bar| {
+            bar.update(|bar_state| {
+                bar_state.set_len(commit_limit.max(committed_height).max(1));
+                bar_state.set_pos(committed_height);
+            });
+            bar.set_prefix(format_variant(state));
+            bar.set_message(message);
         });
-        self.bar.set_prefix(format_variant(status.state));
-        self.bar
-            .set_message(format!("{detail}, peers: {}, limit: {bottleneck}", status.peer_count));
     }
 }
 
@@ -75,6 +82,7 @@ fn log_status(status: &StatusDocument) {
             committed_height,
             commit_limit,
             header_height,
+            backfill_blocks = Some(status.backfill_blocks).filter(|count| *count > 0),
             rate = format_rate(status.download_bytes_per_second),
             eta = format_eta(status.eta_seconds),
             peer_count,

@@ -8,6 +8,7 @@ use chainsync::config::{LogFormat, Settings};
 use indicatif::ProgressBar;
 
 use super::ConfigArgument;
+use super::console::Console;
 use super::daemon::{Daemon, Signals};
 use super::logging::install_logger;
 use super::progress::create_bar;
@@ -38,9 +39,10 @@ pub(super) fn run_node(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         let settings = arguments.config.load_settings()?;
         let format = settings.file.log_format.unwrap_or_default();
         let bar = if format == LogFormat::Text { create_bar() } else { ProgressBar::hidden() };
-        install_logger(format, bar.clone());
-        let result = supervise_node(arguments, settings, &mut signals, &bar).await;
-        bar.finish_and_clear();
+        let console = Console::start(bar)?;
+        install_logger(format, console.clone());
+        let result = supervise_node(arguments, settings, &mut signals, &console).await;
+        console.close();
         Ok(result.map_or_else(
             |error| {
                 tracing::error!("{error:#}");
@@ -58,10 +60,10 @@ async fn supervise_node(
     arguments: &Arguments,
     settings: Settings,
     signals: &mut Signals,
-    bar: &ProgressBar,
+    console: &Console,
 ) -> anyhow::Result<()> {
     let mut daemon = Daemon::start(settings).await?;
-    let result = daemon.serve(&arguments.config, arguments.exit_at_tip, signals, bar).await;
+    let result = daemon.serve(&arguments.config, arguments.exit_at_tip, signals, console).await;
     let node = daemon.node;
     node.shutdown();
     let outcome = tokio::time::timeout(SHUTDOWN_TIMEOUT, node.wait_async()).await;

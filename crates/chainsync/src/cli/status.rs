@@ -155,6 +155,11 @@ fn format_node(NodeReport { status, peers }: &NodeReport) -> String {
         ("memory", format!("{buffered} of {budget}, peak {peak}")),
         ("peers", format!("{} connected", status.peer_count)),
     ]);
+    if status.backfill_blocks > 0 {
+        let StatusDocument { backfill_blocks, first_body_height, .. } = status;
+        let text = format!("{backfill_blocks} bodies below height {first_body_height} to fetch");
+        rows.push(("backfill", text));
+    }
     let invalid_blocks = status.invalid_blocks.iter();
     rows.extend(
         invalid_blocks.map(|block| ("invalid", format!("{} ({})", block.height, block.hash))),

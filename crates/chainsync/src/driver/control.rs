@@ -98,6 +98,7 @@ pub(super) fn build_status(components: &Components, sync: Status) -> NodeStatus 
     let (execution, buffered_bytes) =
         (*components.executor.link.acknowledgement.lock(), components.budget.used());
     NodeStatus {
+        captured_at: Instant::now(),
         sync,
         execution,
         buffered_bytes,

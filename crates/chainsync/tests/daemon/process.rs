@@ -79,6 +79,10 @@ impl Process {
         Self { child, log_path }
     }
 
+    pub(crate) fn spawn_without_log(command: &mut Command) -> Self {
+        Self { child: command.spawn().unwrap(), log_path: PathBuf::new() }
+    }
+
     pub(crate) fn send_signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
     }

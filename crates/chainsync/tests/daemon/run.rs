@@ -1,10 +1,14 @@
 //! `chainsync run`: signals, reloads and logs.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 
 use chainsync::config::AnchorTable;
 use chainsync::units::ByteRate;
 use chainsync_native::{StateDigest, digest_body};
+use rustix::net::{SendFlags, send};
 use rustix::process::Signal;
 
 use crate::fixture::{Archive, Branch, Installation};
@@ -137,4 +141,29 @@ fn occupied_api_address_is_reported() {
     installation.config.api_address = listener.local_addr().ok();
     let mut command = create_command(&["run", "--config", &installation.write_config()]);
     assert_contains(&expect_failure(&mut command), &["api_address", "free local address"]);
+}
+
+#[test]
+fn blocked_standard_error_stops_neither_commits_nor_signals() {
+    let branch = Branch::mine(20).append_invalid_block().extend(30, 1);
+    let (archive, mut installation) = (Archive::start(&branch), Installation::new(&branch, &[]));
+    let (reader, writer) = UnixStream::pair().unwrap();
+    let mut command = create_command(&["run", "--config", &installation.write_config()]);
+    command.stderr(OwnedFd::from(writer.try_clone().unwrap()));
+    let process = Process::spawn_without_log(&mut command);
+    let api_address = BufReader::new(&reader).lines().find_map(|line| {
+        let line: serde_json::Value = serde_json::from_str(&line.unwrap()).unwrap();
+        line["api_address"].as_str().map(String::from)
+    });
+    let mut daemon = Daemon { process, api_address: api_address.unwrap() };
+    while send(&writer, b"\n", SendFlags::DONTWAIT).is_ok() {}
+
+    // The signal handler logs the reload, and the coordinator logs the rejection.
+    installation.config.peers = vec![archive.get_address()];
+    daemon.reload(&installation);
+    daemon.wait_for_status("the rejection is applied", |status| {
+        status.committed_height == 20 && !status.invalid_blocks.is_empty()
+    });
+    daemon.process.send_signal(Signal::TERM);
+    assert!(daemon.process.wait_for_exit().success());
 }

@@ -99,3 +99,34 @@ fn disk_fault_stalls_and_resumes_automatically() {
         assert!(status.storage_faults >= 1);
     }
 }
+
+#[test]
+fn blocked_coordinator_fails_the_health_check_until_it_continues() {
+    let (chain, executor_directory) = (TestChain::generate(10, |_| 100), create_directory());
+    let file_system = MemoryFileSystem::new(1, true);
+    let node = chain.describe_server(Path::new("/data"), &[]);
+    let node = node.file_system(Arc::new(file_system.clone()));
+    let node = node.start(create_executor(executor_directory.path())).unwrap();
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let url = format!("http://{}/healthz", listener.local_addr().unwrap());
+    runtime.spawn(chainsync::api::Api::new(node.clone()).serve(listener));
+    let agent =
+        ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().new_agent();
+    let get_health_code = || agent.get(&url).call().unwrap().status().as_u16();
+    assert_eq!(get_health_code(), 200);
+
+    // Every file operation waits until the closure returns, the append of new headers included.
+    let once = std::sync::Once::new();
+    let block_file_system = |_: &mut Vec<u8>| {
+        once.call_once(|| {
+            node.reload(vec![start_honest_peer(&chain).to_string()], chain.anchor.clone()).unwrap();
+            assert!(wait_until(|| get_health_code() == 503));
+            assert_eq!(get_stall_code(&node.get_status()), Some("unresponsive"));
+        })
+    };
+    file_system.corrupt_file(Path::new("/data/commit"), block_file_system).unwrap();
+    chain.wait_for_tip(&node);
+    assert_eq!(get_health_code(), 200);
+}
