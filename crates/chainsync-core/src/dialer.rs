@@ -8,12 +8,8 @@ use rand::seq::SliceRandom;
 
 use crate::meter::Seconds;
 use crate::peer::Refusals;
-use crate::proof::Interruption;
 use crate::{DisconnectCause, PeerId, PeerState};
 
-/// A round of dials ends at the latest after this long. Too low lets a near liar win
-/// before a distant honest peer connects; too high delays the first commit when a peer is down.
-const ROUND_TIMEOUT: Seconds = 2.5;
 /// Short, because a peer that comes back must be used within a few seconds.
 const MAX_BACKOFF: Seconds = 2.0;
 const INCOMPATIBLE_BACKOFF: Seconds = 60.0;
@@ -39,16 +35,13 @@ pub(crate) struct Entry {
     pub(crate) state: PeerState,
     /// The current or most recent connection.
     pub(crate) peer: Option<PeerId>,
+    /// The most recent connection that finished its handshake.
+    pub(crate) previous_peer: Option<PeerId>,
     pub(crate) last_error: Option<String>,
-    /// When it last failed to prove a claim. Outlives the connection.
-    pub(crate) claim_failed_at: Option<Seconds>,
-    /// Outlives the connection too.
+    /// Outlives the connection.
     pub(crate) refusals: Option<Refusals>,
-    /// The proof that keeps its lease and its slot until the peer reconnects.
-    pub(crate) interruption: Option<Interruption>,
     retry_at: Seconds,
     failure_count: u32,
-    is_in_round: bool,
 }
 
 impl Entry {
@@ -66,24 +59,15 @@ pub(crate) struct Dialer {
     pub(crate) entries: Vec<Entry>,
     pub(crate) inbound: BTreeMap<PeerId, SocketAddr>,
     inbound_bans: BTreeMap<IpAddr, Seconds>,
-    started_at: Seconds,
-    restarted_at: Option<Seconds>,
-    has_dialed: bool,
-    /// Whether the round lasts until its timeout, because a pause or an outage may fail its dials.
-    is_round_extended: bool,
     next_peer: u64,
 }
 
 impl Dialer {
-    pub(crate) fn new(now: Seconds) -> Self {
+    pub(crate) fn new() -> Self {
         Self {
             entries: Vec::new(),
             inbound: BTreeMap::new(),
             inbound_bans: BTreeMap::new(),
-            started_at: now,
-            restarted_at: None,
-            has_dialed: false,
-            is_round_extended: false,
             next_peer: 0,
         }
     }
@@ -101,13 +85,11 @@ impl Dialer {
             address: address.clone(),
             state: PeerState::Disconnected,
             peer: None,
+            previous_peer: None,
             last_error: None,
-            claim_failed_at: None,
             refusals: None,
-            interruption: None,
             retry_at: 0.0,
             failure_count: 0,
-            is_in_round: false,
         }));
         self.entries.shuffle(rng);
         removed
@@ -115,25 +97,13 @@ impl Dialer {
 
     /// Fills the free slots with the addresses that have waited longest.
     pub(crate) fn poll_dials(&mut self, now: Seconds, slot_count: usize) -> Vec<(PeerId, String)> {
-        // An interrupted proof keeps its slot and is dialed first, as is one of an extended round.
-        let is_extended = self.is_round_extended && !self.has_round_ended(now);
-        let is_reserved =
-            |entry: &Entry| entry.interruption.is_some() || (is_extended && entry.is_in_round);
-        let is_waiting = |entry: &&Entry| !entry.is_active() && !entry.is_dialable(now);
-        let reserved_count =
-            self.entries.iter().filter(is_waiting).filter(|e| is_reserved(e)).count();
-        let active_count = self.count_active_addresses() + reserved_count;
+        let dial_count = slot_count.saturating_sub(self.count_active_addresses());
         let mut ready: Vec<_> = self.entries.iter_mut().filter(|e| e.is_dialable(now)).collect();
         ready.sort_by(|left, right| left.retry_at.total_cmp(&right.retry_at));
-        ready.sort_by_key(|entry| !is_reserved(entry));
-        let free_count = slot_count.saturating_sub(active_count);
-        let dial_count = free_count.max(ready.partition_point(|entry| is_reserved(entry)));
-        let is_new_round = !std::mem::replace(&mut self.has_dialed, true);
         let dial = |entry: &mut Entry| {
             self.next_peer += 1;
             let peer = PeerId(self.next_peer);
             (entry.state, entry.peer) = (PeerState::Connecting, Some(peer));
-            entry.is_in_round = is_new_round || (is_extended && entry.is_in_round);
             (peer, entry.address.clone())
         };
         ready.into_iter().take(dial_count).map(dial).collect()
@@ -148,46 +118,8 @@ impl Dialer {
         self.entries.iter().filter(|entry| entry.is_dialable(now)).count()
     }
 
-    /// Whether every address that has a slot has had its chance to connect.
-    pub(crate) fn has_round_ended(&self, now: Seconds) -> bool {
-        let is_pending = |e: &Entry| e.is_in_round && e.state == PeerState::Connecting;
-        now >= self.started_at + ROUND_TIMEOUT
-            || (self.has_dialed && !self.is_round_extended && !self.entries.iter().any(is_pending))
-    }
-
-    /// Starts another round of dials, when `peer` has connected while no other was. The node may
-    /// have been cut off, and a near liar is then the first to be back. Returns whether it did.
-    pub(crate) fn restart_round(&mut self, now: Seconds, peer: PeerId) -> bool {
-        if self.restarted_at.is_some_and(|at| now - at < ROUND_TIMEOUT) {
-            return false;
-        }
-        let was_cut_off = now >= self.started_at + ROUND_TIMEOUT
-            || self.find_entry(peer).is_some_and(|entry| entry.last_error.is_some());
-        self.is_round_extended |= was_cut_off;
-        self.restarted_at = Some(now);
-        self.start_round(now);
-        true
-    }
-
-    /// Opens a round of dials, and ends every backoff.
-    pub(crate) fn start_round(&mut self, now: Seconds) {
-        self.started_at = now;
-        for entry in &mut self.entries {
-            entry.is_in_round = entry.is_active();
-            entry.failure_count = 0;
-            if entry.state == PeerState::Disconnected && entry.retry_at <= now + MAX_BACKOFF {
-                entry.retry_at = entry.retry_at.min(now);
-                self.has_dialed = false;
-            }
-        }
-    }
-
-    /// Starts an open round again after this process did not run for `duration`.
-    pub(crate) fn handle_pause(&mut self, now: Seconds, duration: Seconds) {
-        if !self.has_round_ended(now - duration) {
-            self.started_at = now;
-            self.is_round_extended = true;
-        }
+    pub(crate) fn is_dialing(&self) -> bool {
+        self.entries.iter().any(|entry| entry.state == PeerState::Connecting)
     }
 
     /// Registers a connection, unless its host is banned or has too many.
@@ -229,21 +161,11 @@ impl Dialer {
             }
             return is_violation.then(|| address.to_string());
         }
-        // One reset during the handshake must not take an honest peer out of the round.
-        let is_pending =
-            |entry: &mut Entry| entry.is_in_round && entry.state == PeerState::Connecting;
-        let is_round_open = !self.has_round_ended(now);
-        self.is_round_extended |= matches!(cause, DisconnectCause::Closed(_))
-            && is_round_open
-            && self.find_entry(peer).is_some_and(is_pending);
         let entry = self.find_entry(peer).filter(|entry| {
             entry.is_active() || (is_violation && entry.state == PeerState::Disconnected)
         })?;
         entry.failure_count = if was_useful { 0 } else { (entry.failure_count + 1).min(8) };
-        entry.interruption.take_if(|_| !matches!(cause, DisconnectCause::Closed(_)));
-        let is_awaited = entry.interruption.is_some() || (is_round_open && entry.is_in_round);
-        let exponent = if is_awaited { 0 } else { entry.failure_count };
-        let backoff = (0.1 * f64::from(1 << exponent)).min(MAX_BACKOFF);
+        let backoff = (0.1 * f64::from(1 << entry.failure_count)).min(MAX_BACKOFF);
         let (state, delay, error) = match cause {
             DisconnectCause::Closed(error) => {
                 (PeerState::Disconnected, backoff * rng.random_range(0.5..1.0), error.as_str())
@@ -266,7 +188,7 @@ mod tests {
 
     #[test]
     fn inbound_limit_applies_to_an_ipv6_prefix() {
-        let mut dialer = Dialer::new(0.0);
+        let mut dialer = Dialer::new();
         let mut admit = |subnet: u16, host: u16| {
             let ip = Ipv6Addr::new(0x2001, 0xdb8, 0, subnet, 0, 0, 0, host);
             dialer.admit_inbound(0.0, (ip, 9333).into()).is_some()

@@ -11,6 +11,7 @@ mod clock;
 #[cfg(feature = "test-utils")]
 pub mod codec_harness;
 mod commit;
+mod commit_limit;
 mod config;
 pub mod connection;
 mod coordinator;
@@ -19,6 +20,7 @@ mod dialer;
 mod event;
 mod headers_batch;
 mod height_set;
+mod hold;
 mod link;
 mod median_time;
 mod memory;
@@ -26,7 +28,6 @@ mod meter;
 mod peer;
 mod peers;
 mod primitives;
-mod proof;
 pub mod serve;
 mod signatures;
 mod sites;
@@ -37,6 +38,7 @@ mod tree;
 mod upload;
 mod window;
 pub mod wire;
+mod work_rule;
 
 pub use anchor::Anchor;
 pub use budget::{Budget, Reservation, round_up_capacity};
@@ -60,3 +62,4 @@ pub use status::{
 pub use storage::{HeaderRecord, HeaderRecords, LogId, Storage, StorageError};
 pub use token_bucket::TokenBucket;
 pub use upload::UploadScheduler;
+pub use work_rule::{HeaderChain, HeaderWork, LimitCause, WorkLimit, WorkRule};

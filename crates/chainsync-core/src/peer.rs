@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::height_set::HeightSet;
+use crate::hold::Challenge;
 use crate::link::Link;
 use crate::meter::Seconds;
-use crate::proof::Proof;
 use crate::wire::{Capabilities, Claim};
 use crate::{BlockId, Budget, RequestId, Run};
 
@@ -40,6 +40,7 @@ pub(crate) struct HeaderJob {
     /// Most headers in the reply.
     pub(crate) count: u64,
     pub(crate) sent_at: Seconds,
+    pub(crate) received_length: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,17 +81,15 @@ pub(crate) struct HeaderState {
     pub(crate) tree_version: u64,
     pub(crate) retry_at: Seconds,
     pub(crate) failure_count: u32,
-    pub(crate) failed_at: Option<Seconds>,
-    pub(crate) proof: Option<Proof>,
+    /// Since when it has had a chain of its own to prove.
+    pub(crate) started_at: Seconds,
+    /// When it last sent bytes toward a header reply, or owed none.
+    pub(crate) active_at: Seconds,
+    pub(crate) challenge: Option<Challenge>,
+    /// Whether it is asked without having claimed anything new.
+    pub(crate) is_polled: bool,
     /// Whether a header request has failed since the last reply that was linked.
     pub(crate) has_refused: bool,
-}
-
-impl HeaderState {
-    /// Drops the clock of a poll, which holds nothing, so that a real claim starts its own.
-    pub(crate) fn end_poll(&mut self) {
-        self.proof.take_if(|proof| !proof.has_grace && self.failure_count == 0);
-    }
 }
 
 #[derive(Debug)]
@@ -101,6 +100,8 @@ pub(crate) struct Peer {
     pub(crate) link: Link,
     pub(crate) claim: Claim,
     pub(crate) headers: HeaderState,
+    /// Whether it is on pace to prove a heavier chain, so that scheduling must not close it.
+    pub(crate) is_proving: bool,
     /// Highest height of the main log that is verified to be on the peer's chain.
     pub(crate) common_height: u64,
     /// Bodies that it announced beyond its contiguous range.
@@ -145,8 +146,10 @@ impl Peer {
             tree_version: 0,
             retry_at: now,
             failure_count: 0,
-            failed_at: None,
-            proof: None,
+            started_at: now,
+            active_at: now,
+            challenge: None,
+            is_polled: false,
             has_refused: false,
         };
         Self {
@@ -156,6 +159,7 @@ impl Peer {
             link,
             claim,
             headers,
+            is_proving: false,
             common_height: 0,
             announced: HeightSet::default(),
             relayed_at: None,

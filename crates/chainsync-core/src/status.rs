@@ -59,6 +59,17 @@ pub enum StallReason {
          max_tip_age; no peer has a newer one"
     )]
     StaleTip { height: u64, age_seconds: u64 },
+    #[error(
+        "from height {height} up to the present, the best verified chain has only {percent}% of its \
+         earlier work rate, so it may be forged; check the peers and the clock, or add a newer \
+         checkpoint"
+    )]
+    LowWorkRate { height: u64, percent: u64 },
+    #[error(
+        "the anchor and the last commit are {age_days} days old, which is too old to judge the \
+         work from height {height} on; add a newer checkpoint"
+    )]
+    StaleAnchor { height: u64, age_days: u64 },
     #[error("the executor has not finished the block at height {height}: {detail}")]
     Executor { height: u64, detail: String },
     #[error("the executor rejected the block at height {height}, and no peer has another chain")]
@@ -84,6 +95,8 @@ impl StallReason {
             Self::NoSignerQuorum { .. } => "no_signer_quorum",
             Self::SignerConflict { .. } => "signer_conflict",
             Self::StaleTip { .. } => "stale_tip",
+            Self::LowWorkRate { .. } => "low_work_rate",
+            Self::StaleAnchor { .. } => "stale_anchor",
             Self::Executor { .. } => "executor",
             Self::InvalidBlock { .. } => "invalid_block",
             Self::DiskFull { .. } => "disk_full",

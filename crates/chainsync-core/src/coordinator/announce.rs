@@ -99,7 +99,7 @@ impl<S: Storage> Coordinator<S> {
         let state = &mut self.announcer;
         let is_new_tip = state.claim.is_none_or(|previous| previous.hash != claim.hash);
         let is_due = self.now - state.claimed_at >= CLAIM_INTERVAL
-            || (is_new_tip && self.limit.is_selection_complete);
+            || (is_new_tip && self.selection.is_selection_complete);
         if !is_due || state.claim == Some(claim) {
             return Ok(());
         }

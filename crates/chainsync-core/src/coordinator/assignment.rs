@@ -260,7 +260,7 @@ impl<S: Storage> Coordinator<S> {
         let mut clock = self.start_due_clock();
         let head_height = self.get_head_run().map_or(0, |run| run.first_height);
         // Blocks that cannot be committed yet must not slow down the last ones that can.
-        let limit = self.limit.unheld_height;
+        let limit = self.limit.unheld_height();
         let max_height = if head_height <= limit { limit } else { u64::MAX };
         let max_height = max_height.min(self.get_quota_height());
         let (mut candidates, mut unwritten_bytes) = (Vec::with_capacity(MAX_CANDIDATE_COUNT), 0.0);
@@ -287,7 +287,7 @@ impl<S: Storage> Coordinator<S> {
         // A claim may be queued behind the last reply.
         let is_idle =
             || link.get_request_count() == 0 && self.now - link.active_at > link.round_trip;
-        run.first_height > self.limit.unheld_height
+        run.first_height > self.limit.unheld_height()
             && link.get_backlog() + length > MAX_HEADER_DELAY * link.get_rate()
             && !(peer.headers.is_resolved && is_idle())
     }

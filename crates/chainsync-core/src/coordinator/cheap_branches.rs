@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 
 use super::Coordinator;
 use crate::meter::Seconds;
-use crate::peer::Peer;
 use crate::tree::Node;
 use crate::{PeerId, Storage};
 
@@ -61,15 +60,9 @@ impl<S: Storage> Coordinator<S> {
             growing.filter_map(|(.., pin)| self.tree.compute_density(pin)).fold(0.0, f64::max)
         };
         // A dense fork must not slow down a sparse chain that is on course to overtake it.
-        let is_overtaking = |peer: &Peer, pin: Node| {
-            let deficit = leader.work.saturating_sub(pin.work);
-            let proof = peer.headers.proof.filter(|_| !peer.is_inbound);
-            proof.is_some_and(|proof| proof.is_overtaking(self.holds.clock, deficit))
-        };
         let cheap = pins.filter(|(_, peer, pin)| {
             self.tree.compute_density(*pin).is_some_and(|it| DENSITY_RATIO * it < reference_density)
-                && !(is_anchored
-                    && (self.tree.is_ancestor(*pin, leader) || is_overtaking(peer, *pin)))
+                && !(is_anchored && (self.tree.is_ancestor(*pin, leader) || peer.is_proving))
         });
         let (mut ids, logs): (BTreeSet<_>, BTreeSet<_>) =
             cheap.map(|(id, _, pin)| (id, pin.log)).unzip();

@@ -12,9 +12,6 @@ use crate::{PeerId, RequestId, Storage};
 /// Short enough that a peer which turns honest is used within the progress promise.
 const MAX_RETRY_DELAY: Seconds = 8.0;
 pub(super) const BUSY_RETRY_DELAY: Seconds = 0.25;
-/// Failures that a proof survives if its claim has changed. Too low ends an honest proof during
-/// reorgs; too high lets a liar that keeps changing its claim hold commits until the deadline.
-const MAX_REPLACED_FAILURE_COUNT: u32 = 6;
 
 impl<S: Storage> Coordinator<S> {
     /// Whether the claim, if true, would change what can be committed.
@@ -47,7 +44,7 @@ impl<S: Storage> Coordinator<S> {
         if (previous.height, previous.hash) != (claim.height, claim.hash) {
             let headers = &mut peer.headers;
             (headers.is_resolved, headers.claimed_at, headers.tree_version) = (false, self.now, 0);
-            headers.end_poll();
+            headers.is_polled = false;
             if !was_worth_proving && !headers.route.is_empty() {
                 headers.route.clear();
                 headers.retry_at = headers.retry_at.max(self.now + BUSY_RETRY_DELAY);
@@ -62,7 +59,7 @@ impl<S: Storage> Coordinator<S> {
         headers.route = Default::default();
         (headers.has_more_route, headers.failure_count) = (false, 0);
         if headers.claimed_at <= claimed_at {
-            (headers.is_resolved, headers.proof, headers.advanced_at) = (true, None, self.now);
+            (headers.is_resolved, headers.advanced_at) = (true, self.now);
             // A late reply would move the pin away from the claimed tip, and nothing would move it
             // back.
             self.cancel_header_jobs(id, |_| true);
@@ -75,23 +72,11 @@ impl<S: Storage> Coordinator<S> {
         self.clear_route(id);
         let Some(peer) = self.peers.get_mut(&id) else { return };
         tracing::debug!(peer = id.0, reason, "claim failed");
-        let is_holding = self.holds.is_holding(peer);
         let headers = &mut peer.headers;
-        // The route may belong to a claim that the peer has replaced, as after a reorg, and one
-        // failure may have a local cause. The proof goes on with a new route and the same clock, so
-        // a liar gains no time.
-        let can_hold = is_holding || self.tree.find_best().is_none();
-        if let Some(proof) = headers.proof.as_mut().filter(|proof| proof.has_grace && can_hold) {
-            let is_replaced = is_holding && headers.claimed_at > proof.claimed_at;
-            proof.failure_count += 1;
-            if proof.failure_count <= if is_replaced { MAX_REPLACED_FAILURE_COUNT } else { 1 } {
-                return;
-            }
-        }
-        let delay = 0.5 * f64::from(1 << headers.failure_count.min(8));
+        // The first retry is immediate: the route may belong to a chain that the peer has left.
+        let delay = 0.25 * f64::from((1 << headers.failure_count.min(8)) - 1);
         headers.failure_count += 1;
-        headers.retry_at = self.now + delay.min(MAX_RETRY_DELAY);
-        (headers.failed_at, headers.proof) = (Some(self.now), None);
+        (headers.retry_at, headers.has_refused) = (self.now + delay.min(MAX_RETRY_DELAY), true);
     }
 
     pub(super) fn clear_route(&mut self, id: PeerId) {
@@ -111,15 +96,12 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn restart_claim(&mut self, id: PeerId) {
         self.clear_route(id);
+        self.limit.restart_challenges(self.now);
         if let Some(peer) = self.peers.get_mut(&id) {
             // The reply to an earlier request says nothing about the chain that the node has now.
             (peer.headers.retry_at, peer.headers.claimed_at) = (self.now, self.now.next_up());
-            peer.headers.end_poll();
-            // The cause is local, so the claim keeps holding the blocks that it held.
-            if self.holds.is_holding(peer) {
-                self.holds.clock.start_period();
-            }
-            peer.headers.proof.iter_mut().for_each(|proof| proof.restart(self.holds.clock));
+            peer.headers.is_polled = false;
+            (peer.headers.started_at, peer.headers.active_at) = (self.now, self.now);
         }
     }
 

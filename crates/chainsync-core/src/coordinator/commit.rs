@@ -45,7 +45,7 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
 impl<S: Storage> Coordinator<S> {
     fn split_committer(&mut self) -> (&mut Committer, MainChainView<'_, S>) {
         let (tree, window) = (&self.tree, &self.window);
-        (&mut self.commit, MainChainView { tree, window, limit_height: self.limit.height })
+        (&mut self.commit, MainChainView { tree, window, limit_height: self.limit.height() })
     }
 
     pub(super) fn clear_invalid_blocks(&mut self) {
@@ -95,6 +95,8 @@ impl<S: Storage> Coordinator<S> {
         invalid_blocks
             .drain(..invalid_blocks.len().saturating_sub(CommitState::MAX_INVALID_BLOCKS));
         self.commit.finish_rejection();
+        self.progress.reset_synced();
+        self.start_trial();
         self.update_commit_limit()
     }
 

@@ -1,46 +1,25 @@
 //! Fork choice, and the height up to which blocks may become irreversible.
 
-use std::collections::VecDeque;
-
 use super::Coordinator;
+use crate::hold::Challenge;
 use crate::meter::Seconds;
 use crate::tree::{Result, Selection};
 use crate::{Action, Storage};
 
 /// Steps of fork choice in one pass, which keeps the coordinator responsive during a long copy.
 const SELECTION_STEP_COUNT: usize = 4;
-/// Candidates within this time share an entry, which bounds their number.
-const CANDIDATE_INTERVAL: Seconds = 0.1;
 const COLLECTION_INTERVAL: Seconds = 0.05;
 
 #[derive(Debug, Default)]
 pub(super) struct State {
-    /// The commit limit.
-    pub(super) height: u64,
-    /// What the limit would be if no claim held it.
-    pub(super) unheld_height: u64,
-    /// When `unheld_height` first reached each value. Only an earlier claim may hold that value.
-    candidates: VecDeque<(Seconds, u64)>,
     /// Whether the main log has all that is available of the winning chain.
     pub(super) is_selection_complete: bool,
     collected_at: Seconds,
 }
 
-impl State {
-    pub(super) fn new(height: u64) -> Self {
-        Self { height, ..Self::default() }
-    }
-
-    fn lower_to(&mut self, height: u64) {
-        self.height = self.height.min(height);
-        self.unheld_height = self.unheld_height.min(height);
-        self.candidates.iter_mut().for_each(|(_, candidate)| *candidate = height.min(*candidate));
-    }
-}
-
 impl<S: Storage> Coordinator<S> {
     pub(super) fn select_chain(&mut self) -> Result<()> {
-        self.limit.is_selection_complete = false;
+        self.selection.is_selection_complete = false;
         for _ in 0..SELECTION_STEP_COUNT {
             match self.tree.select(self.commit.irreversible_height())? {
                 Selection::Extended => continue,
@@ -50,12 +29,12 @@ impl<S: Storage> Coordinator<S> {
                 }
                 Selection::Complete | Selection::DeepFork(_) => {}
             }
-            self.limit.is_selection_complete = true;
+            self.selection.is_selection_complete = true;
             break;
         }
-        self.has_pending_work |= !self.limit.is_selection_complete;
-        if self.now - self.limit.collected_at >= COLLECTION_INTERVAL {
-            self.limit.collected_at = self.now;
+        self.has_pending_work |= !self.selection.is_selection_complete;
+        if self.now - self.selection.collected_at >= COLLECTION_INTERVAL {
+            self.selection.collected_at = self.now;
             self.tree.collect_garbage()?;
         }
         Ok(())
@@ -87,44 +66,24 @@ impl<S: Storage> Coordinator<S> {
         for (id, peer) in self.peers.iter_mut() {
             peer.common_height = self.tree.find_fork(self.tree.get_pin(*id)).id.height;
         }
-        let checkpoint_height =
-            self.tree.anchor.find_checkpoint_height(self.tree.get_main_tip().id.height);
         let confirmed_height = self.tree.find_best().map_or(0, |best| {
             let confirmed_height = best.id.height.saturating_sub(self.config.confirmation_depth);
             confirmed_height.min(self.tree.find_fork(best).id.height)
         });
         self.signatures.expect_height(self.now, confirmed_height, &self.tree);
-        let confirmed_height =
-            self.signatures.get_signed_height(&self.tree).unwrap_or(confirmed_height);
-        let confirmed_height =
-            confirmed_height.min(self.tree.deep_fork.map_or(u64::MAX, |fork| fork.fork_height));
-        let unheld_height = confirmed_height.max(checkpoint_height);
-        let holds = self.collect_holds();
-        let limit = &mut self.limit;
-        limit.lower_to(unheld_height);
-        limit.unheld_height = unheld_height;
-        limit.height = limit.height.max(checkpoint_height);
-        // A corrupt record can keep an honest proof from being linked.
-        if !self.dialer.has_round_ended(self.now) || self.header_repair.is_some() {
-            limit.candidates.clear();
-            return Ok(());
+        let signed_height = self.signatures.get_signed_height(&self.tree);
+        let irreversible_height = self.commit.irreversible_height();
+        let result =
+            self.limit.evaluate(&self.tree, irreversible_height, signed_height, self.unix_seconds);
+        self.has_pending_work |= self.limit.is_incomplete();
+        let (mut challenges, is_receiving) = self.collect_challenges();
+        challenges.extend(self.find_dial_challenge());
+        // A corrupt record can keep an honest peer's headers from being linked.
+        if self.header_repair.is_some() {
+            challenges.push(Challenge { progress: 1.0, ..Challenge::new(self.now) });
         }
-        match limit.candidates.back_mut() {
-            Some((_, height)) if *height == unheld_height => {}
-            Some((at, height)) if self.now - *at < CANDIDATE_INTERVAL => {
-                // A claim made since `at` must be able to hold the added heights.
-                if holds.iter().all(|hold| hold.claimed_at <= *at) {
-                    *height = unheld_height;
-                }
-            }
-            _ => limit.candidates.push_back((self.now, unheld_height)),
-        }
-        for (at, height) in &limit.candidates {
-            let earlier = holds.iter().filter(|hold| hold.claimed_at <= *at);
-            limit.height =
-                limit.height.max(earlier.fold(*height, |low, hold| low.min(hold.fork_height)));
-        }
-        limit.candidates.retain(|(_, height)| *height > limit.height);
-        Ok(())
+        let committed_height = self.commit.durable().committed.height;
+        self.limit.update_hold(self.now, committed_height, is_receiving, &challenges);
+        result
     }
 }

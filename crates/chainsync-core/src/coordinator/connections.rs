@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 
 use super::Coordinator;
 use super::bodies::Failure;
+use crate::hold::REPLY_TIMEOUT;
 use crate::link::Link;
 use crate::meter::Seconds;
 use crate::peer::Peer;
-use crate::proof::REPLY_TIMEOUT;
 use crate::tree::Result;
 use crate::wire::{Claim, PayloadKind, ProtocolKind};
 use crate::{Action, ConnectionInfo, DisconnectCause, PeerId, PeerState, RequestId, Storage};
@@ -57,18 +57,14 @@ impl<S: Storage> Coordinator<S> {
         );
         if let Some(entry) = entry {
             entry.state = PeerState::Connected;
-            (peer.headers.failed_at, peer.refusals) = (entry.claim_failed_at, entry.refusals);
-            if let Some(interruption) = entry.interruption.take() {
-                peer.headers.failed_at = interruption.failed_at;
-                peer.headers.proof = Some(interruption.resume(self.holds.clock));
-                self.tree.set_pin(id, self.tree.get_pin(interruption.peer));
+            peer.refusals = entry.refusals;
+            // A proof goes on where the last connection to this address left it.
+            if let Some(previous) = entry.previous_peer.replace(id)
+                && let Some((_, challenge)) = self.headers.interrupted.get(&previous)
+            {
+                self.tree.set_pin(id, self.tree.get_pin(previous));
+                peer.headers.started_at = challenge.started_at;
             }
-        }
-        if !is_inbound
-            && self.peers.values().all(|peer| peer.is_inbound)
-            && self.dialer.restart_round(self.now, id)
-        {
-            self.holds.clock.start_period();
         }
         self.peers.insert(id, peer);
         self.handle_claim(id, claim);
@@ -90,23 +86,21 @@ impl<S: Storage> Coordinator<S> {
     /// Closes a connection for a scheduling `reason`, unless that would hinder a proof that holds
     /// commits.
     pub(super) fn close_unless_holding(&mut self, id: PeerId, reason: &str) {
-        if !self.holds.is_holding(&self.peers[&id]) {
+        if !self.peers[&id].is_proving {
             self.disconnect(id, &DisconnectCause::Closed(reason.into()));
         }
     }
 
     pub(super) fn remove_peer(&mut self, id: PeerId, cause: &DisconnectCause) {
-        self.interrupt_proof(id);
         let mut was_useful = false;
         if let Some(peer) = self.peers.remove(&id) {
             was_useful = peer.useful_at > peer.connected_at;
             self.forget_body_requests(id, &peer);
             self.connections.orphan_pins.push_back((id, self.now));
+            if let (Some(challenge), DisconnectCause::Closed(_)) = (peer.headers.challenge, cause) {
+                self.headers.interrupted.insert(id, (self.now + challenge.grace_period, challenge));
+            }
             if let Some(entry) = self.dialer.find_entry(id) {
-                // Reconnecting must not earn a bare claim another delay.
-                let has_open_claim = peer.headers.proof.is_some() && !was_useful;
-                entry.claim_failed_at =
-                    has_open_claim.then_some(self.now).or(peer.headers.failed_at);
                 entry.refusals = peer.refusals;
             }
         }
@@ -127,11 +121,11 @@ impl<S: Storage> Coordinator<S> {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let delivery = peer.link.handle_progress(self.now, request, received, length);
         self.download_meter.add(self.now, delivery.new_bytes as f64);
-        if let Some(proof) = peer.headers.proof.as_mut().filter(|_| delivery.new_bytes > 0) {
-            proof.received_bytes += delivery.new_bytes;
-            if peer.headers.jobs.keys().any(|job| *job >= request) {
-                proof.record_transfer(self.holds.clock);
-            }
+        if delivery.new_bytes > 0 && peer.headers.jobs.keys().any(|job| *job >= request) {
+            peer.headers.active_at = self.now;
+        }
+        if let Some(job) = peer.headers.jobs.get_mut(&request) {
+            job.received_length = received;
         }
         match delivery.kind {
             Some(PayloadKind::Headers) => self.counters.header_bytes += delivery.new_bytes as u64,
@@ -159,14 +153,10 @@ impl<S: Storage> Coordinator<S> {
         for peer in self.peers.values_mut() {
             peer.link.active_at = self.now;
             peer.useful_at += duration;
+            peer.headers.started_at += duration;
+            peer.headers.active_at += duration;
         }
-        let proofs = self.peers.values_mut().filter_map(|peer| peer.headers.proof.as_mut());
-        let interruptions =
-            self.dialer.entries.iter_mut().filter_map(|it| it.interruption.as_mut());
-        for proof in proofs.chain(interruptions.map(|it| &mut it.proof)) {
-            proof.handle_pause(self.holds.clock);
-        }
-        self.dialer.handle_pause(self.now, duration);
+        self.limit.handle_pause(duration);
         self.progress.handle_pause(duration);
         self.bodies.head_since += duration;
     }
@@ -211,7 +201,7 @@ impl<S: Storage> Coordinator<S> {
     fn reconnect_delayed_proofs(&mut self) {
         let is_blocked = |peer: &Peer| {
             let is_delayed = |id| peer.link.estimate_queue_delay(id) > MAX_BACKLOG_DURATION;
-            self.holds.is_holding(peer)
+            peer.is_proving
                 && peer.body_requests.is_empty()
                 && peer.headers.jobs.keys().copied().any(is_delayed)
         };

@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use super::Coordinator;
 use super::claims::BUSY_RETRY_DELAY;
 use super::header_requests::SKELETON_STRIDE;
+use crate::hold::Challenge;
 use crate::meter::Seconds;
-use crate::peer::{HeaderJob, HeaderJobKind, HeaderState, Peer};
-use crate::tree::{Node, Rejection, Result, Tree};
+use crate::peer::{HeaderJob, HeaderJobKind, Peer};
+use crate::tree::{Node, Rejection, Result};
 use crate::wire::{MAX_HEADER_COUNT, MAX_SKELETON_LENGTH};
 use crate::{
     BlockHash, BlockId, DisconnectCause, HeaderBatch, HeaderError, LogId, PeerId, RequestId,
-    Storage, StorageError,
+    Storage, StorageError, Work,
 };
 
 /// A lookahead segment is dropped once its sender's route has not advanced for this long.
@@ -27,16 +28,9 @@ pub(super) struct HeldSegment {
 pub(super) struct State {
     /// Lookahead segments by the hashes of the waypoints before and at their end.
     pub(super) held: BTreeMap<(BlockHash, BlockHash), HeldSegment>,
-}
-
-/// Moves a peer's pin on its own evidence.
-fn move_pin<S: Storage>(tree: &mut Tree<S>, (id, headers): (PeerId, &mut HeaderState), node: Node) {
-    if let Some(proof) = &mut headers.proof
-        && tree.find_fork(node).id.height < tree.find_fork(tree.get_pin(id)).id.height
-    {
-        proof.handle_lower_fork();
-    }
-    tree.set_pin(id, node);
+    /// The challenges of closed connections, each with the time until which it awaits a reconnect.
+    pub(super) interrupted: BTreeMap<PeerId, (Seconds, Challenge)>,
+    pub(super) leader_work: Work,
 }
 
 impl<S: Storage> Coordinator<S> {
@@ -71,7 +65,7 @@ impl<S: Storage> Coordinator<S> {
             if !self.tree.is_ancestor(self.tree.get_pin(id), node) {
                 headers.retry_at = headers.retry_at.max(self.now + BUSY_RETRY_DELAY);
             }
-            move_pin(&mut self.tree, (id, headers), node);
+            self.tree.set_pin(id, node);
             headers.route.clear();
             (headers.route_start, headers.lookahead_height) = (base, 0);
             headers.advanced_at = self.now;
@@ -184,9 +178,10 @@ impl<S: Storage> Coordinator<S> {
                 // Endless headers of a hopeless fork must not keep an outbound slot.
                 let is_leading =
                     self.tree.find_best().is_none_or(|best| best.work <= extension.last.work);
-                if is_leading || self.holds.is_holding(peer) {
-                    peer.useful_at = self.now;
+                if is_leading || peer.is_proving {
+                    (peer.useful_at, peer.headers.failure_count) = (self.now, 0);
                 }
+                peer.headers.is_polled = false;
                 peer.headers.linked_bytes += batch.hashes().len() * self.capabilities.header_stride;
             }
         }
@@ -202,7 +197,7 @@ impl<S: Storage> Coordinator<S> {
             Some(rejection) => {
                 // No other route avoids the rejected header, so the hold ends now.
                 if let Some(peer) = self.peers.get_mut(&claimant) {
-                    peer.headers.proof = None;
+                    peer.headers.active_at = Seconds::NEG_INFINITY;
                 }
                 self.fail_claim(claimant, &rejection.to_string());
             }
@@ -222,18 +217,10 @@ impl<S: Storage> Coordinator<S> {
 
     /// Moves the pin to `node`, a descendant on the peer's chain, and drops what that passes.
     fn advance_pin(&mut self, id: PeerId, node: Node) {
-        let previous = self.tree.get_pin(id);
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let headers = &mut peer.headers;
-        move_pin(&mut self.tree, (id, headers), node);
+        self.tree.set_pin(id, node);
         headers.advanced_at = self.now;
-        if let Some(proof) = &mut headers.proof
-            && self.tree.is_new_tip(node, proof.tree_version)
-        {
-            let known_work = previous.work.max(self.tree.find_fork(node).work);
-            let work = node.work.saturating_sub(known_work);
-            proof.add_work(self.holds.clock, work, self.tree.version);
-        }
         while let Some(end) = headers.route.pop_front_if(|end| end.height <= node.id.height) {
             if end.height < node.id.height || end == node.id {
                 self.headers.held.remove(&(headers.route_start.hash, end.hash));

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use super::Coordinator;
 use super::bodies::Failure;
 use super::cheap_branches::{CheapPeers, Throttle};
+use crate::hold::HOLD_DURATION;
 use crate::meter::Seconds;
 use crate::peer::{HeaderJob, HeaderJobKind, Peer};
-use crate::proof::{PROOF_DURATION, Proof};
 use crate::tree::{Node, Result, ignore_corruption};
 use crate::wire::{
     MAX_HEADER_COUNT, MAX_PIPELINED_REQUESTS, MAX_SKELETON_LENGTH, Message, PayloadKind,
@@ -65,7 +65,6 @@ impl Pass {
 impl<S: Storage> Coordinator<S> {
     pub(super) fn request_headers(&mut self) -> Result<()> {
         self.expire_header_jobs();
-        self.update_claims();
         let leader = self.tree.find_leader();
         let is_open = |peer: &Peer| !peer.headers.is_resolved && peer.headers.retry_at <= self.now;
         let open = self.peers.iter().filter(|(_, peer)| is_open(peer));
@@ -106,16 +105,14 @@ impl<S: Storage> Coordinator<S> {
 
         let mut expired = Vec::new();
         for (id, peer) in self.peers.iter_mut() {
-            let is_holding = self.holds.is_holding(peer);
             let headers = &mut peer.headers;
             // Without skeletons a reply cannot be made shorter, so a slow proof needs all its time.
-            let is_slow_proof = !self.capabilities.skeletons
-                && !peer.is_inbound
-                && headers.proof.is_some_and(|proof| proof.has_grace);
-            let timeout = if is_memory_short && !is_holding && !is_slow_proof {
+            let is_slow_proof =
+                !self.capabilities.skeletons && !peer.is_inbound && headers.failure_count <= 1;
+            let timeout = if is_memory_short && !peer.is_proving && !is_slow_proof {
                 SHORT_TIMEOUT + (REQUEST_ROUND_TRIPS * peer.link.round_trip).min(SHORT_TIMEOUT)
             } else {
-                PROOF_DURATION
+                HOLD_DURATION
             };
             let jobs = headers.jobs.iter().filter(|(_, job)| self.now - job.sent_at > timeout);
             expired.extend(jobs.map(|(request, _)| (*id, *request)));
@@ -125,9 +122,7 @@ impl<S: Storage> Coordinator<S> {
                 && peer.claim.first_body_height != u64::MAX
             {
                 (headers.is_resolved, headers.advanced_at) = (false, self.now);
-                // A poll is no claim, so it holds commits only once it delivers new work.
-                let (times, round_trip) = ((self.now, self.holds.clock), peer.link.round_trip);
-                headers.proof = Some(Proof::new(times, round_trip, false, self.tree.version));
+                headers.is_polled = true;
             }
         }
         for (id, request) in expired {
@@ -186,7 +181,8 @@ impl<S: Storage> Coordinator<S> {
             let message = Message::GetSkeleton { id: request, locator: references, stride };
             Action::Send { peer: id, message }
         });
-        let job = HeaderJob { kind, locator, end: None, count: 0, sent_at: now };
+        let job =
+            HeaderJob { kind, locator, end: None, count: 0, sent_at: now, received_length: 0 };
         self.get_peer_mut(id).headers.jobs.insert(request, job);
         Ok(())
     }
@@ -283,7 +279,14 @@ impl<S: Storage> Coordinator<S> {
         let capacity = HeaderBatch::compute_capacity(count as usize, stride);
         let Some(reservation) = self.reserve_linked_reply(peer, capacity) else { return Ok(0) };
         let locator = self.build_locator(id, pass.leader, max_height)?;
-        let job = HeaderJob { kind: HeaderJobKind::Linked, locator, end, count, sent_at: self.now };
+        let job = HeaderJob {
+            kind: HeaderJobKind::Linked,
+            locator,
+            end,
+            count,
+            sent_at: self.now,
+            received_length: 0,
+        };
         if let Some(key) = get_coverage_key(&job) {
             pass.add_coverage(key, arrival);
         }
@@ -303,7 +306,7 @@ impl<S: Storage> Coordinator<S> {
     /// that answers may exceed it by one reply, and one that holds commits may use more headroom.
     fn reserve_linked_reply(&self, peer: &Peer, capacity: usize) -> Option<Reservation> {
         let reservation = self.get_header_share(peer.is_inbound).try_reserve(capacity, 0);
-        let headroom = if self.holds.is_holding(peer) {
+        let headroom = if peer.is_proving {
             round_up_capacity(self.chain.max_body_length())
         } else if peer.is_inbound || peer.headers.has_refused {
             return reservation;
@@ -377,8 +380,14 @@ impl<S: Storage> Coordinator<S> {
             is_allowed.then(|| headers.lookahead_share.try_reserve(capacity, headroom));
         let Some(reservation) = reservation.flatten() else { return false };
         let kind = HeaderJobKind::Lookahead;
-        let job =
-            HeaderJob { kind, locator: vec![start], end: Some(end), count, sent_at: self.now };
+        let job = HeaderJob {
+            kind,
+            locator: vec![start],
+            end: Some(end),
+            count,
+            sent_at: self.now,
+            received_length: 0,
+        };
         let request = self.send_header_request(id, job, reservation);
         let now = self.now;
         let peer = self.get_peer_mut(id);

@@ -3,6 +3,7 @@
 mod announce;
 mod assignment;
 mod bodies;
+mod challenges;
 mod cheap_branches;
 mod claims;
 mod commit;
@@ -11,7 +12,6 @@ mod congestion;
 mod connections;
 mod header_replies;
 mod header_requests;
-mod holds;
 mod inbound;
 mod repair;
 mod report;
@@ -30,6 +30,7 @@ pub use start::StartError;
 
 use crate::clock::Clock;
 use crate::commit::Committer;
+use crate::commit_limit::CommitLimit;
 use crate::dialer::Dialer;
 use crate::meter::{Meter, Seconds};
 use crate::peers::PeerTable;
@@ -61,6 +62,7 @@ pub struct Coordinator<S> {
     clock: Clock,
     now: Seconds,
     unix_seconds: u64,
+    started_at: Seconds,
     passed_at: Seconds,
     has_pending_work: bool,
     actions: VecDeque<Action>,
@@ -72,8 +74,8 @@ pub struct Coordinator<S> {
     tree: Tree<S>,
     signatures: Signatures,
     headers: header_replies::State,
-    holds: holds::State,
-    limit: commit_limit::State,
+    selection: commit_limit::State,
+    limit: CommitLimit,
     window: Window,
     bodies: bodies::State,
     congestion: congestion::State,
@@ -223,14 +225,10 @@ impl<S: Storage> Coordinator<S> {
     }
 
     fn set_time(&mut self, now: Now) {
-        let gap = now.monotonic.as_secs_f64() - self.now;
         let pause = self.clock.advance(now);
         (self.now, self.unix_seconds) = (self.clock.now(), self.clock.unix_seconds());
         if let Some(duration) = pause {
             self.handle_pause(duration);
-        } else if self.header_repair.is_none() {
-            // A corrupt record can keep replies from being linked, which is no peer's fault either.
-            self.holds.clock.advance(gap);
         }
     }
 

@@ -166,6 +166,7 @@ impl<S: Storage> Coordinator<S> {
                 end: Some(last),
                 count,
                 sent_at: self.now,
+                received_length: 0,
             };
             self.send_header_request(id, job, reservation);
         }

@@ -6,7 +6,8 @@ use crate::meter::{Meter, Seconds};
 use crate::peer::Peer;
 use crate::tree::Node;
 use crate::{
-    Bottleneck, Now, PeerId, PeerState, PeerStatus, StallReason, Status, Storage, SyncState,
+    Bottleneck, LimitCause, Now, PeerId, PeerState, PeerStatus, StallReason, Status, Storage,
+    SyncState,
 };
 
 /// The node is stalled after this long without a commit or progress toward the anchor.
@@ -116,19 +117,18 @@ impl<S: Storage> Coordinator<S> {
         let committed_height = self.commit.durable().committed.height;
         let is_confirmed = |peer: &Peer| peer.common_height >= committed_height;
         let is_caught_up = self.tree.find_best() == Some(tip)
-            && committed_height >= self.limit.unheld_height
+            && committed_height >= self.limit.unheld_height()
             && self.find_missing_quorum().is_none()
             && *self.commit.executor() == ExecutorState::Ready
             && self.commit.executed_height() >= committed_height
             && self.get_tip_age() <= self.config.max_tip_age.as_secs()
-            && self.dialer.has_round_ended(self.now)
-            // After a cut, the claims are challenged again only in the next pass.
-            && self.holds.best_work == Some(tip.work)
+            && self.limit.is_final()
+            && self.find_dial_challenge().is_none()
             && !self.is_blocked_by_invalid_block()
             && self.peers.values().any(is_confirmed);
         let caught_up_at =
             is_caught_up.then(|| *self.progress.caught_up_at.get_or_insert(self.now));
-        let is_proof_pending = |time| self.holds.pending_claimed_at.is_some_and(|at| at <= time);
+        let is_proof_pending = |time| self.is_claim_pending(time);
         if caught_up_at.is_some_and(|at| self.progress.synced_at.is_some() || !is_proof_pending(at))
         {
             self.progress.synced_at = Some(self.now);
@@ -193,7 +193,7 @@ impl<S: Storage> Coordinator<S> {
                 Some(&**reason)
             }
             ExecutorState::Attaching(position)
-                if position.height > self.limit.unheld_height
+                if position.height > self.limit.unheld_height()
                     && self.tree.find_best().is_some() =>
             {
                 Some(
@@ -211,7 +211,7 @@ impl<S: Storage> Coordinator<S> {
         };
         let head = self.window.get_head(commit.get_consumed_height());
         // With earlier bodies written, it is a hold or the disk that delays the commit.
-        let max_height = self.limit.unheld_height.clamp(height - 1, height);
+        let max_height = self.limit.unheld_height().clamp(height - 1, height);
         let head = head.filter(|head| head.run.first_height <= max_height);
         let main_height = self.tree.get_main_tip().id.height;
         let wait_time = self.now - self.progress.advanced_at;
@@ -236,14 +236,18 @@ impl<S: Storage> Coordinator<S> {
         } else if let Some(reason) = self.find_missing_quorum() {
             reason
         } else if self.get_tip_age() > self.config.max_tip_age.as_secs()
-            && self.limit.unheld_height < height
+            && self.limit.unheld_height() < height
         {
             StallReason::StaleTip { height: main_height, age_seconds: self.get_tip_age() }
         } else if commit.get_pending_since().is_some()
-            || (height <= self.limit.height && *commit.executor() == ExecutorState::Ready)
-            || (height <= self.limit.unheld_height && remaining_time > 0.0)
+            || (height <= self.limit.height() && *commit.executor() == ExecutorState::Ready)
+            || (height <= self.limit.unheld_height() && remaining_time > 0.0)
         {
             return None;
+        } else if let Some(LimitCause::LowWorkRate { percent }) = self.limit.cause() {
+            StallReason::LowWorkRate { height, percent }
+        } else if let Some(LimitCause::StaleAnchor { age_seconds }) = self.limit.cause() {
+            StallReason::StaleAnchor { height, age_days: age_seconds / 86_400 }
         } else {
             StallReason::HeaderUnavailable { height: main_height + 1 }
         })
@@ -290,7 +294,7 @@ impl<S: Storage> Coordinator<S> {
         let stall_reason = self.progress.stall_reason.clone();
         let committed = self.commit.durable().committed;
         let main_tip = self.tree.get_main_tip();
-        let is_near_tip = self.limit.unheld_height <= committed.height + 16
+        let is_near_tip = self.limit.unheld_height() <= committed.height + 16
             && self.commit.find_backfill_heights().is_none()
             && self.tree.anchor.is_satisfied_by(main_tip.id.height, main_tip.work)
             && self.progress.tip.is_some_and(|(id, _)| id == main_tip.id)
@@ -310,7 +314,7 @@ impl<S: Storage> Coordinator<S> {
                 self.find_bottleneck()
             },
             committed,
-            commit_limit: self.limit.height.max(committed.height),
+            commit_limit: self.limit.height().max(committed.height),
             executed_height: self.commit.executed_height(),
             downloaded_height: written_height.max(committed.height),
             header_height: self

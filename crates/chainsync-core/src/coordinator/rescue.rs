@@ -91,7 +91,7 @@ impl<S: Storage> Coordinator<S> {
         let mut clock = self.start_due_clock();
         let (mut late_runs, mut max_late_length) = (Vec::new(), 0.0);
         for slot in
-            self.window.slots.range(..=self.limit.unheld_height.max(head_height)).map(|s| s.1)
+            self.window.slots.range(..=self.limit.unheld_height().max(head_height)).map(|s| s.1)
         {
             let due = clock.advance(self.window.estimate_length(slot));
             let is_head = Some(slot.run) == head;

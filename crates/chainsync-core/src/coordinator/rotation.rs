@@ -49,11 +49,8 @@ impl<S: Storage> Coordinator<S> {
         let excess_count =
             (self.dialer.count_active_addresses() + waiting_count).saturating_sub(slot_count);
         if excess_count > 0 {
-            self.update_claims();
             for id in self.find_replaceable_peers(is_trial).into_iter().take(excess_count) {
                 self.close_unless_holding(id, "replaced by another peer");
-                // A claim with no chain to overtake would keep the slot for its reconnect.
-                self.dialer.find_entry(id).into_iter().for_each(|entry| entry.interruption = None);
             }
         }
         slot_count

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use super::{Coordinator, IDLE_PASS_INTERVAL, commit_limit, report, rotation};
+use super::{Coordinator, IDLE_PASS_INTERVAL, report, rotation};
 use crate::clock::Clock;
 use crate::commit::Committer;
+use crate::commit_limit::CommitLimit;
 use crate::dialer::Dialer;
 use crate::meter::Meter;
 use crate::signatures::Signatures;
@@ -17,7 +18,7 @@ use crate::window::Window;
 use crate::wire::Capabilities;
 use crate::{
     Anchor, BlockId, Budget, Chain, Config, Counters, DisconnectCause, LogId, Memory, Now,
-    Recovered, Storage, StorageError, Work,
+    Recovered, Storage, StorageError, Work, WorkRule,
 };
 
 /// Why a coordinator cannot start.
@@ -84,6 +85,7 @@ impl<S: Storage> Coordinator<S> {
         }
         let seconds = now.monotonic.as_secs_f64();
         let memory = Memory::new(budget, &*chain);
+        let rule = WorkRule::new(&*chain, config.confirmation_depth);
         let mut coordinator = Self {
             chain,
             capabilities,
@@ -92,18 +94,19 @@ impl<S: Storage> Coordinator<S> {
             clock: Clock::new(now),
             now: seconds,
             unix_seconds: now.unix_seconds,
+            started_at: seconds,
             passed_at: seconds - IDLE_PASS_INTERVAL,
             has_pending_work: true,
             actions: VecDeque::new(),
             counters: Counters::default(),
-            dialer: Dialer::new(seconds),
+            dialer: Dialer::new(),
             peers: Default::default(),
             connections: Default::default(),
             tree,
             signatures: Signatures::new(config.signing_key.clone()),
             headers: Default::default(),
-            holds: Default::default(),
-            limit: commit_limit::State::new(state.limit.height),
+            selection: Default::default(),
+            limit: CommitLimit::new(seconds, rule, state.limit.height),
             window: Window::new(state.committed.height),
             bodies: Default::default(),
             congestion: Default::default(),
@@ -133,7 +136,10 @@ impl<S: Storage> Coordinator<S> {
         match self.apply_anchor(anchor) {
             Err(StartError::Storage(error)) => return Err(error),
             Err(error) => tracing::error!("keeping the previous anchor: {error}"),
-            Ok(()) => self.restart_header_sync(),
+            Ok(()) => {
+                self.limit.lower_to(self.commit.irreversible_height());
+                self.restart_header_sync();
+            }
         }
         Ok(())
     }

@@ -146,23 +146,9 @@ impl<S: Storage> Tree<S> {
 
     /// Reads the ancestors that the child of the stored header `parent` is checked against.
     fn read_context(&self, parent: Node) -> Result<Vec<Ancestor>> {
-        let depth = self.chain.context_depth() as u64;
-        let lowest_height = (parent.id.height + 1).saturating_sub(depth);
-        let mut context = Vec::new();
-        for top in self.walk_path(parent).take_while(|top| top.id.height >= lowest_height) {
-            let base_height = self.branches[&top.log].base.id.height;
-            let first_height = lowest_height.max(base_height + 1);
-            let count = (top.id.height + 1 - first_height) as usize;
-            let records = self.read_records(top.log, first_height, count)?;
-            let fields = records.iter().rev().map(|record| self.chain.parse_header(record.header));
-            context.extend(fields.map(Ancestor::from));
-        }
-        // Genesis comes from the chain, so that a corrupt record of it cannot void a first reply.
-        if lowest_height == 0 {
-            context.push(self.chain.parse_header(self.chain.genesis_header()).into());
-        }
-        context.reverse();
-        Ok(context)
+        let end_height = parent.id.height + 1;
+        let first_height = end_height.saturating_sub(self.chain.context_depth() as u64);
+        self.read_path(parent, first_height..end_height, |fields, _| fields.into())
     }
 
     /// Checks the headers from `first_index` on, up to the first that is rejected.

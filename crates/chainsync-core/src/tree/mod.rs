@@ -8,14 +8,15 @@ mod extend;
 mod select;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 pub(crate) use extend::Rejection;
 pub(crate) use select::Selection;
 
 use crate::{
-    Ancestor, Anchor, BlockId, Chain, DeepFork, HeaderRecord, HeaderRecords, LogId, PeerId,
-    Storage, StorageError, Work,
+    Ancestor, Anchor, BlockId, Chain, DeepFork, HeaderChain, HeaderFields, HeaderRecord,
+    HeaderRecords, HeaderWork, LogId, PeerId, Storage, StorageError, Work,
 };
 
 pub(crate) type Result<T> = std::result::Result<T, StorageError>;
@@ -107,6 +108,24 @@ pub(crate) struct Tree<S> {
     branch_quota: u64,
 }
 
+struct TreeChain<'a, S> {
+    tree: &'a Tree<S>,
+    tip: Node,
+}
+
+impl<S: Storage> HeaderChain for TreeChain<'_, S> {
+    fn get_tip_height(&self) -> u64 {
+        self.tip.id.height
+    }
+
+    fn read_headers(&self, heights: Range<u64>) -> Result<Vec<HeaderWork>> {
+        self.tree.read_path(self.tip, heights, |fields, total_work| HeaderWork {
+            timestamp: fields.timestamp,
+            total_work,
+        })
+    }
+}
+
 impl<S: Storage> Tree<S> {
     /// Creates a tree whose main log ends at `main_tip`.
     pub(crate) fn new(
@@ -173,6 +192,15 @@ impl<S: Storage> Tree<S> {
         self.walk_path(node).last().unwrap_or(node)
     }
 
+    /// The highest header that is on the chains of both `left` and `right`.
+    pub(crate) fn find_common_ancestor(&self, left: Node, right: Node) -> Node {
+        let find_lower = |node: Node| {
+            let other = self.walk_path(right).find(|other| other.log == node.log)?;
+            Some(std::cmp::min_by_key(node, other, |node| node.id.height))
+        };
+        self.walk_path(left).find_map(find_lower).expect("every path ends in the main log")
+    }
+
     /// Mean work per header between the main log and `node`, unless it is in the main log.
     pub(crate) fn compute_density(&self, node: Node) -> Option<f64> {
         let fork = self.find_fork(node);
@@ -196,6 +224,44 @@ impl<S: Storage> Tree<S> {
     pub(crate) fn is_extendable(&self, node: Node) -> bool {
         let branch = &self.branches[&node.log];
         node.id.height <= branch.stored_height || (branch.tip == node && !branch.is_placeholder)
+    }
+
+    /// Whether `node` and its ancestors were not discarded.
+    pub(crate) fn is_stored(&self, node: Node) -> bool {
+        node.id.height <= self.branches[&node.log].stored_height
+    }
+
+    /// The chain that ends with the stored header `tip`.
+    pub(crate) fn get_chain(&self, tip: Node) -> impl HeaderChain {
+        TreeChain { tree: self, tip }
+    }
+
+    /// Reads the ancestors of the stored header `tip` at `heights`, and converts the fields and the
+    /// total work of each.
+    fn read_path<T>(
+        &self,
+        tip: Node,
+        heights: Range<u64>,
+        convert: impl Fn(HeaderFields, Work) -> T,
+    ) -> Result<Vec<T>> {
+        let mut items = Vec::with_capacity((heights.end - heights.start) as usize);
+        for top in self.walk_path(tip) {
+            let first_height = heights.start.max(self.branches[&top.log].base.id.height + 1);
+            let count = heights.end.min(top.id.height + 1).saturating_sub(first_height);
+            if count > 0 {
+                for record in self.read_records(top.log, first_height, count as usize)?.iter().rev()
+                {
+                    items.push(convert(self.chain.parse_header(record.header), record.total_work));
+                }
+            }
+        }
+        // Genesis comes from the chain, so that a corrupt record of it cannot void a first reply.
+        if heights.contains(&0) {
+            let fields = self.chain.parse_header(self.chain.genesis_header());
+            items.push(convert(fields, self.get_genesis().work));
+        }
+        items.reverse();
+        Ok(items)
     }
 
     fn read_records(&self, log: LogId, first_height: u64, count: usize) -> Result<HeaderRecords> {

@@ -34,6 +34,10 @@ impl Chain for TestChain {
         Duration::from_secs(1)
     }
 
+    fn max_future_drift(&self) -> Duration {
+        Duration::from_secs(1_000_000)
+    }
+
     fn context_depth(&self) -> usize {
         4
     }

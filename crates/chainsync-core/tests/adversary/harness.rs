@@ -158,8 +158,9 @@ impl Harness {
         harness
     }
 
+    /// The wall clock stays at the timestamp of the honest tip.
     fn read_clocks(&self) -> Now {
-        Now { monotonic: self.time, unix_seconds: 1_000_000 }
+        Now { monotonic: self.time, unix_seconds: self.honest.get_tip_height() }
     }
 
     pub(crate) fn get_status(&self) -> Status {

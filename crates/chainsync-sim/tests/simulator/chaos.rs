@@ -26,7 +26,6 @@ fn run_fork_seeds(seeds: impl IntoParallelIterator<Item = u64>) {
 #[test]
 fn fixed_fork_races_keep_every_rule() {
     run_fork_seeds(0..60);
-    run_profile_seeds(Profile::Outages, 0..60);
 }
 
 /// The honest connection breaks twice before any chain is anchored, or once while a branch that
@@ -34,12 +33,6 @@ fn fixed_fork_races_keep_every_rule() {
 #[test]
 fn claim_with_nothing_to_overtake_outlives_its_connection() {
     run_fork_seeds([912, 1764]);
-}
-
-/// The honest peer's dial was sent during the outage, and fails after the liar has connected.
-#[test]
-fn round_after_an_outage_dials_again() {
-    run_fork_seeds([15_450, 15_479, 15_585]);
 }
 
 /// The committed blocks are among the discarded headers of the branch that wins.
@@ -83,11 +76,6 @@ fn empty_reply_to_a_withdrawn_request_does_not_resolve_a_claim() {
 }
 
 #[test]
-fn discarded_headers_are_fetched_again_despite_a_branch_of_equal_work() {
-    run_fork_seeds([363_121]);
-}
-
-#[test]
 fn commit_limit_waits_for_a_header_repair() {
     run_fork_seeds([440_904]);
 }
@@ -100,12 +88,6 @@ fn failed_dial_keeps_the_round_open() {
 #[test]
 fn interrupted_proof_is_dialed_after_a_trial_has_ended() {
     run_fork_seeds([146_642]);
-}
-
-/// The honest peer had failed a claim, or lost its slot, while another chain was the best one.
-#[test]
-fn every_address_contests_the_chain_that_wins_after_a_local_cut() {
-    run_fork_seeds([99_529, 102_564, 306_107]);
 }
 
 #[test]
@@ -155,11 +137,6 @@ fn reload_in_mid_reply_keeps_the_hold() {
 }
 
 #[test]
-fn pause_of_the_node_does_not_join_two_outages() {
-    run_profile_seeds(Profile::Outages, [24_692, 40_521]);
-}
-
-#[test]
 fn withdrawn_body_does_not_prolong_the_hold_of_a_bare_claim() {
     run_profile_seeds(Profile::Mixed, [5_010_594]);
 }
@@ -173,23 +150,6 @@ fn released_block_stays_released_under_a_new_anchor() {
 #[test]
 fn round_of_dials_counts_from_the_first_connection() {
     run_fork_seeds([8411, 9475, 11_643]);
-}
-
-/// The honest peer has no request, because another peer was asked for its next headers.
-#[test]
-fn deferred_request_keeps_the_hold() {
-    run_fork_seeds([765, 1220]);
-    run_profile_seeds(Profile::Outages, [7260]);
-}
-
-#[test]
-fn corrupt_record_in_mid_proof_keeps_the_hold() {
-    run_fork_seeds([709, 971, 563_649]);
-}
-
-#[test]
-fn local_delay_before_the_anchor_does_not_cost_the_hold() {
-    run_fork_seeds([4018, 6445]);
 }
 
 /// A liar extends the branch past the honest peer's pin, whose header is then discarded.

@@ -61,7 +61,7 @@ fn staging_quota_full_of_a_replaced_branch_admits_the_new_blocks() {
         "behavior = 'honest', start_at = '20s'",
         "behavior = 'fork', fork_height = 50, fork_blocks = 10",
     ];
-    let node = "anchor_height = 40, config = { staging_quota = '8MB' }";
+    let node = "anchor = 'checkpoint', anchor_height = 50, config = { staging_quota = '8MB' }";
     let mut fixture = Fixture::new(&describe_chain("native", 100, "1MB"), node, &peers);
     fixture.run_for(20.0);
     assert_eq!(fixture.status().committed.height, 50);

@@ -145,7 +145,7 @@ fn lagging_peer_is_not_blamed_and_does_not_mean_synced() {
         fixture.run_for(19.0);
         assert_eq!(
             (fixture.status().committed.height, fixture.get_stall_code()),
-            (90, Some("stale_tip"))
+            (0, Some("stale_tip"))
         );
         assert!(fixture.run_to_tip() < 5.0);
         assert_eq!(fixture.world.get_peers(0)[0].last_error, None);

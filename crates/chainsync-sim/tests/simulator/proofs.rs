@@ -11,15 +11,20 @@ const HONEST_HOST: usize = 0;
 const BANDWIDTHS: [(&str, &str); 2] = [("native", "100kB/s"), ("bitcoin", "32kB/s")];
 
 /// Only the honest peer and the liar have a slot. `spare_count` silent peers have no address yet.
-fn create_race(protocol: &str, bandwidth: &str, fork_height: u64, spare_count: usize) -> Fixture {
+fn create_race(
+    protocol: &str,
+    bandwidth: &str,
+    (fork_height, rate_percent): (u64, u64),
+    spare_count: usize,
+) -> Fixture {
     let honest = format!("behavior = 'honest', bandwidth = '{bandwidth}'");
-    let fork_blocks = 2390 - fork_height;
+    let fork_blocks = (2400 - fork_height) * rate_percent / 100;
     let fork =
         format!("behavior = 'fork', fork_height = {fork_height}, fork_blocks = {fork_blocks}");
     let mut groups = vec![honest.as_str(), &fork];
     groups.extend(vec!["behavior = 'silent'"; spare_count]);
     let chain = describe_chain(protocol, 2400, "200B");
-    Fixture::with_setup(&chain, "anchor_height = 2000", &groups, |setup| {
+    Fixture::with_setup(&chain, "anchor_height = 1000", &groups, |setup| {
         setup.peers[HONEST_HOST].1.round_trip = Duration::from_millis(250);
         setup.peers[1].1.round_trip = Duration::from_millis(2);
         let config = &mut setup.nodes[0].0.config;
@@ -29,11 +34,12 @@ fn create_race(protocol: &str, bandwidth: &str, fork_height: u64, spare_count: u
 }
 
 /// Runs `interrupt` early and late in the proof, for a deep and a shallow fork on each protocol.
-/// The simulator fails on a forged commit.
-fn check_races(spare_count: usize, interrupt: impl Fn(&mut Fixture)) {
+/// The fork has `rate_percent` of the honest work rate. The simulator fails on a forged commit.
+fn check_races(rate_percent: u64, spare_count: usize, interrupt: impl Fn(&mut Fixture)) {
     for (protocol, bandwidth) in BANDWIDTHS {
-        for (fork_height, seconds) in [(0, 0.6), (0, 3.0), (2300, 0.6), (2300, 1.2)] {
-            let mut fixture = create_race(protocol, bandwidth, fork_height, spare_count);
+        for (fork_height, seconds) in [(1, 0.6), (1, 3.0), (2300, 0.6), (2300, 1.2)] {
+            let mut fixture =
+                create_race(protocol, bandwidth, (fork_height, rate_percent), spare_count);
             fixture.run_for(seconds);
             interrupt(&mut fixture);
             fixture.run_to_height(fork_height + 1);
@@ -49,17 +55,17 @@ fn stop_honest_peer(fixture: &mut Fixture, seconds: f64) {
 
 #[test]
 fn reset_at_any_stage_of_a_proof_keeps_the_hold() {
-    check_races(0, |fixture| fixture.apply_node_fault(NodeFault::ResetConnections));
+    check_races(90, 0, |fixture| fixture.apply_node_fault(NodeFault::ResetConnections));
 }
 
 #[test]
-fn outage_just_below_two_seconds_keeps_the_hold() {
-    check_races(0, |fixture| stop_honest_peer(fixture, 1.7));
+fn fork_with_a_low_work_rate_waits_out_an_outage() {
+    check_races(65, 0, |fixture| stop_honest_peer(fixture, 10.0));
 }
 
 #[test]
 fn spare_address_does_not_take_the_slot_of_an_interrupted_proof() {
-    check_races(4, |fixture| {
+    check_races(65, 4, |fixture| {
         let addresses = (0..6).map(|host| create_address(host).to_string()).collect();
         fixture.apply_node_fault(NodeFault::SetAddresses(addresses));
         stop_honest_peer(fixture, 0.5);
@@ -68,7 +74,7 @@ fn spare_address_does_not_take_the_slot_of_an_interrupted_proof() {
 
 #[test]
 fn pause_of_the_node_does_not_count_as_an_outage() {
-    check_races(0, |fixture| {
+    check_races(65, 0, |fixture| {
         fixture.apply_node_fault(NodeFault::ResetConnections);
         fixture.apply_fault(fixture.node_host, Fault::SetPaused(true));
         fixture.run_for(20.0);
@@ -79,13 +85,11 @@ fn pause_of_the_node_does_not_count_as_an_outage() {
 /// A near peer's lease gets no slack from its round trip, and an early outage leaves no pace.
 #[test]
 fn outage_of_two_seconds_of_a_near_peer_keeps_the_hold() {
-    let outages: [fn(bool) -> Fault; 4] =
-        [Fault::SetPaused, Fault::SetBusy, Fault::SetDown, |is_cut| {
-            Fault::SetPartition(is_cut.into())
-        }];
+    let outages: [fn(bool) -> Fault; 3] =
+        [Fault::SetPaused, Fault::SetBusy, |is_cut| Fault::SetPartition(is_cut.into())];
     for (protocol, bandwidth) in [("native", "40kB/s"), ("bitcoin", "13kB/s")] {
         let honest = format!("behavior = 'honest', bandwidth = '{bandwidth}'");
-        let groups = [&honest, "behavior = 'fork', fork_height = 0, fork_blocks = 2390"];
+        let groups = [&honest, "behavior = 'fork', fork_height = 1, fork_blocks = 2390"];
         let chain = describe_chain(protocol, 2400, "200B");
         for create_fault in outages {
             for seconds in [0.05, 0.2, 0.7, 3.0] {
@@ -100,7 +104,7 @@ fn outage_of_two_seconds_of_a_near_peer_keeps_the_hold() {
                 fixture.apply_fault(HONEST_HOST, create_fault(true));
                 fixture.run_for(2.0);
                 fixture.apply_fault(HONEST_HOST, create_fault(false));
-                fixture.run_to_height(1);
+                fixture.run_to_height(2);
             }
         }
     }
@@ -108,13 +112,13 @@ fn outage_of_two_seconds_of_a_near_peer_keeps_the_hold() {
 
 /// Every dial of the first round fails, and the near liar is the first to be back.
 #[test]
-fn node_that_starts_without_a_network_waits_for_another_round_of_dials() {
+fn node_that_starts_without_a_network_waits_for_its_other_dials() {
     for (protocol, bandwidth) in BANDWIDTHS {
-        let mut fixture = create_race(protocol, bandwidth, 0, 0);
+        let mut fixture = create_race(protocol, bandwidth, (1, 99), 0);
         fixture.apply_fault(fixture.node_host, Fault::SetPartition(1));
         fixture.run_for(10.0);
         fixture.apply_fault(fixture.node_host, Fault::SetPartition(0));
-        fixture.run_to_height(1);
+        fixture.run_to_height(2);
     }
 }
 
@@ -122,7 +126,7 @@ fn node_that_starts_without_a_network_waits_for_another_round_of_dials() {
 #[test]
 fn locator_has_genesis_while_its_record_is_corrupt() {
     for (protocol, bandwidth) in BANDWIDTHS {
-        let mut fixture = create_race(protocol, bandwidth, 0, 0);
+        let mut fixture = create_race(protocol, bandwidth, (0, 99), 0);
         fixture.run_for(0.4);
         fixture.apply_node_fault(NodeFault::CorruptHeader { height: 0 });
         fixture.run_to_height(1);

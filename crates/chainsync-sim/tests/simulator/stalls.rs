@@ -105,7 +105,7 @@ fn honest_peer_that_returns_is_used_while_others_drip() {
 fn stall_reason_changes_when_the_body_arrives_during_a_hold() {
     let peers = [
         "behavior = 'honest', bandwidth = '42kB/s'",
-        "behavior = 'fork', fork_height = 0, fork_blocks = 2900, bandwidth = '1MB/s'",
+        "behavior = 'fork', fork_height = 1, fork_blocks = 2900, bandwidth = '1MB/s'",
     ];
     let chain = describe_chain("native", 3000, "500kB");
     let mut fixture = Fixture::new(&chain, "anchor_height = 2800", &peers);
@@ -119,7 +119,7 @@ fn stall_reason_changes_when_the_body_arrives_during_a_hold() {
     fixture.apply_fault(1, Fault::SetPaused(false));
     fixture.run_for(4.0);
     assert!(fixture.status().downloaded_height > 0);
-    assert_eq!(fixture.get_stall_code(), Some("header_unavailable"));
+    assert_eq!((fixture.status().committed.height, fixture.get_stall_code()), (1, None));
 }
 
 #[test]

@@ -30,9 +30,9 @@ fn install_fixture() -> Installation {
     }
     // Git stores no empty directory.
     fs::create_dir(installation.get_path("data/spools")).unwrap();
-    let anchor = format!("checkpoints = [{{ height = 15, hash = '{COMMITTED_HASH}' }}]");
+    // The blocks are too old for the work rule.
+    let anchor = format!("checkpoints = [{{ height = 20, hash = '{TIP_HASH}' }}]");
     installation.config.anchor = Some(toml::from_str(&anchor).unwrap());
-    installation.config.confirmation_depth = Some(0);
     installation
 }
 

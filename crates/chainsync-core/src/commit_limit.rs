@@ -1,0 +1,173 @@
+//! The commit limit: the height up to which blocks of the main log may become irreversible.
+//!
+//! Checkpoints, signatures and the work rule set it, none of which sees a peer. The hold can only
+//! delay it.
+
+use crate::hold::{Challenge, Hold, HoldInput};
+use crate::meter::Seconds;
+use crate::tree::{Node, Result, Tree};
+use crate::{BlockId, LimitCause, Storage, WorkRule};
+
+/// Blocks evaluated in one pass, which takes about a millisecond.
+const STEP_COUNT: u64 = 4096;
+/// The same after a block has failed, which it probably does again.
+const RETRY_COUNT: u64 = 64;
+
+#[derive(Debug)]
+pub(crate) struct CommitLimit {
+    rule: WorkRule,
+    hold: Hold,
+    /// The highest block that is irreversible or an ancestor of a checkpoint.
+    base_height: u64,
+    signed_height: Option<u64>,
+    /// The highest block that has passed the work rule. It does not fail later as it ages.
+    passed_height: u64,
+    full_rate_height: u64,
+    cause: Option<LimitCause>,
+    is_incomplete: bool,
+    best: Option<Node>,
+    /// The inputs of the last evaluation: the tip, its height in the main log, and the time.
+    evaluation: Option<(BlockId, u64, u64)>,
+}
+
+impl CommitLimit {
+    /// Blocks up to `released_height` were not held before the restart, and are not held again.
+    pub(crate) fn new(now: Seconds, rule: WorkRule, released_height: u64) -> Self {
+        Self {
+            rule,
+            hold: Hold::new(now, released_height),
+            base_height: 0,
+            signed_height: None,
+            passed_height: 0,
+            full_rate_height: 0,
+            cause: None,
+            is_incomplete: false,
+            best: None,
+            evaluation: None,
+        }
+    }
+
+    /// The commit limit.
+    pub(crate) fn height(&self) -> u64 {
+        let work_height = self.passed_height.min(self.hold.height());
+        self.signed_height.unwrap_or(work_height).max(self.base_height)
+    }
+
+    /// What the limit would be without the hold.
+    pub(crate) fn unheld_height(&self) -> u64 {
+        self.signed_height.unwrap_or(self.passed_height).max(self.base_height)
+    }
+
+    /// Why the work rule allows no more blocks; `None` while it has not reached them.
+    pub(crate) fn cause(&self) -> Option<LimitCause> {
+        self.cause
+    }
+
+    /// Whether only new blocks or signatures can raise [`CommitLimit::unheld_height`].
+    pub(crate) fn is_final(&self) -> bool {
+        self.signed_height.is_some() || self.cause == Some(LimitCause::Depth)
+    }
+
+    /// Whether [`CommitLimit::evaluate`] has more blocks to evaluate.
+    pub(crate) fn is_incomplete(&self) -> bool {
+        self.is_incomplete
+    }
+
+    /// Forgets the blocks above `height`, which are no longer on the best chain.
+    pub(crate) fn lower_to(&mut self, height: u64) {
+        self.hold.lower_to(height);
+        if height < self.passed_height {
+            (self.passed_height, self.cause, self.evaluation) = (height, None, None);
+        }
+        self.base_height = self.base_height.min(height);
+        self.full_rate_height = self.full_rate_height.min(height);
+        self.signed_height = self.signed_height.map(|signed_height| signed_height.min(height));
+    }
+
+    /// Takes one bounded step toward the limit of the best chain. With a `signed_height`, the
+    /// work rule commits nothing.
+    pub(crate) fn evaluate<S: Storage>(
+        &mut self,
+        tree: &Tree<S>,
+        irreversible_height: u64,
+        signed_height: Option<u64>,
+        unix_seconds: u64,
+    ) -> Result<()> {
+        let (best, main_tip) = (tree.find_best(), tree.get_main_tip());
+        let base_height =
+            irreversible_height.max(tree.anchor.find_checkpoint_height(main_tip.id.height));
+        let common = best.map_or(main_tip, |best| tree.find_fork(best));
+        // Blocks that passed because of work on an invalid branch must pass again without it.
+        let has_lost_work = best.map(|best| best.work) < self.best.map(|best| best.work);
+        self.lower_to(if has_lost_work { base_height } else { base_height.max(common.id.height) });
+        (self.best, self.base_height, self.signed_height) = (best, base_height, signed_height);
+        if self.passed_height < base_height {
+            (self.passed_height, self.evaluation) = (base_height, None);
+        }
+        self.full_rate_height =
+            self.full_rate_height.max(base_height).max(self.hold.height().min(self.passed_height));
+
+        if tree.deep_fork.is_some() {
+            self.lower_to(base_height);
+            self.is_incomplete = false;
+            return Ok(());
+        }
+
+        let tip = best.filter(|best| tree.is_stored(*best)).unwrap_or(common);
+        let evaluation = Some((tip.id, common.id.height, unix_seconds));
+        let was_incomplete = std::mem::take(&mut self.is_incomplete);
+        if !was_incomplete && self.evaluation == evaluation {
+            return Ok(());
+        }
+        self.evaluation = None;
+        let (headers, rule) = (tree.get_chain(tip), self.rule);
+        let compute_limit = |height: u64| {
+            let count = if was_incomplete { STEP_COUNT } else { RETRY_COUNT };
+            let count = count.min(common.id.height.saturating_sub(height));
+            rule.compute_limit(&headers, &tree.anchor, height, count, unix_seconds)
+        };
+        let limit = compute_limit(self.passed_height)?;
+        let lower_limit = match self.full_rate_height < self.passed_height {
+            true => compute_limit(self.full_rate_height)?,
+            false => limit,
+        };
+        let max_height = common.id.height;
+        self.passed_height = self.passed_height.max(limit.height.min(max_height));
+        self.full_rate_height =
+            self.full_rate_height.max(lower_limit.full_rate_height.min(self.passed_height));
+        let is_cut_short = |cause: Option<_>, height| cause.is_none() && height < max_height;
+        self.is_incomplete = is_cut_short(limit.cause, limit.height)
+            || (is_cut_short(lower_limit.cause, lower_limit.height)
+                && lower_limit.height == self.full_rate_height);
+        (self.cause, self.evaluation) = (limit.cause, evaluation);
+        Ok(())
+    }
+
+    /// See [`Hold::restart_challenges`].
+    pub(crate) fn restart_challenges(&mut self, now: Seconds) {
+        self.hold.restart_challenges(now);
+    }
+
+    pub(crate) fn handle_pause(&mut self, duration: Seconds) {
+        self.hold.handle_pause(duration);
+    }
+
+    /// Releases the blocks that none of `challenges` can displace in time.
+    pub(crate) fn update_hold(
+        &mut self,
+        now: Seconds,
+        committed_height: u64,
+        is_receiving_headers: bool,
+        challenges: &[Challenge],
+    ) {
+        let (height, full_rate_height) = (self.passed_height, self.full_rate_height);
+        let input = HoldInput {
+            base_height: self.base_height,
+            height,
+            full_rate_height,
+            committed_height,
+            is_receiving_headers,
+        };
+        self.hold.update(now, input, challenges);
+    }
+}
