@@ -103,3 +103,15 @@ pub(crate) fn verify_block(
         weight => Err(BlockError::Weight(weight)),
     }
 }
+
+/// Whether a verified Litecoin block commits to an MWEB extension block. Its last transaction then
+/// pays first to a version 8 witness program: `OP_8` and a push of 32 bytes.
+pub(crate) fn has_extension_block(block: &[u8]) -> bool {
+    let mut last = None;
+    let result = walk_transactions::<ParseError>(block, |index, transaction| {
+        last = Some(transaction).filter(|_| index > 0);
+        Ok(())
+    });
+    let first_output = result.ok().and(last).and_then(|last| last.iter_outputs().next());
+    matches!(first_output, Some((_, [0x58, 0x20, program @ ..])) if program.len() == 32)
+}

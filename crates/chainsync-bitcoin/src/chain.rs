@@ -6,7 +6,7 @@ use bitcoin::Target;
 use chainsync_core::{Ancestor, BlockHash, BodyError, Chain, HeaderError, HeaderFields, Work};
 use rayon::prelude::*;
 
-use crate::block::{MAX_BLOCK_WEIGHT, verify_block};
+use crate::block::{MAX_BLOCK_WEIGHT, has_extension_block, verify_block};
 use crate::difficulty::{RETARGET_INTERVAL, compute_next_bits, compute_work, decode_target};
 use crate::hash::hash_parts;
 use crate::preset::{Preset, ProofOfWork};
@@ -188,6 +188,11 @@ impl Chain for BitcoinChain {
     fn verify_body(&self, height: u64, header: &[u8], body: &[u8]) -> Result<(), BodyError> {
         verify_block(header, body, height >= self.preset.segwit_height)
             .map_err(|error| BodyError(error.to_string()))
+    }
+
+    fn find_unsupported_feature(&self, body: &[u8]) -> Option<&'static str> {
+        let is_litecoin = self.preset.proof_of_work == ProofOfWork::Scrypt;
+        (is_litecoin && has_extension_block(body)).then_some("an MWEB extension block")
     }
 
     fn reverses_hash_bytes(&self) -> bool {

@@ -114,6 +114,12 @@ pub trait Chain: Debug + Send + Sync + 'static {
     /// Checks that `body` is the one that `header` commits to. Runs on worker threads.
     fn verify_body(&self, height: u64, header: &[u8], body: &[u8]) -> Result<(), BodyError>;
 
+    /// Names a feature of the verified `body` whose data the node neither fetches nor stores. The
+    /// node stalls below such a block.
+    fn find_unsupported_feature(&self, _body: &[u8]) -> Option<&'static str> {
+        None
+    }
+
     /// Whether [`Chain::verify_body`] takes about as long as receiving the body, for any content.
     /// It may then run on the network thread, where the body is still in the CPU cache.
     fn is_body_verification_cheap(&self) -> bool {

@@ -207,6 +207,8 @@ pub enum Event {
     BodiesVerified { peer: PeerId, request: RequestId, run: Run, result: Result<(), BodyError> },
     /// The stored body at `height` is missing or failed verification when it was read back.
     BodyLost { height: u64 },
+    /// The verified body of `block` uses `feature`; see [`Chain::find_unsupported_feature`].
+    BodyUnsupported { block: BlockId, feature: &'static str },
     /// The main log's record at `height` failed its checksum when the driver read it.
     HeaderLost { height: u64 },
     /// The last [`Action::Commit`] is durable.

@@ -74,6 +74,8 @@ pub enum StallReason {
     Executor { height: u64, detail: String },
     #[error("the executor rejected the block at height {height}, and no peer has another chain")]
     InvalidBlock { height: u64 },
+    #[error("the block at height {height} uses {feature}, which this node does not support")]
+    UnsupportedFeature { height: u64, feature: &'static str },
     #[error("the disk is full; waiting to store height {height}: {detail}")]
     DiskFull { height: u64, detail: String },
     #[error("the disk is failing or not responding; waiting to store height {height}: {detail}")]
@@ -99,6 +101,7 @@ impl StallReason {
             Self::StaleAnchor { .. } => "stale_anchor",
             Self::Executor { .. } => "executor",
             Self::InvalidBlock { .. } => "invalid_block",
+            Self::UnsupportedFeature { .. } => "unsupported_feature",
             Self::DiskFull { .. } => "disk_full",
             Self::DiskError { .. } => "disk_error",
             Self::Unresponsive { .. } => "unresponsive",

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use chainsync_core::{HeaderRecords, Reservation};
+use chainsync_core::{Chain, Event, HeaderRecords, Reservation};
 
 use crate::buffer_pool::Buffer;
 use crate::{Block, BodyDecoder};
@@ -60,4 +60,15 @@ pub(crate) fn compute_ranges(lengths: &[u32]) -> Vec<Range<usize>> {
         start..end
     };
     lengths.iter().map(advance).collect()
+}
+
+/// Returns the index of the first of `blocks` that uses an unsupported feature, and its report.
+pub(crate) fn find_unsupported_block<'a>(
+    chain: &dyn Chain,
+    blocks: impl Iterator<Item = Block<'a>>,
+) -> Option<(usize, Event)> {
+    blocks.enumerate().find_map(|(index, block)| {
+        let feature = chain.find_unsupported_feature(block.body)?;
+        Some((index, Event::BodyUnsupported { block: block.id(), feature }))
+    })
 }

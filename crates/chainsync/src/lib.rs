@@ -18,6 +18,7 @@ mod net;
 mod node;
 pub mod offline;
 mod reader;
+mod scrubber;
 mod serving;
 mod socket_executor;
 mod status;
@@ -39,6 +40,7 @@ pub use executor::{
 };
 pub use handle::{NodeHandle, StoredBody, StoredHeader};
 pub use node::Node;
+pub use scrubber::CorruptionStatus;
 pub use socket_executor::SocketExecutor;
 pub use status::NodeStatus;
 pub use toml_file::read_toml_file;

@@ -15,6 +15,7 @@ use crate::bodies::Bodies;
 use crate::buffer_pool::BufferPool;
 use crate::cache::BodyCache;
 use crate::input::{Input, InputSender};
+use crate::scrubber::Scrubber;
 use crate::store_slot::StoreSlot;
 
 /// Why stored data was not loaded.
@@ -54,32 +55,43 @@ pub(crate) struct BlockReader {
     pub(crate) pool: BufferPool,
     pub(crate) cache: Mutex<BodyCache>,
     pub(crate) store: StoreSlot,
+    pub(crate) scrubber: Scrubber,
     /// Reaches whichever session is current.
     pub(crate) inputs: InputSender,
 }
 
 impl BlockReader {
     /// Makes the coordinator repair the cause. For readers other than the executor, to which a
-    /// missing body is an error only if it is committed and not pruned.
+    /// missing body is an error only if it is committed.
     pub(crate) fn report_error(&self, error: &LoadError) {
-        let is_retained = |store: &Store, height| {
-            let state = store.get_commit_state();
-            (state.first_body_height..=state.committed.height).contains(&height)
-        };
+        let Some(state) = self.store.with(Store::get_commit_state) else { return };
         let input = match *error {
-            LoadError::Missing { height }
-                if self.store.with(|store| is_retained(store, height)) == Some(true) =>
+            LoadError::Missing { height } if height > state.committed.height => return,
+            // A body that is pruned during its read fails verification.
+            LoadError::Missing { height } | LoadError::CorruptBody { height }
+                if state.holds_body(height) =>
             {
                 Input::from(Event::BodyLost { height })
             }
-            LoadError::CorruptBody { height } => Event::BodyLost { height }.into(),
             LoadError::CorruptHeader { height } => Event::HeaderLost { height }.into(),
             LoadError::Io(ref error) => {
                 Input::Fault(io::Error::new(error.kind(), error.to_string()))
             }
-            LoadError::Missing { .. } | LoadError::NoMemory | LoadError::Closed => return,
+            _ => return,
         };
+        self.record_error(error);
         self.inputs.send(input);
+    }
+
+    /// Logs and counts `error` if it is about a record, which the store must have.
+    pub(crate) fn record_error(&self, error: &LoadError) {
+        let (height, cause) = match *error {
+            LoadError::Missing { height } => (height, "a stored body is missing"),
+            LoadError::CorruptBody { height } => (height, "a stored body is corrupt"),
+            LoadError::CorruptHeader { height } => (height, "a stored header is corrupt"),
+            LoadError::NoMemory | LoadError::Closed | LoadError::Io(_) => return,
+        };
+        self.scrubber.record_corruption(height, cause);
     }
 
     /// Runs `operation` on the open store.
@@ -141,6 +153,13 @@ impl LoadPlan {
         round_up_capacity(self.reads.get_buffer_length()) + self.headers.as_bytes().len()
     }
 
+    /// Like [`LoadPlan::load`], with memory that the download does not need.
+    pub(crate) fn reserve_and_load(self, reader: &BlockReader) -> Result<Bodies, LoadError> {
+        let reservation =
+            reader.memory.try_reserve(MemoryClass::Auxiliary, self.compute_capacity());
+        self.load(reader, reservation.ok_or(LoadError::NoMemory)?)
+    }
+
     /// Reads the bodies and verifies each against its header.
     pub(crate) fn load(
         self,
@@ -188,9 +207,7 @@ impl Lease {
         }
         let plan = LoadPlan::new(reader, height, max_count, max_buffer_length)?;
         let quota = reserve_quota(plan.compute_capacity())?;
-        let reservation =
-            reader.memory.try_reserve(MemoryClass::Auxiliary, plan.compute_capacity());
-        let bodies = plan.load(reader, reservation.ok_or(LoadError::NoMemory)?)?;
+        let bodies = plan.reserve_and_load(reader)?;
         Ok(Self { bodies: Arc::new(bodies), _quota: quota })
     }
 

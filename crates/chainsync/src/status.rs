@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use chainsync_core::{StallReason, Status, SyncState};
 
-use crate::Acknowledgement;
+use crate::{Acknowledgement, CorruptionStatus};
 
 /// Longer than the driver ever waits between two snapshots, which is while it reopens the store.
 const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(12);
@@ -35,6 +35,8 @@ pub struct NodeStatus {
     pub busy_replies: u64,
     /// Times that a storage fault made the node reopen its store.
     pub storage_faults: u64,
+    /// The corruption found in the store.
+    pub corruption: CorruptionStatus,
     /// When the coordinator's thread took this snapshot.
     pub captured_at: Instant,
 }

@@ -8,7 +8,7 @@ use chainsync_core::wire::Capabilities;
 use chainsync_core::{BodyRequest, Chain, Event, HeaderBatch, PeerId, RequestId};
 
 use crate::BodyDecoder;
-use crate::bodies::{Bodies, compute_ranges};
+use crate::bodies::{Bodies, compute_ranges, find_unsupported_block};
 use crate::buffer_pool::{Buffer, BufferPool};
 use crate::inline_quota::try_run_inline;
 use crate::input::InputSender;
@@ -118,6 +118,10 @@ impl Verifier {
         if let Some(mut bodies) = bodies {
             if let Some(decoder) = self.body_decoder {
                 bodies.decode(decoder);
+            }
+            let blocks = run.heights().map(|height| bodies.get_block(height));
+            if let Some((_, event)) = find_unsupported_block(&*self.chain, blocks) {
+                inputs.send(event);
             }
             self.writer.submit_write(PendingWrite { inputs, run, length, bodies });
         }

@@ -114,6 +114,9 @@ impl<S: Storage> Coordinator<S> {
                 self.handle_bodies_verified(peer, request, run, result);
             }
             Event::BodyLost { height } => self.handle_body_lost(height),
+            Event::BodyUnsupported { block, feature } => {
+                self.progress.handle_unsupported(block, feature)
+            }
             Event::HeaderLost { height } => self.start_header_repair(height)?,
             Event::Committed => self.handle_committed(),
             Event::ExecutorReady { position } => self.commit.handle_executor_ready(position),

@@ -37,6 +37,7 @@ pub(super) struct Progress {
     /// Time of the last body of the backfill, or of the last moment without a backfill.
     backfilled_at: Seconds,
     execution_meter: Meter,
+    unsupported: Option<(crate::BlockId, &'static str)>,
 }
 
 impl Progress {
@@ -50,7 +51,14 @@ impl Progress {
             tip: None,
             stall_reason: None,
             backfilled_at: now,
+            unsupported: None,
             execution_meter: Meter::new(1.0),
+        }
+    }
+
+    pub(super) fn handle_unsupported(&mut self, block: crate::BlockId, feature: &'static str) {
+        if self.unsupported.is_none_or(|(lowest, _)| block.height <= lowest.height) {
+            self.unsupported = Some((block, feature));
         }
     }
 
@@ -139,6 +147,15 @@ impl<S: Storage> Coordinator<S> {
         let previous =
             self.progress.stall_reason.take().filter(|_| !has_advanced && !self.is_replaying());
         self.progress.stall_reason = self.find_stall_reason(previous.is_some()).or(previous);
+        self.progress
+            .unsupported
+            .take_if(|(block, _)| matches!(self.tree.is_on_main(*block), Ok(false)));
+        if let Some((block, feature)) = self.progress.unsupported
+            && block.height <= self.commit.executed_height() + 1
+        {
+            self.progress.stall_reason =
+                Some(StallReason::UnsupportedFeature { height: block.height, feature });
+        }
         match self.commit.find_backfill_heights() {
             Some(heights) if self.now - self.progress.backfilled_at > MAX_TRANSFER_TIME => {
                 let reason = StallReason::BackfillUnavailable { height: heights.start };

@@ -57,3 +57,30 @@ fn daemon_syncs_while_a_peer_is_killed_and_follows_a_block_and_a_reorg() {
     assert_eq!((status.counters.reorgs, status.counters.bans), (1, 0));
     daemon.stop_and_verify();
 }
+
+#[test]
+#[ignore = "needs litecoind"]
+fn daemon_stalls_below_the_first_mweb_block() {
+    let miner =
+        FullNode::start(&[], &["-fallbackfee=0.001", "-keypool=10", "-vbparams=mweb:0:9999999999"]);
+    miner.wait_for_height(0);
+    miner.call_rpc::<Value>("createwallet", json!(["miner"]));
+    [120, 311].into_iter().for_each(|count| miner.mine_blocks(count));
+    let address: String = miner.call_rpc("getnewaddress", json!(["", "mweb"]));
+    miner.call_rpc::<Value>("sendtoaddress", json!([address, 1]));
+    miner.mine_blocks(20);
+    let block: Value = miner.call_rpc("getblock", json!([miner.fetch_hash(432)]));
+    assert!(block["mweb"].is_object(), "{block}");
+
+    let mut daemon = miner.create_daemon(&[miner.listen_address]);
+    // The second process finds the block staged.
+    for _ in 0..2 {
+        daemon.restart();
+        let status = daemon.wait_for_status("the daemon stalls", |status| {
+            status.stall_code.as_deref() == Some("unsupported_feature")
+                && status.committed_height >= 431
+        });
+        assert_eq!((status.committed_height, status.counters.bans), (431, 0));
+        assert!(status.stall_reason.unwrap().contains("432 uses an MWEB"));
+    }
+}

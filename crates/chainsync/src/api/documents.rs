@@ -3,7 +3,7 @@
 use chainsync_core::{BlockId, Bottleneck, Chain, Counters, SignersStatus, Status, SyncState};
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeStatus, StoredHeader};
+use crate::{CorruptionStatus, NodeStatus, StoredHeader};
 
 /// The reply to `GET /status`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,6 +52,9 @@ pub struct StatusDocument {
     /// The fields `signing_key`, `signed_height` and `signers`.
     #[serde(flatten)]
     pub signers: SignersStatus,
+    /// The corruption found in the store.
+    #[serde(default)]
+    pub corruption: CorruptionStatus,
     /// Totals since start.
     pub counters: Counters,
 }
@@ -143,6 +146,7 @@ impl StatusDocument {
             peer_count: sync.peer_count,
             invalid_blocks: invalid_blocks.map(|block| BlockReference::new(block, chain)).collect(),
             signers: sync.signers.clone(),
+            corruption: status.corruption,
             counters: sync.counters,
         }
     }

@@ -110,6 +110,11 @@ impl Metrics {
             ("peak_buffered_bytes", "Maximum of buffered bytes.", status.peak_buffered_bytes),
             ("memory_budget_bytes", "Limit of buffered bytes.", status.memory_budget_bytes),
             ("cached_bytes", "Buffered bytes that wait for the executor.", status.cached_bytes),
+            (
+                "unrepaired_blocks",
+                "Corrupt blocks that await repair.",
+                status.corruption.unrepaired_blocks as usize,
+            ),
             ("invalid_blocks", "Blocks marked invalid.", status.sync.invalid_blocks.len()),
         ]
         .into_iter()
@@ -128,6 +133,11 @@ impl Metrics {
             ("duplicate_requests", "Requests for blocks in flight.", counters.duplicate_requests),
             ("failed_requests", "Body requests without a valid reply.", counters.failed_requests),
             ("busy_replies", "Requests of peers declined under load.", status.busy_replies),
+            (
+                "corrupt_blocks",
+                "Stored blocks found corrupt or missing.",
+                status.corruption.found_blocks,
+            ),
             ("repairs", "Corrupt stored records that were fetched again.", counters.repairs),
             (
                 "storage_faults",

@@ -42,14 +42,9 @@ pub(super) fn run_node(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         let console = Console::start(bar)?;
         install_logger(format, console.clone());
         let result = supervise_node(arguments, settings, &mut signals, &console).await;
+        let result = result.inspect_err(|error| tracing::error!("{error:#}"));
         console.close();
-        Ok(result.map_or_else(
-            |error| {
-                tracing::error!("{error:#}");
-                ExitCode::FAILURE
-            },
-            |()| ExitCode::SUCCESS,
-        ))
+        Ok(if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     });
     // A DNS lookup or a read from a failing disk must not delay the exit.
     runtime.shutdown_background();

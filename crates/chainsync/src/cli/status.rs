@@ -160,6 +160,15 @@ fn format_node(NodeReport { status, peers }: &NodeReport) -> String {
         let text = format!("{backfill_blocks} bodies below height {first_body_height} to fetch");
         rows.push(("backfill", text));
     }
+    let chainsync::CorruptionStatus { found_blocks, unrepaired_blocks, scan_height } =
+        status.corruption;
+    if found_blocks > 0 || scan_height.is_some() {
+        let scan = scan_height.map_or("complete".into(), |height| format!("at height {height}"));
+        rows.push((
+            "corruption",
+            format!("{found_blocks} blocks, {unrepaired_blocks} unrepaired, scan {scan}"),
+        ));
+    }
     let invalid_blocks = status.invalid_blocks.iter();
     rows.extend(
         invalid_blocks.map(|block| ("invalid", format!("{} ({})", block.height, block.hash))),

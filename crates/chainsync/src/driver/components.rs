@@ -61,6 +61,7 @@ impl Components {
             pool: BufferPool::new(node.memory_budget - connection_bytes)?,
             cache: Default::default(),
             store: StoreSlot::default(),
+            scrubber: Default::default(),
             inputs: inputs.clone(),
         });
         let executor_readers =

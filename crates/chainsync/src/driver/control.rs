@@ -99,6 +99,7 @@ pub(super) fn build_status(components: &Components, sync: Status) -> NodeStatus 
         (*components.executor.link.acknowledgement.lock(), components.budget.used());
     NodeStatus {
         captured_at: Instant::now(),
+        corruption: components.reader.scrubber.get_status(),
         sync,
         execution,
         buffered_bytes,

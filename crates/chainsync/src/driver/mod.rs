@@ -148,6 +148,10 @@ impl Driver {
             tracing::info!(height = status.committed.height, "the store works again");
             self.reopen_delay = MIN_REOPEN_DELAY;
         }
+        // The coordinator repairs the headers that it reads itself without a report.
+        if status.counters.repairs > 0 {
+            self.components.reader.scrubber.start_first_scan();
+        }
         if let Some(fault) = &self.fault {
             status.state = SyncState::Stalled;
             status.stall_reason = Some(fault.clone());
@@ -239,6 +243,7 @@ impl Driver {
     fn finish(self, result: Result<(), NodeError>) {
         let Self { components, control, receiver, network, executor_exit, status, .. } = self;
         components.executor.link.stop();
+        components.reader.scrubber.stop();
         // Not waiting for threads that resolve host names, which cannot be interrupted.
         network.shut_down(STATUS_INTERVAL);
         drop(receiver);

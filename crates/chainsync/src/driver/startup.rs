@@ -17,6 +17,7 @@ use super::{Components, Control, Driver, MIN_REOPEN_DELAY, build_status, describ
 use crate::executor::run_executor;
 use crate::input::InputSender;
 use crate::net::{NetworkHandle, NetworkThreads, accept_connections, bind_listener};
+use crate::scrubber::run_scrubber;
 use crate::worker_pool::spawn_thread;
 use crate::{Executor, Node, NodeError, NodeHandle};
 
@@ -58,6 +59,7 @@ pub(crate) fn start(mut node: Node, executor: Box<dyn Executor>) -> Result<NodeH
     let session = create_session(coordinator, &control, network.create_handle(), 0);
     let (exit_sender, executor_exit) = crossbeam_channel::bounded(0);
     let handle = NodeHandle::new(control.clone());
+    let reader = components.reader.clone();
     let mut driver = Driver {
         node,
         components: components.clone(),
@@ -77,6 +79,7 @@ pub(crate) fn start(mut node: Node, executor: Box<dyn Executor>) -> Result<NodeH
         driver.finish(result.unwrap_or_else(|_| Err(describe_panic("coordinator"))));
     };
     thread::Builder::new().name("coordinator".into()).spawn(run_driver).map_err(internal)?;
+    spawn_thread("scrubber", inputs.clone(), move || run_scrubber(&reader)).map_err(internal)?;
     spawn_thread("executor", inputs, move || {
         run_executor(&components.executor, executor);
         drop(exit_sender);

@@ -41,6 +41,9 @@ pub(super) struct Feed {
     context: Arc<ExecutorContext>,
     slots: VecDeque<Slot>,
     queued_bytes: usize,
+    /// The last runs that the executor has taken but not yet accepted, for [`Feed::find_block`].
+    unexecuted: VecDeque<Slot>,
+    unexecuted_bytes: usize,
     taken_height: u64,
     /// Blocks to locate for the next read; follows the body size.
     lookup_count: usize,
@@ -48,26 +51,52 @@ pub(super) struct Feed {
 
 impl Feed {
     pub(super) fn new(context: Arc<ExecutorContext>, taken_height: u64) -> Self {
-        Self { context, slots: VecDeque::new(), queued_bytes: 0, taken_height, lookup_count: 16 }
+        Self {
+            context,
+            slots: VecDeque::new(),
+            queued_bytes: 0,
+            unexecuted: VecDeque::new(),
+            unexecuted_bytes: 0,
+            taken_height,
+            lookup_count: 16,
+        }
     }
 
     pub(super) fn taken_height(&self) -> u64 {
         self.taken_height
     }
 
-    /// Drops the blocks up to `taken_height`.
-    pub(super) fn advance(&mut self, taken_height: u64) {
+    fn get_max_bytes(&self) -> usize {
+        MAX_PREFETCH_BYTES.min(self.context.reader.memory.budget().limit() / 8)
+    }
+
+    /// Dequeues the blocks up to `taken_height`, and drops those up to `executed_height`.
+    pub(super) fn advance(&mut self, taken_height: u64, executed_height: u64) {
         self.taken_height = taken_height;
         while let Some(slot) = self.slots.pop_front_if(|slot| slot.last_height <= taken_height) {
             self.queued_bytes -= slot.bytes;
+            self.unexecuted_bytes += slot.bytes;
+            self.unexecuted.push_back(slot);
         }
+        let max_bytes = self.get_max_bytes() / 2;
+        while let Some(slot) = self.unexecuted.pop_front_if(|slot| {
+            slot.last_height <= executed_height || self.unexecuted_bytes > max_bytes
+        }) {
+            self.unexecuted_bytes -= slot.bytes;
+        }
+    }
+
+    /// Returns the block at `height` in the memory that it was offered in, if that is still held.
+    pub(super) fn find_block(&self, height: u64) -> Option<Block<'_>> {
+        let slot = self.unexecuted.iter().chain(&self.slots).find(|it| it.last_height >= height)?;
+        let Content::Ready(bodies) = &slot.content else { return None };
+        (bodies.first_height <= height).then(|| bodies.get_block(height))
     }
 
     /// Queues blocks up to `max_height`, and waits up to `timeout` for the first. An error
     /// concerns the first slot, so that every block before a lost one is executed.
     pub(super) fn fill(&mut self, max_height: u64, timeout: Duration) -> Result<(), LoadError> {
-        let max_bytes = MAX_PREFETCH_BYTES.min(self.context.reader.memory.budget().limit() / 8);
-        while self.queued_bytes < max_bytes {
+        while self.queued_bytes < self.get_max_bytes() {
             let height = self.slots.back().map_or(self.taken_height, |slot| slot.last_height) + 1;
             if height > max_height {
                 break;

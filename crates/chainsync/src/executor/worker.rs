@@ -11,6 +11,7 @@ use super::context::ExecutorContext;
 use super::feed::Feed;
 use super::link::Directive;
 use super::{Acknowledgement, Executor, ExecutorError};
+use crate::bodies::find_unsupported_block;
 use crate::input::{Input, InputSender};
 use crate::reader::LoadError;
 
@@ -86,6 +87,8 @@ struct Attachment<'a> {
     acknowledged: Acknowledgement,
     epoch: Option<u64>,
     throughput: Throughput,
+    /// The block that is offered a second time, because its first copy could not be verified.
+    repeated_block: Option<BlockId>,
 }
 
 impl<'a> Attachment<'a> {
@@ -102,7 +105,16 @@ impl<'a> Attachment<'a> {
         context.link.interrupt_execution(&inputs, Event::ExecutorReady { position });
         let feed = Feed::new(context.clone(), position.height);
         let throughput = Throughput::default();
-        Ok(Self { context, executor, inputs, feed, acknowledged, epoch: None, throughput })
+        Ok(Self {
+            context,
+            executor,
+            inputs,
+            feed,
+            acknowledged,
+            epoch: None,
+            throughput,
+            repeated_block: None,
+        })
     }
 
     fn run(mut self) -> Result<(), ExecutorError> {
@@ -138,6 +150,7 @@ impl<'a> Attachment<'a> {
 
     fn handle_load_error(&mut self, error: LoadError, directive: Directive) {
         self.reset_feed(self.feed.taken_height());
+        self.context.reader.record_error(&error);
         let link = &self.context.link;
         match error {
             LoadError::Missing { height } | LoadError::CorruptBody { height } => {
@@ -158,7 +171,16 @@ impl<'a> Attachment<'a> {
 
     fn offer_batch(&mut self, max_height: u64) -> Result<(), ExecutorError> {
         let previous_height = self.feed.taken_height();
-        let (blocks, decoded) = self.feed.get_batch(max_height);
+        let (mut blocks, mut decoded) = self.feed.get_batch(max_height);
+        if let Some((index, event)) =
+            find_unsupported_block(&*self.context.reader.chain, blocks.iter().copied())
+        {
+            blocks.truncate(index);
+            decoded.truncate(index);
+            if index == 0 {
+                self.context.link.interrupt_execution(&self.inputs, event);
+            }
+        }
         let started_at = Instant::now();
         let acknowledgement = self.executor.execute_decoded(&blocks, &decoded)?;
         let Acknowledgement { received_height, executed_height, durable_height, .. } =
@@ -180,7 +202,7 @@ impl<'a> Attachment<'a> {
         if !blocks.is_empty() {
             self.throughput.record_batch(taken_count, started_at.elapsed());
         }
-        self.feed.advance(received_height);
+        self.feed.advance(received_height, executed_height);
         let granted_count = max_height.saturating_sub(received_height);
         let is_backlogged = self.throughput.is_backlogged(granted_count);
         self.context.reader.cache.lock().advance(received_height, is_backlogged);
@@ -193,7 +215,7 @@ impl<'a> Attachment<'a> {
         Ok(())
     }
 
-    /// A verdict marks a branch durably, so it counts only for a block that was offered.
+    /// A verdict marks a branch durably, so it counts only for an offered, intact block.
     fn reject(&mut self, block: BlockId, reason: String) -> Result<(), ExecutorError> {
         let offered_count = self.feed.get_batch(u64::MAX).0.len() as u64;
         let heights =
@@ -204,13 +226,46 @@ impl<'a> Attachment<'a> {
                 block.height
             )));
         }
+        let is_body_intact = self.check_offered_block(block, &reason)?;
         self.reset_feed(block.height - 1);
         let (height, durable_height) = (block.height - 1, self.acknowledged.durable_height);
-        self.acknowledged.received_height = height;
+        (self.acknowledged.received_height, self.acknowledged.executed_height) = (height, height);
         self.inputs.send(Event::Executed { height, durable_height });
-        self.context
-            .link
-            .interrupt_execution(&self.inputs, Event::ExecutionRejected { block, reason });
+        if is_body_intact {
+            self.repeated_block = None;
+            let event = Event::ExecutionRejected { block, reason };
+            self.context.link.interrupt_execution(&self.inputs, event);
+        } else {
+            // The next copy comes from the store, and is verified just before it is offered.
+            self.repeated_block = Some(block);
+            self.context.reader.cache.lock().truncate(height);
+        }
         Ok(())
+    }
+
+    /// Fails unless `block` is the one that was offered at its height. Returns whether the
+    /// executor is known to have got the body that the header commits to.
+    fn check_offered_block(&self, block: BlockId, reason: &str) -> Result<bool, ExecutorError> {
+        let (reader, height) = (&self.context.reader, block.height);
+        let records = reader.read_headers(height, 1).map_err(|error| {
+            reader.report_error(&error);
+            ExecutorError::Failure(format!("cannot read the rejected header {height}: {error:?}"))
+        })?;
+        let record = records.get(0);
+        if record.hash != block.hash {
+            let [actual, expected] =
+                [block.hash, record.hash].map(|it| reader.chain.format_hash(&it));
+            return Err(ExecutorError::Failure(format!(
+                "the verdict {reason:?} is for hash {actual}, expected {expected} at height {height}"
+            )));
+        }
+        let Some(offered) = self.feed.find_block(height) else {
+            return Ok(self.repeated_block == Some(block));
+        };
+        let result = reader.chain.verify_body(height, record.header, offered.body);
+        if let Err(error) = &result {
+            tracing::error!(height, %error, "a verified body changed in memory; check the host's RAM");
+        }
+        Ok(result.is_ok())
     }
 }

@@ -305,7 +305,10 @@ impl<'a> Verification<'a> {
             body_bytes += range.len() as u64;
             let cause = match &read_result {
                 Ok(true) => match self.chain.verify_body(height, header, &buffer[range.clone()]) {
-                    Ok(()) => continue,
+                    Ok(()) => match self.chain.find_unsupported_feature(&buffer[range.clone()]) {
+                        Some(feature) => format!("the body lacks the data of {feature}"),
+                        None => continue,
+                    },
                     Err(error) => format!("the body does not match its header: {error}"),
                 },
                 Ok(false) => "the body's segment file is missing or truncated".to_owned(),

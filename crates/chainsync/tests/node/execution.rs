@@ -226,3 +226,75 @@ fn rejected_block_is_executed_again_after_its_mark_is_cleared() {
     let status = wait_for_status(&node, |status| status.sync.committed.height == 100);
     assert_eq!(status.sync.counters.bans, 0);
 }
+
+#[test]
+fn rejection_with_a_wrong_hash_is_an_executor_failure() {
+    let (chain, directory) = (TestChain::generate(10, |_| 5000), create_directory());
+    let executor = ClosureExecutor(|blocks: &[Block<'_>]| match blocks.first() {
+        Some(block) => {
+            let block = BlockId { height: block.height, ..BlockId::default() };
+            Err(ExecutorError::InvalidBlock { block, reason: "invalid".into() })
+        }
+        None => Ok(Acknowledgement::default()),
+    });
+    let node = chain.describe_server(directory.path(), &[start_honest_peer(&chain)]);
+    let sync = wait_for_status(&node.start(executor).unwrap(), |status| {
+        status
+            .sync
+            .stall_reason
+            .as_ref()
+            .is_some_and(|it| it.to_string().contains("is for hash 00"))
+    })
+    .sync;
+    assert_eq!((sync.invalid_blocks.len(), sync.counters.stored_bytes), (0, 50_000));
+}
+
+#[test]
+fn rejection_of_a_body_that_changed_in_memory_marks_nothing() {
+    use std::os::unix::fs::FileExt;
+
+    let (chain, directory) = (TestChain::generate(100, |_| 5000), create_directory());
+    let (bodies, mut height, mut has_changed) = (chain.bodies.clone(), 0, false);
+    let executor = ClosureExecutor(move |blocks: &[Block<'_>]| {
+        for block in blocks {
+            if block.height == 40 && !std::mem::replace(&mut has_changed, true) {
+                let memory = std::fs::File::options().write(true).open("/proc/self/mem").unwrap();
+                memory.write_all_at(&[0; 100], block.body.as_ptr().addr() as u64).unwrap();
+                return Err(ExecutorError::InvalidBlock {
+                    block: block.id(),
+                    reason: "zeros".into(),
+                });
+            }
+            height += 1;
+            assert!(block.body == bodies[height as usize]);
+        }
+        Ok(Acknowledgement::durable_at(height))
+    });
+    let node = chain.describe_server(directory.path(), &[start_honest_peer(&chain)]);
+    let sync = wait_for_status(&node.start(executor).unwrap(), |status| {
+        status.sync.committed.height == 100 || !status.sync.invalid_blocks.is_empty()
+    })
+    .sync;
+    assert_eq!(sync.invalid_blocks, []);
+}
+
+#[test]
+fn rejected_body_that_left_memory_is_offered_once_more() {
+    let (chain, directory) = (TestChain::generate(30, |_| 1_000_000), create_directory());
+    let (block, offer_count) =
+        (BlockId { height: 2, hash: chain.hashes[2] }, Arc::<AtomicUsize>::default());
+    let (counter, mut received_height) = (offer_count.clone(), 0);
+    let executor = ClosureExecutor(move |blocks: &[Block<'_>]| {
+        counter.fetch_add(blocks.iter().filter(|it| it.id() == block).count(), Relaxed);
+        received_height += blocks.len() as u64;
+        if received_height == 30 {
+            received_height = 1;
+            return Err(ExecutorError::InvalidBlock { block, reason: "invalid".into() });
+        }
+        let executed_height = received_height.min(1);
+        Ok(Acknowledgement { received_height, ..Acknowledgement::durable_at(executed_height) })
+    });
+    let node = chain.describe_server(directory.path(), &[start_honest_peer(&chain)]);
+    wait_for_status(&node.start(executor).unwrap(), |status| status.sync.invalid_blocks == [block]);
+    assert_eq!(offer_count.load(Relaxed), 2);
+}

@@ -4,8 +4,8 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use chainsync::ReadError;
 use chainsync::wire::{BlockReference, Message};
+use chainsync::{CorruptionStatus, ReadError};
 use chainsync_core::RequestId;
 use chainsync_store::fs::memory::{Fault, MemoryFileSystem};
 use tempfile::TempDir;
@@ -129,4 +129,25 @@ fn blocked_coordinator_fails_the_health_check_until_it_continues() {
     file_system.corrupt_file(Path::new("/data/commit"), block_file_system).unwrap();
     chain.wait_for_tip(&node);
     assert_eq!(get_health_code(), 200);
+}
+
+#[test]
+fn one_corrupt_read_starts_a_scan_that_repairs_the_rest() {
+    let (chain, directory) = create_corrupt_store();
+    for height in [1, 60, 100] {
+        assert_eq!(corrupt_content(directory.path(), &chain.bodies[height]), 1);
+    }
+    let node = chain.start_node(directory.path(), &[]);
+    for _ in 0..3 {
+        assert_eq!(node.read_body(30), Err(ReadError::Corrupt { height: 30 }));
+    }
+    let mut expected =
+        CorruptionStatus { found_blocks: 4, unrepaired_blocks: 4, scan_height: None };
+    wait_for_status(&node, |status| status.corruption == expected);
+    node.reload(vec![start_honest_peer(&chain).to_string()], chain.anchor.clone()).unwrap();
+    expected.unrepaired_blocks = 0;
+    wait_for_status(&node, |status| status.corruption == expected);
+    for height in 1..=100 {
+        assert!(node.read_body(height).unwrap().bytes == chain.bodies[height as usize]);
+    }
 }
