@@ -435,6 +435,7 @@ impl Codec for BitcoinCodec {
             | Message::Signatures(_)
             | Message::GetSkeleton { .. }
             | Message::GetBodies { .. }
+            | Message::BodyLengths { .. }
             | Message::Cancel(_) => None,
         };
         if let Some(message) = message {

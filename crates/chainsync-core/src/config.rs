@@ -31,6 +31,8 @@ pub struct Config {
     pub retain_blocks: Option<u64>,
     /// Whether the node serves peers, and so announces its chain to them.
     pub is_serving: bool,
+    /// Whether a serving node offers nothing to peers on a chain's own protocol, such as Bitcoin's.
+    pub serves_native_only: bool,
     /// The sites of this node and its peers.
     pub sites: SiteMap,
     /// Seeds backoff jitter and block selection.
@@ -54,6 +56,7 @@ impl Config {
             header_spool_quota: 6_000_000_000,
             retain_blocks: None,
             is_serving: false,
+            serves_native_only: false,
             sites: SiteMap::default(),
             seed: 0,
             policy: Policy::default(),

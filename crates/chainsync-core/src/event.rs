@@ -45,6 +45,8 @@ pub struct BodyRequest {
     pub reservation: Reservation,
     /// Budget that stays free when `reservation` grows.
     pub headroom: usize,
+    /// The length of each body according to the reply, if it has a [`Message::BodyLengths`].
+    pub body_lengths: Vec<u32>,
 }
 
 impl BodyRequest {
@@ -57,13 +59,21 @@ impl BodyRequest {
         self.reservation.try_grow_to(bytes, self.headroom)
     }
 
+    /// Keeps only the first `block_count` blocks, which is from 1 to their number.
+    pub(crate) fn truncate(&mut self, block_count: usize) {
+        self.headers.truncate(block_count);
+        let height = self.run.first_height + block_count as u64 - 1;
+        self.run.last = BlockId { height, hash: self.headers.get(block_count - 1).hash };
+    }
+
     /// Verifies a reply, and returns the length of each body in it.
     pub fn verify(&self, chain: &dyn Chain, payload: &[u8]) -> Result<Vec<u32>, BodyError> {
         let mut rest = payload;
         let mut lengths = Vec::with_capacity(self.headers.len());
         for (height, record) in self.run.heights().zip(self.headers.iter()) {
             let committed_length = chain.parse_header(record.header).body_length;
-            let length = committed_length.map_or(rest.len(), |length| length as usize);
+            let length = committed_length.or(self.body_lengths.get(lengths.len()).copied());
+            let length = length.map_or(rest.len(), |length| length as usize);
             let Some(body) = rest.split_off(..length) else {
                 return Err(BodyError(format!("body at height {height} is truncated")));
             };
@@ -203,7 +213,8 @@ pub enum Event {
     /// The result of [`HeaderBatch::verify`].
     HeadersVerified { peer: PeerId, request: RequestId, result: Result<HeaderBatch, HeaderError> },
     /// The result of [`BodyRequest::verify`]. After success the driver writes the bodies and
-    /// calls `handle_bodies_written`.
+    /// calls `handle_bodies_written`. `run` may be a prefix of the requested one; see
+    /// [`Message::GetBodies`].
     BodiesVerified { peer: PeerId, request: RequestId, run: Run, result: Result<(), BodyError> },
     /// The stored body at `height` is missing or failed verification when it was read back.
     BodyLost { height: u64 },

@@ -5,6 +5,7 @@
 //! [`Chain`] (consensus rules), [`wire::Protocol`] (encoding) and [`Storage`] (header logs).
 
 mod anchor;
+mod announce;
 mod budget;
 mod chain;
 mod clock;

@@ -10,7 +10,7 @@ use crate::wire::{
     BlockReference, MAX_HEADER_COUNT, MAX_RUN_BYTES, MAX_RUN_COUNT, MAX_SKELETON_LENGTH, Message,
     PayloadKind,
 };
-use crate::{BlockHash, RequestId};
+use crate::{BlockHash, Chain, RequestId};
 
 /// The header chain that a server offers, from genesis to its tip.
 pub trait HeaderSource {
@@ -55,6 +55,8 @@ pub enum Reply<P> {
         kind: PayloadKind,
         /// The bytes.
         payload: P,
+        /// The length of each body, if their headers have none.
+        body_lengths: Vec<u32>,
     },
 }
 
@@ -68,6 +70,9 @@ impl<P> Reply<P> {
     }
 }
 
+/// Concatenated bodies, and their lengths if their headers have none.
+pub type LoadedRun<P> = (P, Vec<u32>);
+
 /// A served chain that also loads payloads.
 pub trait PayloadSource: HeaderSource {
     /// The loaded bytes, with their memory.
@@ -78,13 +83,13 @@ pub trait PayloadSource: HeaderSource {
     /// Loads the headers at `heights`, which is not empty, or a prefix of them.
     fn load_headers(&mut self, heights: Range<u64>) -> Result<Self::Payload, Self::Error>;
 
-    /// Loads the bodies at `heights`. Returns `None` unless they end with the block `last_hash`
-    /// and satisfy [`is_valid_run_length`].
+    /// Loads the bodies at `heights` that [`plan_run`] selects, and returns them with its table.
+    /// Returns `None` unless `heights` ends with the block `last_hash`.
     fn load_bodies(
         &mut self,
         heights: RangeInclusive<u64>,
         last_hash: BlockHash,
-    ) -> Result<Option<Self::Payload>, Self::Error>;
+    ) -> Result<Option<LoadedRun<Self::Payload>>, Self::Error>;
 }
 
 /// Returns the reply to `request`, whose id is `id`.
@@ -100,7 +105,9 @@ pub fn build_reply<S: PayloadSource>(
         Message::GetHeaders { locator, stop, max_count, .. } => {
             match resolve_headers(source, locator, *stop, *max_count) {
                 heights if heights.is_empty() => None,
-                heights => Some((PayloadKind::Headers, source.load_headers(heights)?)),
+                heights => {
+                    Some((PayloadKind::Headers, (source.load_headers(heights)?, Vec::new())))
+                }
             }
         }
         Message::GetBodies { last, count, .. } => match resolve_bodies(source, *last, *count) {
@@ -112,7 +119,7 @@ pub fn build_reply<S: PayloadSource>(
         _ => None,
     };
     Ok(match loaded {
-        Some((kind, payload)) => Reply::Payload { id, kind, payload },
+        Some((kind, (payload, body_lengths))) => Reply::Payload { id, kind, payload, body_lengths },
         None => Reply::empty(id, request),
     })
 }
@@ -203,4 +210,40 @@ pub fn resolve_bodies<S: HeaderSource + ?Sized>(
 /// Whether one reply may hold `count` bodies of `total_length` bytes together.
 pub fn is_valid_run_length(count: u32, total_length: usize) -> bool {
     count == 1 || total_length <= MAX_RUN_BYTES
+}
+
+/// The bodies that answer a request for a run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RunPlan {
+    /// How many of the requested bodies are sent, from the first.
+    pub block_count: usize,
+    /// Their length together.
+    pub length: usize,
+    /// The length of each, if their headers have none.
+    pub table: Vec<u32>,
+}
+
+/// Selects the reply to a request for `count` bodies, given the `stored_lengths` of those before
+/// the first missing one. A client that knows the lengths gets all or nothing; any other gets the
+/// longest prefix that one reply may hold.
+pub fn plan_run(
+    chain: &dyn Chain,
+    count: usize,
+    stored_lengths: impl Iterator<Item = u32>,
+) -> Option<RunPlan> {
+    let (mut table, mut length) = (Vec::new(), 0);
+    for body_length in stored_lengths.take(count) {
+        if !is_valid_run_length(table.len() as u32 + 1, length + body_length as usize) {
+            break;
+        }
+        table.push(body_length);
+        length += body_length as usize;
+    }
+    let block_count = table.len();
+    match chain.parse_header(chain.genesis_header()).body_length {
+        Some(_) => {
+            (block_count == count).then(|| RunPlan { block_count, length, table: Vec::new() })
+        }
+        None => (block_count > 0).then_some(RunPlan { block_count, length, table }),
+    }
 }

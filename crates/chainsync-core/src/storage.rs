@@ -55,6 +55,12 @@ impl HeaderRecords {
         self.bytes.extend_from_slice(record.header);
     }
 
+    /// Keeps the first `count` records, and frees the memory of the others.
+    pub fn truncate(&mut self, count: usize) {
+        self.bytes.truncate(count * self.record_length());
+        self.bytes.shrink_to_fit();
+    }
+
     /// Returns the record at `index`. Panics if it is out of range.
     pub fn get(&self, index: usize) -> HeaderRecord<'_> {
         let record = &self.bytes[index * self.record_length..][..self.record_length];

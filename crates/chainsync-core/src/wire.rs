@@ -42,7 +42,7 @@ bitflags::bitflags! {
     /// connection has those that both list. The values are the bits on the wire.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
     pub struct Features: u64 {
-        /// Length tables, and so runs on a chain whose headers have no body length.
+        /// [`Message::BodyLengths`], and so runs on a chain whose headers have no body length.
         const BODY_LENGTHS = 1;
     }
 }
@@ -55,7 +55,7 @@ pub struct Capabilities {
     /// Whether [`Message::GetSkeleton`] exists, header requests may be pipelined, and servers
     /// honor `max_count`. Otherwise a reply has up to [`MAX_HEADER_COUNT`] headers.
     pub skeletons: bool,
-    /// Whether a body request may cover several blocks. Needs body lengths in headers.
+    /// Whether a body request may cover several blocks.
     pub body_runs: bool,
     /// Whether a server answers every request exactly once, even a cancelled or unknown one.
     pub answers_every_request: bool,
@@ -76,6 +76,22 @@ pub struct Claim {
     pub first_body_height: u64,
     /// It holds every body from `first_body_height` to this height. `None`: up to its tip.
     pub last_body_height: Option<u64>,
+}
+
+/// What a node claims, for each kind of peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LocalClaims {
+    /// Ends at the best header.
+    pub header_tip: Claim,
+    /// Ends at the last contiguous body, for a peer that takes a header as an offer of its body.
+    pub body_tip: Claim,
+}
+
+impl LocalClaims {
+    /// Returns the claim for a connection with `capabilities`.
+    pub fn select_claim(&self, capabilities: Capabilities) -> Claim {
+        if capabilities.answers_every_request { self.header_tip } else { self.body_tip }
+    }
 }
 
 /// A block that a request names. A decoded request has no height if the protocol sends none.
@@ -135,7 +151,8 @@ pub enum Message {
         hashes: Vec<BlockHash>,
     },
     /// Asks for the bodies of the `count` blocks that end with `last`. Answered by one body
-    /// payload that concatenates them, [`Message::NotFound`] or [`Message::Busy`].
+    /// payload that concatenates them, [`Message::NotFound`] or [`Message::Busy`]. If headers have
+    /// no body length, the payload has only as many of the first bodies as fit [`MAX_RUN_BYTES`].
     GetBodies {
         /// Names the reply.
         id: RequestId,
@@ -143,6 +160,13 @@ pub enum Message {
         last: BlockReference,
         /// Number of blocks, from 1 to [`MAX_RUN_COUNT`].
         count: u32,
+    },
+    /// Splits the next payload, if it has several bodies and their headers have no body length.
+    BodyLengths {
+        /// Id of the request.
+        id: RequestId,
+        /// The length of each body in the payload.
+        lengths: Vec<u32>,
     },
     /// Withdraws a request. If its reply has not started, the server sends
     /// [`Message::NotFound`] instead, at once or in its turn.

@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chainsync_core::wire::{Capabilities, Claim, Hello, Protocol};
+use chainsync_core::wire::{Capabilities, Claim, Hello, Protocol, ProtocolKind};
 use chainsync_core::{Chain, Now};
 
 use crate::network::HostId;
@@ -17,6 +17,7 @@ const PORT: u16 = 9333;
 pub(crate) struct Environment {
     pub chain: Arc<dyn Chain>,
     pub protocol: Arc<dyn Protocol>,
+    pub native_protocol: Arc<dyn Protocol>,
     pub capabilities: Capabilities,
     pub oracle: Oracle,
     /// The wall clock at virtual time 0.
@@ -30,6 +31,13 @@ pub(crate) struct Environment {
 }
 
 impl Environment {
+    pub(crate) fn get_protocol(&self, kind: ProtocolKind) -> &Arc<dyn Protocol> {
+        match kind {
+            ProtocolKind::Chain => &self.protocol,
+            ProtocolKind::Native => &self.native_protocol,
+        }
+    }
+
     pub(crate) fn read_clocks(&self, now: Duration) -> Now {
         Now { monotonic: now, unix_seconds: self.unix_origin + now.as_secs() }
     }

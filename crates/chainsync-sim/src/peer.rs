@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chainsync_core::wire::{Claim, Decoded, Message};
+use chainsync_core::wire::{Claim, Decoded, Message, ProtocolKind};
 use chainsync_testbed::behavior::{self, Behavior, Output, ScriptedPeer, Session};
 
 use crate::endpoint::Endpoint;
@@ -116,8 +116,10 @@ impl PeerHost {
                 && (is_flood || self.connections.len() < self.dial_targets.len())
             {
                 self.dial_count += 1;
-                let socket =
-                    port.connect(self.dial_targets[self.dial_count % self.dial_targets.len()]);
+                let socket = port.connect(
+                    self.dial_targets[self.dial_count % self.dial_targets.len()],
+                    ProtocolKind::Chain,
+                );
                 self.open_connection(now, environment, port, socket, true);
             }
         }

@@ -246,6 +246,7 @@ fn create_environment(setup: &Setup, peers: &[Arc<ScriptedPeer>]) -> Environment
     Environment {
         chain: rules.chain.clone(),
         protocol: rules.protocol.clone(),
+        native_protocol: Arc::new(chainsync_wire::NativeProtocol::new(&*rules.chain)),
         capabilities: rules.protocol.capabilities(),
         oracle,
         unix_origin: setup.tree.get_tip_time(),

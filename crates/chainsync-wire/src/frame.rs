@@ -30,6 +30,7 @@ pub(crate) mod frame_type {
     pub(crate) const NOT_FOUND: u8 = 12;
     pub(crate) const BUSY: u8 = 13;
     pub(crate) const SIGNATURES: u8 = 14;
+    pub(crate) const BODY_LENGTHS: u8 = 32;
 }
 
 /// Appends one frame to a buffer.
@@ -121,6 +122,9 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
             .put_u64(id.0)
             .put_u32(*count)
             .put_reference(last),
+        Message::BodyLengths { id, lengths } => FrameWriter::new(output, frame_type::BODY_LENGTHS)
+            .put_u64(id.0)
+            .put_list(lengths, |writer, length| writer.put_u32(*length)),
         Message::Cancel(id) => FrameWriter::new(output, frame_type::CANCEL).put_u64(id.0),
         Message::NotFound(id) => FrameWriter::new(output, frame_type::NOT_FOUND).put_u64(id.0),
         Message::Busy(id) => FrameWriter::new(output, frame_type::BUSY).put_u64(id.0),
@@ -251,6 +255,11 @@ impl<'a> FrameReader<'a> {
                 count: self.read_count("count", 1, MAX_RUN_COUNT)?,
                 last: self.read_reference()?,
             },
+            frame_type::BODY_LENGTHS => {
+                let (id, count) = (self.read_id()?, self.read_count("count", 2, MAX_RUN_COUNT)?);
+                let lengths = (0..count).map(|_| self.read_array().map(u32::from_le_bytes));
+                Message::BodyLengths { id, lengths: lengths.collect::<Result<_, _>>()? }
+            }
             frame_type::CANCEL => Message::Cancel(self.read_id()?),
             frame_type::NOT_FOUND => Message::NotFound(self.read_id()?),
             frame_type::BUSY => Message::Busy(self.read_id()?),

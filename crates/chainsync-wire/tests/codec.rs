@@ -58,6 +58,7 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
         Message::Skeleton { id, base_height: rng.random(), hashes },
         Message::GetBodies { id, last, count: get_length(1024) as u32 },
         Message::Signatures(vec![signature; get_length(7)]),
+        Message::BodyLengths { id, lengths: vec![rng.random(); get_length(1024).max(2)] },
         Message::Cancel(id),
         Message::NotFound(id),
         Message::Busy(id),
@@ -97,7 +98,7 @@ fn messages_round_trip_at_any_split() {
 #[test]
 fn counts_above_their_limit_are_violations() {
     let messages = generate_messages(&mut StdRng::seed_from_u64(1), |limit| limit + 1);
-    for message in &messages[1..7] {
+    for message in &messages[1..8] {
         let mut sender = connect_endpoint();
         sender.send_message(message);
         let result = connect_endpoint().receive_bytes(&sender.output);

@@ -22,8 +22,8 @@ pub enum NodeError {
     BudgetTooSmall { budget: usize, minimum: usize },
     #[error("upload_limit is 0; raise it, or remove listen_address to serve nobody")]
     ZeroUploadLimit,
-    #[error("cannot listen on listen_address {address}: {reason}")]
-    Listen { address: SocketAddr, reason: String },
+    #[error("cannot listen on {key} {address}: {reason}")]
+    Listen { key: &'static str, address: SocketAddr, reason: String },
     #[error("cannot open data_directory {}: {reason}", path.display())]
     Store { path: PathBuf, reason: String },
     #[error("{reason}")]

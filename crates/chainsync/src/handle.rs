@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use chainsync_core::wire::ProtocolKind;
 use chainsync_core::{Anchor, BlockId, Chain, Event, PeerStatus, SigningKey, Work};
 use tokio::sync::{broadcast, watch};
 
@@ -63,7 +64,12 @@ impl NodeHandle {
 
     /// The bound listen address, which tells the port if 0 was configured.
     pub fn listen_address(&self) -> Option<SocketAddr> {
-        self.control().listen_address
+        self.control().listen_addresses.get(&ProtocolKind::Chain).copied()
+    }
+
+    /// The same for the listener of the native protocol.
+    pub fn native_listen_address(&self) -> Option<SocketAddr> {
+        self.control().listen_addresses.get(&ProtocolKind::Native).copied()
     }
 
     /// Returns the latest snapshot. It is updated on every commit and every 50 ms.

@@ -1,14 +1,16 @@
 //! Configures and starts a node.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use chainsync_core::connection::CONNECTION_BYTES;
-use chainsync_core::wire::Protocol;
+use chainsync_core::wire::{Protocol, ProtocolKind};
 use chainsync_core::{Chain, Config, SiteMap};
 use chainsync_store::Options;
 use chainsync_store::fs::FileSystem;
+use chainsync_wire::NativeProtocol;
 
 use crate::net::Protocols;
 use crate::{Executor, NodeError, NodeHandle};
@@ -21,7 +23,7 @@ pub struct Node {
     pub(crate) data_directory: PathBuf,
     pub(crate) config: Config,
     pub(crate) memory_budget: usize,
-    pub(crate) listen_address: Option<SocketAddr>,
+    pub(crate) listen_addresses: BTreeMap<ProtocolKind, SocketAddr>,
     pub(crate) upload_limit: Option<u64>,
     pub(crate) retain_from: Option<u64>,
     pub(crate) store_options: Options,
@@ -32,21 +34,22 @@ impl Node {
     pub const DEFAULT_MEMORY_BUDGET: usize = 2_000_000_000;
 
     /// Describes a node that syncs `chain` into `data_directory`, which is created if it is
-    /// missing. The node sets [`Config::is_serving`] by itself, and draws a random
-    /// [`Config::seed`] if that is 0.
+    /// missing. The node sets [`Config::is_serving`] and [`Config::serves_native_only`] by itself,
+    /// and draws a random [`Config::seed`] if that is 0.
     pub fn new(
         chain: Arc<dyn Chain>,
         protocol: Arc<dyn Protocol>,
         data_directory: impl Into<PathBuf>,
         config: Config,
     ) -> Self {
+        let native = Arc::new(NativeProtocol::new(&*chain));
         Self {
             chain,
-            protocols: Protocols { chain: protocol, sidecar: None },
+            protocols: Protocols { chain: protocol, native, sidecar: None },
             data_directory: data_directory.into(),
             config,
             memory_budget: Self::DEFAULT_MEMORY_BUDGET,
-            listen_address: None,
+            listen_addresses: BTreeMap::new(),
             upload_limit: None,
             retain_from: None,
             store_options: Options::default(),
@@ -59,9 +62,21 @@ impl Node {
         self
     }
 
-    /// Accepts connections at `address` and serves peers. By default the node serves nobody.
-    pub fn listen_address(mut self, address: impl Into<Option<SocketAddr>>) -> Self {
-        self.listen_address = address.into();
+    /// Serves the chain's own protocol at `address`. By default the node serves nobody.
+    pub fn listen_address(self, address: impl Into<Option<SocketAddr>>) -> Self {
+        self.set_listener(ProtocolKind::Chain, address.into())
+    }
+
+    /// Serves the native protocol at `address`, whatever the chain.
+    pub fn native_listen_address(self, address: impl Into<Option<SocketAddr>>) -> Self {
+        self.set_listener(ProtocolKind::Native, address.into())
+    }
+
+    fn set_listener(mut self, protocol: ProtocolKind, address: Option<SocketAddr>) -> Self {
+        match address {
+            Some(address) => self.listen_addresses.insert(protocol, address),
+            None => self.listen_addresses.remove(&protocol),
+        };
         self
     }
 
@@ -111,7 +126,8 @@ impl Node {
     }
 
     pub(crate) fn compute_connection_bytes(&self) -> usize {
-        let inbound_count = self.listen_address.map_or(0, |_| self.config.max_inbound_peers);
+        let inbound_count =
+            if self.listen_addresses.is_empty() { 0 } else { self.config.max_inbound_peers };
         self.config.max_peers.saturating_add(inbound_count).saturating_mul(CONNECTION_BYTES)
     }
 

@@ -20,7 +20,7 @@ use self::requests::{ExpectedReply, Pending, Requests};
 pub use self::serve_queue::{Load, ServeQueue};
 pub use self::uplink::{LoadKind, Uplink};
 use crate::serve::Reply;
-use crate::wire::{Capabilities, Codec, Hello, Message, PayloadKind, Protocol};
+use crate::wire::{Capabilities, Codec, Hello, MAX_RUN_BYTES, Message, PayloadKind, Protocol};
 use crate::{
     BodyRequest, Budget, Chain, DisconnectCause, Event, HeaderRequest, Memory, PeerId, RequestId,
     Reservation,
@@ -53,21 +53,14 @@ pub struct Context {
     pub unallocated: Budget,
     /// The limits on serving.
     pub uplink: Arc<Uplink>,
-    /// If not, every request gets an empty reply.
-    pub is_serving: bool,
 }
 
 impl Context {
     /// Creates the context of a node. `upload_limit` is in bytes per second, and must not be 0.
-    pub fn new(
-        chain: Arc<dyn Chain>,
-        budget: Budget,
-        is_serving: bool,
-        upload_limit: Option<u64>,
-    ) -> Self {
+    pub fn new(chain: Arc<dyn Chain>, budget: Budget, upload_limit: Option<u64>) -> Self {
         let memory = Memory::new(budget, &*chain);
         let uplink = Arc::new(Uplink::new(&memory, upload_limit));
-        Self { chain, memory, unallocated: Budget::new(usize::MAX), uplink, is_serving }
+        Self { chain, memory, unallocated: Budget::new(usize::MAX), uplink }
     }
 }
 
@@ -101,6 +94,10 @@ pub struct Connection<B, P> {
     events: VecDeque<(Event, Option<Reservation>)>,
     requests: Requests,
     incoming: Option<Incoming<B>>,
+    /// The last [`Message::BodyLengths`], until the next payload.
+    length_table: Option<(RequestId, Vec<u32>)>,
+    /// Whether the handshake offered bodies. If not, every request gets an empty reply.
+    is_serving: bool,
     server: ServeQueue<P>,
     /// A request that waits for room in `server`. Decoding is paused meanwhile.
     blocked_request: Option<(RequestId, Message)>,
@@ -132,6 +129,8 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             events: VecDeque::new(),
             requests: Requests::default(),
             incoming: None,
+            length_table: None,
+            is_serving: hello.claim.first_body_height != u64::MAX,
             blocked_request: None,
             limiter: FloodLimiter::new(),
             resume_at: None,
@@ -202,6 +201,9 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         let (last, count) = (run.last.into(), run.block_count() as u32);
         let expected = match self.context.chain.parse_header(headers.get(0).header).body_length {
             Some(_) => ExpectedReply::Exactly(PayloadKind::Bodies, *max_length as u32),
+            None if count > 1 => {
+                ExpectedReply::AtMost(PayloadKind::Bodies, MAX_RUN_BYTES.max(*max_length) as u32)
+            }
             None => ExpectedReply::AtMost(PayloadKind::Bodies, *max_length as u32),
         };
         let capacity = reservation.bytes().saturating_sub(headers.as_bytes().len());
@@ -241,7 +243,10 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
     /// the flood limit, since it costs the peer no bandwidth.
     fn encode_reply(&mut self, reply: Reply<P>) -> Option<P> {
         match reply {
-            Reply::Payload { id, kind, payload } => {
+            Reply::Payload { id, kind, payload, body_lengths } => {
+                if body_lengths.len() > 1 {
+                    self.encode(&Message::BodyLengths { id, lengths: body_lengths });
+                }
                 self.codec.encode_payload_prefix(id, kind, payload.as_ref(), &mut self.output);
                 return Some(payload);
             }

@@ -6,11 +6,35 @@ use super::requests::{ExpectedReply, Pending, UnknownId};
 use super::serve_queue::Refusal;
 use super::{Connection, ConnectionResult, Incoming, Request};
 use crate::serve::Reply;
-use crate::wire::{Claim, Decoded, MAX_CONTROL_LENGTH, Message, PayloadKind};
-use crate::{ConnectionInfo, DisconnectCause, Event, RequestId};
+use crate::wire::{Claim, Decoded, MAX_CONTROL_LENGTH, MAX_RUN_BYTES, Message, PayloadKind};
+use crate::{BodyRequest, ConnectionInfo, DisconnectCause, Event, RequestId};
 
 /// A longer message needs a reservation of its own while it waits for the coordinator.
 const MAX_SMALL_MESSAGE_BYTES: usize = 1024;
+
+/// Limits `request`, whose headers have no body length, to the blocks in a payload of `length`
+/// bytes: those in `table`, or else the first.
+fn apply_length_table(
+    request: &mut BodyRequest,
+    table: Option<Vec<u32>>,
+    length: usize,
+) -> ConnectionResult {
+    let Some(lengths) = table else {
+        request.truncate(1);
+        return Ok(());
+    };
+    let (count, max_count) = (lengths.len(), request.run.block_count());
+    let sum: u64 = lengths.iter().copied().map(u64::from).sum();
+    if !(1..=max_count).contains(&count) || sum != length as u64 || length > MAX_RUN_BYTES {
+        return Err(DisconnectCause::Violation(format!(
+            "length table has {count} bodies of {sum} bytes for a payload of {length}, expected at \
+             most {max_count} bodies and {MAX_RUN_BYTES} bytes"
+        )));
+    }
+    request.truncate(count);
+    request.body_lengths = lengths;
+    Ok(())
+}
 
 impl<B, P: AsRef<[u8]>> Connection<B, P> {
     /// Whether the driver must not read. It calls [`Connection::decode`] again at
@@ -122,6 +146,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         kind: PayloadKind,
         length: usize,
     ) -> ConnectionResult {
+        let table = self.length_table.take().filter(|(table_id, _)| id == Some(*table_id));
         let pending = id.map_or(Ok(None), |id| self.take_request(id, false))?;
         let (Some(id), Some(Pending { expected, mut request, .. })) = (id, pending) else {
             self.skip_input(0, length);
@@ -138,11 +163,14 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
                 false => DisconnectCause::Closed(reason),
             });
         }
-        if let Some(Request::Bodies(body_request)) = &mut request
-            && !body_request.fit_reservation(length)
-        {
-            request = None;
-            self.forward_message(Message::Busy(id));
+        if let Some(Request::Bodies(body_request)) = &mut request {
+            if matches!(expected, ExpectedReply::AtMost(..)) {
+                apply_length_table(body_request, table.map(|(_, lengths)| lengths), length)?;
+            }
+            if !body_request.fit_reservation(length) {
+                request = None;
+                self.forward_message(Message::Busy(id));
+            }
         }
         self.incoming = Some(Incoming::new(Some(id), length, request));
         Ok(())
@@ -158,6 +186,12 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             Message::GetHeaders { id, .. }
             | Message::GetSkeleton { id, .. }
             | Message::GetBodies { id, .. } => self.handle_request(now, id, message),
+            Message::BodyLengths { id, lengths } => {
+                // Its payload pays for one table.
+                if self.length_table.replace((id, lengths)).is_some() {
+                    self.limiter.charge(length);
+                }
+            }
             Message::Cancel(id) => {
                 self.limiter.charge(length);
                 if self.server.cancel(now, id) {
@@ -188,7 +222,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
     }
 
     fn handle_request(&mut self, now: Duration, id: RequestId, request: Message) {
-        if !self.context.is_serving {
+        if !self.is_serving {
             self.encode_reply(Reply::empty(id, &request));
             return;
         }

@@ -266,7 +266,14 @@ impl<S: Storage> Coordinator<S> {
         }
         let headers = self.tree.read_main(first_height, run.block_count())?;
         let now = self.now;
-        let request = BodyRequest { run, headers, max_length, reservation, headroom };
+        let request = BodyRequest {
+            run,
+            headers,
+            max_length,
+            reservation,
+            headroom,
+            body_lengths: Vec::new(),
+        };
         let create_action =
             |request_id| Action::RequestBodies { peer: id, id: request_id, request };
         let request = self.peers.send_request(

@@ -68,7 +68,7 @@ impl<S: Storage> Coordinator<S> {
         }
         self.peers.insert(id, peer);
         self.handle_claim(id, claim);
-        self.announce_to_new_peer(id);
+        self.announcer.add_peer(id, &mut self.peers);
     }
 
     /// Closes a connection. Only [`DisconnectCause::Violation`] bans the peer.

@@ -28,6 +28,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 pub use start::StartError;
 
+use crate::announce::Announcer;
 use crate::clock::Clock;
 use crate::commit::Committer;
 use crate::commit_limit::CommitLimit;
@@ -80,7 +81,7 @@ pub struct Coordinator<S> {
     bodies: bodies::State,
     congestion: congestion::State,
     commit: Committer,
-    announcer: announce::State,
+    announcer: Announcer,
     header_repair: Option<repair::HeaderRepair>,
     progress: report::Progress,
     download_meter: Meter,
@@ -148,6 +149,7 @@ impl<S: Storage> Coordinator<S> {
             Message::GetHeaders { .. }
             | Message::GetSkeleton { .. }
             | Message::GetBodies { .. }
+            | Message::BodyLengths { .. }
             | Message::Cancel(_) => {}
         }
         Ok(())

@@ -7,6 +7,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use super::{Coordinator, IDLE_PASS_INTERVAL, report, rotation};
+use crate::announce::Announcer;
 use crate::clock::Clock;
 use crate::commit::Committer;
 use crate::commit_limit::CommitLimit;
@@ -86,6 +87,7 @@ impl<S: Storage> Coordinator<S> {
         let seconds = now.monotonic.as_secs_f64();
         let memory = Memory::new(budget, &*chain);
         let rule = WorkRule::new(&*chain, config.confirmation_depth);
+        let announcer = Announcer::new(&config, (tree.get_genesis().id, tree.get_genesis().work));
         let mut coordinator = Self {
             chain,
             capabilities,
@@ -111,7 +113,7 @@ impl<S: Storage> Coordinator<S> {
             bodies: Default::default(),
             congestion: Default::default(),
             commit: Committer::new(seconds, state, config.retain_blocks),
-            announcer: Default::default(),
+            announcer,
             header_repair: None,
             progress: report::Progress::new(seconds),
             rotation: rotation::State::new(seconds),

@@ -1,7 +1,7 @@
 //! Limits on memory, disk and requests.
 
 use chainsync_core::wire::{Capabilities, MAX_PIPELINED_REQUESTS, MAX_RUN_COUNT};
-use chainsync_core::{BodyRequest, Budget, Config, round_up_capacity, serve};
+use chainsync_core::{BodyRequest, Budget, Chain, Config, round_up_capacity, serve};
 
 use super::{Verdict, require};
 use crate::node::MemoryStore;
@@ -9,6 +9,7 @@ use crate::oracle::Oracle;
 
 /// Checks that a body request is well-formed, and that its reservation covers its reply.
 pub(crate) fn check_body_request(
+    chain: &dyn Chain,
     oracle: &Oracle,
     capabilities: Capabilities,
     request: &BodyRequest,
@@ -19,19 +20,21 @@ pub(crate) fn check_body_request(
         oracle.get(&record.hash).filter(|facts| facts.height == height)
     });
     let lengths: Vec<_> = blocks.map(|facts| facts.body_length as usize).collect();
-    let length = lengths.iter().sum();
+    let is_exact = chain.parse_header(chain.genesis_header()).body_length.is_some();
+    // Without exact lengths, the server shortens a run that is too long.
+    let sent_count = if is_exact { lengths.len() } else { 1 };
+    let length = lengths.iter().take(sent_count).sum();
     require!(
         lengths.len() == run.block_count()
             && headers.iter().next_back().map(|record| record.hash) == Some(run.last.hash)
             && lengths.len() <= max_count
-            && serve::is_valid_run_length(lengths.len() as u32, length)
+            && serve::is_valid_run_length(sent_count as u32, length)
             && length <= *max_length,
         RequestLimits,
         "{run:?} has {} matching headers, length {length} and max_length {max_length}",
         lengths.len()
     );
     // Without an exact length, the driver fits the reservation when the reply starts.
-    let is_exact = capabilities.body_runs;
     let capacity =
         round_up_capacity(if is_exact { *max_length } else { 0 }) + headers.as_bytes().len();
     let bytes = reservation.bytes();

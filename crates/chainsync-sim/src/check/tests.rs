@@ -217,9 +217,11 @@ fn body_request_must_match_its_headers_and_reserve_its_reply() {
             headers: build_records(&fixture.honest, 1..=2),
             max_length: 2 * BODY_LENGTH as usize,
             headroom: 0,
+            body_lengths: Vec::new(),
             reservation: Budget::new(reserved_bytes).try_reserve(reserved_bytes, 0).unwrap(),
         };
         check_body_request(
+            &*fixture.honest.rules().chain,
             &fixture.oracle,
             fixture.honest.rules().protocol.capabilities(),
             &request,

@@ -1,6 +1,7 @@
 //! What hosts send to each other. Bodies travel as descriptors, everything else as real bytes.
 
 use chainsync_core::BlockHash;
+use chainsync_core::wire::ProtocolKind;
 
 use super::HostId;
 
@@ -11,7 +12,7 @@ const PREFIX_LENGTH: usize = 24;
 #[derive(Clone, Debug)]
 pub(crate) enum Frame {
     /// The start of the stream, at the listener.
-    Open { source: HostId },
+    Open { source: HostId, protocol: ProtocolKind },
     /// Whole encoded messages.
     Bytes(Vec<u8>),
     /// The encoded prefix of the payload that follows, and as much of it as a codec looks at.

@@ -213,7 +213,7 @@ impl Network {
         output: Output,
         ports: &mut [Port],
     ) {
-        if let Output::Connect { target } = output {
+        if let Output::Connect { target, .. } = output {
             self.create_connection(now, id, host, target);
         }
         let Some(connection) = self.connections.get_mut(&id).filter(|entry| !entry.is_reset) else {
@@ -224,7 +224,9 @@ impl Network {
             std::mem::swap(&mut outgoing, &mut incoming);
         }
         match output {
-            Output::Connect { .. } => self.send(now, outgoing, Frame::Open { source: host }, ports),
+            Output::Connect { protocol, .. } => {
+                self.send(now, outgoing, Frame::Open { source: host, protocol }, ports)
+            }
             Output::Send(frame) => self.send(now, outgoing, frame, ports),
             Output::LimitRate { bytes_per_second } => {
                 self.flows[outgoing].rate_limit = bytes_per_second;

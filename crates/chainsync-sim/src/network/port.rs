@@ -1,5 +1,7 @@
 //! A host's side of the network: its inputs, its outputs and its sockets.
 
+use chainsync_core::wire::ProtocolKind;
+
 use super::{Frame, HostId};
 use crate::timeline::Timeline;
 
@@ -24,7 +26,7 @@ pub(crate) enum Input {
 /// What a host asks of the network for one connection.
 #[derive(Debug)]
 pub(super) enum Output {
-    Connect { target: HostId },
+    Connect { target: HostId, protocol: ProtocolKind },
     Send(Frame),
     LimitRate { bytes_per_second: f64 },
     SetReading(bool),
@@ -50,11 +52,11 @@ impl Port {
         self.host
     }
 
-    /// Dials `target`, which receives [`Frame::Open`].
-    pub(crate) fn connect(&mut self, target: HostId) -> Socket {
+    /// Dials the listener for `protocol` of `target`, which receives [`Frame::Open`].
+    pub(crate) fn connect(&mut self, target: HostId, protocol: ProtocolKind) -> Socket {
         self.dial_count += 1;
         let id = ConnectionId((self.host as u64) << 32 | self.dial_count);
-        self.outputs.push((id, Output::Connect { target }));
+        self.outputs.push((id, Output::Connect { target, protocol }));
         Socket::new(id)
     }
 

@@ -1,3 +1,5 @@
+use chainsync_core::wire::ProtocolKind;
+
 use super::*;
 
 const STEP: Duration = Duration::from_millis(5);
@@ -25,7 +27,7 @@ impl Fixture {
     }
 
     fn send_payload(&mut self, source: HostId, target: HostId, length: usize) -> Socket {
-        let mut socket = self.ports[source].connect(target);
+        let mut socket = self.ports[source].connect(target, ProtocolKind::Chain);
         let frame = Frame::Payload { length, content: Content::Corrupt };
         socket.send(&mut self.ports[source], frame);
         socket
@@ -130,7 +132,7 @@ fn full_queue_delays_a_message_on_another_connection() {
     let mut fixture = Fixture::new(&[(10.0, 1.0), (10.0, 10.0), (10.0, 10.0)]);
     fixture.send_payload(1, 0, 9 * MEGABYTE);
     fixture.run_for(1);
-    let mut socket = fixture.ports[2].connect(0);
+    let mut socket = fixture.ports[2].connect(0, ProtocolKind::Chain);
     socket.send(&mut fixture.ports[2], Frame::Bytes(vec![0; 10]));
     fixture.run_for(1);
     fixture.assert_arrivals(0, &[1.0 + QUEUE_TIME.as_secs_f64()]);

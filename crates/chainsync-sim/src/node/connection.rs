@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use chainsync_core::connection::{self, Request};
+use chainsync_core::wire::{Protocol, ProtocolKind};
 use chainsync_core::{DisconnectCause, Event, HeaderBatch, PeerId};
 
 use super::driver::{Driver, Halt, Job, Outcome, Process};
@@ -62,15 +63,15 @@ impl Driver<'_> {
     pub(super) fn open_connection(
         &mut self,
         peer: PeerId,
-        remote: HostId,
+        (remote, protocol): (HostId, ProtocolKind),
         socket: Socket,
         is_outbound: bool,
     ) -> Outcome {
-        let (id, environment, claim) =
-            (socket.id, self.environment, self.process.coordinator.get_claim());
+        let (id, environment) = (socket.id, self.environment);
+        let protocol = DescriptorProtocol(environment.get_protocol(protocol).clone());
+        let claim = self.process.coordinator.get_claims().select_claim(protocol.capabilities());
         let hello = environment.create_hello(self.now, self.port.host(), is_outbound, claim);
-        let (context, protocol) =
-            (self.process.context.clone(), DescriptorProtocol(environment.protocol.clone()));
+        let context = self.process.context.clone();
         let connection = Connection {
             state: connection::Connection::new(context, peer, &protocol, hello, self.now),
             socket,
@@ -116,7 +117,7 @@ impl Driver<'_> {
 
     pub(super) fn handle_input(&mut self, id: ConnectionId, input: Input) -> Outcome {
         match input {
-            Input::Frame(Frame::Open { source }) => {
+            Input::Frame(Frame::Open { source, protocol }) => {
                 let (now, address) = (self.read_clocks(), create_address(source));
                 let admit = || self.process.coordinator.handle_inbound(now, address);
                 let Some(peer) = self.machine.settings.config.is_serving.then(admit).flatten()
@@ -124,7 +125,7 @@ impl Driver<'_> {
                     self.port.reset(id);
                     return Ok(());
                 };
-                self.open_connection(peer, source, Socket::new(id), false)
+                self.open_connection(peer, (source, protocol), Socket::new(id), false)
             }
             Input::Frame(Frame::Close) => {
                 self.close_connection(id, DisconnectCause::closed("closed by the peer"))

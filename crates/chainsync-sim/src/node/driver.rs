@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chainsync_core::connection::{Command, Context, TICK_INTERVAL};
-use chainsync_core::wire::{BlockReference, Message};
+use chainsync_core::wire::{BlockReference, Message, ProtocolKind};
 use chainsync_core::{
     Action, BodyRequest, Budget, CommitState, Config, Coordinator, DisconnectCause, Event, Now,
     PeerId, RequestId, Reservation, round_up_capacity,
@@ -247,7 +247,9 @@ impl Driver<'_> {
                 describe_action(&action)
             );
             match action {
-                Action::Dial { peer, address, .. } => self.dial(peer, parse_address(&address))?,
+                Action::Dial { peer, address, protocol } => {
+                    self.dial(peer, parse_address(&address), protocol)?
+                }
                 Action::Disconnect { peer } => {
                     if let Some(&id) = self.process.connection_ids.get(&peer) {
                         self.remove_connection(id);
@@ -272,22 +274,22 @@ impl Driver<'_> {
         Ok(())
     }
 
-    fn dial(&mut self, peer: PeerId, target: HostId) -> Outcome {
+    fn dial(&mut self, peer: PeerId, target: HostId, protocol: ProtocolKind) -> Outcome {
         if target == self.port.host() {
             return self.emit(Event::Disconnected { peer, cause: DisconnectCause::OwnAddress });
         }
-        let socket = self.port.connect(target);
+        let socket = self.port.connect(target, protocol);
         self.process.jobs.push(self.now + CONNECT_TIMEOUT, Job::ExpireDial(socket.id));
-        self.open_connection(peer, target, socket, true)
+        self.open_connection(peer, (target, protocol), socket, true)
     }
 
     fn send_command(&mut self, peer: PeerId, command: Command) -> Outcome {
         let Some(&id) = self.process.connection_ids.get(&peer) else { return Ok(()) };
-        let oracle = &self.environment.oracle;
+        let Environment { chain, oracle, .. } = self.environment;
         let run_command = |Connection { state, .. }: &mut Connection| -> Outcome {
             require!(state.is_ready(), Contract, "{command:?} precedes the handshake of {peer:?}");
             if let Command::RequestBodies { request, .. } = &command {
-                check_body_request(oracle, state.capabilities(), request)?;
+                check_body_request(&**chain, oracle, state.capabilities(), request)?;
             }
             state.handle_command(command);
             Ok(check_request_count(state.count_active_requests())?)

@@ -217,8 +217,7 @@ impl Node {
             recovered,
             environment.read_clocks(now),
         );
-        let is_serving = settings.config.is_serving;
-        let context = Context::new(environment.chain.clone(), budget.clone(), is_serving, None);
+        let context = Context::new(environment.chain.clone(), budget.clone(), None);
         let mut jobs = Timeline::default();
         jobs.push(now + TICK_INTERVAL, Job::TickConnections);
         self.state = State::Running(Box::new(Process {

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ops::{Range, RangeInclusive};
 
 use chainsync_core::connection::{Load, LoadKind};
-use chainsync_core::serve::{self, HeaderSource, PayloadSource, Reply};
+use chainsync_core::serve::{self, HeaderSource, LoadedRun, PayloadSource, Reply, RunPlan};
 use chainsync_core::wire::Capabilities;
 use chainsync_core::{
     BlockHash, BlockId, LogId, MemoryClass, Reservation, Storage, round_up_capacity,
@@ -89,20 +89,23 @@ impl PayloadSource for ServedChain<'_> {
     fn load_bodies(
         &mut self,
         heights: RangeInclusive<u64>,
-        last: BlockHash,
-    ) -> Result<Option<Upload>, LoadError> {
-        let (last_height, count, mut length) = (*heights.end(), heights.clone().count(), 0);
-        for height in heights {
-            length += self.store.read_body(height).map_err(LoadError::Lost)?.1;
-        }
-        if !serve::is_valid_run_length(count as u32, length) {
-            return Ok(None);
-        }
+        _: BlockHash,
+    ) -> Result<Option<LoadedRun<Upload>>, LoadError> {
+        let read_length = |height| {
+            let body = self.store.read_body(height).inspect_err(|loss| self.loss.set(Some(*loss)));
+            Some(body.ok()?.1 as u32)
+        };
+        let (chain, lengths) =
+            (&*self.process.context.chain, heights.clone().map_while(read_length));
+        let plan = serve::plan_run(chain, heights.clone().count(), lengths);
+        let Some(RunPlan { block_count: count, length, table }) = plan else { return Ok(None) };
+        let last_height = heights.start() + count as u64 - 1;
+        let last = self.store.read_hash(last_height).map_err(LoadError::Lost)?;
         let is_cached = count == 1 && self.process.cache.find_block(last_height).is_some();
         let _reservations = self.reserve_memory(length, is_cached).ok_or(LoadError::NoMemory)?;
         let bytes = create_descriptor(self.store.get_main_header(last_height), length);
         let bodies = Some(Content::Bodies { last, count });
-        Ok(Some(Upload { bytes, bodies, length, _reservations }))
+        Ok(Some((Upload { bytes, bodies, length, _reservations }, table)))
     }
 }
 
@@ -168,7 +171,7 @@ impl Driver<'_> {
         let (store, load_kind, loss) = (process.coordinator.storage(), load.kind, Cell::default());
         let mut tip_height = store.get_main_tip().height;
         if !capabilities.answers_every_request {
-            tip_height = tip_height.min(process.coordinator.get_claim().height);
+            tip_height = tip_height.min(process.coordinator.get_claims().body_tip.height);
         }
         let mut chain =
             ServedChain { process, store, oracle, capabilities, load_kind, tip_height, loss };

@@ -130,6 +130,7 @@ impl Daemon {
             committed_height = self.node.get_status().sync.committed.height,
             api_address = %listener.local_addr()?,
             listen_address = self.node.listen_address().map(tracing::field::display),
+            native_listen_address = self.node.native_listen_address().map(tracing::field::display),
             "started"
         );
         Ok(listener)

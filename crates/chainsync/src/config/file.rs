@@ -29,6 +29,8 @@ pub struct ConfigFile {
     /// Where to serve other nodes. If absent, the node accepts no connections.
     #[serde(deserialize_with = "deserialize_local_address")]
     pub listen_address: Option<SocketAddr>,
+    /// Where to serve the native protocol, whatever the chain.
+    pub native_listen_address: Option<SocketAddr>,
     /// Where the HTTP API listens.
     #[serde(deserialize_with = "deserialize_local_address")]
     pub api_address: Option<SocketAddr>,

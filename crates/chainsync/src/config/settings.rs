@@ -102,6 +102,7 @@ impl Settings {
         let mut node = Node::new(chain, protocol, &file.data_directory, config)
             .memory_budget(self.memory_budget())
             .listen_address(file.listen_address)
+            .native_listen_address(file.native_listen_address)
             .upload_limit(file.upload_rate.map(|rate| rate.0))
             .buffered_writes(file.policy.buffered_writes);
         if file.sidecar {
@@ -138,12 +139,7 @@ fn check_values(file: &ConfigFile) -> Result<(), ConfigError> {
         return Err(ConfigError::MissingKey { key: "data_directory", example: "data" });
     }
     let has_socket = file.executor_socket.is_some();
-    let is_api_conflict = file.listen_address.is_some_and(|listen_address| {
-        let api_address = file.api_address.unwrap_or(DEFAULT_API_ADDRESS);
-        let ips = [listen_address.ip(), api_address.ip()];
-        let ips_overlap = ips[0] == ips[1] || ips.iter().any(|ip| ip.is_unspecified());
-        ips_overlap && listen_address.port() == api_address.port() && api_address.port() != 0
-    });
+    check_ports(file)?;
     let faults = [
         ("data_directory", file.data_directory.starts_with("~"), "~ is not expanded; spell it out"),
         ("max_peers", file.max_peers == Some(0), "0 allows no peer; set it to at least 1"),
@@ -172,12 +168,32 @@ fn check_values(file: &ConfigFile) -> Result<(), ConfigError> {
             !file.sidecar && file.sidecar_flush_interval.is_some(),
             "it applies only to a sidecar; remove it, or set sidecar = true",
         ),
-        ("listen_address", is_api_conflict, "api_address has the same port; change one of them"),
     ];
     match faults.into_iter().find(|(_, is_present, _)| *is_present) {
         Some((key, _, cause)) => Err(ConfigError::invalid_value(key, cause)),
         None => Ok(()),
     }
+}
+
+fn check_ports(file: &ConfigFile) -> Result<(), ConfigError> {
+    let mut bound = vec![("api_address", file.api_address.unwrap_or(DEFAULT_API_ADDRESS))];
+    for (key, address) in [
+        ("listen_address", file.listen_address),
+        ("native_listen_address", file.native_listen_address),
+    ] {
+        let Some(address) = address.filter(|address| address.port() != 0) else { continue };
+        let is_conflict = |(_, other): &&(_, SocketAddr)| {
+            let ips = [address.ip(), other.ip()];
+            address.port() == other.port()
+                && (ips[0] == ips[1] || ips.iter().any(|ip| ip.is_unspecified()))
+        };
+        if let Some((other_key, _)) = bound.iter().find(is_conflict) {
+            let cause = format!("{other_key} has the same port; change one of them");
+            return Err(ConfigError::invalid_value(key, cause));
+        }
+        bound.push((key, address));
+    }
+    Ok(())
 }
 
 /// Checks the form `host:port` without resolving it, and returns the one spelling of the address.

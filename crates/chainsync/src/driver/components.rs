@@ -53,8 +53,7 @@ impl Components {
             (Clocks { started_at: Instant::now() }, Budget::new(node.memory_budget));
         let (is_serving, connection_bytes) =
             (node.config.is_serving, node.compute_connection_bytes());
-        let context =
-            Context::new(node.chain.clone(), budget.clone(), is_serving, node.upload_limit);
+        let context = Context::new(node.chain.clone(), budget.clone(), node.upload_limit);
         let reader = Arc::new(BlockReader {
             chain: node.chain.clone(),
             memory: context.memory.clone(),

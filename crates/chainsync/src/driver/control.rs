@@ -1,11 +1,13 @@
 //! What a [`crate::NodeHandle`] refers to, and the driver's side of it.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use chainsync_core::wire::ProtocolKind;
 use chainsync_core::{BlockId, Budget, Chain, HeaderRecord, PeerStatus, Status};
 use parking_lot::Mutex;
 use tokio::sync::{broadcast, watch};
@@ -23,7 +25,7 @@ pub(crate) struct Control {
     pub(super) components: Arc<Components>,
     /// Caps the bodies that callers of [`Control::read_body`] hold. Peers cannot use it up.
     pub(super) read_quota: Budget,
-    pub(crate) listen_address: Option<SocketAddr>,
+    pub(crate) listen_addresses: BTreeMap<ProtocolKind, SocketAddr>,
     pub(crate) status: watch::Receiver<NodeStatus>,
     pub(crate) peers: Mutex<Vec<PeerStatus>>,
     pub(crate) reorgs: broadcast::Sender<u64>,

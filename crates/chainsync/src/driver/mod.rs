@@ -98,7 +98,7 @@ impl Driver {
             if std::mem::take(&mut session.has_committed) || now.monotonic >= status_at {
                 status_at = now.monotonic + STATUS_INTERVAL;
                 session.coordinator.storage().check_health()?;
-                *self.components.network.server.claim.lock() = session.coordinator.get_claim();
+                *self.components.network.server.claims.lock() = session.coordinator.get_claims();
                 let status = session.coordinator.get_status(now);
                 self.components.network.server.commit_limit.store(status.commit_limit, Relaxed);
                 self.publish_status(status);

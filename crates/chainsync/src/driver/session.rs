@@ -47,7 +47,7 @@ impl Session {
         network: NetworkHandle,
         reorgs: broadcast::Sender<u64>,
     ) -> Self {
-        *components.network.server.claim.lock() = coordinator.get_claim();
+        *components.network.server.claims.lock() = coordinator.get_claims();
         components.reader.store.set(coordinator.storage().clone());
         components.executor.link.attach(Some(id));
         Self {
@@ -129,7 +129,7 @@ impl Session {
                 Action::Disconnect { peer } => drop(self.connections.remove(&peer)),
                 Action::Send { peer, message: Message::Claim(claim) } => {
                     // The peer's next request must find at least what the claim announces.
-                    *self.components.network.server.claim.lock() = claim;
+                    *self.components.network.server.claims.lock() = self.coordinator.get_claims();
                     self.send(peer, Command::Send(Message::Claim(claim)));
                 }
                 Action::Send { peer, message } => self.send(peer, Command::Send(message)),

@@ -24,7 +24,9 @@ use crate::{Executor, Node, NodeError, NodeHandle};
 const REORG_QUEUE_LENGTH: usize = 64;
 
 pub(crate) fn start(mut node: Node, executor: Box<dyn Executor>) -> Result<NodeHandle, NodeError> {
-    node.config.is_serving = node.listen_address.is_some();
+    node.config.is_serving = !node.listen_addresses.is_empty();
+    node.config.serves_native_only = !node.listen_addresses.contains_key(&ProtocolKind::Chain)
+        || node.protocols.chain.capabilities().answers_every_request;
     if node.config.seed == 0 {
         node.config.seed = rand::random();
     }
@@ -38,24 +40,23 @@ pub(crate) fn start(mut node: Node, executor: Box<dyn Executor>) -> Result<NodeH
         Interruption::Exit(Ok(())) => unreachable!("opening is never shut down"),
         Interruption::Fault(error) => describe_store_error(&node, error),
     })?;
-    let listener = node.listen_address.map(|address| {
-        bind_listener(address)
-            .map_err(|error| NodeError::Listen { address, reason: error.to_string() })
-    });
-    let listener = listener.transpose()?;
+    let listeners = bind_listeners(&node)?;
     let initial_status =
         build_status(&components, coordinator.get_status(components.clocks.read()));
     let (status, status_receiver) = watch::channel(initial_status);
     let control = Arc::new(Control {
         components: components.clone(),
         read_quota: Budget::new(components.network.connections.uplink.get_quota_limit()),
-        listen_address: listener.as_ref().and_then(|listener| listener.local_addr().ok()),
+        listen_addresses: listeners
+            .iter()
+            .filter_map(|(protocol, listener)| Some((*protocol, listener.local_addr().ok()?)))
+            .collect(),
         status: status_receiver,
         peers: coordinator.get_peers(components.clocks.read()).into(),
         reorgs: broadcast::Sender::new(REORG_QUEUE_LENGTH),
         outcome: OnceLock::new(),
     });
-    let network = start_network(listener, inputs.clone()).map_err(internal)?;
+    let network = start_network(listeners, &inputs).map_err(internal)?;
     let session = create_session(coordinator, &control, network.create_handle(), 0);
     let (exit_sender, executor_exit) = crossbeam_channel::bounded(0);
     let handle = NodeHandle::new(control.clone());
@@ -88,12 +89,28 @@ pub(crate) fn start(mut node: Node, executor: Box<dyn Executor>) -> Result<NodeH
     Ok(handle)
 }
 
-fn start_network(listener: Option<TcpListener>, inputs: InputSender) -> io::Result<NetworkThreads> {
+fn bind_listeners(node: &Node) -> Result<Vec<(ProtocolKind, TcpListener)>, NodeError> {
+    let bind_address = |(&protocol, &address)| {
+        let key = match protocol {
+            ProtocolKind::Chain => "listen_address",
+            ProtocolKind::Native => "native_listen_address",
+        };
+        let describe_error =
+            |error: io::Error| NodeError::Listen { key, address, reason: error.to_string() };
+        Ok((protocol, bind_listener(address).map_err(describe_error)?))
+    };
+    node.listen_addresses.iter().map(bind_address).collect()
+}
+
+fn start_network(
+    listeners: Vec<(ProtocolKind, TcpListener)>,
+    inputs: &InputSender,
+) -> io::Result<NetworkThreads> {
     let threads = NetworkThreads::start()?;
-    if let Some(listener) = listener {
+    for (protocol, listener) in listeners {
         let runtime = threads.create_handle().get_runtime(PeerId(0)).clone();
         let _context = runtime.enter();
-        runtime.spawn(accept_connections(listener.try_into()?, ProtocolKind::Chain, inputs));
+        runtime.spawn(accept_connections(listener.try_into()?, protocol, inputs.clone()));
     }
     Ok(threads)
 }

@@ -62,7 +62,8 @@ impl ConnectionTask {
         stream.set_nodelay(true).map_err(DisconnectCause::closed)?;
         let socket = SockRef::from(&stream);
         socket.set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES).map_err(DisconnectCause::closed)?;
-        let (now, claim) = (context.clocks.read(), *context.server.claim.lock());
+        let now = context.clocks.read();
+        let claim = context.server.claims.lock().select_claim(service.protocol.capabilities());
         let hello =
             Hello { nonce: context.nonce, is_outbound, unix_seconds: now.unix_seconds, claim };
         let (shared, protocol) = (context.connections.clone(), &*service.protocol);

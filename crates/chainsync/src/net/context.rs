@@ -38,6 +38,7 @@ pub(crate) struct Service {
 #[derive(Clone, Debug)]
 pub(crate) struct Protocols {
     pub(crate) chain: Arc<dyn Protocol>,
+    pub(crate) native: Arc<dyn Protocol>,
     /// Replaces `chain` on its listener, which is then a sidecar's.
     pub(crate) sidecar: Option<Arc<dyn Protocol>>,
 }
@@ -46,7 +47,8 @@ impl Protocols {
     pub(crate) fn select_service(&self, kind: ProtocolKind, is_outbound: bool) -> Service {
         let (protocol, is_sidecar) = match (kind, &self.sidecar) {
             (ProtocolKind::Chain, Some(sidecar)) if !is_outbound => (sidecar, true),
-            _ => (&self.chain, false),
+            (ProtocolKind::Chain, _) => (&self.chain, false),
+            (ProtocolKind::Native, _) => (&self.native, false),
         };
         Service { protocol: protocol.clone(), is_sidecar }
     }

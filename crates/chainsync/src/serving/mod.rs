@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use chainsync_core::connection::{Load, LoadKind, Uplink};
 use chainsync_core::serve::{self, Reply};
-use chainsync_core::wire::{Capabilities, Claim};
+use chainsync_core::wire::{Capabilities, LocalClaims};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -40,7 +40,7 @@ pub(crate) struct Loaded {
 #[derive(Debug)]
 pub(crate) struct Server {
     /// What the node has announced.
-    pub(crate) claim: Mutex<Claim>,
+    pub(crate) claims: Mutex<LocalClaims>,
     pub(crate) commit_limit: AtomicU64,
     reader: Arc<BlockReader>,
     uplink: Arc<Uplink>,
@@ -55,8 +55,8 @@ impl Server {
         workers: WorkerPool,
         clocks: Clocks,
     ) -> Self {
-        let (claim, commit_limit) = Default::default();
-        Self { claim, commit_limit, reader, uplink, workers, clocks }
+        let (claims, commit_limit) = Default::default();
+        Self { claims, commit_limit, reader, uplink, workers, clocks }
     }
 
     /// Runs `load`, and sends its result to `results`.
@@ -97,7 +97,7 @@ impl Server {
         let mut downloaded_height = u64::MAX;
         if !client.capabilities.answers_every_request {
             // Such a client assumes that a server has the body of every header that it sends.
-            downloaded_height = self.claim.lock().height;
+            downloaded_height = self.claims.lock().body_tip.height;
             // A sidecar's full node can wait for bodies, but requests none before its headers
             // reach its own minimum chain work.
             let final_height =

@@ -3,7 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
-use chainsync_core::serve::{self, HeaderSource, PayloadSource};
+use chainsync_core::serve::{self, HeaderSource, LoadedRun, PayloadSource, RunPlan};
 use chainsync_core::wire::MAX_RUN_BYTES;
 use chainsync_core::{BlockHash, Budget, HeaderRecords, MemoryClass, Reservation};
 
@@ -93,7 +93,7 @@ impl PayloadSource for Responder<'_> {
         &mut self,
         heights: RangeInclusive<u64>,
         last_hash: BlockHash,
-    ) -> Result<Option<Bytes>, ReplyError> {
+    ) -> Result<Option<LoadedRun<Bytes>>, ReplyError> {
         let height = *heights.end();
         if height > self.downloaded_height {
             return Err(ReplyError::NotDownloaded);
@@ -102,8 +102,7 @@ impl PayloadSource for Responder<'_> {
         if *heights.start() < height {
             return Ok(self.assemble_run(heights, last_hash)?);
         }
-        let lease = self.acquire_lease(height, (1, 0))?;
-        Ok((lease.bodies.get_block(height).hash == last_hash).then(|| lease.into_body(height)))
+        Ok(self.load_body(height, last_hash)?.map(|body| (body, Vec::new())))
     }
 }
 
@@ -136,22 +135,36 @@ impl Responder<'_> {
         Ok((self.reader.read_headers(first_height, count)?, reservations))
     }
 
+    fn load_body(&self, height: u64, hash: BlockHash) -> Result<Option<Bytes>, LoadError> {
+        let lease = self.acquire_lease(height, (1, 0))?;
+        Ok((lease.bodies.get_block(height).hash == hash).then(|| lease.into_body(height)))
+    }
+
     fn assemble_run(
         &self,
         heights: RangeInclusive<u64>,
         last_hash: BlockHash,
-    ) -> Result<Option<Bytes>, LoadError> {
+    ) -> Result<Option<LoadedRun<Bytes>>, LoadError> {
         let (first_height, count) = (*heights.start(), heights.count());
         let (records, _reservations) = self.read_records(first_height, count)?;
-        let get_length = |header| self.reader.chain.parse_header(header).body_length;
-        let lengths = records.iter().map(|record| Some(get_length(record.header)? as usize));
-        let total_length = lengths.sum::<Option<usize>>().unwrap_or(usize::MAX);
-        if records.get(count - 1).hash != last_hash
-            || !serve::is_valid_run_length(count as u32, total_length)
-        {
-            return Ok(None);
+        let locations = self.reader.read_store(|store| {
+            store.locate_bodies(first_height, &records).map_err(LoadError::Io)
+        })?;
+        let lengths = locations.iter().map_while(|location| Some(location.as_ref()?.length));
+        let plan = serve::plan_run(&*self.reader.chain, count, lengths);
+        let Some(RunPlan { block_count: count, length, table }) =
+            plan.filter(|_| records.get(count - 1).hash == last_hash)
+        else {
+            let missing_index = locations.iter().position(Option::is_none);
+            let create_error = |index| LoadError::Missing { height: first_height + index as u64 };
+            return missing_index.map(create_error).map_or(Ok(None), Err);
+        };
+        if count == 1 {
+            return Ok(self
+                .load_body(first_height, records.get(0).hash)?
+                .map(|body| (body, table)));
         }
-        let mut assembly = self.allocate_assembly(total_length)?;
+        let mut assembly = self.allocate_assembly(length)?;
         let mut index = 0;
         while index < count {
             let (height, limits) = (first_height + index as u64, (count - index, MAX_RUN_BYTES));
@@ -165,6 +178,6 @@ impl Responder<'_> {
                 index += 1;
             }
         }
-        Ok(Some(Bytes::from_owner(assembly)))
+        Ok(Some((Bytes::from_owner(assembly), table)))
     }
 }

@@ -68,6 +68,10 @@ fn invalid_config_names_the_key_and_the_fix() {
         (with_key("peers = ['peer1.example']"), ["peers", "host:port"]),
         (with_key("api_address = '9334'"), ["api_address", "127.0.0.1:9334"]),
         (with_key("listen_address = '0.0.0.0:9334'"), ["listen_address", "same port"]),
+        (
+            with_key("native_listen_address = '0.0.0.0:9334'"),
+            ["native_listen_address", "same port"],
+        ),
         (with_key("upload_rate = '0B/s'"), ["upload_rate", "remove listen_address"]),
         (with_key("retain_blocks = '10'"), ["retain_blocks", "without quotes"]),
         (with_key("max_peers\u{a0}= 10"), ["max_peers", "typographic space"]),

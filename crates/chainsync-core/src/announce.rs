@@ -1,0 +1,190 @@
+//! Tells peers which headers and bodies this node can serve.
+
+use std::ops::RangeInclusive;
+
+use rangemap::RangeInclusiveSet;
+
+use crate::meter::Seconds;
+use crate::peers::PeerTable;
+use crate::wire::{Claim, LocalClaims, MAX_HAVE_RANGES, Message};
+use crate::{BlockId, Config, PeerId, Run, Work};
+
+/// New bodies are announced in batches. Each hop of a block through a fleet waits for one.
+const HAVE_INTERVAL: Seconds = 0.04;
+/// A claim that changes only its body range can wait, since `Have` covers the new bodies.
+const CLAIM_INTERVAL: Seconds = 0.5;
+
+/// What the node can serve.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Inventory {
+    /// The tip of the main log, with its total work.
+    pub(crate) header_tip: (BlockId, Work),
+    /// The last contiguous body, with its total work.
+    pub(crate) body_tip: (BlockId, Work),
+    pub(crate) first_body_height: u64,
+    /// If not, the main log is still moving to the best chain, and a new tip is not urgent.
+    pub(crate) is_selection_complete: bool,
+}
+
+/// The last claim for each kind of peer, and the bodies beyond it.
+#[derive(Debug)]
+pub(crate) struct Announcer {
+    is_serving: bool,
+    serves_native_only: bool,
+    claims: LocalClaims,
+    claimed_at: Seconds,
+    announced_at: Seconds,
+    /// Written heights beyond the claimed body range, and those of them not yet announced.
+    written: RangeInclusiveSet<u64>,
+    unannounced: RangeInclusiveSet<u64>,
+}
+
+fn create_claim(
+    (tip, work): (BlockId, Work),
+    first_body_height: u64,
+    last_body_height: u64,
+) -> Claim {
+    let (hash, work, last_body_height) = (Some(tip.hash), Some(work), Some(last_body_height));
+    Claim { height: tip.height, hash, work, first_body_height, last_body_height }
+}
+
+impl Announcer {
+    pub(crate) fn new(config: &Config, genesis: (BlockId, Work)) -> Self {
+        let Config { is_serving, serves_native_only, .. } = *config;
+        let [header_tip, body_tip] = [is_serving, is_serving && !serves_native_only]
+            .map(|is_serving| create_claim(genesis, if is_serving { 1 } else { u64::MAX }, 0));
+        Self {
+            is_serving,
+            serves_native_only,
+            claims: LocalClaims { header_tip, body_tip },
+            claimed_at: Seconds::NEG_INFINITY,
+            announced_at: Seconds::NEG_INFINITY,
+            written: RangeInclusiveSet::new(),
+            unannounced: RangeInclusiveSet::new(),
+        }
+    }
+
+    pub(crate) fn claims(&self) -> LocalClaims {
+        self.claims
+    }
+
+    pub(crate) fn handle_written(&mut self, run: Run) {
+        if self.is_serving {
+            self.written.insert(run.heights());
+            self.unannounced.insert(run.heights());
+        }
+    }
+
+    pub(crate) fn handle_reorg(&mut self, height: u64) {
+        self.written.remove(height + 1..=u64::MAX);
+        self.unannounced.remove(height + 1..=u64::MAX);
+    }
+
+    /// Sends a new peer what has changed since its handshake began, and the scattered bodies.
+    pub(crate) fn add_peer(&self, id: PeerId, peers: &mut PeerTable) {
+        let Some(peer) = peers.get(&id).filter(|_| self.is_serving) else { return };
+        peers.send(id, Message::Claim(self.claims.select_claim(peer.capabilities)));
+        let ranges: Vec<_> = self.written.iter().take(MAX_HAVE_RANGES).cloned().collect();
+        if !ranges.is_empty() {
+            peers.send(id, Message::Have(ranges));
+        }
+    }
+
+    /// Whether to call [`Announcer::announce_inventory`].
+    pub(crate) fn is_due(&self, now: Seconds) -> bool {
+        self.is_serving && now - self.announced_at >= HAVE_INTERVAL
+    }
+
+    pub(crate) fn announce_inventory(
+        &mut self,
+        now: Seconds,
+        inventory: Inventory,
+        peers: &mut PeerTable,
+    ) {
+        self.announced_at = now;
+        let changes = [self.claims, self.update_claims(now, inventory)];
+        if changes[0] != changes[1] {
+            peers.broadcast(|peer| {
+                let [previous, claim] =
+                    changes.map(|claims| claims.select_claim(peer.capabilities));
+                (claim != previous).then_some(Message::Claim(claim))
+            });
+        }
+        let unannounced = std::mem::take(&mut self.unannounced);
+        if unannounced.is_empty() {
+            return;
+        }
+        peers.broadcast(|peer| {
+            let held_height = peer.claim.last_body_height.unwrap_or(peer.claim.height);
+            let is_needed = |range: &&RangeInclusive<u64>| {
+                peer.capabilities.answers_every_request
+                    && *range.end() > held_height
+                    && !peer.announced.contains(*range.start(), *range.end())
+            };
+            let ranges = unannounced.iter().filter(is_needed).take(MAX_HAVE_RANGES);
+            let ranges: Vec<_> = ranges.cloned().collect();
+            (!ranges.is_empty()).then_some(Message::Have(ranges))
+        });
+    }
+
+    /// Replaces each claim that is due, and returns the result.
+    fn update_claims(&mut self, now: Seconds, inventory: Inventory) -> LocalClaims {
+        let (previous, is_due) = (self.claims, now - self.claimed_at >= CLAIM_INTERVAL);
+        let last_body_height = inventory.body_tip.0.height;
+        let update_claim = |claim: &mut Claim, tip: (BlockId, Work)| {
+            if is_due || (inventory.is_selection_complete && claim.hash != Some(tip.0.hash)) {
+                *claim = create_claim(tip, inventory.first_body_height, last_body_height);
+            }
+        };
+        update_claim(&mut self.claims.header_tip, inventory.header_tip);
+        if !self.serves_native_only {
+            update_claim(&mut self.claims.body_tip, inventory.body_tip);
+        }
+        if self.claims.header_tip != previous.header_tip {
+            self.claimed_at = now;
+            self.written.remove(0..=last_body_height);
+        }
+        self.claims
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Anchor, BlockHash};
+
+    fn create_tip(height: u8) -> (BlockId, Work) {
+        (BlockId { height: height.into(), hash: BlockHash([height; 32]) }, Work::from(height))
+    }
+
+    fn create_announcer(serves_native_only: bool) -> Announcer {
+        let defaults = Config::new(Anchor::default(), Vec::new());
+        Announcer::new(&Config { is_serving: true, serves_native_only, ..defaults }, create_tip(0))
+    }
+
+    fn create_inventory(header_height: u8, body_height: u8) -> Inventory {
+        let (header_tip, body_tip) = (create_tip(header_height), create_tip(body_height));
+        Inventory { header_tip, body_tip, first_body_height: 1, is_selection_complete: true }
+    }
+
+    #[test]
+    fn new_tip_is_claimed_at_once_and_a_new_body_range_after_the_interval() {
+        let mut announcer = create_announcer(false);
+        let steps = [(0.0, 90, 1), (0.1, 90, 2), (0.6, 90, 3), (0.7, 91, 4)];
+        let heights = steps.map(|(now, header_height, body_height)| {
+            let claims = announcer.update_claims(now, create_inventory(header_height, body_height));
+            (claims.header_tip.height, claims.header_tip.last_body_height, claims.body_tip.height)
+        });
+        assert_eq!(
+            heights,
+            [(90, Some(1), 1), (90, Some(1), 2), (90, Some(3), 3), (91, Some(4), 4)]
+        );
+    }
+
+    #[test]
+    fn node_without_a_chain_listener_offers_bodies_only_to_native_peers() {
+        let claims = create_announcer(true).update_claims(0.0, create_inventory(90, 5));
+        assert_eq!((claims.header_tip.height, claims.header_tip.first_body_height), (90, 1));
+        assert_eq!((claims.body_tip.height, claims.body_tip.first_body_height), (0, u64::MAX));
+    }
+}

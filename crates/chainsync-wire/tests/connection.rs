@@ -1,0 +1,197 @@
+//! The core's connection rules, driven through the real codecs on a Bitcoin chain.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use chainsync_bitcoin::{BitcoinChain, BitcoinProtocol, Preset};
+use chainsync_core::codec_harness::Endpoint;
+use chainsync_core::connection::{Command, Connection, ConnectionResult, Context, Request};
+use chainsync_core::serve::{Reply, plan_run};
+use chainsync_core::wire::{
+    Claim, Decoded, Hello, MAX_RUN_BYTES, Message, PayloadKind, Protocol, ProtocolKind,
+};
+use chainsync_core::{
+    BlockHash, BlockId, BodyRequest, Budget, DisconnectCause, HeaderRecord, HeaderRecords, PeerId,
+    RequestId, Run, Work,
+};
+use chainsync_wire::NativeProtocol;
+
+const ID: RequestId = RequestId(5);
+const NOW: Duration = Duration::ZERO;
+
+fn create_chain() -> BitcoinChain {
+    BitcoinChain::new(Preset::find_by_name("bitcoin-regtest").unwrap())
+}
+
+fn create_block_id(height: u64) -> BlockId {
+    BlockId { height, hash: BlockHash(Work::from(height).to_le_bytes()) }
+}
+
+/// A connection after its handshake, and the peer's end of it.
+struct Pair {
+    connection: Connection<(), Vec<u8>>,
+    peer: Endpoint,
+    budget: Budget,
+}
+
+impl Pair {
+    fn connect(kind: ProtocolKind) -> Self {
+        let (chain, budget) = (create_chain(), Budget::new(64 << 20));
+        let protocol: Box<dyn Protocol> = match kind {
+            ProtocolKind::Chain => Box::new(BitcoinProtocol::new(&chain)),
+            ProtocolKind::Native => Box::new(NativeProtocol::new(&chain)),
+        };
+        let context = Arc::new(Context::new(Arc::new(chain), budget.clone(), None));
+        let hello = Hello { nonce: 1, is_outbound: true, unix_seconds: 0, claim: Claim::default() };
+        let connection = Connection::new(context, PeerId(0), &*protocol, hello, NOW);
+        let peer = Endpoint::new(&*protocol, Hello { nonce: 2, is_outbound: false, ..hello });
+        let mut pair = Self { connection, peer, budget };
+        pair.deliver_output();
+        pair.deliver_input().unwrap();
+        assert!(pair.connection.is_ready());
+        pair
+    }
+
+    fn deliver_output(&mut self) -> Vec<Decoded> {
+        let output = std::mem::take(self.connection.output_mut());
+        self.peer.receive_bytes(&output).unwrap().into_iter().map(|(decoded, _)| decoded).collect()
+    }
+
+    /// Decodes the peer's output until input pauses. Returns the body requests that it answers.
+    fn deliver_input(&mut self) -> ConnectionResult<Vec<BodyRequest>> {
+        let (mut offset, mut answered) = (0, Vec::new());
+        while let Some(length) = self.connection.decode(NOW, &self.peer.output[offset..])? {
+            offset += length;
+            if let Some(incoming) = self.connection.incoming_mut() {
+                incoming.received = incoming.length;
+                offset += incoming.length;
+            }
+            let target = self.connection.finish_payload().and_then(|payload| payload.target);
+            if let Some(Request::Bodies(request)) = target.map(|target| target.request) {
+                answered.push(request);
+            }
+        }
+        self.peer.output.drain(..offset);
+        Ok(answered)
+    }
+
+    /// Requests the blocks 1 to 4.
+    fn request_run(&mut self) {
+        let mut headers = HeaderRecords::with_capacity(80, 4);
+        for BlockId { hash, .. } in (1..=4).map(create_block_id) {
+            headers.push(HeaderRecord { hash, total_work: Work::ZERO, header: &[0; 80] });
+        }
+        let request = BodyRequest {
+            run: Run { first_height: 1, last: create_block_id(4) },
+            headers,
+            max_length: 4_000_000,
+            reservation: self.budget.try_reserve(8192, 0).unwrap(),
+            headroom: 0,
+            body_lengths: Vec::new(),
+        };
+        self.connection.handle_command(Command::RequestBodies { id: ID, request });
+    }
+
+    fn answer_run(&mut self, table: &[u32], length: usize) -> ConnectionResult<Vec<BodyRequest>> {
+        if !table.is_empty() {
+            self.peer.send_message(&Message::BodyLengths { id: ID, lengths: table.to_vec() });
+        }
+        self.peer.send_payload(ID, PayloadKind::Bodies, &vec![0; length]);
+        self.deliver_input()
+    }
+}
+
+#[test]
+fn length_table_shortens_the_run_and_its_absence_means_one_body() {
+    for (table, expected_height) in [(&[10_000, 0, 20_000][..], 3), (&[], 1)] {
+        let mut pair = Pair::connect(ProtocolKind::Native);
+        pair.request_run();
+        let request = pair.answer_run(table, 30_000).unwrap().remove(0);
+        assert_eq!(request.run.last, create_block_id(expected_height));
+        assert_eq!(
+            (request.headers.len() as u64, &*request.body_lengths),
+            (expected_height, table)
+        );
+        assert!(request.reservation.bytes() >= 30_000);
+    }
+}
+
+#[test]
+fn length_table_that_contradicts_its_request_or_payload_is_a_violation() {
+    let half = MAX_RUN_BYTES as u32 / 2;
+    for (table, length) in [
+        (&[1; 5][..], 5),
+        (&[1, 2], 4),
+        (&[u32::MAX, 2], 1),
+        (&[half, half + 1], MAX_RUN_BYTES + 1),
+    ] {
+        let mut pair = Pair::connect(ProtocolKind::Native);
+        pair.request_run();
+        let result = pair.answer_run(table, length);
+        assert!(matches!(result, Err(DisconnectCause::Violation(_))), "{table:?}: {result:?}");
+    }
+}
+
+#[test]
+fn cancelled_request_frees_its_memory_and_accepts_one_late_reply() {
+    let mut pair = Pair::connect(ProtocolKind::Native);
+    pair.request_run();
+    pair.connection.handle_command(Command::Cancel(ID));
+    assert_eq!(pair.budget.used(), 0);
+    assert!(pair.answer_run(&[1, 2], 3).unwrap().is_empty());
+    assert!(matches!(pair.answer_run(&[1, 2], 3), Err(DisconnectCause::Violation(_))));
+}
+
+#[test]
+fn repeated_refusal_is_ignored_but_one_for_an_unsent_id_is_a_violation() {
+    let mut pair = Pair::connect(ProtocolKind::Native);
+    pair.request_run();
+    (0..2).for_each(|_| pair.peer.send_message(&Message::NotFound(ID)));
+    assert!(pair.deliver_input().is_ok());
+    pair.peer.send_message(&Message::Busy(RequestId(ID.0 + 1)));
+    assert!(matches!(pair.deliver_input(), Err(DisconnectCause::Violation(_))));
+}
+
+#[test]
+fn silent_peer_is_pinged_and_then_times_out() {
+    let mut pair = Pair::connect(ProtocolKind::Native);
+    (1..15).for_each(|_| pair.connection.handle_tick().unwrap());
+    assert!(!pair.connection.output_mut().is_empty());
+    assert_eq!(pair.connection.handle_tick(), Err(DisconnectCause::closed("no input for 15 s")));
+}
+
+#[test]
+fn full_serve_queue_answers_busy_or_else_pauses_input() {
+    const REQUEST_COUNT: u64 = 3000;
+    let [mut native, mut bitcoin] = [ProtocolKind::Native, ProtocolKind::Chain].map(Pair::connect);
+    for pair in [&mut native, &mut bitcoin] {
+        for height in 1..=REQUEST_COUNT {
+            let (id, last) = (RequestId(height), create_block_id(height).into());
+            pair.peer.send_message(&Message::GetBodies { id, last, count: 1 });
+        }
+        pair.deliver_input().unwrap();
+    }
+    let is_busy = |decoded: &&Decoded| matches!(decoded, Decoded::Message(Message::Busy(_)));
+    assert!(native.deliver_output().iter().filter(is_busy).count() >= 2000);
+    assert!(!native.connection.is_input_paused() && bitcoin.connection.is_input_paused());
+
+    let mut reply_count = 0;
+    while let Some(load) = bitcoin.connection.serve_queue_mut().poll_load(NOW) {
+        let reply = Some(Reply::empty(load.id, &load.request));
+        bitcoin.connection.serve_queue_mut().finish_load(NOW, load.sequence, reply);
+        assert_eq!(bitcoin.connection.poll_upload(NOW), Ok(None));
+        reply_count += u64::from(!std::mem::take(bitcoin.connection.output_mut()).is_empty());
+        bitcoin.deliver_input().unwrap();
+    }
+    assert_eq!(reply_count, REQUEST_COUNT);
+}
+
+#[test]
+fn server_sends_the_longest_stored_prefix_that_fits() {
+    let (chain, half) = (create_chain(), MAX_RUN_BYTES as u32 / 2);
+    let plan_table = |lengths: &[u32]| Some(plan_run(&chain, 3, lengths.iter().copied())?.table);
+    assert_eq!(plan_table(&[half, half, 1]), Some(vec![half, half]));
+    assert_eq!(plan_table(&[1_000_000, 1, 1]), Some(vec![1_000_000]));
+    assert_eq!(plan_table(&[7, 8]), Some(vec![7, 8]));
+    assert_eq!(plan_table(&[]), None);
+}
