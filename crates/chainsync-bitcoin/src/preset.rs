@@ -29,7 +29,8 @@ pub struct Preset {
     pub default_port: u16,
     dns_seeds: &'static [&'static str],
     min_chain_work: u128,
-    checkpoints: &'static [(u64, &'static str)],
+    /// A height and a hash on each line.
+    checkpoints: &'static str,
     pub(crate) block_interval: Duration,
     pub(crate) confirmation_depth: u64,
     pub(crate) max_anchor_age: Option<Duration>,
@@ -47,12 +48,11 @@ pub struct Preset {
 }
 
 impl Preset {
-    /// Bitcoin mainnet. The anchor and the seeds are Bitcoin Core's; see `docs/bitcoin.md`.
+    /// Bitcoin mainnet. `docs/bitcoin.md` names the sources of the anchor and the seeds.
     pub const BITCOIN: Self = Self {
         name: "bitcoin",
         default_port: 8333,
         dns_seeds: &[
-            "seed.bitcoin.sipa.be",
             "dnsseed.bluematt.me",
             "seed.bitcoin.jonasschnelli.ch",
             "seed.btc.petertodd.net",
@@ -61,23 +61,12 @@ impl Preset {
             "seed.bitcoin.wiz.biz",
             "seed.mainnet.achownodes.xyz",
         ],
-        min_chain_work: 0xdee8_e2a3_09ad_8a98_2043_3c68,
-        checkpoints: &[
-            (11_111, "0000000069e244f73d78e8fd29ba2fd2ed618bd6fa2ee92559f542fdb26e7c1d"),
-            (33_333, "000000002dd5588a74784eaa7ab0507a18ad16a236e7b1ce69f00d7ddfb5d0a6"),
-            (74_000, "0000000000573993a3c9e41ce34471c079dcf5f52a0e824a81e7f953b8661a20"),
-            (134_444, "00000000000005b12ffd4cd315cd34ffd4a594f430ac814c91184a0d42d2b0fe"),
-            (210_000, "000000000000048b95347e83192f69cf0366076336c639f9b7228e9ba171342e"),
-            (295_000, "00000000000000004d9b4ef50f0f9d686fd69db2e03af35a100370c64632a983"),
-            (388_381, "000000000000000004c2b624ed5d7756c508d90fd0da2c7c679febfa6c4735f0"),
-            (481_824, "0000000000000000001c8018d9cb3b742ef25114f27563e3fc4a1902167f9893"),
-            (840_000, "0000000000000000000320283a032748cef8227873ff4872689bf23f1cda83a5"),
-            (880_000, "000000000000000000010b17283c3c400507969a9c2afd1dcf2082ec5cca2880"),
-            (912_683, "00000000000000000000611fd22f2df7c8fbd0688745c3a6c3bb5109cc2a12cb"),
-        ],
+        min_chain_work: 0x1_5bec_1c94_e9c1_b158_4f88_6900,
+        checkpoints: include_str!("../checkpoints/bitcoin.txt"),
         block_interval: Duration::from_secs(600),
         confirmation_depth: 288,
-        max_anchor_age: Some(Duration::from_secs(730 * 24 * 60 * 60)),
+        // A year from a release whose last checkpoint is two months old.
+        max_anchor_age: Some(Duration::from_secs(425 * 24 * 60 * 60)),
         has_steady_work_rate: true,
         magic: Magic::BITCOIN,
         params: &Params::MAINNET,
@@ -89,16 +78,13 @@ impl Preset {
         max_money: 21_000_000 * COIN,
     };
 
-    /// Bitcoin testnet4. The anchor and the seeds are Bitcoin Core's.
+    /// Bitcoin testnet4.
     pub const BITCOIN_TESTNET4: Self = Self {
         name: "bitcoin-testnet4",
         default_port: 48333,
         dns_seeds: &["seed.testnet4.bitcoin.sprovoost.nl", "seed.testnet4.wiz.biz"],
-        min_chain_work: 0x034a_4690_fe59_2dc4_9c7c,
-        checkpoints: &[(
-            91_000,
-            "000000000000000180a58e7fa3b0db84b5ea76377524894f53660d93ac839d9b",
-        )],
+        min_chain_work: 0x0e34_6a55_8455_ade8_eca9,
+        checkpoints: include_str!("../checkpoints/bitcoin-testnet4.txt"),
         confirmation_depth: 100,
         max_anchor_age: None,
         has_steady_work_rate: false,
@@ -117,7 +103,7 @@ impl Preset {
         default_port: 18444,
         dns_seeds: &[],
         min_chain_work: 0,
-        checkpoints: &[],
+        checkpoints: "",
         confirmation_depth: 100,
         max_anchor_age: None,
         magic: Magic::REGTEST,
@@ -151,13 +137,17 @@ impl Preset {
 
     /// Returns the shipped trust anchor, which is empty on regtest.
     pub fn get_anchor(&self) -> Anchor {
-        let parse_checkpoint = |(height, text): &(u64, &str)| {
+        let parse_checkpoint = |line: &str| {
+            let (height, text) = line.split_once(' ').expect("a checkpoint has two fields");
             let hash: bitcoin::BlockHash = text.parse().expect("a checkpoint is a hash in hex");
-            (*height, BlockHash(hash.to_byte_array()))
+            (
+                height.parse().expect("a checkpoint starts with a height"),
+                BlockHash(hash.to_byte_array()),
+            )
         };
         Anchor {
             min_chain_work: Work::from(self.min_chain_work),
-            checkpoints: self.checkpoints.iter().map(parse_checkpoint).collect(),
+            checkpoints: self.checkpoints.lines().map(parse_checkpoint).collect(),
             ..Anchor::default()
         }
     }

@@ -72,7 +72,7 @@ fn work_of_every_retarget_period_sums_to_the_recorded_total() {
     let anchor = Preset::BITCOIN.get_anchor();
     let text = String::from_utf8(read_data("mainnet_retarget_checkpoints.txt")).unwrap();
     let mut block_work = chain.compute_work(chain.parse_header(chain.genesis_header()).difficulty);
-    let (mut total_work, mut period_count, mut checkpoint_count) = (block_work, 0, 0);
+    let (mut total_work, mut period_count) = (block_work, 0);
     for line in text.lines().skip(3) {
         let record = BASE64_STANDARD.decode(line).unwrap();
         let (work, header) =
@@ -84,11 +84,9 @@ fn work_of_every_retarget_period_sums_to_the_recorded_total() {
         total_work += block_work;
         period_count += 1;
         assert_eq!(total_work, Work::from_be_slice(work), "period {period_count}");
-        if let Some(checkpoint) = anchor.checkpoints.get(&(period_count * 2016)) {
-            assert_eq!(*checkpoint, hash);
-            checkpoint_count += 1;
-        }
+        let checkpoint = anchor.checkpoints[&(period_count * 2016 - 1)];
+        assert_eq!(checkpoint, chain.parse_header(header).parent, "period {period_count}");
     }
-    assert_eq!((period_count, checkpoint_count), (436, 1));
-    assert!((total_work..total_work * Work::from(2)).contains(&anchor.min_chain_work));
+    assert_eq!(period_count, 436);
+    assert!((total_work..total_work * Work::from(3)).contains(&anchor.min_chain_work));
 }

@@ -7,4 +7,5 @@ mod holds;
 mod inbound;
 mod progress;
 mod resources;
+mod signers;
 mod storage;

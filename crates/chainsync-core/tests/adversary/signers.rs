@@ -1,0 +1,100 @@
+//! Peers that forge, replay and flood signatures.
+
+use std::rc::Rc;
+
+use chainsync_core::wire::Message;
+use chainsync_core::{BlockId, BlockSignature, SigningKey, StallReason};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::chain::Branch;
+use crate::harness::{Harness, Server, Settings};
+
+/// Keys 0 to 2 are the anchor's signers.
+fn sign_block(key: u8, branch: &Branch, height: u64) -> BlockSignature {
+    let block = BlockId { height, hash: branch.hashes[height as usize] };
+    SigningKey::from_secret(&[key; 32]).sign_block(branch.hashes[0], block)
+}
+
+/// Connects one server for each of `branches`, of which the first is honest.
+fn start_harness(branches: &[&Rc<Branch>]) -> Harness {
+    let mut settings = Settings::default();
+    let keys = (0..3).map(|key| SigningKey::from_secret(&[key; 32]).public_key());
+    settings.config.anchor.signers = keys.collect();
+    let servers = branches.iter().map(|branch| Server::new(branch, 1e8)).collect();
+    let mut harness = Harness::new(settings, branches[0], servers);
+    harness.run_for(1.0);
+    harness
+}
+
+#[test]
+fn quorum_covers_the_second_highest_signature_and_replays_do_not_lower_it() {
+    let honest = Branch::new(300);
+    let mut harness = start_harness(&[&honest]);
+    for (key, height, expected) in
+        [(0, 200, 0), (0, 210, 0), (9, 250, 0), (1, 100, 100), (1, 50, 100), (2, 250, 210)]
+    {
+        harness.send_message(0, Message::Signatures(vec![sign_block(key, &honest, height)]));
+        harness.run_for(4.0);
+        let status = harness.get_status();
+        assert_eq!(
+            (status.committed.height, status.signers.signed_height),
+            (expected, Some(expected))
+        );
+    }
+    assert_eq!(harness.get_status().counters.bans, 0);
+}
+
+#[test]
+fn forged_signatures_commit_nothing_and_ban_their_sender() {
+    let honest = Branch::new(300);
+    let fork = honest.create_fork(100, 400, 1, 1);
+    let mut harness = start_harness(&[&honest, &fork]);
+    let block = sign_block(0, &fork, 390).block;
+    let forgeries = (0..3).map(|key| BlockSignature { block, ..sign_block(key, &honest, 290) });
+    harness.send_message(1, Message::Signatures(forgeries.collect()));
+    harness.run_for(10.0);
+    let status = harness.get_status();
+    assert_eq!((status.committed.height, status.counters.bans), (0, 1));
+}
+
+#[test]
+fn heavier_fork_with_one_stolen_key_and_a_flood_does_not_stop_commits() {
+    for seed in 0..4 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let honest = Branch::new(300);
+        let fork = honest.create_fork(100, [400, 150][seed as usize % 2], 1 << (3 + 4 * seed), 1);
+        let mut harness = start_harness(&[&honest, &fork, &fork]);
+        for step in 0..50 {
+            for _ in 0..20 {
+                let signatures = vec![
+                    sign_block(0, &fork, rng.random_range(1..=fork.get_tip_height())),
+                    sign_block(rng.random_range(0..3), &honest, rng.random_range(1..100)),
+                    sign_block(rng.random_range(3..255), &fork, 150),
+                ];
+                harness.send_message(rng.random_range(1..3), Message::Signatures(signatures));
+            }
+            if step == 10 {
+                let signatures = vec![sign_block(1, &honest, 280), sign_block(2, &honest, 290)];
+                harness.send_message(0, Message::Signatures(signatures));
+            }
+            harness.run_for(0.1);
+        }
+        harness.run_to_height(280, 20.0);
+    }
+}
+
+#[test]
+fn quorum_that_signs_two_blocks_at_one_height_stops_commits() {
+    let honest = Branch::new(300);
+    let unseen_fork = honest.create_fork(100, 300, 1, 1);
+    let mut harness = start_harness(&[&honest]);
+    for (branch, height) in [(&honest, 200), (&unseen_fork, 200), (&honest, 290)] {
+        let signatures = (0..2).map(|key| sign_block(key, branch, height));
+        harness.send_message(0, Message::Signatures(signatures.collect()));
+        harness.run_for(4.0);
+    }
+    let status = harness.get_status();
+    assert_eq!(status.committed.height, 200);
+    assert!(matches!(status.stall_reason, Some(StallReason::SignerConflict { height: 200, .. })));
+}
