@@ -58,6 +58,12 @@ impl CommitLimit {
         self.signed_height.unwrap_or(self.passed_height).max(self.base_height)
     }
 
+    /// The height that signers should have committed: that of the work rule, or `confirmed_height`
+    /// if that rule fails for a cause that may be this node's alone, such as its clock.
+    pub(crate) fn estimate_signer_height(&self, confirmed_height: u64) -> u64 {
+        if self.cause == Some(LimitCause::Depth) { self.passed_height } else { confirmed_height }
+    }
+
     /// Why the work rule allows no more blocks; `None` while it has not reached them.
     pub(crate) fn cause(&self) -> Option<LimitCause> {
         self.cause

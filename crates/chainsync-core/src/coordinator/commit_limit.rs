@@ -70,11 +70,12 @@ impl<S: Storage> Coordinator<S> {
             let confirmed_height = best.id.height.saturating_sub(self.config.confirmation_depth);
             confirmed_height.min(self.tree.find_fork(best).id.height)
         });
-        self.signatures.expect_height(self.now, confirmed_height, &self.tree);
         let signed_height = self.signatures.get_signed_height(&self.tree);
         let irreversible_height = self.commit.irreversible_height();
         let result =
             self.limit.evaluate(&self.tree, irreversible_height, signed_height, self.unix_seconds);
+        let signer_height = self.limit.estimate_signer_height(confirmed_height);
+        self.signatures.expect_height(self.now, signer_height, &self.tree);
         self.has_pending_work |= self.limit.is_incomplete();
         let (mut challenges, is_receiving) = self.collect_challenges();
         challenges.extend(self.find_dial_challenge());

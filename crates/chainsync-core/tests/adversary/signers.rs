@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use chainsync_core::wire::Message;
-use chainsync_core::{BlockId, BlockSignature, SigningKey, StallReason};
+use chainsync_core::{BlockId, BlockSignature, SigningKey, StallReason, SyncState};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -97,4 +97,15 @@ fn quorum_that_signs_two_blocks_at_one_height_stops_commits() {
     let status = harness.get_status();
     assert_eq!(status.committed.height, 200);
     assert!(matches!(status.stall_reason, Some(StallReason::SignerConflict { height: 200, .. })));
+}
+
+#[test]
+fn signers_that_wait_for_depth_in_work_are_not_reported_as_late() {
+    // The last header doubles the unit of work, so a depth of 10 takes 20 headers.
+    let honest = Branch::new(299).create_fork(299, 300, 2, 0);
+    let mut harness = start_harness(&[&honest]);
+    let signatures = (0..2).map(|key| sign_block(key, &honest, 280));
+    harness.send_message(0, Message::Signatures(signatures.collect()));
+    harness.run_for(20.0);
+    assert_eq!(harness.get_status().state, SyncState::Synced, "{:?}", harness.get_status());
 }
