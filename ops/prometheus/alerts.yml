@@ -41,6 +41,22 @@ groups:
         annotations:
           summary: "The executor of {{ $labels.instance }} rejected a block with valid proof of work"
 
+      - alert: ChainsyncFullNodeFailing
+        expr: chainsync_full_node_state{state=~"down|rejecting"} == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "The full node of {{ $labels.instance }} is {{ $labels.state }}"
+
+      - alert: ChainsyncFullNodeBehind
+        expr: >-
+          changes(chainsync_full_node_height[5m]) == 0
+          and ignoring (state) chainsync_full_node_state{state="behind"} == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The full node of {{ $labels.instance }} is behind and connects no blocks"
+
       - alert: ChainsyncDiskFaults
         expr: increase(chainsync_storage_faults_total[30m]) + increase(chainsync_repairs_total[30m]) > 0
         labels: { severity: warning }

@@ -5,6 +5,31 @@ evaluation_interval: 1m
 tests:
   - interval: 1m
     input_series:
+      - { series: 'chainsync_full_node_state{instance="bad", state="down"}', values: 0 1 1 1 }
+      - { series: 'chainsync_full_node_state{instance="good", state="down"}', values: 0 1 0 0 }
+      - { series: 'chainsync_full_node_state{instance="good", state="behind"}', values: 1x3 }
+    alert_rule_test:
+      - alertname: ChainsyncFullNodeFailing
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { instance: bad, state: down, severity: critical }
+            exp_annotations: { summary: The full node of bad is down }
+
+  - interval: 1m
+    input_series:
+      - { series: 'chainsync_full_node_state{instance="bad", state="behind"}', values: 1x20 }
+      - { series: 'chainsync_full_node_height{instance="bad"}', values: 7x20 }
+      - { series: 'chainsync_full_node_state{instance="good", state="behind"}', values: 1x20 }
+      - { series: 'chainsync_full_node_height{instance="good"}', values: 7+1x20 }
+    alert_rule_test:
+      - alertname: ChainsyncFullNodeBehind
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations: { summary: The full node of bad is behind and connects no blocks }
+
+  - interval: 1m
+    input_series:
       - { series: 'up{job="chainsync", instance="bad"}', values: 1 0 0 0 }
       - { series: 'up{job="chainsync", instance="good"}', values: 1 0 1 0 }
       - { series: 'up{job="other", instance="good"}', values: 0 0 0 0 }

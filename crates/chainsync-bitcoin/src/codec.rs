@@ -21,6 +21,7 @@ use crate::frame::{
 use crate::hash::hash_parts;
 use crate::pending::PendingRequests;
 use crate::reader::{ParseError, Reader};
+use crate::send_window::SendWindow;
 use crate::services::{compute_first_body_height, compute_services, get_served_height};
 use crate::{BitcoinChain, HEADER_LENGTH};
 
@@ -49,21 +50,22 @@ type DecodeResult = Result<Option<Decoded>, WireError>;
 pub struct BitcoinProtocol {
     magic: Magic,
     genesis_hash: BlockHash,
-    extra_services: ServiceFlags,
+    is_sidecar: bool,
 }
 
 impl BitcoinProtocol {
     /// Creates the protocol for `chain`.
     pub fn new(chain: &BitcoinChain) -> Self {
         let magic = chain.preset().magic;
-        Self { magic, genesis_hash: chain.genesis_hash(), extra_services: ServiceFlags::NONE }
+        Self { magic, genesis_hash: chain.genesis_hash(), is_sidecar: false }
     }
 
-    /// Advertises `NODE_NETWORK` even after pruning. A full node in initial sync downloads from no
-    /// other peer, so a sidecar, which keeps every block that its node still needs, must set this.
+    /// Returns the protocol of a sidecar listener. It paces blocks to a full node's receive buffer,
+    /// and advertises `NODE_NETWORK` even after pruning, since a full node in initial sync downloads
+    /// from no other peer.
     #[must_use]
-    pub fn with_archive_service(self) -> Self {
-        Self { extra_services: ServiceFlags::NETWORK, ..self }
+    pub fn for_sidecar(self) -> Self {
+        Self { is_sidecar: true, ..self }
     }
 }
 
@@ -93,6 +95,7 @@ impl Protocol for BitcoinProtocol {
             announced_block_count: 0,
             last_announcement: None,
             ping_count: 0,
+            send_window: self.is_sidecar.then(SendWindow::default),
         };
         if hello.is_outbound {
             codec.send_version(output);
@@ -133,6 +136,7 @@ struct BitcoinCodec {
     /// The hash and the served height of the last local claim that was announced.
     last_announcement: Option<(BlockHash, u64)>,
     ping_count: u64,
+    send_window: Option<SendWindow>,
 }
 
 fn convert_hash(hash: BlockHash) -> bitcoin::BlockHash {
@@ -175,7 +179,10 @@ impl BitcoinCodec {
     }
 
     fn send_version(&self, output: &mut Vec<u8>) {
-        let services = compute_services(&self.hello.claim) | self.protocol.extra_services;
+        let mut services = compute_services(&self.hello.claim);
+        if self.protocol.is_sidecar {
+            services |= ServiceFlags::NETWORK;
+        }
         self.send_message(build_version(&self.hello, services), output);
     }
 
@@ -206,7 +213,7 @@ impl BitcoinCodec {
         }
         let is_control = matches!(
             frame.command,
-            b"version" | b"verack" | b"ping" | b"getheaders" | b"getblocks"
+            b"version" | b"verack" | b"ping" | b"pong" | b"getheaders" | b"getblocks"
         );
         let max_length =
             if is_control { MAX_CONTROL_LENGTH - FRAME_HEADER_LENGTH } else { MAX_MESSAGE_LENGTH };
@@ -267,6 +274,11 @@ impl BitcoinCodec {
             (b"ping", _, true) => {
                 let nonce = u64::from_le_bytes(content.read_array()?);
                 self.send_message(NetworkMessage::Pong(nonce), output);
+            }
+            (b"pong", _, true) => {
+                if let (Some(window), Ok(nonce)) = (&mut self.send_window, content.read_array()) {
+                    window.handle_pong(u64::from_le_bytes(nonce));
+                }
             }
             (b"getheaders", _, true) => {
                 let (locator, stop) = read_get_headers(&mut content)?;
@@ -441,6 +453,18 @@ impl Codec for BitcoinCodec {
         if let Some(message) = message {
             self.send_message(message, output);
         }
+    }
+
+    fn admit_bodies(&mut self, length: usize, output: &mut Vec<u8>) -> bool {
+        let Some(window) = &mut self.send_window else { return true };
+        let is_open = window.is_open(length, self.received_blocks.len());
+        if let Some(nonce) = window.take_ping(is_open) {
+            encode_frame(self.protocol.magic, NetworkMessage::Ping(nonce), output);
+        }
+        if is_open {
+            window.record_block(length);
+        }
+        is_open
     }
 
     fn encode_payload_prefix(

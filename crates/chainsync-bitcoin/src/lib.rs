@@ -16,6 +16,7 @@ mod preset;
 mod reader;
 mod regtest;
 mod scrypt_cache;
+mod send_window;
 mod services;
 mod transaction;
 

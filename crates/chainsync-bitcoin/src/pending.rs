@@ -12,6 +12,10 @@ use chainsync_core::RequestId;
 pub(crate) struct PendingRequests<T, const CAPACITY: usize>(VecDeque<(RequestId, T)>);
 
 impl<T, const CAPACITY: usize> PendingRequests<T, CAPACITY> {
+    pub(crate) fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub(crate) fn insert(&mut self, id: RequestId, request: T) {
         if self.0.len() == CAPACITY {
             self.0.pop_front();

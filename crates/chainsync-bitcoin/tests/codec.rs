@@ -119,7 +119,7 @@ fn local_claim_sets_the_service_bits_and_height() {
     };
     let services = [1, 613, 614, u64::MAX].map(|height| get_version(create_protocol(), height));
     assert_eq!(services, [1 | 8 | 1024, 8 | 1024, 8, 8]);
-    assert_eq!(get_version(create_protocol().with_archive_service(), 800), 1 | 8);
+    assert_eq!(get_version(create_protocol().for_sidecar(), 800), 1 | 8);
 }
 
 #[test]
@@ -364,4 +364,28 @@ fn getblocks_lists_500_hashes_and_the_last_block_announces_the_tip() {
         let expected = announcement.into_iter().chain([NetworkMessage::Block(block.clone())]);
         assert_eq!(take_messages(&mut endpoint), expected.collect::<Vec<_>>());
     }
+}
+
+#[test]
+fn sidecar_paces_blocks_only_for_a_full_node_that_answers_pings() {
+    let hello = Hello { nonce: 3, is_outbound: false, unix_seconds: 9, claim: ARCHIVE };
+    let mut endpoint = Endpoint::new(&create_protocol().for_sidecar(), hello);
+    receive_messages(&mut endpoint, build_handshake(70016, 0));
+    // Returns how many of 20 blocks are admitted, and the pong for the last ping.
+    let send_blocks = |endpoint: &mut Endpoint, length| {
+        let Endpoint { codec, output, .. } = endpoint;
+        let count = (0..20).filter(|_| codec.admit_bodies(length, output)).count();
+        let Some(NetworkMessage::Ping(nonce)) = take_messages(endpoint).pop() else { panic!() };
+        (count, NetworkMessage::Pong(nonce))
+    };
+    for (length, expected_count) in
+        [(1_000_000, 20), (1_000_000, 3), (1_000_000, 4), (3_900_000, 2)]
+    {
+        let (count, pong) = send_blocks(&mut endpoint, length);
+        assert_eq!(count, expected_count);
+        receive_messages(&mut endpoint, [pong]);
+    }
+    let entries = vec![Inventory::WitnessBlock(bitcoin::BlockHash::all_zeros()); 17];
+    receive_messages(&mut endpoint, [NetworkMessage::GetData(entries)]);
+    assert_eq!(send_blocks(&mut endpoint, 1_000_000).0, 20);
 }

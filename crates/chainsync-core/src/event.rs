@@ -237,6 +237,8 @@ pub enum Event {
     ExecutorFailed { reason: String },
     /// Bodies from `height` up must not be pruned, because a consumer has yet to fetch them.
     RetainFrom { height: u64 },
+    /// Replaces [`crate::Config::staging_quota`].
+    StagingQuota { bytes: u64 },
     /// The operator changed the peers or the anchor.
     Reload { addresses: Vec<String>, anchor: Anchor },
     /// The operator set, replaced or removed this node's signing key.

@@ -252,6 +252,12 @@ pub trait Codec: Debug + Send {
     /// Encodes `message`, or nothing if the protocol cannot express it.
     fn encode(&mut self, message: &Message, output: &mut Vec<u8>);
 
+    /// Whether a body payload of `length` bytes may start now. If not, the codec has asked the peer
+    /// for credit in `output`, and is called again after more input.
+    fn admit_bodies(&mut self, _length: usize, _output: &mut Vec<u8>) -> bool {
+        true
+    }
+
     /// Encodes the bytes that precede `payload` in the reply to the request `id`.
     fn encode_payload_prefix(
         &mut self,

@@ -6,6 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use chainsync::config::FullNodeTable;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -22,7 +23,6 @@ const RPC_TIMEOUT: Duration = Duration::from_secs(120);
 pub struct Litecoind {
     data_directory: PathBuf,
     rpc_address: SocketAddr,
-    rpc_password: String,
     agent: ureq::Agent,
 }
 
@@ -39,8 +39,20 @@ impl Litecoind {
             .proxy(None)
             .http_status_as_error(false)
             .timeout_global(Some(RPC_TIMEOUT));
-        let rpc_password = format!("{:032x}", rand::random::<u128>());
-        Self { data_directory, rpc_address, rpc_password, agent: config.build().into() }
+        Self { data_directory, rpc_address, agent: config.build().into() }
+    }
+
+    fn get_cookie_path(&self) -> PathBuf {
+        self.data_directory.join("regtest/.cookie")
+    }
+
+    /// Returns the `[full_node]` table of this installation's sidecar.
+    pub fn build_full_node_table(&self) -> FullNodeTable {
+        FullNodeTable {
+            rpc_address: self.rpc_address.to_string(),
+            cookie_file: Some(self.get_cookie_path()),
+            ..FullNodeTable::default()
+        }
     }
 
     /// Returns the command of a process that dials only `peers`, and logs to standard output.
@@ -53,7 +65,6 @@ impl Litecoind {
         command.args(COMMON_OPTIONS.split_whitespace());
         command.arg(format!("-datadir={}", self.data_directory.display()));
         command.arg(format!("-rpcbind={}", self.rpc_address));
-        command.args(["-rpcuser=testbed", &format!("-rpcpassword={}", self.rpc_password)]);
         match listen_address {
             Some(address) => command.args(["-listen=1", &format!("-bind={address}")]),
             None => command.arg("-listen=0"),
@@ -66,7 +77,8 @@ impl Litecoind {
     /// Calls the RPC `method` with the JSON array `parameters`.
     pub fn call_rpc<T: DeserializeOwned>(&self, method: &str, parameters: Value) -> Result<T> {
         let call = || {
-            let url = format!("http://testbed:{}@{}/", self.rpc_password, self.rpc_address);
+            let cookie = std::fs::read_to_string(self.get_cookie_path())?;
+            let url = format!("http://{cookie}@{}/", self.rpc_address);
             let request = json!({ "method": method, "params": parameters });
             let reply: RpcReply =
                 self.agent.post(url).send_json(request)?.body_mut().read_json()?;

@@ -11,6 +11,7 @@ pub mod config;
 mod driver;
 mod error;
 mod executor;
+mod full_node;
 mod handle;
 mod inline_quota;
 mod input;
@@ -38,6 +39,7 @@ pub use error::{NodeError, ReadError};
 pub use executor::{
     Acknowledgement, Block, BodyDecoder, BuiltinExecutor, ExecutionRate, Executor, ExecutorError,
 };
+pub use full_node::{Credentials, FullNode, FullNodeState, FullNodeStatus, Password, Rejection};
 pub use handle::{NodeHandle, StoredBody, StoredHeader};
 pub use node::Node;
 pub use scrubber::CorruptionStatus;

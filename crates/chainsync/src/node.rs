@@ -12,8 +12,9 @@ use chainsync_store::Options;
 use chainsync_store::fs::FileSystem;
 use chainsync_wire::NativeProtocol;
 
+use crate::driver::{Engine, start};
 use crate::net::Protocols;
-use crate::{Executor, NodeError, NodeHandle};
+use crate::{Executor, FullNode, NodeError, NodeHandle};
 
 /// The settings of a node that has not started yet.
 #[derive(Clone, Debug)]
@@ -106,14 +107,6 @@ impl Node {
         self
     }
 
-    /// Makes [`Node::listen_address`] the listener for a Bitcoin-family full node that has no other
-    /// peer. Its clients speak `protocol`, get headers ahead of bodies, and never time out. No body
-    /// is pruned until [`NodeHandle::retain_from`] allows it.
-    pub fn sidecar(mut self, protocol: Arc<dyn Protocol>) -> Self {
-        self.protocols.sidecar = Some(protocol);
-        self.retain_from(0)
-    }
-
     /// Replaces the filesystem that the store uses, such as with one that injects faults.
     pub fn file_system(mut self, file_system: Arc<dyn FileSystem>) -> Self {
         self.store_options.file_system = file_system;
@@ -151,6 +144,19 @@ impl Node {
     /// or the last handle is dropped. It needs no async runtime, and may be started inside one.
     pub fn start(self, executor: impl Executor) -> Result<NodeHandle, NodeError> {
         self.validate()?;
-        crate::driver::start(self, Box::new(executor))
+        start(self, Engine::Embedded(Box::new(executor)))
+    }
+
+    /// Like [`Node::start`], with a Bitcoin-family full node as the executor. It connects to
+    /// [`Node::listen_address`], whose clients speak `protocol`, get headers ahead of bodies, and
+    /// never time out.
+    pub fn start_sidecar(
+        mut self,
+        protocol: Arc<dyn Protocol>,
+        full_node: FullNode,
+    ) -> Result<NodeHandle, NodeError> {
+        self.validate()?;
+        self.protocols.sidecar = Some(protocol);
+        start(self, Engine::FullNode(full_node))
     }
 }

@@ -27,8 +27,20 @@ impl TomlFileError {
 pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, TomlFileError> {
     let text = read_text(path).map_err(|error| TomlFileError::new(path, error))?;
     toml::from_str(&text).map_err(|error| {
-        TomlFileError::new(path, format!("{error}{}", suggest_fix(&error, &text).unwrap_or("")))
+        let message = describe_without_source(&error, &text).unwrap_or_else(|| error.to_string());
+        TomlFileError::new(path, message + suggest_fix(&error, &text).unwrap_or(""))
     })
+}
+
+/// Describes an error in a line that may hold a password, which the parser's message would quote.
+fn describe_without_source(error: &toml::de::Error, text: &str) -> Option<String> {
+    let line_index = text.get(..error.span()?.start)?.matches('\n').count();
+    let lines: Vec<_> = text.lines().take(line_index + 1).map(str::to_lowercase).collect();
+    let table_header = lines.iter().rfind(|line| line.trim_start().starts_with('['));
+    let mut context = lines.last().into_iter().chain(table_header);
+    context
+        .any(|line| ["full_node", "rpc", "passw"].iter().any(|word| line.contains(word)))
+        .then(|| format!("TOML parse error at line {}: {}\n", line_index + 1, error.message()))
 }
 
 /// Explains the mistakes whose cause the parser's message does not show.

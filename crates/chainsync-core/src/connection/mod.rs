@@ -221,7 +221,9 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
     /// driver calls this only while it holds no payload. After [`ServeQueue::release_replies`], it
     /// gets the released payload again, with no second prefix.
     pub fn poll_upload(&mut self, now: Duration) -> ConnectionResult<Option<P>> {
-        while let Some((reply, is_started)) = self.server.pop_reply() {
+        while self.admit_next_reply()
+            && let Some((reply, is_started)) = self.server.pop_reply()
+        {
             let payload = match reply {
                 Reply::Payload { payload, .. } if is_started => Some(payload),
                 _ if is_started => {
@@ -237,6 +239,11 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             self.server.finish_reply(now, None);
         }
         Ok(None)
+    }
+
+    fn admit_next_reply(&mut self) -> bool {
+        let length = self.server.peek_bodies().map(|payload| payload.as_ref().len());
+        length.is_none_or(|length| self.codec.admit_bodies(length, &mut self.output))
     }
 
     /// Returns the payload that follows what is encoded. A request that gets none counts against

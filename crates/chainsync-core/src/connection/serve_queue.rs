@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::{LoadKind, Uplink};
 use crate::serve::Reply;
-use crate::wire::{BlockReference, Message};
+use crate::wire::{BlockReference, Message, PayloadKind};
 use crate::{Budget, PeerId, RequestId, Reservation};
 
 /// Replies that are loaded or being loaded ahead of the one in transfer.
@@ -20,6 +20,8 @@ const MAX_QUEUE_BYTES: usize = 512 * 1024;
 /// A codec without request ids must remember this many requests, to name them in a refusal.
 const MAX_QUEUE_LENGTH: usize = 1000;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
+/// The delay grows to this while a request waits for a download or a repair.
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Loads that find no memory before the request is answered with `Busy`. They outlast the time
 /// for which a blocked socket holds a new payload.
 const MAX_ATTEMPT_COUNT: u32 = 30;
@@ -184,7 +186,8 @@ impl<P> ServeQueue<P> {
             reply = Some(Reply::Message(Message::Busy(id)));
         }
         if reply.is_none() && index == 0 {
-            self.retry_at = Some(now + RETRY_DELAY);
+            let delay = RETRY_DELAY * attempt_count.div_ceil(MAX_ATTEMPT_COUNT);
+            self.retry_at = Some(now + delay.min(MAX_RETRY_DELAY));
             // The memory of later replies may be what the first one lacks.
             self.release_read_ahead();
         }
@@ -207,6 +210,18 @@ impl<P> ServeQueue<P> {
             if matches!(entry.stage, Stage::Ready(_)) {
                 entry.stage = Stage::Waiting;
             }
+        }
+    }
+
+    /// Returns the next reply if it is a loaded body payload of which nothing is sent.
+    pub(super) fn peek_bodies(&self) -> Option<&P> {
+        let Entry { stage: Stage::Ready(reply), is_started: false, .. } = self.entries.front()?
+        else {
+            return None;
+        };
+        match &**reply {
+            Reply::Payload { kind: PayloadKind::Bodies, payload, .. } => Some(payload),
+            _ => None,
         }
     }
 

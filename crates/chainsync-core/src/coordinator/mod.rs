@@ -129,6 +129,7 @@ impl<S: Storage> Coordinator<S> {
             }
             Event::ExecutorFailed { reason } => self.commit.handle_executor_failure(reason),
             Event::RetainFrom { height } => self.commit.set_consumer_height(height),
+            Event::StagingQuota { bytes } => self.config.staging_quota = bytes,
             Event::Reload { addresses, anchor } => return self.reload(&addresses, anchor),
             Event::SetSigningKey(key) => self.signatures.set_signing_key(key),
             Event::ClearInvalidBlocks => self.clear_invalid_blocks(),

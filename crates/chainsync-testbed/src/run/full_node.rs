@@ -52,9 +52,7 @@ pub fn run_litecoind(
     directories: &Directories,
     use_sidecar: bool,
 ) -> Result<SyncFigures> {
-    let mut plan = plan.clone();
-    plan.scenario.node.config.insert("sidecar".into(), true.into());
-    run_in_sandbox(&plan, directories, |layout, _| observe_litecoind(layout, use_sidecar))
+    run_in_sandbox(plan, directories, |layout, _| observe_litecoind(layout, use_sidecar))
 }
 
 fn observe_litecoind(layout: &Layout<'_>, use_sidecar: bool) -> Result<SyncFigures> {
@@ -63,7 +61,14 @@ fn observe_litecoind(layout: &Layout<'_>, use_sidecar: bool) -> Result<SyncFigur
     preallocate_block_files(&data_directory, branch.get_total_body_bytes(branch.tip_height()))?;
     let litecoind = Litecoind::new(data_directory, layout.get_address(HOST, RPC_PORT));
     let mut network = Network::start(layout)?;
-    let sidecar = Node::new(layout, 0, None, None);
+    let mut plan = layout.plan.clone();
+    let table = toml::Value::try_from(litecoind.build_full_node_table())?;
+    plan.scenario
+        .node
+        .config
+        .extend([("sidecar".into(), true.into()), ("full_node".into(), table)]);
+    let sidecar_layout = Layout { plan: &plan, ..layout.clone() };
+    let sidecar = Node::new(&sidecar_layout, 0, None, None);
 
     let start = Instant::now();
     network.set_start_time(read_clock());

@@ -21,7 +21,7 @@ const API_PORT: u16 = 23_999;
 const FIRST_LINK_PORT: u16 = 24_000;
 
 /// Everything about a run that is constant.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Layout<'a> {
     pub(super) plan: &'a Plan,
     pub(super) tree: &'a BlockTree,

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -17,6 +18,7 @@ pub(crate) const CONFIRMATION_DEPTH: u64 = 6;
 
 pub(crate) struct Daemon {
     pub(crate) config: ConfigFile,
+    pub(crate) log_filter: &'static str,
     process: Option<Process>,
     agent: ureq::Agent,
     directory: TempDir,
@@ -38,7 +40,13 @@ impl Daemon {
             ..ConfigFile::default()
         };
         let agent = ureq::Agent::config_builder().proxy(None).build().into();
-        Self { config, process: None, agent, directory: TempDir::new().unwrap() }
+        Self {
+            config,
+            log_filter: "info",
+            process: None,
+            agent,
+            directory: TempDir::new().unwrap(),
+        }
     }
 
     fn write_config(&self) -> PathBuf {
@@ -51,6 +59,7 @@ impl Daemon {
         let testbed_binary = Path::new(env!("CARGO_BIN_EXE_chainsync-testbed"));
         let mut command = Command::new(testbed_binary.with_file_name("chainsync"));
         command.env_clear().args([subcommand, "--config"]).arg(self.write_config());
+        command.env("RUST_LOG", self.log_filter);
         command
     }
 
@@ -85,6 +94,33 @@ impl Daemon {
     fn fetch_path(&self, path: &str) -> Option<ureq::Body> {
         let url = format!("http://{}{path}", self.config.api_address.unwrap());
         Some(self.agent.get(url).call().ok()?.into_body())
+    }
+
+    pub(crate) fn fetch_text(&self, path: &str) -> String {
+        self.fetch_path(path).unwrap().read_to_string().unwrap()
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        self.fetch_path("/readyz").is_some()
+    }
+
+    /// Returns the log of the current process once it contains `text`.
+    #[track_caller]
+    pub(crate) fn wait_for_log(&self, text: &str) -> String {
+        let path = self.directory.path().join("chainsync.log");
+        wait_for_value(&format!("the log has {text:?}"), || {
+            fs::read_to_string(&path).ok().filter(|log| log.contains(text))
+        })
+    }
+
+    /// Changes the last byte of `block` in the store's first segment.
+    pub(crate) fn corrupt_body(&self, block: &bitcoin::Block) {
+        let path = self.directory.path().join("data/segments/0000000000");
+        let (segment, body) = (fs::read(&path).unwrap(), bitcoin::consensus::serialize(block));
+        let offset = segment.windows(body.len()).position(|bytes| bytes == body).unwrap();
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.write_all_at(&[0xff], (offset + body.len() - 1) as u64).unwrap();
+        file.sync_all().unwrap();
     }
 
     pub(crate) fn fetch_hash(&self, height: u64) -> String {

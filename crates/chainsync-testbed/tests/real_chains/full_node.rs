@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::daemon::Daemon;
-use crate::process::{Process, draw_address, wait_until};
+use crate::process::{Process, draw_address, wait_for_value, wait_until};
 
 /// A coinbase can be spent after 100 blocks.
 const FUNDING_BLOCK_COUNT: u64 = 120;
@@ -17,15 +17,19 @@ const ADDRESS_TYPES: [&str; 3] = ["legacy", "p2sh-segwit", "bech32"];
 pub(crate) struct FullNode {
     pub(crate) listen_address: SocketAddr,
     pub(crate) process: Option<Process>,
-    litecoind: Litecoind,
+    pub(crate) litecoind: Litecoind,
     directory: TempDir,
 }
 
 impl FullNode {
-    pub(crate) fn start(peers: &[SocketAddr], options: &[&str]) -> Self {
+    pub(crate) fn new() -> Self {
         let directory = TempDir::new().unwrap();
         let litecoind = Litecoind::new(directory.path().into(), draw_address());
-        let mut node = Self { listen_address: draw_address(), process: None, litecoind, directory };
+        Self { listen_address: draw_address(), process: None, litecoind, directory }
+    }
+
+    pub(crate) fn start(peers: &[SocketAddr], options: &[&str]) -> Self {
+        let mut node = Self::new();
         node.restart(peers, options);
         node
     }
@@ -48,6 +52,17 @@ impl FullNode {
         let mut command = self.litecoind.build_command(peers, Some(self.listen_address));
         let log_path = self.directory.path().join("litecoind.log");
         self.process = Some(Process::spawn(command.args(options), log_path));
+    }
+
+    /// Kills the process and deletes its data.
+    pub(crate) fn wipe_data(&mut self) {
+        self.process = None;
+        std::fs::remove_dir_all(self.directory.path().join("regtest")).unwrap();
+    }
+
+    /// Returns the height once the process answers calls.
+    pub(crate) fn wait_for_start(&self) -> u64 {
+        wait_for_value("litecoind has started", || self.try_fetch_height())
     }
 
     #[track_caller]

@@ -5,6 +5,7 @@ mod compare;
 mod daemon;
 mod full_node;
 mod mainnet;
+mod mock_peer;
 mod process;
 mod sidecar;
 mod sync;

@@ -3,7 +3,7 @@
 use chainsync_core::{BlockId, Bottleneck, Chain, Counters, SignersStatus, Status, SyncState};
 use serde::{Deserialize, Serialize};
 
-use crate::{CorruptionStatus, NodeStatus, StoredHeader};
+use crate::{CorruptionStatus, FullNodeStatus, NodeStatus, StoredHeader};
 
 /// The reply to `GET /status`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,6 +55,8 @@ pub struct StatusDocument {
     /// The corruption found in the store.
     #[serde(default)]
     pub corruption: CorruptionStatus,
+    /// Present if the node is a sidecar.
+    pub full_node: Option<FullNodeStatus>,
     /// Totals since start.
     pub counters: Counters,
 }
@@ -147,6 +149,7 @@ impl StatusDocument {
             invalid_blocks: invalid_blocks.map(|block| BlockReference::new(block, chain)).collect(),
             signers: sync.signers.clone(),
             corruption: status.corruption,
+            full_node: status.full_node.clone(),
             counters: sync.counters,
         }
     }

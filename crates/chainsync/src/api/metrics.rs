@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use super::Api;
 use super::routes::ApiError;
-use crate::NodeStatus;
+use crate::{FullNodeState, FullNodeStatus, NodeStatus};
 
 type Result<T, E = prometheus::Error> = std::result::Result<T, E>;
 
@@ -29,6 +29,7 @@ fn render_metrics(api: &Api) -> Result<String> {
     metrics.add_signers(&status)?;
     metrics.add_levels(&status)?;
     metrics.add_counters(&status)?;
+    status.full_node.iter().try_for_each(|full_node| metrics.add_full_node(full_node))?;
     metrics.add_peers(&api.node.get_peers())?;
     let eta_seconds = api.get_status().eta_seconds.map_or(f64::NAN, |seconds| seconds as f64);
     metrics.add_gauge("eta_seconds", "Time to the commit limit; NaN if unknown.", eta_seconds)?;
@@ -152,6 +153,18 @@ impl Metrics {
             self.0.register(Box::new(counter))?;
         }
         Ok(())
+    }
+
+    fn add_full_node(&self, status: &FullNodeStatus) -> Result<()> {
+        use FullNodeState::{Behind, Down, Rejecting, Synced};
+        let states = [Down, Behind, Rejecting, Synced];
+        let states = states.map(|state| (state, (state == status.state).into()));
+        self.add_family("full_node_state", "1 for the full node's state.", "state", states)?;
+        let height = status.height.map_or(f64::NAN, |height| height as f64);
+        self.add_gauge("full_node_height", "The full node's tip; NaN if unknown.", height)?;
+        let counter = IntCounter::new("full_node_rejected_blocks_total", "Blocks it rejected.")?;
+        counter.inc_by(status.rejected_blocks);
+        self.0.register(Box::new(counter))
     }
 
     fn add_peers(&self, peers: &[PeerStatus]) -> Result<()> {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use chainsync::api::Api;
 use chainsync::config::{ConfigFile, Settings};
-use chainsync::{Anchor, ExecutionRate, Executor, NodeHandle, SocketExecutor, SyncState};
+use chainsync::{Anchor, ExecutionRate, NodeHandle, SocketExecutor, SyncState};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -55,18 +55,20 @@ impl Daemon {
         list_warnings(&settings).for_each(|warning| tracing::warn!("{warning}"));
         raise_descriptor_limit();
         let Settings { file, definition, .. } = &settings;
-        let (executor, execution_rate): (Box<dyn Executor>, _) = match &file.executor_socket {
-            Some(path) => (Box::new(SocketExecutor::new(path, definition.chain.clone())), None),
-            None => {
+        let sites = file.sites.resolve_map(file.listen_address.map(|address| address.ip()))?;
+        let node = settings.build_node(find_addresses(&settings).await)?.sites(sites);
+        let mut execution_rate = None;
+        let node = match (settings.sidecar.clone(), &file.executor_socket) {
+            (Some((protocol, full_node)), _) => node.start_sidecar(protocol, full_node)?,
+            (None, Some(path)) => {
+                node.start(SocketExecutor::new(path, definition.chain.clone()))?
+            }
+            (None, None) => {
                 let executor = definition.create_executor(&file.data_directory);
-                let rate = executor.rate();
-                rate.set(file.execution_rate.map(|rate| rate.0));
-                (Box::new(executor), Some(rate))
+                execution_rate.insert(executor.rate()).set(file.execution_rate.map(|rate| rate.0));
+                node.start(executor)?
             }
         };
-        let sites = file.sites.resolve_map(file.listen_address.map(|address| address.ip()))?;
-        let node =
-            settings.build_node(find_addresses(&settings).await)?.sites(sites).start(executor)?;
         Ok(Self { settings, node, execution_rate, addresses_found_at: Instant::now() })
     }
 

@@ -169,6 +169,11 @@ fn format_node(NodeReport { status, peers }: &NodeReport) -> String {
             format!("{found_blocks} blocks, {unrepaired_blocks} unrepaired, scan {scan}"),
         ));
     }
+    if let Some(full_node) = &status.full_node {
+        let height = full_node.height.map(|height| format!(" at {height}")).unwrap_or_default();
+        let detail = full_node.detail.as_ref().map(|text| format!(": {text}")).unwrap_or_default();
+        rows.push(("full node", format!("{}{height}{detail}", format_variant(full_node.state))));
+    }
     let invalid_blocks = status.invalid_blocks.iter();
     rows.extend(
         invalid_blocks.map(|block| ("invalid", format!("{} ({})", block.height, block.hash))),

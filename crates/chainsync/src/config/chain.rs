@@ -85,7 +85,7 @@ impl ChainDefinition {
             let cause = "it applies only to Bitcoin-family presets; remove it";
             return Err(ConfigError::invalid_value("sidecar", cause));
         };
-        Ok(Arc::new(BitcoinProtocol::new(chain).with_archive_service()))
+        Ok(Arc::new(BitcoinProtocol::new(chain).for_sidecar()))
     }
 
     /// Creates the chain's built-in executor, which keeps its state in `data_directory`.

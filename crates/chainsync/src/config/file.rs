@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use chainsync_core::Policy;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use super::{AnchorTable, SitesTable};
+use super::{AnchorTable, FullNodeTable, SitesTable};
 use crate::units::{ByteRate, ByteSize, TimeSpan};
 
 /// Where the HTTP API listens unless `api_address` is set.
@@ -36,11 +36,9 @@ pub struct ConfigFile {
     pub api_address: Option<SocketAddr>,
     /// Bodies to keep below the committed height. If absent, all are kept.
     pub retain_blocks: Option<u64>,
-    /// Serves a Bitcoin-family full node on `listen_address`, and prunes only what it has fetched.
+    /// Serves a Bitcoin-family full node on `listen_address`, and makes it the executor.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub sidecar: bool,
-    /// The longest time between two writes of that full node's block index.
-    pub sidecar_flush_interval: Option<TimeSpan>,
     /// Verified headers that must be on top of a block above the last checkpoint.
     pub confirmation_depth: Option<u64>,
     /// The node is synced only while its best header is newer than this.
@@ -68,6 +66,8 @@ pub struct ConfigFile {
     /// The sites of the fleet. Each body enters a site once.
     #[serde(skip_serializing_if = "SitesTable::is_empty")]
     pub sites: SitesTable,
+    /// Required with `sidecar`.
+    pub full_node: Option<FullNodeTable>,
     /// Alternatives that lost a measurement.
     pub policy: PolicyTable,
 }

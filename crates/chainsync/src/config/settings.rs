@@ -4,7 +4,9 @@ use std::collections::HashSet;
 use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use chainsync_core::wire::Protocol;
 use chainsync_core::{Anchor, Config, SigningKey};
 
 use super::anchor::check_signers;
@@ -12,7 +14,7 @@ use super::{
     AnchorDocument, AnchorTable, ChainDefinition, ConfigError, ConfigFile, DEFAULT_API_ADDRESS,
     read_key_file,
 };
-use crate::{Node, read_toml_file};
+use crate::{FullNode, Node, read_toml_file};
 
 /// A config with its chain and anchor loaded.
 #[derive(Clone, Debug)]
@@ -23,6 +25,8 @@ pub struct Settings {
     pub definition: ChainDefinition,
     /// The union of `[anchor]` and `anchor_file`, or without both, the shipped anchor.
     pub anchor: Anchor,
+    /// For a sidecar, the arguments of [`Node::start_sidecar`].
+    pub sidecar: Option<(Arc<dyn Protocol>, FullNode)>,
     /// The environment variables that replaced a key.
     pub override_names: Vec<String>,
 }
@@ -46,7 +50,11 @@ impl Settings {
         file.peers = normalize_peers(&file.peers)?;
         let definition = ChainDefinition::load(&file.chain)?;
         let anchor = load_anchor(&file, &definition)?;
-        Ok(Self { file, definition, anchor, override_names: Vec::new() })
+        let sidecar = match file.resolve_full_node()? {
+            Some(full_node) => Some((definition.create_sidecar_protocol()?, full_node)),
+            None => None,
+        };
+        Ok(Self { file, definition, anchor, sidecar, override_names: Vec::new() })
     }
 
     /// Where the HTTP API listens.
@@ -99,15 +107,12 @@ impl Settings {
         let config =
             Config { signing_key: self.read_signing_key()?, ..self.build_config(addresses) };
         let ChainDefinition { chain, protocol, .. } = self.definition.clone();
-        let mut node = Node::new(chain, protocol, &file.data_directory, config)
+        let node = Node::new(chain, protocol, &file.data_directory, config)
             .memory_budget(self.memory_budget())
             .listen_address(file.listen_address)
             .native_listen_address(file.native_listen_address)
             .upload_limit(file.upload_rate.map(|rate| rate.0))
             .buffered_writes(file.policy.buffered_writes);
-        if file.sidecar {
-            node = node.sidecar(self.definition.create_sidecar_protocol()?);
-        }
         node.validate()?;
         Ok(node)
     }
@@ -119,6 +124,7 @@ fn resolve_paths(file: &mut ConfigFile, directory: &Path) {
         file.anchor_file.as_mut(),
         file.signing_key_file.as_mut(),
         file.executor_socket.as_mut(),
+        file.full_node.as_mut().and_then(|table| table.cookie_file.as_mut()),
     ];
     for path in paths.into_iter().flatten() {
         if !path.as_os_str().is_empty() && !path.starts_with("~") {
@@ -161,12 +167,7 @@ fn check_values(file: &ConfigFile) -> Result<(), ConfigError> {
         (
             "sidecar",
             file.sidecar && !file.listen_address.is_some_and(|address| address.ip().is_loopback()),
-            "any inbound peer would count as the full node; set listen_address to a loopback address",
-        ),
-        (
-            "sidecar_flush_interval",
-            !file.sidecar && file.sidecar_flush_interval.is_some(),
-            "it applies only to a sidecar; remove it, or set sidecar = true",
+            "its clients have no timeouts; set listen_address to a loopback address",
         ),
     ];
     match faults.into_iter().find(|(_, is_present, _)| *is_present) {

@@ -8,8 +8,11 @@ use std::time::Instant;
 use chainsync_core::connection::Context;
 use chainsync_core::{Budget, Reservation};
 
+use super::Engine;
+use crate::Node;
 use crate::buffer_pool::BufferPool;
 use crate::executor::{ExecutorContext, ExecutorLink};
+use crate::full_node::FullNodeMonitor;
 use crate::input::InputSender;
 use crate::net::NetworkContext;
 use crate::reader::BlockReader;
@@ -19,7 +22,6 @@ use crate::system::{Clocks, count_cores};
 use crate::verifier::Verifier;
 use crate::worker_pool::WorkerPool;
 use crate::write_queue::Writer;
-use crate::{BodyDecoder, Node};
 
 /// Concurrent writes. Fewer leave the device idle between two writes.
 const WRITER_COUNT: usize = 4;
@@ -35,6 +37,7 @@ pub(super) struct Components {
     pub(super) reader: Arc<BlockReader>,
     pub(super) network: Arc<NetworkContext>,
     pub(super) executor: Arc<ExecutorContext>,
+    pub(super) full_node: Option<Arc<FullNodeMonitor>>,
     pub(super) committer: WorkerPool,
     /// Reaches whichever session is current.
     pub(super) inputs: InputSender,
@@ -44,11 +47,11 @@ pub(super) struct Components {
 }
 
 impl Components {
-    pub(super) fn new(
-        node: &Node,
-        body_decoder: Option<BodyDecoder>,
-        inputs: InputSender,
-    ) -> io::Result<Self> {
+    pub(super) fn new(node: &Node, engine: &Engine, inputs: InputSender) -> io::Result<Self> {
+        let (body_decoder, full_node) = match engine {
+            Engine::Embedded(executor) => (executor.get_body_decoder(), None),
+            Engine::FullNode(_) => (None, Some(Arc::default())),
+        };
         let (clocks, budget) =
             (Clocks { started_at: Instant::now() }, Budget::new(node.memory_budget));
         let (is_serving, connection_bytes) =
@@ -101,6 +104,7 @@ impl Components {
             reader,
             network: Arc::new(network),
             executor: Arc::new(executor),
+            full_node,
             committer: WorkerPool::start("committer", 1, &inputs)?,
             inputs,
             storage_fault_count: AtomicU64::default(),

@@ -95,13 +95,14 @@ fn describe_header(record: HeaderRecord<'_>, height: u64, committed_height: u64)
 }
 
 /// Adds the driver's own figures to the coordinator's status.
-pub(super) fn build_status(components: &Components, sync: Status) -> NodeStatus {
+pub(super) fn build_status(components: &Components, mut sync: Status) -> NodeStatus {
     let (executor, uplink) = (&components.executor, &components.network.connections.uplink);
     let (execution, buffered_bytes) =
         (*components.executor.link.acknowledgement.lock(), components.budget.used());
     NodeStatus {
         captured_at: Instant::now(),
         corruption: components.reader.scrubber.get_status(),
+        full_node: components.full_node.as_ref().map(|monitor| monitor.merge_status(&mut sync)),
         sync,
         execution,
         buffered_bytes,

@@ -29,7 +29,7 @@ pub(crate) use control::Control;
 use control::build_status;
 use memory::MemoryBalancer;
 use session::{Interruption, Session};
-pub(crate) use startup::start;
+pub(crate) use startup::{Engine, start};
 use startup::{create_session, open_coordinator};
 
 /// Inputs that arrive within this interval share one wakeup. The coordinator schedules no more
@@ -100,7 +100,9 @@ impl Driver {
                 session.coordinator.storage().check_health()?;
                 *self.components.network.server.claims.lock() = session.coordinator.get_claims();
                 let status = session.coordinator.get_status(now);
-                self.components.network.server.commit_limit.store(status.commit_limit, Relaxed);
+                let server = &self.components.network.server;
+                server.commit_limit.store(status.commit_limit, Relaxed);
+                server.executed_height.store(status.executed_height, Relaxed);
                 self.publish_status(status);
             }
             if now.monotonic >= peers_at {

@@ -15,15 +15,22 @@ use super::memory::MemoryBalancer;
 use super::session::{Interruption, Session};
 use super::{Components, Control, Driver, MIN_REOPEN_DELAY, build_status, describe_panic};
 use crate::executor::run_executor;
+use crate::full_node::FullNodeExecutor;
 use crate::input::InputSender;
 use crate::net::{NetworkHandle, NetworkThreads, accept_connections, bind_listener};
 use crate::scrubber::run_scrubber;
 use crate::worker_pool::spawn_thread;
-use crate::{Executor, Node, NodeError, NodeHandle};
+use crate::{Executor, FullNode, Node, NodeError, NodeHandle};
 
 const REORG_QUEUE_LENGTH: usize = 64;
 
-pub(crate) fn start(mut node: Node, executor: Box<dyn Executor>) -> Result<NodeHandle, NodeError> {
+/// What executes the blocks.
+pub(crate) enum Engine {
+    Embedded(Box<dyn Executor>),
+    FullNode(FullNode),
+}
+
+pub(crate) fn start(mut node: Node, engine: Engine) -> Result<NodeHandle, NodeError> {
     node.config.is_serving = !node.listen_addresses.is_empty();
     node.config.serves_native_only = !node.listen_addresses.contains_key(&ProtocolKind::Chain)
         || node.protocols.chain.capabilities().answers_every_request;
@@ -32,15 +39,14 @@ pub(crate) fn start(mut node: Node, executor: Box<dyn Executor>) -> Result<NodeH
     }
     let internal = |error: io::Error| NodeError::Internal { reason: error.to_string() };
     let (inputs, receiver) = InputSender::create_channel();
-    let components = Arc::new(
-        Components::new(&node, executor.get_body_decoder(), inputs.clone()).map_err(internal)?,
-    );
+    let components = Arc::new(Components::new(&node, &engine, inputs.clone()).map_err(internal)?);
     let coordinator = open_coordinator(&node, &components).map_err(|error| match error {
         Interruption::Exit(Err(error)) => error,
         Interruption::Exit(Ok(())) => unreachable!("opening is never shut down"),
         Interruption::Fault(error) => describe_store_error(&node, error),
     })?;
     let listeners = bind_listeners(&node)?;
+    let run_engine = prepare_engine(engine, &node, &components);
     let initial_status =
         build_status(&components, coordinator.get_status(components.clocks.read()));
     let (status, status_receiver) = watch::channel(initial_status);
@@ -82,11 +88,28 @@ pub(crate) fn start(mut node: Node, executor: Box<dyn Executor>) -> Result<NodeH
     thread::Builder::new().name("coordinator".into()).spawn(run_driver).map_err(internal)?;
     spawn_thread("scrubber", inputs.clone(), move || run_scrubber(&reader)).map_err(internal)?;
     spawn_thread("executor", inputs, move || {
-        run_executor(&components.executor, executor);
+        run_engine();
         drop(exit_sender);
     })
     .map_err(internal)?;
     Ok(handle)
+}
+
+/// Returns the body of the executor's thread.
+fn prepare_engine(
+    engine: Engine,
+    node: &Node,
+    components: &Components,
+) -> Box<dyn FnOnce() + Send> {
+    let context = components.executor.clone();
+    match engine {
+        Engine::Embedded(executor) => Box::new(move || run_executor(&context, executor)),
+        Engine::FullNode(full_node) => {
+            let monitor = components.full_node.clone().unwrap_or_default();
+            let executor = FullNodeExecutor::new(context, monitor, node, full_node);
+            Box::new(move || executor.run())
+        }
+    }
 }
 
 fn bind_listeners(node: &Node) -> Result<Vec<(ProtocolKind, TcpListener)>, NodeError> {

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use chainsync_core::connection::{
     CONNECTION_BYTES, Command, Connection, ConnectionResult, TICK_INTERVAL,
 };
-use chainsync_core::wire::Hello;
+use chainsync_core::serve::Reply;
+use chainsync_core::wire::{Hello, Message};
 use chainsync_core::{Budget, DisconnectCause, MemoryClass, PeerId, Reservation};
 use socket2::SockRef;
 use tokio::net::TcpStream;
@@ -42,6 +43,7 @@ pub(super) struct ConnectionTask {
     outbox: Outbox,
     is_full_node: bool,
     hint_height: Option<u64>,
+    failed_sequence: Option<u64>,
     _reservation: Reservation,
 }
 
@@ -79,6 +81,7 @@ impl ConnectionTask {
             outbox: Outbox::default(),
             is_full_node: service.is_sidecar,
             hint_height: None,
+            failed_sequence: None,
             _reservation: reservation,
         })
     }
@@ -137,7 +140,7 @@ impl ConnectionTask {
                         self.connection.handle_command(command);
                     }
                 }
-                Some(loaded) = loaded_replies.recv() => self.finish_load(loaded),
+                Some(loaded) = loaded_replies.recv() => self.finish_load(loaded)?,
                 _ = self.stream.writable(), if can_write => work_bytes += self.write()?,
                 _ = self.stream.readable(), if !self.is_input_paused() => {
                     work_bytes += self.read(false)?;
@@ -174,17 +177,24 @@ impl ConnectionTask {
             return;
         }
         while let Some(load) = self.connection.serve_queue_mut().poll_load(now) {
-            let Self { is_full_node, hint_height, .. } = *self;
+            let Self { is_full_node, hint_height, failed_sequence, .. } = *self;
             let capabilities = self.connection.capabilities();
-            let client = Client { capabilities, is_full_node, hint_height };
+            let client = Client { capabilities, is_full_node, hint_height, failed_sequence };
             self.context.server.submit_load(load, client, results.clone());
         }
     }
 
-    fn finish_load(&mut self, Loaded { sequence, reply, hint_height }: Loaded) {
+    fn finish_load(&mut self, loaded: Loaded) -> ConnectionResult {
+        let Loaded { sequence, reply, hint_height, failed_sequence } = loaded;
+        // A full node ignores `notfound`: only a new connection frees that request slot.
+        if self.is_full_node && matches!(reply, Some(Reply::Message(Message::NotFound(_)))) {
+            return Err(DisconnectCause::closed("a requested block is pruned or was replaced"));
+        }
         self.hint_height = hint_height;
+        self.failed_sequence = failed_sequence.or(self.failed_sequence);
         let now = self.context.clocks.get_uptime();
         self.connection.serve_queue_mut().finish_load(now, sequence, reply);
+        Ok(())
     }
 
     /// Returns the number of payload bytes written.

@@ -25,6 +25,8 @@ pub(crate) struct Client {
     pub(crate) is_full_node: bool,
     /// Where to start a search by hash: the last height that was served.
     pub(crate) hint_height: Option<u64>,
+    /// The last load that found stored data unusable. Its retries report nothing.
+    pub(crate) failed_sequence: Option<u64>,
 }
 
 /// The result of a [`Load`].
@@ -34,6 +36,7 @@ pub(crate) struct Loaded {
     /// `None` if the load is to be retried.
     pub(crate) reply: Option<Reply<Bytes>>,
     pub(crate) hint_height: Option<u64>,
+    pub(crate) failed_sequence: Option<u64>,
 }
 
 /// Builds replies from the store, on its own threads.
@@ -42,6 +45,8 @@ pub(crate) struct Server {
     /// What the node has announced.
     pub(crate) claims: Mutex<LocalClaims>,
     pub(crate) commit_limit: AtomicU64,
+    /// Pruned bodies above this height are fetched again.
+    pub(crate) executed_height: AtomicU64,
     reader: Arc<BlockReader>,
     uplink: Arc<Uplink>,
     workers: WorkerPool,
@@ -55,8 +60,8 @@ impl Server {
         workers: WorkerPool,
         clocks: Clocks,
     ) -> Self {
-        let (claims, commit_limit) = Default::default();
-        Self { claims, commit_limit, reader, uplink, workers, clocks }
+        let (claims, commit_limit, executed_height) = Default::default();
+        Self { claims, commit_limit, executed_height, reader, uplink, workers, clocks }
     }
 
     /// Runs `load`, and sends its result to `results`.
@@ -74,6 +79,7 @@ impl Server {
 
     fn run_load(&self, load: &Load, client: Client) -> Loaded {
         let mut responder = self.create_responder(load.kind, client);
+        let mut failed_sequence = None;
         let reply = match serve::build_reply(&mut responder, load.id, &load.request) {
             Ok(reply) => Some(reply),
             Err(ReplyError::NotDownloaded) => None,
@@ -84,11 +90,32 @@ impl Server {
                 None
             }
             Err(ReplyError::Load(error)) => {
-                self.reader.report_error(&error);
-                Some(Reply::empty(load.id, &load.request))
+                failed_sequence = Some(load.sequence);
+                if client.failed_sequence != failed_sequence {
+                    self.reader.report_error(&error);
+                }
+                (!self.must_wait(&error, client)).then(|| Reply::empty(load.id, &load.request))
             }
         };
-        Loaded { sequence: load.sequence, reply, hint_height: responder.client.hint_height }
+        Loaded {
+            sequence: load.sequence,
+            reply,
+            hint_height: responder.client.hint_height,
+            failed_sequence,
+        }
+    }
+
+    /// Whether the node is fetching the data again for a client that would not retry a refusal.
+    fn must_wait(&self, error: &LoadError, client: Client) -> bool {
+        let is_being_fetched = match *error {
+            LoadError::CorruptBody { .. } | LoadError::CorruptHeader { .. } => true,
+            LoadError::Missing { height } => {
+                height >= self.claims.lock().body_tip.first_body_height
+                    || (client.is_full_node && height > self.executed_height.load(Relaxed))
+            }
+            _ => false,
+        };
+        is_being_fetched && !client.capabilities.answers_every_request
     }
 
     fn create_responder(&self, kind: LoadKind, client: Client) -> Responder<'_> {

@@ -7,6 +7,7 @@ use chainsync::config::{AnchorTable, Settings};
 use crate::fixture::{Branch, Installation};
 use crate::process::{assert_contains, create_command, expect_failure, expect_success};
 
+const SIDECAR_KEYS: &str = "sidecar = true\nlisten_address = '127.0.0.1:9333'\n";
 const REGTEST_KEYS: &str = "chain = 'bitcoin-regtest'\ndata_directory = 'data'\n";
 
 #[test]
@@ -76,7 +77,13 @@ fn invalid_config_names_the_key_and_the_fix() {
         (with_key("retain_blocks = '10'"), ["retain_blocks", "without quotes"]),
         (with_key("max_peers\u{a0}= 10"), ["max_peers", "typographic space"]),
         (with_key("log_format = 'xml'"), ["log_format", "\"json\""]),
-        (with_key("sidecar_flush_interval = '1h'"), ["sidecar_flush_interval", "sidecar = true"]),
+        (with_key("sidecar_flush_interval = '1h'"), ["sidecar_flush_interval", "unknown field"]),
+        (with_key(SIDECAR_KEYS), ["[full_node]\nrpc_address = ", "cookie_file = "]),
+        (with_key("full_node.rpc_user = 'a'"), ["full_node", "sidecar = true"]),
+        (
+            with_key(&format!("{SIDECAR_KEYS}full_node.rpc_address = 'a:1'")),
+            ["either cookie_file", "rpc_user"],
+        ),
         (with_key("sidecar = true"), ["sidecar", "loopback"]),
         (with_key("anchor_file = 'missing.toml'"), ["anchor_file", "missing.toml"]),
         (with_key("[policy]\nfast = true"), ["policy", "`fast`"]),
@@ -161,4 +168,23 @@ fn check_prints_every_key_with_its_effective_value() {
     }
     let keys = ["sidecar", "confirmation_depth", "upload_rate", "staging_quota", "max_tip_age"];
     assert_eq!(keys.map(find_value), ["false", "10", "1MB/s", "4GB", "2m"].map(Some));
+}
+
+#[test]
+fn config_errors_never_show_a_password() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("node.toml");
+    for lines in [
+        "[full_node]\nrpc_password = 7351902",
+        "[full_node]\nrpc_password = x7351902",
+        "[full_node]\npasword = '7351902'",
+        "[full_node]\nrpc_address = 'http://user:7351902@localhost:8332'",
+        "rpcpassword=7351902",
+        "full_node = { rpc_password = '7351902', rpc_usr = 'a' }",
+    ] {
+        fs::write(&path, format!("{REGTEST_KEYS}{SIDECAR_KEYS}{lines}")).unwrap();
+        let output = expect_failure(create_command(&["config", "check", "--config"]).arg(&path));
+        assert!(!output.contains("7351902"), "{output}");
+        assert!(output.contains("at line ") || output.contains("host:port"), "{output}");
+    }
 }

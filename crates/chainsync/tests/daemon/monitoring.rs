@@ -59,7 +59,13 @@ fn prometheus_sees_the_bottleneck_and_every_query_has_data() {
     let signer = chainsync::SigningKey::from_secret(&[1; 32]).public_key();
     installations[1].config.anchor.as_mut().unwrap().signers.push(signer.to_string());
     let [throttled, stalled] = installations.each_ref().map(Daemon::start);
-    let targets = [throttled.api_address.as_str(), &stalled.api_address];
+    let mut sidecar = Installation::new(&branch, &[]);
+    let keys = "chain = 'bitcoin-regtest'\ndata_directory = 'data'\nsidecar = true\nlog_format = 'json'\n\
+        api_address = '127.0.0.1:0'\nlisten_address = '127.0.0.1:0'\nanchor.min_chain_work = '0x10'\n\
+        full_node = { rpc_address = '127.0.0.1:1', cookie_file = 'missing' }";
+    sidecar.config = toml::from_str(keys).unwrap();
+    let sidecar = Daemon::start(&sidecar);
+    let targets = [throttled.api_address.as_str(), &stalled.api_address, &sidecar.api_address];
     let prometheus = Prometheus::start(&installations[0], &targets);
     let status = throttled.wait_for_status("the executor limits the node", |status| {
         status.bottleneck == Bottleneck::Executor && status.eta_seconds.is_some()

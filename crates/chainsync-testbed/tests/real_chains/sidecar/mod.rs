@@ -1,0 +1,8 @@
+//! `litecoind` with the daemon as its only peer. Regtest assumes no block to be valid, so
+//! `litecoind` checks every script.
+
+mod fixture;
+mod pruning;
+mod rejection;
+mod serving;
+mod status;

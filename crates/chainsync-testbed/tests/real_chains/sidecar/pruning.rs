@@ -1,0 +1,160 @@
+//! A sidecar with `retain_blocks`.
+
+use std::io::Read;
+use std::process::{Command, Stdio};
+use std::thread;
+use std::time::Duration;
+
+use bitcoin::p2p::message::NetworkMessage;
+use bitcoin::p2p::message_blockdata::Inventory;
+use chainsync::FullNodeState;
+use chainsync::api::StatusDocument;
+use chainsync::units::ByteSize;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use super::fixture::{Host, create_daemon, create_network};
+use crate::daemon::CONFIRMATION_DEPTH;
+use crate::mock_peer::{MockClient, MockPeer, Reward, TestChain};
+
+const RETAINED_COUNT: u64 = 10;
+
+#[track_caller]
+fn wait_for_pruning(host: &Host, chain: &TestChain) -> StatusDocument {
+    let expected = chain.tip_height() - CONFIRMATION_DEPTH - RETAINED_COUNT + 1;
+    host.sidecar.wait_for_status("blocks are pruned", |status| status.first_body_height == expected)
+}
+
+fn start_synced_host(block_count: u32) -> (TestChain, MockPeer, Host) {
+    let (chain, source, mut host) = create_network(block_count);
+    host.sidecar.config.retain_blocks = Some(RETAINED_COUNT);
+    host.start();
+    wait_for_pruning(&host, &chain);
+    (chain, source, host)
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn other_client_causes_neither_commits_nor_pruning() {
+    let (chain, _source, mut host) = create_network(1500);
+    host.sidecar.config.retain_blocks = Some(RETAINED_COUNT);
+    host.sidecar.restart();
+    host.full_node.restart(&[], &[]);
+    let mut client = create_daemon(&chain, &[host.listen_address]);
+    client.restart();
+    client.wait_for_tip(1500);
+    let status = host.sidecar.wait_for_status("the sidecar stalls", |it| it.stall_code.is_some());
+    assert_eq!((status.committed_height, status.first_body_height), (0, 1));
+    assert_eq!(host.wait_for_state(FullNodeState::Behind, "connect=").height, Some(0));
+
+    host.restart_full_node();
+    host.wait_for_chain(&chain);
+    wait_for_pruning(&host, &chain);
+    let mut client = MockClient::connect(host.listen_address, &chain);
+    client.send(NetworkMessage::GetData(vec![Inventory::WitnessBlock(chain.get_hash(1))]));
+    assert_eq!(client.receive_reply(), None);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn silent_full_node_keeps_its_connection_and_pruning_goes_on() {
+    let (chain, source, host) = start_synced_host(200);
+    let fetch_peer_id =
+        || host.full_node.call_rpc::<Value>("getpeerinfo", json!([]))[0]["id"].as_u64();
+    let peer_id = fetch_peer_id().unwrap();
+    host.full_node.process.as_ref().unwrap().send_signal(Signal::STOP);
+    let chain = chain.extend(40, Reward::Valid);
+    source.set_chain(&chain);
+    thread::sleep(Duration::from_secs(20));
+    host.wait_for_state(FullNodeState::Down, "has not answered");
+
+    host.full_node.process.as_ref().unwrap().send_signal(Signal::CONT);
+    host.wait_for_chain(&chain);
+    wait_for_pruning(&host, &chain);
+    assert_eq!(fetch_peer_id(), Some(peer_id));
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn killed_full_node_has_every_pruned_block_on_disk() {
+    let chain = TestChain::new(500_000, 500).extend(500, Reward::Valid);
+    let mut host = Host::for_chain(&chain, &[&MockPeer::start(&chain)]);
+    host.sidecar.config.retain_blocks = Some(RETAINED_COUNT);
+    host.sidecar.config.staging_quota = Some(ByteSize(24_000_000));
+    host.sidecar.restart();
+    // The work at height 383, so the full node needs headers far above the stored bodies.
+    let options = ["-minimumchainwork=0x300"];
+    host.full_node.restart(&[host.listen_address], &options);
+    let mut committed_height = 0;
+    for (height, is_sidecar_killed) in [(60, false), (180, true), (300, false), (400, true)] {
+        let status = host.sidecar.wait_for_status("more blocks are pruned", |status| {
+            assert!(status.committed_height >= committed_height);
+            status.first_body_height > height
+        });
+        committed_height = status.committed_height;
+        host.full_node.restart(&[], &[]);
+        if is_sidecar_killed {
+            host.sidecar.restart();
+        }
+        assert!(host.full_node.wait_for_start() + 1 >= status.first_body_height);
+        host.full_node.restart(&[host.listen_address], &options);
+    }
+    host.wait_for_chain(&chain);
+    host.sidecar.stop_and_verify();
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn pruned_blocks_are_fetched_again_for_a_wiped_full_node() {
+    let (chain, _source, mut host) = start_synced_host(1500);
+    let committed_height = host.wait_for_chain(&chain).committed_height;
+    host.full_node.wipe_data();
+    host.restart_full_node();
+    host.wait_for_full_node_tip(&chain);
+    assert_eq!(wait_for_pruning(&host, &chain).committed_height, committed_height);
+    host.wait_for_state(FullNodeState::Synced, "");
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn new_sidecar_skips_the_blocks_that_its_full_node_has() {
+    let chain = TestChain::new(20_000, 3000).extend(3000, Reward::Valid);
+    let source = MockPeer::start(&chain);
+    let mut host = Host::for_chain(&chain, &[&source]);
+    host.full_node.restart(&[source.address, host.listen_address], &[]);
+    host.wait_for_full_node_tip(&chain);
+    host.sidecar.config.retain_blocks = Some(RETAINED_COUNT);
+    host.sidecar.restart();
+    let status = host.wait_for_chain(&chain);
+    assert!(status.counters.stored_bytes < 2000 * 20_000, "{status:?}");
+}
+
+#[test]
+#[ignore = "needs litecoind, unshare and user namespaces"]
+fn chain_ten_times_the_disk_syncs_without_tuning() {
+    const BLOCK_COUNT: u32 = 3000;
+    let mount_point = tempfile::tempdir().unwrap();
+    // The shell keeps the mount alive until its standard input closes.
+    let script = r#"mount -t tmpfs -o size=300000000 tmpfs "$0" && echo && read line"#;
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(mount_point.path());
+    let mut shell = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    shell.stdout.take().unwrap().read_exact(&mut [0]).expect("cannot mount a tmpfs");
+
+    let chain = TestChain::new(1_000_000, BLOCK_COUNT).extend(BLOCK_COUNT as usize, Reward::Valid);
+    let mut host = Host::for_chain(&chain, &[&MockPeer::start(&chain), &MockPeer::start(&chain)]);
+    let config = &mut host.sidecar.config;
+    config.data_directory =
+        format!("/proc/{}/root{}/data", shell.id(), mount_point.path().display()).into();
+    // The unconfirmed blocks exceed the lead, which is an eighth of the disk.
+    (config.retain_blocks, config.confirmation_depth) = (Some(RETAINED_COUNT), Some(60));
+    host.sidecar.restart();
+    host.sidecar.wait_for_status("the lead is downloaded", |status| status.downloaded_height > 10);
+    host.full_node.restart(&[host.listen_address], &["-prune=550"]);
+    for height in (500..u64::from(BLOCK_COUNT)).step_by(500) {
+        host.sidecar.wait_for_status("the sync advances", |it| it.committed_height >= height);
+    }
+    host.wait_for_full_node_tip(&chain);
+    assert!(host.sidecar.fetch_text("/metrics").contains("\nchainsync_storage_faults_total 0\n"));
+    shell.wait().unwrap();
+}

@@ -1,0 +1,99 @@
+//! What the full node and other Bitcoin clients get from a listener.
+
+use bitcoin::BlockHash;
+use bitcoin::hashes::Hash;
+use bitcoin::p2p::message::NetworkMessage;
+use bitcoin::p2p::message_blockdata::{GetBlocksMessage, Inventory};
+use serde_json::{Value, json};
+
+use super::fixture::{Host, create_daemon, create_network};
+use crate::daemon::Daemon;
+use crate::full_node::FullNode;
+use crate::mock_peer::{MockClient, TestChain};
+
+#[track_caller]
+fn wait_for_same_state(node: &FullNode, miner: &FullNode) {
+    node.wait_for_height(miner.fetch_height());
+    assert_eq!(node.fetch_state_hash(), miner.fetch_state_hash());
+}
+
+/// Returns a synced daemon that is no sidecar, and a client of it.
+fn connect_to_archive(block_count: u32) -> (TestChain, Daemon, MockClient) {
+    let (chain, source, host) = create_network(block_count);
+    let mut archive = create_daemon(&chain, &[source.address]);
+    archive.config.listen_address = Some(host.listen_address);
+    archive.restart();
+    archive.wait_for_tip(chain.tip_height());
+    let client = MockClient::connect(host.listen_address, &chain);
+    (chain, archive, client)
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn full_node_validates_payments_follows_a_reorg_and_has_its_block_relayed() {
+    let miner = FullNode::start_miner(400);
+    let mut host = Host::new(miner.create_daemon(&[miner.listen_address]));
+    host.start();
+    wait_for_same_state(&host.full_node, &miner);
+
+    miner.mine_payments();
+    wait_for_same_state(&host.full_node, &miner);
+    miner.replace_blocks(2);
+    wait_for_same_state(&host.full_node, &miner);
+    host.full_node.call_rpc::<Value>("generatetodescriptor", json!([1, "raw(52)"]));
+    wait_for_same_state(&miner, &host.full_node);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn full_node_gets_a_corrupt_body_after_its_repair() {
+    let (chain, _source, mut host) = create_network(300);
+    host.sidecar.restart();
+    host.sidecar.wait_for_status("300 is downloaded", |status| status.downloaded_height == 300);
+    host.sidecar.stop_and_verify();
+    host.sidecar.corrupt_body(&chain.find_block(&chain.get_hash(150)).unwrap());
+    host.start();
+    assert_eq!(host.wait_for_chain(&chain).counters.repairs, 1);
+    let peer = &host.full_node.call_rpc::<Value>("getpeerinfo", json!([]))[0];
+    let received_bytes = &peer["bytesrecv_per_msg"];
+    assert!(received_bytes["notfound"].is_null() && received_bytes["block"] == 300 * 324, "{peer}");
+}
+
+#[test]
+fn reply_with_a_corrupt_body_waits_for_its_repair() {
+    let (chain, archive, mut client) = connect_to_archive(300);
+    let block = chain.find_block(&chain.get_hash(150)).unwrap();
+    archive.corrupt_body(&block);
+    client.send(NetworkMessage::GetData(vec![Inventory::WitnessBlock(block.block_hash())]));
+    assert_eq!(client.receive_reply(), Some(NetworkMessage::Block(block)));
+    archive.wait_for_status("the repair is counted", |status| status.counters.repairs == 1);
+}
+
+#[test]
+fn largest_getdata_is_answered_in_order() {
+    let (chain, _archive, mut client) = connect_to_archive(500);
+    let hashes: Vec<_> = (0..50_000).map(|index| chain.get_hash(1 + index % 500)).collect();
+    let entries = hashes.iter().copied().map(Inventory::WitnessBlock).collect();
+    client.send(NetworkMessage::GetData(entries));
+    for hash in hashes {
+        let reply = client.receive_reply();
+        assert!(
+            matches!(&reply, Some(NetworkMessage::Block(it)) if it.block_hash() == hash),
+            "{reply:?}"
+        );
+    }
+}
+
+#[test]
+fn getblocks_lists_the_chain() {
+    let (chain, _archive, mut client) = connect_to_archive(700);
+    for heights in [1..=500, 501..=700] {
+        let locator = vec![chain.get_hash(heights.start() - 1)];
+        client.send(NetworkMessage::GetBlocks(GetBlocksMessage::new(
+            locator,
+            BlockHash::all_zeros(),
+        )));
+        let expected = heights.map(|height| Inventory::Block(chain.get_hash(height))).collect();
+        assert_eq!(client.receive_reply(), Some(NetworkMessage::Inv(expected)));
+    }
+}

@@ -1,0 +1,63 @@
+//! The `[full_node]` table.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use super::{ConfigError, ConfigFile, normalize_address};
+use crate::{Credentials, FullNode, Password};
+
+const MISSING_TABLE_CAUSE: &str = r#"it needs the full node's RPC interface; add at the end of the config:
+
+[full_node]
+rpc_address = "127.0.0.1:8332"
+cookie_file = "/var/lib/bitcoind/.cookie"   # or rpc_user and rpc_password"#;
+
+/// The RPC interface of a sidecar's full node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FullNodeTable {
+    /// `host:port`. Required.
+    pub rpc_address: String,
+    /// The cookie that the full node writes into its data directory.
+    pub cookie_file: Option<PathBuf>,
+    /// With `rpc_password`, replaces `cookie_file`.
+    pub rpc_user: Option<String>,
+    /// The password of `rpc_user`.
+    pub rpc_password: Option<Password>,
+}
+
+impl ConfigFile {
+    /// Returns the full node of a sidecar. No error quotes a value, since any may hold a password.
+    pub(super) fn resolve_full_node(&self) -> Result<Option<FullNode>, ConfigError> {
+        let refuse = |key, cause: &str| Err(ConfigError::invalid_value(key, cause));
+        let table = match (self.sidecar, self.full_node.clone()) {
+            (false, None) => return Ok(None),
+            (false, Some(_)) => {
+                return refuse("full_node", "it applies only to a sidecar; set sidecar = true");
+            }
+            (true, None) => return refuse("sidecar", MISSING_TABLE_CAUSE),
+            (true, Some(table)) => table,
+        };
+        if self.executor_socket.is_some() || self.execution_rate.is_some() {
+            let cause = "the full node is the executor; remove executor_socket and execution_rate";
+            return refuse("sidecar", cause);
+        }
+        let Ok(rpc_address) = normalize_address(&table.rpc_address) else {
+            let cause =
+                r#"expected host:port, such as "127.0.0.1:8332", without a scheme or a user"#;
+            return refuse("full_node.rpc_address", cause);
+        };
+        let credentials = match (table.cookie_file, table.rpc_user, table.rpc_password) {
+            (Some(path), ..) if path.starts_with("~") => {
+                return refuse("full_node.cookie_file", "~ is not expanded; spell it out");
+            }
+            (Some(path), None, None) => Credentials::CookieFile(path),
+            (None, Some(user), Some(password)) => Credentials::Password { user, password },
+            _ => {
+                return refuse("full_node", "set either cookie_file, or rpc_user and rpc_password");
+            }
+        };
+        Ok(Some(FullNode { rpc_address, credentials }))
+    }
+}

@@ -1,0 +1,411 @@
+//! The executor's thread of a sidecar: reports to the coordinator what the full node has done.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use chainsync_core::{BlockId, Budget, Event, Storage};
+use chainsync_store::Genesis;
+
+use super::prober::Prober;
+use super::reply::{RpcError, Verdict};
+use super::retention::{FlushNeed, Retention};
+use super::rpc::{PeerInfo, RpcClient, Tip};
+use super::status::Offer;
+use super::{FullNode, FullNodeMonitor, FullNodeState, Rejection};
+use crate::executor::ExecutorContext;
+use crate::input::InputSender;
+use crate::reader::{Lease, LoadError};
+use crate::{Acknowledgement, Node};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A synced full node may take this long to connect new blocks before it counts as behind.
+const MAX_SYNCED_LAG: Duration = Duration::from_secs(5);
+/// If the full node is this many blocks ahead of the download, the commit record rolls forward.
+const MIN_SKIPPED_COUNT: u64 = 256;
+/// Most header records in one read.
+const MAX_READ_COUNT: usize = 1024;
+const NO_PEER_DETAIL: &str =
+    "the full node has no peer; it needs connect= with the sidecar's listen_address";
+
+/// Why a poll ended early.
+#[derive(Debug)]
+enum PollError {
+    /// The full node is unusable. The text completes "the full node at ADDRESS".
+    FullNode(String),
+    /// The next poll tries again.
+    Store(LoadError),
+}
+
+impl From<RpcError> for PollError {
+    fn from(error: RpcError) -> Self {
+        Self::FullNode(error.to_string())
+    }
+}
+
+impl From<LoadError> for PollError {
+    fn from(error: LoadError) -> Self {
+        Self::Store(error)
+    }
+}
+
+/// Sends the coordinator the same events as the thread of an [`crate::Executor`]. It is not one
+/// itself, because it needs no bodies and also gives verdicts on blocks above the commit limit.
+pub(crate) struct FullNodeExecutor {
+    context: Arc<ExecutorContext>,
+    monitor: Arc<FullNodeMonitor>,
+    rpc: RpcClient,
+    /// Bound to the session of the last poll.
+    inputs: InputSender,
+    /// What that session's coordinator has been told. `None` until it has a position.
+    acknowledged: Option<Acknowledgement>,
+    retention: Retention,
+    prober: Prober,
+    /// The block of the last verdict.
+    rejected_block: Option<BlockId>,
+    /// Set if the sidecar still offers `rejected_block` after its verdict.
+    rejection_detail: Option<String>,
+    /// The last block that was not probed because the full node had no connection.
+    unreachable_height: Option<u64>,
+    /// The offered height at the previous poll, and when the full node last reached such a height.
+    target_height: Option<u64>,
+    caught_up_at: Option<Instant>,
+    started_at: Instant,
+}
+
+impl FullNodeExecutor {
+    pub(crate) fn new(
+        context: Arc<ExecutorContext>,
+        monitor: Arc<FullNodeMonitor>,
+        node: &Node,
+        full_node: FullNode,
+    ) -> Self {
+        Self {
+            rpc: RpcClient::new(full_node),
+            inputs: context.reader.inputs.clone(),
+            context,
+            monitor,
+            acknowledged: None,
+            retention: Retention::for_node(node),
+            prober: Prober::default(),
+            rejected_block: None,
+            rejection_detail: None,
+            unreachable_height: None,
+            target_height: None,
+            caught_up_at: None,
+            started_at: Instant::now(),
+        }
+    }
+
+    /// Polls the full node until the node stops.
+    pub(crate) fn run(mut self) {
+        let (context, monitor) = (self.context.clone(), self.monitor.clone());
+        let ExecutorContext { link, reader, .. } = &*context;
+        loop {
+            let directive = link.get_directive();
+            if directive.is_stopping {
+                return;
+            }
+            if let Some(session) = directive.session {
+                if self.inputs.session() != Some(session) {
+                    (self.inputs, self.acknowledged) = (self.inputs.bind_to_session(session), None);
+                    self.inputs.send(Event::StagingQuota {
+                        bytes: self.retention.compute_staging_quota(0),
+                    });
+                }
+                let granted_height = directive.grant.map_or(0, |grant| grant.height);
+                match monitor.watch_poll(|| self.poll_full_node(granted_height)) {
+                    Ok(()) => {}
+                    Err(PollError::FullNode(cause)) => self.report_failure(&cause),
+                    Err(PollError::Store(error)) => reader.report_error(&error),
+                }
+            }
+            match monitor.get_state() {
+                FullNodeState::Behind => std::thread::sleep(POLL_INTERVAL),
+                _ => link.wait_for_change(directive, IDLE_POLL_INTERVAL),
+            }
+        }
+    }
+
+    /// `granted_height` was read before the main log is. No reorg replaces a granted block, so one
+    /// that is not above a block of the full node's chain is on that chain too.
+    fn poll_full_node(&mut self, granted_height: u64) -> Result<(), PollError> {
+        let tip = self.rpc.fetch_tip()?;
+        let offer = self.monitor.get_offer();
+        let common = self.find_common_block(&tip)?;
+        let is_far_ahead = |executed_height: u64| {
+            let stored_height = offer.downloaded_height.max(executed_height);
+            common.height.min(offer.commit_limit) >= stored_height + MIN_SKIPPED_COUNT
+        };
+        let is_synced = self.update_lag(&tip, common.height, offer);
+        match self.acknowledged {
+            Some(previous @ Acknowledgement { executed_height, .. })
+                if common.height >= executed_height && !is_far_ahead(executed_height) =>
+            {
+                let height = common.height.min(granted_height).max(executed_height);
+                self.acknowledge_blocks(
+                    previous,
+                    height,
+                    is_synced && height >= offer.commit_limit,
+                )?;
+                self.update_staging_quota(height, common.height.min(offer.downloaded_height))?;
+            }
+            _ => self.report_position(common, offer)?,
+        }
+        self.context.reader.cache.lock().advance(common.height, false);
+        self.publish_state(&tip, common.height, is_synced);
+        let unconnected = common.height + 1..=offer.downloaded_height;
+        match self.prober.select_height(self.started_at.elapsed(), unconnected) {
+            Some(height) => self.probe_block(height),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the highest block of the main log that the full node has connected.
+    fn find_common_block(&self, tip: &Tip) -> Result<BlockId, PollError> {
+        let reader = &self.context.reader;
+        let main_height = reader.read_store(|store| Ok(store.get_header_count() - 1))?;
+        let find_match = |height| {
+            let block = self.read_block_id(height)?;
+            let hash = match height == tip.height {
+                true => Some(tip.hash.clone()),
+                false => self.rpc.fetch_hash(height)?,
+            };
+            Ok::<_, PollError>(
+                (hash == Some(reader.chain.format_hash(&block.hash))).then_some(block),
+            )
+        };
+        search_downward(main_height.min(tip.height), find_match)?.ok_or_else(|| {
+            let expected = reader.chain.format_hash(&Genesis::from_chain(&*reader.chain).hash);
+            PollError::FullNode(format!("is on another network: its genesis is not {expected}"))
+        })
+    }
+
+    fn read_block_id(&self, height: u64) -> Result<BlockId, LoadError> {
+        Ok(BlockId { height, hash: self.context.reader.read_headers(height, 1)?.get(0).hash })
+    }
+
+    /// Tells the coordinator where the full node is, after either has started or the full node has
+    /// lost blocks. A position counts as durable, and is at most the commit limit.
+    fn report_position(&mut self, mut common: BlockId, offer: Offer) -> Result<(), PollError> {
+        if self.retention.is_pruning() {
+            common = self.flush_state()?.ok_or_else(describe_running_scan)?;
+        }
+        let position = self.read_block_id(common.height.min(offer.commit_limit))?;
+        // After a reorg in between, `position` need not be an ancestor of `common`.
+        if self.read_block_id(common.height)? == common {
+            self.acknowledged = Some(Acknowledgement::durable_at(position.height));
+            self.prober = Prober::default();
+            self.update_staging_quota(0, 0)?;
+            self.context.link.interrupt_execution(&self.inputs, Event::ExecutorReady { position });
+        }
+        Ok(())
+    }
+
+    /// Reports the blocks up to `height` as executed. That makes room for further downloads, so a
+    /// flush that they require comes first.
+    fn acknowledge_blocks(
+        &mut self,
+        previous: Acknowledgement,
+        height: u64,
+        is_idle: bool,
+    ) -> Result<(), PollError> {
+        let bytes = self.sum_body_lengths(previous.executed_height, height)?;
+        self.context.executed_bytes.fetch_add(bytes, Relaxed);
+        self.retention.record_executed(bytes);
+        let unflushed_count = height - previous.durable_height;
+        let flushed =
+            match self.retention.find_flush_need(self.started_at.elapsed(), unflushed_count) {
+                FlushNeed::Required => Some(self.flush_state()?.ok_or_else(describe_running_scan)?),
+                FlushNeed::WhenIdle if is_idle => self.flush_state()?,
+                _ => None,
+            };
+        let durable_height =
+            flushed.map_or(previous.durable_height, |block| block.height.min(height));
+        let current = Acknowledgement { durable_height, ..Acknowledgement::durable_at(height) };
+        self.acknowledged = Some(current);
+        *self.context.link.acknowledgement.lock() = current;
+        if current != previous {
+            self.inputs.send(Event::Executed { height, durable_height });
+        }
+        Ok(())
+    }
+
+    /// Returns the highest block of the main log that is now on the full node's disk, or `None`
+    /// while another client's scan is running.
+    fn flush_state(&mut self) -> Result<Option<BlockId>, PollError> {
+        let start = self.started_at.elapsed();
+        let Some(tip) = self.rpc.flush_state()? else { return Ok(None) };
+        self.retention.record_flush(start..self.started_at.elapsed());
+        self.find_common_block(&tip).map(Some)
+    }
+
+    /// The coordinator counts staged bytes from the executed height, but the lead starts at the
+    /// full node's, which may be `confirmation_depth` blocks higher.
+    fn update_staging_quota(&self, executed_height: u64, height: u64) -> Result<(), LoadError> {
+        if self.retention.is_limited_by_disk() {
+            let connected_bytes = self.sum_body_lengths(executed_height, height)?;
+            let bytes = self.retention.compute_staging_quota(connected_bytes);
+            self.inputs.send(Event::StagingQuota { bytes });
+        }
+        Ok(())
+    }
+
+    /// Sums the stored bodies above `base_height` and up to `last_height`.
+    fn sum_body_lengths(&self, base_height: u64, last_height: u64) -> Result<u64, LoadError> {
+        let reader = &self.context.reader;
+        let sum_from = |first_height: u64| {
+            let count = MAX_READ_COUNT.min((last_height + 1 - first_height) as usize);
+            let records = reader.read_headers(first_height, count)?;
+            let lengths =
+                reader.read_store(|store| Ok(store.find_bodies(first_height, &records)?))?;
+            Ok(lengths.into_iter().flatten().map(u64::from).sum::<u64>())
+        };
+        (base_height + 1..=last_height).step_by(MAX_READ_COUNT).map(sum_from).sum()
+    }
+
+    /// Asks for the verdict on the block at `height`.
+    fn probe_block(&mut self, height: u64) -> Result<(), PollError> {
+        let peers = self.rpc.fetch_peers()?;
+        self.unreachable_height = peers.is_empty().then_some(height);
+        if peers.is_empty() {
+            self.prober.end_sweep(self.started_at.elapsed());
+            return Ok(());
+        }
+        // A full node that takes no blocks from peers may be reindexing, and must not get any.
+        let result = self.fetch_verdict(height, peers.iter().any(PeerInfo::has_sent_block));
+        if !matches!(result, Ok((_, Verdict::NotRejected))) {
+            self.prober.end_sweep(self.started_at.elapsed());
+        }
+        if let Err(PollError::Store(LoadError::Missing { height })) = result {
+            // No executor reads the staged bodies, so nothing else would notice a lost index entry.
+            self.inputs.send(Event::BodyLost { height });
+        }
+        match result? {
+            (_, Verdict::NotRejected) => {}
+            (block, Verdict::Refused(reason)) => self.record_rejection(block, &reason, false),
+            (block, Verdict::Invalid(reason)) => {
+                self.record_rejection(block, &reason, true);
+                let event = Event::ExecutionRejected { block, reason };
+                self.context.link.interrupt_execution(&self.inputs, event);
+            }
+        }
+        Ok(())
+    }
+
+    fn fetch_verdict(
+        &self,
+        height: u64,
+        may_submit_body: bool,
+    ) -> Result<(BlockId, Verdict), PollError> {
+        let lease =
+            Lease::acquire(&self.context.reader, height, (1, 0), (&Budget::new(usize::MAX), 0))?;
+        let block = lease.bodies.get_block(height);
+        if let Some(feature) = self.context.reader.chain.find_unsupported_feature(block.body) {
+            let reason = format!("chainsync does not support {feature}, so its copy is incomplete");
+            return Ok((block.id(), Verdict::Refused(reason)));
+        }
+        let mut verdict = self.rpc.submit_header(block.header)?;
+        if verdict == Verdict::NotRejected && may_submit_body {
+            verdict = self.rpc.submit_block(block.body)?;
+        }
+        Ok((block.id(), verdict))
+    }
+
+    /// The coordinator drops an invalid block unless it is committed or below a checkpoint, so only
+    /// a refusal or a repeated verdict means that the full node is stuck.
+    fn record_rejection(&mut self, block: BlockId, reason: &str, is_invalid: bool) {
+        let is_new = self.rejected_block.replace(block) != Some(block);
+        let (height, hash) = (block.height, self.context.reader.chain.format_hash(&block.hash));
+        self.rejection_detail = (!is_new || !is_invalid)
+            .then(|| format!("the full node rejects block {hash} at height {height}: {reason}"));
+        self.monitor.update_status(|status| {
+            status.rejected_blocks += u64::from(is_new);
+            status.last_rejection = Some(Rejection { height, hash, reason: reason.into() });
+        });
+    }
+
+    /// Returns whether the full node keeps up with the offered blocks. Above the commit limit it
+    /// may be on another branch of the same length.
+    fn update_lag(&mut self, tip: &Tip, common_height: u64, offer: Offer) -> bool {
+        let offered_height = offer.downloaded_height.max(offer.commit_limit);
+        let target_height = self.target_height.replace(offered_height).unwrap_or(offered_height);
+        if target_height > 0
+            && tip.height >= target_height
+            && common_height >= offer.commit_limit.min(target_height)
+        {
+            self.caught_up_at = Some(Instant::now());
+        }
+        self.caught_up_at.is_some_and(|time| time.elapsed() < MAX_SYNCED_LAG)
+    }
+
+    fn publish_state(&mut self, tip: &Tip, common_height: u64, is_synced: bool) {
+        let is_offered = |block: BlockId| {
+            block.height > common_height && self.read_block_id(block.height).ok() == Some(block)
+        };
+        if !self.rejected_block.is_some_and(is_offered) {
+            (self.rejected_block, self.rejection_detail) = (None, None);
+        }
+        self.unreachable_height.take_if(|height| *height <= common_height);
+        let detail = self.unreachable_height.map(|_| NO_PEER_DETAIL.into());
+        self.monitor.update_status(|status| {
+            status.state = match self.rejection_detail {
+                Some(_) => FullNodeState::Rejecting,
+                None if is_synced => FullNodeState::Synced,
+                None => FullNodeState::Behind,
+            };
+            (status.height, status.detail) =
+                (Some(tip.height), self.rejection_detail.clone().or(detail));
+        });
+    }
+
+    fn report_failure(&mut self, cause: &str) {
+        let reason = format!("the full node at {} {cause}", self.rpc.address());
+        (self.acknowledged, self.caught_up_at, self.prober) = (None, None, Prober::default());
+        self.monitor.update_status(|status| {
+            (status.state, status.detail) = (FullNodeState::Down, Some(reason.clone()));
+        });
+        self.context.link.interrupt_execution(&self.inputs, Event::ExecutorFailed { reason });
+    }
+}
+
+fn describe_running_scan() -> PollError {
+    PollError::FullNode("cannot flush until another client's scantxoutset has ended".into())
+}
+
+/// Returns the result of `find_match` at the highest height up to `max_height` that has one. Every
+/// lower height must have one too. Takes one call if `max_height` matches.
+fn search_downward<T, E>(
+    max_height: u64,
+    mut find_match: impl FnMut(u64) -> Result<Option<T>, E>,
+) -> Result<Option<T>, E> {
+    let (mut candidates, mut step, mut best) = (0..max_height + 1, 1u64, None);
+    while !candidates.is_empty() {
+        let height = candidates.end - step.min((candidates.end - candidates.start).div_ceil(2));
+        match find_match(height)? {
+            Some(found) => (best, candidates.start) = (Some(found), height + 1),
+            None => candidates.end = height,
+        }
+        step = step.saturating_mul(2);
+    }
+    Ok(best)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn search_finds_every_fork_in_calls_logarithmic_in_its_depth() {
+        for common_count in 0..=1001u64 {
+            let mut call_count = 0;
+            let result = search_downward(1000, |height| {
+                call_count += 1;
+                Ok::<_, ()>((height < common_count).then_some(height))
+            });
+            assert_eq!(result, Ok(common_count.checked_sub(1)));
+            assert!(call_count <= 1 + 2 * (1002 - common_count).next_power_of_two().ilog2());
+        }
+    }
+}

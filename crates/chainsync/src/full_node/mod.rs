@@ -1,0 +1,65 @@
+//! A Bitcoin-family full node as the executor. See `docs/bitcoin.md` and `journal/sidecar.md`.
+//!
+//! The full node downloads blocks from the sidecar listener at its own pace. Its RPC interface
+//! tells which of them it has connected, flushed or rejected.
+
+mod executor;
+mod prober;
+mod reply;
+mod retention;
+mod rpc;
+mod status;
+
+use std::fmt;
+use std::path::PathBuf;
+
+pub(crate) use executor::FullNodeExecutor;
+use serde::{Deserialize, Deserializer, Serialize, de};
+pub(crate) use status::FullNodeMonitor;
+pub use status::{FullNodeState, FullNodeStatus, Rejection};
+
+/// How to reach a full node's RPC interface.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FullNode {
+    /// `host:port`.
+    pub rpc_address: String,
+    /// Sent with every call.
+    pub credentials: Credentials,
+}
+
+/// The authentication of RPC calls.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Credentials {
+    /// The path of the file that the full node writes at each start. It is read for every call.
+    CookieFile(PathBuf),
+    /// An account from the full node's `rpcauth`, or its `rpcuser` and `rpcpassword`.
+    Password {
+        /// The account's name.
+        user: String,
+        /// Its password.
+        password: Password,
+    },
+}
+
+/// Text that neither `Debug` nor a deserialization error shows.
+#[derive(Clone, PartialEq, Eq, Serialize)]
+pub struct Password(String);
+
+impl From<String> for Password {
+    fn from(text: String) -> Self {
+        Self(text)
+    }
+}
+
+impl fmt::Debug for Password {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("<redacted>")
+    }
+}
+
+impl<'de> Deserialize<'de> for Password {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let text = String::deserialize(deserializer);
+        text.map(Self).map_err(|_| de::Error::custom("a password must be a string in quotes"))
+    }
+}

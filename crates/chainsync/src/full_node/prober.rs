@@ -1,0 +1,82 @@
+//! Chooses the block about which to ask a full node that makes no progress.
+//!
+//! A full node reports no rejection by itself, and does not even remember a block that fails its
+//! context-free checks. The first block that it has not connected may also be a valid one: it
+//! returns to its old branch when a later block of the new one is invalid.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+/// Time without progress before the first question.
+const PROBE_DELAY: Duration = Duration::from_millis(500);
+/// The delay doubles up to this value while the answers change nothing.
+const MAX_PROBE_DELAY: Duration = Duration::from_secs(8);
+
+/// Sweeps upward over the offered blocks that the full node has not connected.
+#[derive(Debug, Default)]
+pub(super) struct Prober {
+    /// The lowest such block, while there is one.
+    first_height: Option<u64>,
+    next_height: u64,
+    due_at: Duration,
+    delay: Duration,
+}
+
+impl Prober {
+    /// Returns the height in `unconnected` to ask about now, if any.
+    pub(super) fn select_height(
+        &mut self,
+        now: Duration,
+        unconnected: RangeInclusive<u64>,
+    ) -> Option<u64> {
+        let first_height = unconnected.clone().next();
+        if first_height != self.first_height {
+            *self = Self { first_height, ..Self::default() };
+        }
+        if !unconnected.contains(&self.next_height) {
+            self.end_sweep(now);
+        }
+        (first_height.is_some() && now >= self.due_at).then(|| {
+            self.next_height += 1;
+            self.next_height - 1
+        })
+    }
+
+    /// Schedules the next sweep.
+    pub(super) fn end_sweep(&mut self, now: Duration) {
+        self.delay = (self.delay * 2).clamp(PROBE_DELAY, MAX_PROBE_DELAY);
+        (self.next_height, self.due_at) = (self.first_height.unwrap_or(0), now + self.delay);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Polls every 100 ms, and returns the index of the poll and the height of each question.
+    fn list_probes(get_unconnected: impl Fn(u64) -> RangeInclusive<u64>) -> Vec<(u64, u64)> {
+        let mut prober = Prober::default();
+        let poll = |index| {
+            let now = Duration::from_millis(100 * index);
+            Some((index, prober.select_height(now, get_unconnected(index))?))
+        };
+        (0..45).filter_map(poll).collect()
+    }
+
+    #[test]
+    fn full_node_that_advances_or_has_every_block_is_not_asked() {
+        assert_eq!(list_probes(|index| 1 + index / 4..=100), []);
+        assert_eq!(list_probes(|index| index + 1..=index), []);
+    }
+
+    #[test]
+    fn sweeps_cover_every_unconnected_block_and_back_off() {
+        let expected = [(5, 7), (6, 8), (17, 7), (18, 8), (39, 7), (40, 8)];
+        assert_eq!(list_probes(|_| 7..=8), expected);
+    }
+
+    #[test]
+    fn idle_time_does_not_lengthen_the_first_delay() {
+        assert_eq!(list_probes(|index| 7..=6 + index / 35), [(40, 7)]);
+    }
+}

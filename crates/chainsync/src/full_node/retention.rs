@@ -1,0 +1,137 @@
+//! Bounds the disk use of a pruned sidecar: its lead, and the blocks that wait for a flush.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use walkdir::WalkDir;
+
+use crate::Node;
+
+/// The store holds the lead, as much again that is unflushed, and up to as much again in segments
+/// that blocks written out of order keep alive. The rest is for `retain_blocks` and the headers.
+const DISK_BYTES_PER_LEAD_BYTE: u64 = 8;
+const MIN_IDLE_FLUSH_INTERVAL: Duration = Duration::from_secs(2);
+/// Flushes that the disk bound does not require take at most one part in this many of the time.
+const IDLE_TIME_PER_FLUSH_TIME: u32 = 20;
+
+/// Whether the full node is to write its state to disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum FlushNeed {
+    None,
+    /// It would let the sidecar prune, but would empty the cache of a full node that is syncing.
+    WhenIdle,
+    Required,
+}
+
+#[derive(Debug)]
+pub(super) struct Retention {
+    retain_blocks: Option<u64>,
+    staging_quota: u64,
+    /// Most body bytes above the full node's tip, and most that it has connected but not flushed.
+    lead_bytes: u64,
+    unflushed_bytes: u64,
+    idle_flush_at: Duration,
+}
+
+impl Retention {
+    /// `disk_bytes` is the space that the store has or can get.
+    fn new(retain_blocks: Option<u64>, staging_quota: u64, disk_bytes: u64) -> Self {
+        let lead_bytes = staging_quota.min(disk_bytes / DISK_BYTES_PER_LEAD_BYTE);
+        Self {
+            retain_blocks,
+            staging_quota,
+            lead_bytes,
+            unflushed_bytes: 0,
+            idle_flush_at: Duration::ZERO,
+        }
+    }
+
+    /// Measures the disk of a pruned `node`, whose data directory exists.
+    pub(super) fn for_node(node: &Node) -> Self {
+        let Node { config, data_directory, store_options, .. } = node;
+        let disk_bytes = config.retain_blocks.and_then(|_| {
+            let files = WalkDir::new(data_directory).into_iter().flatten();
+            let used_bytes: u64 =
+                files.flat_map(|file| file.metadata()).map(|file| file.len()).sum();
+            Some(
+                used_bytes
+                    .saturating_add(store_options.file_system.get_free_bytes(data_directory).ok()?),
+            )
+        });
+        Self::new(config.retain_blocks, config.staging_quota, disk_bytes.unwrap_or(u64::MAX))
+    }
+
+    pub(super) fn is_pruning(&self) -> bool {
+        self.retain_blocks.is_some()
+    }
+
+    /// Whether the lead is less than the configured `staging_quota`.
+    pub(super) fn is_limited_by_disk(&self) -> bool {
+        self.lead_bytes < self.staging_quota
+    }
+
+    /// Returns the limit on staged bytes, of which the full node has connected `connected_bytes`.
+    pub(super) fn compute_staging_quota(&self, connected_bytes: u64) -> u64 {
+        self.staging_quota.min(self.lead_bytes + connected_bytes)
+    }
+
+    pub(super) fn record_executed(&mut self, bytes: u64) {
+        self.unflushed_bytes += bytes;
+    }
+
+    pub(super) fn record_flush(&mut self, time: Range<Duration>) {
+        let interval = (time.end - time.start) * IDLE_TIME_PER_FLUSH_TIME;
+        self.idle_flush_at = time.end + interval.max(MIN_IDLE_FLUSH_INTERVAL);
+        self.unflushed_bytes = 0;
+    }
+
+    /// `unflushed_count` executed blocks are not known to be durable.
+    pub(super) fn find_flush_need(&self, now: Duration, unflushed_count: u64) -> FlushNeed {
+        if self.retain_blocks.is_none_or(|retained_count| unflushed_count <= retained_count) {
+            FlushNeed::None
+        } else if self.unflushed_bytes >= self.lead_bytes {
+            FlushNeed::Required
+        } else if now >= self.idle_flush_at {
+            FlushNeed::WhenIdle
+        } else {
+            FlushNeed::None
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn lead_starts_at_the_full_node_and_stays_within_the_staging_quota() {
+        let retention = Retention::new(Some(10), 500, 800);
+        assert_eq!(
+            [0, 300, 900].map(|bytes| retention.compute_staging_quota(bytes)),
+            [100, 400, 500]
+        );
+        assert!(retention.is_limited_by_disk());
+        assert!(!Retention::new(Some(10), 500, 4000).is_limited_by_disk());
+    }
+
+    #[test]
+    fn flush_is_required_once_prunable_blocks_fill_the_lead() {
+        let mut retention = Retention::new(Some(10), 500, 800);
+        retention.record_flush(SECOND..2 * SECOND);
+        retention.record_executed(99);
+        assert_eq!(retention.find_flush_need(21 * SECOND, 11), FlushNeed::None);
+        assert_eq!(retention.find_flush_need(22 * SECOND, 11), FlushNeed::WhenIdle);
+        retention.record_executed(1);
+        assert_eq!(retention.find_flush_need(3 * SECOND, 11), FlushNeed::Required);
+        assert_eq!(retention.find_flush_need(22 * SECOND, 10), FlushNeed::None);
+    }
+
+    #[test]
+    fn archive_never_flushes() {
+        let mut retention = Retention::new(None, 500, u64::MAX);
+        retention.record_executed(1000);
+        assert_eq!(retention.find_flush_need(SECOND, 1000), FlushNeed::None);
+    }
+}
