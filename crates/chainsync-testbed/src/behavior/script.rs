@@ -4,7 +4,7 @@ use anyhow::ensure;
 use chainsync::units::{ByteRate, TimeSpan};
 use serde::{Deserialize, Serialize};
 
-use crate::chain::{HeaderFault, MAX_BLOCK_COUNT, Strategy};
+use crate::chain::{ChainDescription, HeaderFault, MAX_BLOCK_COUNT, Strategy};
 
 /// The highest `work_rate`, which bounds the time to generate a branch.
 const MAX_WORK_RATE: f64 = 100.0;
@@ -135,8 +135,9 @@ impl Behavior {
         matches!(self, Self::Honest {})
     }
 
-    /// Checks the keys against an honest chain of `blocks` blocks. An error names the key.
-    pub fn validate(&self, blocks: u64) -> anyhow::Result<()> {
+    /// Checks the keys against the honest `chain`. An error names the key.
+    pub fn validate(&self, chain: &ChainDescription) -> anyhow::Result<()> {
+        let blocks = chain.blocks;
         let check_range = |key: &str, value: u64, min: u64, max: u64| {
             ensure!((min..=max).contains(&value), "{key} is {value}; set it from {min} to {max}");
             Ok(())
@@ -174,7 +175,9 @@ impl Behavior {
                         );
                     }
                 }
-                check_range("fork_height", fork_height, 0, blocks)?;
+                let max_height =
+                    if work_rate.is_some() { chain.compute_final_height() } else { blocks };
+                check_range("fork_height", fork_height, 0, max_height)?;
                 check_range("fork_blocks", fork_blocks.unwrap_or(1), 1, MAX_BLOCK_COUNT)
             }
             Self::InvalidBlock { fork_height, fork_blocks } => {

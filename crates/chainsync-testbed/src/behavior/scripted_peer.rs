@@ -38,7 +38,7 @@ pub struct ScriptedPeer {
 impl ScriptedPeer {
     /// Validates `script`, and generates the peer's own branch or loads it from the cache.
     pub fn new(tree: &Arc<BlockTree>, script: Script) -> anyhow::Result<Arc<Self>> {
-        script.behavior.validate(tree.plan().chain.blocks)?;
+        script.behavior.validate(&tree.plan().chain)?;
         Ok(Arc::new(Self {
             tree: Arc::clone(tree),
             script,

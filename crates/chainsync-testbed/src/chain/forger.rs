@@ -15,6 +15,8 @@ use super::random::{derive_fraction, derive_seed};
 
 /// Attempts that an honest block takes on average. On the native chain, one attempt is one hash.
 const ATTEMPTS_PER_BLOCK: f64 = 32.0;
+/// The `retarget_interval` of a generated native chain.
+const PERIOD_LENGTH: u64 = 16;
 /// The miner continues at least this long after the start of the run.
 const MIN_MINING_DURATION: Duration = Duration::from_secs(600);
 /// How far [`Strategy::Future`] runs ahead of the clock: the limit of Bitcoin.
@@ -109,7 +111,11 @@ impl Forger<'_> {
         let add_intervals = |count: f64| parent_time + rules.block_spacing.mul_f64(count).as_secs();
         let shown_at = found_at.max(self.tree.get_tip_time());
         let latest = shown_at + rules.chain.max_future_drift().as_secs();
-        let lowering = add_intervals(if work * ATTEMPTS_PER_BLOCK > 1.0 { 4.0 } else { 1.0 });
+        // One late timestamp at the end of a period lowers the difficulty as much as is allowed.
+        let can_lower =
+            work * ATTEMPTS_PER_BLOCK > 1.0 && (height + 1).is_multiple_of(PERIOD_LENGTH);
+        let lowering =
+            add_intervals(if can_lower { 1.0 + 3.0 * PERIOD_LENGTH as f64 } else { 1.0 });
         match self.strategy {
             Strategy::Steady => add_intervals(1.0).min(latest),
             Strategy::RealTime => found_at,
@@ -119,7 +125,8 @@ impl Forger<'_> {
             Strategy::Random => match derive_seed(!seed, height) % 32 {
                 0 => 0,
                 1 => latest,
-                _ => add_intervals((derive_seed(seed, height / 16) % 5) as f64).min(latest),
+                _ => add_intervals((derive_seed(seed, height / PERIOD_LENGTH) % 5) as f64)
+                    .min(latest),
             },
             Strategy::Future => lowering.min(shown_at + FUTURE_SECONDS),
         }

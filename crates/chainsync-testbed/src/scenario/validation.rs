@@ -131,7 +131,7 @@ impl Scenario {
             "first_height is {}; lower it to at most last_height",
             group.first_height
         );
-        group.behavior.validate(self.chain.blocks)
+        group.behavior.validate(&self.chain)
     }
 
     fn validate_target(&self, event: &Event) -> Result<()> {
