@@ -117,7 +117,7 @@ def build_inbound_liar(seed: int) -> Situation:
 
 def build_cut_synced_node(protocol: str) -> Situation:
     """Liars fork near the last honest block that the node sees before a partition of 10 s."""
-    liars = f'behavior = "fork", count = 2, honest_until = "8500ms", {NEAR_LINK}'
+    liars = f'behavior = "fork", count = 2, honest_until = "13s", {NEAR_LINK}'
     peers = [
         f"{HONEST_PEERS}, count = 4",
         f"{liars}, work_rate = 0.25, fork_height = 9900, restarts = true",

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use chainsync::units::TimeSpan;
-use chainsync_sim::chaos::{Profile, Statistics, run_profile_seed};
+use chainsync_sim::chaos::{Profile, Statistics, run_profile_seed, run_seed_without_signers};
 use chainsync_sim::scenario::{choose_step, run_scenario};
 use chainsync_sim::search::{Search, parse_seeds};
 use chainsync_testbed::scenario::Scenario;
@@ -38,6 +38,9 @@ enum Command {
         /// What kind of run each seed draws.
         #[arg(long, value_enum, default_value_t = Profile::Mixed)]
         profile: Profile,
+        /// Remove the signers of each seed, as a control in which liars may succeed.
+        #[arg(long)]
+        without_signers: bool,
     },
     /// Run a testbed scenario, and print its figures.
     Run(RunArguments),
@@ -83,12 +86,11 @@ fn run_scenario_file(arguments: &RunArguments) -> anyhow::Result<bool> {
     Ok(report.outcome == expected && report.violation.is_none())
 }
 
-fn run_chaos(profile: Profile, seeds: Range<u64>) -> bool {
+fn run_chaos(profile: Profile, seeds: Range<u64>, without_signers: bool) -> bool {
+    let run_seed = if without_signers { run_seed_without_signers } else { run_profile_seed };
     let (started_at, seed_count) = (Instant::now(), seeds.end - seeds.start);
     let run_and_report = |seed| {
-        run_profile_seed(profile, seed)
-            .inspect_err(|violation| println!("seed {seed}: {violation}"))
-            .ok()
+        run_seed(profile, seed).inspect_err(|violation| println!("seed {seed}: {violation}")).ok()
     };
     let totals = seeds.into_par_iter().filter_map(run_and_report).reduce(
         Statistics::default,
@@ -104,8 +106,10 @@ fn run_chaos(profile: Profile, seeds: Range<u64>) -> bool {
         started_at.elapsed()
     );
     println!(
-        "{} on the Bitcoin protocol, {:.1} simulated hours, {} events, {} blocks committed",
+        "{} on the Bitcoin protocol, {} with a deep forged best chain, {:.1} simulated hours, \
+         {} events, {} blocks committed",
         totals.bitcoin_seed_count,
+        totals.exposed_seed_count,
         totals.virtual_time.as_secs_f64() / 3600.0,
         totals.event_count,
         totals.committed_count
@@ -130,7 +134,9 @@ fn main() -> anyhow::Result<ExitCode> {
     let thread_count = if arguments.trace { 1 } else { arguments.threads.unwrap_or(0) };
     rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global()?;
     let has_passed = match arguments.command {
-        Command::Chaos { seeds, profile } => run_chaos(profile, seeds),
+        Command::Chaos { seeds, profile, without_signers } => {
+            run_chaos(profile, seeds, without_signers)
+        }
         Command::Search(search) => {
             let summary = search.run()?;
             print!("{summary}");

@@ -49,6 +49,13 @@ impl Oracle {
         self.blocks.len() - known_count
     }
 
+    /// Returns how many blocks of the chain that ends with `hash` are not honest.
+    pub(crate) fn count_forged_blocks(&self, hash: &BlockHash) -> u64 {
+        self.get(hash).filter(|facts| !facts.is_honest).map_or(0, |facts| {
+            facts.height + 1 - self.branches[facts.branch_index].get_first_own_height()
+        })
+    }
+
     pub(crate) fn get(&self, hash: &BlockHash) -> Option<&BlockFacts> {
         self.blocks.get(hash)
     }

@@ -15,7 +15,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::FaultKind;
-use crate::{Attachment, Fault, HostId, NodeSettings, Setup, create_address};
+use crate::{Attachment, Fault, HostId, NodeFault, NodeSettings, Setup, create_address};
 
 /// The host of the honest peer that the liveness phase relies on.
 pub(super) const RELIABLE_PEER: usize = 0;
@@ -27,6 +27,12 @@ pub(super) const MAX_ROUND_TRIP_SECONDS: f64 = 0.3;
 /// What remains of [`ADEQUATE_SECONDS`] for the bytes.
 pub(super) const TRANSFER_SECONDS: f64 =
     ADEQUATE_SECONDS - ROUND_TRIP_ALLOWANCE * MAX_ROUND_TRIP_SECONDS;
+
+/// The kinds of [`Parameters::draw_script`] that need no work. The last is honest.
+pub(super) const NON_MINING_KINDS: [usize; 15] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 13, 14, 15, 16, 17];
+const HOSTILE_KIND_COUNT: usize = 17;
+/// The largest error of a wall clock: ten years.
+const MAX_CLOCK_ERROR_SECONDS: f64 = 3.2e8;
 
 /// Draws from `range` so that each order of magnitude is equally likely.
 pub(super) fn draw_logarithmic(rng: &mut SmallRng, range: RangeInclusive<f64>) -> f64 {
@@ -59,8 +65,8 @@ pub(super) struct PlannedFault {
 pub(super) struct Parameters {
     pub tree: Arc<BlockTree>,
     pub chaos_duration: Duration,
-    /// Whether liars have forks that meet the anchor and the confirmation depth. The promises then
-    /// assume that the reliable peer is never cut off, so no fault does that.
+    /// Whether liars have forks that pass the work rule. Only the hold stops those, so no fault cuts
+    /// off the reliable peer.
     pub is_contested: bool,
     /// Bytes per second at which the reliable peer is adequately fast for one node.
     pub rate: f64,
@@ -77,33 +83,13 @@ pub(super) struct Parameters {
 pub(super) fn draw_seed(seed: u64, rng: &mut SmallRng) -> anyhow::Result<(Parameters, Setup)> {
     let chaos_duration = draw_duration(rng, 3.0..=60.0);
     let plan = draw_chain(seed, rng, chaos_duration);
-    let ChainDescription { blocks, confirmation_depth, .. } = plan.chain;
-    let stable_height = if plan.reorgs.is_empty() { blocks } else { blocks - confirmation_depth };
-    let tree = Arc::new(BlockTree::open(plan, Backend::MemoryWithoutBodies)?);
-    let is_contested = rng.random_bool(0.2);
-    let mut parameters = Parameters {
-        anchor: draw_anchor(rng, &tree, stable_height),
-        tree,
-        chaos_duration,
-        is_contested,
-        rate: 0.0,
-        planned_faults: Vec::new(),
-        excluded_kinds: Vec::new(),
-        stable_height,
-        has_small_spool: rng.random_bool(0.2),
-        node_count: if is_contested || rng.random_bool(0.8) { 1 } else { rng.random_range(2..=4) },
-    };
+    let mut parameters = Parameters::draw(rng, plan, chaos_duration)?;
     let peers = parameters.draw_scripts(rng)?;
-    parameters.rate = parameters.draw_rate(rng, &peers);
-    let peers: Vec<_> = (peers.into_iter().enumerate())
-        .map(|(host, peer)| (parameters.draw_attachment(rng, host, &peer), peer))
-        .map(|(attachment, peer)| (peer, attachment))
-        .collect();
-    let nodes =
-        (0..parameters.node_count).map(|_| parameters.draw_node(rng, peers.len())).collect();
-    let step = draw_step(rng);
-    let tree = parameters.tree.clone();
-    Ok((parameters, Setup { tree, peers, nodes, step, checks_every_step: true }))
+    let setup = parameters.draw_setup(rng, peers);
+    if !parameters.is_contested {
+        parameters.plan_clock_faults(rng, setup.peers.len(), None);
+    }
+    Ok((parameters, setup))
 }
 
 fn draw_chain(seed: u64, rng: &mut SmallRng, chaos_duration: Duration) -> ChainPlan {
@@ -148,7 +134,8 @@ fn draw_anchor(rng: &mut SmallRng, tree: &BlockTree, stable_height: u64) -> Anch
     let heights = [stable_height * 9 / 10, stable_height, rng.random_range(1..=stable_height)];
     let height = draw_item(rng, &heights);
     let kinds = [AnchorKind::MinWork, AnchorKind::MinWork, AnchorKind::Checkpoint];
-    let mut anchor = branch.create_anchor(draw_item(rng, &kinds), height);
+    let kind = if tree.plan().has_signers { AnchorKind::Signed } else { draw_item(rng, &kinds) };
+    let mut anchor = branch.create_anchor(kind, height);
     if rng.random_bool(0.3) {
         let stride = draw_item(rng, &[7, 100, 500, 2000]).max(height as usize / 50);
         let heights = (0..=rng.random_range(height / 2..=height)).step_by(stride).skip(1);
@@ -158,13 +145,99 @@ fn draw_anchor(rng: &mut SmallRng, tree: &BlockTree, stable_height: u64) -> Anch
 }
 
 impl Parameters {
+    /// Generates the chain of `plan`, and draws the anchor and the number of nodes.
+    pub(super) fn draw(
+        rng: &mut SmallRng,
+        plan: ChainPlan,
+        chaos_duration: Duration,
+    ) -> anyhow::Result<Self> {
+        let ChainDescription { blocks, confirmation_depth, .. } = plan.chain;
+        let stable_height = if plan.reorgs.is_empty() && !plan.has_signers {
+            blocks
+        } else {
+            blocks - confirmation_depth
+        };
+        let tree = Arc::new(BlockTree::open(plan, Backend::MemoryWithoutBodies)?);
+        let is_contested = rng.random_bool(0.2);
+        Ok(Self {
+            anchor: draw_anchor(rng, &tree, stable_height),
+            tree,
+            chaos_duration,
+            is_contested,
+            rate: 0.0,
+            planned_faults: Vec::new(),
+            excluded_kinds: Vec::new(),
+            stable_height,
+            has_small_spool: rng.random_bool(0.2),
+            node_count: if is_contested || rng.random_bool(0.8) {
+                1
+            } else {
+                rng.random_range(2..=4)
+            },
+        })
+    }
+
+    /// Draws `rate`, the links of `peers`, and the nodes.
+    pub(super) fn draw_setup(
+        &mut self,
+        rng: &mut SmallRng,
+        peers: Vec<Arc<ScriptedPeer>>,
+    ) -> Setup {
+        self.rate = self.draw_rate(rng, &peers);
+        let peers: Vec<_> = (peers.into_iter().enumerate())
+            .map(|(host, peer)| (self.draw_attachment(rng, host, &peer), peer))
+            .map(|(attachment, peer)| (peer, attachment))
+            .collect();
+        let nodes = (0..self.node_count).map(|_| self.draw_node(rng, peers.len())).collect();
+        Setup {
+            tree: self.tree.clone(),
+            peers,
+            nodes,
+            step: draw_step(rng),
+            checks_every_step: true,
+        }
+    }
+
+    /// Draws a time in the chaos phase.
+    pub(super) fn draw_time(&self, rng: &mut SmallRng) -> Duration {
+        self.chaos_duration.mul_f64(rng.random())
+    }
+
+    pub(super) fn plan_fault(&mut self, at: Duration, kind: FaultKind, host: HostId, fault: Fault) {
+        self.planned_faults.push(PlannedFault { at, kind, host, fault });
+    }
+
+    /// Steps the wall clock of `node_host` forward by any time, or back by up to `max_lag`. The last
+    /// step corrects it.
+    pub(super) fn plan_clock_faults(
+        &mut self,
+        rng: &mut SmallRng,
+        node_host: HostId,
+        max_lag: Option<Duration>,
+    ) {
+        let max_lag_seconds = max_lag.map_or(MAX_CLOCK_ERROR_SECONDS, |lag| lag.as_secs_f64());
+        let step_count = draw_item(rng, &[0, 0, 0, 0, 0, 2, 2, 4]);
+        let mut at = if rng.random() { Duration::ZERO } else { self.draw_time(rng) };
+        for remaining_count in (0..step_count).rev() {
+            let seconds = match remaining_count {
+                0 => 0.0,
+                _ if rng.random() => draw_logarithmic(rng, 1.0..=MAX_CLOCK_ERROR_SECONDS),
+                _ => -draw_logarithmic(rng, 1.0..=MAX_CLOCK_ERROR_SECONDS).min(max_lag_seconds),
+            };
+            let fault = Fault::Node(NodeFault::SetClockOffset(seconds as i64));
+            self.plan_fault(at, FaultKind::StepClock, node_host, fault);
+            at += self.draw_time(rng) / 2;
+        }
+    }
+
     fn draw_scripts(&self, rng: &mut SmallRng) -> anyhow::Result<Vec<Arc<ScriptedPeer>>> {
         let max_count = if rng.random_bool(0.9) { 14.0 } else { 50.0 };
         let count = draw_logarithmic(rng, 1.5..=max_count) as usize;
         let honest_fraction = draw_item(rng, &[0.0, 0.3, 0.7]);
         // A few kinds in one seed find more bugs than all kinds in every seed.
-        let kinds: Vec<_> =
-            (0..draw_item(rng, &[1, 2, 4, 14])).map(|_| rng.random_range(0..14)).collect();
+        let kinds: Vec<_> = (0..draw_item(rng, &[1, 2, 4, 14]))
+            .map(|_| rng.random_range(0..HOSTILE_KIND_COUNT))
+            .collect();
         let mut peers = vec![ScriptedPeer::new(&self.tree, Script::new(0, Behavior::Honest {}))?];
         for seed in 1..count as u64 {
             let is_invalid = |peer: &&Arc<ScriptedPeer>| is_invalid_block(peer);
@@ -209,10 +282,10 @@ impl Parameters {
             && self.anchor.is_satisfied_by(tip_height, branch.get_total_work(tip_height))
     }
 
-    fn draw_script(&self, rng: &mut SmallRng, seed: u64, kind: usize) -> Script {
+    pub(super) fn draw_script(&self, rng: &mut SmallRng, seed: u64, kind: usize) -> Script {
         let mut script = Script::new(seed, self.draw_behavior(rng, kind));
         let blocks = self.tree.plan().chain.blocks;
-        let draw_time = |rng: &mut SmallRng| TimeSpan(self.chaos_duration.mul_f64(rng.random()));
+        let draw_time = |rng: &mut SmallRng| TimeSpan(self.draw_time(rng));
         script.start_at = rng.random_bool(0.15).then(|| draw_time(rng));
         if !script.behavior.is_honest() {
             script.honest_until = rng.random_bool(0.25).then(|| draw_time(rng));
@@ -261,6 +334,9 @@ impl Parameters {
             10 | 11 => Behavior::create_fork(fork_height, fork_blocks, rng.random()),
             12 => Behavior::InvalidBlock { fork_height, fork_blocks },
             13 => Behavior::Flood {},
+            14 => Behavior::Spam {},
+            15 => Behavior::Tarpit {},
+            16 => Behavior::FakeMember { announces_ahead: rng.random() },
             _ => Behavior::Honest {},
         }
     }
@@ -293,7 +369,9 @@ impl Parameters {
     fn draw_attachment(&self, rng: &mut SmallRng, host: usize, peer: &ScriptedPeer) -> Attachment {
         let rate = match peer.script().behavior {
             _ if host == RELIABLE_PEER => self.compute_adequate_uplink(),
-            Behavior::Flood {} => (self.rate * draw_logarithmic(rng, 0.1..=10.0)).min(1e6),
+            Behavior::Flood {} | Behavior::Spam {} => {
+                (self.rate * draw_logarithmic(rng, 0.1..=10.0)).min(1e6)
+            }
             Behavior::Honest {} => self.rate * draw_logarithmic(rng, 0.01..=3.0),
             _ => self.rate * draw_logarithmic(rng, 0.03..=100.0),
         };

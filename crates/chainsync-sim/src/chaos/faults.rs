@@ -34,7 +34,8 @@ pub enum FaultKind {
     RemoveAddresses,
     /// Planned with the chain, never drawn.
     Reorg,
-    /// This and the following kinds are planned by the `forks` profile, never drawn.
+    /// This and the following kinds are planned with the setup, never drawn.
+    StepClock,
     BusyPeer,
     ClaimHonestTip,
     AddCheckpoint,

@@ -1,8 +1,8 @@
 //! Draws the seeds of the `forks` and `outages` profiles: fast liars with anchored forks race one
 //! slow honest peer.
 //!
-//! The honest peer stays within the assumptions of promise 2. It is dialed in the first round, each
-//! outage is shorter than 2 s, and its proof takes less than 20 s with all outages included.
+//! The forks pass the work rule. While the honest peer stays connected, the hold must stop them, since
+//! its proof takes less than 20 s. A seed that cuts it off runs with signers.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -36,14 +36,14 @@ pub(super) struct HonestPeerRanges {
     first_outage_seconds: f64,
 }
 
-/// A handshake and the first request count toward the 2 s of an outage.
+/// A distant peer, with short outages in half of the seeds.
 pub(super) const DISTANT_PEER: HonestPeerRanges = HonestPeerRanges {
     round_trip_seconds: 0.05..=MAX_ROUND_TRIP_SECONDS,
     outage_counts: &[0, 0, 0, 1, 1, 2],
     outage_seconds: 0.02..=2.0 - 3.0 * MAX_ROUND_TRIP_SECONDS,
     first_outage_seconds: 1.0,
 };
-/// Round trips give its lease no slack, and an outage may come before it has shown any pace.
+/// A near peer, with an outage that may come before it has sent any header.
 pub(super) const NEAR_PEER: HonestPeerRanges = HonestPeerRanges {
     round_trip_seconds: 0.001..=0.03,
     outage_counts: &[1, 1, 2],
@@ -52,7 +52,16 @@ pub(super) const NEAR_PEER: HonestPeerRanges = HonestPeerRanges {
 };
 /// The least time between two outages, so that they do not form a longer one.
 const OUTAGE_INTERVAL_SECONDS: f64 = 4.0;
-/// The faults after which a new process dials a new first round.
+/// The planned faults that interrupt the honest peer.
+const OUTAGE_KINDS: [FaultKind; 6] = [
+    FaultKind::KillPeer,
+    FaultKind::PausePeer,
+    FaultKind::PartitionPeer,
+    FaultKind::BusyPeer,
+    FaultKind::PartitionNode,
+    FaultKind::ResetConnections,
+];
+/// The faults after which a new process may not connect to the honest peer.
 const RESTART_KINDS: [FaultKind; 5] = [
     FaultKind::KillNode,
     FaultKind::CutPower,
@@ -78,8 +87,25 @@ pub(super) fn draw_seed(
     seed: u64,
     rng: &mut SmallRng,
     ranges: &'static HonestPeerRanges,
+    allows_signers: bool,
 ) -> anyhow::Result<(Parameters, Setup)> {
-    let mut race = Race::draw(seed, rng, ranges)?;
+    let initial_rng = rng.clone();
+    let (parameters, setup) = draw_race(seed, rng, ranges, false)?;
+    let is_outage = |fault: &PlannedFault| OUTAGE_KINDS.contains(&fault.kind);
+    if !allows_signers || !parameters.planned_faults.iter().any(is_outage) {
+        return Ok((parameters, setup));
+    }
+    *rng = initial_rng;
+    draw_race(seed, rng, ranges, true)
+}
+
+fn draw_race(
+    seed: u64,
+    rng: &mut SmallRng,
+    ranges: &'static HonestPeerRanges,
+    has_signers: bool,
+) -> anyhow::Result<(Parameters, Setup)> {
+    let mut race = Race::draw(seed, rng, ranges, has_signers)?;
     let peers = race.draw_peers(rng)?;
     race.parameters.rate = race.parameters.draw_rate(rng, &peers);
     let proof_rate = race.compute_proof_rate(&peers);
@@ -141,6 +167,7 @@ impl Race {
         seed: u64,
         rng: &mut SmallRng,
         ranges: &'static HonestPeerRanges,
+        has_signers: bool,
     ) -> anyhow::Result<Self> {
         let outage_count = draw_item(rng, ranges.outage_counts);
         let max_seconds = TRANSFER_SECONDS - 2.0 * outage_count as f64;
@@ -150,7 +177,12 @@ impl Race {
         // An early liveness phase puts the whole race under the progress promise.
         let is_early = outage_count == 0 && seed.is_multiple_of(4);
         let chaos_duration = if is_early { Duration::from_millis(500) } else { chaos_duration };
-        let plan = draw_chain(seed, rng, chaos_duration);
+        let mut plan = draw_chain(seed, rng, chaos_duration);
+        if has_signers {
+            (plan.has_signers, plan.chain.protocol) = (true, ProtocolKind::Native);
+            // Peers apply a reorg up to a step late, and must not have signed a replaced block by then.
+            plan.reorgs.retain(|reorg| reorg.depth < plan.chain.confirmation_depth);
+        }
         let stable_height = plan.chain.blocks - plan.chain.confirmation_depth;
         let tree = Arc::new(BlockTree::open(plan, Backend::MemoryWithoutBodies)?);
         let anchor_height = rng.random_range(1..=stable_height * 9 / 10);
@@ -161,6 +193,9 @@ impl Race {
             let heights = (0..=rng.random_range(0..=anchor_height / 2)).step_by(stride).skip(1);
             anchor.checkpoints.extend(heights.map(|height| (height, branch.get_hash(height))));
         }
+        if has_signers {
+            anchor.signers = branch.create_anchor(AnchorKind::Signed, 1).signers;
+        }
         let parameters = Parameters {
             tree,
             chaos_duration,
@@ -168,8 +203,11 @@ impl Race {
             rate: 0.0,
             anchor,
             planned_faults: Vec::new(),
-            // After a restart, the honest peer must be available for the first round of dials.
-            excluded_kinds: if outage_count > 0 { RESTART_KINDS.into() } else { Vec::new() },
+            excluded_kinds: if outage_count > 0 && !has_signers {
+                RESTART_KINDS.into()
+            } else {
+                Vec::new()
+            },
             stable_height,
             has_small_spool: rng.random_bool(0.25),
             node_count: 1,
@@ -257,10 +295,6 @@ impl Race {
         ((height * fetch_count + lost_count) * stride + body_length) as f64 / self.proof_seconds
     }
 
-    fn plan_fault(&mut self, at: Duration, kind: FaultKind, host: HostId, fault: Fault) {
-        self.parameters.planned_faults.push(PlannedFault { at, kind, host, fault });
-    }
-
     fn plan_outages(&mut self, rng: &mut SmallRng, node_host: HostId) {
         let mut at = Duration::from_secs_f64(self.ranges.first_outage_seconds);
         for _ in 0..self.outage_count {
@@ -273,11 +307,11 @@ impl Race {
                 (FaultKind::BusyPeer, Fault::SetBusy),
             ];
             if let Some((kind, create_fault)) = outages.get(rng.random_range(0..=outages.len())) {
-                self.plan_fault(at, *kind, RELIABLE_PEER, create_fault(true));
-                self.plan_fault(end, *kind, RELIABLE_PEER, create_fault(false));
+                self.parameters.plan_fault(at, *kind, RELIABLE_PEER, create_fault(true));
+                self.parameters.plan_fault(end, *kind, RELIABLE_PEER, create_fault(false));
             } else {
                 let fault = Fault::Node(NodeFault::ResetConnections);
-                self.plan_fault(at, FaultKind::ResetConnections, node_host, fault);
+                self.parameters.plan_fault(at, FaultKind::ResetConnections, node_host, fault);
             }
             at += Duration::from_secs_f64(OUTAGE_INTERVAL_SECONDS);
         }
@@ -290,18 +324,28 @@ impl Race {
         }
         let end = self.parameters.chaos_duration.mul_f64(rng.random_range(0.0..0.5));
         if rng.random() {
-            self.plan_fault(
+            self.parameters.plan_fault(
                 Duration::ZERO,
                 FaultKind::PartitionNode,
                 node_host,
                 Fault::SetPartition(2),
             );
-            self.plan_fault(end, FaultKind::PartitionNode, node_host, Fault::SetPartition(0));
+            self.parameters.plan_fault(
+                end,
+                FaultKind::PartitionNode,
+                node_host,
+                Fault::SetPartition(0),
+            );
             return;
         }
         for host in 0..node_host {
-            self.plan_fault(Duration::ZERO, FaultKind::KillPeer, host, Fault::SetDown(true));
-            self.plan_fault(end, FaultKind::KillPeer, host, Fault::SetDown(false));
+            self.parameters.plan_fault(
+                Duration::ZERO,
+                FaultKind::KillPeer,
+                host,
+                Fault::SetDown(true),
+            );
+            self.parameters.plan_fault(end, FaultKind::KillPeer, host, Fault::SetDown(false));
         }
         // These would bring a liar back before the honest peer.
         self.parameters.excluded_kinds.push(FaultKind::KillPeer);
@@ -316,7 +360,7 @@ impl Race {
                 continue;
             }
             let fault = Fault::SendClaim(peers[RELIABLE_PEER].0.create_claim(at));
-            self.plan_fault(at, FaultKind::ClaimHonestTip, host, fault);
+            self.parameters.plan_fault(at, FaultKind::ClaimHonestTip, host, fault);
         }
     }
 
@@ -325,9 +369,14 @@ impl Race {
             let height = rng.random_range(1..=self.anchor_height.div_ceil(4));
             let checkpoint = self.parameters.tree.honest_branches()[0].get_id(height);
             let fault = Fault::Node(NodeFault::AddCheckpoint(checkpoint));
-            self.plan_fault(self.draw_time(rng), FaultKind::AddCheckpoint, node_host, fault);
+            self.parameters.plan_fault(
+                self.draw_time(rng),
+                FaultKind::AddCheckpoint,
+                node_host,
+                fault,
+            );
         }
-        // Addresses beyond `max_peers` are added later, so that the first round has the honest one.
+        // Addresses beyond `max_peers` are added later, so that the honest one is connected.
         if node_host > 2 && rng.random_bool(0.3) {
             let config = &mut settings.config;
             config.max_peers = rng.random_range(node_host.div_ceil(2).max(2)..node_host);
@@ -335,7 +384,7 @@ impl Race {
             let addresses = (0..node_host).map(|host| create_address(host).to_string()).collect();
             let at = Duration::from_millis(100) + self.draw_time(rng) / 4;
             let fault = Fault::Node(NodeFault::SetAddresses(addresses));
-            self.plan_fault(at, FaultKind::AddAddresses, node_host, fault);
+            self.parameters.plan_fault(at, FaultKind::AddAddresses, node_host, fault);
             self.parameters.excluded_kinds.extend(RESTART_KINDS);
             // A pause could delay the honest handshake until an outage gives its slot away.
             let pause = (self.outage_count > 0).then_some(FaultKind::PauseNode);

@@ -2,6 +2,7 @@
 
 mod draw;
 mod faults;
+mod forgers;
 mod forks;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use rand::{Rng, SeedableRng};
 use self::draw::{Parameters, PlannedFault, RELIABLE_PEER, draw_duration, is_invalid_block};
 pub use self::faults::FaultKind;
 use self::faults::{Injection, Target, draw_injection};
+use self::forgers::Defense;
 use crate::check::{Verdict, require};
 use crate::timeline::Timeline;
 use crate::{Attachment, Fault, HostId, Node, NodeFault, NodeSettings, Rule, Violation, World};
@@ -37,8 +39,14 @@ pub enum Profile {
     Mixed,
     /// Fast liars with anchored forks race one slow honest peer.
     Forks,
-    /// The same race, with a near honest peer whose outages are as long as the promise allows.
+    /// The same race, with signers and a near honest peer that has outages.
     Outages,
+    /// Liars mine with a quarter of the honest work rate, and any fault may hide the honest chain.
+    QuarterRate,
+    /// The same with a third, at which the work rule is expected to fail for rare seeds.
+    ThirdRate,
+    /// The same with unlimited work and one stolen key, against a node with signers.
+    Signers,
 }
 
 /// What seeds exercised.
@@ -48,6 +56,8 @@ pub struct Statistics {
     pub seed_count: u64,
     /// Those on the Bitcoin protocol.
     pub bitcoin_seed_count: u64,
+    /// Those in which a node's best chain had more than `confirmation_depth` forged headers.
+    pub exposed_seed_count: u64,
     /// Simulated time.
     pub virtual_time: Duration,
     /// Events that coordinators handled.
@@ -63,6 +73,7 @@ impl Statistics {
     pub fn add(&mut self, other: &Self) {
         self.seed_count += other.seed_count;
         self.bitcoin_seed_count += other.bitcoin_seed_count;
+        self.exposed_seed_count += other.exposed_seed_count;
         self.virtual_time += other.virtual_time;
         self.event_count += other.event_count;
         self.committed_count += other.committed_count;
@@ -79,7 +90,12 @@ pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
 
 /// Runs one seed. The same profile, seed and code give the same result.
 pub fn run_profile_seed(profile: Profile, seed: u64) -> Result<Statistics, Violation> {
-    catch_panic(|| Run::new(profile, seed)?.run_phases())
+    catch_panic(|| Run::new(profile, seed, true)?.run_phases())
+}
+
+/// Runs one seed without any signers that it would have, which may let its liars forge a commit.
+pub fn run_seed_without_signers(profile: Profile, seed: u64) -> Result<Statistics, Violation> {
+    catch_panic(|| Run::new(profile, seed, false)?.run_phases())
 }
 
 /// Runs `operation`, and converts its panic to a violation.
@@ -105,15 +121,23 @@ struct Run {
 }
 
 impl Run {
-    fn new(profile: Profile, seed: u64) -> Verdict<Self> {
+    fn new(profile: Profile, seed: u64, allows_signers: bool) -> Verdict<Self> {
         let mut rng = SmallRng::seed_from_u64(seed);
         let draw = match profile {
             Profile::Mixed => draw::draw_seed(seed, &mut rng),
-            Profile::Forks => forks::draw_seed(seed, &mut rng, &forks::DISTANT_PEER),
-            Profile::Outages => forks::draw_seed(seed, &mut rng, &forks::NEAR_PEER),
+            Profile::Forks => {
+                forks::draw_seed(seed, &mut rng, &forks::DISTANT_PEER, allows_signers)
+            }
+            Profile::Outages => forks::draw_seed(seed, &mut rng, &forks::NEAR_PEER, allows_signers),
+            Profile::QuarterRate => forgers::draw_seed(seed, &mut rng, Defense::WorkRule(0.25)),
+            Profile::ThirdRate => forgers::draw_seed(seed, &mut rng, Defense::WorkRule(1.0 / 3.0)),
+            Profile::Signers => forgers::draw_seed(seed, &mut rng, Defense::Signers),
         };
-        let (parameters, setup) = draw
+        let (parameters, mut setup) = draw
             .map_err(|error| Violation { rule: Rule::Contract, evidence: format!("{error:#}") })?;
+        if !allows_signers {
+            setup.nodes.iter_mut().for_each(|(settings, _)| settings.config.anchor.signers.clear());
+        }
         tracing::debug!("{:?}\n{parameters:?}\nstep {:?}", setup.tree.plan(), setup.step);
         for (host, (peer, attachment)) in setup.peers.iter().enumerate() {
             tracing::debug!("host {host}: {:?} {attachment:?}", peer.script());
@@ -147,6 +171,9 @@ impl Run {
         self.world.run_until(self.world.now() + DRAIN_DURATION)?;
         self.statistics.virtual_time = self.world.now();
         for node in self.world.nodes() {
+            let depth = node.settings().config.confirmation_depth;
+            self.statistics.exposed_seed_count |=
+                u64::from(node.metrics().max_forged_header_count > depth);
             self.statistics.event_count += node.metrics().event_count;
             self.statistics.committed_count += node.get_committed().height;
         }
@@ -245,6 +272,10 @@ impl Run {
         let (start, final_height) = (self.world.now(), self.compute_due_height(Duration::MAX));
         let mut finished_at = vec![None; self.nodes.len()];
         let mut is_synced = vec![false; self.nodes.len()];
+        let tree = self.parameters.tree.clone();
+        let (honest, has_signers) =
+            (&tree.honest_branches()[tree.plan().reorgs.len()], tree.plan().has_signers);
+        let honest_work = honest.get_total_work(honest.tip_height());
         while is_synced.contains(&false) {
             let (now, due_height) = (self.world.now(), self.compute_due_height(self.world.now()));
             for index in 0..self.nodes.len() {
@@ -261,7 +292,13 @@ impl Run {
                     "not synced within {LIVENESS_TIMEOUT:?}: {status:?}"
                 );
                 if node.get_committed().height >= final_height {
-                    is_synced[index] |= status.is_some_and(|it| it.state == SyncState::Synced);
+                    // Above a signed block, a heavier forged chain is the best one and gets no quorum.
+                    is_synced[index] |= status.is_some_and(|it| {
+                        it.state == SyncState::Synced
+                            || has_signers
+                                && it.main_work >= honest_work
+                                && !honest.contains_block(it.main_tip)
+                    });
                     let is_late = now > *finished_at[index].get_or_insert(now) + SYNCED_TIMEOUT;
                     require!(is_synced[index] || !is_late, Status, "not synced: {status:?}");
                 }

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use chainsync_core::{BlockHash, BlockId, CommitState, Config};
+use chainsync_core::{Anchor, BlockHash, BlockId, BlockSignature, CommitState, Config, PublicKey};
+use chainsync_testbed::chain::Branch;
 use rangemap::RangeInclusiveSet;
 
 use super::{Verdict, require};
@@ -19,6 +20,10 @@ pub(crate) struct SafetyChecker {
     delivered_heights: RangeInclusiveSet<u64>,
     /// The highest delivered header of each branch, by its index in the oracle.
     delivered_tips: BTreeMap<usize, u64>,
+    /// The highest validly signed height that peers have delivered, by branch index and key.
+    signed_heights: BTreeMap<(usize, PublicKey), u64>,
+    /// The lowest reading of the node's wall clock, in Unix seconds.
+    earliest_time: Option<u64>,
 }
 
 impl SafetyChecker {
@@ -30,6 +35,60 @@ impl SafetyChecker {
         self.delivered_heights.insert(first.height..=last.height);
         let tip_height = self.delivered_tips.entry(last.branch_index).or_default();
         *tip_height = last.height.max(*tip_height);
+    }
+
+    /// Records signatures that the coordinator is given.
+    pub(crate) fn record_signatures(&mut self, oracle: &Oracle, signatures: &[BlockSignature]) {
+        for signature in signatures {
+            let Some(facts) = oracle.get(&signature.block.hash) else { continue };
+            let height =
+                self.signed_heights.entry((facts.branch_index, signature.signer)).or_default();
+            // Verification is slow, and no peer has a reason to forge a signature of an honest block.
+            if facts.height > *height
+                && (facts.is_honest || signature.is_valid(oracle.branches[0].get_hash(0)))
+            {
+                *height = facts.height;
+            }
+        }
+    }
+
+    /// Records a reading of the node's wall clock.
+    pub(crate) fn record_time(&mut self, unix_seconds: u64) {
+        self.earliest_time = Some(self.earliest_time.unwrap_or(u64::MAX).min(unix_seconds));
+    }
+
+    /// Whether a quorum has signed `block` or a descendant.
+    fn is_signed(&self, anchor: &Anchor, oracle: &Oracle, block: BlockId) -> bool {
+        let has_signed = |signer: &&PublicKey| {
+            self.signed_heights.iter().any(|((index, key), height)| {
+                key == *signer
+                    && *height >= block.height
+                    && oracle.branches[*index].contains_block(block)
+            })
+        };
+        let quorum = anchor.signer_quorum.map_or(anchor.signers.len() / 2 + 1, usize::from);
+        anchor.signers.iter().filter(has_signed).count() >= quorum
+    }
+
+    /// Whether `branch` up to `tip_height` has had the depth and half the work rate above
+    /// `fork_height`. The work rule asks for more, so this holds for every block that passes it.
+    fn has_enough_work(
+        &self,
+        config: &Config,
+        branch: &Branch,
+        fork_height: u64,
+        tip_height: u64,
+    ) -> bool {
+        let sum_work =
+            |from, to| f64::from(branch.get_total_work(to) - branch.get_total_work(from));
+        let span = fork_height.min(2016);
+        let mean_work = (sum_work(fork_height - span, fork_height) / span as f64).floor();
+        let block_count = sum_work(fork_height, tip_height) / mean_work;
+        let seconds =
+            self.earliest_time.unwrap_or(0).saturating_sub(branch.get_timestamp(fork_height));
+        let expected_count = seconds as f64 / branch.rules().chain.block_interval().as_secs_f64();
+        span == 0
+            || block_count >= (expected_count / 2.0).max((config.confirmation_depth + 1) as f64)
     }
 
     /// Checks the headers that were appended to the main log since the last call.
@@ -57,8 +116,8 @@ impl SafetyChecker {
         Ok(())
     }
 
-    /// Whether delivered headers link `block` to a checkpoint above it, or put the confirmation
-    /// depth of an anchored chain on top of it.
+    /// Whether delivered headers link `block` to a checkpoint above it, or the signers
+    /// or the work rule allow it.
     fn is_within_limit(&self, config: &Config, oracle: &Oracle, block: BlockId) -> bool {
         let linked_height = self.delivered_heights.get(&1).map_or(0, |heights| *heights.end());
         self.delivered_tips.iter().any(|(branch_index, height)| {
@@ -71,9 +130,14 @@ impl SafetyChecker {
                 height >= block.height + config.confirmation_depth
                     && branch.get_total_work(height) >= config.anchor.min_chain_work
                     && checkpoints.iter().all(is_reached)
+                    && self.has_enough_work(config, branch, block.height - 1, height)
+            };
+            let is_allowed = || match config.anchor.signers.is_empty() {
+                true => is_confirmed(),
+                false => self.is_signed(&config.anchor, oracle, block),
             };
             branch.contains_block(block)
-                && (checkpoints.range(block.height..).any(is_reached) || is_confirmed())
+                && (checkpoints.range(block.height..).any(is_reached) || is_allowed())
         })
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use chainsync::units::ByteSize;
 use chainsync_core::{
     BlockId, BodyRequest, Bottleneck, Budget, CommitState, Config, HeaderRecord, HeaderRecords,
-    LogId, PeerState, PeerStatus, Run, Status, Storage, SyncState, Work,
+    LogId, PeerState, PeerStatus, Run, SigningKey, Status, Storage, SyncState, Work,
 };
 use chainsync_testbed::behavior::{Behavior, Script, ScriptedPeer};
 use chainsync_testbed::chain::{
@@ -152,6 +152,30 @@ fn release_needs_the_anchor_and_confirmations_or_a_checkpoint() {
     fixture.config.anchor.checkpoints.insert(18, fixture.honest.get_hash(18));
     fixture.check_commit(0, &fixture.build_state(0, 18)).unwrap();
     assert_fires(fixture.check_commit(0, &fixture.build_state(0, 19)), Rule::CommitLimit);
+}
+
+#[test]
+fn release_needs_half_the_work_rate() {
+    let check_at = |interval_count: u64| {
+        let mut fixture = Fixture::with_honest_blocks(30);
+        fixture.checker.record_time(fixture.honest.get_timestamp(20) + 600 * interval_count);
+        fixture.check_commit(0, &fixture.build_state(0, 21))
+    };
+    check_at(20).unwrap();
+    assert_fires(check_at(21), Rule::CommitLimit);
+}
+
+#[test]
+fn release_with_signers_needs_a_quorum() {
+    let mut fixture = Fixture::with_honest_blocks(40);
+    let keys = [1, 2, 3].map(|byte| SigningKey::from_secret(&[byte; 32]));
+    fixture.config.anchor.signers.extend(keys.iter().map(SigningKey::public_key));
+    for (key, height) in keys.iter().zip([30, 10]) {
+        let signature = key.sign_block(fixture.honest.get_hash(0), fixture.get_id(height));
+        fixture.checker.record_signatures(&fixture.oracle, &[signature]);
+    }
+    fixture.check_commit(0, &fixture.build_state(0, 10)).unwrap();
+    assert_fires(fixture.check_commit(0, &fixture.build_state(0, 11)), Rule::CommitLimit);
 }
 
 #[test]

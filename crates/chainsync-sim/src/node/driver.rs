@@ -116,7 +116,7 @@ pub(super) struct Driver<'a> {
 
 impl Driver<'_> {
     pub(super) fn read_clocks(&self) -> Now {
-        self.environment.read_clocks(self.now)
+        self.machine.read_clocks(self.environment, self.now)
     }
 
     /// Bytes that requests of peers leave free for the head block.
@@ -144,7 +144,9 @@ impl Driver<'_> {
         let budget = &self.process.budget;
         let free_bytes = 2 * self.compute_headroom() + (budget.limit() / 16).max(2 << 20);
         self.process.cache.make_room(budget, free_bytes);
-        self.process.coordinator.handle_tick(self.environment.read_clocks(end))?;
+        let clocks = self.machine.read_clocks(self.environment, end);
+        self.machine.safety.record_time(clocks.unix_seconds);
+        self.process.coordinator.handle_tick(clocks)?;
         self.run_actions()?;
         self.run_executor()
     }
@@ -152,7 +154,12 @@ impl Driver<'_> {
     pub(super) fn emit(&mut self, event: Event) -> Outcome {
         tracing::trace!("{:.3?} {} <- {}", self.now, self.port.host(), describe_event(&event));
         self.machine.event_count += 1;
-        Ok(self.process.coordinator.handle_event(self.environment.read_clocks(self.now), event)?)
+        let now = self.read_clocks();
+        self.machine.safety.record_time(now.unix_seconds);
+        if let Event::Message { message: Message::Signatures(signatures), .. } = &event {
+            self.machine.safety.record_signatures(&self.environment.oracle, signatures);
+        }
+        Ok(self.process.coordinator.handle_event(now, event)?)
     }
 
     pub(super) fn reload_config(&mut self) -> Outcome {

@@ -15,7 +15,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chainsync_core::connection::{Context, TICK_INTERVAL};
-use chainsync_core::{BlockId, Budget, Coordinator, DisconnectCause, Event, PeerStatus, Status};
+use chainsync_core::{
+    BlockId, Budget, Coordinator, DisconnectCause, Event, Now, PeerStatus, Status,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rangemap::RangeInclusiveSet;
@@ -49,6 +51,16 @@ struct Machine {
     /// The heights whose body an honest host has sent.
     received_heights: RangeInclusiveSet<u64>,
     redundant_body_bytes: u64,
+}
+
+impl Machine {
+    fn read_clocks(&self, environment: &Environment, now: Duration) -> Now {
+        let now = environment.read_clocks(now);
+        Now {
+            unix_seconds: now.unix_seconds.saturating_add_signed(self.settings.clock_offset),
+            ..now
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -127,7 +139,7 @@ impl Node {
 
     pub(crate) fn get_peers(&self, environment: &Environment) -> Vec<PeerStatus> {
         let State::Running(process) = &self.state else { return Vec::new() };
-        process.coordinator.get_peers(environment.read_clocks(self.now))
+        process.coordinator.get_peers(self.machine.read_clocks(environment, self.now))
     }
 
     pub(crate) fn next_deadline(&self, port: &Port) -> Duration {
@@ -215,7 +227,7 @@ impl Node {
             budget.clone(),
             store,
             recovered,
-            environment.read_clocks(now),
+            self.machine.read_clocks(environment, now),
         );
         let context = Context::new(environment.chain.clone(), budget.clone(), None);
         let mut jobs = Timeline::default();
@@ -306,6 +318,7 @@ impl Node {
             NodeFault::SetExecutionRate(rate) => machine.settings.execution_rate = rate,
             NodeFault::SetDiskRate(rate) => machine.settings.disk_rate = rate,
             NodeFault::SetCommitLatency(latency) => machine.settings.commit_latency = latency,
+            NodeFault::SetClockOffset(seconds) => machine.settings.clock_offset = seconds,
             NodeFault::SetExecutorDown(is_down) => {
                 if std::mem::replace(&mut machine.is_executor_down, is_down) != is_down {
                     self.drive(environment, port, |it| it.set_executor_running(!is_down))?;

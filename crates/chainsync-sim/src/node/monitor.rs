@@ -36,6 +36,8 @@ pub struct NodeMetrics {
     pub redundant_body_bytes: u64,
     /// Bytes of distinct bodies written.
     pub stored_bytes: u64,
+    /// The most forged headers that the main log has had.
+    pub max_forged_header_count: u64,
     /// Peers banned.
     pub ban_count: u64,
     /// Requests of peers that it answered with `Busy`.
@@ -86,13 +88,18 @@ impl Monitor {
             return Ok(());
         }
         self.checked_at = now;
+        let clocks = machine.read_clocks(environment, now);
+        machine.safety.record_time(clocks.unix_seconds);
         let (config, oracle) = (&machine.settings.config, &environment.oracle);
         machine.safety.check_main_log(config, oracle, process.coordinator.storage_mut())?;
-        let status = process.coordinator.get_status(environment.read_clocks(now));
+        let status = process.coordinator.get_status(clocks);
         machine.safety.check_report(oracle, process.coordinator.storage(), status.committed)?;
         check_limit(oracle, process.coordinator.storage(), status.commit_limit)?;
+        let forged_count = oracle.count_forged_blocks(&status.main_tip.hash);
+        self.metrics.max_forged_header_count =
+            self.metrics.max_forged_header_count.max(forged_count);
         if status.counters.bans > self.counters.bans {
-            let peers = process.coordinator.get_peers(environment.read_clocks(now));
+            let peers = process.coordinator.get_peers(clocks);
             check_bans(&peers, |address| environment.is_honest[parse_address(address)])?;
             let is_explained = process.has_met_hostile_peer;
             require!(is_explained, HonestBan, "an inbound peer is banned, but none is hostile");
@@ -109,14 +116,14 @@ impl Monitor {
         let height = status.committed.height;
         let result = self.progress.check(now, height, is_executing && height < self.due_height);
         result.map_err(|Violation { rule, evidence }| {
-            let peers = || process.coordinator.get_peers(environment.read_clocks(now));
+            let peers = || process.coordinator.get_peers(clocks);
             tracing::debug!("{status:?}\n{:?}", peers());
             Violation { rule, evidence: format!("{evidence}: {:?}", status.stall_reason) }
         })?;
         self.metrics.max_commit_gap = self.progress.max_gap;
         let header = process.coordinator.storage().get_main_header(status.main_tip.height);
         let timestamp = environment.chain.parse_header(header).timestamp;
-        let tip_age = environment.read_clocks(now).unix_seconds.saturating_sub(timestamp);
+        let tip_age = clocks.unix_seconds.saturating_sub(timestamp);
         check_status(config, &status, now - self.changed_at, Duration::from_secs(tip_age))?;
         self.status = Some(status);
         let factor = if environment.checks_every_step { 1 } else { 5 };

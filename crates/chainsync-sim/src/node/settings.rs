@@ -22,6 +22,8 @@ pub struct NodeSettings {
     pub commit_latency: Duration,
     /// Each job on a worker thread is delayed by up to this long, which reorders results.
     pub worker_jitter: Duration,
+    /// Seconds by which the wall clock is ahead.
+    pub clock_offset: i64,
 }
 
 impl NodeSettings {
@@ -40,6 +42,7 @@ impl NodeSettings {
             disk_rate: Self::DEFAULT_DISK_RATE,
             commit_latency: Duration::from_millis(5),
             worker_jitter: Duration::from_micros(200),
+            clock_offset: 0,
         }
     }
 
@@ -63,6 +66,8 @@ pub enum NodeFault {
     SetDiskRate(f64),
     /// See [`NodeSettings::commit_latency`].
     SetCommitLatency(Duration),
+    /// See [`NodeSettings::clock_offset`].
+    SetClockOffset(i64),
     /// Stops the executor, or starts it again from its durable position.
     SetExecutorDown(bool),
     /// Makes the executor reject the next block although it is valid.

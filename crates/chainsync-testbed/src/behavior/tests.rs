@@ -348,7 +348,11 @@ fn flood_never_pauses_or_reads_and_uses_every_kind_of_output() {
 #[test]
 fn invalid_script_names_the_key() {
     let get_error = |keys| match parse_script(keys) {
-        Ok(script) => script.behavior.validate(BLOCKS).unwrap_err().to_string(),
+        Ok(script) => script
+            .behavior
+            .validate(&create_plan(ProtocolKind::Native, BLOCKS).chain)
+            .unwrap_err()
+            .to_string(),
         Err(error) => error.to_string(),
     };
     assert!(get_error("behavior = 'honest', probability = 0.5").contains("probability"));
