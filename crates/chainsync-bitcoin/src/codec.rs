@@ -12,6 +12,7 @@ use chainsync_core::wire::{
 };
 use chainsync_core::{BlockHash, RequestId};
 
+use crate::addresses::{AddressStream, MAX_ENTRIES_PER_CONNECTION};
 use crate::block_list::BlockLists;
 use crate::chain::{PARENT_OFFSET, read_field};
 use crate::frame::{
@@ -87,6 +88,8 @@ impl Protocol for BitcoinProtocol {
             peer: None,
             is_ready: false,
             inventory: None,
+            addresses: None,
+            address_allowance: 0,
             sent_locators: PendingRequests::default(),
             sent_blocks: PendingRequests::default(),
             received_blocks: PendingRequests::default(),
@@ -126,6 +129,9 @@ struct BitcoinCodec {
     peer: Option<PeerVersion>,
     is_ready: bool,
     inventory: Option<InventoryStream>,
+    addresses: Option<AddressStream>,
+    /// Addresses that the peer may still add. Without a `getaddr` there are none.
+    address_allowance: usize,
     sent_locators: PendingRequests<Vec<BlockHash>, MAX_PENDING_LOCATORS>,
     sent_blocks: PendingRequests<BlockHash, MAX_PENDING_BLOCKS>,
     received_blocks: PendingRequests<BlockHash, MAX_PENDING_BLOCKS>,
@@ -234,6 +240,10 @@ impl BitcoinCodec {
             _ if !self.is_ready => Ok(Some(Decoded::Skip { length })),
             b"block" => self.decode_block(length, reader),
             b"headers" => self.decode_headers(&frame, reader),
+            b"addr" | b"addrv2" if self.address_allowance > 0 && length > 0 => {
+                self.addresses = Some(AddressStream::new(frame.command == b"addrv2", length));
+                Ok(Some(NOTHING))
+            }
             b"inv" => self.start_inventory(InventoryKind::Announcement(None), &frame, reader),
             b"getdata" => self.start_inventory(InventoryKind::GetData, &frame, reader),
             b"notfound" => self.start_inventory(InventoryKind::NotFound, &frame, reader),
@@ -261,6 +271,8 @@ impl BitcoinCodec {
                 self.peer = Some(peer);
                 if !self.hello.is_outbound {
                     self.send_version(output);
+                } else if peer.version >= PROTOCOL_VERSION as i32 {
+                    self.send_message(NetworkMessage::SendAddrV2, output);
                 }
                 self.send_message(NetworkMessage::Verack, output);
             }
@@ -334,6 +346,19 @@ impl BitcoinCodec {
             return Ok(Some(Decoded::Message(Message::Claim(self.build_peer_claim(Some(hash))))));
         }
         Ok(Some(Decoded::Payload { id, kind: PayloadKind::Headers, length }))
+    }
+
+    fn decode_addresses(&mut self, reader: &mut Reader<'_>) -> DecodeResult {
+        let Some(stream) = &mut self.addresses else { return Ok(None) };
+        let Some(mut addresses) = stream.decode(reader)? else { return Ok(None) };
+        self.addresses.take_if(|stream| stream.is_complete());
+        addresses.truncate(self.address_allowance);
+        self.address_allowance -= addresses.len();
+        Ok(Some(if addresses.is_empty() {
+            NOTHING
+        } else {
+            Decoded::Message(Message::Addresses(addresses))
+        }))
     }
 
     fn start_inventory(
@@ -413,6 +438,7 @@ impl Codec for BitcoinCodec {
         let mut reader = Reader(input);
         let decoded = match self.inventory {
             Some(stream) => self.decode_inventory_entry(stream, &mut reader, output),
+            None if self.addresses.is_some() => self.decode_addresses(&mut reader)?,
             None => self.decode_frame(&mut reader, output)?,
         };
         Ok(decoded.map(|decoded| (input.len() - reader.0.len(), decoded)))
@@ -443,7 +469,12 @@ impl Codec for BitcoinCodec {
                 let hashes = self.block_lists.select_hashes(*id, hashes);
                 (!hashes.is_empty()).then(|| build_block_inventory(hashes))
             }
-            Message::Have(_)
+            Message::GetAddresses => {
+                self.address_allowance = MAX_ENTRIES_PER_CONNECTION;
+                Some(NetworkMessage::GetAddr)
+            }
+            Message::Addresses(_)
+            | Message::Have(_)
             | Message::Signatures(_)
             | Message::GetSkeleton { .. }
             | Message::GetBodies { .. }

@@ -2,6 +2,7 @@
 //!
 //! A *body* is a whole serialized block, including its 80-byte header.
 
+mod addresses;
 mod block;
 mod block_list;
 mod chain;

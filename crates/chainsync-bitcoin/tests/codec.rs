@@ -389,3 +389,21 @@ fn sidecar_paces_blocks_only_for_a_full_node_that_answers_pings() {
     receive_messages(&mut endpoint, [NetworkMessage::GetData(entries)]);
     assert_eq!(send_blocks(&mut endpoint, 1_000_000).0, 20);
 }
+
+#[test]
+fn addresses_are_decoded_only_after_getaddr_and_up_to_a_limit() {
+    let address = Address::new(&([192, 0, 2, 1], 8333).into(), ServiceFlags::from(1 | 8));
+    let count_addresses = |endpoint: &mut Endpoint| -> usize {
+        let message = NetworkMessage::Addr(vec![(7, address.clone()); 1000]);
+        let count = |(decoded, _): Received| match decoded {
+            Decoded::Message(Message::Addresses(addresses)) => addresses.len(),
+            _ => 0,
+        };
+        receive_messages(endpoint, [message]).into_iter().map(count).sum()
+    };
+    let (mut endpoint, _) = connect_endpoint(1 | 8);
+    assert_eq!(count_addresses(&mut endpoint), 0);
+    endpoint.codec.encode(&Message::GetAddresses, &mut endpoint.output);
+    assert_eq!(take_messages(&mut endpoint), [NetworkMessage::GetAddr]);
+    assert_eq!([(); 3].map(|()| count_addresses(&mut endpoint)), [1000, 100, 0]);
+}

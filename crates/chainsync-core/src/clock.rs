@@ -6,36 +6,56 @@ use crate::Now;
 use crate::meter::Seconds;
 
 /// A longer gap between readings means that this process was paused, which is no peer's fault.
-const PAUSE_THRESHOLD: Seconds = 0.5;
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(500);
+/// What a pause counts for. Above 0, so that timers still expire in a process that is always slow.
+const COUNTED_PAUSE: Duration = Duration::from_millis(100);
 
-/// Monotonic time and wall time, as of the last input.
+/// Wall time, and a monotonic time that stops while the process is paused, as of the last input.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Clock {
     reading: Now,
+    paused_time: Duration,
 }
 
 impl Clock {
     pub(crate) fn new(reading: Now) -> Self {
-        Self { reading }
+        Self { reading, paused_time: Duration::ZERO }
     }
 
-    /// Returns the duration of the pause that preceded `reading`, if any.
-    pub(crate) fn advance(&mut self, reading: Now) -> Option<Seconds> {
-        let gap = reading.monotonic.as_secs_f64() - self.now();
+    pub(crate) fn advance(&mut self, reading: Now) {
+        let gap = reading.monotonic.saturating_sub(self.reading.monotonic);
+        if gap > PAUSE_THRESHOLD {
+            self.paused_time += gap - COUNTED_PAUSE;
+        }
         self.reading = reading;
-        (gap > PAUSE_THRESHOLD).then_some(gap)
     }
 
     pub(crate) fn now(&self) -> Seconds {
-        self.reading.monotonic.as_secs_f64()
+        self.reading.monotonic.saturating_sub(self.paused_time).as_secs_f64()
     }
 
+    /// May step in either direction. No timer depends on it.
     pub(crate) fn unix_seconds(&self) -> u64 {
         self.reading.unix_seconds
     }
 
     /// Converts a time of this clock to the driver's monotonic time.
     pub(crate) fn convert_to_monotonic(&self, time: Seconds) -> Duration {
-        Duration::from_secs_f64(time.max(0.0))
+        Duration::from_secs_f64(time.max(0.0)) + self.paused_time
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pause_stops_the_clock_and_shifts_deadlines() {
+        let mut clock = Clock::new(Now::default());
+        for milliseconds in [400, 10_400] {
+            clock.advance(Now { monotonic: Duration::from_millis(milliseconds), unix_seconds: 10 });
+        }
+        assert_eq!((clock.now(), clock.unix_seconds()), (0.5, 10));
+        assert_eq!(clock.convert_to_monotonic(1.0), Duration::from_millis(10_900));
     }
 }

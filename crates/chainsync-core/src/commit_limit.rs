@@ -154,10 +154,6 @@ impl CommitLimit {
         self.hold.restart_challenges(now);
     }
 
-    pub(crate) fn handle_pause(&mut self, duration: Seconds) {
-        self.hold.handle_pause(duration);
-    }
-
     /// Releases the blocks that none of `challenges` can displace in time.
     pub(crate) fn update_hold(
         &mut self,

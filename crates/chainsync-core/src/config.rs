@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Anchor, Chain, SigningKey, SiteMap, round_up_capacity};
+use crate::{Anchor, Chain, DiscoveredAddress, SigningKey, SiteMap, round_up_capacity};
 
 /// Settings of the coordinator. The memory budget is passed separately.
 #[derive(Clone, Debug)]
@@ -16,10 +16,21 @@ pub struct Config {
     pub confirmation_depth: u64,
     /// The node is synced only while its best header is newer than this.
     pub max_tip_age: Duration,
-    /// Addresses to dial. An outbound peer's identity is this string.
+    /// Peers to dial, each `host:port` or `native://host:port`. A host name stands for all of its
+    /// addresses.
     pub addresses: Vec<String>,
-    /// Outbound connections to keep. With more `addresses`, as many again may be on trial.
+    /// `host:port` names that lead into a public network.
+    pub dns_seeds: Vec<String>,
+    /// Whether to dial what `dns_seeds` and the peers found through them name. `None`: only while
+    /// `addresses` is empty.
+    pub discovery: Option<bool>,
+    /// The last [`crate::Action::SaveAddresses`].
+    pub saved_addresses: Vec<DiscoveredAddress>,
+    /// Outbound connections to keep. A search for better peers opens more for a while.
     pub max_peers: usize,
+    /// Most outbound connections during a search, and most lookups at once. The memory budget may
+    /// allow fewer.
+    pub max_outbound_connections: usize,
     /// Most inbound connections.
     pub max_inbound_peers: usize,
     /// Most body bytes on disk above the executed height, besides the next run.
@@ -50,7 +61,11 @@ impl Config {
             confirmation_depth: 100,
             max_tip_age: Duration::from_secs(24 * 60 * 60),
             addresses,
+            dns_seeds: Vec::new(),
+            discovery: None,
+            saved_addresses: Vec::new(),
             max_peers: 50,
+            max_outbound_connections: usize::MAX,
             max_inbound_peers: 100,
             staging_quota: 4_000_000_000,
             header_spool_quota: 6_000_000_000,
@@ -63,9 +78,10 @@ impl Config {
         }
     }
 
-    /// The most outbound connections, including those on trial.
+    /// The most outbound connections, including those of a search.
     pub(crate) fn count_trial_slots(&self) -> usize {
-        self.max_peers.saturating_mul(2)
+        self.max_outbound_connections
+            .min(self.addresses.len().max(self.max_peers.saturating_mul(2)))
     }
 
     /// Returns the least memory budget for `chain`, not counting connection buffers: the head

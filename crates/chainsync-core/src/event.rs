@@ -1,12 +1,13 @@
 //! The coordinator's inputs and outputs.
 
+use std::net::SocketAddr;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use crate::wire::{Capabilities, Claim, Message, ProtocolKind, WireError};
 use crate::{
-    Anchor, BlockId, BodyError, Chain, DeepFork, HeaderBatch, HeaderError, HeaderRecords, PeerId,
-    RequestId, Reservation, SigningKey,
+    Anchor, BlockId, BodyError, Chain, DeepFork, DiscoveredAddress, HeaderBatch, HeaderError,
+    HeaderRecords, PeerId, RequestId, Reservation, SigningKey,
 };
 
 /// Consecutive blocks that are requested, verified and written as one unit.
@@ -165,7 +166,7 @@ pub enum DisconnectCause {
     Closed(String),
     /// Another chain or protocol version. Dialed again after a long backoff.
     Incompatible(String),
-    /// The address is this node's own. Never dialed again.
+    /// The address is this node's own.
     OwnAddress,
     /// Proof of misbehavior. The peer is banned.
     Violation(String),
@@ -204,6 +205,8 @@ pub enum Event {
     Connected { peer: PeerId, claim: Claim, round_trip: Duration, info: ConnectionInfo },
     /// A connection or dial ended. The driver has dropped the reservations of its requests.
     Disconnected { peer: PeerId, cause: DisconnectCause },
+    /// The answer to [`Action::Resolve`].
+    Resolved { name: String, result: Result<Vec<SocketAddr>, String> },
     /// A claim, have, skeleton, not-found or busy message. The driver serves requests by itself.
     Message { peer: PeerId, message: Message },
     /// `received` of the `length` payload bytes of a reply have arrived, even if it is cancelled.
@@ -252,7 +255,11 @@ pub enum Event {
 #[allow(missing_docs, reason = "each variant's description covers its fields")]
 pub enum Action {
     /// Connects and handshakes, with a timeout. Ends in `Connected` or `Disconnected`.
-    Dial { peer: PeerId, address: String, protocol: ProtocolKind },
+    Dial { peer: PeerId, address: SocketAddr, protocol: ProtocolKind },
+    /// Looks up an item of [`crate::Config::addresses`] or a DNS seed. Ends in `Resolved`.
+    Resolve { name: String },
+    /// Stores [`crate::Config::saved_addresses`] for the next start. It need not be durable.
+    SaveAddresses(Vec<DiscoveredAddress>),
     /// Closes the connection at once. The coordinator has already forgotten `peer`.
     Disconnect { peer: PeerId },
     /// Sends a message that expects no payload.

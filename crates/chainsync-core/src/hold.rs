@@ -103,11 +103,6 @@ impl Hold {
         self.restarted_at = now;
     }
 
-    pub(crate) fn handle_pause(&mut self, duration: Seconds) {
-        self.gap_started_at += duration;
-        self.held_at = self.held_at.map(|held_at| held_at + duration);
-    }
-
     /// Releases the blocks that need not wait any longer.
     pub(crate) fn update(&mut self, now: Seconds, input: HoldInput, challenges: &[Challenge]) {
         self.track_gap(now, input);

@@ -17,7 +17,6 @@ mod config;
 pub mod connection;
 mod coordinator;
 mod deep_fork;
-mod dialer;
 mod event;
 mod headers_batch;
 mod height_set;
@@ -53,6 +52,7 @@ pub use event::{
 };
 pub use headers_batch::HeaderBatch;
 pub use memory::{Memory, MemoryClass};
+pub use peers::{AddressSource, DiscoveredAddress, NATIVE_SCHEME, split_scheme};
 pub use primitives::{BlockHash, BlockId, Now, PeerId, RequestId, Work};
 pub use signatures::{BlockSignature, KeyError, PublicKey, SigningKey};
 pub use sites::{SiteId, SiteMap};

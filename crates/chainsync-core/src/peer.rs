@@ -1,11 +1,13 @@
 //! What the coordinator knows about one connected peer.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 
 use crate::height_set::HeightSet;
 use crate::hold::Challenge;
 use crate::link::Link;
 use crate::meter::Seconds;
+use crate::peers::Remote;
 use crate::wire::{Capabilities, Claim};
 use crate::{BlockId, Budget, RequestId, Run};
 
@@ -94,7 +96,10 @@ pub(crate) struct HeaderState {
 
 #[derive(Debug)]
 pub(crate) struct Peer {
+    pub(crate) address: SocketAddr,
     pub(crate) is_inbound: bool,
+    /// Whether a seed or a peer named the address, rather than the operator.
+    pub(crate) is_discovered: bool,
     pub(crate) capabilities: Capabilities,
     pub(crate) connected_at: Seconds,
     pub(crate) link: Link,
@@ -126,7 +131,7 @@ pub(crate) struct Peer {
 impl Peer {
     pub(crate) fn new(
         now: Seconds,
-        is_inbound: bool,
+        remote: Remote,
         capabilities: Capabilities,
         link: Link,
         claim: Claim,
@@ -153,7 +158,9 @@ impl Peer {
             has_refused: false,
         };
         Self {
-            is_inbound,
+            address: remote.address,
+            is_inbound: remote.is_inbound,
+            is_discovered: remote.is_discovered,
             capabilities,
             connected_at: now,
             link,
@@ -234,5 +241,14 @@ impl Peer {
         let is_failing = self.failure_count > 1 || self.get_refusal_time() > 0.0;
         let earned = if is_failing { 0.0 } else { 8.0 * self.verified_bytes as f64 };
         self.link.get_credit().min(earned)
+    }
+}
+
+#[cfg(test)]
+impl Peer {
+    /// Returns a peer of the Bitcoin protocol that claims nothing.
+    pub(crate) fn with_remote(now: Seconds, remote: Remote) -> Self {
+        let (link, share) = (Link::new(now, 0.1), Budget::new(0));
+        Self::new(now, remote, Capabilities::default(), link, Claim::default(), share)
     }
 }

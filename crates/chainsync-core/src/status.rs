@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use std::net::SocketAddr;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{BlockId, Work};
@@ -237,6 +239,9 @@ pub enum PeerState {
 pub struct PeerStatus {
     /// The configured address, or the remote address of an inbound peer.
     pub address: String,
+    /// The socket address behind `address`, once it is known.
+    #[serde(default)]
+    pub resolved_address: Option<SocketAddr>,
     /// Whether the peer dialed this node.
     pub inbound: bool,
     /// The connection state.
@@ -255,4 +260,28 @@ pub struct PeerStatus {
     pub in_flight_bytes: u64,
     /// Payload bytes received on this connection.
     pub received_bytes: u64,
+}
+
+impl PeerStatus {
+    /// Describes an outbound address from which nothing has been received.
+    pub fn new(
+        address: String,
+        resolved_address: Option<SocketAddr>,
+        state: PeerState,
+        last_error: Option<String>,
+    ) -> Self {
+        Self {
+            address,
+            resolved_address,
+            inbound: false,
+            state,
+            last_error,
+            claimed_height: 0,
+            verified_height: 0,
+            bytes_per_second: 0.0,
+            round_trip_seconds: 0.0,
+            in_flight_bytes: 0,
+            received_bytes: 0,
+        }
+    }
 }

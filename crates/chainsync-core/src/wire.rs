@@ -5,6 +5,7 @@
 //! prefix, so that the driver reads the rest straight into reserved memory.
 
 use std::fmt::Debug;
+use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
 use crate::{BlockHash, BlockId, BlockSignature, RequestId, Work};
@@ -48,7 +49,7 @@ bitflags::bitflags! {
 }
 
 /// What a protocol can express.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Capabilities {
     /// Distance between headers in a header payload; at least the header length.
     pub header_stride: usize,
@@ -168,6 +169,11 @@ pub enum Message {
         /// The length of each body in the payload.
         lengths: Vec<u32>,
     },
+    /// Asks for the addresses of other nodes. Never passed on by a codec that receives it.
+    GetAddresses,
+    /// Unproven addresses of nodes that serve every block. A codec decodes a bounded number, and
+    /// only after [`Message::GetAddresses`].
+    Addresses(Vec<SocketAddr>),
     /// Withdraws a request. If its reply has not started, the server sends
     /// [`Message::NotFound`] instead, at once or in its turn.
     Cancel(RequestId),

@@ -61,6 +61,9 @@ pub fn create_address(host: HostId) -> SocketAddr {
 
 /// The inverse of [`create_address`].
 pub(crate) fn parse_address(address: &str) -> HostId {
-    let address: SocketAddrV4 = address.parse().expect("every address is from create_address");
+    let address: SocketAddrV4 = chainsync_core::split_scheme(address)
+        .1
+        .parse()
+        .expect("every address is from create_address");
     (address.ip().to_bits() - FIRST_ADDRESS.to_bits()) as HostId
 }

@@ -94,6 +94,7 @@ impl<'a> FrameWriter<'a> {
 
 pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
     let writer = match message {
+        Message::GetAddresses | Message::Addresses(_) => return,
         Message::Claim(claim) => FrameWriter::new(output, frame_type::CLAIM).put_claim(claim),
         Message::Have(ranges) => FrameWriter::new(output, frame_type::HAVE)
             .put_list(ranges, |writer, range| writer.put_u64(*range.start()).put_u64(*range.end())),

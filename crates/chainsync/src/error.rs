@@ -20,6 +20,11 @@ pub enum NodeError {
         minimum.div_ceil(1 << 20)
     )]
     BudgetTooSmall { budget: usize, minimum: usize },
+    #[error(
+        "the limit on open files (RLIMIT_NOFILE) is {limit}, below the minimum of {minimum}; raise \
+         it to 4096 or more with `ulimit -n` or LimitNOFILE"
+    )]
+    DescriptorLimit { limit: usize, minimum: usize },
     #[error("upload_limit is 0; raise it, or remove listen_address to serve nobody")]
     ZeroUploadLimit,
     #[error("cannot listen on {key} {address}: {reason}")]

@@ -3,11 +3,13 @@
 //! Describe a [`Node`], start it with an [`Executor`], and observe or stop it through the
 //! [`NodeHandle`]. A chain is an implementation of [`Chain`] and of [`wire::Protocol`].
 
+mod address_file;
 pub mod api;
 mod bodies;
 mod buffer_pool;
 mod cache;
 pub mod config;
+mod descriptors;
 mod driver;
 mod error;
 mod executor;
@@ -19,6 +21,7 @@ mod net;
 mod node;
 pub mod offline;
 mod reader;
+mod resolver;
 mod scrubber;
 mod serving;
 mod socket_executor;
@@ -42,6 +45,7 @@ pub use executor::{
 pub use full_node::{Credentials, FullNode, FullNodeState, FullNodeStatus, Password, Rejection};
 pub use handle::{NodeHandle, StoredBody, StoredHeader};
 pub use node::Node;
+pub use resolver::Resolver;
 pub use scrubber::CorruptionStatus;
 pub use socket_executor::SocketExecutor;
 pub use status::NodeStatus;

@@ -14,6 +14,7 @@ use chainsync_wire::NativeProtocol;
 
 use crate::driver::{Engine, start};
 use crate::net::Protocols;
+use crate::resolver::{Resolver, SystemResolver};
 use crate::{Executor, FullNode, NodeError, NodeHandle};
 
 /// The settings of a node that has not started yet.
@@ -28,6 +29,7 @@ pub struct Node {
     pub(crate) upload_limit: Option<u64>,
     pub(crate) retain_from: Option<u64>,
     pub(crate) store_options: Options,
+    pub(crate) resolver: Arc<dyn Resolver>,
 }
 
 impl Node {
@@ -54,6 +56,7 @@ impl Node {
             upload_limit: None,
             retain_from: None,
             store_options: Options::default(),
+            resolver: Arc::new(SystemResolver),
         }
     }
 
@@ -110,6 +113,12 @@ impl Node {
     /// Replaces the filesystem that the store uses, such as with one that injects faults.
     pub fn file_system(mut self, file_system: Arc<dyn FileSystem>) -> Self {
         self.store_options.file_system = file_system;
+        self
+    }
+
+    /// Replaces the system's lookup of host names, such as with a service registry.
+    pub fn resolver(mut self, resolver: Arc<dyn Resolver>) -> Self {
+        self.resolver = resolver;
         self
     }
 

@@ -198,7 +198,11 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
                     self.encode(&Message::NotFound(id));
                 }
             }
-            Message::Claim(_) | Message::Have(_) | Message::Signatures(_) => {
+            Message::GetAddresses
+            | Message::Addresses(_)
+            | Message::Claim(_)
+            | Message::Have(_)
+            | Message::Signatures(_) => {
                 self.limiter.charge(length);
                 self.forward_message(message);
             }

@@ -95,6 +95,6 @@ impl<S: Storage> Coordinator<S> {
         let outbound = self.peers.values().filter(|peer| !peer.is_inbound);
         let connected_at = outbound.map(|peer| peer.connected_at).reduce(f64::min);
         let challenge = Challenge::new(connected_at.unwrap_or(self.started_at));
-        (challenge.is_on_pace(self.now) && self.dialer.is_dialing()).then_some(challenge)
+        (challenge.is_on_pace(self.now) && self.connector.is_dialing()).then_some(challenge)
     }
 }

@@ -96,7 +96,6 @@ impl<S: Storage> Coordinator<S> {
             .drain(..invalid_blocks.len().saturating_sub(CommitState::MAX_INVALID_BLOCKS));
         self.commit.finish_rejection();
         self.progress.reset_synced();
-        self.start_trial();
         self.update_commit_limit()
     }
 

@@ -1,6 +1,7 @@
 //! The life of a connection: dialing, progress, timeouts and removal.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 
 use super::Coordinator;
 use super::bodies::Failure;
@@ -8,9 +9,10 @@ use crate::hold::REPLY_TIMEOUT;
 use crate::link::Link;
 use crate::meter::Seconds;
 use crate::peer::Peer;
+use crate::peers::{Demand, History, SyncPosition, TipTimer};
 use crate::tree::Result;
-use crate::wire::{Claim, PayloadKind, ProtocolKind};
-use crate::{Action, ConnectionInfo, DisconnectCause, PeerId, PeerState, RequestId, Storage};
+use crate::wire::{Claim, Message, PayloadKind};
+use crate::{Bottleneck, ConnectionInfo, DisconnectCause, Now, PeerId, RequestId, Storage};
 
 /// A disconnected peer's unproven headers are kept this long, so that it can resume its proof.
 const ORPHAN_PIN_DURATION: Seconds = 30.0;
@@ -27,10 +29,24 @@ const MIN_OVERLOAD_REQUEST_COUNT: usize = 8;
 pub(super) struct State {
     pub(super) has_requests: bool,
     orphan_pins: VecDeque<(PeerId, Seconds)>,
-    dialed_at: Option<Seconds>,
+    tip_timer: TipTimer,
 }
 
 impl<S: Storage> Coordinator<S> {
+    /// Admits an inbound connection, or returns `None` if the driver must close it.
+    /// [`crate::Event::Connected`] or [`crate::Event::Disconnected`] follows.
+    pub fn handle_inbound(
+        &mut self,
+        now: Now,
+        address: SocketAddr,
+        is_sidecar: bool,
+    ) -> Option<PeerId> {
+        self.set_time(now);
+        let id = self.connector.admit_inbound(self.now, address, is_sidecar, &mut self.peers);
+        self.remove_closed_peers();
+        id
+    }
+
     pub(super) fn handle_connected(
         &mut self,
         id: PeerId,
@@ -38,33 +54,27 @@ impl<S: Storage> Coordinator<S> {
         round_trip: Seconds,
         info: ConnectionInfo,
     ) {
-        let is_inbound = self.dialer.inbound.contains_key(&id);
-        let share = self.get_header_share(is_inbound);
-        let share = share.create_share(share.limit() / 2);
-        let entry = self.dialer.find_entry(id).filter(|e| e.state == PeerState::Connecting);
-        if self.peers.contains_key(&id) || (entry.is_none() && !is_inbound) {
+        let is_new = !self.peers.contains_key(&id);
+        let Some(remote) = self.connector.handle_handshake(id, round_trip).filter(|_| is_new)
+        else {
             return;
-        }
-        let round_trip = if is_inbound { round_trip.max(INBOUND_ROUND_TRIP) } else { round_trip };
-
-        let mut peer = Peer::new(
-            self.now,
-            is_inbound,
-            info.capabilities,
-            Link::new(self.now, round_trip),
-            claim,
-            share,
-        );
-        if let Some(entry) = entry {
-            entry.state = PeerState::Connected;
-            peer.refusals = entry.refusals;
+        };
+        let share = self.get_header_share(remote.is_inbound);
+        let share = share.create_share(share.limit() / 2);
+        let round_trip =
+            if remote.is_inbound { round_trip.max(INBOUND_ROUND_TRIP) } else { round_trip };
+        let link = Link::new(self.now, round_trip);
+        let mut peer = Peer::new(self.now, remote, info.capabilities, link, claim, share);
+        if let Some(history) = remote.history {
+            peer.refusals = history.refusals;
             // A proof goes on where the last connection to this address left it.
-            if let Some(previous) = entry.previous_peer.replace(id)
-                && let Some((_, challenge)) = self.headers.interrupted.get(&previous)
-            {
-                self.tree.set_pin(id, self.tree.get_pin(previous));
+            if let Some((_, challenge)) = self.headers.interrupted.get(&history.peer) {
+                self.tree.set_pin(id, self.tree.get_pin(history.peer));
                 peer.headers.started_at = challenge.started_at;
             }
+        }
+        if remote.is_discovered {
+            self.peers.send(id, Message::GetAddresses);
         }
         self.peers.insert(id, peer);
         self.handle_claim(id, claim);
@@ -100,11 +110,10 @@ impl<S: Storage> Coordinator<S> {
             if let (Some(challenge), DisconnectCause::Closed(_)) = (peer.headers.challenge, cause) {
                 self.headers.interrupted.insert(id, (self.now + challenge.grace_period, challenge));
             }
-            if let Some(entry) = self.dialer.find_entry(id) {
-                entry.refusals = peer.refusals;
-            }
+            self.connector.set_history(History { peer: id, refusals: peer.refusals });
         }
-        let banned = self.dialer.handle_disconnect(self.now, id, cause, was_useful, &mut self.rng);
+        let banned =
+            self.connector.handle_disconnect(self.now, id, cause, was_useful, &mut self.peers);
         if let (Some(address), DisconnectCause::Violation(reason)) = (banned, cause) {
             self.counters.bans += 1;
             tracing::info!(?address, ?reason, "banned a peer");
@@ -149,18 +158,6 @@ impl<S: Storage> Coordinator<S> {
         self.fail_body_request(id, request, failure);
     }
 
-    pub(super) fn handle_pause(&mut self, duration: Seconds) {
-        for peer in self.peers.values_mut() {
-            peer.link.active_at = self.now;
-            peer.useful_at += duration;
-            peer.headers.started_at += duration;
-            peer.headers.active_at += duration;
-        }
-        self.limit.handle_pause(duration);
-        self.progress.handle_pause(duration);
-        self.bodies.head_since += duration;
-    }
-
     pub(super) fn maintain_connections(&mut self) -> Result<()> {
         let mut timeouts = Vec::new();
         for (id, peer) in self.peers.iter_mut() {
@@ -180,20 +177,38 @@ impl<S: Storage> Coordinator<S> {
             self.connections.orphan_pins.pop_front();
             self.tree.remove_pin(id);
         }
-        if self.connections.dialed_at.is_none_or(|at| self.now - at >= 0.05) {
-            self.connections.dialed_at = Some(self.now);
+        if self.connector.is_due(self.now) {
             self.close_overloaded_connections();
             self.reconnect_delayed_proofs();
-            let slot_count = self.rotate_peers();
-            for (peer, address) in self.dialer.poll_dials(self.now, slot_count) {
-                self.actions.push_back(Action::Dial {
-                    peer,
-                    address,
-                    protocol: ProtocolKind::Chain,
-                });
-            }
+            let position = self.get_sync_position();
+            self.connector.maintain_connections(self.now, &self.config, position, &mut self.peers);
         }
         Ok(())
+    }
+
+    fn get_sync_position(&mut self) -> SyncPosition {
+        let tip = self.tree.get_main_tip().id;
+        let (tip_age, interval) =
+            (self.get_tip_age() as f64, self.chain.block_interval().as_secs_f64());
+        let tip_demand = self.connections.tip_timer.update_demand(self.now, tip, tip_age, interval);
+        let commit_wait = self.get_commit_wait();
+        let demand = if self.progress.is_synced(self.now) && commit_wait < 1.0 {
+            tip_demand
+        } else {
+            Demand::Behind {
+                commit_wait,
+                is_peer_limited: self.find_bottleneck() == Bottleneck::Peers,
+            }
+        };
+        let head = self.window.get_head(self.commit.get_consumed_height());
+        let senders = head.into_iter().flat_map(|head| &head.attempts).map(|it| it.peer);
+        let senders = senders.filter(|id| self.peers[id].link.has_recent_payload(self.now));
+        SyncPosition {
+            demand,
+            committed_height: self.commit.durable().committed.height,
+            tip_height: tip.height,
+            head_sender: senders.max_by_key(|id| self.peers[id].link.get_rate() as u64),
+        }
     }
 
     /// Replaces each connection on which only withdrawn bodies delay a proof for long. The lease

@@ -12,11 +12,9 @@ mod congestion;
 mod connections;
 mod header_replies;
 mod header_requests;
-mod inbound;
 mod repair;
 mod report;
 mod rescue;
-mod rotation;
 mod start;
 mod swarm;
 
@@ -32,9 +30,8 @@ use crate::announce::Announcer;
 use crate::clock::Clock;
 use crate::commit::Committer;
 use crate::commit_limit::CommitLimit;
-use crate::dialer::Dialer;
 use crate::meter::{Meter, Seconds};
-use crate::peers::PeerTable;
+use crate::peers::{Connector, PeerTable};
 use crate::signatures::Signatures;
 use crate::tree::{Result, Tree};
 use crate::window::Window;
@@ -68,10 +65,9 @@ pub struct Coordinator<S> {
     has_pending_work: bool,
     actions: VecDeque<Action>,
     counters: Counters,
-    dialer: Dialer,
+    connector: Connector,
     peers: PeerTable,
     connections: connections::State,
-    rotation: rotation::State,
     tree: Tree<S>,
     signatures: Signatures,
     headers: header_replies::State,
@@ -104,6 +100,9 @@ impl<S: Storage> Coordinator<S> {
                 self.handle_connected(peer, claim, round_trip.as_secs_f64(), info);
             }
             Event::Disconnected { peer, cause } => self.remove_peer(peer, &cause),
+            Event::Resolved { name, result } => {
+                self.connector.handle_lookup(self.now, &name, result)
+            }
             Event::Message { peer, message } => return self.handle_message(peer, message),
             Event::Progress { peer, request, received, length } => {
                 self.handle_progress(peer, request, received, length);
@@ -147,7 +146,9 @@ impl<S: Storage> Coordinator<S> {
             }
             Message::NotFound(request) => self.handle_refusal(id, request, false),
             Message::Busy(request) => self.handle_refusal(id, request, true),
-            Message::GetHeaders { .. }
+            Message::Addresses(addresses) => self.connector.handle_addresses(id, &addresses),
+            Message::GetAddresses
+            | Message::GetHeaders { .. }
             | Message::GetSkeleton { .. }
             | Message::GetBodies { .. }
             | Message::BodyLengths { .. }
@@ -231,11 +232,8 @@ impl<S: Storage> Coordinator<S> {
     }
 
     fn set_time(&mut self, now: Now) {
-        let pause = self.clock.advance(now);
+        self.clock.advance(now);
         (self.now, self.unix_seconds) = (self.clock.now(), self.clock.unix_seconds());
-        if let Some(duration) = pause {
-            self.handle_pause(duration);
-        }
     }
 
     /// Applies the disconnects and the storage error that an event or a step left.

@@ -83,11 +83,6 @@ impl Progress {
     pub(super) fn is_synced(&self, now: Seconds) -> bool {
         self.synced_at.is_some_and(|at| now - at < SYNCED_MEMORY)
     }
-
-    pub(super) fn handle_pause(&mut self, duration: Seconds) {
-        self.advanced_at += duration;
-        self.committed_at += duration;
-    }
 }
 
 impl<S: Storage> Coordinator<S> {
@@ -106,7 +101,7 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
-    fn get_tip_age(&self) -> u64 {
+    pub(super) fn get_tip_age(&self) -> u64 {
         self.unix_seconds.saturating_sub(self.progress.tip.map_or(0, |(_, timestamp)| timestamp))
     }
 
@@ -307,7 +302,7 @@ impl<S: Storage> Coordinator<S> {
     }
 
     /// Returns a snapshot as of the last `handle_*` call.
-    pub fn get_status(&self, now: Now) -> Status {
+    pub fn get_status(&self, _now: Now) -> Status {
         let stall_reason = self.progress.stall_reason.clone();
         let committed = self.commit.durable().committed;
         let main_tip = self.tree.get_main_tip();
@@ -344,7 +339,7 @@ impl<S: Storage> Coordinator<S> {
             main_work: main_tip.work,
             first_body_height: self.commit.first_body_height(),
             backfill_heights: self.commit.find_backfill_heights(),
-            download_rate: self.download_meter.get_rate(now.monotonic.as_secs_f64().max(self.now)),
+            download_rate: self.download_meter.get_rate(self.now),
             peer_count: self.peers.len(),
             invalid_blocks: self.tree.invalid_blocks.clone(),
             signers: self.signatures.get_status(&self.tree),
@@ -354,32 +349,22 @@ impl<S: Storage> Coordinator<S> {
 
     /// Returns a snapshot of every configured address and inbound connection.
     pub fn get_peers(&self, _now: Now) -> Vec<PeerStatus> {
-        let describe = |address: String, id: Option<PeerId>, state, last_error| {
-            let peer = id.and_then(|id| self.peers.get(&id));
-            let pin = id.filter(|_| peer.is_some()).map(|id| self.tree.get_pin(id));
+        let describe = |(id, status): (Option<PeerId>, PeerStatus)| {
+            let Some((id, peer)) = id.and_then(|id| self.peers.get_key_value(&id)) else {
+                return status;
+            };
             PeerStatus {
-                address,
-                inbound: id.is_some_and(|id| self.dialer.inbound.contains_key(&id)),
-                state: if peer.is_some() { PeerState::Connected } else { state },
-                last_error,
-                claimed_height: peer.map_or(0, |peer| peer.claim.height),
-                verified_height: pin.map_or(0, |pin| pin.id.height),
-                bytes_per_second: peer.map_or(0.0, |peer| peer.link.get_rate()),
-                round_trip_seconds: peer.map_or(0.0, |peer| peer.link.round_trip),
-                in_flight_bytes: peer.map_or(0, |peer| peer.link.get_backlog() as u64),
-                received_bytes: peer.map_or(0, |peer| peer.link.received_bytes),
+                resolved_address: Some(peer.address),
+                state: PeerState::Connected,
+                claimed_height: peer.claim.height,
+                verified_height: self.tree.get_pin(*id).id.height,
+                bytes_per_second: peer.link.get_rate(),
+                round_trip_seconds: peer.link.round_trip,
+                in_flight_bytes: peer.link.get_backlog() as u64,
+                received_bytes: peer.link.received_bytes,
+                ..status
             }
         };
-        let outbound = self.dialer.entries.iter().map(|entry| {
-            describe(entry.address.clone(), entry.peer, entry.state, entry.last_error.clone())
-        });
-        let inbound = self.dialer.inbound.iter().map(|(id, address)| {
-            describe(address.to_string(), Some(*id), PeerState::Connecting, None)
-        });
-        let mut peers: Vec<_> = outbound.chain(inbound).collect();
-        peers.sort_by(|left, right| {
-            (left.inbound, &left.address).cmp(&(right.inbound, &right.address))
-        });
-        peers
+        self.connector.list_addresses().into_iter().map(describe).collect()
     }
 }

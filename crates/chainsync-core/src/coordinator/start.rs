@@ -6,20 +6,20 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use super::{Coordinator, IDLE_PASS_INTERVAL, report, rotation};
+use super::{Coordinator, IDLE_PASS_INTERVAL, report};
 use crate::announce::Announcer;
 use crate::clock::Clock;
 use crate::commit::Committer;
 use crate::commit_limit::CommitLimit;
-use crate::dialer::Dialer;
 use crate::meter::Meter;
+use crate::peers::{Connector, count_search_slots};
 use crate::signatures::Signatures;
 use crate::tree::{Node, Result, Tree};
 use crate::window::Window;
 use crate::wire::Capabilities;
 use crate::{
-    Anchor, BlockId, Budget, Chain, Config, Counters, DisconnectCause, LogId, Memory, Now,
-    Recovered, Storage, StorageError, Work, WorkRule,
+    Anchor, BlockId, Budget, Chain, Config, Counters, LogId, Memory, Now, Recovered, Storage,
+    StorageError, Work, WorkRule,
 };
 
 /// Why a coordinator cannot start.
@@ -58,7 +58,7 @@ impl<S: Storage> Coordinator<S> {
     /// Creates a coordinator. Reads a number of records that does not depend on the chain length,
     /// plus one for each checkpoint.
     pub fn new(
-        config: Config,
+        mut config: Config,
         chain: Arc<dyn Chain>,
         capabilities: Capabilities,
         budget: Budget,
@@ -73,6 +73,7 @@ impl<S: Storage> Coordinator<S> {
         if actual < minimum {
             return Err(StartError::BudgetTooSmall { actual, minimum });
         }
+        config.max_outbound_connections = count_search_slots(&config, actual - minimum);
         let mut storage = storage;
         let main_tip = recover_main_tip(&mut storage, &recovered)?;
         let mut tree = Tree::new(chain.clone(), storage, &config, main_tip);
@@ -101,7 +102,7 @@ impl<S: Storage> Coordinator<S> {
             has_pending_work: true,
             actions: VecDeque::new(),
             counters: Counters::default(),
-            dialer: Dialer::new(),
+            connector: Connector::new(seconds, &config),
             peers: Default::default(),
             connections: Default::default(),
             tree,
@@ -116,12 +117,10 @@ impl<S: Storage> Coordinator<S> {
             announcer,
             header_repair: None,
             progress: report::Progress::new(seconds),
-            rotation: rotation::State::new(seconds),
             download_meter: Meter::new(0.4),
             config,
         };
         coordinator.apply_anchor(coordinator.config.anchor.clone())?;
-        coordinator.dialer.set_addresses(&coordinator.config.addresses, &mut coordinator.rng);
         if main_tip.work.is_zero() {
             coordinator.start_header_repair(main_tip.id.height)?;
         }
@@ -129,9 +128,8 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn reload(&mut self, addresses: &[String], anchor: Anchor) -> Result<()> {
-        for id in self.dialer.set_addresses(addresses, &mut self.rng) {
-            self.disconnect(id, &DisconnectCause::Closed("removed from the config".into()));
-        }
+        self.config.addresses = addresses.to_vec();
+        self.connector.set_addresses(self.now, &self.config);
         if anchor == self.tree.anchor {
             return Ok(());
         }

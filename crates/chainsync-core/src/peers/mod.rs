@@ -1,5 +1,19 @@
 //! Addresses, connection slots and the table of connected peers.
 
+mod address_book;
+mod connector;
+mod discovery;
+mod inbound;
+mod names;
+mod slots;
+mod subnet;
 mod table;
+#[cfg(test)]
+mod tests;
 
+pub(crate) use address_book::History;
+pub use address_book::{AddressSource, DiscoveredAddress};
+pub(crate) use connector::{Connector, Remote, SyncPosition};
+pub use names::{NATIVE_SCHEME, split_scheme};
+pub(crate) use slots::{Demand, TipTimer, count_search_slots};
 pub(crate) use table::PeerTable;

@@ -98,6 +98,11 @@ impl PeerTable {
         Some((peer, cause))
     }
 
+    /// Queues an action behind the disconnects so far, whose descriptors it may need.
+    pub(super) fn push_action(&mut self, action: Action) {
+        self.actions.push_back(action);
+    }
+
     pub(crate) fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
     }

@@ -149,7 +149,7 @@ fn run_seed(seed: u64) {
         harness.run_to_height(harness.get_status().committed.height + 1, 30.0);
     }
     let peers = harness.coordinator.get_peers(Default::default());
-    let honest_peer = peers.iter().find(|peer| peer.address == "0").unwrap();
+    let honest_peer = peers.iter().find(|peer| peer.address == "192.0.2.255:0").unwrap();
     assert_ne!(honest_peer.state, chainsync_core::PeerState::Banned, "{honest_peer:?}");
 }
 

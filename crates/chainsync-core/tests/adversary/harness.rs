@@ -133,7 +133,7 @@ impl Harness {
     pub(crate) fn new(settings: Settings, honest: &Rc<Branch>, servers: Vec<Server>) -> Self {
         let Settings { mut config, memory_budget, is_native } = settings;
         let outbound = (0..servers.len()).filter(|index| !servers[*index].is_inbound);
-        config.addresses = outbound.map(|index| index.to_string()).collect();
+        config.addresses = outbound.map(|index| format!("192.0.2.255:{index}")).collect();
         let genesis = BlockId { height: 0, hash: honest.hashes[0] };
         let (header, total_work) = (TestChain.genesis_header(), Work::from(1));
         let mut records = HeaderRecords::with_capacity(HEADER_LENGTH, 1);
@@ -213,7 +213,8 @@ impl Harness {
             let address = SocketAddr::from(([192, 0, 2, index as u8], 1));
             if self.servers[index].is_inbound
                 && self.connections.values().all(|it| it.server_index != index)
-                && let Some(peer) = self.coordinator.handle_inbound(self.read_clocks(), address)
+                && let Some(peer) =
+                    self.coordinator.handle_inbound(self.read_clocks(), address, false)
             {
                 self.open_connection(peer, index);
             }
@@ -235,9 +236,7 @@ impl Harness {
 
     fn run_action(&mut self, action: Action) {
         match action {
-            Action::Dial { peer, address, .. } => {
-                self.open_connection(peer, address.parse().unwrap())
-            }
+            Action::Dial { peer, address, .. } => self.open_connection(peer, address.port().into()),
             Action::Disconnect { peer } => drop(self.connections.remove(&peer)),
             Action::Send { peer, message: message @ Message::GetSkeleton { .. } } => {
                 self.send_request(peer, &message, None);
@@ -269,7 +268,10 @@ impl Harness {
                 self.emit(Event::Executed { height, durable_height: height });
             }
             Action::Abort { reason } => panic!("{reason}"),
-            Action::Send { .. } | Action::Reorg { .. } => {}
+            Action::Resolve { .. }
+            | Action::SaveAddresses(_)
+            | Action::Send { .. }
+            | Action::Reorg { .. } => {}
         }
     }
 

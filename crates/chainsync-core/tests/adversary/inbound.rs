@@ -36,7 +36,7 @@ fn host_with_most_connections_yields_a_slot_at_once() {
     let mut harness = Harness::new(create_settings(), &Branch::new(0), Vec::new());
     let mut admit = |host: u8| {
         let address = SocketAddr::from(([192, 0, 2, host], 1));
-        harness.coordinator.handle_inbound(Default::default(), address).is_some()
+        harness.coordinator.handle_inbound(Default::default(), address, false).is_some()
     };
     assert_eq!([1, 1, 1, 1, 1].map(&mut admit), [true, true, true, true, false]);
     assert_eq!([2, 1, 3, 4, 1, 5].map(&mut admit), [true, false, true, true, false, false]);

@@ -119,7 +119,7 @@ impl Driver<'_> {
         match input {
             Input::Frame(Frame::Open { source, protocol }) => {
                 let (now, address) = (self.read_clocks(), create_address(source));
-                let admit = || self.process.coordinator.handle_inbound(now, address);
+                let admit = || self.process.coordinator.handle_inbound(now, address, false);
                 let Some(peer) = self.machine.settings.config.is_serving.then(admit).flatten()
                 else {
                     self.port.reset(id);

@@ -255,8 +255,9 @@ impl Driver<'_> {
             );
             match action {
                 Action::Dial { peer, address, protocol } => {
-                    self.dial(peer, parse_address(&address), protocol)?
+                    self.dial(peer, parse_address(&address.to_string()), protocol)?
                 }
+                Action::Resolve { .. } | Action::SaveAddresses(_) => {}
                 Action::Disconnect { peer } => {
                     if let Some(&id) = self.process.connection_ids.get(&peer) {
                         self.remove_connection(id);

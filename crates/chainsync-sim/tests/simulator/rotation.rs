@@ -1,7 +1,6 @@
 //! More addresses than `max_peers`.
 
-use chainsync_core::PeerState;
-use chainsync_sim::chaos::run_seed;
+use chainsync_core::{PeerState, SyncState};
 
 use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
 
@@ -45,21 +44,52 @@ fn slow_peer_that_keeps_committing_is_replaced_by_a_faster_one() {
 }
 
 #[test]
-fn trials_are_short_and_at_most_double_the_connections() {
+fn node_at_a_fresh_tip_keeps_its_connections_and_opens_no_more() {
     let groups = ["count = 12, behavior = 'honest', bandwidth = '10MB/s'"];
     let mut fixture = create_fixture(&describe_chain("native", 100, "10kB"), 3, &groups, 0);
     fixture.run_to_tip();
-    let sample_count = |_| {
+    fixture.run_for(5.0);
+    for _ in 0..100 {
         fixture.run_for(1.0);
-        count_connected_peers(&fixture)
-    };
-    let counts: Vec<_> = (0..100).map(sample_count).collect();
-    assert_eq!((counts.iter().min(), counts.iter().max()), (Some(&3), Some(&6)));
-    assert!(counts.iter().filter(|count| **count == 3).count() > 70, "{counts:?}");
+        assert_eq!(count_connected_peers(&fixture), 3);
+    }
 }
 
-/// A replay stops at a corrupt header while silent peers have every slot.
 #[test]
-fn header_repair_starts_a_trial() {
-    run_seed(1_100_592).unwrap_or_else(|violation| panic!("{violation}"));
+fn synced_node_finds_the_one_of_1000_addresses_that_announces_blocks() {
+    let groups = [
+        "count = 1, behavior = 'honest', bandwidth = '1MB/s'",
+        "count = 999, behavior = 'honest', last_height = 300, bandwidth = '10MB/s'",
+    ];
+    let chain = "blocks = 300, target_interval = '1s', block_interval = '1s', \
+                 growth_duration = '40s', body_size = { distribution = 'fixed', mean = '10kB' }";
+    for seed in 0..3 {
+        let mut fixture = create_fixture(chain, 50, &groups, seed);
+        fixture.run_to_height(200);
+        fixture.run_for(2.0);
+        assert_eq!(
+            (fixture.status().state, fixture.status().header_height),
+            (SyncState::Synced, 300)
+        );
+        let seconds = fixture.run_to_height(201);
+        assert!(seconds < 10.0, "{seconds}");
+        fixture.run_to_height(238);
+        fixture.assert_gaps_below(12);
+        assert_eq!(count_connected_peers(&fixture), 50);
+    }
+}
+
+#[test]
+fn barely_adequate_peer_is_found_among_999_liars() {
+    let groups = [
+        "count = 1, behavior = 'honest', bandwidth = '30kB/s'",
+        "count = 333, behavior = 'silent'",
+        "count = 333, behavior = 'stall', bandwidth = '10MB/s'",
+        "count = 333, behavior = 'drip', drip_rate = '5kB/s', bandwidth = '10MB/s'",
+    ];
+    for (seed, protocol) in (0..2).zip(PROTOCOLS) {
+        let mut fixture = create_fixture(&describe_chain(protocol, 20, "500kB"), 50, &groups, seed);
+        fixture.run_to_height(3);
+        fixture.assert_gaps_below(30);
+    }
 }

@@ -17,9 +17,6 @@ use tower_layer::Layer;
 use super::Api;
 use super::routes::build_router;
 
-/// Further connections wait in the listen backlog, so that they cannot exhaust the descriptors
-/// that peers and the store need.
-const MAX_CONNECTIONS: usize = 128;
 const MAX_BUFFER_LENGTH: usize = 32 * 1024;
 /// Longest wait for a request. Above the usual scrape intervals, so that keep-alive works.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(75);
@@ -30,7 +27,8 @@ impl Api {
     /// Serves the API on `listener`. Dropping the future closes every connection.
     pub async fn serve(self, mut listener: TcpListener) -> Infallible {
         let router = build_router(self);
-        let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        // Further connections wait in the listen backlog.
+        let slots = Arc::new(Semaphore::new(crate::descriptors::count_api_descriptors()));
         let mut connections = JoinSet::new();
         loop {
             let slot = slots.clone().acquire_owned().await;

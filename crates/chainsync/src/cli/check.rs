@@ -50,6 +50,7 @@ fn describe_settings(
 fn fill_defaults(settings: &Settings) -> ConfigFile {
     let config = settings.build_config(Vec::new());
     ConfigFile {
+        discovery: Some(!settings.dns_seeds().is_empty()),
         api_address: Some(settings.api_address()),
         confirmation_depth: Some(config.confirmation_depth),
         max_tip_age: Some(TimeSpan(config.max_tip_age)),
@@ -76,7 +77,7 @@ fn summarize_key(settings: &Settings, key: &str, minimum_budget: usize) -> Optio
         }
         "peers" => match settings.dns_seeds().len() {
             0 => file.peers.len().to_string(),
-            seed_count => format!("from {seed_count} DNS seeds"),
+            seed_count => format!("{}, and more from {seed_count} DNS seeds", file.peers.len()),
         },
         "sidecar" => file.sidecar.to_string(),
         "sites" if !file.sites.is_empty() => format!("{:?}", file.sites.0.keys()),

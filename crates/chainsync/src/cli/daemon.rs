@@ -1,7 +1,7 @@
 //! A running node with its API, progress reports, signals and reloads.
 
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use chainsync::api::Api;
@@ -16,12 +16,8 @@ use super::ConfigArgument;
 use super::check::list_warnings;
 use super::console::Console;
 use super::progress::ProgressReporter;
-use super::seeds::find_addresses;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
-/// With fewer peers than this, DNS seeds are resolved again every `SEED_INTERVAL`.
-const MIN_SEEDED_PEER_COUNT: usize = 4;
-const SEED_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(super) struct Signals {
     hangup: Signal,
@@ -45,18 +41,16 @@ pub(super) struct Daemon {
     settings: Settings,
     pub(super) node: NodeHandle,
     execution_rate: Option<ExecutionRate>,
-    addresses_found_at: Instant,
 }
 
 impl Daemon {
-    pub(super) async fn start(settings: Settings) -> anyhow::Result<Self> {
-        // Validated before any DNS lookup.
-        settings.build_node(Vec::new())?;
+    pub(super) fn start(settings: Settings) -> anyhow::Result<Self> {
+        let node = settings.build_node(settings.file.peers.clone())?;
         list_warnings(&settings).for_each(|warning| tracing::warn!("{warning}"));
         raise_descriptor_limit();
         let Settings { file, definition, .. } = &settings;
         let sites = file.sites.resolve_map(file.listen_address.map(|address| address.ip()))?;
-        let node = settings.build_node(find_addresses(&settings).await)?.sites(sites);
+        let node = node.sites(sites);
         let mut execution_rate = None;
         let node = match (settings.sidecar.clone(), &file.executor_socket) {
             (Some((protocol, full_node)), _) => node.start_sidecar(protocol, full_node)?,
@@ -69,7 +63,7 @@ impl Daemon {
                 node.start(executor)?
             }
         };
-        Ok(Self { settings, node, execution_rate, addresses_found_at: Instant::now() })
+        Ok(Self { settings, node, execution_rate })
     }
 
     /// Serves the API, reports progress and handles signals until the node should stop.
@@ -103,21 +97,9 @@ impl Daemon {
                     if exit_at_tip && status.state == SyncState::Synced {
                         return Ok(());
                     }
-                    self.handle_tick().await?;
                 }
             }
         }
-    }
-
-    async fn handle_tick(&mut self) -> anyhow::Result<()> {
-        let status = self.node.get_status();
-        if status.sync.peer_count < MIN_SEEDED_PEER_COUNT
-            && !self.settings.dns_seeds().is_empty()
-            && self.addresses_found_at.elapsed() >= SEED_INTERVAL
-        {
-            self.apply_settings().await?;
-        }
-        Ok(())
     }
 
     async fn bind_api(&self) -> anyhow::Result<TcpListener> {
@@ -154,7 +136,7 @@ impl Daemon {
         let file = self.settings.file.clone();
         self.settings.file = ConfigFile { peers, anchor, anchor_file, execution_rate, ..file };
         self.settings.anchor = loaded.anchor;
-        self.apply_settings().await?;
+        self.apply_settings()?;
         let keys = list_changed_keys(&self.settings.file, &loaded.file)?;
         if !keys.is_empty() {
             tracing::warn!(keys = keys.join(", "), "these changes need a restart");
@@ -164,9 +146,8 @@ impl Daemon {
         Ok(())
     }
 
-    async fn apply_settings(&mut self) -> anyhow::Result<()> {
-        self.node.reload(find_addresses(&self.settings).await, self.settings.anchor.clone())?;
-        self.addresses_found_at = Instant::now();
+    fn apply_settings(&self) -> anyhow::Result<()> {
+        self.node.reload(self.settings.file.peers.clone(), self.settings.anchor.clone())?;
         if let Some(rate) = &self.execution_rate {
             rate.set(self.settings.file.execution_rate.map(|rate| rate.0));
         }
@@ -193,7 +174,7 @@ fn list_changed_keys(old: &ConfigFile, new: &ConfigFile) -> serde_json::Result<V
     Ok(keys.filter(|key| old[key] != new[key]).cloned().collect())
 }
 
-/// The usual soft limit of 1,024 descriptors is too low for a large `max_peers`.
+/// The usual soft limit of 1,024 descriptors is too low for a long list of peers.
 fn raise_descriptor_limit() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail};
 use chainsync::PublicKey;
-use chainsync::config::{AnchorTable, ChainDefinition, ConfigFile, Settings, normalize_address};
+use chainsync::config::{AnchorTable, ChainDefinition, ConfigFile, Settings, normalize_peer};
 
 use super::ConfigArgument;
 
@@ -23,7 +23,7 @@ pub(super) struct Arguments {
     role: Role,
     /// host:port of a peer; repeat it or separate addresses by commas
     #[arg(long = "peer", value_name = "ADDRESS", value_delimiter = ',')]
-    #[arg(value_parser = normalize_address)]
+    #[arg(value_parser = normalize_peer)]
     peers: Vec<String>,
     /// A file written by `chainsync anchor export`
     #[arg(long, value_name = "FILE")]

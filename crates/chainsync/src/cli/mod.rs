@@ -12,7 +12,6 @@ mod logging;
 mod progress;
 mod rewind;
 mod run;
-mod seeds;
 mod status;
 mod verify;
 

@@ -57,7 +57,7 @@ async fn supervise_node(
     signals: &mut Signals,
     console: &Console,
 ) -> anyhow::Result<()> {
-    let mut daemon = Daemon::start(settings).await?;
+    let mut daemon = Daemon::start(settings)?;
     let result = daemon.serve(&arguments.config, arguments.exit_at_tip, signals, console).await;
     let node = daemon.node;
     node.shutdown();

@@ -24,8 +24,10 @@ pub struct ConfigFile {
     pub data_directory: PathBuf,
     /// Limit on buffered headers and bodies.
     pub memory_budget: Option<ByteSize>,
-    /// `host:port` addresses to dial. If empty, a preset's DNS seeds are used.
+    /// Addresses to dial, each `host:port` or `native://host:port`.
     pub peers: Vec<String>,
+    /// Whether to find peers on a preset's public network. If absent, only without `peers`.
+    pub discovery: Option<bool>,
     /// Where to serve other nodes. If absent, the node accepts no connections.
     #[serde(deserialize_with = "deserialize_local_address")]
     pub listen_address: Option<SocketAddr>,

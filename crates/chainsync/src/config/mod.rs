@@ -15,7 +15,7 @@ pub use chain::ChainDefinition;
 pub use file::{ConfigFile, DEFAULT_API_ADDRESS, LogFormat, PolicyTable};
 pub use full_node::FullNodeTable;
 pub use key_file::{create_key_file, read_key_file};
-pub use settings::{Settings, normalize_address};
+pub use settings::{Settings, normalize_address, normalize_peer};
 pub use sites::SitesTable;
 
 use crate::NodeError;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use chainsync_core::wire::Protocol;
-use chainsync_core::{Anchor, Config, SigningKey};
+use chainsync_core::{Anchor, Config, NATIVE_SCHEME, SigningKey};
 
 use super::anchor::check_signers;
 use super::{
@@ -49,6 +49,10 @@ impl Settings {
         file.sites.validate()?;
         file.peers = normalize_peers(&file.peers)?;
         let definition = ChainDefinition::load(&file.chain)?;
+        if file.discovery == Some(true) && definition.dns_seeds.is_empty() {
+            let cause = "this chain has no public network; remove the key, and list peers";
+            return Err(ConfigError::invalid_value("discovery", cause));
+        }
         let anchor = load_anchor(&file, &definition)?;
         let sidecar = match file.resolve_full_node()? {
             Some(full_node) => Some((definition.create_sidecar_protocol()?, full_node)),
@@ -68,9 +72,10 @@ impl Settings {
         self.file.memory_budget.map_or(Node::DEFAULT_MEMORY_BUDGET, |size| to_usize(size.0))
     }
 
-    /// The DNS seeds to resolve, which are none if the config lists peers.
+    /// The DNS seeds to resolve, which are none without discovery.
     pub fn dns_seeds(&self) -> &[String] {
-        if self.file.peers.is_empty() { &self.definition.dns_seeds } else { &[] }
+        let is_enabled = self.file.discovery.unwrap_or(self.file.peers.is_empty());
+        if is_enabled { &self.definition.dns_seeds } else { &[] }
     }
 
     /// Returns the settings of a coordinator that dials `addresses`, with the defaults applied.
@@ -82,6 +87,8 @@ impl Settings {
                 .confirmation_depth
                 .unwrap_or(self.definition.chain.default_confirmation_depth()),
             max_tip_age: file.max_tip_age.map_or(defaults.max_tip_age, |span| span.0),
+            dns_seeds: self.definition.dns_seeds.clone(),
+            discovery: file.discovery,
             max_peers: file.max_peers.unwrap_or(defaults.max_peers),
             max_inbound_peers: file.max_inbound_peers.unwrap_or(defaults.max_inbound_peers),
             staging_quota: file.staging_quota.map_or(defaults.staging_quota, |size| size.0),
@@ -217,9 +224,17 @@ pub fn normalize_address(text: &str) -> Result<String, String> {
     }
 }
 
-/// Drops repeated addresses, because an address is a peer's identity.
+/// Like [`normalize_address`], for an item of `peers`, which may have a scheme.
+pub fn normalize_peer(text: &str) -> Result<String, String> {
+    match text.trim().to_lowercase().strip_prefix(NATIVE_SCHEME) {
+        Some(address) => Ok(format!("{NATIVE_SCHEME}{}", normalize_address(address)?)),
+        None => normalize_address(text),
+    }
+}
+
+/// Drops repeated addresses.
 fn normalize_peers(peers: &[String]) -> Result<Vec<String>, ConfigError> {
-    let addresses: Result<Vec<_>, _> = peers.iter().map(|text| normalize_address(text)).collect();
+    let addresses: Result<Vec<_>, _> = peers.iter().map(|text| normalize_peer(text)).collect();
     let mut addresses = addresses.map_err(|cause| ConfigError::invalid_value("peers", cause))?;
     let mut seen = HashSet::new();
     addresses.retain(|address| seen.insert(address.clone()));

@@ -1,6 +1,7 @@
 //! Builds the parts of a node that outlive its sessions. Each gets only the handles that it uses.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Instant;
@@ -10,6 +11,7 @@ use chainsync_core::{Budget, Reservation};
 
 use super::Engine;
 use crate::Node;
+use crate::Resolver;
 use crate::buffer_pool::BufferPool;
 use crate::executor::{ExecutorContext, ExecutorLink};
 use crate::full_node::FullNodeMonitor;
@@ -39,6 +41,8 @@ pub(super) struct Components {
     pub(super) executor: Arc<ExecutorContext>,
     pub(super) full_node: Option<Arc<FullNodeMonitor>>,
     pub(super) committer: WorkerPool,
+    pub(super) resolver: Arc<dyn Resolver>,
+    pub(super) data_directory: PathBuf,
     /// Reaches whichever session is current.
     pub(super) inputs: InputSender,
     pub(super) storage_fault_count: AtomicU64,
@@ -107,6 +111,8 @@ impl Components {
             full_node,
             committer: WorkerPool::start("committer", 1, &inputs)?,
             inputs,
+            resolver: node.resolver.clone(),
+            data_directory: node.data_directory.clone(),
             storage_fault_count: AtomicU64::default(),
             _connection_reservation: budget.try_reserve(connection_bytes, 0),
             budget,

@@ -246,7 +246,6 @@ impl Driver {
         let Self { components, control, receiver, network, executor_exit, status, .. } = self;
         components.executor.link.stop();
         components.reader.scrubber.stop();
-        // Not waiting for threads that resolve host names, which cannot be interrupted.
         network.shut_down(STATUS_INTERVAL);
         drop(receiver);
         if executor_exit.recv_timeout(SHUTDOWN_TIMEOUT).is_err_and(|error| error.is_timeout()) {

@@ -12,8 +12,10 @@ use tokio::sync::broadcast;
 
 use super::{Components, describe_panic};
 use crate::NodeError;
+use crate::address_file::save_addresses;
 use crate::input::{Input, InputSender};
 use crate::net::{ConnectionHandle, NetworkHandle, Origin};
+use crate::resolver::start_lookup;
 
 /// Why a session ends.
 #[derive(Debug)]
@@ -75,7 +77,10 @@ impl Session {
                 self.handle_event(now, event)?;
             }
             Input::Inbound { stream, address, protocol, permit } => {
-                if let Some(peer) = self.coordinator.handle_inbound(now, address) {
+                let service = self.components.network.protocols.select_service(protocol, false);
+                if let Some(peer) =
+                    self.coordinator.handle_inbound(now, address, service.is_sidecar)
+                {
                     self.connect(peer, protocol, Origin::Accepted(stream));
                 }
                 drop(permit);
@@ -125,6 +130,15 @@ impl Session {
             match action {
                 Action::Dial { peer, address, protocol } => {
                     self.connect(peer, protocol, Origin::Dial(address))
+                }
+                Action::Resolve { name } => {
+                    start_lookup(self.components.resolver.clone(), name, self.inputs.clone());
+                }
+                Action::SaveAddresses(addresses) => {
+                    let directory = self.components.data_directory.clone();
+                    self.components
+                        .committer
+                        .submit(move || save_addresses(&directory, &addresses));
                 }
                 Action::Disconnect { peer } => drop(self.connections.remove(&peer)),
                 Action::Send { peer, message: Message::Claim(claim) } => {

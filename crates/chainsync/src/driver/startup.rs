@@ -14,6 +14,8 @@ use tokio::sync::{broadcast, watch};
 use super::memory::MemoryBalancer;
 use super::session::{Interruption, Session};
 use super::{Components, Control, Driver, MIN_REOPEN_DELAY, build_status, describe_panic};
+use crate::address_file::load_addresses;
+use crate::descriptors::fit_connection_limits;
 use crate::executor::run_executor;
 use crate::full_node::FullNodeExecutor;
 use crate::input::InputSender;
@@ -34,6 +36,7 @@ pub(crate) fn start(mut node: Node, engine: Engine) -> Result<NodeHandle, NodeEr
     node.config.is_serving = !node.listen_addresses.is_empty();
     node.config.serves_native_only = !node.listen_addresses.contains_key(&ProtocolKind::Chain)
         || node.protocols.chain.capabilities().answers_every_request;
+    fit_connection_limits(&mut node.config)?;
     if node.config.seed == 0 {
         node.config.seed = rand::random();
     }
@@ -154,8 +157,9 @@ pub(super) fn open_coordinator(
         OpenError::Locked { .. } => Interruption::Fault(io::Error::other(error)),
         error => Interruption::Exit(Err(describe_store_error(node, error))),
     })?;
-    let (config, chain, budget) =
+    let (mut config, chain, budget) =
         (node.config.clone(), node.chain.clone(), components.budget.clone());
+    config.saved_addresses = load_addresses(&node.data_directory);
     let now = components.clocks.read();
     Coordinator::new(
         config,

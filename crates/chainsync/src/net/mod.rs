@@ -16,9 +16,8 @@ use std::time::Duration;
 use chainsync_core::connection::Command;
 use chainsync_core::wire::ProtocolKind;
 use chainsync_core::{DisconnectCause, Event, PeerId};
-use rand::seq::SliceRandom;
 use socket2::{Domain, Socket, Type};
-use tokio::net::{TcpListener, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::AbortHandle;
@@ -31,9 +30,6 @@ pub(crate) use threads::{NetworkHandle, NetworkThreads};
 
 /// Allows two retransmissions of the SYN, which follow after 1 and 3 seconds.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
-const RESOLVE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Addresses of one host name that a dial tries.
-const MAX_DIAL_ATTEMPT_COUNT: usize = 3;
 const LISTEN_BACKLOG: i32 = 1024;
 /// Accepted sockets that may wait for the coordinator's decision.
 const MAX_PENDING_INBOUND_COUNT: usize = 16;
@@ -42,7 +38,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How a connection starts.
 #[derive(Debug)]
 pub(crate) enum Origin {
-    Dial(String),
+    Dial(SocketAddr),
     Accepted(TcpStream),
 }
 
@@ -68,7 +64,7 @@ impl ConnectionHandle {
         let task = runtime.spawn(async move {
             let (stream, is_outbound) = match origin {
                 Origin::Dial(address) => {
-                    (dial(&address).await.map_err(DisconnectCause::closed)?, true)
+                    (dial(address).await.map_err(DisconnectCause::closed)?, true)
                 }
                 Origin::Accepted(stream) => {
                     // Moves the socket from the listener's runtime to this one.
@@ -106,21 +102,10 @@ impl Drop for ConnectionHandle {
     }
 }
 
-async fn dial(address: &str) -> io::Result<TcpStream> {
-    let mut candidates: Vec<_> = timeout(RESOLVE_TIMEOUT, lookup_host(address)).await??.collect();
-    // A DNS seed returns many nodes, and each dial should reach another one.
-    candidates.shuffle(&mut rand::rng());
-    let mut result = Err(io::Error::other("the host name has no address"));
-    for candidate in candidates.into_iter().take(MAX_DIAL_ATTEMPT_COUNT) {
-        let attempt = timeout(CONNECT_TIMEOUT, TcpStream::connect(candidate)).await;
-        result = attempt.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
-        if result.is_ok() {
-            break;
-        }
-    }
+async fn dial(address: SocketAddr) -> io::Result<TcpStream> {
+    let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
     // A dial to an unused local port can connect the socket to itself, which would otherwise be
-    // taken for this node's own address and never dialed again.
-    let stream = result?;
+    // taken for this node's own address.
     if stream.local_addr()? == stream.peer_addr()? {
         return Err(io::ErrorKind::ConnectionRefused.into());
     }

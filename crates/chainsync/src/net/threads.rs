@@ -11,7 +11,6 @@ use crate::system::count_cores;
 
 /// One thread receives and verifies about 3 GB/s.
 const MAX_THREAD_COUNT: usize = 4;
-const MAX_RESOLVER_THREAD_COUNT: usize = 16;
 
 /// One runtime per thread. With work stealing, a connection's wakeup also wakes other threads, and
 /// its body moves between CPU caches. See `journal/cpu-cost.md`.
@@ -27,7 +26,6 @@ impl NetworkThreads {
         let thread_count = (count_cores() / 2).clamp(1, MAX_THREAD_COUNT);
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(1).thread_name("network").enable_all();
-        builder.max_blocking_threads(MAX_RESOLVER_THREAD_COUNT / thread_count);
         (0..thread_count).map(|_| builder.build()).collect::<Result<_, _>>().map(Self)
     }
 

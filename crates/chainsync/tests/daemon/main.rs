@@ -2,6 +2,7 @@
 
 mod api;
 mod config;
+mod descriptors;
 mod engine_protocol;
 mod fixture;
 mod monitoring;

@@ -1,5 +1,6 @@
 //! Tests of the library: real nodes and mock peers in one process, on loopback.
 
+mod addresses;
 mod backfill;
 mod execution;
 mod fixture;

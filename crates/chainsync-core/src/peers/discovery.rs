@@ -1,0 +1,128 @@
+//! Paces what the node asks of a public network: seed lookups, address messages and dials.
+
+use std::net::SocketAddr;
+
+use super::address_book::{AddressSource, DiscoveredAddress};
+use super::slots::Demand;
+use crate::Config;
+use crate::meter::Seconds;
+
+/// Dials of discovered addresses that may happen at once.
+const DIAL_BURST: f64 = 100.0;
+/// Mean time between those dials at a fresh tip, with an overdue tip, and while behind. The first
+/// allows 720 a day.
+const DIAL_INTERVALS: [Seconds; 3] = [120.0, 10.0, 0.5];
+/// With fewer connected peers than this, the seeds are asked again.
+const MIN_PEER_COUNT: usize = 4;
+/// First and longest time between two rounds of seed lookups.
+const SEED_INTERVAL: (Seconds, Seconds) = (60.0, 1800.0);
+/// Saved addresses get this long before the seeds are asked.
+const SAVED_ADDRESS_TIMEOUT: Seconds = 5.0;
+const MAX_ADDRESSES_PER_SEED: usize = 32;
+/// Addresses enter the book in batches, which bounds the work that peers can cause.
+const INSERT_INTERVAL: Seconds = 1.0;
+const MAX_QUEUED_COUNT: usize = 16 * 1024;
+/// First and later time between two saves of the book.
+const SAVE_INTERVAL: (Seconds, Seconds) = (3.0, 600.0);
+
+#[derive(Debug)]
+pub(super) struct Discovery {
+    /// Each with whether its lookup is pending.
+    seeds: Vec<(String, bool)>,
+    seed_interval: Seconds,
+    seeds_due_at: Seconds,
+    dial_tokens: f64,
+    refilled_at: Seconds,
+    queue: Vec<DiscoveredAddress>,
+    insert_at: Seconds,
+    save_interval: Seconds,
+    save_at: Option<Seconds>,
+}
+
+impl Discovery {
+    /// Returns `None` unless `config` asks for discovery.
+    pub(super) fn new(now: Seconds, config: &Config) -> Option<Self> {
+        let is_enabled = config.discovery.unwrap_or(config.addresses.is_empty());
+        let delay = if config.saved_addresses.is_empty() { 0.0 } else { SAVED_ADDRESS_TIMEOUT };
+        (is_enabled && !config.dns_seeds.is_empty()).then(|| Self {
+            seeds: config.dns_seeds.iter().map(|seed| (seed.clone(), false)).collect(),
+            seed_interval: SEED_INTERVAL.0,
+            seeds_due_at: now + delay,
+            dial_tokens: DIAL_BURST,
+            refilled_at: now,
+            queue: config.saved_addresses.clone(),
+            insert_at: now,
+            save_interval: SAVE_INTERVAL.0,
+            save_at: None,
+        })
+    }
+
+    /// Returns the seeds whose lookup starts now.
+    pub(super) fn poll_lookups(
+        &mut self,
+        now: Seconds,
+        demand: Demand,
+        peer_count: usize,
+    ) -> Vec<String> {
+        if now < self.seeds_due_at || (peer_count >= MIN_PEER_COUNT && !demand.is_starved()) {
+            return Vec::new();
+        }
+        self.seeds_due_at = now + self.seed_interval;
+        // Without any peer the network is probably down, and then no seed sees the lookups.
+        let factor = if peer_count == 0 { 0.0 } else { 2.0 };
+        self.seed_interval = (factor * self.seed_interval).clamp(SEED_INTERVAL.0, SEED_INTERVAL.1);
+        let start_lookup = |(seed, is_pending): &mut (String, bool)| {
+            (!std::mem::replace(is_pending, true)).then(|| seed.clone())
+        };
+        self.seeds.iter_mut().filter_map(start_lookup).collect()
+    }
+
+    pub(super) fn handle_answer(&mut self, name: &str, addresses: &[SocketAddr]) {
+        let Some(index) = self.seeds.iter().position(|(seed, _)| seed == name) else { return };
+        self.seeds[index].1 = false;
+        // A seed that is an address needs no name server, so it is as private as that address.
+        let literal = name.parse::<SocketAddr>();
+        let source = literal.map_or(AddressSource::Seed(index), |it| AddressSource::Peer(it.ip()));
+        self.add_addresses(source, &addresses[..addresses.len().min(MAX_ADDRESSES_PER_SEED)]);
+    }
+
+    pub(super) fn add_addresses(&mut self, source: AddressSource, addresses: &[SocketAddr]) {
+        let addresses = addresses.iter().take(MAX_QUEUED_COUNT.saturating_sub(self.queue.len()));
+        self.queue.extend(addresses.map(|&address| DiscoveredAddress { address, source }));
+    }
+
+    /// Returns the next batch for the book.
+    pub(super) fn poll_addresses(&mut self, now: Seconds) -> Option<Vec<DiscoveredAddress>> {
+        if self.queue.is_empty() || now < self.insert_at {
+            return None;
+        }
+        self.insert_at = now + INSERT_INTERVAL;
+        self.save_at.get_or_insert(now + self.save_interval);
+        Some(std::mem::take(&mut self.queue))
+    }
+
+    /// Returns whether the book should be saved now.
+    pub(super) fn poll_save(&mut self, now: Seconds) -> bool {
+        let is_due = self.save_at.take_if(|at| *at <= now).is_some();
+        if is_due {
+            self.save_interval = (2.0 * self.save_interval).min(SAVE_INTERVAL.1);
+        }
+        is_due
+    }
+
+    /// Returns the number of discovered addresses that may be dialed now.
+    pub(super) fn refill_dial_tokens(&mut self, now: Seconds, demand: Demand) -> usize {
+        let interval = match demand {
+            Demand::FreshTip => DIAL_INTERVALS[0],
+            Demand::OverdueTip => DIAL_INTERVALS[1],
+            Demand::Behind { .. } => DIAL_INTERVALS[2],
+        };
+        self.dial_tokens = (self.dial_tokens + (now - self.refilled_at) / interval).min(DIAL_BURST);
+        self.refilled_at = now;
+        self.dial_tokens as usize
+    }
+
+    pub(super) fn charge_dial(&mut self) {
+        self.dial_tokens -= 1.0;
+    }
+}

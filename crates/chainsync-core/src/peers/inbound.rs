@@ -1,0 +1,125 @@
+//! Admission of inbound connections, and eviction when every inbound slot is taken.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+
+use super::subnet::identify_host;
+use crate::PeerId;
+use crate::meter::Seconds;
+
+/// Shorter than an outbound ban, because hosts behind one NAT share an address.
+const BAN_DURATION: Seconds = 120.0;
+const MAX_BAN_COUNT: usize = 4096;
+const MAX_COUNT_PER_HOST: usize = 8;
+/// An inbound peer that has delivered nothing for this long yields its slot to a new connection.
+/// Requests and claims do not count, because they cost a hostile peer nothing. Too low interrupts
+/// honest clients of a full server often; too high excludes the others for as long.
+const EVICTION_AGE: Seconds = 20.0;
+/// Slots of the sidecar listener, which only the full node uses.
+const SIDECAR_SLOT_COUNT: usize = 8;
+
+/// The decision on a new connection.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Admission {
+    Refused,
+    Admitted { evicted: Option<PeerId> },
+}
+
+#[derive(Debug)]
+pub(super) struct InboundSlots {
+    slot_count: usize,
+    connections: BTreeMap<PeerId, SocketAddr>,
+    /// Those of `connections` that the sidecar listener accepted.
+    sidecar_ids: BTreeSet<PeerId>,
+    /// When each host's ban ends.
+    bans: BTreeMap<IpAddr, Seconds>,
+}
+
+impl InboundSlots {
+    pub(super) fn new(slot_count: usize) -> Self {
+        Self {
+            slot_count,
+            connections: BTreeMap::new(),
+            sidecar_ids: BTreeSet::new(),
+            bans: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn connections(&self) -> &BTreeMap<PeerId, SocketAddr> {
+        &self.connections
+    }
+
+    /// Registers a connection, unless its host is banned or no slot can be freed. It replaces an
+    /// idle peer, or one of a host with more connections: first by the connection count of the
+    /// host, then by idle time. So a few hosts cannot keep the slots by reconnecting.
+    pub(super) fn admit(
+        &mut self,
+        now: Seconds,
+        id: PeerId,
+        address: SocketAddr,
+        get_idle_time: impl Fn(PeerId) -> Seconds,
+    ) -> Admission {
+        self.bans.retain(|_, until| *until > now);
+        let host = identify_host(address.ip());
+        let mut host_counts = BTreeMap::from([(host, 1)]);
+        for other in self.connections.values() {
+            *host_counts.entry(identify_host(other.ip())).or_insert(0) += 1;
+        }
+        // Unrelated local programs share these addresses, so they identify nobody.
+        let is_local = host == Ipv4Addr::LOCALHOST || address.ip() == Ipv6Addr::LOCALHOST;
+        if !is_local && (host_counts[&host] > MAX_COUNT_PER_HOST || self.bans.contains_key(&host)) {
+            return Admission::Refused;
+        }
+        let mut evicted = None;
+        if self.connections.len() - self.sidecar_ids.len() >= self.slot_count {
+            let others = self.connections.iter().filter(|(id, _)| !self.sidecar_ids.contains(id));
+            let candidates = others.map(|(id, other)| {
+                (*id, host_counts[&identify_host(other.ip())], get_idle_time(*id))
+            });
+            let worst = candidates
+                .filter(|(_, count, idle)| *count > host_counts[&host] || *idle > EVICTION_AGE)
+                .max_by(|left, right| left.1.cmp(&right.1).then(left.2.total_cmp(&right.2)));
+            let Some((worst, ..)) = worst else { return Admission::Refused };
+            evicted = Some(worst);
+        }
+        self.connections.insert(id, address);
+        Admission::Admitted { evicted }
+    }
+
+    /// Registers a connection of the sidecar listener, which no ban or eviction affects.
+    pub(super) fn admit_sidecar(&mut self, id: PeerId, address: SocketAddr) -> Admission {
+        if self.sidecar_ids.len() >= SIDECAR_SLOT_COUNT {
+            return Admission::Refused;
+        }
+        self.sidecar_ids.insert(id);
+        self.connections.insert(id, address);
+        Admission::Admitted { evicted: None }
+    }
+
+    pub(super) fn remove(&mut self, id: PeerId) {
+        self.connections.remove(&id);
+        self.sidecar_ids.remove(&id);
+    }
+
+    pub(super) fn ban_host(&mut self, now: Seconds, address: SocketAddr) {
+        if self.bans.len() < MAX_BAN_COUNT {
+            self.bans.insert(identify_host(address.ip()), now + BAN_DURATION);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn host_limit_applies_to_an_ipv6_prefix() {
+        let mut slots = InboundSlots::new(100);
+        let mut admit = |subnet: u16, host: u16| {
+            let ip = Ipv6Addr::new(0x2001, 0xdb8, 0, subnet, 0, 0, 0, host);
+            slots.admit(0.0, PeerId(host.into()), (ip, 9333).into(), |_| 0.0) != Admission::Refused
+        };
+        assert_eq!((1..=20).filter(|host| admit(1, *host)).count(), MAX_COUNT_PER_HOST);
+        assert!(admit(2, 21));
+    }
+}

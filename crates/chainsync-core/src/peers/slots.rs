@@ -1,0 +1,242 @@
+//! How many outbound connections the node has, and which addresses get them.
+//!
+//! A connected peer cannot be compared with an address that was never tried, and the only honest
+//! peer may be the slowest. So a search opens extra connections, and peers are closed only
+//! afterwards, when all have been measured. See `journal/peer-rotation.md`.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use crate::connection::CONNECTION_BYTES;
+use crate::meter::Seconds;
+use crate::wire::ProtocolKind;
+use crate::{BlockId, Config, PeerId};
+
+/// A wait this long for a commit doubles the slots.
+const TRIAL_WAIT: Seconds = 2.0;
+/// A wait this long dials every listed address. With 4 s for the handshake and 20 s for the
+/// transfer, it must stay within the 30 s of the progress promise.
+const SEARCH_WAIT: Seconds = 4.0;
+/// Extra slots outlast their cause by this long, and each connection gets this long to deliver.
+pub(super) const TRIAL_DURATION: Seconds = 5.0;
+/// Time between trials while peers limit the rate.
+const TRIAL_INTERVAL: Seconds = 15.0;
+/// The node's own site gets this many slots for each one of the other sites.
+const OWN_SITE_WEIGHT: usize = 3;
+/// The longest list for which the progress promise holds.
+const MAX_LISTED_COUNT: usize = 1000;
+/// A tip is overdue after this many block intervals, which a Poisson process exceeds once in 148.
+const OVERDUE_INTERVAL_COUNT: f64 = 5.0;
+
+/// Returns the most connections of a search, given the budget's `spare_bytes` above its minimum.
+pub(crate) fn count_search_slots(config: &Config, spare_bytes: usize) -> usize {
+    let spare_count = MAX_LISTED_COUNT.min(spare_bytes / CONNECTION_BYTES);
+    let count = config.max_peers.saturating_add(config.max_peers.max(spare_count));
+    count.min(config.max_outbound_connections)
+}
+
+/// Tells when the next block is overdue.
+#[derive(Debug, Default)]
+pub(crate) struct TipTimer {
+    tip: BlockId,
+    arrived_at: Seconds,
+}
+
+impl TipTimer {
+    /// `tip_age` is by the tip's timestamp, which its miner chose, so the arrival counts too.
+    pub(crate) fn update_demand(
+        &mut self,
+        now: Seconds,
+        tip: BlockId,
+        tip_age: Seconds,
+        block_interval: Seconds,
+    ) -> Demand {
+        if self.tip != tip {
+            *self = Self { tip, arrived_at: now };
+        }
+        let age = tip_age.max(now - self.arrived_at);
+        if age > OVERDUE_INTERVAL_COUNT * block_interval {
+            Demand::OverdueTip
+        } else {
+            Demand::FreshTip
+        }
+    }
+}
+
+/// How much the node needs other peers than it has.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Demand {
+    FreshTip,
+    /// Every connected peer may be withholding new blocks.
+    OverdueTip,
+    Behind {
+        /// Time for which the next commit has been waiting for peers.
+        commit_wait: Seconds,
+        is_peer_limited: bool,
+    },
+}
+
+impl Demand {
+    fn get_wait(self) -> Seconds {
+        match self {
+            Self::FreshTip => 0.0,
+            Self::OverdueTip => f64::INFINITY,
+            Self::Behind { commit_wait, .. } => commit_wait,
+        }
+    }
+
+    pub(super) fn is_starved(self) -> bool {
+        self.get_wait() > TRIAL_WAIT
+    }
+}
+
+/// Addresses that share a quota of slots. Others use what a group cannot fill.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Group {
+    pub(super) is_own_site: bool,
+    pub(super) protocol: ProtocolKind,
+}
+
+/// Counts the members of each group, in the order of preference.
+#[derive(Debug, Default)]
+pub(super) struct GroupCounts(BTreeMap<Group, usize>);
+
+impl GroupCounts {
+    /// Counts a member, and returns a key whose ascending order interleaves groups by their quotas.
+    pub(super) fn add_member(&mut self, group: Group) -> usize {
+        let count = self.0.entry(group).or_default();
+        *count += 1;
+        (*count - 1) * if group.is_own_site { 1 } else { OWN_SITE_WEIGHT }
+    }
+}
+
+/// What a connected peer has shown. Earlier fields weigh more.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank {
+    /// Commits wait for its headers.
+    pub(super) is_proving: bool,
+    /// It is sending a reply, or has just delivered one.
+    pub(super) is_active: bool,
+    /// It is the fastest sender of the next block.
+    pub(super) is_head_sender: bool,
+    /// It has shown the node's best header, and its committed block.
+    pub(super) has_tip: bool,
+    pub(super) has_committed_block: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Candidate {
+    pub(super) id: PeerId,
+    pub(super) group: Group,
+    pub(super) rank: Rank,
+    pub(super) bytes_per_second: u64,
+    /// Time since the handshake.
+    pub(super) age: Seconds,
+}
+
+#[derive(Debug)]
+pub(super) struct OutboundSlots {
+    max_peers: usize,
+    max_connections: usize,
+    listed_count: usize,
+    trial_ends_at: Seconds,
+    search_ends_at: Seconds,
+}
+
+impl OutboundSlots {
+    /// `max_connections` is what memory and descriptors allow.
+    pub(super) fn new(now: Seconds, max_peers: usize, max_connections: usize) -> Self {
+        let max_peers = max_peers.min(max_connections.div_ceil(2));
+        Self {
+            max_peers,
+            max_connections,
+            listed_count: 0,
+            trial_ends_at: now,
+            search_ends_at: now,
+        }
+    }
+
+    fn count_trial_slots(&self) -> usize {
+        self.max_connections.min(2 * self.max_peers)
+    }
+
+    /// Sets the number of listed addresses, each of which gets a slot in a search.
+    pub(super) fn set_listed_count(&mut self, count: usize) {
+        self.listed_count = count;
+    }
+
+    /// Returns the number of connections and dials that the node may have now.
+    pub(super) fn update_slot_count(&mut self, now: Seconds, demand: Demand) -> usize {
+        let is_trial_due = matches!(demand, Demand::Behind { is_peer_limited: true, .. })
+            && now - self.trial_ends_at > TRIAL_INTERVAL;
+        if demand.is_starved() || is_trial_due {
+            self.trial_ends_at = now + TRIAL_DURATION;
+        }
+        if demand.get_wait() > SEARCH_WAIT {
+            self.search_ends_at = now + TRIAL_DURATION;
+        }
+        if now < self.search_ends_at {
+            self.max_connections.min(self.listed_count + self.count_trial_slots())
+        } else if now < self.trial_ends_at {
+            self.count_trial_slots()
+        } else {
+            self.max_peers
+        }
+    }
+
+    /// Returns the peers to close: the worst beyond `slot_count`, and up to `waiting_count` more
+    /// that have had their trial.
+    pub(super) fn select_evicted_peers(
+        &self,
+        mut candidates: Vec<Candidate>,
+        slot_count: usize,
+        waiting_count: usize,
+    ) -> Vec<PeerId> {
+        candidates.sort_by_key(|it| (Reverse((it.rank, it.bytes_per_second)), it.id));
+        let mut counts = GroupCounts::default();
+        let add_key = |it: Candidate| ((Reverse(it.rank), counts.add_member(it.group)), it);
+        let mut ranked: Vec<_> = candidates.into_iter().map(add_key).collect();
+        ranked.sort_by_key(|(key, _)| *key);
+        let excess = ranked.split_off(slot_count.min(ranked.len()));
+        let replaceable = ranked.iter().enumerate().rev().filter(|(index, (_, it))| {
+            it.age > TRIAL_DURATION && (*index >= self.max_peers || !it.rank.is_active)
+        });
+        let replaced = replaceable.take(waiting_count).map(|(_, entry)| entry);
+        let evicted = excess.iter().chain(replaced).filter(|(_, it)| !it.rank.is_proving);
+        evicted.map(|(_, it)| it.id).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_candidate(id: u64, is_own_site: bool) -> Candidate {
+        let group = Group { is_own_site, protocol: ProtocolKind::Native };
+        Candidate { id: PeerId(id), group, rank: Rank::default(), bytes_per_second: 0, age: 9.0 }
+    }
+
+    #[test]
+    fn slots_grow_with_the_wait_and_shrink_after_a_commit() {
+        let mut slots = OutboundSlots::new(0.0, 50, 1024);
+        slots.set_listed_count(1000);
+        let counts = [(1.0, 1.0), (3.0, 3.0), (5.0, 5.0), (9.0, 0.0), (11.0, 0.0)].map(
+            |(now, commit_wait)| {
+                slots.update_slot_count(now, Demand::Behind { commit_wait, is_peer_limited: false })
+            },
+        );
+        assert_eq!(counts, [50, 100, 1024, 1024, 50]);
+        assert_eq!(slots.update_slot_count(1000.0, Demand::FreshTip), 50);
+        assert_eq!(slots.update_slot_count(1001.0, Demand::OverdueTip), 1024);
+    }
+
+    #[test]
+    fn own_site_keeps_three_quarters_and_an_active_peer_stays() {
+        let slots = OutboundSlots::new(0.0, 8, 1024);
+        let mut candidates: Vec<_> = (0..40).map(|id| create_candidate(id, id < 20)).collect();
+        candidates[39].rank.is_active = true;
+        let evicted = slots.select_evicted_peers(candidates, 8, 0);
+        let kept: Vec<_> = (0..40).filter(|id| !evicted.contains(&PeerId(*id))).collect();
+        assert_eq!(kept, [0, 1, 2, 3, 4, 5, 20, 39]);
+    }
+}

@@ -1,0 +1,193 @@
+//! Runs the connector against scripted addresses, on a virtual clock.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use super::*;
+use crate::peer::Peer;
+use crate::{Action, Anchor, Config, DisconnectCause, PeerId, PeerState};
+
+const BEHIND: Demand = Demand::Behind { commit_wait: 60.0, is_peer_limited: true };
+
+fn create_address(index: u16) -> SocketAddr {
+    let [first, second] = (index + (11 << 8)).to_be_bytes();
+    ([first, second, 0, 1], 8333).into()
+}
+
+fn describe_close() -> DisconnectCause {
+    DisconnectCause::Closed("refused".into())
+}
+
+struct Network {
+    now: f64,
+    config: Config,
+    connector: Connector,
+    peers: PeerTable,
+    /// How a dial fails, if it does.
+    answer_dial: fn(SocketAddr) -> Option<DisconnectCause>,
+    /// The answer to every lookup.
+    lookup_result: Result<Vec<SocketAddr>, String>,
+    dial_times: BTreeMap<SocketAddr, Vec<f64>>,
+    lookup_count: usize,
+}
+
+impl Network {
+    fn new(config: Config) -> Self {
+        Self {
+            now: 0.0,
+            connector: Connector::new(0.0, &config),
+            config,
+            peers: PeerTable::default(),
+            answer_dial: |_| None,
+            lookup_result: Ok((0..32).map(create_address).collect()),
+            dial_times: BTreeMap::new(),
+            lookup_count: 0,
+        }
+    }
+
+    fn with_list(items: &[&str]) -> Self {
+        Self::new(Config::new(Anchor::default(), items.iter().map(|it| it.to_string()).collect()))
+    }
+
+    fn with_seed() -> Self {
+        let dns_seeds = vec!["seed.example:8333".into()];
+        Self::new(Config { dns_seeds, ..Config::new(Anchor::default(), Vec::new()) })
+    }
+
+    fn disconnect(&mut self, id: PeerId, cause: &DisconnectCause) -> Option<SocketAddr> {
+        self.peers.remove(&id);
+        self.connector.handle_disconnect(self.now, id, cause, false, &mut self.peers)
+    }
+
+    fn handle_dial(&mut self, id: PeerId, address: SocketAddr) {
+        self.dial_times.entry(address).or_default().push(self.now);
+        if let Some(cause) = (self.answer_dial)(address) {
+            self.disconnect(id, &cause);
+        } else {
+            let remote = self.connector.handle_handshake(id, 0.1).unwrap();
+            self.peers.insert(id, Peer::with_remote(self.now, remote));
+            let first = (id.0 % 8) as u16 * 50;
+            let addresses: Vec<_> = (first..first + 50).map(create_address).collect();
+            self.connector.handle_addresses(id, &addresses);
+        }
+    }
+
+    fn run_for(&mut self, seconds: u32, demand: Demand) {
+        for _ in 0..seconds {
+            self.now += 1.0;
+            let position =
+                SyncPosition { demand, committed_height: 0, tip_height: 0, head_sender: None };
+            self.connector.maintain_connections(self.now, &self.config, position, &mut self.peers);
+            while let Some((id, cause)) = self.peers.poll_close() {
+                self.disconnect(id, &cause);
+            }
+            while let Some(action) = self.peers.poll_action() {
+                match action {
+                    Action::Dial { peer, address, .. } => self.handle_dial(peer, address),
+                    Action::Resolve { name } => {
+                        self.lookup_count += 1;
+                        self.connector.handle_lookup(self.now, &name, self.lookup_result.clone());
+                    }
+                    Action::SaveAddresses(addresses) => self.config.saved_addresses = addresses,
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn count_dials(&self) -> usize {
+        self.dial_times.values().map(Vec::len).sum()
+    }
+
+    fn count_addresses(&self, state: PeerState) -> usize {
+        self.connector.list_addresses().iter().filter(|(_, it)| it.state == state).count()
+    }
+}
+
+#[test]
+fn fresh_tip_costs_a_public_network_under_1000_connections_a_day() {
+    let mut network = Network::with_seed();
+    // Too few addresses accept to fill the slots, which is the worst case.
+    network.answer_dial = |address| (address > create_address(9)).then(describe_close);
+    network.run_for(86_400, Demand::FreshTip);
+    assert_eq!((network.peers.len(), network.lookup_count), (10, 1));
+    assert!((400..1000).contains(&network.count_dials()), "{}", network.count_dials());
+}
+
+#[test]
+fn useless_discovered_addresses_back_off_to_minutes() {
+    let mut network = Network::with_seed();
+    network.run_for(3600, BEHIND);
+    let intervals = network.dial_times.values().flat_map(|it| it.windows(2));
+    let shortest = intervals.map(|pair| pair[1] - pair[0]).min_by(f64::total_cmp).unwrap();
+    assert!(shortest >= 120.0, "{shortest}");
+    assert_eq!(network.dial_times.len(), 400);
+    assert!(network.count_dials() < 3600, "{}", network.count_dials());
+}
+
+#[test]
+fn seed_lookups_and_reloads_keep_connections_and_bans() {
+    let mut network = Network::with_seed();
+    network.answer_dial = |address| (address > create_address(2)).then(describe_close);
+    network.run_for(5, Demand::FreshTip);
+    let banned = *network.peers.keys().next().unwrap();
+    network.disconnect(banned, &DisconnectCause::Violation("bad header".into()));
+    let expected: Vec<_> = network.peers.keys().copied().collect();
+    for result in [Err("timeout".into()), Ok((500..532).map(create_address).collect())] {
+        (network.lookup_result, network.lookup_count) = (result, 0);
+        network.connector.set_addresses(network.now, &network.config);
+        network.run_for(600, Demand::FreshTip);
+        assert!(network.lookup_count > 0 && network.peers.keys().eq(&expected));
+        assert_eq!((expected.len(), network.count_addresses(PeerState::Banned)), (2, 1));
+    }
+}
+
+#[test]
+fn saved_addresses_replace_the_seeds_after_a_restart() {
+    let mut network = Network::with_seed();
+    network.run_for(60, Demand::FreshTip);
+    let mut network = Network::new(network.config);
+    network.run_for(60, Demand::FreshTip);
+    assert_eq!((network.peers.len(), network.lookup_count), (50, 0));
+}
+
+#[test]
+fn listed_peers_turn_discovery_off() {
+    let mut network = Network::with_seed();
+    network.run_for(5, Demand::FreshTip);
+    network.config.addresses = vec!["192.0.2.1:8333".into()];
+    network.connector.set_addresses(network.now, &network.config);
+    network.run_for(200, BEHIND);
+    assert_eq!((network.peers.len(), network.lookup_count), (1, 1));
+}
+
+#[test]
+fn name_stands_for_a_fleet_that_includes_this_node() {
+    let mut network = Network::with_list(&["fleet.example:8333"]);
+    network.answer_dial = |it| (it == create_address(3)).then_some(DisconnectCause::OwnAddress);
+    network.run_for(500, Demand::FreshTip);
+    assert_eq!((network.peers.len(), network.count_dials()), (31, 32));
+    assert_eq!(network.count_addresses(PeerState::OwnAddress), 1);
+    network.answer_dial = |_| None;
+    network.run_for(200, Demand::FreshTip);
+    assert_eq!(network.peers.len(), 32);
+}
+
+#[test]
+fn violation_bans_after_the_connection_closed() {
+    let violation = DisconnectCause::Violation("bad body".into());
+    let mut network = Network::with_list(&["192.0.2.1:8333"]);
+    network.run_for(1, BEHIND);
+    let outbound = *network.peers.keys().next().unwrap();
+    let admit = |it: &mut Network| {
+        it.connector.admit_inbound(it.now, create_address(1), false, &mut it.peers)
+    };
+    let inbound = admit(&mut network).unwrap();
+    for id in [outbound, inbound] {
+        assert_eq!(network.disconnect(id, &describe_close()), None);
+        network.run_for(3, BEHIND);
+        assert!(network.disconnect(id, &violation).is_some());
+    }
+    assert_eq!((network.count_dials(), network.peers.len(), admit(&mut network)), (2, 0, None));
+    assert_eq!(network.count_addresses(PeerState::Banned), 1);
+}

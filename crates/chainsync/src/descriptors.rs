@@ -1,0 +1,50 @@
+//! Divides the process's limit on open files, so that connections never take what the store needs.
+
+use chainsync_core::Config;
+use rustix::process::{Resource, getrlimit};
+
+use crate::NodeError;
+
+/// Descriptors for the standard streams, the store, the event loops, the listeners, and accepted
+/// sockets that wait for admission.
+const RESERVED_COUNT: usize = 88;
+/// An outbound connection may have a socket, a header spool and a lookup; an inbound one no lookup.
+const COUNT_PER_OUTBOUND: usize = 3;
+const COUNT_PER_INBOUND: usize = 2;
+/// Leaves four connections each way.
+const MIN_LIMIT: usize = 128;
+
+fn get_descriptor_limit() -> usize {
+    let limit = getrlimit(Resource::Nofile).current;
+    limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX)
+}
+
+/// Returns the descriptors that the HTTP API may use.
+pub(crate) fn count_api_descriptors() -> usize {
+    (get_descriptor_limit() / 16).min(128)
+}
+
+/// Lowers the connection limits of `config` to what the limit on open files allows.
+pub(crate) fn fit_connection_limits(config: &mut Config) -> Result<(), NodeError> {
+    let limit = get_descriptor_limit();
+    if limit < MIN_LIMIT {
+        return Err(NodeError::DescriptorLimit { limit, minimum: MIN_LIMIT });
+    }
+    let available_count = limit - RESERVED_COUNT - count_api_descriptors();
+    let requested_inbound_count = if config.is_serving { config.max_inbound_peers } else { 0 };
+    let inbound_count = requested_inbound_count.min(available_count / 3 / COUNT_PER_INBOUND);
+    let outbound_count = (available_count - inbound_count * COUNT_PER_INBOUND) / COUNT_PER_OUTBOUND;
+    let requested_outbound_count = config.addresses.len().max(config.max_peers.saturating_mul(2));
+    if inbound_count < requested_inbound_count || outbound_count < requested_outbound_count {
+        tracing::warn!(
+            limit,
+            outbound_count,
+            inbound_count,
+            "the limit on open files (RLIMIT_NOFILE) allows fewer connections than the config needs; \
+             raise it with `ulimit -n` or LimitNOFILE"
+        );
+    }
+    config.max_inbound_peers = inbound_count;
+    config.max_outbound_connections = config.max_outbound_connections.min(outbound_count);
+    Ok(())
+}

@@ -1,0 +1,37 @@
+//! A low limit on open files.
+
+use std::net::TcpListener;
+use std::process::Command;
+
+use crate::fixture::{Archive, Branch, Installation};
+use crate::process::{Process, assert_contains, expect_failure};
+
+#[test]
+fn low_descriptor_limit_means_fewer_connections_or_a_refusal_that_names_it() {
+    let branch = Branch::mine(50);
+    let archive = Archive::start(&branch);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    // Each accepts the dial and closes the connection 300 ms later.
+    for _ in 0..200 {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        installation.config.peers.push(listener.local_addr().unwrap().to_string());
+        std::thread::spawn(move || {
+            for _stream in listener.incoming() {
+                std::thread::sleep(std::time::Duration::from_millis(300));
+            }
+        });
+    }
+    installation.config.max_peers = Some(200);
+    let create_command = |limit: u32| {
+        let script = format!("ulimit -n {limit} && exec \"$0\" run --exit-at-tip --config \"$1\"");
+        let mut command = Command::new("/bin/sh");
+        command.env_clear().args(["-c", &script, env!("CARGO_BIN_EXE_chainsync")]);
+        command.arg(installation.write_config());
+        command
+    };
+    assert_contains(&expect_failure(&mut create_command(64)), &["RLIMIT_NOFILE) is 64", "128"]);
+    let mut process = Process::spawn(&mut create_command(128), installation.get_path("node.log"));
+    assert_eq!(process.wait_for_log("the limit on open files")["limit"], 128);
+    assert!(process.wait_for_exit().success());
+    assert!(!process.read_log().contains("a store operation failed"));
+}

@@ -1,0 +1,74 @@
+//! Long lists, host names and discovery, on sockets.
+
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use chainsync::{Config, NodeHandle, PeerState, Resolver};
+use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tempfile::TempDir;
+
+use crate::fixture::{TestChain, create_directory, create_executor, wait_until};
+use crate::mock::start_honest_peer;
+
+/// Answers for `fleet.test`, and blocks on every other name.
+#[derive(Debug, Default)]
+struct MockResolver(Mutex<Vec<SocketAddr>>);
+
+impl Resolver for MockResolver {
+    fn resolve_name(&self, name: &str) -> io::Result<Vec<SocketAddr>> {
+        if name != "fleet.test:1" {
+            thread::sleep(Duration::from_secs(3600));
+        }
+        Ok(self.0.lock().clone())
+    }
+}
+
+fn start_node(
+    chain: &TestChain,
+    addresses: Vec<String>,
+    resolver: Arc<MockResolver>,
+) -> (NodeHandle, TempDir) {
+    let (directory, config) =
+        (create_directory(), Config { addresses, ..chain.create_config(&[]) });
+    let node = chain.describe_node(directory.path(), config).resolver(resolver);
+    let node = node.listen_address(SocketAddr::from(([127, 0, 0, 1], 0)));
+    (node.start(create_executor(directory.path())).unwrap(), directory)
+}
+
+#[test]
+fn honest_peer_is_found_among_999_addresses_that_send_nothing() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let chain = TestChain::generate(20, |_| 1000);
+    let listeners: Vec<_> = (0..999).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+    let silent = listeners.iter().map(|listener| listener.local_addr().unwrap());
+    let addresses = silent.chain([start_honest_peer(&chain)]).map(|it| it.to_string()).collect();
+    let (node, _directory) = start_node(&chain, addresses, Arc::default());
+    let started_at = Instant::now();
+    chain.wait_for_tip(&node);
+    assert!(started_at.elapsed() < Duration::from_secs(30), "{:?}", started_at.elapsed());
+}
+
+#[test]
+fn lookups_that_block_starve_no_other_name() {
+    let chain = TestChain::generate(20, |_| 1000);
+    let resolver = Arc::new(MockResolver(vec![start_honest_peer(&chain)].into()));
+    let blocked = (0..100).map(|index| format!("blocked-{index}.test:1"));
+    let names = blocked.chain(["native://fleet.test:1".into()]).collect();
+    chain.wait_for_tip(&start_node(&chain, names, resolver).0);
+}
+
+#[test]
+fn name_that_led_to_the_node_itself_later_leads_to_a_fleet() {
+    let (chain, resolver) = (TestChain::generate(20, |_| 1000), Arc::<MockResolver>::default());
+    let (node, _directory) = start_node(&chain, vec!["fleet.test:1".into()], resolver.clone());
+    let count_peers = |state| node.get_peers().iter().filter(|peer| peer.state == state).count();
+    resolver.0.lock().extend(node.listen_address());
+    assert!(wait_until(|| count_peers(PeerState::OwnAddress) == 1));
+    resolver.0.lock().extend((0..3).map(|_| start_honest_peer(&chain)));
+    chain.wait_for_tip(&node);
+    assert!(wait_until(|| count_peers(PeerState::Connected) == 3), "{:?}", node.get_peers());
+}
