@@ -44,3 +44,28 @@ honest peer of 80 kB/s among drips and stallers. Its eight seeds passed, but 4 o
 
 The second cause was not rotation. The honest peer got another run first, and was then closed to put the head run
 in front, again after each reconnect.
+
+## A thousand addresses
+
+Rounds of `max_peers` spares could not keep the promise for a long list. With 454 addresses, a synced
+node waited over 30 s in 17 of 20 trials, and an empty one up to 33 s. The same timer cost a public
+network 190,000 connections a day, because it also ran at a fresh tip.
+
+| Option | Result |
+| --- | --- |
+| Shorter rounds | Ruled out by arithmetic. A handshake may take 4 s and the proof 20 s, so the last of 20 rounds must start within 6 s |
+| Keep every listed address connected | No search at all, but 300 nodes would hold 90,000 connections and announce every run on each |
+| Probe with a handshake, and keep only peers that claim more work | Every liar claims more. Only delivery tells them apart, and that needs the connection |
+| Dial the whole list, only while starved or overdue (chosen) | In the simulator a synced node finds the one announcer of 1,000 within 10 s, and a peer that needs 17 s for a body is found among 999 liars with every gap under 30 s |
+
+The search has two stages, at 2 s and 4 s, because a fleet's ordinary gaps exceed 2 s, and every member
+would then dial every other. The trial at start and the periodic one at the tip are gone: both existed
+so that an honest peer could win a race, which the commit rule no longer has.
+
+Two details came from asking what a liar could do with a name. A name with 1,024 addresses would have
+filled the search, so every item gets one connection before any gets two. Merging connections with the
+same node id would have saved one to a dual-stack host, but a liar could copy an honest peer's id and
+have that peer closed; it was not built.
+
+Lookups run on a thread each. A pool of 16 starved healthy names behind 12 blocked ones, and any fixed
+size only moves that number. An asynchronous resolver would not consult the system's name service switch.

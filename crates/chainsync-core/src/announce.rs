@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use rangemap::RangeInclusiveSet;
 
 use crate::meter::Seconds;
+use crate::peer::Peer;
 use crate::peers::PeerTable;
 use crate::wire::{Claim, LocalClaims, MAX_HAVE_RANGES, Message};
 use crate::{BlockId, Config, PeerId, Run, Work};
@@ -46,6 +47,15 @@ fn create_claim(
 ) -> Claim {
     let (hash, work, last_body_height) = (Some(tip.hash), Some(work), Some(last_body_height));
     Claim { height: tip.height, hash, work, first_body_height, last_body_height }
+}
+
+/// Where a claim only announces a block, it goes to no peer that has that block, and to a public
+/// network only at the tip.
+fn needs_claim(peer: &Peer, claims: &LocalClaims) -> bool {
+    let height = claims.body_tip.height;
+    peer.capabilities.answers_every_request
+        || (peer.common_height < height
+            && (!peer.is_discovered || height >= claims.header_tip.height))
 }
 
 impl Announcer {
@@ -107,7 +117,8 @@ impl Announcer {
             peers.broadcast(|peer| {
                 let [previous, claim] =
                     changes.map(|claims| claims.select_claim(peer.capabilities));
-                (claim != previous).then_some(Message::Claim(claim))
+                (claim != previous && needs_claim(peer, &changes[1]))
+                    .then_some(Message::Claim(claim))
             });
         }
         let unannounced = std::mem::take(&mut self.unannounced);
@@ -151,6 +162,7 @@ impl Announcer {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::peers::Remote;
     use crate::{Anchor, BlockHash};
 
     fn create_tip(height: u8) -> (BlockId, Work) {
@@ -179,6 +191,22 @@ mod tests {
             heights,
             [(90, Some(1), 1), (90, Some(1), 2), (90, Some(3), 3), (91, Some(4), 4)]
         );
+    }
+
+    #[test]
+    fn bitcoin_peer_hears_only_of_blocks_that_it_may_lack() {
+        let address = ([192, 0, 2, 1], 8333).into();
+        let is_announced = |(is_discovered, common_height, body_height)| {
+            let remote = Remote { address, is_inbound: false, is_discovered, history: None };
+            let mut peer = Peer::with_remote(0.0, remote);
+            peer.common_height = common_height;
+            needs_claim(
+                &peer,
+                &create_announcer(false).update_claims(0.0, create_inventory(90, body_height)),
+            )
+        };
+        let cases = [(false, 0, 5), (false, 90, 5), (true, 0, 5), (true, 89, 90)];
+        assert_eq!(cases.map(is_announced), [true, false, false, true]);
     }
 
     #[test]
