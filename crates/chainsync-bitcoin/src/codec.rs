@@ -479,6 +479,8 @@ impl Codec for BitcoinCodec {
             | Message::GetSkeleton { .. }
             | Message::GetBodies { .. }
             | Message::BodyLengths { .. }
+            | Message::AcceptCompression(_)
+            | Message::Compressed { .. }
             | Message::Cancel(_) => None,
         };
         if let Some(message) = message {

@@ -60,6 +60,17 @@ impl BodyRequest {
         self.reservation.try_grow_to(bytes, self.headroom)
     }
 
+    /// Adds a second buffer, for a compressed reply of `length` bytes, to the reservation.
+    pub(crate) fn reserve_frame(&mut self, length: usize) -> bool {
+        let bytes = self.reservation.bytes() + crate::round_up_capacity(length);
+        self.reservation.try_grow_to(bytes, self.headroom)
+    }
+
+    /// Returns that buffer's memory, once the reply is decompressed.
+    pub fn release_frame(&mut self, length: usize) {
+        self.reservation.shrink_to(self.reservation.bytes() - crate::round_up_capacity(length));
+    }
+
     /// Keeps only the first `block_count` blocks, which is from 1 to their number.
     pub(crate) fn truncate(&mut self, block_count: usize) {
         self.headers.truncate(block_count);

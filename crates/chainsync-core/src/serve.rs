@@ -57,6 +57,8 @@ pub enum Reply<P> {
         payload: P,
         /// The length of each body, if their headers have none.
         body_lengths: Vec<u32>,
+        /// Present if `payload` is compressed; see [`Message::Compressed`].
+        expanded_length: Option<u32>,
     },
 }
 
@@ -119,7 +121,9 @@ pub fn build_reply<S: PayloadSource>(
         _ => None,
     };
     Ok(match loaded {
-        Some((kind, (payload, body_lengths))) => Reply::Payload { id, kind, payload, body_lengths },
+        Some((kind, (payload, body_lengths))) => {
+            Reply::Payload { id, kind, payload, body_lengths, expanded_length: None }
+        }
         None => Reply::empty(id, request),
     })
 }

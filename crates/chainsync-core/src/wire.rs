@@ -174,6 +174,15 @@ pub enum Message {
     /// Unproven addresses of nodes that serve every block. A codec decodes a bounded number, and
     /// only after [`Message::GetAddresses`].
     Addresses(Vec<SocketAddr>),
+    /// Whether the replies to the sender's later body requests may be compressed. Initially not.
+    AcceptCompression(bool),
+    /// The next payload is a Zstandard frame.
+    Compressed {
+        /// Id of the request.
+        id: RequestId,
+        /// The exact length of the payload after decompression, which exceeds that of the frame.
+        expanded_length: u32,
+    },
     /// Withdraws a request. If its reply has not started, the server sends
     /// [`Message::NotFound`] instead, at once or in its turn.
     Cancel(RequestId),

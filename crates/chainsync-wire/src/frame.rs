@@ -30,6 +30,8 @@ pub(crate) mod frame_type {
     pub(crate) const NOT_FOUND: u8 = 12;
     pub(crate) const BUSY: u8 = 13;
     pub(crate) const SIGNATURES: u8 = 14;
+    pub(crate) const ACCEPT_COMPRESSION: u8 = 30;
+    pub(crate) const COMPRESSED: u8 = 31;
     pub(crate) const BODY_LENGTHS: u8 = 32;
 }
 
@@ -123,6 +125,13 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
             .put_u64(id.0)
             .put_u32(*count)
             .put_reference(last),
+        Message::AcceptCompression(is_accepted) => {
+            FrameWriter::new(output, frame_type::ACCEPT_COMPRESSION)
+                .put_bytes(&[u8::from(*is_accepted)])
+        }
+        Message::Compressed { id, expanded_length } => {
+            FrameWriter::new(output, frame_type::COMPRESSED).put_u64(id.0).put_u32(*expanded_length)
+        }
         Message::BodyLengths { id, lengths } => FrameWriter::new(output, frame_type::BODY_LENGTHS)
             .put_u64(id.0)
             .put_list(lengths, |writer, length| writer.put_u32(*length)),
@@ -255,6 +264,14 @@ impl<'a> FrameReader<'a> {
                 id: self.read_id()?,
                 count: self.read_count("count", 1, MAX_RUN_COUNT)?,
                 last: self.read_reference()?,
+            },
+            // The other bits are for other algorithms.
+            frame_type::ACCEPT_COMPRESSION => {
+                Message::AcceptCompression(self.read_array::<1>()?[0] & 1 == 1)
+            }
+            frame_type::COMPRESSED => Message::Compressed {
+                id: self.read_id()?,
+                expanded_length: u32::from_le_bytes(self.read_array()?),
             },
             frame_type::BODY_LENGTHS => {
                 let (id, count) = (self.read_id()?, self.read_count("count", 2, MAX_RUN_COUNT)?);

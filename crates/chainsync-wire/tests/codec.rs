@@ -59,6 +59,8 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
         Message::GetBodies { id, last, count: get_length(1024) as u32 },
         Message::Signatures(vec![signature; get_length(7)]),
         Message::BodyLengths { id, lengths: vec![rng.random(); get_length(1024).max(2)] },
+        Message::AcceptCompression(rng.random()),
+        Message::Compressed { id, expanded_length: rng.random() },
         Message::Cancel(id),
         Message::NotFound(id),
         Message::Busy(id),

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use chainsync_bitcoin::{BitcoinChain, BitcoinProtocol, Preset};
 use chainsync_core::codec_harness::Endpoint;
-use chainsync_core::connection::{Command, Connection, ConnectionResult, Context, Request};
+use chainsync_core::connection::{
+    Command, Connection, ConnectionResult, Context, Encoding, Request,
+};
 use chainsync_core::serve::{Reply, plan_run};
 use chainsync_core::wire::{
     Claim, Decoded, Hello, MAX_RUN_BYTES, Message, PayloadKind, Protocol, ProtocolKind,
@@ -194,4 +196,56 @@ fn server_sends_the_longest_stored_prefix_that_fits() {
     assert_eq!(plan_table(&[1_000_000, 1, 1]), Some(vec![1_000_000]));
     assert_eq!(plan_table(&[7, 8]), Some(vec![7, 8]));
     assert_eq!(plan_table(&[]), None);
+}
+
+#[test]
+fn compressed_reply_reserves_both_buffers_before_its_first_byte() {
+    let mut pair = Pair::connect(ProtocolKind::Native);
+    pair.connection.accept_compression(true);
+    pair.request_run();
+    pair.peer.send_message(&Message::Compressed { id: ID, expanded_length: 900_000 });
+    pair.peer.send_payload(ID, PayloadKind::Bodies, &vec![0; 600_000]);
+    let output = pair.peer.take_output();
+    let offset = pair.connection.decode(NOW, &output).unwrap().unwrap();
+    pair.connection.decode(NOW, &output[offset..]).unwrap();
+    assert_eq!(pair.connection.incoming_mut().unwrap().count_remaining(), 600_000);
+    assert!(pair.budget.used() >= 1_500_000);
+}
+
+#[test]
+fn compressed_reply_must_be_accepted_shorter_and_within_its_request() {
+    for (is_accepted, id, expanded_length) in
+        [(false, ID, 200), (true, RequestId(1), 200), (true, ID, 100), (true, ID, 4_000_001)]
+    {
+        let mut pair = Pair::connect(ProtocolKind::Native);
+        pair.connection.accept_compression(is_accepted);
+        pair.request_run();
+        pair.peer.send_message(&Message::Compressed { id, expanded_length });
+        let result = pair.answer_run(&[], 100);
+        assert!(matches!(result, Err(DisconnectCause::Violation(_))), "{result:?}");
+    }
+}
+
+#[test]
+fn partly_sent_reply_is_loaded_again_in_the_same_encoding() {
+    for (expanded_length, expected) in [(Some(9), Encoding::Compressed), (None, Encoding::Raw)] {
+        let mut pair = Pair::connect(ProtocolKind::Native);
+        pair.peer.send_message(&Message::AcceptCompression(true));
+        pair.peer.send_message(&Message::GetBodies {
+            id: ID,
+            last: create_block_id(1).into(),
+            count: 1,
+        });
+        pair.deliver_input().unwrap();
+        let queue = pair.connection.serve_queue_mut();
+        let load = queue.poll_load(NOW).unwrap();
+        assert_eq!(load.encoding, Encoding::Any);
+        let (kind, payload, body_lengths) = (PayloadKind::Bodies, vec![0; 5], Vec::new());
+        let reply = Reply::Payload { id: ID, kind, payload, body_lengths, expanded_length };
+        queue.finish_load(NOW, load.sequence, Some(reply));
+        assert!(pair.connection.poll_upload(NOW).unwrap().is_some());
+        let queue = pair.connection.serve_queue_mut();
+        queue.release_replies();
+        assert_eq!(queue.poll_load(NOW).unwrap().encoding, expected);
+    }
 }

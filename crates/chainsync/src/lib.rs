@@ -8,6 +8,7 @@ pub mod api;
 mod bodies;
 mod buffer_pool;
 mod cache;
+mod compression;
 pub mod config;
 mod descriptors;
 mod driver;
@@ -38,6 +39,7 @@ pub use chainsync_core::{
     Anchor, BlockHash, BlockId, Chain, Config, PeerState, PeerStatus, PublicKey, SigningKey,
     SiteMap, StallReason, Status, SyncState, Work, wire,
 };
+pub use compression::COMPRESSION_LEVEL;
 pub use error::{NodeError, ReadError};
 pub use executor::{
     Acknowledgement, Block, BodyDecoder, BuiltinExecutor, ExecutionRate, Executor, ExecutorError,

@@ -27,6 +27,7 @@ pub struct Node {
     pub(crate) memory_budget: usize,
     pub(crate) listen_addresses: BTreeMap<ProtocolKind, SocketAddr>,
     pub(crate) upload_limit: Option<u64>,
+    pub(crate) uses_compression: bool,
     pub(crate) retain_from: Option<u64>,
     pub(crate) store_options: Options,
     pub(crate) resolver: Arc<dyn Resolver>,
@@ -54,6 +55,7 @@ impl Node {
             memory_budget: Self::DEFAULT_MEMORY_BUDGET,
             listen_addresses: BTreeMap::new(),
             upload_limit: None,
+            uses_compression: true,
             retain_from: None,
             store_options: Options::default(),
             resolver: Arc::new(SystemResolver),
@@ -93,6 +95,12 @@ impl Node {
     /// Limits the header and body bytes per second that all peers together are served.
     pub fn upload_limit(mut self, bytes_per_second: impl Into<Option<u64>>) -> Self {
         self.upload_limit = bytes_per_second.into();
+        self
+    }
+
+    /// Whether bodies are compressed between chainsync nodes while that pays. On by default.
+    pub fn compression(mut self, is_enabled: bool) -> Self {
+        self.uses_compression = is_enabled;
         self
     }
 

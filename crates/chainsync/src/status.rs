@@ -33,6 +33,10 @@ pub struct NodeStatus {
     pub read_back_bytes: u64,
     /// Header and body bytes sent to peers since start.
     pub served_bytes: u64,
+    /// Body bytes that this node has tried to compress since start.
+    pub compression_input_bytes: u64,
+    /// Bytes that compression has removed from its replies since start.
+    pub compression_saved_bytes: u64,
     /// Requests that were answered with `Busy` since start.
     pub busy_replies: u64,
     /// Times that a storage fault made the node reopen its store.

@@ -4,12 +4,13 @@ use std::io;
 use std::sync::Arc;
 
 use chainsync_core::connection::Request;
-use chainsync_core::wire::Capabilities;
+use chainsync_core::wire::{Capabilities, Message};
 use chainsync_core::{BodyRequest, Chain, Event, HeaderBatch, PeerId, RequestId};
 
 use crate::BodyDecoder;
 use crate::bodies::{Bodies, compute_ranges, find_unsupported_block};
 use crate::buffer_pool::{Buffer, BufferPool};
+use crate::compression::expand_frame;
 use crate::inline_quota::try_run_inline;
 use crate::input::InputSender;
 use crate::worker_pool::WorkerPool;
@@ -53,6 +54,8 @@ pub(crate) struct Payload {
     pub(crate) id: RequestId,
     pub(crate) capabilities: Capabilities,
     pub(crate) length: usize,
+    /// Exceeds `length` if the reply is compressed.
+    pub(crate) expanded_length: usize,
     pub(crate) buffer: PayloadBuffer,
     pub(crate) request: Request,
 }
@@ -61,6 +64,7 @@ pub(crate) struct Payload {
 pub(crate) struct Verifier {
     pub(crate) chain: Arc<dyn Chain>,
     pub(crate) workers: WorkerPool,
+    pub(crate) pool: BufferPool,
     pub(crate) writer: Arc<Writer>,
     pub(crate) body_decoder: Option<BodyDecoder>,
 }
@@ -68,7 +72,7 @@ pub(crate) struct Verifier {
 impl Verifier {
     /// Verifies `payload` on this thread if that is cheap, and otherwise on a verifier thread.
     pub(crate) fn submit_payload(self: &Arc<Self>, payload: Payload, inputs: InputSender) {
-        let Payload { peer, id, capabilities, length, buffer, request } = payload;
+        let Payload { peer, id, capabilities, length, expanded_length, buffer, request } = payload;
         let verifier = self.clone();
         match (buffer, request) {
             (PayloadBuffer::Headers(bytes), Request::Headers(request)) => {
@@ -76,6 +80,33 @@ impl Verifier {
                     let (chain, stride) = (&*verifier.chain, capabilities.header_stride);
                     let result = HeaderBatch::verify(chain, bytes, stride, request.reservation);
                     inputs.send(Event::HeadersVerified { peer, request: id, result });
+                })
+            }
+            (PayloadBuffer::Bodies(frame), Request::Bodies(mut request))
+                if length < expanded_length =>
+            {
+                self.workers.submit_batched(move || {
+                    let Ok(mut buffer) = verifier.pool.allocate(expanded_length) else {
+                        return inputs.send(Event::Message { peer, message: Message::Busy(id) });
+                    };
+                    let result = expand_frame(&frame[..length], &mut buffer[..expanded_length]);
+                    drop(frame);
+                    request.release_frame(length);
+                    match result {
+                        Ok(()) => verifier.verify_bodies(
+                            inputs,
+                            (peer, id),
+                            request,
+                            buffer,
+                            expanded_length,
+                        ),
+                        Err(_) => inputs.send(Event::BodiesVerified {
+                            peer,
+                            request: id,
+                            run: request.run,
+                            result,
+                        }),
+                    }
                 })
             }
             (PayloadBuffer::Bodies(buffer), Request::Bodies(request)) => {

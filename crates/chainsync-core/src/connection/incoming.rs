@@ -19,6 +19,8 @@ pub struct Incoming<B> {
     pub id: Option<RequestId>,
     /// Within the reservation of `target`.
     pub length: usize,
+    /// Exceeds `length` if the payload is compressed. The reservation then covers both.
+    pub expanded_length: usize,
     /// The driver advances this, up to `length`.
     pub received: usize,
     /// `None` if the bytes are discarded.
@@ -30,7 +32,7 @@ pub struct Incoming<B> {
 impl<B> Incoming<B> {
     pub(super) fn new(id: Option<RequestId>, length: usize, request: Option<Request>) -> Self {
         let target = request.map(|request| Target { buffer: None, request });
-        Self { id, length, received: 0, target, reported: 0 }
+        Self { id, length, expanded_length: length, received: 0, target, reported: 0 }
     }
 
     /// Returns the number of bytes that have yet to arrive.
@@ -45,7 +47,9 @@ impl<B> Incoming<B> {
 
     pub(super) fn take_progress(&mut self, peer: PeerId) -> Option<Event> {
         self.reported = self.received;
-        let Self { id, received, length, .. } = *self;
+        // The coordinator measures rates and credits in uncompressed bytes.
+        let Self { id, expanded_length: length, .. } = *self;
+        let received = (self.received as u64 * length as u64 / self.length.max(1) as u64) as usize;
         Some(Event::Progress { peer, request: id?, received, length })
     }
 }

@@ -17,7 +17,7 @@ use self::flood::FloodLimiter;
 pub use self::incoming::{Incoming, Target};
 pub use self::requests::Request;
 use self::requests::{ExpectedReply, Pending, Requests};
-pub use self::serve_queue::{Load, ServeQueue};
+pub use self::serve_queue::{Encoding, Load, ServeQueue};
 pub use self::uplink::{LoadKind, Uplink};
 use crate::serve::Reply;
 use crate::wire::{Capabilities, Codec, Hello, MAX_RUN_BYTES, Message, PayloadKind, Protocol};
@@ -96,6 +96,10 @@ pub struct Connection<B, P> {
     incoming: Option<Incoming<B>>,
     /// The last [`Message::BodyLengths`], until the next payload.
     length_table: Option<(RequestId, Vec<u32>)>,
+    /// The last [`Message::Compressed`], until the next payload.
+    expansion: Option<(RequestId, u32)>,
+    /// The last [`Message::AcceptCompression`] that was sent. The first is always `true`.
+    accepts_compression: Option<bool>,
     /// Whether the handshake offered bodies. If not, every request gets an empty reply.
     is_serving: bool,
     server: ServeQueue<P>,
@@ -130,6 +134,8 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             requests: Requests::default(),
             incoming: None,
             length_table: None,
+            expansion: None,
+            accepts_compression: None,
             is_serving: hello.claim.first_body_height != u64::MAX,
             blocked_request: None,
             limiter: FloodLimiter::new(),
@@ -196,6 +202,14 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         }
     }
 
+    /// Tells the peer whether it may compress the replies to later requests.
+    pub fn accept_compression(&mut self, is_accepted: bool) {
+        if is_accepted != self.accepts_compression.unwrap_or(false) {
+            self.accepts_compression = Some(is_accepted);
+            self.encode(&Message::AcceptCompression(is_accepted));
+        }
+    }
+
     fn request_bodies(&mut self, id: RequestId, request: BodyRequest) {
         let BodyRequest { run, headers, max_length, reservation, .. } = &request;
         let (last, count) = (run.last.into(), run.block_count() as u32);
@@ -250,7 +264,10 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
     /// the flood limit, since it costs the peer no bandwidth.
     fn encode_reply(&mut self, reply: Reply<P>) -> Option<P> {
         match reply {
-            Reply::Payload { id, kind, payload, body_lengths } => {
+            Reply::Payload { id, kind, payload, body_lengths, expanded_length } => {
+                if let Some(expanded_length) = expanded_length {
+                    self.encode(&Message::Compressed { id, expanded_length });
+                }
                 if body_lengths.len() > 1 {
                     self.encode(&Message::BodyLengths { id, lengths: body_lengths });
                 }

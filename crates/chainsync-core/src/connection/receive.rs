@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::requests::{ExpectedReply, Pending, UnknownId};
 use super::serve_queue::Refusal;
-use super::{Connection, ConnectionResult, Incoming, Request};
+use super::{Connection, ConnectionResult, Encoding, Incoming, Request};
 use crate::serve::Reply;
 use crate::wire::{Claim, Decoded, MAX_CONTROL_LENGTH, MAX_RUN_BYTES, Message, PayloadKind};
 use crate::{BodyRequest, ConnectionInfo, DisconnectCause, Event, RequestId};
@@ -144,12 +144,13 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         &mut self,
         id: Option<RequestId>,
         kind: PayloadKind,
-        length: usize,
+        wire_length: usize,
     ) -> ConnectionResult {
+        let length = self.take_expanded_length(id, kind, wire_length)?;
         let table = self.length_table.take().filter(|(table_id, _)| id == Some(*table_id));
         let pending = id.map_or(Ok(None), |id| self.take_request(id, false))?;
         let (Some(id), Some(Pending { expected, mut request, .. })) = (id, pending) else {
-            self.skip_input(0, length);
+            self.skip_input(0, wire_length);
             return Ok(());
         };
         if !expected.matches_payload(kind, length) {
@@ -167,13 +168,40 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             if matches!(expected, ExpectedReply::AtMost(..)) {
                 apply_length_table(body_request, table.map(|(_, lengths)| lengths), length)?;
             }
-            if !body_request.fit_reservation(length) {
+            if !body_request.fit_reservation(length)
+                || (wire_length < length && !body_request.reserve_frame(wire_length))
+            {
                 request = None;
                 self.forward_message(Message::Busy(id));
             }
         }
-        self.incoming = Some(Incoming::new(Some(id), length, request));
+        // The length of a discarded payload is never verified, so it must not earn its peer a rate.
+        let expanded_length = if request.is_some() { length } else { wire_length };
+        self.incoming.insert(Incoming::new(Some(id), wire_length, request)).expanded_length =
+            expanded_length;
         Ok(())
+    }
+
+    /// Returns the length of a payload of `wire_length` bytes after any decompression.
+    fn take_expanded_length(
+        &mut self,
+        id: Option<RequestId>,
+        kind: PayloadKind,
+        wire_length: usize,
+    ) -> ConnectionResult<usize> {
+        let Some((announced_id, length)) = self.expansion.take() else { return Ok(wire_length) };
+        if id != Some(announced_id)
+            || kind == PayloadKind::Headers
+            || wire_length == 0
+            || wire_length >= length as usize
+        {
+            return Err(DisconnectCause::Violation(format!(
+                "{wire_length} bytes of {kind:?} are not the compressed form of {length} bytes of \
+                 bodies for request {}",
+                announced_id.0
+            )));
+        }
+        Ok(length as usize)
     }
 
     fn handle_message(
@@ -190,6 +218,17 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
                 // Its payload pays for one table.
                 if self.length_table.replace((id, lengths)).is_some() {
                     self.limiter.charge(length);
+                }
+            }
+            Message::AcceptCompression(is_accepted) => {
+                self.limiter.charge(length);
+                self.server.encoding = if is_accepted { Encoding::Any } else { Encoding::Raw };
+            }
+            Message::Compressed { id, expanded_length } => {
+                let previous = self.expansion.replace((id, expanded_length));
+                if self.accepts_compression.is_none() || previous.is_some() {
+                    let reason = "compression notice is repeated or was never accepted";
+                    return Err(DisconnectCause::Violation(reason.into()));
                 }
             }
             Message::Cancel(id) => {

@@ -26,6 +26,17 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// for which a blocked socket holds a new payload.
 const MAX_ATTEMPT_COUNT: u32 = 30;
 
+/// The forms that a payload may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Encoding {
+    /// Only uncompressed.
+    Raw,
+    /// The driver chooses.
+    Any,
+    /// Only compressed, because a part of it was sent that way.
+    Compressed,
+}
+
 /// A reply that the driver is to build from its store.
 #[derive(Debug)]
 pub struct Load {
@@ -37,6 +48,8 @@ pub struct Load {
     pub request: Arc<Message>,
     /// Selects the quota; see [`Uplink::select_quota`].
     pub kind: LoadKind,
+    /// Whether the payload may be compressed.
+    pub encoding: Encoding,
 }
 
 /// Why a request is not queued.
@@ -62,6 +75,7 @@ struct Entry<P> {
     id: RequestId,
     request: Arc<Message>,
     stage: Stage<P>,
+    encoding: Encoding,
     attempt_count: u32,
     /// Whether the upload scheduler counts the request.
     is_scheduled: bool,
@@ -73,6 +87,8 @@ struct Entry<P> {
 /// Orders the loads and replies of one connection. `P` is the driver's type for a payload.
 #[derive(Debug)]
 pub struct ServeQueue<P> {
+    /// Applies to the requests that are queued from now on.
+    pub(super) encoding: Encoding,
     uplink: Arc<Uplink>,
     peer: PeerId,
     has_busy_reply: bool,
@@ -90,6 +106,7 @@ impl<P> ServeQueue<P> {
     pub(super) fn new(uplink: Arc<Uplink>, peer: PeerId, has_busy_reply: bool) -> Self {
         let share = uplink.queue_budget.create_share(MAX_QUEUE_BYTES);
         Self {
+            encoding: Encoding::Raw,
             uplink,
             peer,
             has_busy_reply,
@@ -135,6 +152,7 @@ impl<P> ServeQueue<P> {
             id,
             request: Arc::new(request),
             stage: Stage::Waiting,
+            encoding: self.encoding,
             attempt_count: 0,
             is_scheduled,
             is_started: false,
@@ -170,7 +188,13 @@ impl<P> ServeQueue<P> {
             0 => LoadKind::Next,
             _ => LoadKind::ReadAhead,
         };
-        Some(Load { sequence: entry.sequence, id: entry.id, request: entry.request.clone(), kind })
+        Some(Load {
+            sequence: entry.sequence,
+            id: entry.id,
+            request: entry.request.clone(),
+            kind,
+            encoding: entry.encoding,
+        })
     }
 
     /// Ends the load `sequence`. Without a `reply`, as for lack of memory, it is retried.
@@ -232,6 +256,10 @@ impl<P> ServeQueue<P> {
             self.entries.pop_front_if(|entry| matches!(entry.stage, Stage::Ready(_)))?;
         let Stage::Ready(reply) = mem::replace(&mut entry.stage, Stage::Waiting) else {
             return None;
+        };
+        entry.encoding = match *reply {
+            Reply::Payload { expanded_length: Some(_), .. } => Encoding::Compressed,
+            _ => Encoding::Raw,
         };
         if self.entries.is_empty() {
             self.entries.shrink_to(4 * READ_AHEAD_COUNT);

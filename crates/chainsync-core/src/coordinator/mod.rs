@@ -152,6 +152,8 @@ impl<S: Storage> Coordinator<S> {
             | Message::GetSkeleton { .. }
             | Message::GetBodies { .. }
             | Message::BodyLengths { .. }
+            | Message::AcceptCompression(_)
+            | Message::Compressed { .. }
             | Message::Cancel(_) => {}
         }
         Ok(())

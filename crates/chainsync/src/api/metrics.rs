@@ -131,6 +131,8 @@ impl Metrics {
             ("executed_bytes", "Body bytes given to the executor.", status.executed_bytes),
             ("read_back_bytes", "Body bytes read for the executor.", status.read_back_bytes),
             ("served_bytes", "Header and body bytes sent to peers.", status.served_bytes),
+            ("compression_input_bytes", "Body bytes compressed.", status.compression_input_bytes),
+            ("compression_saved_bytes", "Upload bytes saved.", status.compression_saved_bytes),
             ("duplicate_requests", "Requests for blocks in flight.", counters.duplicate_requests),
             ("failed_requests", "Body requests without a valid reply.", counters.failed_requests),
             ("busy_replies", "Requests of peers declined under load.", status.busy_replies),

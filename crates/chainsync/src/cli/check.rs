@@ -57,6 +57,7 @@ fn fill_defaults(settings: &Settings) -> ConfigFile {
         max_peers: Some(config.max_peers),
         max_inbound_peers: Some(config.max_inbound_peers),
         staging_quota: Some(ByteSize(config.staging_quota)),
+        compression: Some(settings.file.compression.unwrap_or(true)),
         log_format: Some(settings.file.log_format.unwrap_or_default()),
         ..settings.file.clone()
     }

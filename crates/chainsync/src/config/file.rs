@@ -51,6 +51,8 @@ pub struct ConfigFile {
     pub max_inbound_peers: Option<usize>,
     /// Limit on the rate of serving, over all peers.
     pub upload_rate: Option<ByteRate>,
+    /// Whether bodies are compressed between chainsync nodes while that pays.
+    pub compression: Option<bool>,
     /// Most body bytes on disk above the executed height.
     pub staging_quota: Option<ByteSize>,
     /// Throttles the built-in executor; zero blocks it.

@@ -119,6 +119,7 @@ impl Settings {
             .listen_address(file.listen_address)
             .native_listen_address(file.native_listen_address)
             .upload_limit(file.upload_rate.map(|rate| rate.0))
+            .compression(file.compression.unwrap_or(true))
             .buffered_writes(file.policy.buffered_writes);
         node.validate()?;
         Ok(node)

@@ -13,6 +13,7 @@ use super::Engine;
 use crate::Node;
 use crate::Resolver;
 use crate::buffer_pool::BufferPool;
+use crate::compression::Compressor;
 use crate::executor::{ExecutorContext, ExecutorLink};
 use crate::full_node::FullNodeMonitor;
 use crate::input::InputSender;
@@ -58,8 +59,7 @@ impl Components {
         };
         let (clocks, budget) =
             (Clocks { started_at: Instant::now() }, Budget::new(node.memory_budget));
-        let (is_serving, connection_bytes) =
-            (node.config.is_serving, node.compute_connection_bytes());
+        let connection_bytes = node.compute_connection_bytes();
         let context = Context::new(node.chain.clone(), budget.clone(), node.upload_limit);
         let reader = Arc::new(BlockReader {
             chain: node.chain.clone(),
@@ -74,20 +74,14 @@ impl Components {
             Arc::new(WorkerPool::start("executor-reader", READER_COUNT, &inputs)?);
         let writers = WorkerPool::start("writer", WRITER_COUNT, &inputs)?;
         let verifier = Verifier {
+            pool: reader.pool.clone(),
             chain: node.chain.clone(),
             workers: WorkerPool::start("verifier", count_cores().min(MAX_VERIFIER_COUNT), &inputs)?,
             writer: Arc::new(Writer::new(reader.store.clone(), writers, executor_readers.clone())),
             body_decoder,
         };
-        let peer_reader_count = if is_serving { READER_COUNT } else { 0 };
-        let peer_readers = WorkerPool::start("peer-reader", peer_reader_count, &inputs)?;
         let network = NetworkContext {
-            server: Arc::new(Server::new(
-                reader.clone(),
-                context.uplink.clone(),
-                peer_readers,
-                clocks,
-            )),
+            server: Arc::new(create_server(node, &reader, &context, clocks)?),
             connections: Arc::new(context),
             clocks,
             protocols: node.protocols.clone(),
@@ -118,4 +112,18 @@ impl Components {
             budget,
         })
     }
+}
+
+fn create_server(
+    node: &Node,
+    reader: &Arc<BlockReader>,
+    context: &Context,
+    clocks: Clocks,
+) -> io::Result<Server> {
+    let thread_count = if node.config.is_serving { READER_COUNT } else { 0 };
+    let workers = WorkerPool::start("peer-reader", thread_count, &reader.inputs)?;
+    let (memory, pool) = (reader.memory.clone(), reader.pool.clone());
+    let compressor =
+        node.uses_compression.then(|| Compressor::new(memory, pool, clocks, READER_COUNT));
+    Ok(Server::new(reader.clone(), context.uplink.clone(), workers, clocks, compressor))
 }

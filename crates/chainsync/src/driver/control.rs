@@ -99,6 +99,7 @@ pub(super) fn build_status(components: &Components, mut sync: Status) -> NodeSta
     let (executor, uplink) = (&components.executor, &components.network.connections.uplink);
     let (execution, buffered_bytes) =
         (*components.executor.link.acknowledgement.lock(), components.budget.used());
+    let compressor = components.network.server.compressor.as_ref();
     NodeStatus {
         captured_at: Instant::now(),
         corruption: components.reader.scrubber.get_status(),
@@ -112,6 +113,8 @@ pub(super) fn build_status(components: &Components, mut sync: Status) -> NodeSta
         executed_bytes: executor.executed_bytes.load(Relaxed),
         read_back_bytes: executor.read_back_bytes.load(Relaxed),
         served_bytes: uplink.get_served_bytes(),
+        compression_input_bytes: compressor.map_or(0, |it| it.input_bytes.load(Relaxed)),
+        compression_saved_bytes: compressor.map_or(0, |it| it.saved_bytes.load(Relaxed)),
         busy_replies: uplink.get_busy_reply_count(),
         storage_faults: components.storage_fault_count.load(Relaxed),
     }

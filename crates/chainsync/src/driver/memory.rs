@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::Components;
+use crate::compression::Compressor;
 
 const HEAP_TRIM_INTERVAL: Duration = Duration::from_millis(250);
 /// Each thread's heap keeps its own peak, so the allocator may hold this multiple of the peak of
@@ -25,6 +26,7 @@ impl MemoryBalancer {
 
     pub(super) fn rebalance(&mut self, components: &Components) {
         let (budget, now) = (&components.budget, Instant::now());
+        components.network.server.compressor.iter().for_each(Compressor::evict_frames);
         let body_bytes = components.reader.pool.get_live_bytes()
             + components.network.connections.unallocated.used();
         let heap_bytes = budget.used().saturating_sub(body_bytes);

@@ -135,9 +135,9 @@ impl ConnectionTask {
             tokio::select! {
                 command = commands.recv() => {
                     let command = command.ok_or_else(|| DisconnectCause::closed("closed locally"))?;
-                    self.connection.handle_command(command);
+                    self.handle_command(command);
                     while let Ok(command) = commands.try_recv() {
-                        self.connection.handle_command(command);
+                        self.handle_command(command);
                     }
                 }
                 Some(loaded) = loaded_replies.recv() => self.finish_load(loaded)?,
@@ -153,6 +153,15 @@ impl ConnectionTask {
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    fn handle_command(&mut self, command: Command) {
+        if let Command::RequestBodies { .. } = command
+            && let Some(compressor) = &self.context.server.compressor
+        {
+            self.connection.accept_compression(compressor.can_accept_frames());
+        }
+        self.connection.handle_command(command);
     }
 
     /// Starts, restores or releases the payload in transfer.

@@ -59,13 +59,16 @@ impl ConnectionTask {
             *buffer = Some(result.map_err(DisconnectCause::closed)?);
         }
         self.input.copy_into(incoming);
-        let Some(Incoming { id, length, target, .. }) = self.connection.finish_payload() else {
+        let Some(Incoming { id, length, expanded_length, target, .. }) =
+            self.connection.finish_payload()
+        else {
             return Ok(false);
         };
         self.forward_events();
         if let (Some(id), Some(Target { buffer: Some(buffer), request })) = (id, target) {
             let (peer, capabilities) = (self.connection.peer(), self.connection.capabilities());
-            let payload = Payload { peer, id, capabilities, length, buffer, request };
+            let payload =
+                Payload { peer, id, capabilities, length, expanded_length, buffer, request };
             self.context.verifier.submit_payload(payload, self.inputs.clone());
         }
         Ok(true)

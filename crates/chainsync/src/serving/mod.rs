@@ -12,6 +12,7 @@ use chainsync_core::wire::{Capabilities, LocalClaims};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 
+use crate::compression::Compressor;
 use crate::reader::{BlockReader, LoadError};
 use crate::system::Clocks;
 use crate::worker_pool::WorkerPool;
@@ -47,6 +48,8 @@ pub(crate) struct Server {
     pub(crate) commit_limit: AtomicU64,
     /// Pruned bodies above this height are fetched again.
     pub(crate) executed_height: AtomicU64,
+    /// Absent if compression is off.
+    pub(crate) compressor: Option<Compressor>,
     reader: Arc<BlockReader>,
     uplink: Arc<Uplink>,
     workers: WorkerPool,
@@ -59,9 +62,10 @@ impl Server {
         uplink: Arc<Uplink>,
         workers: WorkerPool,
         clocks: Clocks,
+        compressor: Option<Compressor>,
     ) -> Self {
         let (claims, commit_limit, executed_height) = Default::default();
-        Self { claims, commit_limit, executed_height, reader, uplink, workers, clocks }
+        Self { claims, commit_limit, executed_height, compressor, reader, uplink, workers, clocks }
     }
 
     /// Runs `load`, and sends its result to `results`.
@@ -80,7 +84,8 @@ impl Server {
     fn run_load(&self, load: &Load, client: Client) -> Loaded {
         let mut responder = self.create_responder(load.kind, client);
         let mut failed_sequence = None;
-        let reply = match serve::build_reply(&mut responder, load.id, &load.request) {
+        let quota = responder.quota;
+        let mut load_reply = || match serve::build_reply(&mut responder, load.id, &load.request) {
             Ok(reply) => Some(reply),
             Err(ReplyError::NotDownloaded) => None,
             Err(ReplyError::Load(LoadError::NoMemory)) => {
@@ -96,6 +101,10 @@ impl Server {
                 }
                 (!self.must_wait(&error, client)).then(|| Reply::empty(load.id, &load.request))
             }
+        };
+        let reply = match &self.compressor {
+            Some(compressor) => compressor.encode_reply(load, quota, load_reply),
+            None => load_reply(),
         };
         Loaded {
             sequence: load.sequence,

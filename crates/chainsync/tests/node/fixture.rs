@@ -34,6 +34,15 @@ pub(crate) struct TestChain {
 
 impl TestChain {
     pub(crate) fn generate(block_count: u64, get_length: impl Fn(u64) -> usize) -> Arc<Self> {
+        Self::generate_with(block_count, get_length, |_| ())
+    }
+
+    /// `edit_body` changes the random bytes of each body.
+    pub(crate) fn generate_with(
+        block_count: u64,
+        get_length: impl Fn(u64) -> usize,
+        edit_body: fn(&mut [u8]),
+    ) -> Arc<Self> {
         let spec = ChainSpec {
             block_interval_ms: BLOCK_INTERVAL_SECONDS * 1000,
             max_body_length: MAX_BODY_LENGTH as u32,
@@ -54,6 +63,7 @@ impl TestChain {
         for height in 1..=block_count {
             let mut body = vec![0; get_length(height)];
             rng.fill_bytes(&mut body);
+            edit_body(&mut body);
             make_body_valid(&mut body);
             let root = compute_body_root(&body);
             let timestamp = tip_time - (block_count - height) * BLOCK_INTERVAL_SECONDS;

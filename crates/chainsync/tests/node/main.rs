@@ -2,6 +2,7 @@
 
 mod addresses;
 mod backfill;
+mod compression;
 mod discovery;
 mod execution;
 mod fixture;
