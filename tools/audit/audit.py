@@ -129,8 +129,9 @@ def build_parser() -> argparse.ArgumentParser:
     add_option("peers", "--race-outage", race_help, type=float, default=None)
     add_option("node", "--node-binary", "", default="target/release/chainsync", **path)
     add_option("node", "--data-directory", "for the store and the engine's position", **path)
-    anchors = ("min-work", "tip-work", "checkpoint-list")
-    add_option("node", "--anchor", "tip-work is native only", choices=anchors, default="min-work")
+    anchors = ("min-work", "tip-work", "checkpoint-list", "signed")
+    anchor_help = "tip-work and signed are native only"
+    add_option("node", "--anchor", anchor_help, choices=anchors, default="min-work")
     add_option("node", "--memory-budget", "in bytes", type=int, default=64 << 20)
     add_option("node", "--max-peers", "outbound connections", type=int, default=None)
     add_option("node", "--retain-blocks", "prune older bodies", type=int, default=None)

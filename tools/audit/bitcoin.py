@@ -10,7 +10,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from native import MAX_U64, ZERO_HASH, hash_bytes
-from reference import CONFIRMATION_DEPTH, Reference, compute_state_digests
+from reference import Reference, compute_state_digests
 from transport import Address, Connection, parse_address
 
 REGTEST_MAGIC = bytes.fromhex("fabfb5da")
@@ -82,9 +82,9 @@ class BitcoinClient:
 
 
 def locate_fork(block_count: int) -> tuple[int, int]:
-    """Return the `fork_height` and `fork_blocks` of the lighter fork."""
+    """Return the `fork_height` and `fork_blocks` of a fork with a quarter of the work rate."""
     fork_height = block_count * 6 // 10
-    return fork_height, min(block_count - fork_height - 1, 2 * CONFIRMATION_DEPTH)
+    return fork_height, (block_count - fork_height) // 4
 
 
 def list_peer_scripts(block_count: int) -> dict[str, str]:

@@ -17,6 +17,7 @@ from native import (
     hash_bytes,
 )
 from reference import CONFIRMATION_DEPTH, Reference, compute_state_digests
+from signers import format_signers
 
 # Long compared with a run, so that the work rule accepts a chain that does not grow.
 BLOCK_INTERVAL_SECONDS = 600
@@ -148,6 +149,7 @@ def write_anchors(chain_directory: Path, honest: list[Header]) -> None:
     )
     text = f"[anchor]\ncheckpoints = [{checkpoints}]\n"
     (chain_directory / "anchor-checkpoint-list.toml").write_text(text)
+    (chain_directory / "anchor-signed.toml").write_text(text + format_signers())
 
 
 def generate_chain(chain_directory: Path, block_count: int, mean_length: int, seed: int) -> None:

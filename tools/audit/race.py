@@ -15,23 +15,22 @@ from native import HEADER_LENGTH, Header
 from record import Recorder
 from reference import CONFIRMATION_DEPTH
 from session import PeerState, Session
+from signers import KEYS, encode_signatures
 from transport import Address
 from wire import FrameType
 
 ConnectionHandler = Callable[[asyncio.StreamReader, asyncio.StreamWriter], Awaitable[None]]
 
-# Promise 2 assumes a proof within this time. The link is slow until then.
+# The hold waits for a proof that takes this long. Until then the link is slow and has outages.
 PROOF_TIMEOUT_SECONDS = 20
-PROOF_MARGIN_SECONDS = 1
-# Promise 2 assumes that the peer serves for this long between two outages.
-MIN_SERVING_SECONDS = 1.0
 PACKET_LENGTH = 1448
 SKELETON_STRIDE = 1024
+SIGNATURE_INTERVAL_SECONDS = 5
 LIAR_SESSIONS = (OtherBranch, FakeTip, Silent, HeaderDrip, BodyAttack)
 
 
 class SlowLink:
-    """The honest peer's link. After any outage there is time to send the whole proof again."""
+    """The honest peer's link. With a `max_outage` of 0 it has no faults."""
 
     def __init__(
         self, proof_length: int, max_outage: float, rng: random.Random, recorder: Recorder
@@ -97,17 +96,13 @@ class SlowLink:
         self.recorder.write_event(
             "peer_start", behavior="honest", address="{}:{}".format(*address), is_honest=True
         )
-        min_delay = 0.0
-        while True:
+        while self.max_outage:
             await self.connected.wait()
-            await asyncio.sleep(
-                min_delay + self.rng.uniform(0, 2.5 - min_delay) * self.rng.random()
-            )
-            min_delay = MIN_SERVING_SECONDS
-            outage = self.rng.choice((self.max_outage, self.rng.uniform(0, self.max_outage)))
+            await asyncio.sleep(self.rng.uniform(0, 2.5) * self.rng.random())
             start_time = time.monotonic()
-            if start_time + outage + self.proof_seconds + PROOF_MARGIN_SECONDS > self.deadline:
+            if start_time > self.deadline:
                 break
+            outage = min(self.rng.uniform(0, self.max_outage), self.deadline - start_time)
             fault = self.fault = self.rng.choice(faults)
             if fault == "refuse":
                 server.close()
@@ -123,8 +118,21 @@ class SlowLink:
         await server.serve_forever()
 
 
+class SigningLiar(OtherBranch):
+    """Signs its tip with one stolen key."""
+
+    async def send_unrequested(self) -> None:
+        await self.send_bytes(encode_signatures([KEYS[0]] * 2, self.chain, len(self.chain) - 1))
+
+
 class SlowSession(Session):
     link: SlowLink
+
+    async def send_unrequested(self) -> None:
+        height = len(self.chain) - 1 - CONFIRMATION_DEPTH
+        while True:
+            await self.send_bytes(encode_signatures(KEYS, self.chain, height))
+            await asyncio.sleep(SIGNATURE_INTERVAL_SECONDS)
 
     async def write_chunk(self, chunk: bytes) -> None:
         await self.link.write_bytes(self.writer, chunk)
@@ -175,7 +183,7 @@ async def run_native_race(
     # In half of the runs, no other claim can hold commits in place of the honest peer's.
     liar_classes = rng.choice(((OtherBranch,), LIAR_SESSIONS))
     for index, address in enumerate(addresses[:-1]):
-        session_class = rng.choice(liar_classes) if index else OtherBranch
+        session_class = rng.choice(liar_classes) if index else SigningLiar
         await asyncio.start_server(create_handler(session_class, fork), *address)
     faults = ["reset", "refuse", "pause", "busy"]
     await link.serve(create_handler(SlowSession, honest), addresses[-1], faults)

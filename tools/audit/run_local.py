@@ -46,15 +46,20 @@ SWEEP_CASES = {
     for name, behavior in BEHAVIORS.items()
     if not behavior.is_honest
 }
-# `--max-peers` is half of the addresses, the least that promise 2 allows.
+# In `race` the honest peer stays connected, and the hold must stop the fork. In the other cases,
+# signers must stop it on the native protocol, and the work rule on Bitcoin.
+RACE_PEER_OPTIONS = "--bytes-per-second=20000000 --race-outage="
 RACE_CASES = {
-    f"{protocol}_{name}": Case(protocol, node_options, "--bytes-per-second=20000000")
-    for protocol, max_peers in (("native", 13), ("bitcoin", 8))
-    for name, node_options in {
-        "race": "",
-        "race_few_slots": f"--max-peers={max_peers}",
-        "race_reloads": f"--max-peers={max_peers} --reload-interval=2",
-        "race_restarts": f"--max-peers={max_peers} --fault-interval=5",
+    f"{protocol}_race": Case(protocol, "", f"{RACE_PEER_OPTIONS}0")
+    for protocol in ("native", "bitcoin")
+} | {
+    f"{protocol}_{name}": Case(protocol, f"--anchor={anchor} {options}", f"{RACE_PEER_OPTIONS}10")
+    for protocol, anchor in (("native", "signed"), ("bitcoin", "min-work"))
+    for name, options in {
+        "race_outages": "",
+        "race_few_slots": "--max-peers=4",
+        "race_reloads": "--max-peers=4 --reload-interval=2",
+        "race_restarts": "--max-peers=4 --fault-interval=5",
     }.items()
 }
 ALL_CASES = CASES | SWEEP_CASES | RACE_CASES
@@ -87,8 +92,6 @@ def run_case(
     network = [*common, f"--first-peer-address={subnet}.2:9100", f"--seed={seed}"]
     peers = [*network, *case.peer_options.split()]
     peers += [f"--testbed-binary={arguments.binary_directory / 'chainsync-testbed'}"]
-    if case_name in RACE_CASES:
-        peers += [f"--race-outage={arguments.race_outage}"]
     node = [*network, api, *case.node_options.split()]
     node += [f"--node-binary={arguments.binary_directory / 'chainsync'}"]
     node += [f"--data-directory={data_directory}"]
@@ -121,7 +124,6 @@ def main() -> int:
     parser.add_argument("--case", action="append", choices=ALL_CASES, metavar="NAME")
     parser.add_argument("--sweep", action="store_true", help="add a case for each behavior")
     parser.add_argument("--race", action="store_true", help="run the fork races instead")
-    parser.add_argument("--race-outage", type=float, default=1.9, help="longest, in seconds")
     parser.add_argument("--runs", type=int, default=1, help="of each case, each with a new seed")
     parser.add_argument("--jobs", type=int, default=len(CASES), help="cases that run at once")
     parser.add_argument("--binary-directory", type=Path, default=Path("target/release"))

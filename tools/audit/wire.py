@@ -30,6 +30,7 @@ class FrameType(IntEnum):
     CANCEL = 11
     NOT_FOUND = 12
     BUSY = 13
+    SIGNATURES = 14
 
 
 REQUEST_TYPES = (FrameType.GET_HEADERS, FrameType.GET_SKELETON, FrameType.GET_BODIES)

@@ -29,9 +29,8 @@ fn assert_silent(mut stream: &TcpStream) {
     stream.set_read_timeout(Some(peer_support::TIMEOUT)).unwrap();
 }
 
-/// Starts a standalone peer on a free port.
-fn start_standalone_peer(command: &mut Command) -> (Process, SocketAddr) {
-    let command = command.args(["--listen", "127.0.0.1:0"]).stdout(Stdio::piped());
+fn start_standalone_peer(command: &mut Command, address: &str) -> (Process, SocketAddr) {
+    let command = command.args(["--listen", address]).stdout(Stdio::piped());
     let (mut process, mut line) = (Process(command.spawn().unwrap()), String::new());
     BufReader::new(process.0.stdout.take().unwrap()).read_line(&mut line).unwrap();
     (process, line.trim().strip_prefix("listening on ").unwrap().parse().unwrap())
@@ -237,10 +236,15 @@ fn standalone_peer_serves_what_generate_describes() {
     let tree = BlockTree::open(plan, Backend::Memory).unwrap();
     let script = "behavior = 'honest', last_height = 25";
     let arguments = ["peer", "--plan", "chain/plan.toml", "--script", script];
-    let (_peer, address) = start_standalone_peer(create_command().args(arguments));
+    let (peer, address) = start_standalone_peer(create_command().args(arguments), "127.0.0.1:0");
     let mut client = Client::connect(&tree.honest_branches()[0], address);
     assert_eq!(client.claim.height, 25);
     assert_eq!(client.fetch_body(25).unwrap(), tree.honest_branches()[0].create_body(25));
+
+    // The client's open connection still occupies the port of the killed peer.
+    drop(peer);
+    let (_peer, _) = start_standalone_peer(create_command().args(arguments), &address.to_string());
+    assert_eq!(Client::connect(&tree.honest_branches()[0], address).claim.height, 25);
 }
 
 #[test]
@@ -253,6 +257,7 @@ fn replaying_peer_serves_mainnet_blocks() {
         (create_command().args(["peer", "--replay-headers"]).arg(&headers_path))
             .arg("--replay-blocks")
             .arg(directory.join("mainnet_blocks_0_438.dat")),
+        "127.0.0.1:0",
     );
     let (branch, chain) = (&tree.honest_branches()[0], &tree.rules().chain);
     let mut client = Client::connect(branch, address);

@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::{assert_exit_code, build_run_command};
+use crate::{RunPermit, assert_exit_code, build_run_command};
 
 /// A sync of 2 s.
 const SCENARIO: &str = r#"
@@ -20,11 +20,15 @@ peers = [{ name = "honest", count = 2, behavior = "honest", bandwidth = "1MB/s" 
 node.downlink = "10MB/s"
 "#;
 
-struct Fixture(TempDir);
+struct Fixture {
+    directory: TempDir,
+    _permit: RunPermit,
+}
 
 impl Fixture {
     fn new(other_keys: &str) -> Self {
-        let fixture = Self(TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+        let directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let fixture = Self { directory, _permit: RunPermit::acquire() };
         fs::write(fixture.get_path("scenario.toml"), format!("{SCENARIO}{other_keys}")).unwrap();
         fixture
     }
@@ -43,7 +47,7 @@ impl Fixture {
     }
 
     fn get_path(&self, name: &str) -> PathBuf {
-        self.0.path().join(name)
+        self.directory.path().join(name)
     }
 
     fn build_command(&self) -> Command {

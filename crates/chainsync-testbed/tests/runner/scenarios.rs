@@ -5,13 +5,14 @@ use std::path::{Path, PathBuf};
 use chainsync_testbed::scenario::{Plan, Scenario};
 use walkdir::WalkDir;
 
-use crate::{assert_exit_code, build_run_command};
+use crate::{RunPermit, assert_exit_code, build_run_command};
 
 fn get_scenario_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")
 }
 
 fn run_short_scenario(name: &str, protocol: &str) {
+    let _permit = RunPermit::acquire();
     let path = get_scenario_directory().join(format!("ci/{name}.toml"));
     assert_exit_code(&build_run_command(&path).args(["--protocol", protocol]).output().unwrap(), 0);
 }

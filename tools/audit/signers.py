@@ -1,0 +1,25 @@
+"""Three test signers, whose signatures follow docs/protocol.md."""
+
+import json
+import struct
+from collections.abc import Sequence
+
+from nacl.signing import SigningKey
+
+from native import Header
+from wire import FrameType, encode_frame
+
+KEYS = [SigningKey(bytes([byte]) * 32) for byte in (11, 12, 13)]
+
+
+def format_signers() -> str:
+    """Return the line of an anchor file that lists `KEYS`."""
+    return f"signers = {json.dumps([bytes(key.verify_key).hex() for key in KEYS])}\n"
+
+
+def encode_signatures(keys: Sequence[SigningKey], chain: list[Header], height: int) -> bytes:
+    """Return a frame in which each of `keys` signs the block of `chain` at `height`."""
+    block = struct.pack("<Q", height) + chain[height].hash
+    statement = b"chainsync committed block 1\n" + chain[0].hash + block
+    entries = (bytes(key.verify_key) + block + key.sign(statement).signature for key in keys)
+    return encode_frame(FrameType.SIGNATURES, struct.pack("<I", len(keys)) + b"".join(entries))
