@@ -5,7 +5,7 @@
 
 use crate::hold::{Challenge, Hold, HoldInput};
 use crate::meter::Seconds;
-use crate::tree::{Node, Result, Tree};
+use crate::tree::{HeaderNode, Result, Tree};
 use crate::{BlockId, LimitCause, Storage, WorkRule};
 
 /// Blocks evaluated in one pass, which takes about a millisecond.
@@ -25,7 +25,7 @@ pub(crate) struct CommitLimit {
     full_rate_height: u64,
     cause: Option<LimitCause>,
     is_incomplete: bool,
-    best: Option<Node>,
+    best: Option<HeaderNode>,
     /// The inputs of the last evaluation: the tip, its height in the main log, and the time.
     evaluation: Option<(BlockId, u64, u64)>,
 }

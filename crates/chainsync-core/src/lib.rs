@@ -18,6 +18,7 @@ pub mod connection;
 mod coordinator;
 mod deep_fork;
 mod event;
+mod headers;
 mod headers_batch;
 mod height_set;
 mod hold;

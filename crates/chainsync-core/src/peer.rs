@@ -1,15 +1,14 @@
 //! What the coordinator knows about one connected peer.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use crate::height_set::HeightSet;
-use crate::hold::Challenge;
 use crate::link::Link;
 use crate::meter::Seconds;
 use crate::peers::Remote;
 use crate::wire::{Capabilities, Claim};
-use crate::{BlockId, Budget, RequestId, Run};
+use crate::{RequestId, Run};
 
 /// A peer's record of late deliveries is forgiven at this pace.
 const LATENESS_HALF_LIFE: Seconds = 20.0;
@@ -32,68 +31,6 @@ pub(crate) struct Refusals {
     last_at: Seconds,
 }
 
-/// An unanswered request for a skeleton or for headers.
-#[derive(Debug)]
-pub(crate) struct HeaderJob {
-    pub(crate) kind: HeaderJobKind,
-    pub(crate) locator: Vec<BlockId>,
-    /// The waypoint that the request leads to.
-    pub(crate) end: Option<BlockId>,
-    /// Most headers in the reply.
-    pub(crate) count: u64,
-    pub(crate) sent_at: Seconds,
-    pub(crate) received_length: usize,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum HeaderJobKind {
-    /// Starts a route.
-    Skeleton,
-    /// Continues the route from its last waypoint.
-    SkeletonRefill,
-    /// Headers that follow a header in the tree.
-    Linked,
-    /// A whole segment between two waypoints, held in memory until its parent arrives.
-    Lookahead,
-    /// Headers whose records in the main log are corrupt.
-    Repair,
-}
-
-/// Progress toward verifying the peer's claim.
-#[derive(Debug)]
-pub(crate) struct HeaderState {
-    /// Unverified waypoints on the peer's chain above its pin, from its skeleton or checkpoints.
-    pub(crate) route: VecDeque<BlockId>,
-    /// The waypoint before the first of `route`.
-    pub(crate) route_start: BlockId,
-    /// Whether the skeleton continues beyond `route`.
-    pub(crate) has_more_route: bool,
-    /// Segments that end at or below this height need no lookahead request from this peer.
-    pub(crate) lookahead_height: u64,
-    pub(crate) lookahead_share: Budget,
-    /// Bytes of its headers that were linked, which earn lookahead memory.
-    pub(crate) linked_bytes: usize,
-    pub(crate) jobs: BTreeMap<RequestId, HeaderJob>,
-    /// Whether the pin is the claimed tip.
-    pub(crate) is_resolved: bool,
-    pub(crate) claimed_at: Seconds,
-    /// When the pin last advanced, or the route started.
-    pub(crate) advanced_at: Seconds,
-    /// The tree version that the route was last compared with.
-    pub(crate) tree_version: u64,
-    pub(crate) retry_at: Seconds,
-    pub(crate) failure_count: u32,
-    /// Since when it has had a chain of its own to prove.
-    pub(crate) started_at: Seconds,
-    /// When it last sent bytes toward a header reply, or owed none.
-    pub(crate) active_at: Seconds,
-    pub(crate) challenge: Option<Challenge>,
-    /// Whether it is asked without having claimed anything new.
-    pub(crate) is_polled: bool,
-    /// Whether a header request has failed since the last reply that was linked.
-    pub(crate) has_refused: bool,
-}
-
 #[derive(Debug)]
 pub(crate) struct Peer {
     pub(crate) address: SocketAddr,
@@ -104,7 +41,8 @@ pub(crate) struct Peer {
     pub(crate) connected_at: Seconds,
     pub(crate) link: Link,
     pub(crate) claim: Claim,
-    pub(crate) headers: HeaderState,
+    /// Whether a body request could delay headers that the node expects from it.
+    pub(crate) owes_headers: bool,
     /// Whether it is on pace to prove a heavier chain, so that scheduling must not close it.
     pub(crate) is_proving: bool,
     /// Highest height of the main log that is verified to be on the peer's chain.
@@ -135,28 +73,7 @@ impl Peer {
         capabilities: Capabilities,
         link: Link,
         claim: Claim,
-        lookahead_share: Budget,
     ) -> Self {
-        let headers = HeaderState {
-            route: VecDeque::new(),
-            route_start: BlockId::default(),
-            has_more_route: false,
-            lookahead_height: 0,
-            lookahead_share,
-            linked_bytes: 0,
-            jobs: BTreeMap::new(),
-            is_resolved: false,
-            claimed_at: now,
-            advanced_at: now,
-            tree_version: 0,
-            retry_at: now,
-            failure_count: 0,
-            started_at: now,
-            active_at: now,
-            challenge: None,
-            is_polled: false,
-            has_refused: false,
-        };
         Self {
             address: remote.address,
             is_inbound: remote.is_inbound,
@@ -165,7 +82,7 @@ impl Peer {
             connected_at: now,
             link,
             claim,
-            headers,
+            owes_headers: true,
             is_proving: false,
             common_height: 0,
             announced: HeightSet::default(),
@@ -248,7 +165,6 @@ impl Peer {
 impl Peer {
     /// Returns a peer of the Bitcoin protocol that claims nothing.
     pub(crate) fn with_remote(now: Seconds, remote: Remote) -> Self {
-        let (link, share) = (Link::new(now, 0.1), Budget::new(0));
-        Self::new(now, remote, Capabilities::default(), link, Claim::default(), share)
+        Self::new(now, remote, Capabilities::default(), Link::new(now, 0.1), Claim::default())
     }
 }

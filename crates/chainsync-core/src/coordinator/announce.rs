@@ -25,7 +25,7 @@ impl<S: Storage> Coordinator<S> {
             header_tip: (main_tip.id, main_tip.work),
             body_tip: (body_tip.id, body_tip.work),
             first_body_height: self.commit.first_body_height(),
-            is_selection_complete: self.selection.is_selection_complete,
+            is_selection_complete: self.headers.is_selection_complete(),
         };
         self.announcer.announce_inventory(self.now, inventory, &mut self.peers);
         Ok(())

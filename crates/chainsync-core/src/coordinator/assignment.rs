@@ -289,7 +289,7 @@ impl<S: Storage> Coordinator<S> {
             || link.get_request_count() == 0 && self.now - link.active_at > link.round_trip;
         run.first_height > self.limit.unheld_height()
             && link.get_backlog() + length > MAX_HEADER_DELAY * link.get_rate()
-            && !(peer.headers.is_resolved && is_idle())
+            && (peer.owes_headers || !is_idle())
     }
 
     pub(super) fn is_available(&self, id: PeerId, peer: &Peer, candidate: &Candidate) -> bool {

@@ -283,7 +283,7 @@ impl<S: Storage> Coordinator<S> {
             length as usize,
             create_action,
         );
-        let peer = self.get_peer_mut(id);
+        let peer = self.peers.get_mut(&id).expect("the peer is connected");
         peer.body_requests.insert(request, first_height);
         let expected_at = now + peer.link.estimate_arrival(now, request);
         if let Some(slot) = self.window.find_slot(run) {

@@ -2,9 +2,10 @@
 
 use super::Coordinator;
 use crate::commit::{Committer, ExecutorOutcome, MainChain};
+use crate::headers::HeaderSync;
 use crate::tree::{Result, Tree};
 use crate::window::Window;
-use crate::{Action, BlockId, CommitState, DeepFork, Storage};
+use crate::{Action, BlockId, DeepFork, Storage};
 
 struct MainChainView<'a, S> {
     tree: &'a Tree<S>,
@@ -51,7 +52,7 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn clear_invalid_blocks(&mut self) {
         self.tree.invalid_blocks.clear();
         self.commit.cancel_rejection();
-        self.peers.values_mut().for_each(|peer| peer.headers.retry_at = self.now);
+        self.run_header_step(HeaderSync::restart_claims);
     }
 
     pub(super) fn handle_committed(&mut self) {
@@ -87,13 +88,7 @@ impl<S: Storage> Coordinator<S> {
     }
 
     fn apply_rejection(&mut self, block: BlockId) -> Result<()> {
-        self.cut_main(block.height - 1)?;
-        // Their discarded headers may include the block.
-        self.tree.remove_truncated_branches(None)?;
-        let invalid_blocks = &mut self.tree.invalid_blocks;
-        invalid_blocks.push(block);
-        invalid_blocks
-            .drain(..invalid_blocks.len().saturating_sub(CommitState::MAX_INVALID_BLOCKS));
+        self.run_header_step(|headers, context| headers.reject_block(context, block))?;
         self.commit.finish_rejection();
         self.progress.reset_synced();
         self.update_commit_limit()

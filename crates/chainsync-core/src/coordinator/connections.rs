@@ -1,6 +1,5 @@
 //! The life of a connection: dialing, progress, timeouts and removal.
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use super::Coordinator;
@@ -14,9 +13,6 @@ use crate::tree::Result;
 use crate::wire::{Claim, Message, PayloadKind};
 use crate::{Bottleneck, ConnectionInfo, DisconnectCause, Now, PeerId, RequestId, Storage};
 
-/// A disconnected peer's unproven headers are kept this long, so that it can resume its proof.
-const ORPHAN_PIN_DURATION: Seconds = 30.0;
-const MAX_ORPHAN_PINS: usize = 64;
 /// The accepting side of a handshake cannot measure the round trip. This is lowered by replies.
 const INBOUND_ROUND_TRIP: Seconds = 0.15;
 /// A connection is closed if replies that cannot be cancelled would take longer than this, which
@@ -28,7 +24,6 @@ const MIN_OVERLOAD_REQUEST_COUNT: usize = 8;
 #[derive(Debug, Default)]
 pub(super) struct State {
     pub(super) has_requests: bool,
-    orphan_pins: VecDeque<(PeerId, Seconds)>,
     tip_timer: TipTimer,
 }
 
@@ -59,24 +54,19 @@ impl<S: Storage> Coordinator<S> {
         else {
             return;
         };
-        let share = self.get_header_share(remote.is_inbound);
-        let share = share.create_share(share.limit() / 2);
         let round_trip =
             if remote.is_inbound { round_trip.max(INBOUND_ROUND_TRIP) } else { round_trip };
         let link = Link::new(self.now, round_trip);
-        let mut peer = Peer::new(self.now, remote, info.capabilities, link, claim, share);
+        let mut peer = Peer::new(self.now, remote, info.capabilities, link, claim);
         if let Some(history) = remote.history {
             peer.refusals = history.refusals;
-            // A proof goes on where the last connection to this address left it.
-            if let Some((_, challenge)) = self.headers.interrupted.get(&history.peer) {
-                self.tree.set_pin(id, self.tree.get_pin(history.peer));
-                peer.headers.started_at = challenge.started_at;
-            }
         }
         if remote.is_discovered {
             self.peers.send(id, Message::GetAddresses);
         }
         self.peers.insert(id, peer);
+        let previous_id = remote.history.map(|history| history.peer);
+        self.run_header_step(|headers, context| headers.add_peer(context, id, previous_id));
         self.handle_claim(id, claim);
         self.announcer.add_peer(id, &mut self.peers);
     }
@@ -106,10 +96,7 @@ impl<S: Storage> Coordinator<S> {
         if let Some(peer) = self.peers.remove(&id) {
             was_useful = peer.useful_at > peer.connected_at;
             self.forget_body_requests(id, &peer);
-            self.connections.orphan_pins.push_back((id, self.now));
-            if let (Some(challenge), DisconnectCause::Closed(_)) = (peer.headers.challenge, cause) {
-                self.headers.interrupted.insert(id, (self.now + challenge.grace_period, challenge));
-            }
+            self.headers.remove_peer(self.now, id, cause);
             self.connector.set_history(History { peer: id, refusals: peer.refusals });
         }
         let banned =
@@ -130,11 +117,8 @@ impl<S: Storage> Coordinator<S> {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let delivery = peer.link.handle_progress(self.now, request, received, length);
         self.download_meter.add(self.now, delivery.new_bytes as f64);
-        if delivery.new_bytes > 0 && peer.headers.jobs.keys().any(|job| *job >= request) {
-            peer.headers.active_at = self.now;
-        }
-        if let Some(job) = peer.headers.jobs.get_mut(&request) {
-            job.received_length = received;
+        if delivery.new_bytes > 0 {
+            self.headers.handle_progress(self.now, id, request, received);
         }
         match delivery.kind {
             Some(PayloadKind::Headers) => self.counters.header_bytes += delivery.new_bytes as u64,
@@ -154,7 +138,10 @@ impl<S: Storage> Coordinator<S> {
 
     fn fail_request(&mut self, id: PeerId, request: RequestId, failure: Failure) {
         self.has_pending_work = true;
-        self.fail_header_request(id, request, failure);
+        let is_busy = failure == Failure::Busy;
+        self.run_header_step(|headers, context| {
+            headers.fail_request(context, id, request, is_busy)
+        });
         self.fail_body_request(id, request, failure);
     }
 
@@ -162,7 +149,9 @@ impl<S: Storage> Coordinator<S> {
         let mut timeouts = Vec::new();
         for (id, peer) in self.peers.iter_mut() {
             // A pause that a proof survives must not void its reply, which may be half of it.
-            if peer.headers.jobs.is_empty() || peer.link.get_silence(self.now) > REPLY_TIMEOUT {
+            if self.headers.iter_requests(*id).next().is_none()
+                || peer.link.get_silence(self.now) > REPLY_TIMEOUT
+            {
                 timeouts.extend(peer.link.poll_timeout(self.now).into_iter().map(|r| (*id, r)));
             }
         }
@@ -170,13 +159,6 @@ impl<S: Storage> Coordinator<S> {
             self.fail_request(id, request, Failure::Timeout);
         }
         self.connections.has_requests = self.peers.values().any(|p| p.link.get_request_count() > 0);
-        while let Some(&(id, since)) = self.connections.orphan_pins.front()
-            && (self.now - since > ORPHAN_PIN_DURATION
-                || self.connections.orphan_pins.len() > MAX_ORPHAN_PINS)
-        {
-            self.connections.orphan_pins.pop_front();
-            self.tree.remove_pin(id);
-        }
         if self.connector.is_due(self.now) {
             self.close_overloaded_connections();
             self.reconnect_delayed_proofs();
@@ -211,16 +193,16 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
-    /// Replaces each connection on which only withdrawn bodies delay a proof for long. The lease
-    /// outlives the connection, and a liar can no longer extend it with the bytes of those bodies.
+    /// Replaces each connection on which only withdrawn bodies delay a proof for long. Its
+    /// challenge outlives the connection.
     fn reconnect_delayed_proofs(&mut self) {
-        let is_blocked = |peer: &Peer| {
+        let is_blocked = |id: PeerId, peer: &Peer| {
             let is_delayed = |id| peer.link.estimate_queue_delay(id) > MAX_BACKLOG_DURATION;
             peer.is_proving
                 && peer.body_requests.is_empty()
-                && peer.headers.jobs.keys().copied().any(is_delayed)
+                && self.headers.iter_requests(id).any(is_delayed)
         };
-        let blocked = self.peers.iter().filter(|(_, peer)| is_blocked(peer));
+        let blocked = self.peers.iter().filter(|(id, peer)| is_blocked(**id, peer));
         for id in blocked.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.disconnect(id, &DisconnectCause::Closed("closed to request headers first".into()));
         }

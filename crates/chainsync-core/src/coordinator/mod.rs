@@ -3,16 +3,10 @@
 mod announce;
 mod assignment;
 mod bodies;
-mod challenges;
-mod cheap_branches;
-mod claims;
 mod commit;
-mod commit_limit;
 mod congestion;
 mod connections;
-mod header_replies;
-mod header_requests;
-mod repair;
+mod headers;
 mod report;
 mod rescue;
 mod start;
@@ -30,6 +24,7 @@ use crate::announce::Announcer;
 use crate::clock::Clock;
 use crate::commit::Committer;
 use crate::commit_limit::CommitLimit;
+use crate::headers::HeaderSync;
 use crate::meter::{Meter, Seconds};
 use crate::peers::{Connector, PeerTable};
 use crate::signatures::Signatures;
@@ -60,7 +55,6 @@ pub struct Coordinator<S> {
     clock: Clock,
     now: Seconds,
     unix_seconds: u64,
-    started_at: Seconds,
     passed_at: Seconds,
     has_pending_work: bool,
     actions: VecDeque<Action>,
@@ -70,15 +64,13 @@ pub struct Coordinator<S> {
     connections: connections::State,
     tree: Tree<S>,
     signatures: Signatures,
-    headers: header_replies::State,
-    selection: commit_limit::State,
+    headers: HeaderSync,
     limit: CommitLimit,
     window: Window,
     bodies: bodies::State,
     congestion: congestion::State,
     commit: Committer,
     announcer: Announcer,
-    header_repair: Option<repair::HeaderRepair>,
     progress: report::Progress,
     download_meter: Meter,
 }
@@ -108,7 +100,9 @@ impl<S: Storage> Coordinator<S> {
                 self.handle_progress(peer, request, received, length);
             }
             Event::HeadersVerified { peer, request, result } => {
-                return self.handle_headers(peer, request, result);
+                return self.run_header_step(|headers, context| {
+                    headers.handle_headers(context, peer, request, result)
+                });
             }
             Event::BodiesVerified { peer, request, run, result } => {
                 self.handle_bodies_verified(peer, request, run, result);
@@ -117,7 +111,9 @@ impl<S: Storage> Coordinator<S> {
             Event::BodyUnsupported { block, feature } => {
                 self.progress.handle_unsupported(block, feature)
             }
-            Event::HeaderLost { height } => self.start_header_repair(height)?,
+            Event::HeaderLost { height } => {
+                self.run_header_step(|headers, context| headers.start_repair(context, height))?
+            }
             Event::Committed => self.handle_committed(),
             Event::ExecutorReady { position } => self.commit.handle_executor_ready(position),
             Event::Executed { height, durable_height } => {
@@ -142,7 +138,9 @@ impl<S: Storage> Coordinator<S> {
             Message::Have(ranges) => self.handle_have(id, ranges),
             Message::Signatures(signatures) => self.signatures.handle_signatures(id, signatures),
             Message::Skeleton { id: request, base_height, hashes } => {
-                return self.handle_skeleton(id, request, base_height, &hashes);
+                return self.run_header_step(|headers, context| {
+                    headers.handle_skeleton(context, id, request, base_height, &hashes)
+                });
             }
             Message::NotFound(request) => self.handle_refusal(id, request, false),
             Message::Busy(request) => self.handle_refusal(id, request, true),
@@ -169,11 +167,11 @@ impl<S: Storage> Coordinator<S> {
         // A corrupt record aborts only the step that read it; the others go on during the repair.
         let steps: [fn(&mut Self) -> Result<()>; _] = [
             Self::maintain_connections,
-            Self::advance_routes,
+            |this| this.run_header_step(HeaderSync::advance_pins),
             Self::update_signatures,
-            Self::select_chain,
-            Self::request_header_repair,
-            Self::request_headers,
+            |this| this.run_header_step(HeaderSync::select_chain),
+            |this| this.run_header_step(HeaderSync::request_repair),
+            |this| this.run_header_step(HeaderSync::request_headers),
             Self::update_commit_limit,
             Self::synchronize_executor,
             Self::fill_window,
@@ -242,7 +240,8 @@ impl<S: Storage> Coordinator<S> {
     fn finish_step(&mut self, result: Result<()>) -> io::Result<()> {
         self.remove_closed_peers();
         let result = match result {
-            Err(StorageError::Corrupt { log, index }) => self.handle_corrupt_header(log, index),
+            Err(StorageError::Corrupt { log, index }) => self
+                .run_header_step(|headers, context| headers.handle_corruption(context, log, index)),
             other => other,
         };
         match result {

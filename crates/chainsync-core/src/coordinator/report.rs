@@ -4,7 +4,7 @@ use super::Coordinator;
 use crate::commit::ExecutorState;
 use crate::meter::{Meter, Seconds};
 use crate::peer::Peer;
-use crate::tree::Node;
+use crate::tree::HeaderNode;
 use crate::{
     Bottleneck, LimitCause, Now, PeerId, PeerState, PeerStatus, StallReason, Status, Storage,
     SyncState,
@@ -89,12 +89,12 @@ impl<S: Storage> Coordinator<S> {
     /// Time for which a commit has been waiting for peers.
     pub(super) fn get_commit_wait(&self) -> Seconds {
         let is_executor_busy = self.commit.executed_height() < self.commit.executable_height()
-            && self.header_repair.is_none();
+            && self.headers.get_repair_height().is_none();
         if is_executor_busy { 0.0 } else { self.now - self.progress.committed_at }
     }
 
     /// Returns the part of the way to the anchor that the chain up to `node` covers.
-    fn compute_anchor_fraction(&self, node: Node) -> f64 {
+    fn compute_anchor_fraction(&self, node: HeaderNode) -> f64 {
         match self.tree.anchor.last_checkpoint_height() {
             height if height > node.id.height => node.id.height as f64 / height as f64,
             _ => (f64::from(node.work) / f64::from(self.tree.anchor.min_chain_work)).min(1.0),
@@ -131,7 +131,8 @@ impl<S: Storage> Coordinator<S> {
             && self.peers.values().any(is_confirmed);
         let caught_up_at =
             is_caught_up.then(|| *self.progress.caught_up_at.get_or_insert(self.now));
-        let is_proof_pending = |time| self.is_claim_pending(time);
+        let is_proof_pending =
+            |time| self.headers.is_claim_pending(&self.peers, tip.id.height, time);
         if caught_up_at.is_some_and(|at| self.progress.synced_at.is_some() || !is_proof_pending(at))
         {
             self.progress.synced_at = Some(self.now);
@@ -183,7 +184,7 @@ impl<S: Storage> Coordinator<S> {
     fn is_blocked_by_invalid_block(&self) -> bool {
         let tip = self.tree.get_main_tip();
         let is_at_tip = |(id, peer): (&PeerId, &Peer)| {
-            !peer.is_inbound && peer.headers.is_resolved && self.tree.get_pin(*id) == tip
+            !peer.is_inbound && self.headers.is_resolved(*id) && self.tree.get_pin(*id) == tip
         };
         self.tree.invalid_blocks.iter().any(|block| block.height == tip.id.height + 1)
             && !self.peers.iter().any(is_at_tip)
@@ -228,8 +229,8 @@ impl<S: Storage> Coordinator<S> {
         let main_height = self.tree.get_main_tip().id.height;
         let wait_time = self.now - self.progress.advanced_at;
         let remaining_time = if is_stalled { 0.0 } else { MAX_TRANSFER_TIME - wait_time };
-        Some(if let Some(repair) = &self.header_repair {
-            StallReason::HeaderUnavailable { height: repair.parent.id.height + 1 }
+        Some(if let Some(height) = self.headers.get_repair_height() {
+            StallReason::HeaderUnavailable { height }
         } else if let Some(detail) = executor_detail {
             StallReason::Executor { height: commit.executed_height() + 1, detail: detail.into() }
         } else if commit.get_pending_since().is_some_and(|at| self.now - at > STALL_TIME / 2.0) {

@@ -11,15 +11,16 @@ use crate::announce::Announcer;
 use crate::clock::Clock;
 use crate::commit::Committer;
 use crate::commit_limit::CommitLimit;
+use crate::headers::{HeaderSync, recover_main_tip};
 use crate::meter::Meter;
 use crate::peers::{Connector, count_search_slots};
 use crate::signatures::Signatures;
-use crate::tree::{Node, Result, Tree};
+use crate::tree::{Result, Tree};
 use crate::window::Window;
 use crate::wire::Capabilities;
 use crate::{
-    Anchor, BlockId, Budget, Chain, Config, Counters, LogId, Memory, Now, Recovered, Storage,
-    StorageError, Work, WorkRule,
+    Anchor, Budget, Chain, Config, Counters, Memory, Now, Recovered, Storage, StorageError,
+    WorkRule,
 };
 
 /// Why a coordinator cannot start.
@@ -97,7 +98,6 @@ impl<S: Storage> Coordinator<S> {
             clock: Clock::new(now),
             now: seconds,
             unix_seconds: now.unix_seconds,
-            started_at: seconds,
             passed_at: seconds - IDLE_PASS_INTERVAL,
             has_pending_work: true,
             actions: VecDeque::new(),
@@ -107,22 +107,23 @@ impl<S: Storage> Coordinator<S> {
             connections: Default::default(),
             tree,
             signatures: Signatures::new(config.signing_key.clone()),
-            headers: Default::default(),
-            selection: Default::default(),
+            headers: HeaderSync::new(seconds, &config),
             limit: CommitLimit::new(seconds, rule, state.limit.height),
             window: Window::new(state.committed.height),
             bodies: Default::default(),
             congestion: Default::default(),
             commit: Committer::new(seconds, state, config.retain_blocks),
             announcer,
-            header_repair: None,
             progress: report::Progress::new(seconds),
             download_meter: Meter::new(0.4),
             config,
         };
-        coordinator.apply_anchor(coordinator.config.anchor.clone())?;
+        let anchor = coordinator.config.anchor.clone();
+        coordinator.run_header_step(|headers, context| headers.apply_anchor(context, anchor))?;
         if main_tip.work.is_zero() {
-            coordinator.start_header_repair(main_tip.id.height)?;
+            let height = main_tip.id.height;
+            coordinator
+                .run_header_step(|headers, context| headers.start_repair(context, height))?;
         }
         Ok(coordinator)
     }
@@ -133,78 +134,11 @@ impl<S: Storage> Coordinator<S> {
         if anchor == self.tree.anchor {
             return Ok(());
         }
-        match self.apply_anchor(anchor) {
+        match self.run_header_step(|headers, context| headers.apply_anchor(context, anchor)) {
             Err(StartError::Storage(error)) => return Err(error),
             Err(error) => tracing::error!("keeping the previous anchor: {error}"),
-            Ok(()) => {
-                self.limit.lower_to(self.commit.irreversible_height());
-                self.restart_header_sync();
-            }
+            Ok(()) => self.limit.lower_to(self.commit.irreversible_height()),
         }
         Ok(())
     }
-
-    /// Cuts the main log at the lowest intact record from `min_height` up to below `end_height`.
-    /// Without one it ends at the released block, whose record is then fetched again.
-    pub(super) fn cut_main_between(&mut self, min_height: u64, end_height: u64) -> Result<()> {
-        for height in min_height..end_height {
-            match self.cut_main(height) {
-                Err(StorageError::Corrupt { .. }) => {}
-                result => return result,
-            }
-        }
-        let id = self.commit.durable().released;
-        if id.height != min_height {
-            return self.cut_main(min_height);
-        }
-        self.tree.cut_branch(Node { log: LogId::MAIN, id, work: Work::ZERO })?;
-        self.handle_reorg(min_height);
-        self.start_header_repair(min_height)
-    }
-
-    /// Drops the uncommitted headers that may contradict `anchor`.
-    fn apply_anchor(&mut self, anchor: Anchor) -> std::result::Result<(), StartError> {
-        if anchor.is_empty() {
-            return Err(StartError::EmptyAnchor);
-        }
-        let main_tip = self.tree.get_main_tip();
-        let mut kept_height = self.commit.irreversible_height();
-        for (&height, &hash) in anchor.checkpoints.range(..=main_tip.id.height) {
-            match self.tree.is_on_main(BlockId { height, hash }) {
-                Ok(true) => kept_height = kept_height.max(height),
-                Ok(false) if height <= kept_height => {
-                    return Err(StartError::CheckpointConflict { height });
-                }
-                Err(StorageError::Corrupt { .. }) if height <= kept_height => {}
-                Ok(false) | Err(StorageError::Corrupt { .. }) => {
-                    self.cut_main_between(kept_height, height)?;
-                    break;
-                }
-                Err(error) => return Err(error.into()),
-            }
-        }
-        self.tree.anchor = anchor;
-        Ok(self.tree.remove_all_spools()?)
-    }
-}
-
-/// Returns the highest intact record at or above the committed height, and cuts the log there.
-/// If there is none, returns the committed block with zero work until its record is repaired.
-fn recover_main_tip(storage: &mut impl Storage, recovered: &Recovered) -> Result<Node> {
-    let committed = recovered.state.committed;
-    let mut tip = Node { log: LogId::MAIN, id: committed, work: Work::ZERO };
-    for height in (committed.height..recovered.header_count).rev() {
-        match storage.read_headers(LogId::MAIN, height, 1) {
-            Ok(records) => {
-                tip = Node::from_record(LogId::MAIN, height, records.get(0));
-                break;
-            }
-            Err(StorageError::Corrupt { .. }) => {}
-            Err(error) => return Err(error),
-        }
-    }
-    if tip.id.height + 1 < recovered.header_count {
-        storage.truncate_headers(LogId::MAIN, tip.id.height + 1)?;
-    }
-    Ok(tip)
 }

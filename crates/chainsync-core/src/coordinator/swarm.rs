@@ -95,7 +95,8 @@ impl<S: Storage> Coordinator<S> {
                     index.or_else(|| are_relays_slow.then(|| this.choose_run(id, candidates))?)
                 };
                 if index.is_none() {
-                    this.get_peer_mut(id).resume_at = this.now + RECHECK_DELAY;
+                    this.peers.get_mut(&id).expect("the peer is connected").resume_at =
+                        this.now + RECHECK_DELAY;
                 }
                 index
             })?;

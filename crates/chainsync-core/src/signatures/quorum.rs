@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::tree::{Node, Result, Tree};
+use crate::tree::{HeaderNode, Result, Tree};
 use crate::{BlockId, BlockSignature, LogId, PublicKey, Storage};
 
 /// Where a signed block is in the tree of verified headers.
@@ -21,7 +21,7 @@ pub(super) enum Position {
 pub(super) struct Vote {
     signature: BlockSignature,
     position: Position,
-    node: Option<Node>,
+    node: Option<HeaderNode>,
 }
 
 impl Vote {
@@ -123,7 +123,7 @@ impl Quorum {
         tree: &Tree<impl Storage>,
         quorum: usize,
         irreversible: BlockId,
-    ) -> Result<Option<Node>> {
+    ) -> Result<Option<HeaderNode>> {
         let covered = self.votes.iter().filter(|vote| self.count_signers(tree, vote) >= quorum);
         let mut blocks: Vec<_> = covered.map(|vote| (vote.signature.block, vote.node)).collect();
         let locate = |block| tree.locate(tree.get_genesis(), block).map(|node| (block, node));
@@ -168,8 +168,8 @@ impl Quorum {
 /// Whether it is proven that neither block is an ancestor of the other.
 fn are_conflicting(
     tree: &Tree<impl Storage>,
-    left: (BlockId, Option<Node>),
-    right: (BlockId, Option<Node>),
+    left: (BlockId, Option<HeaderNode>),
+    right: (BlockId, Option<HeaderNode>),
 ) -> Result<bool> {
     let ((lower, _), (higher, node)) = if left.0 < right.0 { (left, right) } else { (right, left) };
     Ok(match node {

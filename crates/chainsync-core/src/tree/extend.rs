@@ -1,6 +1,6 @@
 //! Links verified batches into the tree, checking each header in context.
 
-use super::{Branch, Node, Result, Tree};
+use super::{Branch, HeaderNode, Result, Tree};
 use crate::{
     Ancestor, BlockId, HeaderBatch, HeaderError, HeaderRecord, HeaderRecords, LogId, Storage, Work,
 };
@@ -27,7 +27,9 @@ pub(crate) enum Rejection {
 #[derive(Debug)]
 pub(crate) struct Extension {
     /// The last header of the batch that is now in the tree, or the batch's parent.
-    pub(crate) last: Node,
+    pub(crate) last: HeaderNode,
+    /// Headers that the tree did not have before.
+    pub(crate) new_count: u64,
     pub(crate) rejection: Option<Rejection>,
 }
 
@@ -39,9 +41,9 @@ impl<S: Storage> Tree<S> {
         &self,
         parent: BlockId,
         batch: &HeaderBatch,
-    ) -> Result<Option<(Node, usize)>> {
+    ) -> Result<Option<(HeaderNode, usize)>> {
         let node = self.locate(self.get_genesis(), parent)?;
-        let find_index = |tip: Node| {
+        let find_index = |tip: HeaderNode| {
             let index = usize::try_from(tip.id.height.checked_sub(parent.height + 1)?).ok()?;
             (batch.hashes().get(index) == Some(&tip.id.hash)).then_some((tip, index + 1))
         };
@@ -52,16 +54,20 @@ impl<S: Storage> Tree<S> {
     /// Adds the headers of `batch` from `first_index` on, which follow the extendable `parent`.
     pub(crate) fn extend(
         &mut self,
-        (parent, first_index): (Node, usize),
+        (parent, first_index): (HeaderNode, usize),
         batch: &HeaderBatch,
         unix_seconds: u64,
     ) -> Result<Extension> {
         let (known_count, parent) = self.skip_known_headers(parent, first_index, batch)?;
         if known_count == batch.hashes().len() {
-            return Ok(Extension { last: parent, rejection: None });
+            return Ok(Extension { last: parent, new_count: 0, rejection: None });
         }
         if parent.id.height < self.anchor.find_checkpoint_height(self.get_main_tip().id.height) {
-            return Ok(Extension { last: parent, rejection: Some(Rejection::Checkpoint) });
+            return Ok(Extension {
+                last: parent,
+                new_count: 0,
+                rejection: Some(Rejection::Checkpoint),
+            });
         }
         let is_tip = parent.log != LogId::MAIN && self.branches[&parent.log].tip == parent;
         let mut context = match &self.branches[&parent.log].context {
@@ -71,13 +77,13 @@ impl<S: Storage> Tree<S> {
         let (records, rejection) =
             self.check_headers(parent, batch, known_count, &mut context, unix_seconds);
         let Some(last) = records.iter().next_back() else {
-            return Ok(Extension { last: parent, rejection });
+            return Ok(Extension { last: parent, new_count: 0, rejection });
         };
         if is_tip && self.branches[&parent.log].is_truncated() {
             self.copy_discarded_tip(parent)?;
         }
         let log = if is_tip { parent.log } else { self.create_branch(parent) };
-        let tip = Node::from_record(log, parent.id.height + records.len() as u64, last);
+        let tip = HeaderNode::from_record(log, parent.id.height + records.len() as u64, last);
         if self.has_quota(log, tip) || self.is_refetch(log, &records)? {
             self.storage.append_headers(log, &records)?;
             self.get_branch_mut(log).stored_height = tip.id.height;
@@ -96,12 +102,12 @@ impl<S: Storage> Tree<S> {
         let branch = self.get_branch_mut(log);
         branch.context = context[context.len().saturating_sub(depth)..].to_vec();
         (branch.tip, branch.extended_version) = (tip, version);
-        Ok(Extension { last: tip, rejection })
+        Ok(Extension { last: tip, new_count: records.len() as u64, rejection })
     }
 
     /// Moves the pins at the discarded header `tip` to a copy of its branch. Only a tip can be
     /// extended, so a liar that forks above it would otherwise make those peers start again.
-    fn copy_discarded_tip(&mut self, tip: Node) -> Result<()> {
+    fn copy_discarded_tip(&mut self, tip: HeaderNode) -> Result<()> {
         if !self.pins.values().any(|pin| *pin == tip) {
             return Ok(());
         }
@@ -111,7 +117,7 @@ impl<S: Storage> Tree<S> {
         let Branch { context, samples, extended_version, .. } = &self.branches[&tip.log];
         let (context, samples) = (context.clone(), samples.clone());
         let copy = Branch {
-            tip: Node { log, ..tip },
+            tip: HeaderNode { log, ..tip },
             context,
             samples,
             extended_version: *extended_version,
@@ -125,10 +131,10 @@ impl<S: Storage> Tree<S> {
     /// Returns how many leading headers are in the tree, and the last of them or `parent`.
     fn skip_known_headers(
         &self,
-        parent: Node,
+        parent: HeaderNode,
         first_index: usize,
         batch: &HeaderBatch,
-    ) -> Result<(usize, Node)> {
+    ) -> Result<(usize, HeaderNode)> {
         let (mut known_count, mut max_count, mut last) =
             (first_index, batch.hashes().len(), parent);
         // Most batches are entirely new, so the search tries the first header first.
@@ -145,7 +151,7 @@ impl<S: Storage> Tree<S> {
     }
 
     /// Reads the ancestors that the child of the stored header `parent` is checked against.
-    fn read_context(&self, parent: Node) -> Result<Vec<Ancestor>> {
+    fn read_context(&self, parent: HeaderNode) -> Result<Vec<Ancestor>> {
         let end_height = parent.id.height + 1;
         let first_height = end_height.saturating_sub(self.chain.context_depth() as u64);
         self.read_path(parent, first_height..end_height, |fields, _| fields.into())
@@ -154,7 +160,7 @@ impl<S: Storage> Tree<S> {
     /// Checks the headers from `first_index` on, up to the first that is rejected.
     fn check_headers(
         &self,
-        parent: Node,
+        parent: HeaderNode,
         batch: &HeaderBatch,
         first_index: usize,
         context: &mut Vec<Ancestor>,
@@ -218,7 +224,7 @@ impl<S: Storage> Tree<S> {
     }
 
     /// Whether `log` may store the headers up to `new_tip`.
-    fn has_quota(&self, log: LogId, new_tip: Node) -> bool {
+    fn has_quota(&self, log: LogId, new_tip: HeaderNode) -> bool {
         let branch = &self.branches[&log];
         let new_count = new_tip.id.height - branch.tip.id.height;
         // Ancestors in other spools count, or each fork from its own branch would earn a new quota.

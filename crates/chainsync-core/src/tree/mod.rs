@@ -31,13 +31,13 @@ pub(crate) fn ignore_corruption<T>(result: Result<Option<T>>) -> Result<Option<T
 
 /// A verified header and the branch that holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Node {
+pub(crate) struct HeaderNode {
     pub(crate) log: LogId,
     pub(crate) id: BlockId,
     pub(crate) work: Work,
 }
 
-impl Node {
+impl HeaderNode {
     pub(crate) fn from_record(log: LogId, height: u64, record: HeaderRecord<'_>) -> Self {
         Self { log, id: BlockId { height, hash: record.hash }, work: record.total_work }
     }
@@ -46,8 +46,8 @@ impl Node {
 #[derive(Debug)]
 struct Branch {
     /// The header that the branch grows from. For the main log, genesis.
-    base: Node,
-    tip: Node,
+    base: HeaderNode,
+    tip: HeaderNode,
     /// Height of the record at index 0.
     origin: u64,
     /// Headers above this height were verified and discarded because of the quota.
@@ -63,10 +63,10 @@ struct Branch {
 }
 
 impl Branch {
-    fn new(log: LogId, base: Node) -> Self {
+    fn new(log: LogId, base: HeaderNode) -> Self {
         Self {
             base,
-            tip: Node { log, ..base },
+            tip: HeaderNode { log, ..base },
             origin: base.id.height + 1,
             stored_height: base.id.height,
             context: Vec::new(),
@@ -97,12 +97,13 @@ pub(crate) struct Tree<S> {
     /// have them is worth fetching, whatever its work.
     pub(crate) missing_signed_height: Option<u64>,
     branches: BTreeMap<LogId, Branch>,
-    pins: BTreeMap<PeerId, Node>,
+    pins: BTreeMap<PeerId, HeaderNode>,
     /// Peers whose pin moved backward, so that they must prove their chain again.
     pub(crate) reset_peers: Vec<PeerId>,
     /// Increases whenever a header is added, moved or removed.
     pub(crate) version: u64,
     next_log: u64,
+    suffix_copy: Option<select::SuffixCopy>,
     /// Spooled records that all branches share, and that each may use regardless.
     shared_quota: u64,
     branch_quota: u64,
@@ -110,7 +111,7 @@ pub(crate) struct Tree<S> {
 
 struct TreeChain<'a, S> {
     tree: &'a Tree<S>,
-    tip: Node,
+    tip: HeaderNode,
 }
 
 impl<S: Storage> HeaderChain for TreeChain<'_, S> {
@@ -132,12 +133,12 @@ impl<S: Storage> Tree<S> {
         chain: Arc<dyn Chain>,
         storage: S,
         config: &crate::Config,
-        main_tip: Node,
+        main_tip: HeaderNode,
     ) -> Self {
         let header = chain.genesis_header();
         let id = BlockId { height: 0, hash: chain.hash_header(header) };
         let work = chain.compute_work(chain.parse_header(header).difficulty);
-        let mut main = Branch::new(LogId::MAIN, Node { log: LogId::MAIN, id, work });
+        let mut main = Branch::new(LogId::MAIN, HeaderNode { log: LogId::MAIN, id, work });
         (main.origin, main.stored_height, main.tip) = (0, main_tip.id.height, main_tip);
         let record_length = HeaderRecords::PREFIX_LENGTH + header.len();
         let shared_quota = config.header_spool_quota / record_length as u64;
@@ -153,26 +154,31 @@ impl<S: Storage> Tree<S> {
             reset_peers: Vec::new(),
             version: 1,
             next_log: 1,
+            suffix_copy: None,
             shared_quota,
             branch_quota: shared_quota
                 / config.count_trial_slots().saturating_add(config.max_inbound_peers).max(1) as u64,
         }
     }
 
-    pub(crate) fn get_genesis(&self) -> Node {
+    pub(crate) fn chain(&self) -> &dyn Chain {
+        &*self.chain
+    }
+
+    pub(crate) fn get_genesis(&self) -> HeaderNode {
         self.branches[&LogId::MAIN].base
     }
 
-    pub(crate) fn get_main_tip(&self) -> Node {
+    pub(crate) fn get_main_tip(&self) -> HeaderNode {
         self.branches[&LogId::MAIN].tip
     }
 
     /// The best verified header on the peer's chain.
-    pub(crate) fn get_pin(&self, peer: PeerId) -> Node {
+    pub(crate) fn get_pin(&self, peer: PeerId) -> HeaderNode {
         self.pins.get(&peer).copied().unwrap_or_else(|| self.get_genesis())
     }
 
-    pub(crate) fn set_pin(&mut self, peer: PeerId, node: Node) {
+    pub(crate) fn set_pin(&mut self, peer: PeerId, node: HeaderNode) {
         self.pins.insert(peer, node);
     }
 
@@ -181,20 +187,20 @@ impl<S: Storage> Tree<S> {
     }
 
     /// `node`, then the base of each branch on the way to the main log.
-    pub(crate) fn walk_path(&self, node: Node) -> impl Iterator<Item = Node> {
+    pub(crate) fn walk_path(&self, node: HeaderNode) -> impl Iterator<Item = HeaderNode> {
         let get_base =
-            |node: &Node| (node.log != LogId::MAIN).then(|| self.branches[&node.log].base);
+            |node: &HeaderNode| (node.log != LogId::MAIN).then(|| self.branches[&node.log].base);
         std::iter::successors(Some(node), get_base)
     }
 
     /// The highest ancestor of `node` in the main log, possibly `node` itself.
-    pub(crate) fn find_fork(&self, node: Node) -> Node {
+    pub(crate) fn find_fork(&self, node: HeaderNode) -> HeaderNode {
         self.walk_path(node).last().unwrap_or(node)
     }
 
     /// The highest header that is on the chains of both `left` and `right`.
-    pub(crate) fn find_common_ancestor(&self, left: Node, right: Node) -> Node {
-        let find_lower = |node: Node| {
+    pub(crate) fn find_common_ancestor(&self, left: HeaderNode, right: HeaderNode) -> HeaderNode {
+        let find_lower = |node: HeaderNode| {
             let other = self.walk_path(right).find(|other| other.log == node.log)?;
             Some(std::cmp::min_by_key(node, other, |node| node.id.height))
         };
@@ -202,7 +208,7 @@ impl<S: Storage> Tree<S> {
     }
 
     /// Mean work per header between the main log and `node`, unless it is in the main log.
-    pub(crate) fn compute_density(&self, node: Node) -> Option<f64> {
+    pub(crate) fn compute_density(&self, node: HeaderNode) -> Option<f64> {
         let fork = self.find_fork(node);
         let header_count = node.id.height - fork.id.height;
         (header_count > 0)
@@ -210,29 +216,29 @@ impl<S: Storage> Tree<S> {
     }
 
     /// Whether `ancestor` is `node` or one of its ancestors.
-    pub(crate) fn is_ancestor(&self, ancestor: Node, node: Node) -> bool {
+    pub(crate) fn is_ancestor(&self, ancestor: HeaderNode, node: HeaderNode) -> bool {
         self.walk_path(node).any(|n| n.log == ancestor.log && n.id.height >= ancestor.id.height)
     }
 
     /// Whether `node` is the tip of a branch that was extended after `version`.
-    pub(crate) fn is_new_tip(&self, node: Node, version: u64) -> bool {
+    pub(crate) fn is_new_tip(&self, node: HeaderNode, version: u64) -> bool {
         let branch = &self.branches[&node.log];
         branch.tip == node && branch.extended_version > version
     }
 
     /// Whether a header reply can be linked to `node`.
-    pub(crate) fn is_extendable(&self, node: Node) -> bool {
+    pub(crate) fn is_extendable(&self, node: HeaderNode) -> bool {
         let branch = &self.branches[&node.log];
         node.id.height <= branch.stored_height || (branch.tip == node && !branch.is_placeholder)
     }
 
     /// Whether `node` and its ancestors were not discarded.
-    pub(crate) fn is_stored(&self, node: Node) -> bool {
+    pub(crate) fn is_stored(&self, node: HeaderNode) -> bool {
         node.id.height <= self.branches[&node.log].stored_height
     }
 
     /// The chain that ends with the stored header `tip`.
-    pub(crate) fn get_chain(&self, tip: Node) -> impl HeaderChain {
+    pub(crate) fn get_chain(&self, tip: HeaderNode) -> impl HeaderChain {
         TreeChain { tree: self, tip }
     }
 
@@ -240,7 +246,7 @@ impl<S: Storage> Tree<S> {
     /// total work of each.
     fn read_path<T>(
         &self,
-        tip: Node,
+        tip: HeaderNode,
         heights: Range<u64>,
         convert: impl Fn(HeaderFields, Work) -> T,
     ) -> Result<Vec<T>> {
@@ -273,7 +279,11 @@ impl<S: Storage> Tree<S> {
     }
 
     /// The ancestor of `node` at `height`, unless it was discarded.
-    pub(crate) fn read_ancestor(&self, node: Node, height: u64) -> Result<Option<Node>> {
+    pub(crate) fn read_ancestor(
+        &self,
+        node: HeaderNode,
+        height: u64,
+    ) -> Result<Option<HeaderNode>> {
         // Every locator must end with genesis, even if its record is corrupt.
         if height == 0 {
             return Ok(Some(self.get_genesis()));
@@ -287,7 +297,11 @@ impl<S: Storage> Tree<S> {
         if height > self.branches[&top.log].stored_height {
             return Ok(None);
         }
-        Ok(Some(Node::from_record(top.log, height, self.read_records(top.log, height, 1)?.get(0))))
+        Ok(Some(HeaderNode::from_record(
+            top.log,
+            height,
+            self.read_records(top.log, height, 1)?.get(0),
+        )))
     }
 
     /// The id of the main log's header at `height`, which is at most its tip.
@@ -302,7 +316,7 @@ impl<S: Storage> Tree<S> {
     }
 
     /// Finds `id` among `ancestor` and its descendants.
-    pub(crate) fn locate(&self, ancestor: Node, id: BlockId) -> Result<Option<Node>> {
+    pub(crate) fn locate(&self, ancestor: HeaderNode, id: BlockId) -> Result<Option<HeaderNode>> {
         if id.height <= ancestor.id.height {
             return Ok((id == ancestor.id).then_some(ancestor));
         }
@@ -320,12 +334,12 @@ impl<S: Storage> Tree<S> {
     }
 
     /// The tips of all branches that can be extended.
-    pub(crate) fn iter_tips(&self) -> impl Iterator<Item = Node> {
+    pub(crate) fn iter_tips(&self) -> impl Iterator<Item = HeaderNode> {
         self.branches.values().filter(|branch| !branch.is_placeholder).map(|branch| branch.tip)
     }
 
     /// The base of `log` and its last stored height, unless it was removed.
-    pub(crate) fn get_stored_range(&self, log: LogId) -> Option<(Node, u64)> {
+    pub(crate) fn get_stored_range(&self, log: LogId) -> Option<(HeaderNode, u64)> {
         self.branches.get(&log).map(|branch| (branch.base, branch.stored_height))
     }
 
@@ -334,12 +348,12 @@ impl<S: Storage> Tree<S> {
     }
 
     /// The header of `log` at the stored `height`, unless its record is corrupt.
-    pub(crate) fn read_intact_node(&self, log: LogId, height: u64) -> Result<Option<Node>> {
+    pub(crate) fn read_intact_node(&self, log: LogId, height: u64) -> Result<Option<HeaderNode>> {
         let records = ignore_corruption(self.read_records(log, height, 1).map(Some))?;
-        Ok(records.map(|records| Node::from_record(log, height, records.get(0))))
+        Ok(records.map(|records| HeaderNode::from_record(log, height, records.get(0))))
     }
 
-    pub(crate) fn get_tip(&self, log: LogId) -> Node {
+    pub(crate) fn get_tip(&self, log: LogId) -> HeaderNode {
         self.branches[&log].tip
     }
 
@@ -363,9 +377,13 @@ impl<S: Storage> Tree<S> {
         self.branches.get_mut(&log).expect("a node refers only to a live branch")
     }
 
-    fn create_branch(&mut self, base: Node) -> LogId {
-        let log = LogId(self.next_log);
+    fn allocate_log(&mut self) -> LogId {
         self.next_log += 1;
+        LogId(self.next_log - 1)
+    }
+
+    fn create_branch(&mut self, base: HeaderNode) -> LogId {
+        let log = self.allocate_log();
         self.branches.insert(log, Branch::new(log, base));
         log
     }

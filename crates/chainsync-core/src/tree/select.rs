@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Branch, Node, Result, Tree};
+use super::{Branch, HeaderNode, Result, Tree};
 use crate::deep_fork::MainChain;
 use crate::{DeepFork, LogId, PeerId, Storage};
 
@@ -19,22 +19,30 @@ const SIGNED_PIN: PeerId = PeerId(u64::MAX);
 pub(crate) enum Selection {
     /// The main log holds all that is available of the winning chain.
     Complete,
-    /// The main log grew; call again.
-    Extended,
+    /// Records were copied; call again.
+    Incomplete,
     /// The main log was cut back to this height; call again.
     Reorg(u64),
     /// The winning chain forks at this height, below the irreversible one.
     DeepFork(u64),
 }
 
+/// A copy in progress of the main log above `fork`, which is about to be replaced.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SuffixCopy {
+    fork: HeaderNode,
+    /// The last header copied, and the spool that will become a branch.
+    last: HeaderNode,
+}
+
 impl<S: Storage> Tree<S> {
-    fn is_anchored(&self, node: Node) -> bool {
+    fn is_anchored(&self, node: HeaderNode) -> bool {
         self.anchor.is_satisfied_by(node.id.height, node.work)
             && self.pins.get(&SIGNED_PIN).is_none_or(|signed| self.is_ancestor(*signed, node))
     }
 
     /// Excludes every chain without `node` from fork choice, as a checkpoint would.
-    pub(crate) fn set_signed_node(&mut self, node: Option<Node>) {
+    pub(crate) fn set_signed_node(&mut self, node: Option<HeaderNode>) {
         match node {
             Some(node) => self.set_pin(SIGNED_PIN, node),
             None => self.remove_pin(SIGNED_PIN),
@@ -42,13 +50,13 @@ impl<S: Storage> Tree<S> {
     }
 
     /// The last argument of [`Tree::set_signed_node`], its highest remaining ancestor, or genesis.
-    pub(crate) fn get_signed_node(&self) -> Node {
+    pub(crate) fn get_signed_node(&self) -> HeaderNode {
         self.get_pin(SIGNED_PIN)
     }
 
     /// The tip with the most work that satisfies the anchor. On a tie, the chain that follows the
     /// main log farthest wins, so that equal work causes neither a reorg nor a deep fork.
-    pub(crate) fn find_best(&self) -> Option<Node> {
+    pub(crate) fn find_best(&self) -> Option<HeaderNode> {
         let anchored = self.branches.values().filter(|branch| self.is_anchored(branch.tip));
         let rank = |branch: &&Branch| {
             let fork_height = self.find_fork(branch.tip).id.height;
@@ -58,13 +66,13 @@ impl<S: Storage> Tree<S> {
     }
 
     /// The tip with the most work, anchored or not, that can be extended.
-    pub(crate) fn find_leader(&self) -> Node {
-        let rank = |tip: &Node| (self.is_anchored(*tip), tip.work, Reverse(tip.log));
+    pub(crate) fn find_leader(&self) -> HeaderNode {
+        let rank = |tip: &HeaderNode| (self.is_anchored(*tip), tip.work, Reverse(tip.log));
         self.iter_tips().max_by_key(rank).unwrap_or_else(|| self.get_main_tip())
     }
 
     /// The tip whose chain belongs in the main log, and the height up to which it does.
-    fn find_target(&self) -> (Node, u64) {
+    fn find_target(&self) -> (HeaderNode, u64) {
         if let Some(best) = self.find_best() {
             return (best, best.id.height);
         }
@@ -76,8 +84,13 @@ impl<S: Storage> Tree<S> {
     }
 
     /// Takes one bounded step toward the winning chain. Never replaces `irreversible_height`.
-    pub(crate) fn select(&mut self, irreversible_height: u64) -> Result<Selection> {
-        let selection = self.move_toward_target(irreversible_height)?;
+    pub(crate) fn advance_fork_choice(&mut self, irreversible_height: u64) -> Result<Selection> {
+        let mut copy = self.suffix_copy.take();
+        let selection = self.move_toward_target(irreversible_height, &mut copy);
+        if let Some(unused) = copy {
+            self.storage.truncate_headers(unused.last.log, 0)?;
+        }
+        let selection = selection?;
         let observed = match selection {
             Selection::DeepFork(fork_height) => {
                 Some(DeepFork { fork_height, work: self.find_target().0.work })
@@ -92,7 +105,11 @@ impl<S: Storage> Tree<S> {
         Ok(selection)
     }
 
-    fn move_toward_target(&mut self, irreversible_height: u64) -> Result<Selection> {
+    fn move_toward_target(
+        &mut self,
+        irreversible_height: u64,
+        copy: &mut Option<SuffixCopy>,
+    ) -> Result<Selection> {
         let (target, target_height) = self.find_target();
         let fork = self.find_fork(target);
         let spooled = self.walk_path(target).take_while(|node| node.log != LogId::MAIN).last();
@@ -114,11 +131,10 @@ impl<S: Storage> Tree<S> {
             return Ok(Selection::Complete);
         }
         if fork.id.height < self.get_main_tip().id.height {
-            self.spool_main_suffix(fork)?;
-            return Ok(Selection::Reorg(fork.id.height));
+            return self.spool_main_suffix(fork, copy.take_if(|copy| copy.fork == fork));
         }
         self.move_to_parent(top.log, last_height.min(fork.id.height + COPY_COUNT))?;
-        Ok(Selection::Extended)
+        Ok(Selection::Incomplete)
     }
 
     /// Makes the peers on a winning branch send its discarded headers again.
@@ -142,7 +158,7 @@ impl<S: Storage> Tree<S> {
         logs.into_iter().try_for_each(|log| self.remove_branch(log))
     }
 
-    fn reset_pins(&mut self, node: Node, is_affected: impl Fn(&Node) -> bool) {
+    fn reset_pins(&mut self, node: HeaderNode, is_affected: impl Fn(&HeaderNode) -> bool) {
         for (peer, pin) in self.pins.iter_mut().filter(|(_, pin)| is_affected(pin)) {
             *pin = node;
             self.reset_peers.extend((*peer != SIGNED_PIN).then_some(*peer));
@@ -167,7 +183,7 @@ impl<S: Storage> Tree<S> {
         let count = (last_height - base.id.height) as usize;
         let records = self.read_records(log, base.id.height + 1, count)?;
         self.storage.append_headers(base.log, &records)?;
-        let last = Node::from_record(base.log, last_height, records.get(count - 1));
+        let last = HeaderNode::from_record(base.log, last_height, records.get(count - 1));
         let parent = self.get_branch_mut(base.log);
         (parent.tip, parent.stored_height) = (last, last_height);
         parent.context.clear();
@@ -179,34 +195,51 @@ impl<S: Storage> Tree<S> {
         Ok(())
     }
 
-    /// Turns the main log above `fork` into an ordinary branch, which may still win later.
-    fn spool_main_suffix(&mut self, fork: Node) -> Result<()> {
-        let old_tip = self.get_main_tip();
-        let log = self.create_branch(fork);
-        for first_height in (fork.id.height + 1..=old_tip.id.height).step_by(COPY_COUNT as usize) {
-            let count = COPY_COUNT.min(old_tip.id.height + 1 - first_height) as usize;
-            match self.read_main(first_height, count) {
-                Ok(records) => self.storage.append_headers(log, &records)?,
-                // Peers can send the losing branch again if it ever wins.
-                Err(crate::StorageError::Corrupt { .. }) => {
-                    self.remove_branch(log)?;
-                    return self.cut_branch(fork);
+    /// Takes one step in turning the main log above `fork` into an ordinary branch, which may still
+    /// win later.
+    fn spool_main_suffix(
+        &mut self,
+        fork: HeaderNode,
+        copy: Option<SuffixCopy>,
+    ) -> Result<Selection> {
+        let HeaderNode { log, id, .. } =
+            copy.map_or_else(|| HeaderNode { log: self.allocate_log(), ..fork }, |copy| copy.last);
+        let tip_height = self.get_main_tip().id.height;
+        let count = COPY_COUNT.min(tip_height - id.height);
+        match self.read_main(id.height + 1, count as usize) {
+            Ok(records) => {
+                self.storage.append_headers(log, &records)?;
+                let last = HeaderNode::from_record(
+                    log,
+                    id.height + count,
+                    records.get(count as usize - 1),
+                );
+                if last.id.height < tip_height {
+                    self.suffix_copy = Some(SuffixCopy { fork, last });
+                    return Ok(Selection::Incomplete);
                 }
-                Err(error) => return Err(error),
+                let branch =
+                    Branch { tip: last, stored_height: tip_height, ..Branch::new(log, fork) };
+                self.branches.insert(log, branch);
+                self.relabel_nodes(LogId::MAIN, log, |height| height > fork.id.height);
             }
+            // Peers can send the losing branch again if it ever wins.
+            Err(crate::StorageError::Corrupt { .. }) => self.storage.truncate_headers(log, 0)?,
+            Err(error) => return Err(error),
         }
-        let branch = self.get_branch_mut(log);
-        (branch.tip, branch.stored_height) = (Node { log, ..old_tip }, old_tip.id.height);
-        self.relabel_nodes(LogId::MAIN, log, |height| height > fork.id.height);
-        self.cut_branch(fork)
+        self.cut_branch(fork)?;
+        Ok(Selection::Reorg(fork.id.height))
     }
 
     /// Makes the stored header `last` the tip of its branch, and drops all that grew above it.
-    pub(crate) fn cut_branch(&mut self, last: Node) -> Result<()> {
-        let is_above = |node: &Node| node.log == last.log && node.id.height > last.id.height;
+    pub(crate) fn cut_branch(&mut self, last: HeaderNode) -> Result<()> {
+        let is_above = |node: &HeaderNode| node.log == last.log && node.id.height > last.id.height;
         let children = self.branches.iter().filter(|(_, branch)| is_above(&branch.base));
         for log in children.map(|(log, _)| *log).collect::<Vec<_>>() {
             self.remove_branch(log)?;
+        }
+        if let Some(copy) = self.suffix_copy.take_if(|_| last.log == LogId::MAIN) {
+            self.storage.truncate_headers(copy.last.log, 0)?;
         }
         self.reset_pins(last, is_above);
         let branch = self.get_branch_mut(last.log);
@@ -252,11 +285,11 @@ impl<S: Storage> Tree<S> {
     /// Moves each pin at a discarded header to the main log, once another peer has supplied that
     /// header. Until then its peer gets no request for the bodies of the discarded range.
     fn move_discarded_pins(&mut self) -> Result<()> {
-        let is_discarded = |pin: &Node| pin.id.height > self.branches[&pin.log].stored_height;
+        let is_discarded = |pin: &HeaderNode| pin.id.height > self.branches[&pin.log].stored_height;
         let pins = self.pins.iter().filter(|(_, pin)| is_discarded(pin));
         for (peer, pin) in pins.map(|(peer, pin)| (*peer, *pin)).collect::<Vec<_>>() {
             if self.is_on_main(pin.id)? {
-                self.set_pin(peer, Node { log: LogId::MAIN, ..pin });
+                self.set_pin(peer, HeaderNode { log: LogId::MAIN, ..pin });
             }
         }
         Ok(())

@@ -3,6 +3,7 @@
 mod chain;
 mod fuzz;
 mod harness;
+mod headers;
 mod holds;
 mod inbound;
 mod progress;

@@ -1,0 +1,83 @@
+//! Routes between header sync, the commit limit and the components that follow the main log.
+
+use super::Coordinator;
+use crate::headers::{Context, HeaderSync, Outcome};
+use crate::hold::Challenge;
+use crate::tree::Result;
+use crate::wire::Claim;
+use crate::{Action, PeerId, Storage};
+
+impl<S: Storage> Coordinator<S> {
+    /// Runs one step of header sync, and routes its outcomes.
+    pub(super) fn run_header_step<T>(
+        &mut self,
+        step: impl FnOnce(&mut HeaderSync, &mut Context<'_, S>) -> T,
+    ) -> T {
+        let mut context = Context {
+            now: self.now,
+            unix_seconds: self.unix_seconds,
+            tree: &mut self.tree,
+            peers: &mut self.peers,
+            memory: &self.memory,
+            irreversible_height: self.commit.irreversible_height(),
+            released: self.commit.durable().released,
+            download_rate: self.download_meter.get_rate(self.now),
+        };
+        let result = step(&mut self.headers, &mut context);
+        self.has_pending_work |= self.headers.has_pending_work();
+        while let Some(outcome) = self.headers.poll_outcome() {
+            match outcome {
+                Outcome::Reorg(height) => self.handle_reorg(height),
+                Outcome::RepairEnded => self.commit.wake_executor(),
+                Outcome::Repaired => self.counters.repairs += 1,
+                Outcome::ClaimRestarted => self.limit.restart_challenges(self.now),
+            }
+        }
+        result
+    }
+
+    fn handle_reorg(&mut self, height: u64) {
+        tracing::info!(height, "replacing the uncommitted blocks above this height");
+        self.counters.reorgs += 1;
+        self.limit.lower_to(height);
+        self.truncate_window(height);
+        self.announcer.handle_reorg(height);
+        self.actions.push_back(Action::Reorg { height });
+    }
+
+    pub(super) fn handle_claim(&mut self, id: PeerId, claim: Claim) {
+        self.run_header_step(|headers, context| headers.handle_claim(context, id, claim));
+        if let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.is_downloading()) {
+            peer.relayed_at = Some(self.now);
+        }
+    }
+
+    pub(super) fn find_dial_challenge(&self) -> Option<Challenge> {
+        let challenge = self.headers.find_dial_challenge(self.now, &self.peers);
+        challenge.filter(|_| self.connector.is_dialing())
+    }
+
+    pub(super) fn update_commit_limit(&mut self) -> Result<()> {
+        let confirmed_height = self.tree.find_best().map_or(0, |best| {
+            let confirmed_height = best.id.height.saturating_sub(self.config.confirmation_depth);
+            confirmed_height.min(self.tree.find_fork(best).id.height)
+        });
+        let signed_height = self.signatures.get_signed_height(&self.tree);
+        let irreversible_height = self.commit.irreversible_height();
+        let result =
+            self.limit.evaluate(&self.tree, irreversible_height, signed_height, self.unix_seconds);
+        let signer_height = self.limit.estimate_signer_height(confirmed_height);
+        self.signatures.expect_height(self.now, signer_height, &self.tree);
+        self.has_pending_work |= self.limit.is_incomplete();
+        let mut challenges = self.run_header_step(HeaderSync::collect_challenges);
+        challenges.extend(self.find_dial_challenge());
+        let committed_height = self.commit.durable().committed.height;
+        self.limit.update_hold(
+            self.now,
+            committed_height,
+            self.headers.is_receiving(),
+            &challenges,
+        );
+        result
+    }
+}

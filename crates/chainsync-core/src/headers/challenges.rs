@@ -1,0 +1,135 @@
+//! Describes the claims that are being proven, for the hold and for body scheduling.
+
+use super::requests::JobKind;
+use super::session::Session;
+use super::{Context, HeaderSync};
+use crate::Storage;
+use crate::hold::{Challenge, REPLY_TIMEOUT};
+use crate::meter::Seconds;
+use crate::peer::{MAX_FOLLOWER_LAG, Peer};
+use crate::peers::PeerTable;
+use crate::tree::{HeaderNode, Tree};
+use crate::wire::MAX_HEADER_COUNT;
+
+/// A peer gets no body request until this long after its claim held commits, because a body would
+/// delay the headers of its proof.
+const BODY_DELAY: Seconds = 0.01;
+
+impl HeaderSync {
+    /// Updates what each [`Peer`] says about its chain, and returns the open challenges.
+    pub(crate) fn collect_challenges<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+    ) -> Vec<Challenge> {
+        let (best, leader, now) =
+            (context.tree.find_best(), context.tree.find_leader(), context.now);
+        let has_grown = std::mem::replace(&mut self.leader_work, leader.work) < leader.work;
+        let closed = self.closed_sessions.iter();
+        let mut challenges: Vec<_> = closed.filter_map(|it| it.get_challenge(now)).collect();
+        for session in self.sessions.values_mut() {
+            session.update_challenge(context, leader, best, has_grown);
+            let challenge = session.challenge.filter(|_| best.is_some());
+            challenges.extend(challenge);
+            let pin = context.tree.get_pin(session.id);
+            let Some(peer) = context.peers.get_mut(&session.id) else { continue };
+            peer.common_height = context.tree.find_fork(pin).id.height;
+            peer.is_proving = challenge.is_some_and(|challenge| challenge.is_on_pace(now));
+            let is_probed = !session.has_skeleton()
+                && context.tree.is_ancestor(pin, leader)
+                && session.jobs.values().all(|job| job.kind == JobKind::Probe);
+            peer.owes_headers = !session.is_resolved && !is_probed;
+            let is_at_tip = peer.claim.height <= pin.id.height + MAX_FOLLOWER_LAG
+                && peer.common_height.saturating_add(self.confirmation_depth) >= leader.id.height;
+            if peer.is_proving && peer.owes_headers && !is_at_tip && pin != leader {
+                peer.resume_at = peer.resume_at.max(now + BODY_DELAY);
+            }
+        }
+        // A corrupt record can keep an honest peer's headers from being linked.
+        challenges.extend(
+            self.repair.as_ref().map(|_| Challenge { progress: 1.0, ..Challenge::new(now) }),
+        );
+        challenges
+    }
+
+    /// Returns the challenge that stands for the dials in progress, soon after the start or the
+    /// first connection.
+    pub(crate) fn find_dial_challenge(&self, now: Seconds, peers: &PeerTable) -> Option<Challenge> {
+        let outbound = peers.values().filter(|peer| !peer.is_inbound);
+        let connected_at = outbound.map(|peer| peer.connected_at).reduce(f64::min);
+        Some(Challenge::new(connected_at.unwrap_or(self.started_at)))
+            .filter(|it| it.is_on_pace(now))
+    }
+
+    /// Whether an outbound peer is sending headers that could change what may be committed.
+    pub(crate) fn is_receiving(&self) -> bool {
+        self.sessions.values().any(|session| session.challenge.is_some())
+    }
+
+    /// Whether a peer has been proving a chain well above `height` since `time` or earlier.
+    pub(crate) fn is_claim_pending(&self, peers: &PeerTable, height: u64, time: Seconds) -> bool {
+        let mut longer =
+            peers.iter().filter(|(_, it)| it.is_proving && it.claim.height > height + 2);
+        longer.any(|(id, _)| self.sessions[id].started_at <= time)
+    }
+}
+
+impl Session {
+    fn update_challenge<S: Storage>(
+        &mut self,
+        context: &Context<'_, S>,
+        leader: HeaderNode,
+        best: Option<HeaderNode>,
+        has_leader_grown: bool,
+    ) {
+        let (now, tree) = (context.now, &*context.tree);
+        let (peer, pin) = (&context.peers[&self.id], tree.get_pin(self.id));
+        let is_open = !peer.is_inbound
+            && !self.is_resolved
+            && !self.is_polled
+            && context.is_worth_proving(&peer.claim, leader);
+        // It has nothing to prove, or this node has left its headers to other peers.
+        if !is_open || (self.jobs.is_empty() && !self.has_refused) {
+            self.active_at = now;
+        }
+        // Without a skeleton, a pin does not follow the headers that other peers deliver.
+        let is_following = || {
+            tree.is_ancestor(pin, leader)
+                && (!self.has_skeleton()
+                    || leader.id.height - pin.id.height <= MAX_HEADER_COUNT.into())
+        };
+        if !is_open || (has_leader_grown && is_following()) {
+            self.started_at = now;
+        }
+        let grace_period = REPLY_TIMEOUT + 2.0 * peer.link.round_trip;
+        let is_active = is_open && now - self.active_at < grace_period;
+        self.challenge = is_active.then(|| {
+            let measured = best.map(|best| self.measure_challenge(tree, peer, best));
+            Challenge { grace_period, ..measured.unwrap_or(Challenge::new(now)) }
+        });
+    }
+
+    fn measure_challenge<S: Storage>(
+        &self,
+        tree: &Tree<S>,
+        peer: &Peer,
+        best: HeaderNode,
+    ) -> Challenge {
+        let pin = tree.get_pin(self.id);
+        let common = tree.find_common_ancestor(pin, best);
+        let (common_height, has_forked) = (common.id.height, common != pin);
+        let received_length: usize = self.jobs.values().map(|job| job.received_length).sum();
+        // Without a skeleton, only a complete reply shows where a longer chain forks.
+        let is_locating = !self.has_skeleton()
+            && !has_forked
+            && peer.claim.height > best.id.height
+            && peer.link.received_bytes > 0;
+        let progress = if is_locating {
+            1.0
+        } else {
+            f64::from(pin.work - common.work) / f64::from(best.work - common.work).max(1.0)
+                + (received_length / self.stride) as f64
+                    / (best.id.height - common_height).max(1) as f64
+        };
+        Challenge { common_height, has_forked, progress, ..Challenge::new(self.started_at) }
+    }
+}

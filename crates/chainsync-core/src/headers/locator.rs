@@ -1,0 +1,316 @@
+//! Schedules header requests on connections without skeletons, which take one at a time.
+//!
+//! A request needs the hash below its headers, so a chain is fetched in series from each hash that
+//! is known: from the leading tip, called the front, and from each checkpoint above it. The fastest
+//! peer gets the front. The others show with one header at a time that they are on its chain.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use super::low_work_branches::Throttle;
+use super::requests::{Job, JobKind, build_locator};
+use super::session::{Session, Strategy};
+use super::{Context, Pass};
+use crate::meter::Seconds;
+use crate::tree::{Result, ignore_corruption};
+use crate::wire::MAX_HEADER_COUNT;
+use crate::{Anchor, BlockId, PeerId, Storage};
+
+const BATCH_COUNT: u64 = MAX_HEADER_COUNT as u64;
+/// A peer is probed at this interval while the front advances. It gets body requests only below
+/// its last probe, and its fork is found only by a probe.
+const PROBE_INTERVAL: Seconds = 1.0;
+/// While the front waits, the number of peers asked for it doubles at this interval.
+const FAN_OUT_INTERVAL: Seconds = 0.25;
+/// The same for the number of replies in transfer, which may be slowing each other down.
+const TRANSFER_FAN_OUT_INTERVAL: Seconds = 1.0;
+/// The lookahead replies in flight take at most this long at the recent download rate.
+const LOOKAHEAD_DURATION: Seconds = 1.0;
+/// The front counts as fetched over skeletons for this long after a segment of theirs.
+const SKELETON_TIMEOUT: Seconds = 0.5;
+
+/// What is still to be requested of the headers between two checkpoints.
+#[derive(Clone, Copy, Debug)]
+struct Gap {
+    start: BlockId,
+    end: BlockId,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Locator {
+    /// Time that its last batch took, unless it has failed or sent a short reply since.
+    batch_time: Option<Seconds>,
+    /// Since when it has left the front to others.
+    deferred_at: Option<Seconds>,
+    /// The gap that it has begun. No other peer is asked to continue from its unverified hash.
+    gap: Option<Gap>,
+}
+
+impl Locator {
+    pub(super) fn cancel_plan(&mut self) {
+        *self = Self::default();
+    }
+
+    /// Records a reply to `job` that starts above `parent` and ends with `last`.
+    pub(super) fn record_reply(&mut self, now: Seconds, job: &Job, parent: BlockId, last: BlockId) {
+        if last.height - parent.height >= BATCH_COUNT / 2 {
+            self.batch_time = (job.locator.first() == Some(&parent)).then_some(now - job.sent_at);
+        }
+        if job.kind == JobKind::Lookahead {
+            self.gap = job.end.filter(|end| *end != last).map(|end| Gap { start: last, end });
+        }
+    }
+}
+
+/// The requests in flight for the headers above the leading tip.
+#[derive(Clone, Copy, Debug)]
+struct Front {
+    request_count: u32,
+    transfer_count: u32,
+    /// Time until the first reply from a measured peer.
+    arrival: Seconds,
+}
+
+impl Front {
+    const EMPTY: Self = Self { request_count: 0, transfer_count: 0, arrival: Seconds::INFINITY };
+
+    fn add_request(&mut self, batch_time: Option<Seconds>, age: Seconds, is_in_transfer: bool) {
+        self.request_count += 1;
+        self.transfer_count += u32::from(is_in_transfer);
+        // A late reply is expected to be twice as late again.
+        let arrival = batch_time.map(|time| (time - age).max(2.0 * (age - time)));
+        self.arrival = self.arrival.min(arrival.unwrap_or(Seconds::INFINITY));
+    }
+
+    /// Whether to ask a peer that needs `arrival` for a batch, and has deferred for `wait_time`.
+    fn needs_request(&self, arrival: Seconds, wait_time: Seconds) -> bool {
+        let is_below_limit = |count: u32, interval: Seconds| {
+            f64::from(count) < (1.0 + wait_time / interval).exp2().floor()
+        };
+        self.arrival > 1.5 * arrival + 0.01
+            && is_below_limit(self.request_count, FAN_OUT_INTERVAL)
+            && is_below_limit(self.transfer_count, TRANSFER_FAN_OUT_INTERVAL)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct LocatorScheduler {
+    /// When the front last advanced by a batch, and when it last did so over a skeleton.
+    advanced_at: Seconds,
+    skeleton_advanced_at: Option<Seconds>,
+}
+
+fn find_checkpoint_above(anchor: &Anchor, height: u64) -> Option<BlockId> {
+    anchor.checkpoints.range(height + 1..).next().map(|(&height, &hash)| BlockId { height, hash })
+}
+
+impl LocatorScheduler {
+    /// Records that the leading chain has grown by `header_count`. A few headers do not count, or a
+    /// liar could keep the front with a trickle.
+    pub(super) fn record_growth(&mut self, now: Seconds, header_count: u64, is_by_skeleton: bool) {
+        if header_count >= BATCH_COUNT / 2 {
+            self.advanced_at = now;
+            self.skeleton_advanced_at = is_by_skeleton.then_some(now).or(self.skeleton_advanced_at);
+        }
+    }
+
+    /// Sends the requests of one pass: to measured peers by speed, then to the nearest others.
+    pub(super) fn request_headers<S: Storage>(
+        &self,
+        context: &mut Context<'_, S>,
+        sessions: &mut BTreeMap<PeerId, Session>,
+        pass: &Pass<'_>,
+    ) -> Result<()> {
+        let now = context.now;
+        let is_idle = |it: &Session| !it.has_skeleton() && it.is_due(now) && it.jobs.is_empty();
+        if !sessions.values().any(is_idle) || pass.lookahead.has_linkable_segment() {
+            return Ok(());
+        }
+        let mut front = self.measure_front(now, sessions, pass.leader.id);
+        let mut gaps = find_gaps(context, sessions, pass);
+        let mut order = Vec::new();
+        for session in sessions.values_mut().filter(|session| is_idle(session)) {
+            let Strategy::Locator(Locator { batch_time, .. }) = session.strategy else { continue };
+            let start = context.peers[&session.id].link.estimate_start(now);
+            order.push((batch_time.is_none(), start.max(batch_time.unwrap_or(0.0)), session));
+        }
+        order.sort_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
+        for (_, arrival, session) in order {
+            self.request_from(context, session, pass, (&mut front, arrival), &mut gaps)?;
+        }
+        Ok(())
+    }
+
+    fn measure_front(
+        &self,
+        now: Seconds,
+        sessions: &BTreeMap<PeerId, Session>,
+        tip: BlockId,
+    ) -> Front {
+        // Skeleton peers pass each request at once, and every peer would be asked in turn.
+        let counts_passed = self.skeleton_advanced_at.is_some_and(|at| now - at < SKELETON_TIMEOUT);
+        let mut front = Front::EMPTY;
+        for session in sessions.values().filter(|session| session.failure_count == 0) {
+            let Strategy::Locator(locator) = &session.strategy else { continue };
+            let is_at_front = |job: &&Job| {
+                job.locator.first() == Some(&tip) || (counts_passed && job.kind == JobKind::Linked)
+            };
+            for job in session.jobs.values().filter(is_at_front) {
+                front.add_request(locator.batch_time, now - job.sent_at, job.received_length > 0);
+            }
+        }
+        front
+    }
+
+    fn request_from<S: Storage>(
+        &self,
+        context: &mut Context<'_, S>,
+        session: &mut Session,
+        pass: &Pass<'_>,
+        (front, arrival): (&mut Front, Seconds),
+        gaps: &mut VecDeque<Gap>,
+    ) -> Result<()> {
+        let Strategy::Locator(locator) = &mut session.strategy else { return Ok(()) };
+        let (now, pin, leader) = (context.now, context.tree.get_pin(session.id), pass.leader);
+        let claimed_height = context.peers[&session.id].claim.height;
+        // The claimed height is that of the handshake, so it says nothing once the pin is above it.
+        let tip_height = if pin.id.height > claimed_height { u64::MAX } else { claimed_height };
+        if !context.tree.is_ancestor(pin, leader) {
+            return request_linked(context, session, pass, u64::MAX).map(drop);
+        }
+        if tip_height <= leader.id.height {
+            // Starting below the peer's tip makes the reply non-empty, which verifies that tip.
+            let max_height = tip_height.saturating_sub(1).max(pin.id.height);
+            return request_linked(context, session, pass, max_height).map(drop);
+        }
+        locator.gap.take_if(|gap| gap.start.height <= leader.id.height);
+        let (batch_time, own_gap) = (locator.batch_time, locator.gap);
+        let is_finishing =
+            own_gap.is_some_and(|gap| gap.end.height - gap.start.height <= BATCH_COUNT);
+        let wait_time = now - locator.deferred_at.get_or_insert(now).max(self.advanced_at);
+        if !is_finishing && front.needs_request(arrival, wait_time) {
+            locator.deferred_at = None;
+            if request_linked(context, session, pass, u64::MAX)? {
+                front.add_request(batch_time.map(|_| arrival), 0.0, false);
+            }
+            return Ok(());
+        }
+        let is_probe_due = pin.id.height == 0 || now - session.advanced_at > PROBE_INTERVAL;
+        if !is_finishing && is_probe_due && pin.id.height < leader.id.height {
+            return request_probe(context, session, pass);
+        }
+        let is_eligible =
+            |gap: &mut Gap| gap.end.height <= tip_height && session.failure_count == 0;
+        if (own_gap.is_some() || !gaps.is_empty())
+            && let Some(buffer) = session.reserve_reply(context, JobKind::Lookahead, BATCH_COUNT)
+            && let Some(gap) = own_gap.or_else(|| gaps.pop_front_if(is_eligible))
+        {
+            session.send_request(context, buffer, vec![gap.start], Some(gap.end));
+        }
+        Ok(())
+    }
+}
+
+/// Returns the lowest gaps above the leading tip that nobody has begun, as many as the link carries.
+fn find_gaps<S>(
+    context: &Context<'_, S>,
+    sessions: &BTreeMap<PeerId, Session>,
+    pass: &Pass<'_>,
+) -> VecDeque<Gap> {
+    let mut begun = BTreeSet::new();
+    let mut stride = 1;
+    for session in sessions.values() {
+        let Strategy::Locator(locator) = &session.strategy else { continue };
+        let jobs = session.jobs.values().filter(|job| job.kind == JobKind::Lookahead);
+        begun.extend(jobs.filter_map(|job| job.end).chain(locator.gap.map(|gap| gap.end)));
+        stride = session.stride;
+    }
+    let batch_length = BATCH_COUNT as f64 * stride as f64;
+    let max_count = 2 + (context.download_rate * LOOKAHEAD_DURATION / batch_length) as usize;
+    let leader_height = pass.leader.id.height;
+    let begun_count = begun.iter().filter(|end| end.height > leader_height).count();
+    let checkpoints = context.tree.anchor.checkpoints.range(leader_height + 1..);
+    let checkpoints = checkpoints.map(|(&height, &hash)| BlockId { height, hash });
+    let gaps = checkpoints.clone().zip(checkpoints.skip(1)).map(|(start, end)| Gap { start, end });
+    let open = gaps.filter(|gap| !begun.contains(&gap.end) && !pass.lookahead.has_child(gap.start));
+    open.take(max_count.saturating_sub(begun_count)).collect()
+}
+
+/// Asks for the headers that follow the tree on the peer's chain, from at most `max_height`.
+/// Returns whether it did.
+fn request_linked<S: Storage>(
+    context: &mut Context<'_, S>,
+    session: &mut Session,
+    pass: &Pass<'_>,
+    max_height: u64,
+) -> Result<bool> {
+    let throttle = pass.low_work_peers.get_throttle(session.id);
+    let buffer = session.reserve_reply(context, JobKind::Linked, BATCH_COUNT);
+    let Some(buffer) = buffer.filter(|_| throttle != Some(Throttle::Paused)) else {
+        return Ok(false);
+    };
+    if let Some(Throttle::Rate(rate)) = throttle {
+        session.retry_at = context.now + BATCH_COUNT as f64 * session.stride as f64 / rate;
+    }
+    let tree = &*context.tree;
+    let locator = build_locator(tree, tree.get_pin(session.id), pass.leader, max_height)?;
+    // The headers above the next checkpoint are left to lookahead, if that has begun with them.
+    let end = locator.first().and_then(|top| find_checkpoint_above(&tree.anchor, top.height));
+    let end = end.filter(|end| pass.lookahead.has_child(*end));
+    session.send_request(context, buffer, locator, end);
+    Ok(true)
+}
+
+/// Asks for the leading tip alone. A peer on another chain answers with a batch from its fork.
+fn request_probe<S: Storage>(
+    context: &mut Context<'_, S>,
+    session: &mut Session,
+    pass: &Pass<'_>,
+) -> Result<()> {
+    let (tree, tip) = (&*context.tree, pass.leader);
+    // Without the parent in the locator, every reply would be a batch of known headers.
+    if ignore_corruption(tree.read_ancestor(tip, tip.id.height - 1))?.is_none() {
+        return request_linked(context, session, pass, u64::MAX).map(drop);
+    }
+    if let Some(buffer) = session.reserve_reply(context, JobKind::Probe, BATCH_COUNT) {
+        let locator = build_locator(tree, tree.get_pin(session.id), tip, tip.id.height - 1)?;
+        session.send_request(context, buffer, locator, Some(tip.id));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_front(
+        count: usize,
+        batch_time: Option<Seconds>,
+        age: Seconds,
+        is_in_transfer: bool,
+    ) -> Front {
+        let mut front = Front::EMPTY;
+        (0..count).for_each(|_| front.add_request(batch_time, age, is_in_transfer));
+        front
+    }
+
+    #[test]
+    fn front_is_duplicated_only_to_a_faster_peer_or_when_it_is_late() {
+        assert!(!create_front(1, Some(0.1), 0.0, false).needs_request(0.1, 0.0));
+        assert!(create_front(1, Some(0.1), 0.0, false).needs_request(0.02, 0.0));
+        assert!(create_front(1, Some(0.1), 0.2, false).needs_request(0.1, 0.0));
+    }
+
+    #[test]
+    fn fan_out_passes_silent_peers_sooner_than_sending_ones() {
+        let (silent, sending) =
+            (create_front(49, None, 0.0, false), create_front(49, None, 0.0, true));
+        assert_eq!(
+            [1.0, 1.25].map(|wait_time| silent.needs_request(0.3, wait_time)),
+            [false, true]
+        );
+        assert_eq!(
+            [4.0, 5.0].map(|wait_time| sending.needs_request(0.3, wait_time)),
+            [false, true]
+        );
+    }
+}

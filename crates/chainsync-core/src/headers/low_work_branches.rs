@@ -1,0 +1,87 @@
+//! Keeps branches with little work per header from taking the link.
+//!
+//! Such headers cost a liar almost nothing, but an honest chain may also begin with them. Their
+//! branches are therefore slowed down and never refused.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Context;
+use super::session::Session;
+use crate::meter::Seconds;
+use crate::tree::HeaderNode;
+use crate::{PeerId, Storage};
+
+/// A branch has low work if the reference chain has this many times its work per header.
+const DENSITY_RATIO: f64 = 4.0;
+/// Once a chain is anchored, the least bytes per second that all low-work branches share, and their
+/// part of the download rate.
+const MIN_SHARED_RATE: f64 = 500_000.0;
+const SHARED_RATE_FRACTION: f64 = 0.005;
+/// Before that, they get every other period of this length. So no honest chain is slowed by more
+/// than half, however many liars there are.
+const TURN_DURATION: Seconds = 3.0;
+/// Fewer low-work branches than this take too little of the link to matter.
+const MIN_BRANCH_COUNT: usize = 3;
+
+/// How a peer on a low-work branch is limited.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Throttle {
+    /// It gets no request now.
+    Paused,
+    /// It gets lookahead memory only while little is in use.
+    LowPriority,
+    /// It gets one request at a time, at this many bytes per second.
+    Rate(f64),
+}
+
+/// The peers on low-work branches, and their limit.
+#[derive(Debug)]
+pub(super) struct LowWorkPeers {
+    ids: BTreeSet<PeerId>,
+    throttle: Throttle,
+}
+
+impl LowWorkPeers {
+    pub(super) fn find<S: Storage>(
+        context: &Context<'_, S>,
+        sessions: &BTreeMap<PeerId, Session>,
+        leader: HeaderNode,
+    ) -> Self {
+        let (now, tree) = (context.now, &*context.tree);
+        let open = sessions.values().filter(|session| !session.is_resolved);
+        let pins = open.map(|session| (session, tree.get_pin(session.id)));
+        // A chain that lacks the signed blocks is not the one to commit, whatever its work.
+        let is_anchored = tree.anchor.is_satisfied_by(leader.id.height, leader.work)
+            && tree.missing_signed_height.is_none();
+        let reference_density = if is_anchored {
+            f64::from(leader.work) / leader.id.height as f64
+        } else {
+            let growing = pins.clone().filter(|(it, _)| now - it.advanced_at < TURN_DURATION);
+            growing.filter_map(|(_, pin)| tree.compute_density(pin)).fold(0.0, f64::max)
+        };
+        // A dense fork must not slow down a sparse chain that is on pace to overtake it.
+        let is_exempt = |id, pin| tree.is_ancestor(pin, leader) || context.peers[&id].is_proving;
+        let low_work = pins.filter(|(session, pin)| {
+            tree.compute_density(*pin).is_some_and(|it| DENSITY_RATIO * it < reference_density)
+                && !(is_anchored && is_exempt(session.id, *pin))
+        });
+        let (mut ids, logs): (BTreeSet<_>, BTreeSet<_>) =
+            low_work.map(|(session, pin)| (session.id, pin.log)).unzip();
+        let throttle = if is_anchored {
+            let rate = SHARED_RATE_FRACTION * context.download_rate;
+            Throttle::Rate(rate.max(MIN_SHARED_RATE) / ids.len().max(1) as f64)
+        } else if ((now / TURN_DURATION) as u64).is_multiple_of(2) {
+            Throttle::Paused
+        } else {
+            Throttle::LowPriority
+        };
+        if !is_anchored && logs.len() < MIN_BRANCH_COUNT {
+            ids.clear();
+        }
+        Self { ids, throttle }
+    }
+
+    pub(super) fn get_throttle(&self, id: PeerId) -> Option<Throttle> {
+        self.ids.contains(&id).then_some(self.throttle)
+    }
+}

@@ -1,0 +1,151 @@
+//! Changes to the main log: fork choice, truncation and a new anchor.
+
+use super::{Context, HeaderSync, Outcome};
+use crate::meter::Seconds;
+use crate::tree::{HeaderNode, Result, Selection};
+use crate::{
+    Anchor, BlockId, CommitState, LogId, Recovered, StartError, Storage, StorageError, Work,
+};
+
+/// Steps of fork choice in one pass, which keeps the coordinator responsive during a long copy.
+const SELECTION_STEP_COUNT: usize = 4;
+const COLLECTION_INTERVAL: Seconds = 0.05;
+
+impl HeaderSync {
+    pub(crate) fn select_chain<S: Storage>(&mut self, context: &mut Context<'_, S>) -> Result<()> {
+        self.is_selection_complete = false;
+        for _ in 0..SELECTION_STEP_COUNT {
+            match context.tree.advance_fork_choice(context.irreversible_height)? {
+                Selection::Incomplete => {}
+                Selection::Reorg(height) => self.handle_reorg(height),
+                Selection::Complete | Selection::DeepFork(_) => {
+                    self.is_selection_complete = true;
+                    break;
+                }
+            }
+        }
+        if context.now - self.garbage_collected_at >= COLLECTION_INTERVAL {
+            self.garbage_collected_at = context.now;
+            context.tree.collect_garbage()?;
+        }
+        Ok(())
+    }
+
+    /// Whether the main log has all that is available of the winning chain.
+    pub(crate) fn is_selection_complete(&self) -> bool {
+        self.is_selection_complete
+    }
+
+    fn handle_reorg(&mut self, height: u64) {
+        self.outcomes.push_back(Outcome::Reorg(height));
+        self.outcomes.extend(self.repair.take().map(|_| Outcome::RepairEnded));
+    }
+
+    /// Removes `block`, which failed execution, and refuses every chain that has it.
+    pub(crate) fn reject_block<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        block: BlockId,
+    ) -> Result<()> {
+        self.truncate_main_log(context, block.height - 1)?;
+        // Their discarded headers may include the block.
+        context.tree.remove_truncated_branches(None)?;
+        let invalid_blocks = &mut context.tree.invalid_blocks;
+        invalid_blocks.push(block);
+        invalid_blocks
+            .drain(..invalid_blocks.len().saturating_sub(CommitState::MAX_INVALID_BLOCKS));
+        self.outcomes.push_back(Outcome::ClaimRestarted);
+        Ok(())
+    }
+
+    /// Drops the main log above `height` together with the branches that grow from there.
+    pub(super) fn truncate_main_log<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        height: u64,
+    ) -> Result<()> {
+        if let Some(last) = context.tree.read_ancestor(context.tree.get_main_tip(), height)? {
+            context.tree.cut_branch(last)?;
+            self.handle_reorg(height);
+        }
+        Ok(())
+    }
+
+    /// Truncates the main log at the lowest intact record from `min_height` up to below
+    /// `end_height`. Without one it ends at the released block, whose record is then fetched again.
+    pub(super) fn truncate_main_log_between<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        min_height: u64,
+        end_height: u64,
+    ) -> Result<()> {
+        for height in min_height..end_height {
+            match self.truncate_main_log(context, height) {
+                Err(StorageError::Corrupt { .. }) => {}
+                result => return result,
+            }
+        }
+        let id = context.released;
+        if id.height != min_height {
+            return self.truncate_main_log(context, min_height);
+        }
+        context.tree.cut_branch(HeaderNode { log: LogId::MAIN, id, work: Work::ZERO })?;
+        self.handle_reorg(min_height);
+        self.start_repair(context, min_height)
+    }
+
+    /// Drops the uncommitted headers that may contradict `anchor`, and puts it in force.
+    pub(crate) fn apply_anchor<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        anchor: Anchor,
+    ) -> std::result::Result<(), StartError> {
+        if anchor.is_empty() {
+            return Err(StartError::EmptyAnchor);
+        }
+        let main_tip = context.tree.get_main_tip();
+        let mut kept_height = context.irreversible_height;
+        for (&height, &hash) in anchor.checkpoints.range(..=main_tip.id.height) {
+            match context.tree.is_on_main(BlockId { height, hash }) {
+                Ok(true) => kept_height = kept_height.max(height),
+                Ok(false) if height <= kept_height => {
+                    return Err(StartError::CheckpointConflict { height });
+                }
+                Err(StorageError::Corrupt { .. }) if height <= kept_height => {}
+                Ok(false) | Err(StorageError::Corrupt { .. }) => {
+                    self.truncate_main_log_between(context, kept_height, height)?;
+                    break;
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        context.tree.anchor = anchor;
+        context.tree.remove_all_spools()?;
+        self.restart_claims(context);
+        Ok(())
+    }
+}
+
+/// Returns the highest intact record at or above the committed height, and cuts the log there.
+/// If there is none, returns the committed block with zero work until its record is repaired.
+pub(crate) fn recover_main_tip(
+    storage: &mut impl Storage,
+    recovered: &Recovered,
+) -> Result<HeaderNode> {
+    let committed = recovered.state.committed;
+    let mut tip = HeaderNode { log: LogId::MAIN, id: committed, work: Work::ZERO };
+    for height in (committed.height..recovered.header_count).rev() {
+        match storage.read_headers(LogId::MAIN, height, 1) {
+            Ok(records) => {
+                tip = HeaderNode::from_record(LogId::MAIN, height, records.get(0));
+                break;
+            }
+            Err(StorageError::Corrupt { .. }) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    if tip.id.height + 1 < recovered.header_count {
+        storage.truncate_headers(LogId::MAIN, tip.id.height + 1)?;
+    }
+    Ok(tip)
+}

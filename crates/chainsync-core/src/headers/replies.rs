@@ -1,0 +1,217 @@
+//! Applies skeletons and header replies.
+
+use super::lookahead::Segment;
+use super::repair::ROUND_INTERVAL;
+use super::requests::{Job, JobKind};
+use super::session::{Session, Strategy};
+use super::{Context, HeaderSync, Outcome};
+use crate::tree::{HeaderNode, Rejection, Result};
+use crate::wire::MAX_HEADER_COUNT;
+use crate::{
+    BlockHash, BlockId, DisconnectCause, HeaderBatch, HeaderError, LogId, PeerId, RequestId,
+    Storage, StorageError,
+};
+
+/// Lookahead segments linked in one pass, which takes about 10 ms.
+const MAX_LINKED_SEGMENT_COUNT: usize = 32;
+
+impl HeaderSync {
+    pub(crate) fn handle_skeleton<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        id: PeerId,
+        request: RequestId,
+        base_height: u64,
+        hashes: &[BlockHash],
+    ) -> Result<()> {
+        let (Some(session), Some(peer)) = (self.sessions.get_mut(&id), context.peers.get_mut(&id))
+        else {
+            return Ok(());
+        };
+        let is_skeleton =
+            |job: &Job| matches!(job.kind, JobKind::Skeleton | JobKind::SkeletonRefill);
+        let job = session.jobs.extract_if(request..=request, |_, job| is_skeleton(job)).next();
+        let Some((_, job)) = job else { return Ok(()) };
+        peer.link.remove(request);
+        session.apply_skeleton(context, &job, base_height, hashes)
+    }
+
+    pub(crate) fn handle_headers<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        id: PeerId,
+        request: RequestId,
+        result: std::result::Result<HeaderBatch, HeaderError>,
+    ) -> Result<()> {
+        let batch = match result {
+            Ok(batch) => batch,
+            Err(error) => {
+                context.peers.close(id, DisconnectCause::Violation(error.to_string()));
+                return Ok(());
+            }
+        };
+        let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
+        let Some(job) = session.jobs.remove(&request) else { return Ok(()) };
+        let is_empty = batch.hashes().is_empty();
+        let fields = (!is_empty).then(|| context.tree.chain().parse_header(batch.header(0)));
+        let parent =
+            fields.and_then(|fields| job.locator.iter().find(|it| it.hash == fields.parent));
+        match (job.kind, parent.copied()) {
+            (JobKind::Repair, _) => return self.finish_repair(context, &batch),
+            (JobKind::Linked | JobKind::Probe, Some(parent)) => {
+                return self.handle_linked_reply(context, id, &job, parent, &batch);
+            }
+            (JobKind::Lookahead, Some(parent)) => {
+                let segment = Segment { parent, batch, sender: id, received_at: context.now };
+                return self.handle_lookahead_reply(context, &job, segment);
+            }
+            (JobKind::Linked | JobKind::Probe, None) if is_empty && !session.has_skeleton() => {
+                session.resolve_claim(context, job.sent_at);
+            }
+            _ => session.fail_claim(context, "it did not send the requested headers"),
+        }
+        Ok(())
+    }
+
+    fn get_session(&mut self, id: PeerId) -> &mut Session {
+        self.sessions.get_mut(&id).expect("a session lasts until the end of its reply's step")
+    }
+
+    fn handle_linked_reply<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        id: PeerId,
+        job: &Job,
+        parent: BlockId,
+        batch: &HeaderBatch,
+    ) -> Result<()> {
+        let previous_height = context.tree.get_pin(id).id.height;
+        let last = loop {
+            match self.link_batch(context, id, parent, batch) {
+                Ok(Some(last)) => break last,
+                Ok(None) => return Ok(()),
+                Err(StorageError::Corrupt { log, index }) => {
+                    self.handle_corruption(context, log, index)?;
+                    // A corrupt spool without a repair is gone, and the reply can be linked now.
+                    if log == LogId::MAIN || self.repair.is_some() {
+                        // The same request would fail again, and keep the peer from the repair.
+                        let session = self.get_session(id);
+                        session.restart_claim(context);
+                        session.retry_at += ROUND_INTERVAL;
+                        self.outcomes.push_back(Outcome::ClaimRestarted);
+                        return Ok(());
+                    }
+                }
+                Err(error) => return Err(error),
+            }
+        };
+        let session = self.get_session(id);
+        if let Strategy::Locator(locator) = &mut session.strategy {
+            locator.record_reply(context.now, job, parent, last.id);
+        }
+        if job.end == Some(last.id) {
+            return Ok(());
+        }
+        if !session.has_skeleton() && batch.hashes().len() < MAX_HEADER_COUNT as usize {
+            session.resolve_claim(context, job.sent_at);
+        } else if session.has_skeleton() && job.end.is_some_and(|end| last.id.height >= end.height)
+        {
+            session.fail_claim(context, "its headers contradict its skeleton");
+        } else if last.id.height <= previous_height {
+            if context.tree.is_extendable(context.tree.get_pin(id)) {
+                session.fail_claim(context, "it repeated known headers");
+            } else {
+                // The pinned header was discarded, so the request had to start below it.
+                session.cancel_plan(context);
+                session.advance_pin(context, last);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_lookahead_reply<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        job: &Job,
+        segment: Segment,
+    ) -> Result<()> {
+        let (session, last) = (self.get_session(segment.sender), segment.get_last());
+        let is_full = segment.batch.hashes().len() == MAX_HEADER_COUNT as usize;
+        if !job.end.is_some_and(|end| end == last || (is_full && last.height < end.height)) {
+            session.fail_claim(context, "its headers do not lead to the requested hash");
+            return Ok(());
+        }
+        if let Strategy::Locator(locator) = &mut session.strategy {
+            locator.record_reply(context.now, job, segment.parent, last);
+        }
+        let is_linkable = context.tree.find_link(segment.parent, &segment.batch)?.is_some();
+        self.lookahead.insert(segment, is_linkable);
+        Ok(())
+    }
+
+    pub(super) fn link_lookahead<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+    ) -> Result<()> {
+        for _ in 0..MAX_LINKED_SEGMENT_COUNT {
+            let Some(segment) = self.lookahead.pop_linkable() else { break };
+            self.link_batch(context, segment.sender, segment.parent, &segment.batch)?;
+        }
+        Ok(())
+    }
+
+    /// Links a batch that follows `parent`, and moves the pin of its sender, which may have
+    /// disconnected. Returns the last header, unless a part could not be linked.
+    fn link_batch<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        sender: PeerId,
+        parent: BlockId,
+        batch: &HeaderBatch,
+    ) -> Result<Option<HeaderNode>> {
+        let tree = &mut *context.tree;
+        let Some(link) = tree.find_link(parent, batch)? else { return Ok(None) };
+        let leader = tree.find_leader();
+        let extension = tree.extend(link, batch, context.unix_seconds)?;
+        let last = extension.last;
+        let linked_count = (last.id.height - parent.height) as usize;
+        self.lookahead.mark_linked(parent.height + 1, &batch.hashes()[..linked_count]);
+        if let Some(rejection @ Rejection::Invalid { .. }) = &extension.rejection {
+            context.peers.close(sender, DisconnectCause::Violation(rejection.to_string()));
+        }
+        let (Some(session), Some(peer)) =
+            (self.sessions.get_mut(&sender), context.peers.get_mut(&sender))
+        else {
+            return Ok(None);
+        };
+        (peer.link.timeout_count, session.has_refused) = (0, false);
+        if extension.new_count > 0 {
+            let is_leading = last.work > leader.work;
+            // Endless headers of a hopeless fork must not keep an outbound slot.
+            if is_leading || peer.is_proving || tree.find_best().is_none() {
+                (peer.useful_at, session.failure_count) = (context.now, 0);
+            }
+            if is_leading {
+                self.locators.record_growth(
+                    context.now,
+                    extension.new_count,
+                    session.has_skeleton(),
+                );
+            }
+            session.is_polled = false;
+            session.linked_bytes += batch.hashes().len() * session.stride;
+        }
+        // The sender of a lookahead segment may have moved to another chain since.
+        if session.is_resolved {
+            return Ok(None);
+        }
+        if !tree.is_ancestor(last, tree.get_pin(sender)) {
+            session.advance_pin(context, last);
+        }
+        let Some(rejection) = extension.rejection else { return Ok(Some(last)) };
+        session.fail_claim(context, &rejection.to_string());
+        // No retry avoids the rejected header, so its challenge ends now.
+        session.active_at = f64::NEG_INFINITY;
+        Ok(None)
+    }
+}

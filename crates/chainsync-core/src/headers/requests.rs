@@ -1,0 +1,182 @@
+//! Sends and withdraws the header requests of one connection, each with memory for its reply.
+
+use super::Context;
+use super::session::Session;
+use crate::hold::HOLD_DURATION;
+use crate::meter::Seconds;
+use crate::peer::Peer;
+use crate::tree::{HeaderNode, Result, Tree, ignore_corruption};
+use crate::wire::{MAX_HEADER_COUNT, Message, PayloadKind};
+use crate::{
+    Action, BlockId, Budget, HeaderBatch, HeaderRequest, Memory, MemoryClass, RequestId,
+    Reservation, Storage,
+};
+
+/// A request takes about this many round trips, because the link idles for one between two.
+pub(super) const REQUEST_ROUND_TRIPS: f64 = 10.0;
+/// While header memory is short, a reply may take this much longer than it was sized for.
+const SHORT_TIMEOUT: Seconds = 3.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum JobKind {
+    /// Starts a skeleton.
+    Skeleton,
+    /// Continues a skeleton from its last entry.
+    SkeletonRefill,
+    /// Headers that follow a header in the tree.
+    Linked,
+    /// One header of the tree, which shows that the peer has it.
+    Probe,
+    /// Headers above the tree, held in memory until their parent arrives.
+    Lookahead,
+    /// Headers whose records are corrupt.
+    Repair,
+}
+
+/// An unanswered request for a skeleton or for headers.
+#[derive(Debug)]
+pub(super) struct Job {
+    pub(super) kind: JobKind,
+    pub(super) locator: Vec<BlockId>,
+    /// The header at which the reply stops.
+    pub(super) end: Option<BlockId>,
+    /// Most headers in the reply.
+    pub(super) count: u64,
+    pub(super) sent_at: Seconds,
+    pub(super) received_length: usize,
+}
+
+pub(super) fn get_header_share<'a>(memory: &'a Memory, peer: &Peer) -> &'a Budget {
+    memory.get_share(if peer.is_inbound {
+        MemoryClass::InboundHeaders
+    } else {
+        MemoryClass::Headers
+    })
+}
+
+/// Lists blocks that may be on the chain of the peer at `pin`, from `max_height` down. Entries are
+/// dense just above `pin`, so that a reply starts near the fork and repeats few known headers.
+pub(super) fn build_locator<S: Storage>(
+    tree: &Tree<S>,
+    pin: HeaderNode,
+    leader: HeaderNode,
+    max_height: u64,
+) -> Result<Vec<BlockId>> {
+    // A discarded header cannot be extended, but the peer may also have the tip above it.
+    let own = if tree.is_extendable(pin) { pin } else { tree.get_tip(pin.log) };
+    let top = if tree.is_ancestor(pin, leader) { leader } else { own };
+    let top_height = top.id.height.min(max_height);
+    let dense_step = (top_height.saturating_sub(pin.id.height) / 32).max(1) as usize;
+    let mut heights: Vec<_> = (pin.id.height..=top_height).step_by(dense_step).take(40).collect();
+    heights.extend((0..48).map(|exponent| top_height.saturating_sub((1 << exponent) - 1)));
+    heights.extend([0, tree.anchor.find_checkpoint_height(top_height)]);
+    heights.sort_unstable_by(|left, right| right.cmp(left));
+    heights.dedup();
+    let mut locator = Vec::with_capacity(heights.len());
+    for height in heights {
+        let node = ignore_corruption(tree.read_ancestor(top, height))?;
+        locator.extend(node.filter(|node| tree.is_extendable(*node)).map(|node| node.id));
+    }
+    Ok(locator)
+}
+
+/// Memory for the reply to a request that is about to be sent.
+#[derive(Debug)]
+pub(super) struct ReplyBuffer {
+    kind: JobKind,
+    count: u64,
+    reservation: Reservation,
+}
+
+impl Session {
+    /// Reserves memory for `count` headers. Without skeletons a server ignores that count.
+    pub(super) fn reserve_reply<S>(
+        &self,
+        context: &Context<'_, S>,
+        kind: JobKind,
+        count: u64,
+    ) -> Option<ReplyBuffer> {
+        let count = if self.has_skeleton() { count } else { MAX_HEADER_COUNT.into() };
+        let capacity = HeaderBatch::compute_capacity(count as usize, self.stride);
+        let (memory, peer) = (context.memory, &context.peers[&self.id]);
+        let share = memory.get_share(MemoryClass::Headers);
+        let reservation = match kind {
+            JobKind::Repair => share.try_reserve(capacity, 0),
+            JobKind::Lookahead => {
+                // A gap between checkpoints earns nothing until the whole chain below is linked.
+                let allowance = share.limit() / if self.has_skeleton() { 128 } else { 32 };
+                // A third of the share stays free for linked requests, which always make progress.
+                let is_allowed = share.available() >= capacity + share.limit() / 3
+                    && self.lookahead_share.used() <= allowance + 2 * self.linked_bytes;
+                let headroom = memory.get_headroom(MemoryClass::Body);
+                is_allowed.then(|| self.lookahead_share.try_reserve(capacity, headroom)).flatten()
+            }
+            // Liars can fill the share with requests that they never answer, so an outbound peer
+            // that answers may exceed it by one reply.
+            _ => get_header_share(memory, peer).try_reserve(capacity, 0).or_else(|| {
+                let class =
+                    if peer.is_proving { MemoryClass::Auxiliary } else { MemoryClass::Body };
+                let is_allowed = peer.is_proving || !(peer.is_inbound || self.has_refused);
+                is_allowed.then(|| memory.try_reserve(class, capacity)).flatten()
+            }),
+        };
+        reservation.map(|reservation| ReplyBuffer { kind, count, reservation })
+    }
+
+    pub(super) fn send_request<S>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        ReplyBuffer { kind, count, reservation }: ReplyBuffer,
+        locator: Vec<BlockId>,
+        end: Option<BlockId>,
+    ) -> RequestId {
+        let (peer, max_length) = (self.id, count as usize * self.stride);
+        let gap = end.zip(locator.first()).map(|(end, top)| end.height.saturating_sub(top.height));
+        let expected_length = gap.unwrap_or(count).min(count) as usize * self.stride;
+        let references = locator.iter().map(|&entry| entry.into()).collect();
+        let (stop, max_count) = (end.map(|end| end.hash), count as u32);
+        let create_action = |id| Action::RequestHeaders {
+            peer,
+            id,
+            message: Message::GetHeaders { id, locator: references, stop, max_count },
+            request: HeaderRequest { max_length, reservation },
+        };
+        let (sent_at, payload) = (context.now, Some(PayloadKind::Headers));
+        let request =
+            context.peers.send_request(sent_at, peer, payload, expected_length, create_action);
+        self.jobs.insert(request, Job { kind, locator, end, count, sent_at, received_length: 0 });
+        request
+    }
+
+    /// Withdraws requests that are no longer needed, except repairs.
+    pub(super) fn cancel_jobs<S>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        is_obsolete: impl Fn(&Job) -> bool,
+    ) {
+        // Without cancel and request ids, the reply must arrive before the next request.
+        if self.has_skeleton() {
+            let is_match = |job: &Job| job.kind != JobKind::Repair && is_obsolete(job);
+            for (request, _) in self.jobs.extract_if(.., |_, job| is_match(job)) {
+                context.peers.cancel_request(self.id, request);
+            }
+        }
+    }
+
+    /// Withdraws requests that trickle in, sooner when others are waiting for their memory.
+    pub(super) fn expire_jobs<S>(&mut self, context: &mut Context<'_, S>) {
+        let Some((&request, oldest)) = self.jobs.first_key_value() else { return };
+        let (peer, share) =
+            (&context.peers[&self.id], context.memory.get_share(MemoryClass::Headers));
+        // Without skeletons a reply cannot be made shorter, so a slow peer needs all its time.
+        let needs_time = !self.has_skeleton() && !peer.is_inbound && self.failure_count <= 1;
+        let timeout = if share.available() < share.limit() / 8 && !peer.is_proving && !needs_time {
+            SHORT_TIMEOUT + (REQUEST_ROUND_TRIPS * peer.link.round_trip).min(SHORT_TIMEOUT)
+        } else {
+            HOLD_DURATION
+        };
+        if context.now - oldest.sent_at > timeout {
+            self.fail_request(context, request, false);
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! The life of one peer's claim: made, verified, failed or challenged again.
+
+use std::collections::BTreeMap;
+
+use super::Context;
+use super::locator::Locator;
+use super::requests::{Job, JobKind, get_header_share};
+use super::skeleton::Skeleton;
+use crate::hold::Challenge;
+use crate::meter::Seconds;
+use crate::tree::{HeaderNode, Result};
+use crate::wire::Claim;
+use crate::{BlockId, Budget, PeerId, RequestId, Storage};
+
+/// Short enough that a peer which turns honest is used within the progress promise.
+const MAX_RETRY_DELAY: Seconds = 8.0;
+pub(super) const RETRY_DELAY: Seconds = 0.25;
+/// A Bitcoin node announces nothing while it syncs, so it is asked again at this interval.
+const POLL_INTERVAL: Seconds = 10.0;
+
+/// How headers are requested on a connection.
+#[derive(Debug)]
+pub(super) enum Strategy {
+    Skeleton(Skeleton),
+    Locator(Locator),
+}
+
+/// Progress toward verifying the claim of one connected peer.
+#[derive(Debug)]
+pub(super) struct Session {
+    pub(super) id: PeerId,
+    pub(super) strategy: Strategy,
+    /// Distance between the headers of a reply.
+    pub(super) stride: usize,
+    pub(super) jobs: BTreeMap<RequestId, Job>,
+    pub(super) lookahead_share: Budget,
+    /// Bytes of its headers that were linked, which earn lookahead memory.
+    pub(super) linked_bytes: usize,
+    /// Whether the pin is the claimed tip.
+    pub(super) is_resolved: bool,
+    /// Whether it is asked without having claimed anything new.
+    pub(super) is_polled: bool,
+    claimed_at: Seconds,
+    /// When the pin last advanced.
+    pub(super) advanced_at: Seconds,
+    /// The tree version that the claim was last compared with.
+    pub(super) tree_version: u64,
+    pub(super) retry_at: Seconds,
+    pub(super) failure_count: u32,
+    /// Whether a request has failed since the last reply that was linked.
+    pub(super) has_refused: bool,
+    /// Since when it has had a chain of its own to prove.
+    pub(super) started_at: Seconds,
+    /// When it last sent bytes toward a header reply, or owed none.
+    pub(super) active_at: Seconds,
+    pub(super) challenge: Option<Challenge>,
+}
+
+impl Session {
+    pub(super) fn new<S>(context: &Context<'_, S>, id: PeerId) -> Self {
+        let (now, peer) = (context.now, &context.peers[&id]);
+        let share = get_header_share(context.memory, peer);
+        Self {
+            id,
+            strategy: match peer.capabilities.skeletons {
+                true => Strategy::Skeleton(Skeleton::default()),
+                false => Strategy::Locator(Locator::default()),
+            },
+            stride: peer.capabilities.header_stride,
+            jobs: BTreeMap::new(),
+            lookahead_share: share.create_share(share.limit() / 2),
+            linked_bytes: 0,
+            is_resolved: false,
+            is_polled: false,
+            claimed_at: now,
+            advanced_at: now,
+            tree_version: 0,
+            retry_at: now,
+            failure_count: 0,
+            has_refused: false,
+            started_at: now,
+            active_at: now,
+            challenge: None,
+        }
+    }
+
+    pub(super) fn has_skeleton(&self) -> bool {
+        matches!(self.strategy, Strategy::Skeleton(_))
+    }
+
+    /// Whether it may get a request.
+    pub(super) fn is_due(&self, now: Seconds) -> bool {
+        !self.is_resolved && self.retry_at <= now
+    }
+
+    pub(super) fn replace_claim<S: Storage>(&mut self, context: &mut Context<'_, S>, claim: Claim) {
+        let Some(peer) = context.peers.get_mut(&self.id) else { return };
+        let previous = std::mem::replace(&mut peer.claim, claim);
+        if (previous.height, previous.hash) == (claim.height, claim.hash) {
+            return;
+        }
+        (self.is_resolved, self.is_polled) = (false, false);
+        (self.claimed_at, self.tree_version) = (context.now, 0);
+        if let Strategy::Skeleton(skeleton) = &mut self.strategy
+            && !skeleton.is_empty()
+            && !context.is_worth_proving(&previous, context.tree.find_leader())
+        {
+            *skeleton = Skeleton::default();
+            self.retry_at = self.retry_at.max(context.now + RETRY_DELAY);
+        }
+    }
+
+    /// Opens a verified claim again, if its protocol may not announce a new tip.
+    pub(super) fn poll_claim<S>(&mut self, context: &Context<'_, S>) {
+        if self.is_resolved
+            && !self.has_skeleton()
+            && context.now - self.advanced_at > POLL_INTERVAL
+            && context.peers[&self.id].claim.first_body_height != u64::MAX
+        {
+            (self.is_resolved, self.is_polled, self.advanced_at) = (false, true, context.now);
+        }
+    }
+
+    /// Marks the claim that the peer had made by `claimed_at` as verified.
+    pub(super) fn resolve_claim<S>(&mut self, context: &mut Context<'_, S>, claimed_at: Seconds) {
+        (self.failure_count, self.has_refused) = (0, false);
+        if self.claimed_at <= claimed_at {
+            // A late reply would move the pin away from the claimed tip, and nothing would move it
+            // back.
+            self.cancel_plan(context);
+            (self.is_resolved, self.advanced_at) = (true, context.now);
+        }
+    }
+
+    /// Stops believing the claim for a while. This is no proof of a lie: an honest peer's chain
+    /// may have changed, which is also why the first retry is immediate.
+    pub(super) fn fail_claim<S>(&mut self, context: &mut Context<'_, S>, reason: &str) {
+        tracing::debug!(peer = self.id.0, reason, "claim failed");
+        self.cancel_plan(context);
+        let delay = RETRY_DELAY * f64::from((1 << self.failure_count.min(8)) - 1);
+        self.failure_count += 1;
+        (self.retry_at, self.has_refused) = (context.now + delay.min(MAX_RETRY_DELAY), true);
+    }
+
+    /// Makes the peer prove its claim again, for a cause that is not its fault.
+    pub(super) fn restart_claim<S>(&mut self, context: &mut Context<'_, S>) {
+        self.cancel_plan(context);
+        let now = context.now;
+        (self.retry_at, self.started_at, self.active_at) = (now, now, now);
+        // The reply to an earlier request says nothing about the chain that the node has now.
+        (self.claimed_at, self.is_polled) = (now.next_up(), false);
+    }
+
+    /// Opens the claim, and forgets which headers were to be requested.
+    pub(super) fn cancel_plan<S>(&mut self, context: &mut Context<'_, S>) {
+        match &mut self.strategy {
+            Strategy::Skeleton(skeleton) => *skeleton = Skeleton::default(),
+            Strategy::Locator(locator) => locator.cancel_plan(),
+        }
+        (self.is_resolved, self.tree_version) = (false, 0);
+        self.cancel_jobs(context, |_| true);
+    }
+
+    pub(super) fn fail_request<S>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        request: RequestId,
+        is_busy: bool,
+    ) {
+        let Some(job) = self.jobs.remove(&request) else { return };
+        if is_busy || job.kind == JobKind::Repair {
+            (self.retry_at, self.has_refused) = (context.now + RETRY_DELAY, true);
+        } else {
+            self.fail_claim(context, "it did not answer a header request");
+        }
+        context.peers.cancel_request(self.id, request);
+    }
+
+    /// Moves the pin to `node`, a later header of the peer's chain.
+    pub(super) fn advance_pin<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        node: HeaderNode,
+    ) {
+        context.tree.set_pin(self.id, node);
+        self.advanced_at = context.now;
+        if let Strategy::Skeleton(skeleton) = &mut self.strategy {
+            skeleton.remove_up_to(node.id.height);
+        }
+        self.cancel_jobs(context, |job| job.end.is_some_and(|end| end.height <= node.id.height));
+    }
+
+    /// Moves the pin to the highest header of the tree that the peer has named.
+    pub(super) fn follow_tree<S: Storage>(&mut self, context: &mut Context<'_, S>) -> Result<()> {
+        let tree = &*context.tree;
+        let version = std::mem::replace(&mut self.tree_version, tree.version);
+        if version == tree.version || self.is_resolved {
+            return Ok(());
+        }
+        let (Claim { height, hash, .. }, pin) =
+            (context.peers[&self.id].claim, tree.get_pin(self.id));
+        let claimed = match (hash, &self.strategy) {
+            (None, _) => None,
+            (Some(hash), Strategy::Skeleton(_)) => {
+                tree.locate(tree.get_genesis(), BlockId { height, hash })?
+            }
+            // The claimed height is only an estimate.
+            (Some(hash), Strategy::Locator(_)) => tree.iter_tips().find(|tip| tip.id.hash == hash),
+        };
+        let claimed = claimed.filter(|_| !self.is_polled);
+        let node = match (claimed, &self.strategy) {
+            (None, Strategy::Skeleton(skeleton)) => skeleton.find_last_known(tree, pin, version)?,
+            _ => claimed.unwrap_or(pin),
+        };
+        if node != pin {
+            self.advance_pin(context, node);
+        }
+        if claimed.is_some() {
+            self.resolve_claim(context, context.now);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,366 @@
+//! Schedules header requests on connections that have skeletons.
+//!
+//! A peer's skeleton is every 1,024th hash of its chain. Peers on one chain have the same entries,
+//! so they share the segments between them, while a liar's invented segments are asked of it only.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::low_work_branches::Throttle;
+use super::requests::{Job, JobKind, REQUEST_ROUND_TRIPS, build_locator};
+use super::session::{RETRY_DELAY, Session, Strategy};
+use super::{Context, Pass};
+use crate::meter::Seconds;
+use crate::peer::Peer;
+use crate::tree::{HeaderNode, Result, Tree};
+use crate::wire::{MAX_PIPELINED_REQUESTS, MAX_SKELETON_LENGTH, Message};
+use crate::{Action, BlockHash, BlockId, MemoryClass, PeerId, Storage};
+
+/// Distance between entries. One segment for each of 50 peers fits in a 64 MiB budget.
+const STRIDE: u64 = 1024;
+/// The first request is this small, so that it measures even a slow peer quickly.
+const FIRST_HEADER_COUNT: u64 = 64;
+/// Later requests may be this small, so that a very slow peer loses little with a lost reply.
+const MIN_HEADER_COUNT: u64 = 8;
+/// A request is sized to take about this long, so that a slow peer's work counts soon.
+const REQUEST_DURATION: Seconds = 0.5;
+/// A skeleton is extended when it gets this short, which bounds it to 30 KiB.
+const MIN_ENTRY_COUNT: usize = 256;
+
+/// The unverified entries above a peer's pin.
+#[derive(Debug, Default)]
+pub(super) struct Skeleton {
+    entries: VecDeque<BlockId>,
+    /// The last entry received, if the peer has more.
+    refill_base: Option<BlockId>,
+    /// Segments that end at or below this height need no lookahead request from this peer.
+    lookahead_height: u64,
+}
+
+impl Skeleton {
+    pub(super) fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub(super) fn remove_up_to(&mut self, height: u64) {
+        self.entries.drain(..self.entries.partition_point(|entry| entry.height <= height));
+    }
+
+    pub(super) fn restart_lookahead(&mut self) {
+        self.lookahead_height = 0;
+    }
+
+    /// Appends `hashes`, which follow `base`, and the claimed tip if they lead to it.
+    fn extend(&mut self, base: BlockId, hashes: &[BlockHash], claimed: Option<BlockId>) {
+        let heights = (base.height / STRIDE + 1..).map(|index| index * STRIDE);
+        self.entries.reserve_exact(hashes.len() + 1);
+        self.entries.extend(heights.zip(hashes).map(|(height, &hash)| BlockId { height, hash }));
+        let last = self.entries.back().copied().unwrap_or(base);
+        let tip =
+            claimed.filter(|tip| (1..=STRIDE).contains(&tip.height.saturating_sub(last.height)));
+        let has_more = tip.is_none() && hashes.len() == MAX_SKELETON_LENGTH as usize;
+        self.refill_base = has_more.then_some(last);
+        self.entries.extend(tip);
+    }
+
+    /// Returns the highest entry that is in the tree, or `pin`. The tree had none at `version`.
+    pub(super) fn find_last_known<S: Storage>(
+        &self,
+        tree: &Tree<S>,
+        pin: HeaderNode,
+        version: u64,
+    ) -> Result<HeaderNode> {
+        let tips = tree.iter_tips().filter(|tip| tree.is_new_tip(*tip, version));
+        let listed = tips.filter(|tip| self.entries.binary_search(&tip.id).is_ok());
+        let mut last = listed.max_by_key(|tip| tip.id.height).unwrap_or(pin);
+        let first_index = self.entries.partition_point(|entry| entry.height <= last.id.height);
+        for entry in self.entries.range(first_index..) {
+            let Some(node) = tree.locate(last, *entry)? else { break };
+            last = node;
+        }
+        Ok(last)
+    }
+}
+
+impl Session {
+    /// Applies the reply to the skeleton request `job`.
+    pub(super) fn apply_skeleton<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        job: &Job,
+        base_height: u64,
+        hashes: &[BlockHash],
+    ) -> Result<()> {
+        let Strategy::Skeleton(skeleton) = &mut self.strategy else { return Ok(()) };
+        let base = job.locator.iter().find(|entry| entry.height == base_height);
+        let Some(&base) = base.filter(|_| hashes.len() <= MAX_SKELETON_LENGTH as usize) else {
+            self.fail_claim(context, "its skeleton does not match the request");
+            return Ok(());
+        };
+        let tree = &mut *context.tree;
+        if job.kind == JobKind::Skeleton {
+            let Some(node) = tree.locate(tree.get_genesis(), base)? else { return Ok(()) };
+            // Each skeleton request reads a locator from the disk, so repeating them takes time.
+            if !tree.is_ancestor(tree.get_pin(self.id), node) {
+                self.retry_at = self.retry_at.max(context.now + RETRY_DELAY);
+            }
+            tree.set_pin(self.id, node);
+            (*skeleton, self.advanced_at) = (Skeleton::default(), context.now);
+        } else if skeleton.refill_base != Some(base) {
+            return Ok(());
+        }
+        let claim = context.peers[&self.id].claim;
+        let claimed = claim.hash.map(|hash| BlockId { height: claim.height, hash });
+        skeleton.extend(base, hashes, claimed);
+        self.tree_version = 0;
+        if skeleton.is_empty() && claimed != Some(base) {
+            self.fail_claim(context, "its skeleton does not lead to its claimed tip");
+        }
+        Ok(())
+    }
+
+    fn request_skeleton<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        leader: HeaderNode,
+    ) -> Result<()> {
+        let Strategy::Skeleton(skeleton) = &self.strategy else { return Ok(()) };
+        if self.jobs.values().any(|job| job.end.is_none()) {
+            return Ok(());
+        }
+        let (peer, sent_at) = (self.id, context.now);
+        let (kind, locator) = match skeleton.refill_base {
+            _ if skeleton.is_empty() => {
+                let (pin, height) = (context.tree.get_pin(peer), context.peers[&peer].claim.height);
+                (JobKind::Skeleton, build_locator(context.tree, pin, leader, height)?)
+            }
+            Some(base) if skeleton.entries.len() < MIN_ENTRY_COUNT => {
+                (JobKind::SkeletonRefill, vec![base])
+            }
+            _ => return Ok(()),
+        };
+        let references = locator.iter().map(|&entry| entry.into()).collect();
+        let request = context.peers.send_request(sent_at, peer, None, 0, |id| {
+            let message = Message::GetSkeleton { id, locator: references, stride: STRIDE as u32 };
+            Action::Send { peer, message }
+        });
+        let job = Job { kind, locator, end: None, count: 0, sent_at, received_length: 0 };
+        self.jobs.insert(request, job);
+        Ok(())
+    }
+}
+
+/// The requests in flight toward one entry.
+#[derive(Clone, Copy, Debug)]
+struct Coverage {
+    request_count: u32,
+    arrival: Seconds,
+}
+
+#[derive(Debug)]
+struct Scheduler<'a> {
+    pass: &'a Pass<'a>,
+    coverage: BTreeMap<BlockHash, Coverage>,
+    /// A peer slower than this gets no whole segments.
+    min_lookahead_rate: f64,
+}
+
+/// Sends the requests of one pass, to the fastest peers first.
+pub(super) fn request_headers<S: Storage>(
+    context: &mut Context<'_, S>,
+    sessions: &mut BTreeMap<PeerId, Session>,
+    pass: &Pass<'_>,
+) -> Result<()> {
+    let mut scheduler = Scheduler { pass, coverage: BTreeMap::new(), min_lookahead_rate: 0.0 };
+    let mut order = Vec::new();
+    for session in sessions.values_mut().filter(|it| it.has_skeleton() && !it.is_resolved) {
+        let peer = &context.peers[&session.id];
+        if session.failure_count == 0 {
+            scheduler.cover_jobs(context.now, session, peer);
+        }
+        if session.is_due(context.now) {
+            order.push((peer.link.get_rate(), session));
+        }
+    }
+    order.sort_by(|left, right| right.0.total_cmp(&left.0));
+    if let Some((rate, fastest)) = order.first() {
+        let segment_length = STRIDE as f64 * fastest.stride as f64;
+        scheduler.min_lookahead_rate = (rate / 3.0).min(segment_length / REQUEST_DURATION);
+    }
+    order.into_iter().try_for_each(|(_, session)| scheduler.request_from(context, session))
+}
+
+/// Returns how many headers one linked request may ask of `peer`.
+fn compute_header_count(peer: &Peer) -> u64 {
+    if peer.link.received_bytes == 0 {
+        return FIRST_HEADER_COUNT;
+    }
+    let duration = REQUEST_DURATION.max(REQUEST_ROUND_TRIPS * peer.link.round_trip);
+    let length = peer.link.get_rate() * duration;
+    (length as u64 / peer.capabilities.header_stride as u64).max(MIN_HEADER_COUNT)
+}
+
+impl Scheduler<'_> {
+    fn add_coverage(&mut self, end: BlockId, arrival: Seconds) {
+        let first = Coverage { request_count: 0, arrival };
+        let coverage = self.coverage.entry(end.hash).or_insert(first);
+        coverage.request_count += 1;
+        coverage.arrival = coverage.arrival.min(arrival);
+    }
+
+    fn cover_jobs(&mut self, now: Seconds, session: &Session, peer: &Peer) {
+        let leader_height = self.pass.leader.id.height;
+        for (request, job) in session.jobs.iter().filter(|(_, job)| job.kind != JobKind::Repair) {
+            let Some((end, top)) = job.end.zip(job.locator.first()) else { continue };
+            // A request that the leading chain has passed brings nothing to wait for.
+            if !(top.height + job.count..end.height).contains(&leader_height) {
+                self.add_coverage(end, peer.link.estimate_arrival(now, *request));
+            }
+        }
+    }
+
+    fn request_from<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        session: &mut Session,
+    ) -> Result<()> {
+        let Pass { leader, ref low_work_peers, .. } = *self.pass;
+        session.request_skeleton(context, leader)?;
+        let throttle = low_work_peers.get_throttle(session.id);
+        if throttle == Some(Throttle::Paused)
+            || !context.is_worth_proving(&context.peers[&session.id].claim, leader)
+        {
+            return Ok(());
+        }
+        let length = self.request_linked(context, session)?;
+        let share = context.memory.get_share(MemoryClass::Headers);
+        let max_used = match throttle {
+            Some(Throttle::Rate(rate)) => {
+                session.retry_at = context.now + length as f64 / rate;
+                0
+            }
+            Some(_) => share.limit() / 8,
+            None => usize::MAX,
+        };
+        while share.used() < max_used && self.request_lookahead(context, session) {}
+        Ok(())
+    }
+
+    /// Asks for the headers that follow the tree on the peer's chain, unless another peer will
+    /// deliver them sooner. Returns the expected length of the reply.
+    fn request_linked<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        session: &mut Session,
+    ) -> Result<usize> {
+        let Strategy::Skeleton(skeleton) = &session.strategy else { return Ok(0) };
+        let Some(&end) = skeleton.entries.front() else { return Ok(0) };
+        let is_duplicate = |job: &Job| job.kind == JobKind::Linked || job.end == Some(end);
+        if session.jobs.values().any(is_duplicate) || self.pass.lookahead.has_linkable_segment() {
+            return Ok(0);
+        }
+        let (peer, pin) = (&context.peers[&session.id], context.tree.get_pin(session.id));
+        let gap = end.height.saturating_sub(pin.id.height).clamp(1, STRIDE);
+        let count = compute_header_count(peer).min(gap);
+        let length = count as usize * session.stride;
+        let arrival = peer.link.estimate_start(context.now) + length as f64 / peer.link.get_rate();
+        if peer.link.received_bytes > 0 && self.is_covered(context, session, end, arrival) {
+            return Ok(0);
+        }
+        let Some(buffer) = session.reserve_reply(context, JobKind::Linked, count) else {
+            return Ok(0);
+        };
+        let locator = build_locator(context.tree, pin, self.pass.leader, end.height - 1)?;
+        session.send_request(context, buffer, locator, Some(end));
+        self.add_coverage(end, arrival);
+        Ok(length)
+    }
+
+    /// Whether a peer that needs `arrival` for the segment up to `end` should leave it to others.
+    fn is_covered<S: Storage>(
+        &self,
+        context: &Context<'_, S>,
+        session: &Session,
+        end: BlockId,
+        arrival: Seconds,
+    ) -> bool {
+        let Some(coverage) = self.coverage.get(&end.hash) else { return false };
+        let (tree, leader) = (&*context.tree, self.pass.leader);
+        let wait_time = context.now - session.advanced_at;
+        // A challenge to an anchored chain has a deadline, which no other peer may run down.
+        let is_challenge = tree.anchor.is_satisfied_by(leader.id.height, leader.work)
+            && (end.height <= leader.id.height
+                || !tree.is_ancestor(tree.get_pin(session.id), leader));
+        let is_faster = coverage.arrival > 1.5 * arrival + 0.05
+            && f64::from(coverage.request_count) < (1.0 + wait_time * 4.0).exp2();
+        !is_faster && wait_time < if is_challenge { 0.2 } else { 1.5 }
+    }
+
+    /// Asks for the next segment that nobody is fetching. Returns whether to call again.
+    fn request_lookahead<S>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        session: &mut Session,
+    ) -> bool {
+        let peer = &context.peers[&session.id];
+        let link = &peer.link;
+        let has_credit = link.received_bytes > 0
+            && link.get_rate() >= self.min_lookahead_rate
+            && link.get_backlog() < link.get_credit()
+            && link.get_request_count() < MAX_PIPELINED_REQUESTS / 2;
+        // A whole segment would delay the rest of the one that this peer is linking in parts.
+        let is_linking = compute_header_count(peer) < STRIDE
+            && session.jobs.values().any(|job| job.kind == JobKind::Linked);
+        let Strategy::Skeleton(skeleton) = &mut session.strategy else { return false };
+        if !has_credit || is_linking {
+            return false;
+        }
+        let Skeleton { entries, lookahead_height, .. } = skeleton;
+        let first_index = entries.partition_point(|entry| entry.height <= *lookahead_height).max(1);
+        let mut segments = (first_index..entries.len()).map(|it| (entries[it - 1], entries[it]));
+        let segment = segments.find(|(start, end)| {
+            !self.coverage.contains_key(&end.hash) && !self.pass.lookahead.has_segment(*start, *end)
+        });
+        let covered = segment.map(|(start, _)| start).or(entries.back().copied());
+        *lookahead_height = covered.map_or(0, |entry| entry.height);
+        let Some((start, end)) = segment else { return false };
+        let count = end.height - start.height;
+        let Some(buffer) = session.reserve_reply(context, JobKind::Lookahead, count) else {
+            return false;
+        };
+        let request = session.send_request(context, buffer, vec![start], Some(end));
+        self.add_coverage(
+            end,
+            context.peers[&session.id].link.estimate_arrival(context.now, request),
+        );
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_id(height: u64) -> BlockId {
+        BlockId { height, ..BlockId::default() }
+    }
+
+    fn create_skeleton(base_height: u64, hash_count: usize, claimed_height: u64) -> Skeleton {
+        let (mut skeleton, hashes) = (Skeleton::default(), vec![BlockHash::default(); hash_count]);
+        skeleton.extend(create_id(base_height), &hashes, Some(create_id(claimed_height)));
+        skeleton
+    }
+
+    #[test]
+    fn claimed_tip_is_an_entry_only_within_one_stride() {
+        assert_eq!(create_skeleton(1500, 2, 4000).entries, [2048, 3072, 4000].map(create_id));
+        assert_eq!(create_skeleton(1500, 2, 4097).entries, [2048, 3072].map(create_id));
+        assert_eq!(create_skeleton(1500, 2, 3072).entries, [2048, 3072].map(create_id));
+    }
+
+    #[test]
+    fn only_a_full_skeleton_below_the_tip_is_refilled() {
+        assert_eq!(create_skeleton(0, 512, 1 << 20).refill_base, Some(create_id(512 * STRIDE)));
+        assert_eq!(create_skeleton(0, 512, 512 * STRIDE + 1).refill_base, None);
+        assert_eq!(create_skeleton(0, 511, 1 << 20).refill_base, None);
+    }
+}
