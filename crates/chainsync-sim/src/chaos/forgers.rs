@@ -21,7 +21,7 @@ use crate::{Fault, Setup};
 /// A chain that runs in real time grows this long beyond the chaos phase.
 const LIVENESS_GROWTH: Duration = Duration::from_secs(50);
 /// Bounds the time to generate a branch with unlimited work.
-const MAX_FORK_LENGTH: u64 = 3000;
+const MAX_FORK_LENGTH: u64 = 1500;
 
 /// What keeps forged blocks from being committed.
 #[derive(Clone, Copy, Debug, PartialEq)]

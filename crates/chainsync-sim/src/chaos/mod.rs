@@ -10,7 +10,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chainsync_core::{Config, StallReason, SyncState};
+use chainsync_core::{Config, PeerState, StallReason, SyncState};
 use chainsync_testbed::behavior::ScriptedPeer;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -22,13 +22,18 @@ use self::faults::{Injection, Target, draw_injection};
 use self::forgers::Defense;
 use crate::check::{Verdict, require};
 use crate::timeline::Timeline;
-use crate::{Attachment, Fault, HostId, Node, NodeFault, NodeSettings, Rule, Violation, World};
+use crate::{
+    Attachment, Fault, HostId, Node, NodeFault, NodeSettings, Rule, Violation, World,
+    create_address,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A node must report `synced` within this time of its last commit.
 const SYNCED_TIMEOUT: Duration = Duration::from_secs(30);
 /// Bounds the liveness phase. The reliable peer transfers the whole chain in 40 s.
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(900);
+/// A synced node must look for other peers once its tip is this many block intervals old.
+const OVERDUE_INTERVAL_COUNT: u32 = 5;
 /// Long enough for the coordinator to drop what departed peers left.
 const DRAIN_DURATION: Duration = Duration::from_secs(12);
 
@@ -267,6 +272,19 @@ impl Run {
         (tip_height - tree.plan().chain.confirmation_depth).max(anchor.last_checkpoint_height())
     }
 
+    /// Whether the progress promise counts the reliable peer as reachable. It does not while the node
+    /// is synced without being connected to it, and its tip is not overdue.
+    fn reaches_reliable_peer(&self, index: usize) -> bool {
+        let node = &self.world.nodes()[index];
+        let overdue_age =
+            self.parameters.tree.rules().chain.block_interval() * OVERDUE_INTERVAL_COUNT;
+        let address = create_address(RELIABLE_PEER).to_string();
+        node.status().is_none_or(|status| status.state != SyncState::Synced)
+            || node.metrics().tip_age >= overdue_age
+            || (self.world.get_peers(index).iter())
+                .any(|peer| peer.address.ends_with(&address) && peer.state == PeerState::Connected)
+    }
+
     /// Runs until every node is synced.
     fn run_liveness_phase(&mut self) -> Verdict {
         let (start, final_height) = (self.world.now(), self.compute_due_height(Duration::MAX));
@@ -281,8 +299,11 @@ impl Run {
             for index in 0..self.nodes.len() {
                 self.resolve_deep_fork(index)?;
                 self.resolve_advanced_executor(index, final_height)?;
+                let is_commit_due = self.reaches_reliable_peer(index);
                 let node = &mut self.world.nodes_mut()[index];
-                node.set_due_height(due_height);
+                node.set_due_height(if is_commit_due { due_height } else { 0 });
+                // With a long block interval, the tip does not become overdue during a run.
+                is_synced[index] |= !is_commit_due && now > start + 2 * SYNCED_TIMEOUT;
                 let status = node.status();
                 require!(
                     is_synced[index]

@@ -294,7 +294,8 @@ impl Network {
 
     fn send(&mut self, now: Duration, index: usize, frame: Frame, ports: &mut [Port]) {
         let flow = &mut self.flows[index];
-        let is_bulk = matches!(frame, Frame::Payload { .. } | Frame::Padding { .. });
+        // An empty payload in the queue would wait for later bytes to move it.
+        let is_bulk = matches!(frame, Frame::Payload { length: 1.., .. } | Frame::Padding { .. });
         if !is_bulk && flow.is_empty() && !is_blocked(&self.interfaces, flow) {
             let length = frame.compute_wire_length() as f64;
             self.interfaces[flow.source].uplink.debt += length;

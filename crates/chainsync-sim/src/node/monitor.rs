@@ -38,6 +38,8 @@ pub struct NodeMetrics {
     pub stored_bytes: u64,
     /// The most forged headers that the main log has had.
     pub max_forged_header_count: u64,
+    /// Age of the last header of the main log, at the last check.
+    pub tip_age: Duration,
     /// Peers banned.
     pub ban_count: u64,
     /// Requests of peers that it answered with `Busy`.
@@ -124,6 +126,7 @@ impl Monitor {
         let header = process.coordinator.storage().get_main_header(status.main_tip.height);
         let timestamp = environment.chain.parse_header(header).timestamp;
         let tip_age = clocks.unix_seconds.saturating_sub(timestamp);
+        self.metrics.tip_age = Duration::from_secs(tip_age);
         check_status(config, &status, now - self.changed_at, Duration::from_secs(tip_age))?;
         self.status = Some(status);
         let factor = if environment.checks_every_step { 1 } else { 5 };
