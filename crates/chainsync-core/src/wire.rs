@@ -8,6 +8,8 @@ use std::fmt::Debug;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{BlockHash, BlockId, BlockSignature, RequestId, Work};
 
 /// A codec never needs more contiguous input than this. It streams or skips longer messages.
@@ -30,9 +32,13 @@ pub const MAX_RUN_BYTES: usize = 256 * 1024;
 pub const MAX_PIPELINED_REQUESTS: usize = 256;
 
 /// Which of a node's protocols a connection speaks. On the native chain they are the same.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
 pub enum ProtocolKind {
     /// The chain's own protocol.
+    #[default]
     Chain,
     /// The protocol between chainsync nodes.
     Native,

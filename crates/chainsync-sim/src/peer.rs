@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chainsync_core::wire::{Claim, Decoded, Message, ProtocolKind};
+use chainsync_core::wire::{Claim, Decoded, Message};
 use chainsync_testbed::behavior::{self, Behavior, Output, ScriptedPeer, Session};
 
 use crate::endpoint::Endpoint;
@@ -118,7 +118,7 @@ impl PeerHost {
                 self.dial_count += 1;
                 let socket = port.connect(
                     self.dial_targets[self.dial_count % self.dial_targets.len()],
-                    ProtocolKind::Chain,
+                    self.peer.script().protocol,
                 );
                 self.open_connection(now, environment, port, socket, true);
             }
@@ -143,7 +143,12 @@ impl PeerHost {
     ) {
         let (id, session) = (socket.id, Session::new(&self.peer, now));
         let hello = environment.create_hello(now, port.host(), is_outbound, session.get_claim());
-        let endpoint = Endpoint::new(port, socket, &*environment.protocol, hello);
+        let endpoint = Endpoint::new(
+            port,
+            socket,
+            &**environment.get_protocol(self.peer.script().protocol),
+            hello,
+        );
         let (is_ready, is_reading, is_rate_limited) = (false, true, false);
         let connection = Connection { endpoint, session, is_ready, is_reading, is_rate_limited };
         self.connections.insert(id, connection);
@@ -228,7 +233,7 @@ impl Connection {
                 endpoint.socket.send(port, Frame::Padding { length: count * PING_LENGTH });
             }
             Output::OversizedFrame => endpoint.send_encoded(port, |codec, output| {
-                peer.tree().rules().encode_oversized_prefix(codec, output);
+                peer.tree().rules().encode_oversized_prefix(peer.script().protocol, codec, output);
             }),
             Output::RandomBytes(length) => {
                 endpoint.send_bytes(port, MALFORMED_BYTES.to_vec());
@@ -243,6 +248,9 @@ impl Connection {
             && !std::mem::replace(&mut self.is_rate_limited, true)
         {
             port.limit_rate(self.endpoint.socket.id, rate as f64);
+        }
+        if let Some(table) = payload.create_length_table() {
+            self.endpoint.send_message(port, &table);
         }
         let length = payload.compute_length();
         let behavior::Content::Bodies(heights) = &payload.content else {

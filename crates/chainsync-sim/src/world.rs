@@ -246,7 +246,7 @@ fn create_environment(setup: &Setup, peers: &[Arc<ScriptedPeer>]) -> Environment
     Environment {
         chain: rules.chain.clone(),
         protocol: rules.protocol.clone(),
-        native_protocol: Arc::new(chainsync_wire::NativeProtocol::new(&*rules.chain)),
+        native_protocol: rules.native_protocol.clone(),
         capabilities: rules.protocol.capabilities(),
         oracle,
         unix_origin: setup.tree.get_tip_time(),

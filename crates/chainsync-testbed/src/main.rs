@@ -59,6 +59,9 @@ struct RunOptions {
     /// Replaces the scenario's node.binary [default: chainsync beside this program or on PATH]
     #[arg(long, value_name = "FILE")]
     node_binary: Option<PathBuf>,
+    /// The `chainsync` of an earlier release, for the scenario's node.old_count nodes
+    #[arg(long, value_name = "FILE")]
+    old_binary: Option<PathBuf>,
     #[command(flatten)]
     directories: Directories,
 }
@@ -86,6 +89,7 @@ fn main() -> ExitCode {
 fn run_and_report(mut scenario: Scenario, name: &str, options: RunOptions) -> Result<ExitCode> {
     scenario.seed = options.seed.unwrap_or(scenario.seed);
     scenario.node.binary = options.node_binary.or(scenario.node.binary);
+    scenario.node.old_binary = options.old_binary.or(scenario.node.old_binary);
     if let Some(protocol) = options.protocol {
         scenario.convert_protocol(protocol);
     }

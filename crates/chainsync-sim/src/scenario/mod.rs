@@ -161,7 +161,9 @@ impl Run<'_> {
                         Fault::Node(NodeFault::Wipe { keeps_executor: false }),
                     ]
                 }
-                (Action::Kill | Action::Wipe, _) => vec![Fault::SetDown(condition.is_down())],
+                (Action::Kill | Action::Wipe | Action::Upgrade, _) => {
+                    vec![Fault::SetDown(condition.is_down())]
+                }
                 (Action::Pause, _) => vec![Fault::SetPaused(condition.is_paused())],
                 (Action::Partition, _) => {
                     let partition = match condition.is_site_partitioned() {

@@ -75,7 +75,7 @@ fn create_node(
     let anchor = tree.honest_branches()[0].create_anchor(node.anchor, scenario.get_anchor_height());
     let addresses = plan
         .list_configured_hosts(index)
-        .map(|host| create_address(plan.get_host_index(*host)).to_string());
+        .map(|host| plan.format_peer_address(*host, create_address(plan.get_host_index(*host))));
     let defaults = Config::new(anchor, addresses.collect());
     let config = Config {
         confirmation_depth: scenario.chain.confirmation_depth,

@@ -41,6 +41,8 @@ pub struct Payload {
     pub branch: Arc<Branch>,
     /// The blocks.
     pub content: Content,
+    /// The distance between headers.
+    pub header_stride: usize,
     /// The last byte of the body at this height is inverted.
     pub corrupt_height: Option<u64>,
     /// The peer disconnects after this many bytes of the payload.
@@ -52,8 +54,17 @@ pub struct Payload {
 impl Payload {
     /// Describes a faithful reply.
     pub fn new(id: RequestId, branch: &Arc<Branch>, content: Content) -> Self {
-        let branch = Arc::clone(branch);
-        Self { id, branch, content, corrupt_height: None, truncated_length: None, max_rate: None }
+        let (header_stride, branch) =
+            (branch.rules().protocol.capabilities().header_stride, Arc::clone(branch));
+        Self {
+            id,
+            branch,
+            content,
+            header_stride,
+            corrupt_height: None,
+            truncated_length: None,
+            max_rate: None,
+        }
     }
 
     /// Whether it holds headers or bodies.
@@ -64,12 +75,18 @@ impl Payload {
         }
     }
 
+    /// Returns the [`Message::BodyLengths`] that must precede it, if any.
+    pub fn create_length_table(&self) -> Option<Message> {
+        let Content::Bodies(heights) = &self.content else { return None };
+        let lengths = self.branch.plan_run(heights.clone())?.table;
+        (lengths.len() > 1).then_some(Message::BodyLengths { id: self.id, lengths })
+    }
+
     /// Returns the length that its frame announces.
     pub fn compute_length(&self) -> usize {
         match &self.content {
             Content::Headers(heights) => {
-                let stride = self.branch.rules().protocol.capabilities().header_stride;
-                heights.end.saturating_sub(heights.start) as usize * stride
+                heights.end.saturating_sub(heights.start) as usize * self.header_stride
             }
             Content::Bodies(heights) => self.branch.sum_body_lengths(heights.clone()),
         }
@@ -78,7 +95,9 @@ impl Payload {
     /// Appends the whole payload, including any corruption but ignoring truncation.
     pub fn append_bytes(&self, output: &mut Vec<u8>) {
         match &self.content {
-            Content::Headers(heights) => self.branch.append_headers(heights.clone(), output),
+            Content::Headers(heights) => {
+                self.branch.append_headers(heights.clone(), self.header_stride, output)
+            }
             Content::Bodies(heights) => {
                 for height in heights.clone() {
                     let start = output.len();

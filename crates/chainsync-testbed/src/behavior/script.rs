@@ -2,6 +2,7 @@
 
 use anyhow::ensure;
 use chainsync::units::{ByteRate, TimeSpan};
+use chainsync_core::wire;
 use serde::{Deserialize, Serialize};
 
 use crate::chain::{ChainDescription, HeaderFault, MAX_BLOCK_COUNT, Strategy};
@@ -212,6 +213,9 @@ pub struct Script {
     /// Whether the peer dials the nodes. A `flood` peer always does.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub inbound: bool,
+    /// What the peer speaks.
+    #[serde(default)]
+    pub protocol: wire::ProtocolKind,
 }
 
 impl Script {
@@ -225,6 +229,7 @@ impl Script {
             honest_until: None,
             start_at: None,
             inbound: false,
+            protocol: wire::ProtocolKind::Chain,
         }
     }
 

@@ -5,9 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chainsync_core::serve::{
-    is_valid_run_length, resolve_bodies, resolve_headers, resolve_skeleton,
-};
+use chainsync_core::serve::{resolve_bodies, resolve_headers, resolve_skeleton};
 use chainsync_core::wire::{BlockReference, Capabilities, Claim, Message};
 use chainsync_core::{BlockHash, RequestId};
 
@@ -66,7 +64,7 @@ impl Session {
         let seed = derive_seed(derive_seed(peer.script().seed, 2), session_index);
         Self {
             peer: Arc::clone(peer),
-            capabilities: peer.tree().rules().protocol.capabilities(),
+            capabilities: peer.tree().rules().get_protocol(peer.script().protocol).capabilities(),
             seed,
             draw_count: 0,
             claim: peer.create_claim(now),
@@ -155,6 +153,14 @@ impl Session {
 
     /// Returns the next output. A returned reply has started, so a cancel no longer affects it.
     pub fn poll_output(&mut self, now: Duration) -> Option<Output> {
+        let mut output = self.create_output(now)?;
+        if let Output::Payload(payload) = &mut output {
+            payload.header_stride = self.capabilities.header_stride;
+        }
+        Some(output)
+    }
+
+    fn create_output(&mut self, now: Duration) -> Option<Output> {
         let behavior = self.peer.get_behavior(now);
         match behavior {
             Behavior::Silent {} => {
@@ -274,7 +280,7 @@ impl Session {
         Some(Payload::new(id, branch, Content::Headers(heights)))
     }
 
-    /// Returns the requested heights if the peer holds those bodies and one reply may carry them.
+    /// Returns the heights that answer the request, if the peer holds those bodies.
     fn find_bodies(
         &self,
         now: Duration,
@@ -282,10 +288,11 @@ impl Session {
         count: u32,
     ) -> Option<RangeInclusive<u64>> {
         let view = self.peer.get_view(now);
-        resolve_bodies(&view, last, count).filter(|heights| {
+        let heights = resolve_bodies(&view, last, count)?;
+        let block_count = view.branch.plan_run(heights.clone())?.block_count as u64;
+        Some(*heights.start()..=heights.start() + block_count - 1).filter(|heights| {
             *heights.start() >= view.first_body_height
                 && view.branch.find_last_body_height().is_none_or(|last| *heights.end() <= last)
-                && is_valid_run_length(count, view.branch.sum_body_lengths(heights.clone()))
         })
     }
 

@@ -9,6 +9,7 @@ use chainsync_bitcoin::{
 };
 use chainsync_core::wire::{Codec, PayloadKind};
 use chainsync_core::{Ancestor, BlockHash, Chain};
+use chainsync_wire::NativeProtocol;
 use sha2::{Digest, Sha256};
 
 use super::description::DEFAULT_TIP_TIME;
@@ -31,6 +32,7 @@ pub(super) fn create_rules(preset: &'static Preset, block_count: u64) -> Rules {
     let max_spacing = if is_litecoin { LITECOIN_BLOCK_SPACING } else { MAX_BLOCK_SPACING };
     let spacing = (time_span / 2 / block_count.max(1)).clamp(1, max_spacing);
     Rules {
+        native_protocol: Arc::new(NativeProtocol::new(&*chain)),
         protocol: Arc::new(BitcoinProtocol::new(&chain)),
         selector: ChainSelector::Preset(preset.name),
         body_part_length: chain.max_body_length(),

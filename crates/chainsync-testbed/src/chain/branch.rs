@@ -4,6 +4,7 @@ use std::fmt;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use chainsync_core::serve::{RunPlan, plan_run};
 use chainsync_core::wire::Codec;
 use chainsync_core::{Ancestor, Anchor, BlockHash, BlockId, RequestId, Work};
 
@@ -161,10 +162,18 @@ impl Branch {
         }
     }
 
-    /// Appends the headers at `heights` as they appear in a reply.
-    pub fn append_headers(&self, heights: Range<u64>, output: &mut Vec<u8>) {
+    /// Selects the bodies that answer a request for `heights`.
+    pub fn plan_run(&self, heights: RangeInclusive<u64>) -> Option<RunPlan> {
+        let lengths = heights.clone().map(|height| self.get_body_length(height) as u32);
+        plan_run(&*self.rules.chain, heights.count(), lengths)
+    }
+
+    /// Appends the headers at `heights`, `stride` bytes apart.
+    pub fn append_headers(&self, heights: Range<u64>, stride: usize, output: &mut Vec<u8>) {
         for height in heights {
-            output.extend_from_slice(self.find_segment(height).get_entry(Column::Header, height));
+            output.extend_from_slice(
+                &self.find_segment(height).get_entry(Column::Header, height)[..stride],
+            );
         }
     }
 

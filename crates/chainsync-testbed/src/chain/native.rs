@@ -46,6 +46,7 @@ pub(super) fn create_rules(description: &ChainDescription) -> anyhow::Result<Rul
     let chain = NativeChain::new(spec)?;
     let placeholder = MmapMut::map_anon(chain.max_body_length().max(MAX_RUN_BYTES) + 1)?;
     Ok(Rules {
+        native_protocol: Arc::new(NativeProtocol::new(&chain)),
         protocol: Arc::new(NativeProtocol::new(&chain)),
         chain: Arc::new(chain.clone()),
         selector,

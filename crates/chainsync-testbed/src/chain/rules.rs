@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chainsync_core::wire::{Codec, Protocol};
+use chainsync_core::wire::{Codec, MAX_RUN_BYTES, PayloadKind, Protocol, ProtocolKind};
 use chainsync_core::{Ancestor, BlockHash, Chain, RequestId};
 use serde::{Deserialize, Serialize};
 
@@ -113,6 +113,8 @@ pub struct Rules {
     pub chain: Arc<dyn Chain>,
     /// The wire protocol.
     pub protocol: Arc<dyn Protocol>,
+    /// The protocol between chainsync nodes.
+    pub native_protocol: Arc<dyn Protocol>,
     /// How a node's config selects the chain.
     pub selector: ChainSelector,
     /// A body can be derived in parts of this length, of which the last may be shorter.
@@ -132,8 +134,30 @@ pub enum ChainSelector {
 }
 
 impl Rules {
+    /// Returns the protocol `kind`.
+    pub fn get_protocol(&self, kind: ProtocolKind) -> &Arc<dyn Protocol> {
+        match kind {
+            ProtocolKind::Chain => &self.protocol,
+            ProtocolKind::Native => &self.native_protocol,
+        }
+    }
+
     /// Encodes the start of a body frame that is longer than the protocol allows.
-    pub fn encode_oversized_prefix(&self, codec: &mut dyn Codec, output: &mut Vec<u8>) {
+    pub fn encode_oversized_prefix(
+        &self,
+        kind: ProtocolKind,
+        codec: &mut dyn Codec,
+        output: &mut Vec<u8>,
+    ) {
+        if kind == ProtocolKind::Native {
+            let payload = vec![0; self.chain.max_body_length().max(MAX_RUN_BYTES) + 1];
+            return codec.encode_payload_prefix(
+                RequestId(0),
+                PayloadKind::Bodies,
+                &payload,
+                output,
+            );
+        }
         let length = self.builder.get_oversized_length();
         let frame = BodyFrame { id: RequestId(0), length, checksum: [0; 4] };
         self.builder.encode_body_prefix(codec, frame, output);

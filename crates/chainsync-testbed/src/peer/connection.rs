@@ -81,13 +81,18 @@ pub(super) async fn serve_connection(link: &Link, stream: TcpStream, is_outbound
         link,
         stream,
         session,
-        codec: link.peer.tree().rules().protocol.create_codec(hello, &mut codec_output),
+        codec: link
+            .peer
+            .tree()
+            .rules()
+            .get_protocol(link.peer.script().protocol)
+            .create_codec(hello, &mut codec_output),
         is_ready: false,
         delay_line: DelayLine::new(compensate_timer(link.latency)),
         input: BytesMut::new(),
         skip_length: 0,
         codec_output,
-        outbox: Outbox::default(),
+        outbox: Outbox::new(link.peer.script().protocol),
         flow: Flow::new(link.endpoint.clone(), link.node_endpoint.clone(), now)
             .with_site_link(link.site_link.clone()),
         drip_bucket: Bucket::new(None),

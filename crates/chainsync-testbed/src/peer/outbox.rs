@@ -3,7 +3,7 @@
 use std::io::IoSlice;
 use std::ops::Range;
 
-use chainsync_core::wire::Codec;
+use chainsync_core::wire::{Codec, ProtocolKind};
 
 use crate::behavior::{Content, Output, Payload};
 use crate::chain::Rules;
@@ -13,6 +13,7 @@ use crate::chain::random::fill_random;
 /// part at a time, so that memory per connection does not depend on body length.
 #[derive(Debug, Default)]
 pub(super) struct Outbox {
+    protocol: ProtocolKind,
     prefix: Vec<u8>,
     sent_prefix_length: usize,
     /// Keeps its length between frames, which saves zeroing it.
@@ -28,6 +29,10 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
+    pub(super) fn new(protocol: ProtocolKind) -> Self {
+        Self { protocol, ..Self::default() }
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.sent_prefix_length == self.prefix.len() && self.unsent_part.is_empty()
     }
@@ -50,7 +55,9 @@ impl Outbox {
             Output::Message(message) => codec.encode(&message, &mut self.prefix),
             Output::Payload(payload) => self.load_payload(payload, codec),
             Output::Pings(count) => (0..count).for_each(|_| codec.encode_ping(&mut self.prefix)),
-            Output::OversizedFrame => rules.encode_oversized_prefix(codec, &mut self.prefix),
+            Output::OversizedFrame => {
+                rules.encode_oversized_prefix(self.protocol, codec, &mut self.prefix)
+            }
             Output::RandomBytes(length) => {
                 self.garbage_count += 1;
                 self.prefix.resize(length, 0);
@@ -68,9 +75,13 @@ impl Outbox {
 
     fn load_payload(&mut self, payload: Payload, codec: &mut dyn Codec) {
         let length = payload.compute_length();
+        if let Some(table) = payload.create_length_table() {
+            codec.encode(&table, &mut self.prefix);
+        }
         match &payload.content {
             Content::Bodies(heights)
                 if heights.start() == heights.end()
+                    && self.protocol == ProtocolKind::Chain
                     && payload.corrupt_height.is_none()
                     && payload.truncated_length.is_none() =>
             {

@@ -74,10 +74,12 @@ pub(super) fn audit_store(node: &Node<'_>) -> Result<()> {
     if node.lock_state().get_current_samples().is_empty() {
         return Ok(());
     }
-    let layout = node.layout;
+    let (layout, is_old) = (node.layout, node.lock_state().is_old);
     let log_path = layout.get_log_path(Host::Node(node.index), "verify.log");
-    let status =
-        layout.sandbox.spawn_process(node.build_command("verify", None), &log_path)?.wait()?;
+    let status = layout
+        .sandbox
+        .spawn_process(node.build_command("verify", is_old, None), &log_path)?
+        .wait()?;
     let mut errors = Vec::new();
     if !status.success() {
         errors.push(format!("chainsync verify ended with {status}: {}", read_log_tail(&log_path)));

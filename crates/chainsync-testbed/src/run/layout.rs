@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use chainsync::config::{AnchorTable, ConfigFile, SitesTable};
 use chainsync::units::{ByteRate, TimeSpan};
+use chainsync_core::wire::ProtocolKind;
 use serde::Serialize;
 
 use super::sandbox::Sandbox;
@@ -16,6 +17,7 @@ use crate::scenario::{Host, Plan, format_site_name};
 
 /// Every host has its own address, so ports are constant. They are below the ephemeral range.
 pub(super) const NODE_PORT: u16 = 23_998;
+const NATIVE_PORT: u16 = 23_997;
 const API_PORT: u16 = 23_999;
 /// Node `n` dials every host on this port plus `n`, which tells the host whose link to shape.
 const FIRST_LINK_PORT: u16 = 24_000;
@@ -28,6 +30,7 @@ pub(super) struct Layout<'a> {
     pub(super) sandbox: &'a Sandbox,
     pub(super) testbed_binary: PathBuf,
     pub(super) node_binary: PathBuf,
+    pub(super) old_binary: Option<PathBuf>,
     pub(super) cache_directory: PathBuf,
     pub(super) log_directory: PathBuf,
 }
@@ -104,6 +107,12 @@ impl Layout<'_> {
         self.get_address(Host::Node(node), API_PORT)
     }
 
+    /// Returns the listener of `node` for the protocol of `client`.
+    fn get_listen_address(&self, node: usize, client: Host) -> SocketAddr {
+        let is_native = self.plan.get_protocol(client) == ProtocolKind::Native;
+        self.get_address(Host::Node(node), if is_native { NATIVE_PORT } else { NODE_PORT })
+    }
+
     pub(super) fn get_link_address(&self, node: usize, server: Host) -> SocketAddr {
         self.get_address(server, FIRST_LINK_PORT + node as u16)
     }
@@ -119,7 +128,7 @@ impl Layout<'_> {
         let create_listener = |node: usize| ListenerSpec {
             address: self.get_link_address(node, host),
             node_endpoint: Some(self.get_endpoint_path(Host::Node(node))),
-            node_address: Some(self.get_address(Host::Node(node), NODE_PORT)),
+            node_address: Some(self.get_listen_address(node, host)),
             site_link: self.find_site_links(host, Host::Node(node)).map(|[endpoint, _]| {
                 SiteLinkSpec { endpoint, latency: self.plan.scenario.sites.latency }
             }),
@@ -140,7 +149,7 @@ impl Layout<'_> {
         let server = Host::Node(node);
         let create_route = |client: usize| RouteSpec {
             listen_address: self.get_link_address(client, server),
-            server_address: self.get_address(server, NODE_PORT),
+            server_address: self.get_listen_address(node, Host::Node(client)),
             client_ip: self.get_address(Host::Node(client), 0).ip(),
             client_endpoint: self.get_endpoint_path(Host::Node(client)),
             server_endpoint: self.get_endpoint_path(server),
@@ -189,9 +198,17 @@ impl Layout<'_> {
             peers: self
                 .plan
                 .list_configured_hosts(node)
-                .map(|host| self.get_link_address(node, *host).to_string())
+                .map(|host| {
+                    self.plan.format_peer_address(*host, self.get_link_address(node, *host))
+                })
                 .collect(),
             listen_address: Some(self.get_address(Host::Node(node), NODE_PORT)),
+            native_listen_address: self
+                .plan
+                .list_hosts()
+                .filter(|host| *host != Host::Node(node))
+                .map(|host| self.get_listen_address(node, host))
+                .find(|address| address.port() == NATIVE_PORT),
             api_address: Some(self.get_api_address(node)),
             retain_blocks: self.plan.nodes[node].retain_blocks,
             confirmation_depth: Some(scenario.chain.confirmation_depth),

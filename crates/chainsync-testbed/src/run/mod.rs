@@ -76,6 +76,11 @@ fn run_in_sandbox<T>(
     let settings = &plan.scenario.node;
     let testbed_binary = env::current_exe()?;
     let node_binary = find_node_binary(settings.binary.as_deref(), &testbed_binary)?;
+    let find_old_binary = || {
+        let path = settings.old_binary.as_deref().context("node.old_count needs --old-binary")?;
+        find_node_binary(Some(path), &testbed_binary)
+    };
+    let old_binary = (settings.old_count > 0).then(find_old_binary).transpose()?;
     let hierarchy = settings.cgroup_memory_limit.then(Hierarchy::find).transpose()?;
     // /tmp is often in memory, which suits neither the size of a chain nor a disk measurement.
     let default_directory = || env::var_os("TMPDIR").map_or("/var/tmp".into(), PathBuf::from);
@@ -101,6 +106,7 @@ fn run_in_sandbox<T>(
         sandbox: &sandbox,
         testbed_binary,
         node_binary,
+        old_binary,
         cache_directory,
         log_directory: log_directory.into(),
     };

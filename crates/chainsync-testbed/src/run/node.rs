@@ -33,6 +33,8 @@ pub(super) struct Node<'a> {
 pub(super) struct NodeState {
     pub(super) record: NodeRecord,
     process: Option<Process>,
+    /// Whether the latest process runs `node.old_binary`.
+    pub(super) is_old: bool,
     start_count: usize,
     wipe_count: usize,
     /// CPU time of the processes before the current one.
@@ -127,8 +129,14 @@ impl<'a> Node<'a> {
     }
 
     /// Returns `chainsync SUBCOMMAND --config FILE`, without the variables that override the file.
-    pub(super) fn build_command(&self, subcommand: &str, cgroup: Option<&Cgroup>) -> Command {
-        let binary = &self.layout.node_binary;
+    pub(super) fn build_command(
+        &self,
+        subcommand: &str,
+        is_old: bool,
+        cgroup: Option<&Cgroup>,
+    ) -> Command {
+        let binary =
+            self.layout.old_binary.as_ref().filter(|_| is_old).unwrap_or(&self.layout.node_binary);
         let mut command =
             cgroup.map_or_else(|| Command::new(binary), |it| it.build_command(binary));
         command.args([subcommand, "--config"]).arg(self.layout.get_config_path(self.index));
@@ -152,7 +160,8 @@ impl<'a> Node<'a> {
         if state.process.is_none() && state.record.unexpected_exit.is_none() {
             state.execution_rate = condition.execution_rate.get();
             self.layout.write_node_config(self.index, state.execution_rate)?;
-            state.process = Some(self.spawn_process()?);
+            state.is_old = condition.is_old;
+            state.process = Some(self.spawn_process(condition.is_old)?);
             state.start_count += 1;
             if state.start_count > 1 {
                 state.record.restart_times.push(seconds);
@@ -164,8 +173,8 @@ impl<'a> Node<'a> {
         Ok(())
     }
 
-    fn spawn_process(&self) -> Result<Process> {
-        let command = self.build_command("run", self.cgroup.as_ref());
+    fn spawn_process(&self, is_old: bool) -> Result<Process> {
+        let command = self.build_command("run", is_old, self.cgroup.as_ref());
         let log_path = self.layout.get_log_path(Host::Node(self.index), "log");
         let spawn = || self.layout.sandbox.spawn_process(command, &log_path).map(Process);
         match &self.cores {

@@ -44,6 +44,8 @@ pub struct HostCondition {
     pub execution_rate: Rate,
     /// The honest branch that a peer serves.
     pub reorg_count: usize,
+    /// Whether a node runs `node.old_binary`.
+    pub is_old: bool,
 }
 
 impl HostCondition {
@@ -89,7 +91,8 @@ impl<'a> Conditions<'a> {
             bandwidth: Rate::new(peer.bandwidth),
             ..HostCondition::default()
         });
-        let nodes = plan.nodes.iter().map(|node| HostCondition {
+        let nodes = plan.nodes.iter().enumerate().map(|(index, node)| HostCondition {
+            is_old: index < plan.scenario.node.old_count,
             bandwidth: Rate::new(node.downlink),
             execution_rate: Rate::new(plan.scenario.node.execution_rate.map(|rate| rate.0)),
             ..HostCondition::default()
@@ -119,6 +122,10 @@ impl<'a> Conditions<'a> {
             let host = &mut self.hosts[self.plan.get_host_index(*target)];
             match event.action {
                 Action::Kill | Action::Wipe => update(&mut host.kill_count),
+                Action::Upgrade => {
+                    update(&mut host.kill_count);
+                    host.is_old = false;
+                }
                 Action::Pause => update(&mut host.pause_count),
                 Action::Partition if event.parse_target_site().is_some() => {
                     update(&mut host.site_partition_count)

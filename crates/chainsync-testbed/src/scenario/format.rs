@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use chainsync::units::{ByteRate, ByteSize, TimeSpan};
+use chainsync_core::wire;
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -87,6 +88,8 @@ pub struct NodeSettings {
     pub peer_count: Option<usize>,
     /// If false, the peer list has the order of the scenario.
     pub shuffle_peers: bool,
+    /// What nodes speak to each other.
+    pub protocol: wire::ProtocolKind,
     /// Round trip between nodes.
     pub latency: TimeSpan,
     /// Each node's budget.
@@ -115,6 +118,10 @@ pub struct NodeSettings {
     pub cgroup_memory_limit: bool,
     /// The node's executable, relative to the scenario file.
     pub binary: Option<PathBuf>,
+    /// An earlier release's executable, which a node runs until an `upgrade` event.
+    pub old_binary: Option<PathBuf>,
+    /// The number of nodes that start with `old_binary`.
+    pub old_count: usize,
     /// Keys added to each node's config file.
     pub config: toml::Table,
 }
@@ -125,6 +132,7 @@ impl Default for NodeSettings {
             count: 1,
             peer_count: None,
             shuffle_peers: true,
+            protocol: wire::ProtocolKind::Native,
             latency: TimeSpan::default(),
             memory_budget: ByteSize(2_000_000_000),
             downlink: None,
@@ -139,6 +147,8 @@ impl Default for NodeSettings {
             cores: None,
             cgroup_memory_limit: false,
             binary: None,
+            old_binary: None,
+            old_count: 0,
             config: toml::Table::new(),
         }
     }
@@ -209,6 +219,9 @@ pub struct PeerGroup {
     /// The peers share one seed, so they tell the same lies about the same heights.
     #[serde(default)]
     pub collude: bool,
+    /// The chain's own protocol, or the native one.
+    #[serde(default)]
+    pub protocol: wire::ProtocolKind,
 }
 
 impl PeerGroup {
@@ -219,9 +232,18 @@ impl PeerGroup {
 
     /// Returns the script of the member that has `seed`.
     pub fn create_script(&self, seed: u64) -> Script {
-        let Self { behavior, last_height, honest_until, start_at, inbound, .. } = *self;
+        let Self { behavior, last_height, honest_until, start_at, inbound, protocol, .. } = *self;
         let first_height = (self.first_height > 0).then_some(self.first_height);
-        Script { seed, behavior, first_height, last_height, honest_until, start_at, inbound }
+        Script {
+            seed,
+            behavior,
+            first_height,
+            last_height,
+            honest_until,
+            start_at,
+            inbound,
+            protocol,
+        }
     }
 }
 
@@ -274,6 +296,8 @@ pub enum Action {
     Partition,
     /// Kills a node, deletes its data directory and restarts it.
     Wipe,
+    /// Like `Kill`, but an old node restarts with the new binary. Repetitions take nodes in order.
+    Upgrade,
     /// Sets each peer's bandwidth, or a node's downlink, to `rate`.
     SetBandwidth,
     /// Sets the executor's rate to `rate`.
@@ -323,7 +347,11 @@ impl Scenario {
     /// Reads a scenario file. [`super::Plan::new`] validates the values.
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
         let mut scenario: Self = chainsync::read_toml_file(path)?;
-        scenario.node.binary = scenario.node.binary.map(|binary| path.with_file_name(binary));
+        for binary in
+            [&mut scenario.node.binary, &mut scenario.node.old_binary].into_iter().flatten()
+        {
+            *binary = path.with_file_name(&*binary);
+        }
         Ok(scenario)
     }
 

@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-use super::{Latency, NODE_TARGET, PeerGroup, Scenario};
+use super::{Action, Latency, NODE_TARGET, PeerGroup, Scenario};
 
 /// A process that events can target.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -193,6 +193,10 @@ impl Plan {
             Host::Node(_) => event.target == NODE_TARGET,
         };
         let mut members: Vec<Host> = self.list_hosts().filter(is_member).collect();
+        if event.action == Action::Upgrade {
+            let mut batches = members.chunks(event.count.unwrap_or(usize::MAX));
+            return batches.nth(repetition as usize).unwrap_or_default().to_vec();
+        }
         members
             .shuffle(&mut create_rng(self.scenario.seed, &format!("{event_index} {repetition}")));
         members.truncate(event.count.unwrap_or(usize::MAX));

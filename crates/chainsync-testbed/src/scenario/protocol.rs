@@ -1,8 +1,11 @@
-//! Runs a scenario on another protocol than its file names.
+//! Selects the protocols of a scenario.
+
+use std::net::SocketAddr;
 
 use chainsync::units::ByteSize;
+use chainsync_core::wire;
 
-use super::Scenario;
+use super::{Host, Plan, Scenario};
 use crate::behavior::Behavior;
 use crate::chain::{Distribution, ProtocolKind};
 
@@ -34,6 +37,25 @@ impl Scenario {
             if matches!(group.behavior, Behavior::LowWork { .. }) {
                 group.behavior = Behavior::create_fork(0, fork_blocks, true);
             }
+        }
+    }
+}
+
+impl Plan {
+    /// Returns what `host` speaks to nodes. The native chain has only its own protocol.
+    pub fn get_protocol(&self, host: Host) -> wire::ProtocolKind {
+        match host {
+            _ if self.scenario.chain.protocol == ProtocolKind::Native => wire::ProtocolKind::Chain,
+            Host::Peer(index) => self.get_group(index).protocol,
+            Host::Node(_) => self.scenario.node.protocol,
+        }
+    }
+
+    /// Returns the entry in a node's `peers` for `host` at `address`.
+    pub fn format_peer_address(&self, host: Host, address: SocketAddr) -> String {
+        match self.get_protocol(host) {
+            wire::ProtocolKind::Chain => address.to_string(),
+            wire::ProtocolKind::Native => format!("native://{address}"),
         }
     }
 }

@@ -86,7 +86,8 @@ impl<'a> Timeline<'a> {
         self.queue.values().any(|entry| match entry {
             Entry::Undo(step) => {
                 let action = self.plan.scenario.events[step.event_index].action;
-                matches!(action, Action::Kill | Action::Wipe) && step.targets.contains(&host)
+                matches!(action, Action::Kill | Action::Wipe | Action::Upgrade)
+                    && step.targets.contains(&host)
             }
             Entry::Start { .. } => false,
         })
@@ -100,7 +101,8 @@ impl<'a> Timeline<'a> {
         self.occurrence_count += 1;
         let step = Step { time, event_index, occurrence, is_undo: false, targets };
 
-        let default_duration = (event.action == Action::Wipe).then_some(Duration::ZERO);
+        let default_duration =
+            matches!(event.action, Action::Wipe | Action::Upgrade).then_some(Duration::ZERO);
         if let Some(duration) = event.duration.map(|span| span.0).or(default_duration) {
             let undo = Step { time: time + duration, is_undo: true, ..step.clone() };
             self.queue.insert((undo.time, false, occurrence), Entry::Undo(undo));

@@ -17,7 +17,7 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 const MIN_PERIOD: Duration = Duration::from_millis(50);
 
 /// Config keys that the checker relies on, so that `[node.config]` must not change them.
-const RESERVED_CONFIG_KEYS: [&str; 12] = [
+const RESERVED_CONFIG_KEYS: [&str; 13] = [
     "anchor",
     "anchor_file",
     "api_address",
@@ -28,6 +28,7 @@ const RESERVED_CONFIG_KEYS: [&str; 12] = [
     "executor_socket",
     "listen_address",
     "memory_budget",
+    "native_listen_address",
     "peers",
     "retain_blocks",
 ];
@@ -69,6 +70,11 @@ impl Scenario {
             node.count
         );
         ensure!(node.peer_count != Some(0), "node.peer_count is 0; set it to at least 1");
+        ensure!(
+            node.old_count <= node.count,
+            "node.old_count is {}; set it to at most node.count",
+            node.old_count
+        );
         ensure!(node.cores != Some(0), "node.cores is 0; set it to at least 1");
         let (height, blocks) = (self.get_anchor_height(), self.chain.blocks);
         ensure!(
