@@ -2,24 +2,29 @@
 //!
 //! `store_format_1/` was written by `chainsync run` 0.1.0 and is never regenerated. It has 20
 //! blocks, of which 15 are committed and executed.
+//!
+//! The same holds for the installations in `release_0_1_0/`. Each has the config of `init` with
+//! its defaults spelled out, an exported anchor, the last `/status`, and the store after SIGKILL,
+//! with staged blocks and an invalid block. The zeros at the end of each segment are cut off.
 
 use std::fs;
 use std::path::Path;
 
 use chainsync::Executor;
 use chainsync::config::ChainDefinition;
+use serde_json::Value;
 use walkdir::WalkDir;
 
 use crate::fixture::{Branch, Installation};
-use crate::process::{Daemon, assert_contains, create_command, expect_success};
+use crate::process::{Daemon, Process, assert_contains, create_command, expect_success};
 
 const COMMITTED_HASH: &str = "8a1cc40d773f5e045aff136ed8fdbf09a306fd981d48c90218944562996adfe7";
 const TIP_HASH: &str = "973924a6f5ae07051061db44fb2539057267a18366ea59fcfe289d1bdbbac783";
 const TIP_DIGEST: &str = "99dd4447c4d1e1756deac6ffbdea213a1a0d04d06bdcd6694c7f48ba0462b287";
 
-fn install_fixture() -> Installation {
-    let mut installation = Installation::new(&Branch::mine(1), &[]);
-    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/daemon/store_format_1");
+fn install_fixture(name: &str) -> Installation {
+    let installation = Installation::new(&Branch::mine(1), &[]);
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/daemon").join(name);
     for entry in WalkDir::new(&source).into_iter().map(Result::unwrap) {
         let target = installation.get_path("").join(entry.path().strip_prefix(&source).unwrap());
         if entry.file_type().is_dir() {
@@ -30,15 +35,15 @@ fn install_fixture() -> Installation {
     }
     // Git stores no empty directory.
     fs::create_dir(installation.get_path("data/spools")).unwrap();
-    // The blocks are too old for the work rule.
-    let anchor = format!("checkpoints = [{{ height = 20, hash = '{TIP_HASH}' }}]");
-    installation.config.anchor = Some(toml::from_str(&anchor).unwrap());
     installation
 }
 
 #[test]
 fn version_1_directory_verifies_and_commits_its_staged_blocks() {
-    let installation = install_fixture();
+    let mut installation = install_fixture("store_format_1");
+    // The blocks are too old for the work rule.
+    let anchor = format!("checkpoints = [{{ height = 20, hash = '{TIP_HASH}' }}]");
+    installation.config.anchor = Some(toml::from_str(&anchor).unwrap());
     let mut verify = create_command(&["verify", "--config", &installation.write_config()]);
     assert_contains(&expect_success(&mut verify), &["21 headers and 15 bodies", COMMITTED_HASH]);
 
@@ -55,4 +60,49 @@ fn version_1_directory_verifies_and_commits_its_staged_blocks() {
     assert_eq!(status.state_digest.as_deref(), Some(TIP_DIGEST));
     daemon.stop();
     assert_contains(&expect_success(&mut verify), &["21 headers and 20 bodies", TIP_HASH]);
+}
+
+#[test]
+fn released_installations_start_unchanged_and_lose_nothing() {
+    for name in ["native_validator", "bitcoin_archive"] {
+        let installation = install_fixture(&format!("release_0_1_0/{name}"));
+        let segment =
+            fs::File::options().write(true).open(installation.get_path("data/segments/0000000000"));
+        segment.unwrap().set_len(64 << 20).unwrap();
+        let status = fs::read(installation.get_path("status.json")).unwrap();
+        let expected: Value = serde_json::from_slice(&status).unwrap();
+        let build_command = |arguments: &[&str]| {
+            let mut command = create_command(arguments);
+            command.current_dir(installation.get_path(""));
+            command
+        };
+        expect_success(&mut build_command(&["config", "check"]));
+        let committed_hash = expected["committed_hash"].as_str().unwrap();
+        assert_contains(&expect_success(&mut build_command(&["verify"])), &[committed_hash]);
+
+        let mut run = build_command(&["run"]);
+        run.envs([("CHAINSYNC_PEERS", "[]"), ("CHAINSYNC_LOG_FORMAT", "json")]);
+        run.envs(
+            ["CHAINSYNC_API_ADDRESS", "CHAINSYNC_LISTEN_ADDRESS"].map(|name| (name, "127.0.0.1:0")),
+        );
+        let process = Process::spawn(&mut run, installation.get_path("node.log"));
+        let api_address = process.wait_for_log("started")["api_address"].as_str().unwrap().into();
+        let daemon = Daemon { process, api_address };
+        let status = daemon.wait_for_status("the store and the executor are recovered", |status| {
+            status.downloaded_height == 30 && status.executed_height == 25
+        });
+        let actual: Value = daemon.get_json("/status");
+        for key in ["committed_hash", "header_height", "first_body_height", "invalid_blocks"] {
+            assert_eq!(actual[key], expected[key], "{key} of {name}");
+        }
+        for height in status.first_body_height..=30 {
+            assert_eq!(
+                daemon.get_response(&format!("/unconfirmed/blocks/{height}")).status(),
+                200,
+                "{height}"
+            );
+        }
+        daemon.stop();
+        assert_contains(&expect_success(&mut build_command(&["verify"])), &[committed_hash]);
+    }
 }
