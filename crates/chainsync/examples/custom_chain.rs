@@ -1,17 +1,18 @@
-//! Syncs a chain with its own consensus rules over the native wire protocol.
+//! Syncs a chain with its own consensus rules over the native wire protocol, and reuses the CLI.
 //!
 //! `cargo run --example custom_chain`
 
 use std::path::Path;
+use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use chainsync::config::{ChainCatalog, ChainDefinition};
 use chainsync::offline::import_blocks;
 use chainsync::{
-    Anchor, BlockHash, BuiltinExecutor, Chain, Config, Node, NodeError, NodeHandle, SyncState, Work,
+    Anchor, BlockHash, BuiltinExecutor, Chain, Config, Executor, NativeProtocol, Node, Work,
 };
 use chainsync_core::{Ancestor, BodyError, HeaderError, HeaderFields};
-use chainsync_wire::NativeProtocol;
 
 /// Parent hash (32 bytes), body hash (32), timestamp (8), body length (4) and nonce (4).
 const HEADER_LENGTH: usize = 80;
@@ -96,19 +97,20 @@ fn mine_header(parent: BlockHash, timestamp: u64, body: &[u8]) -> Vec<u8> {
         .expect("one nonce in 256 is valid")
 }
 
-fn start_node(data_directory: &Path, config: Config) -> Result<NodeHandle, NodeError> {
-    let executor = BuiltinExecutor::new(data_directory, |digest, block| {
+fn create_executor(data_directory: &Path) -> BuiltinExecutor {
+    BuiltinExecutor::new(data_directory, |digest, block| {
         let message = str::from_utf8(block.body).map_err(|error| error.to_string())?;
         Ok(blake3::keyed_hash(digest, message.as_bytes()).into())
-    });
-    let protocol = Arc::new(NativeProtocol::new(&MessageChain));
-    Node::new(Arc::new(MessageChain), protocol, data_directory, config)
-        .listen_address("127.0.0.1:0".parse().ok())
-        .start(executor)
+    })
 }
 
-#[tokio::main]
-async fn main() -> anyhow::Result<()> {
+/// Every command of `chainsync`, for this chain. A real program passes [`std::env::args_os`].
+fn run_command(arguments: &[&str]) -> ExitCode {
+    let definition = ChainDefinition::new("messages", Arc::new(MessageChain), create_executor);
+    chainsync::cli::run_command(arguments, &ChainCatalog(vec![definition]))
+}
+
+fn main() -> anyhow::Result<()> {
     let directory = tempfile::tempdir()?;
     let first_timestamp = UNIX_EPOCH.elapsed()?.as_secs() - BLOCK_COUNT * BLOCK_INTERVAL_SECONDS;
     let mut parent = MessageChain.hash_header(MessageChain.genesis_header());
@@ -122,23 +124,31 @@ async fn main() -> anyhow::Result<()> {
     let archive_directory = directory.path().join("archive");
     let tip = import_blocks(&MessageChain, &archive_directory, blocks)?;
     let anchor = Anchor { checkpoints: [(tip.height, tip.hash)].into(), ..Anchor::default() };
-    let archive = start_node(&archive_directory, Config::new(anchor, Vec::new()))?;
+    let (chain, protocol) = (Arc::new(MessageChain), Arc::new(NativeProtocol::new(&MessageChain)));
+    let archive = Node::new(chain, protocol, &archive_directory, Config::new(anchor, Vec::new()))
+        .listen_address("127.0.0.1:0".parse().ok())
+        .start(create_executor(&archive_directory))?;
 
     // This node trusts only an amount of work, so it commits 10 blocks below the tip.
-    let anchor = Anchor { min_chain_work: Work::from(50 * DIFFICULTY), ..Anchor::default() };
-    let peers = archive.listen_address().iter().map(ToString::to_string).collect();
-    let config = Config { confirmation_depth: 10, ..Config::new(anchor, peers) };
-    let node = start_node(&directory.path().join("node"), config)?;
-    node.watch_status().wait_for(|status| status.sync.state == SyncState::Synced).await?;
-    let body = node.read_body(node.get_status().sync.committed.height)?.bytes;
-    println!("last committed body: {}", String::from_utf8_lossy(&body));
-    assert_eq!(body, "message 90");
+    let peers: Vec<_> = archive.listen_address().iter().map(ToString::to_string).collect();
+    let min_chain_work = format!("{:#x}", 50 * DIFFICULTY);
+    let config = toml::toml! {
+        chain = "messages"
+        data_directory = "node"
+        peers = peers
+        api_address = "127.0.0.1:0"
+        confirmation_depth = 10
+        anchor = { min_chain_work = min_chain_work }
+    };
+    let path = directory.path().join("node.toml").display().to_string();
+    std::fs::write(&path, config.to_string())?;
+    assert_eq!(run_command(&["messages", "run", "--exit-at-tip", "-c", &path]), ExitCode::SUCCESS);
+    assert_eq!(run_command(&["messages", "verify", "-c", &path]), ExitCode::SUCCESS);
+    let executed = create_executor(&directory.path().join("node")).start()?;
+    assert_eq!(executed.map(|block| block.height), Some(90));
 
-    for handle in [node, archive] {
-        handle.shutdown();
-        handle.wait_async().await?;
-    }
-    Ok(())
+    archive.shutdown();
+    Ok(archive.wait()?)
 }
 
 #[test]

@@ -1,19 +1,29 @@
 //! Syncs a blockchain node from untrusted peers within a memory budget.
 //!
 //! Describe a [`Node`], start it with an [`Executor`], and observe or stop it through the
-//! [`NodeHandle`]. A chain is an implementation of [`Chain`] and of [`wire::Protocol`].
+//! [`NodeHandle`]. A chain is an implementation of [`Chain`], and [`NativeProtocol`] carries
+//! any chain.
+
+// The commands use the library by its name, as any other program does.
+#[cfg(feature = "cli")]
+extern crate self as chainsync;
 
 mod address_file;
+#[cfg(feature = "api")]
 pub mod api;
 mod bodies;
 mod buffer_pool;
 mod cache;
+#[cfg(feature = "cli")]
+pub mod cli;
 mod compression;
+#[cfg(feature = "config")]
 pub mod config;
 mod descriptors;
 mod driver;
 mod error;
 mod executor;
+#[cfg_attr(not(feature = "full-node"), expect(dead_code, reason = "only its types are in use"))]
 mod full_node;
 mod handle;
 mod inline_quota;
@@ -29,7 +39,9 @@ mod socket_executor;
 mod status;
 mod store_slot;
 mod system;
+#[cfg(feature = "config")]
 pub mod toml_file;
+#[cfg(feature = "config")]
 pub mod units;
 mod verifier;
 mod worker_pool;
@@ -39,6 +51,7 @@ pub use chainsync_core::{
     Anchor, BlockHash, BlockId, Chain, Config, PeerState, PeerStatus, PublicKey, SigningKey,
     SiteMap, StallReason, Status, SyncState, Work, wire,
 };
+pub use chainsync_wire::NativeProtocol;
 pub use compression::COMPRESSION_LEVEL;
 pub use error::{NodeError, ReadError};
 pub use executor::{
@@ -51,4 +64,5 @@ pub use resolver::Resolver;
 pub use scrubber::CorruptionStatus;
 pub use socket_executor::SocketExecutor;
 pub use status::NodeStatus;
+#[cfg(feature = "config")]
 pub use toml_file::read_toml_file;

@@ -15,7 +15,7 @@ use chainsync_wire::NativeProtocol;
 use crate::driver::{Engine, start};
 use crate::net::Protocols;
 use crate::resolver::{Resolver, SystemResolver};
-use crate::{Executor, FullNode, NodeError, NodeHandle};
+use crate::{Executor, NodeError, NodeHandle};
 
 /// The settings of a node that has not started yet.
 #[derive(Clone, Debug)]
@@ -167,10 +167,11 @@ impl Node {
     /// Like [`Node::start`], with a Bitcoin-family full node as the executor. It connects to
     /// [`Node::listen_address`], whose clients speak `protocol`, get headers ahead of bodies, and
     /// never time out.
+    #[cfg(feature = "full-node")]
     pub fn start_sidecar(
         mut self,
         protocol: Arc<dyn Protocol>,
-        full_node: FullNode,
+        full_node: crate::FullNode,
     ) -> Result<NodeHandle, NodeError> {
         self.validate()?;
         self.protocols.sidecar = Some(protocol);

@@ -15,7 +15,7 @@ use super::ConfigArgument;
 #[derive(Debug, clap::Args)]
 pub(super) struct Arguments {
     #[command(flatten)]
-    config: ConfigArgument,
+    pub(super) config: ConfigArgument,
     /// Blocks between checkpoints
     #[arg(long, value_name = "BLOCKS", default_value = "2000")]
     interval: NonZeroU64,

@@ -58,8 +58,9 @@ impl Daemon {
                 node.start(SocketExecutor::new(path, definition.chain.clone()))?
             }
             (None, None) => {
-                let executor = definition.create_executor(&file.data_directory);
-                execution_rate.insert(executor.rate()).set(file.execution_rate.map(|rate| rate.0));
+                let (executor, rate) = definition.create_executor(&file.data_directory);
+                execution_rate =
+                    rate.inspect(|rate| rate.set(file.execution_rate.map(|rate| rate.0)));
                 node.start(executor)?
             }
         };

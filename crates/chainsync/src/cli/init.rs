@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail};
 use chainsync::PublicKey;
-use chainsync::config::{AnchorTable, ChainDefinition, ConfigFile, Settings, normalize_peer};
+use chainsync::config::{AnchorTable, ConfigFile, Settings, normalize_peer};
 
 use super::ConfigArgument;
 
@@ -16,7 +16,7 @@ const VALIDATOR_RETAIN_BLOCKS: i64 = 10_000;
 
 #[derive(Debug, clap::Args)]
 pub(super) struct Arguments {
-    #[arg(long, help = describe_chain_argument())]
+    #[arg(long)]
     chain: String,
     /// What the node keeps and serves
     #[arg(long, value_enum, ignore_case = true, default_value = "archive")]
@@ -38,7 +38,7 @@ pub(super) struct Arguments {
     #[arg(long, value_name = "DIRECTORY")]
     data_directory: Option<PathBuf>,
     #[command(flatten)]
-    config: ConfigArgument,
+    pub(super) config: ConfigArgument,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -55,22 +55,21 @@ impl Arguments {
     }
 }
 
-fn describe_chain_argument() -> String {
-    format!("The path of a chain spec, or a preset: {}", ChainDefinition::list_presets().join(", "))
-}
-
 pub(super) fn write_config(arguments: &Arguments) -> anyhow::Result<ExitCode> {
-    let settings = Settings::from_file(ConfigFile {
-        chain: arguments.chain.clone(),
-        data_directory: "data".into(),
-        peers: arguments.peers.clone(),
-        anchor_file: arguments.anchor_file.clone(),
-        anchor: arguments
-            .format_signers()
-            .map(|signers| AnchorTable { signers, ..Default::default() }),
-        signing_key_file: arguments.signing_key_file.clone(),
-        ..Default::default()
-    })?;
+    let settings = Settings::from_file(
+        ConfigFile {
+            chain: arguments.chain.clone(),
+            data_directory: "data".into(),
+            peers: arguments.peers.clone(),
+            anchor_file: arguments.anchor_file.clone(),
+            anchor: arguments
+                .format_signers()
+                .map(|signers| AnchorTable { signers, ..Default::default() }),
+            signing_key_file: arguments.signing_key_file.clone(),
+            ..Default::default()
+        },
+        &arguments.config.chains,
+    )?;
     settings.read_signing_key()?;
     let path = &arguments.config.path;
     let text = render_config(arguments)?;
@@ -105,8 +104,8 @@ fn render_config(arguments: &Arguments) -> io::Result<String> {
         let path = relative_path.filter(|path| *path != Path::new("")).unwrap_or(&path);
         io::Result::Ok(toml::Value::from(&*path.to_string_lossy()))
     };
-    let chain = match ChainDefinition::find_preset(&arguments.chain) {
-        Some(preset) => preset.name.into(),
+    let chain = match arguments.config.chains.find_chain(&arguments.chain) {
+        Some(preset) => preset.name.clone().into(),
         None => convert_path(Path::new(&arguments.chain))?,
     };
     let data_directory = arguments.data_directory.as_deref().map(convert_path).transpose()?;

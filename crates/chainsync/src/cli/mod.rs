@@ -1,4 +1,4 @@
-//! The commands and their arguments.
+//! The commands of the `chainsync` binary, which a program for another chain can reuse.
 
 mod anchor;
 mod check;
@@ -15,17 +15,19 @@ mod run;
 mod status;
 mod verify;
 
+use std::ffi::OsString;
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::ensure;
-use chainsync::config::Settings;
-use clap::{Args, Parser, Subcommand};
+use chainsync::config::{ChainCatalog, Settings};
+use clap::{Args, CommandFactory, FromArgMatches, Parser, Subcommand};
 
 /// Syncs a blockchain node from untrusted peers within a memory budget.
 #[derive(Debug, Parser)]
 #[command(name = "chainsync", version)]
-pub(crate) struct Arguments {
+struct Arguments {
     #[command(subcommand)]
     command: Command,
 }
@@ -79,6 +81,8 @@ struct ConfigArgument {
     #[arg(long = "config", short = 'c', value_name = "FILE")]
     #[arg(env = "CHAINSYNC_CONFIG", default_value = "chainsync.toml")]
     path: PathBuf,
+    #[arg(skip = ChainCatalog(Vec::new()))]
+    chains: ChainCatalog,
 }
 
 impl ConfigArgument {
@@ -88,12 +92,50 @@ impl ConfigArgument {
             "{} does not exist; create it with `chainsync init`, or pass another --config",
             self.path.display()
         );
-        Ok(Settings::load(&self.path, std::env::vars_os())?)
+        Ok(Settings::load(&self.path, std::env::vars_os(), &self.chains)?)
     }
 }
 
+/// Runs the command line `arguments`, which start with the program's name, and prints any error.
+/// Configs may name the `chains`. A usage error or `--help` exits the process.
+pub fn run_command(
+    arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>,
+    chains: &ChainCatalog,
+) -> ExitCode {
+    let chain_help = format!("The path of a chain spec, or a preset: {}", chains.format_names());
+    let matches = Arguments::command()
+        .mut_subcommand("init", |init| init.mut_arg("chain", |chain| chain.help(chain_help)))
+        .get_matches_from(arguments);
+    let mut arguments = Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    if let Some(config) = arguments.find_config() {
+        config.chains.clone_from(chains);
+    }
+    arguments.dispatch_command().unwrap_or_else(|error| {
+        // A reader that closed the pipe, such as `head`, needs no message.
+        let kind = error.downcast_ref::<io::Error>().map(io::Error::kind);
+        if kind != Some(io::ErrorKind::BrokenPipe) {
+            writeln!(io::stderr(), "error: {error:#}").ok();
+        }
+        ExitCode::FAILURE
+    })
+}
+
 impl Arguments {
-    pub(crate) fn run_command(self) -> anyhow::Result<ExitCode> {
+    fn find_config(&mut self) -> Option<&mut ConfigArgument> {
+        match &mut self.command {
+            Command::Init(init::Arguments { config, .. })
+            | Command::Run(run::Arguments { config, .. })
+            | Command::Verify(config)
+            | Command::Anchor(AnchorCommand::Export(anchor::Arguments { config, .. }))
+            | Command::Rewind(rewind::Arguments { config, .. })
+            | Command::Config(ConfigCommand::Check(config)) => Some(config),
+            Command::Status(_)
+            | Command::Anchor(AnchorCommand::Keygen(_))
+            | Command::InvalidBlocks(_) => None,
+        }
+    }
+
+    fn dispatch_command(self) -> anyhow::Result<ExitCode> {
         match self.command {
             Command::Init(arguments) => init::write_config(&arguments),
             Command::Run(arguments) => run::run_node(&arguments),

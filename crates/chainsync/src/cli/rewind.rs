@@ -11,7 +11,7 @@ use super::ConfigArgument;
 #[derive(Debug, clap::Args)]
 pub(super) struct Arguments {
     #[command(flatten)]
-    config: ConfigArgument,
+    pub(super) config: ConfigArgument,
     /// The last block to keep; after a deep_fork stall, the height of the fork
     #[arg(long)]
     height: u64,

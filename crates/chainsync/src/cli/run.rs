@@ -23,7 +23,7 @@ const MAX_BLOCKING_THREADS: usize = 16;
 #[derive(Debug, clap::Args)]
 pub(super) struct Arguments {
     #[command(flatten)]
-    config: ConfigArgument,
+    pub(super) config: ConfigArgument,
     /// Exit with status 0 once the node is synced
     #[arg(long)]
     exit_at_tip: bool,

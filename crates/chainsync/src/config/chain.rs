@@ -1,110 +1,137 @@
-//! Resolves the `chain` key to rules, a wire protocol and a built-in executor.
+//! Resolves the `chain` key to rules, a wire protocol and an executor.
 
+use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 
-use chainsync_bitcoin::{BitcoinChain, BitcoinProtocol, Preset};
 use chainsync_core::wire::Protocol;
 use chainsync_core::{Anchor, Chain};
 use chainsync_native::{NativeChain, StateDigest, digest_body};
 use chainsync_wire::NativeProtocol;
 
 use super::ConfigError;
-use crate::{Block, BodyDecoder, BuiltinExecutor, read_toml_file};
+use crate::{Block, BodyDecoder, BuiltinExecutor, ExecutionRate, Executor, read_toml_file};
 
-/// Selects how the built-in executor decodes a body.
-#[derive(Clone, Debug)]
-enum Family {
-    Native,
-    Bitcoin(Arc<BitcoinChain>),
-}
+/// An executor, with its throttle if it is the built-in one.
+type ThrottledExecutor = (Box<dyn Executor>, Option<ExecutionRate>);
+type ExecutorFactory = Arc<dyn Fn(&Path) -> ThrottledExecutor + Send + Sync>;
 
-/// A preset, or a native chain from a spec file.
-#[derive(Clone, Debug)]
+/// What the `chain` key of a config names.
+#[derive(Clone)]
 pub struct ChainDefinition {
-    /// The name of the preset, or the one in the spec.
+    /// The name in a [`ChainCatalog`], or the one in a chain spec.
     pub name: String,
     /// The consensus rules.
     pub chain: Arc<dyn Chain>,
-    /// The wire protocol.
+    /// The chain's own wire protocol.
     pub protocol: Arc<dyn Protocol>,
+    /// The protocol that a sidecar speaks to its full node, if the chain has one.
+    pub sidecar_protocol: Option<Arc<dyn Protocol>>,
     /// The anchor that a public network ships with; otherwise empty.
     pub shipped_anchor: Anchor,
     /// `host:port` names that resolve to peers of a public network.
     pub dns_seeds: Vec<String>,
-    family: Family,
+    pub(super) executor_factory: ExecutorFactory,
+}
+
+impl fmt::Debug for ChainDefinition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("ChainDefinition").field("name", &self.name).finish_non_exhaustive()
+    }
 }
 
 impl ChainDefinition {
-    /// The names of the presets.
-    pub fn list_presets() -> Vec<&'static str> {
-        Preset::ALL.iter().map(|preset| preset.name).collect()
+    /// Defines a chain on the native protocol. `create_executor` gets the data directory.
+    pub fn new<E: Executor>(
+        name: &str,
+        chain: Arc<dyn Chain>,
+        create_executor: impl Fn(&Path) -> E + Send + Sync + 'static,
+    ) -> Self {
+        Self::with_factory(
+            name,
+            chain,
+            Arc::new(move |path| (Box::new(create_executor(path)), None)),
+        )
     }
 
-    /// Returns the preset `name`, in either letter case.
-    pub fn find_preset(name: &str) -> Option<Self> {
-        let preset = Preset::find_by_name(name.trim())?;
-        let chain = Arc::new(BitcoinChain::new(preset));
-        Some(Self {
-            name: preset.name.into(),
-            protocol: Arc::new(BitcoinProtocol::new(&chain)),
-            chain: chain.clone(),
-            shipped_anchor: preset.get_anchor(),
-            dns_seeds: preset.get_seed_addresses(),
-            family: Family::Bitcoin(chain),
-        })
+    /// Defines a chain whose executor folds the `compute_digest` of each body into its state.
+    pub(super) fn with_builtin_executor<E: ToString>(
+        name: &str,
+        chain: Arc<dyn Chain>,
+        decoder: Option<BodyDecoder>,
+        compute_digest: impl Fn(&[u8]) -> Result<u64, E> + Clone + Send + Sync + 'static,
+    ) -> Self {
+        let transition = move |state: &[u8; 32], block: &Block<'_>, decoded: Option<u64>| {
+            let digest = decoded.map_or_else(|| compute_digest(block.body), Ok);
+            let digest = digest.map_err(|error| error.to_string())?;
+            Ok(StateDigest(*state).fold_block(&block.hash, digest).0)
+        };
+        let create_executor = move |path: &Path| -> ThrottledExecutor {
+            let executor =
+                BuiltinExecutor::with_decoder(path, decoder, Box::new(transition.clone()));
+            let rate = executor.rate();
+            (Box::new(executor), Some(rate))
+        };
+        Self::with_factory(name, chain, Arc::new(create_executor))
     }
 
-    /// Returns the preset `name_or_path`, or else reads it as the path of a chain spec.
-    pub fn load(name_or_path: &str) -> Result<Self, ConfigError> {
-        if let Some(preset) = Self::find_preset(name_or_path) {
-            return Ok(preset);
+    fn with_factory(name: &str, chain: Arc<dyn Chain>, executor_factory: ExecutorFactory) -> Self {
+        Self {
+            name: name.into(),
+            protocol: Arc::new(NativeProtocol::new(&*chain)),
+            chain,
+            sidecar_protocol: None,
+            shipped_anchor: Anchor::default(),
+            dns_seeds: Vec::new(),
+            executor_factory,
+        }
+    }
+
+    /// Creates the chain's executor, which keeps its state in `data_directory`. The built-in one
+    /// comes with its throttle.
+    pub fn create_executor(&self, data_directory: &Path) -> ThrottledExecutor {
+        (self.executor_factory)(data_directory)
+    }
+}
+
+/// The chains that a config can select by name. The default has the presets, if that feature is
+/// enabled.
+#[derive(Clone, Debug)]
+#[cfg_attr(not(feature = "presets"), derive(Default))]
+pub struct ChainCatalog(pub Vec<ChainDefinition>);
+
+impl ChainCatalog {
+    /// Returns the names of the chains, separated by commas.
+    pub fn format_names(&self) -> String {
+        self.0.iter().map(|definition| &*definition.name).collect::<Vec<_>>().join(", ")
+    }
+
+    /// Returns the chain `name`, in either letter case.
+    pub fn find_chain(&self, name: &str) -> Option<&ChainDefinition> {
+        self.0.iter().find(|definition| definition.name.eq_ignore_ascii_case(name.trim()))
+    }
+
+    /// Returns the chain `name_or_path`, or else reads it as the path of a chain spec.
+    pub fn load_chain(&self, name_or_path: &str) -> Result<ChainDefinition, ConfigError> {
+        if let Some(definition) = self.find_chain(name_or_path) {
+            return Ok(definition.clone());
         }
         let path = Path::new(name_or_path);
         if !path.exists() {
-            let presets = Self::list_presets().join(", ");
+            let presets = self.format_names();
             let cause = format!("{path:?} is neither a chain spec file nor a preset ({presets})");
             return Err(ConfigError::invalid_value("chain", cause));
         }
         let chain = NativeChain::new(read_toml_file(path)?).map_err(|error| {
             ConfigError::invalid_value("chain", format!("{}: {error}", path.display()))
         })?;
-        Ok(Self {
-            name: chain.spec().name.clone(),
-            protocol: Arc::new(NativeProtocol::new(&chain)),
-            chain: Arc::new(chain),
-            shipped_anchor: Anchor::default(),
-            dns_seeds: Vec::new(),
-            family: Family::Native,
-        })
-    }
-
-    /// Creates the protocol that a full node syncs from even after pruning.
-    pub(super) fn create_sidecar_protocol(&self) -> Result<Arc<dyn Protocol>, ConfigError> {
-        let Family::Bitcoin(chain) = &self.family else {
-            let cause = "it applies only to Bitcoin-family presets; remove it";
-            return Err(ConfigError::invalid_value("sidecar", cause));
-        };
-        Ok(Arc::new(BitcoinProtocol::new(chain).for_sidecar()))
-    }
-
-    /// Creates the chain's built-in executor, which keeps its state in `data_directory`.
-    pub fn create_executor(&self, data_directory: &Path) -> BuiltinExecutor {
-        let family = self.family.clone();
-        let decode_native: BodyDecoder = |body| digest_body(body).ok();
-        let decoder = matches!(family, Family::Native).then_some(decode_native);
-        let transition = move |state: &[u8; 32], block: &Block<'_>, decoded| {
-            let body_digest = match (decoded, &family) {
-                (Some(body_digest), _) => Ok(body_digest),
-                (None, Family::Native) => {
-                    digest_body(block.body).map_err(|error| error.to_string())
-                }
-                (None, Family::Bitcoin(chain)) => {
-                    chain.digest_body(block.body).map_err(|error| error.to_string())
-                }
-            };
-            Ok(StateDigest(*state).fold_block(&block.hash, body_digest?).0)
-        };
-        BuiltinExecutor::with_decoder(data_directory, decoder, Box::new(transition))
+        let (name, decoder): (_, BodyDecoder) =
+            (chain.spec().name.clone(), |body| digest_body(body).ok());
+        Ok(ChainDefinition::with_builtin_executor(
+            &name,
+            Arc::new(chain),
+            Some(decoder),
+            digest_body,
+        ))
     }
 }

@@ -7,11 +7,13 @@ mod file;
 mod full_node;
 mod key_file;
 mod keys;
+#[cfg(feature = "presets")]
+mod presets;
 mod settings;
 mod sites;
 
 pub use anchor::{AnchorDocument, AnchorError, AnchorTable, Checkpoint};
-pub use chain::ChainDefinition;
+pub use chain::{ChainCatalog, ChainDefinition};
 pub use file::{ConfigFile, DEFAULT_API_ADDRESS, LogFormat, PolicyTable};
 pub use full_node::FullNodeTable;
 pub use key_file::{create_key_file, read_key_file};

@@ -11,8 +11,8 @@ use chainsync_core::{Anchor, Config, NATIVE_SCHEME, SigningKey};
 
 use super::anchor::check_signers;
 use super::{
-    AnchorDocument, AnchorTable, ChainDefinition, ConfigError, ConfigFile, DEFAULT_API_ADDRESS,
-    read_key_file,
+    AnchorDocument, AnchorTable, ChainCatalog, ChainDefinition, ConfigError, ConfigFile,
+    DEFAULT_API_ADDRESS, read_key_file,
 };
 use crate::{FullNode, Node, read_toml_file};
 
@@ -36,26 +36,34 @@ impl Settings {
     pub fn load(
         path: &Path,
         variables: impl IntoIterator<Item = (OsString, OsString)>,
+        chains: &ChainCatalog,
     ) -> Result<Self, ConfigError> {
         let mut file: ConfigFile = read_toml_file(path)?;
-        resolve_paths(&mut file, path.parent().unwrap_or(Path::new("")));
+        resolve_paths(&mut file, path.parent().unwrap_or(Path::new("")), chains);
         let override_names = file.apply_environment(variables)?;
-        Ok(Self { override_names, ..Self::from_file(file)? })
+        Ok(Self { override_names, ..Self::from_file(file, chains)? })
     }
 
     /// Checks `file`, whose paths are relative to the working directory.
-    pub fn from_file(mut file: ConfigFile) -> Result<Self, ConfigError> {
+    pub fn from_file(mut file: ConfigFile, chains: &ChainCatalog) -> Result<Self, ConfigError> {
         check_values(&file)?;
         file.sites.validate()?;
         file.peers = normalize_peers(&file.peers)?;
-        let definition = ChainDefinition::load(&file.chain)?;
+        let definition = chains.load_chain(&file.chain)?;
         if file.discovery == Some(true) && definition.dns_seeds.is_empty() {
             let cause = "this chain has no public network; remove the key, and list peers";
             return Err(ConfigError::invalid_value("discovery", cause));
         }
         let anchor = load_anchor(&file, &definition)?;
         let sidecar = match file.resolve_full_node()? {
-            Some(full_node) => Some((definition.create_sidecar_protocol()?, full_node)),
+            Some(full_node) => {
+                let cause = "it applies only to Bitcoin-family presets; remove it";
+                let protocol = definition.sidecar_protocol.clone();
+                Some((
+                    protocol.ok_or_else(|| ConfigError::invalid_value("sidecar", cause))?,
+                    full_node,
+                ))
+            }
             None => None,
         };
         Ok(Self { file, definition, anchor, sidecar, override_names: Vec::new() })
@@ -126,7 +134,7 @@ impl Settings {
     }
 }
 
-fn resolve_paths(file: &mut ConfigFile, directory: &Path) {
+fn resolve_paths(file: &mut ConfigFile, directory: &Path, chains: &ChainCatalog) {
     let paths = [
         Some(&mut file.data_directory),
         file.anchor_file.as_mut(),
@@ -140,7 +148,7 @@ fn resolve_paths(file: &mut ConfigFile, directory: &Path) {
         }
     }
     let chain = file.chain.trim();
-    if !chain.is_empty() && ChainDefinition::find_preset(chain).is_none() {
+    if !chain.is_empty() && chains.find_chain(chain).is_none() {
         file.chain = directory.join(chain).to_string_lossy().into_owned();
     }
 }

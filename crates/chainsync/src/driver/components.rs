@@ -55,6 +55,7 @@ impl Components {
     pub(super) fn new(node: &Node, engine: &Engine, inputs: InputSender) -> io::Result<Self> {
         let (body_decoder, full_node) = match engine {
             Engine::Embedded(executor) => (executor.get_body_decoder(), None),
+            #[cfg(feature = "full-node")]
             Engine::FullNode(_) => (None, Some(Arc::default())),
         };
         let (clocks, budget) =

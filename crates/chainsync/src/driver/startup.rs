@@ -17,18 +17,20 @@ use super::{Components, Control, Driver, MIN_REOPEN_DELAY, build_status, describ
 use crate::address_file::load_addresses;
 use crate::descriptors::fit_connection_limits;
 use crate::executor::run_executor;
-use crate::full_node::FullNodeExecutor;
+#[cfg(feature = "full-node")]
+use crate::full_node::{FullNode, FullNodeExecutor};
 use crate::input::InputSender;
 use crate::net::{NetworkHandle, NetworkThreads, accept_connections, bind_listener};
 use crate::scrubber::run_scrubber;
 use crate::worker_pool::spawn_thread;
-use crate::{Executor, FullNode, Node, NodeError, NodeHandle};
+use crate::{Executor, Node, NodeError, NodeHandle};
 
 const REORG_QUEUE_LENGTH: usize = 64;
 
 /// What executes the blocks.
 pub(crate) enum Engine {
     Embedded(Box<dyn Executor>),
+    #[cfg(feature = "full-node")]
     FullNode(FullNode),
 }
 
@@ -101,12 +103,13 @@ pub(crate) fn start(mut node: Node, engine: Engine) -> Result<NodeHandle, NodeEr
 /// Returns the body of the executor's thread.
 fn prepare_engine(
     engine: Engine,
-    node: &Node,
+    #[cfg_attr(not(feature = "full-node"), expect(unused_variables))] node: &Node,
     components: &Components,
 ) -> Box<dyn FnOnce() + Send> {
     let context = components.executor.clone();
     match engine {
         Engine::Embedded(executor) => Box::new(move || run_executor(&context, executor)),
+        #[cfg(feature = "full-node")]
         Engine::FullNode(full_node) => {
             let monitor = components.full_node.clone().unwrap_or_default();
             let executor = FullNodeExecutor::new(context, monitor, node, full_node);

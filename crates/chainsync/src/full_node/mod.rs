@@ -3,16 +3,22 @@
 //! The full node downloads blocks from the sidecar listener at its own pace. Its RPC interface
 //! tells which of them it has connected, flushed or rejected.
 
+#[cfg(feature = "full-node")]
 mod executor;
+#[cfg(feature = "full-node")]
 mod prober;
+#[cfg(feature = "full-node")]
 mod reply;
+#[cfg(feature = "full-node")]
 mod retention;
+#[cfg(feature = "full-node")]
 mod rpc;
 mod status;
 
 use std::fmt;
 use std::path::PathBuf;
 
+#[cfg(feature = "full-node")]
 pub(crate) use executor::FullNodeExecutor;
 use serde::{Deserialize, Deserializer, Serialize, de};
 pub(crate) use status::FullNodeMonitor;

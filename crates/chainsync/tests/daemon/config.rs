@@ -32,7 +32,7 @@ fn init_writes_a_config_that_needs_only_an_anchor() {
     let anchor = AnchorTable::from_anchor(&branch.create_anchor(1), &*branch.chain);
     fs::write(&path, format!("{}{anchor}", fs::read_to_string(&path).unwrap())).unwrap();
     expect_success(&mut create_local_command(&["config", "check"]));
-    let file = Settings::load(&path, []).unwrap().file;
+    let file = Settings::load(&path, [], &Default::default()).unwrap().file;
     assert_eq!((file.retain_blocks, file.listen_address), (Some(10_000), None));
     assert_eq!(file.peers, ["a:1", "b:2"]);
     assert_eq!(file.data_directory, installation.get_path("data"));
@@ -43,11 +43,11 @@ fn public_preset_ships_an_anchor_and_seeds() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("node.toml");
     expect_success(create_command(&["init", "--chain", "Bitcoin", "--config"]).arg(&path));
-    let settings = Settings::load(&path, []).unwrap();
+    let settings = Settings::load(&path, [], &Default::default()).unwrap();
     assert!(!settings.anchor.is_empty() && !settings.dns_seeds().is_empty());
     assert!(settings.file.listen_address.is_some() && settings.file.retain_blocks.is_none());
     let variables = [("CHAINSYNC_PEERS".into(), "a:1".into())];
-    assert!(Settings::load(&path, variables).unwrap().dns_seeds().is_empty());
+    assert!(Settings::load(&path, variables, &Default::default()).unwrap().dns_seeds().is_empty());
 }
 
 #[test]

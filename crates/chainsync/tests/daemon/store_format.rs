@@ -11,7 +11,7 @@ use std::fs;
 use std::path::Path;
 
 use chainsync::Executor;
-use chainsync::config::ChainDefinition;
+use chainsync::config::ChainCatalog;
 use serde_json::Value;
 use walkdir::WalkDir;
 
@@ -49,8 +49,8 @@ fn version_1_directory_verifies_and_commits_its_staged_blocks() {
 
     // An unreadable state file would be replaced by a replay, which gives the same digest.
     let spec_path = installation.get_path("chain.toml");
-    let definition = ChainDefinition::load(spec_path.to_str().unwrap()).unwrap();
-    let block = definition.create_executor(&installation.get_path("data")).start().unwrap();
+    let definition = ChainCatalog::default().load_chain(spec_path.to_str().unwrap()).unwrap();
+    let block = definition.create_executor(&installation.get_path("data")).0.start().unwrap();
     assert_eq!(definition.chain.format_hash(&block.unwrap().hash), COMMITTED_HASH);
 
     let daemon = Daemon::start(&installation);
