@@ -106,7 +106,7 @@ fn run_chaos(profile: Profile, seeds: Range<u64>, without_signers: bool) -> bool
         started_at.elapsed()
     );
     println!(
-        "{} on the Bitcoin protocol, {} with a deep forged best chain, {:.1} simulated hours, \
+        "{} on a Bitcoin chain, {} with a deep forged best chain, {:.1} simulated hours, \
          {} events, {} blocks committed",
         totals.bitcoin_seed_count,
         totals.exposed_seed_count,

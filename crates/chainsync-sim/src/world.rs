@@ -80,10 +80,12 @@ impl World {
         let peers: Vec<_> = setup.peers.iter().map(|(peer, _)| peer.clone()).collect();
         let environment = create_environment(&setup, &peers);
         let create_peer = |(host, peer): (HostId, Arc<ScriptedPeer>)| {
-            let address = crate::create_address(host).to_string();
+            let is_own_address =
+                |address: &String| crate::environment::parse_address(address) == host;
             let is_target = |(_, (settings, _)): &(HostId, &(NodeSettings, Attachment))| {
                 settings.config.is_serving
-                    && (peer.script().inbound || settings.config.addresses.contains(&address))
+                    && (peer.script().inbound
+                        || settings.config.addresses.iter().any(is_own_address))
             };
             let nodes = (setup.peers.len()..).zip(&setup.nodes);
             let targets = nodes.filter(|node| peer.script().is_dialing() && is_target(node));

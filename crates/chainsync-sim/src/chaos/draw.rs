@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chainsync::units::{ByteRate, ByteSize, TimeSpan};
-use chainsync_core::{Anchor, Config};
+use chainsync_core::{Anchor, Config, NATIVE_SCHEME, wire};
 use chainsync_testbed::behavior::{Behavior, Script, ScriptedPeer};
 use chainsync_testbed::chain::{
     AnchorKind, Backend, BlockTree, BodySize, ChainDescription, ChainPlan, Distribution,
     HeaderFault, ProtocolKind, Reorg,
 };
-use rand::Rng;
 use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::FaultKind;
 use crate::{Attachment, Fault, HostId, NodeFault, NodeSettings, Setup, create_address};
@@ -188,7 +188,19 @@ impl Parameters {
             .map(|(host, peer)| (self.draw_attachment(rng, host, &peer), peer))
             .map(|(attachment, peer)| (peer, attachment))
             .collect();
-        let nodes = (0..self.node_count).map(|_| self.draw_node(rng, peers.len())).collect();
+        let nodes = (0..self.node_count).map(|_| {
+            let mut node = self.draw_node(rng, peers.len());
+            for (host, address) in node.0.config.addresses.iter_mut().enumerate() {
+                let protocol = peers.get(host).map(|(peer, _)| peer.script().protocol);
+                if protocol.unwrap_or(self.select_protocol(host as u64))
+                    == wire::ProtocolKind::Native
+                {
+                    address.insert_str(0, NATIVE_SCHEME);
+                }
+            }
+            node
+        });
+        let nodes = nodes.collect();
         Setup {
             tree: self.tree.clone(),
             peers,
@@ -196,6 +208,17 @@ impl Parameters {
             step: draw_step(rng),
             checks_every_step: true,
         }
+    }
+
+    /// Returns what the host with `seed` speaks. On a Bitcoin chain, that is the native protocol for
+    /// none, half or all of the hosts.
+    fn select_protocol(&self, seed: u64) -> wire::ProtocolKind {
+        let plan = self.tree.plan();
+        let fraction =
+            draw_item(&mut SmallRng::seed_from_u64(plan.seed), &[0.0, 0.0, 0.5, 0.5, 1.0]);
+        let is_native = plan.chain.protocol != ProtocolKind::Native
+            && SmallRng::seed_from_u64(!plan.seed ^ seed << 32).random_bool(fraction);
+        if is_native { wire::ProtocolKind::Native } else { wire::ProtocolKind::Chain }
     }
 
     /// Draws a time in the chaos phase.
@@ -238,7 +261,9 @@ impl Parameters {
         let kinds: Vec<_> = (0..draw_item(rng, &[1, 2, 4, 14]))
             .map(|_| rng.random_range(0..HOSTILE_KIND_COUNT))
             .collect();
-        let mut peers = vec![ScriptedPeer::new(&self.tree, Script::new(0, Behavior::Honest {}))?];
+        let reliable =
+            Script { protocol: self.select_protocol(0), ..Script::new(0, Behavior::Honest {}) };
+        let mut peers = vec![ScriptedPeer::new(&self.tree, reliable)?];
         for seed in 1..count as u64 {
             let is_invalid = |peer: &&Arc<ScriptedPeer>| is_invalid_block(peer);
             let kind = match draw_item(rng, &kinds) {
@@ -284,6 +309,7 @@ impl Parameters {
 
     pub(super) fn draw_script(&self, rng: &mut SmallRng, seed: u64, kind: usize) -> Script {
         let mut script = Script::new(seed, self.draw_behavior(rng, kind));
+        script.protocol = self.select_protocol(seed);
         let blocks = self.tree.plan().chain.blocks;
         let draw_time = |rng: &mut SmallRng| TimeSpan(self.draw_time(rng));
         script.start_at = rng.random_bool(0.15).then(|| draw_time(rng));

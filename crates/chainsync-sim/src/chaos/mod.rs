@@ -59,7 +59,7 @@ pub enum Profile {
 pub struct Statistics {
     /// Seeds that ran.
     pub seed_count: u64,
-    /// Those on the Bitcoin protocol.
+    /// Those on a Bitcoin chain.
     pub bitcoin_seed_count: u64,
     /// Those in which a node's best chain had more than `confirmation_depth` forged headers.
     pub exposed_seed_count: u64,
