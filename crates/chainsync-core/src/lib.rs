@@ -6,6 +6,7 @@
 
 mod anchor;
 mod announce;
+mod bodies;
 mod budget;
 mod chain;
 mod clock;
@@ -37,7 +38,6 @@ mod storage;
 mod token_bucket;
 mod tree;
 mod upload;
-mod window;
 pub mod wire;
 mod work_rule;
 

@@ -13,8 +13,20 @@ const INITIAL_RATE: f64 = 30_000.0;
 const RATE_TIME_CONSTANT: Seconds = 2.0;
 /// Added to the measured busy time, so that a short burst cannot suggest an unbounded rate.
 const BURST_TIME: Seconds = 0.004;
-/// A shorter busy time may be one burst, which shows no peak rate.
-const MIN_PEAK_TIME: Seconds = 0.1;
+/// A second average follows changes sooner. It replaces the first when they differ by more than the
+/// following factors, as after slow start or when a fast peer starts to trickle.
+const RECENT_TIME_CONSTANT: Seconds = 0.2;
+const STEADY_RATE_RATIOS: std::ops::Range<f64> = 0.3..2.0;
+/// Less busy time and fewer bytes than these may be one burst, which shows no rate.
+const MIN_MEASURED_TIME: Seconds = 0.1;
+const MIN_MEASURED_BYTES: f64 = 250e3;
+/// TCP starts slowly after this much idle time. That lasts for at most the following round trips,
+/// and at most the following time, because a peer controls its round trip.
+const SLOW_START_IDLE_TIME: Seconds = 0.5;
+const MAX_SLOW_START_ROUND_TRIPS: f64 = 8.0;
+const MAX_SLOW_START_TIME: Seconds = 2.0;
+/// Most withdrawn header requests that are remembered, in case they are answered after all.
+const MAX_WITHDRAWN_COUNT: usize = 256;
 /// Silence that is normal between progress reports.
 const PROGRESS_INTERVAL: Seconds = 0.05;
 /// TCP delivers nothing for a round trip while it retransmits a lost segment, so that much more
@@ -44,6 +56,7 @@ struct Pending {
     length: usize,
     received: usize,
     sent_at: Seconds,
+    is_cancelled: bool,
 }
 
 impl Pending {
@@ -52,11 +65,58 @@ impl Pending {
     }
 }
 
+/// Whether a connection is delivering what was requested.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum TransferState {
+    Idle,
+    /// A reply is arriving, or is not yet due.
+    Active,
+    /// The first reply should have started, and has not.
+    Overdue,
+    /// A reply has started and then stopped.
+    Stalled,
+}
+
+/// An outstanding reply.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Reply {
+    pub(crate) id: RequestId,
+    pub(crate) received: usize,
+    /// Time until it is complete; infinite if the peer is withholding it.
+    pub(crate) arrival: Seconds,
+}
+
+/// Bytes and the busy time in which they arrived, both decaying with later busy time.
+#[derive(Clone, Copy, Debug)]
+struct Average {
+    bytes: f64,
+    time: Seconds,
+}
+
+impl Average {
+    /// Starts at `rate`, with the weight of a measurement over `time`.
+    fn new(rate: f64, time: Seconds) -> Self {
+        Self { bytes: rate * (time + BURST_TIME), time }
+    }
+
+    fn add(&mut self, bytes: f64, time: Seconds, time_constant: Seconds) {
+        let decay = (-time / time_constant).exp();
+        *self = Self { bytes: self.bytes * decay + bytes, time: self.time * decay + time };
+    }
+
+    fn get_rate(&self) -> f64 {
+        (self.bytes / (self.time + BURST_TIME)).max(1.0)
+    }
+}
+
 /// The result of a progress report.
 #[derive(Debug)]
 pub(crate) struct Delivery {
     pub(crate) new_bytes: usize,
+    /// Time in which they arrived, without the round trip and any idle time.
+    pub(crate) busy_time: Seconds,
     pub(crate) kind: Option<PayloadKind>,
+    pub(crate) is_cancelled: bool,
     /// Earlier requests of the same kind, which an ordered server will never answer.
     pub(crate) skipped: Vec<RequestId>,
 }
@@ -80,14 +140,14 @@ pub(crate) struct Link {
     active_id: RequestId,
     pub(crate) round_trip: Seconds,
     long_delays: Option<LongDelays>,
-    sample_bytes: f64,
-    sample_time: Seconds,
+    average: Average,
+    recent_average: Average,
+    withdrawn_headers: VecDeque<RequestId>,
     pub(crate) active_at: Seconds,
+    slow_start_until: Seconds,
     /// Consecutive timeouts.
     pub(crate) timeout_count: u32,
     pub(crate) received_bytes: u64,
-    /// Highest rate estimate so far.
-    pub(crate) peak_rate: f64,
 }
 
 impl Link {
@@ -98,12 +158,13 @@ impl Link {
             active_id: RequestId(0),
             round_trip: round_trip.min(MAX_ROUND_TRIP),
             long_delays: None,
-            sample_bytes: INITIAL_RATE * BURST_TIME,
-            sample_time: 0.0,
+            average: Average::new(INITIAL_RATE, 0.0),
+            recent_average: Average::new(INITIAL_RATE, 0.0),
+            withdrawn_headers: VecDeque::new(),
             active_at: now,
+            slow_start_until: now,
             timeout_count: 0,
             received_bytes: 0,
-            peak_rate: 0.0,
         }
     }
 
@@ -114,9 +175,21 @@ impl Link {
         kind: Option<PayloadKind>,
         length: usize,
     ) -> RequestId {
+        let is_idle = self.queue.is_empty() && now - self.active_at > SLOW_START_IDLE_TIME;
+        if is_idle || !self.is_measured() {
+            self.slow_start_until =
+                now + (MAX_SLOW_START_ROUND_TRIPS * self.round_trip).min(MAX_SLOW_START_TIME);
+        }
         let id = RequestId(self.next_id);
         self.next_id += 1;
-        self.queue.push_back(Pending { id, kind, length, received: 0, sent_at: now });
+        self.queue.push_back(Pending {
+            id,
+            kind,
+            length,
+            received: 0,
+            sent_at: now,
+            is_cancelled: false,
+        });
         id
     }
 
@@ -129,9 +202,17 @@ impl Link {
     ) -> Delivery {
         let index = self.queue.iter().position(|pending| pending.id == id).unwrap_or_else(|| {
             // A withdrawn request is being answered after all, and occupies the connection.
-            let kind = Some(PayloadKind::Bodies);
+            let is_headers = self.withdrawn_headers.contains(&id);
+            let kind = Some(if is_headers { PayloadKind::Headers } else { PayloadKind::Bodies });
             let sent_at = now - self.round_trip - PROGRESS_INTERVAL / 2.0;
-            self.queue.push_front(Pending { id, kind, length, received: 0, sent_at });
+            self.queue.push_front(Pending {
+                id,
+                kind,
+                length,
+                received: 0,
+                sent_at,
+                is_cancelled: true,
+            });
             0
         });
         self.active_id = id;
@@ -145,13 +226,12 @@ impl Link {
         let new_bytes = received.saturating_sub(pending.received);
         let is_first_report = pending.received == 0 && new_bytes > 0;
         (pending.received, pending.length) = (received, length);
-        let Pending { kind, sent_at, .. } = *pending;
+        let Pending { kind, sent_at, is_cancelled, .. } = *pending;
         if is_first_report {
             self.add_delay_sample(now, sent_at);
         }
-        if new_bytes > 0 || received >= length {
-            self.add_sample(now, sent_at, new_bytes);
-        }
+        let is_sample = new_bytes > 0 || received >= length;
+        let busy_time = if is_sample { self.add_sample(now, sent_at, new_bytes) } else { 0.0 };
         let mut skipped = Vec::new();
         self.queue.retain(|pending| {
             let is_skipped = pending.id < id && pending.kind == kind;
@@ -160,7 +240,7 @@ impl Link {
             }
             !is_skipped && (pending.id != id || received < length)
         });
-        Delivery { new_bytes, kind, skipped }
+        Delivery { new_bytes, busy_time, kind, is_cancelled, skipped }
     }
 
     /// Lets the round trip estimate rise. It is too low after a route change, or after a late reply
@@ -191,17 +271,23 @@ impl Link {
         })
     }
 
-    fn add_sample(&mut self, now: Seconds, sent_at: Seconds, bytes: usize) {
+    fn add_sample(&mut self, now: Seconds, sent_at: Seconds, bytes: usize) -> Seconds {
         self.round_trip = self.round_trip.min((now - sent_at).max(0.0));
         let busy_time = (now - self.active_at.max(sent_at + self.round_trip)).max(0.0);
-        let decay = (-busy_time / RATE_TIME_CONSTANT).exp();
-        self.sample_bytes = self.sample_bytes * decay + bytes as f64;
-        self.sample_time = self.sample_time * decay + busy_time;
+        self.average.add(bytes as f64, busy_time, RATE_TIME_CONSTANT);
+        self.recent_average.add(bytes as f64, busy_time, RECENT_TIME_CONSTANT);
+        if !STEADY_RATE_RATIOS.contains(&(self.recent_average.get_rate() / self.get_rate())) {
+            self.average = self.recent_average;
+        }
         self.active_at = now;
         self.received_bytes += bytes as u64;
-        if self.sample_time > MIN_PEAK_TIME {
-            self.peak_rate = self.peak_rate.max(self.get_rate());
-        }
+        busy_time
+    }
+
+    /// Replaces the rate estimate by a guess, which lasts about as long as TCP's slow start.
+    pub(crate) fn assume_rate(&mut self, rate: f64) {
+        self.average = Average::new(rate, self.round_trip.min(MIN_MEASURED_TIME) / 2.0);
+        self.recent_average = self.average;
     }
 
     /// Removes a request that got a reply without payload.
@@ -209,9 +295,29 @@ impl Link {
         self.queue.retain(|pending| pending.id != id);
     }
 
-    /// Removes a cancelled request unless its reply has started.
-    pub(crate) fn remove_unstarted(&mut self, id: RequestId) {
-        self.queue.retain(|pending| pending.id != id || pending.received > 0);
+    /// Records a cancel. The reply still occupies the link if it has started or not `is_revocable`.
+    pub(crate) fn cancel(&mut self, id: RequestId, is_revocable: bool) {
+        let Some(index) = self.queue.iter().position(|pending| pending.id == id) else { return };
+        self.queue[index].is_cancelled = true;
+        if is_revocable && self.queue[index].received == 0 {
+            self.withdraw(index);
+        }
+    }
+
+    fn withdraw(&mut self, index: usize) -> Option<RequestId> {
+        let pending = self.queue.remove(index)?;
+        if pending.kind == Some(PayloadKind::Headers) {
+            self.withdrawn_headers.truncate(MAX_WITHDRAWN_COUNT - 1);
+            self.withdrawn_headers.push_front(pending.id);
+        }
+        Some(pending.id)
+    }
+
+    /// Replaces the expected length of each reply that has not started, where `estimate` has one.
+    pub(crate) fn update_lengths(&mut self, estimate: impl Fn(RequestId) -> Option<usize>) {
+        for pending in self.queue.iter_mut().filter(|pending| pending.received == 0) {
+            pending.length = estimate(pending.id).unwrap_or(pending.length);
+        }
     }
 
     /// Removes and returns all requests if the peer has been silent for too long.
@@ -221,7 +327,7 @@ impl Link {
             return Vec::new();
         }
         self.timeout_count += 1;
-        self.queue.drain(..).map(|pending| pending.id).collect()
+        std::iter::from_fn(|| self.withdraw(0)).collect()
     }
 
     /// Time for which a reply has been due while nothing arrived.
@@ -230,25 +336,19 @@ impl Link {
         self.queue.front().map_or(0.0, |front| (now - due_at(front)).max(0.0))
     }
 
-    /// Whether a reply is outstanding and is either arriving or not yet overdue.
-    pub(crate) fn is_sending(&self, now: Seconds) -> bool {
-        !self.queue.is_empty() && self.get_silence(now) < MAX_SENDING_SILENCE
+    pub(crate) fn get_state(&self, now: Seconds) -> TransferState {
+        let silence = self.get_silence(now);
+        match self.queue.front().map(|front| front.received) {
+            None => TransferState::Idle,
+            Some(0) if silence > 2.0 * PROGRESS_INTERVAL => TransferState::Overdue,
+            Some(_) if silence > MAX_SENDING_SILENCE => TransferState::Stalled,
+            Some(_) => TransferState::Active,
+        }
     }
 
-    /// Whether the first queued reply should have started, and has not.
-    pub(crate) fn is_reply_overdue(&self, now: Seconds) -> bool {
-        self.queue.front().is_some_and(|front| front.received == 0)
-            && self.get_silence(now) > 2.0 * PROGRESS_INTERVAL
-    }
-
-    /// Whether the reply to `id` is [`MAX_START_DELAY`] late, and not because of earlier replies.
-    pub(crate) fn is_withheld(&self, now: Seconds, id: RequestId) -> bool {
-        let max_delay = MAX_START_DELAY + self.round_trip.min(MAX_RETRANSMISSION_TIME);
-        let is_late = |pending: &Pending| {
-            pending.received == 0 && now - pending.sent_at > self.round_trip + max_delay
-        };
-        (self.is_overtaken(id) || self.get_silence(now) > max_delay)
-            && self.queue.iter().any(|pending| pending.id == id && is_late(pending))
+    /// Whether a body reply is outstanding, even a cancelled one.
+    pub(crate) fn has_body_request(&self) -> bool {
+        self.queue.iter().any(|pending| pending.kind == Some(PayloadKind::Bodies))
     }
 
     /// Whether payload bytes arrived recently. A new request does not make this true.
@@ -258,7 +358,31 @@ impl Link {
 
     /// Payload bytes per second while the peer has something to send.
     pub(crate) fn get_rate(&self) -> f64 {
-        (self.sample_bytes / (self.sample_time + BURST_TIME)).max(1.0)
+        self.average.get_rate()
+    }
+
+    /// The same over the last few tenths of a second.
+    pub(crate) fn get_recent_rate(&self) -> f64 {
+        self.recent_average.get_rate()
+    }
+
+    /// Whether the rate may still double in each round trip.
+    pub(crate) fn is_in_slow_start(&self, now: Seconds) -> bool {
+        now < self.slow_start_until
+    }
+
+    /// Whether the rate estimate rests on more than one burst.
+    pub(crate) fn is_measured(&self) -> bool {
+        self.average.time > MIN_MEASURED_TIME || self.average.bytes > MIN_MEASURED_BYTES
+    }
+
+    /// Body bytes in flight that keep the connection busy. Unless `is_memory_short`, they also let
+    /// TCP double its window in each round trip.
+    pub(crate) fn get_body_credit(&self, is_memory_short: bool) -> f64 {
+        if is_memory_short {
+            return self.get_rate() * (self.round_trip + 0.01);
+        }
+        self.get_rate().max(self.get_recent_rate()) * self.get_credit_time()
     }
 
     /// Bytes in flight that keep the connection busy: its bandwidth-delay product with slack.
@@ -288,7 +412,28 @@ impl Link {
     /// Time until the reply to `id` is complete; 0 if it already is.
     pub(crate) fn estimate_arrival(&self, now: Seconds, id: RequestId) -> Seconds {
         let index = self.queue.iter().position(|pending| pending.id == id);
-        index.map_or(0.0, |index| self.estimate_drain(now, index + 1))
+        index.and_then(|index| self.iter_arrivals(now).nth(index)).unwrap_or(0.0)
+    }
+
+    /// The outstanding replies in order. One is withheld if it is [`MAX_START_DELAY`] late, and not
+    /// because of earlier replies.
+    pub(crate) fn iter_replies(&self, now: Seconds) -> impl Iterator<Item = Reply> {
+        let max_delay = MAX_START_DELAY + self.round_trip.min(MAX_RETRANSMISSION_TIME);
+        let is_silent = self.get_silence(now) > max_delay;
+        self.queue.iter().zip(self.iter_arrivals(now)).map(move |(pending, arrival)| {
+            let is_withheld = (is_silent || self.is_overtaken(pending.id))
+                && pending.received == 0
+                && now - pending.sent_at > self.round_trip + max_delay;
+            let arrival = if is_withheld { f64::INFINITY } else { arrival };
+            Reply { id: pending.id, received: pending.received, arrival }
+        })
+    }
+
+    /// Transfer time of the cancelled bodies that precede every other body.
+    pub(crate) fn estimate_cancelled_time(&self) -> Seconds {
+        let bodies = self.queue.iter().filter(|pending| pending.kind == Some(PayloadKind::Bodies));
+        let cancelled = bodies.take_while(|pending| pending.is_cancelled);
+        cancelled.map(Pending::get_remaining_length).sum::<f64>() / self.get_rate()
     }
 
     /// Transfer time of the bodies that precede the reply to `id`.
@@ -299,29 +444,34 @@ impl Link {
     }
 
     /// Whether the latest payload bytes belong to a request that was sent after `id`.
-    pub(crate) fn is_overtaken(&self, id: RequestId) -> bool {
+    fn is_overtaken(&self, id: RequestId) -> bool {
         self.active_id > id
     }
 
-    /// Whether payload bytes have arrived within `timeout` that belong to the reply to `id`, or
-    /// that it is queued behind.
-    pub(crate) fn is_delivering(&self, now: Seconds, id: RequestId, timeout: Seconds) -> bool {
-        self.received_bytes > 0 && !self.is_overtaken(id) && now - self.active_at < timeout
+    /// Whether payload bytes are arriving that belong to the reply to `id`, or that it is queued behind.
+    pub(crate) fn is_delivering(&self, now: Seconds, id: RequestId) -> bool {
+        self.received_bytes > 0
+            && !self.is_overtaken(id)
+            && now - self.active_at < MAX_SENDING_SILENCE
     }
 
     /// Time until the first byte of the reply to a request that is sent now.
     pub(crate) fn estimate_start(&self, now: Seconds) -> Seconds {
-        self.estimate_drain(now, self.queue.len()).max(self.round_trip)
+        self.iter_arrivals(now).fold(self.round_trip, f64::max)
     }
 
-    /// A silent peer is expected to stay silent for twice as long again.
-    fn estimate_drain(&self, now: Seconds, request_count: usize) -> Seconds {
-        let rate = self.get_rate();
+    /// Time until each reply is complete. A silent peer is expected to stay silent twice as long again.
+    fn iter_arrivals(&self, now: Seconds) -> impl Iterator<Item = Seconds> {
+        let time_per_byte = 1.0 / self.get_rate();
         let normal_silence = PROGRESS_INTERVAL + self.round_trip.min(MAX_RETRANSMISSION_TIME);
         let delay = 2.0 * (self.get_silence(now) - normal_silence).max(0.0);
-        self.queue.iter().take(request_count).fold(delay, |time, pending| {
-            time.max(pending.sent_at + self.round_trip - now)
-                + pending.get_remaining_length() / rate
+        self.queue.iter().scan(delay, move |time, pending| {
+            let mut duration = pending.get_remaining_length() * time_per_byte;
+            if duration > self.round_trip && self.round_trip > 0.0 && self.is_in_slow_start(now) {
+                duration = self.round_trip * (1.0 + duration / self.round_trip).log2();
+            }
+            *time = time.max(pending.sent_at + self.round_trip - now) + duration;
+            Some(*time)
         })
     }
 }

@@ -18,7 +18,7 @@ impl<S: Storage> Coordinator<S> {
         }
         let held_height =
             self.commit.get_consumed_height().max(self.commit.first_body_height() - 1);
-        let written_height = self.window.get_written_height(held_height);
+        let written_height = self.bodies.window().get_written_height(held_height);
         let main_tip = self.tree.get_main_tip();
         let body_tip = self.tree.read_ancestor(main_tip, written_height)?.unwrap_or(main_tip);
         let inventory = Inventory {

@@ -1,10 +1,10 @@
 //! Routes between the committer, the header tree and the window.
 
 use super::Coordinator;
+use crate::bodies::Window;
 use crate::commit::{Committer, ExecutorOutcome, MainChain};
 use crate::headers::HeaderSync;
 use crate::tree::{Result, Tree};
-use crate::window::Window;
 use crate::{Action, BlockId, DeepFork, Storage};
 
 struct MainChainView<'a, S> {
@@ -45,7 +45,7 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
 
 impl<S: Storage> Coordinator<S> {
     fn split_committer(&mut self) -> (&mut Committer, MainChainView<'_, S>) {
-        let (tree, window) = (&self.tree, &self.window);
+        let (tree, window) = (&self.tree, self.bodies.window());
         (&mut self.commit, MainChainView { tree, window, limit_height: self.limit.height() })
     }
 
@@ -75,13 +75,12 @@ impl<S: Storage> Coordinator<S> {
                 self.actions.push_back(Action::Abort { reason });
             }
             Some(ExecutorOutcome::Skipped(height)) => {
-                self.truncate_window(0);
-                self.window.end_height = height;
+                self.bodies.skip_to(&mut self.peers, height);
             }
             Some(ExecutorOutcome::Rejected(block)) => self.apply_rejection(block)?,
             None => {}
         }
-        let bytes = self.window.release_executed(self.commit.get_consumed_height());
+        let bytes = self.bodies.set_consumed_height(self.commit.get_consumed_height());
         self.progress.handle_executed(self.now, bytes);
         self.actions.extend(self.commit.grant_execution());
         Ok(())

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use super::Coordinator;
-use super::bodies::Failure;
+use crate::bodies::Failure;
 use crate::hold::REPLY_TIMEOUT;
 use crate::link::Link;
 use crate::meter::Seconds;
@@ -18,8 +18,6 @@ const INBOUND_ROUND_TRIP: Seconds = 0.15;
 /// A connection is closed if replies that cannot be cancelled would take longer than this, which
 /// is twice the credit at the longest round trip.
 const MAX_BACKLOG_DURATION: Seconds = 5.0;
-/// A slow peer may have a few requests that take long, and must be able to finish them.
-const MIN_OVERLOAD_REQUEST_COUNT: usize = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct State {
@@ -57,10 +55,8 @@ impl<S: Storage> Coordinator<S> {
         let round_trip =
             if remote.is_inbound { round_trip.max(INBOUND_ROUND_TRIP) } else { round_trip };
         let link = Link::new(self.now, round_trip);
-        let mut peer = Peer::new(self.now, remote, info.capabilities, link, claim);
-        if let Some(history) = remote.history {
-            peer.refusals = history.refusals;
-        }
+        let peer = Peer::new(self.now, remote, info.capabilities, link, claim);
+        self.bodies.add_peer(id, remote.history.map(|it| it.deliveries).unwrap_or_default());
         if remote.is_discovered {
             self.peers.send(id, Message::GetAddresses);
         }
@@ -95,9 +91,9 @@ impl<S: Storage> Coordinator<S> {
         let mut was_useful = false;
         if let Some(peer) = self.peers.remove(&id) {
             was_useful = peer.useful_at > peer.connected_at;
-            self.forget_body_requests(id, &peer);
+            let deliveries = self.bodies.remove_peer(self.now, id);
             self.headers.remove_peer(self.now, id, cause);
-            self.connector.set_history(History { peer: id, refusals: peer.refusals });
+            self.connector.set_history(History { peer: id, deliveries });
         }
         let banned =
             self.connector.handle_disconnect(self.now, id, cause, was_useful, &mut self.peers);
@@ -116,7 +112,7 @@ impl<S: Storage> Coordinator<S> {
     ) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let delivery = peer.link.handle_progress(self.now, request, received, length);
-        self.download_meter.add(self.now, delivery.new_bytes as f64);
+        self.bodies.handle_progress(self.now, id, &delivery);
         if delivery.new_bytes > 0 {
             self.headers.handle_progress(self.now, id, request, received);
         }
@@ -142,7 +138,9 @@ impl<S: Storage> Coordinator<S> {
         self.run_header_step(|headers, context| {
             headers.fail_request(context, id, request, is_busy)
         });
-        self.fail_body_request(id, request, failure);
+        let has_failed =
+            self.bodies.handle_failure(self.now, &mut self.peers, (id, request), failure);
+        self.counters.failed_requests += u64::from(has_failed && !is_busy);
     }
 
     pub(super) fn maintain_connections(&mut self) -> Result<()> {
@@ -160,7 +158,6 @@ impl<S: Storage> Coordinator<S> {
         }
         self.connections.has_requests = self.peers.values().any(|p| p.link.get_request_count() > 0);
         if self.connector.is_due(self.now) {
-            self.close_overloaded_connections();
             self.reconnect_delayed_proofs();
             let position = self.get_sync_position();
             self.connector.maintain_connections(self.now, &self.config, position, &mut self.peers);
@@ -182,7 +179,7 @@ impl<S: Storage> Coordinator<S> {
                 is_peer_limited: self.find_bottleneck() == Bottleneck::Peers,
             }
         };
-        let head = self.window.get_head(self.commit.get_consumed_height());
+        let head = self.bodies.window().get_head(self.commit.get_consumed_height());
         let senders = head.into_iter().flat_map(|head| &head.attempts).map(|it| it.peer);
         let senders = senders.filter(|id| self.peers[id].link.has_recent_payload(self.now));
         SyncPosition {
@@ -199,29 +196,12 @@ impl<S: Storage> Coordinator<S> {
         let is_blocked = |id: PeerId, peer: &Peer| {
             let is_delayed = |id| peer.link.estimate_queue_delay(id) > MAX_BACKLOG_DURATION;
             peer.is_proving
-                && peer.body_requests.is_empty()
+                && peer.link.estimate_cancelled_time() > MAX_BACKLOG_DURATION
                 && self.headers.iter_requests(id).any(is_delayed)
         };
         let blocked = self.peers.iter().filter(|(id, peer)| is_blocked(**id, peer));
         for id in blocked.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.disconnect(id, &DisconnectCause::Closed("closed to request headers first".into()));
-        }
-    }
-
-    /// Without a cancel message, only closing the connection stops replies. This is needed when
-    /// bodies turn out far longer, or a peer far slower, than when the requests were sent.
-    fn close_overloaded_connections(&mut self) {
-        let is_overloaded = |link: &Link| {
-            let backlog = link.get_request_count() as f64 * self.window.mean_length;
-            !self.capabilities.answers_every_request
-                && link.get_request_count() >= MIN_OVERLOAD_REQUEST_COUNT
-                && backlog > MAX_BACKLOG_DURATION * link.get_rate()
-        };
-        // The rate of a new connection shows only its slow start.
-        let measured = self.peers.iter().filter(|(_, peer)| self.now - peer.connected_at > 3.0);
-        let overloaded = measured.filter(|(_, peer)| is_overloaded(&peer.link));
-        for id in overloaded.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.close_unless_holding(id, "closed to cancel its requests");
         }
     }
 }

@@ -21,7 +21,7 @@ impl<S: Storage> Coordinator<S> {
             memory: &self.memory,
             irreversible_height: self.commit.irreversible_height(),
             released: self.commit.durable().released,
-            download_rate: self.download_meter.get_rate(self.now),
+            download_rate: self.bodies.get_download_rate(self.now),
         };
         let result = step(&mut self.headers, &mut context);
         self.has_pending_work |= self.headers.has_pending_work();
@@ -40,7 +40,7 @@ impl<S: Storage> Coordinator<S> {
         tracing::info!(height, "replacing the uncommitted blocks above this height");
         self.counters.reorgs += 1;
         self.limit.lower_to(height);
-        self.truncate_window(height);
+        self.bodies.truncate(&mut self.peers, height);
         self.announcer.handle_reorg(height);
         self.actions.push_back(Action::Reorg { height });
     }

@@ -1,36 +1,31 @@
 //! The coordinator: one state machine that ties peers, headers, the window and commits together.
 
 mod announce;
-mod assignment;
 mod bodies;
 mod commit;
-mod congestion;
 mod connections;
 mod headers;
 mod report;
-mod rescue;
 mod start;
-mod swarm;
 
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::rngs::SmallRng;
 pub use start::StartError;
 
 use crate::announce::Announcer;
+use crate::bodies::Bodies;
 use crate::clock::Clock;
 use crate::commit::Committer;
 use crate::commit_limit::CommitLimit;
 use crate::headers::HeaderSync;
-use crate::meter::{Meter, Seconds};
+use crate::meter::Seconds;
 use crate::peers::{Connector, PeerTable};
 use crate::signatures::Signatures;
 use crate::tree::{Result, Tree};
-use crate::window::Window;
-use crate::wire::{Capabilities, Message};
+use crate::wire::Message;
 use crate::{Action, Chain, Config, Counters, Event, Memory, Now, PeerId, Storage, StorageError};
 
 /// Events that arrive within this time share one scheduling pass.
@@ -49,9 +44,7 @@ const IDLE_PASS_INTERVAL: Seconds = 0.1;
 pub struct Coordinator<S> {
     config: Config,
     chain: Arc<dyn Chain>,
-    capabilities: Capabilities,
     memory: Memory,
-    rng: SmallRng,
     clock: Clock,
     now: Seconds,
     unix_seconds: u64,
@@ -66,13 +59,10 @@ pub struct Coordinator<S> {
     signatures: Signatures,
     headers: HeaderSync,
     limit: CommitLimit,
-    window: Window,
-    bodies: bodies::State,
-    congestion: congestion::State,
+    bodies: Bodies,
     commit: Committer,
     announcer: Announcer,
     progress: report::Progress,
-    download_meter: Meter,
 }
 
 impl<S: Storage> Coordinator<S> {
@@ -105,7 +95,7 @@ impl<S: Storage> Coordinator<S> {
                 });
             }
             Event::BodiesVerified { peer, request, run, result } => {
-                self.handle_bodies_verified(peer, request, run, result);
+                return self.handle_bodies_verified(peer, request, run, result);
             }
             Event::BodyLost { height } => self.handle_body_lost(height),
             Event::BodyUnsupported { block, feature } => {
@@ -124,7 +114,7 @@ impl<S: Storage> Coordinator<S> {
             }
             Event::ExecutorFailed { reason } => self.commit.handle_executor_failure(reason),
             Event::RetainFrom { height } => self.commit.set_consumer_height(height),
-            Event::StagingQuota { bytes } => self.config.staging_quota = bytes,
+            Event::StagingQuota { bytes } => self.bodies.set_staging_quota(bytes),
             Event::Reload { addresses, anchor } => return self.reload(&addresses, anchor),
             Event::SetSigningKey(key) => self.signatures.set_signing_key(key),
             Event::ClearInvalidBlocks => self.clear_invalid_blocks(),
@@ -175,8 +165,7 @@ impl<S: Storage> Coordinator<S> {
             Self::update_commit_limit,
             Self::synchronize_executor,
             Self::fill_window,
-            Self::rescue_late_runs,
-            Self::assign_runs,
+            Self::request_bodies,
             Self::request_commit,
             Self::announce,
         ];
@@ -227,7 +216,7 @@ impl<S: Storage> Coordinator<S> {
     /// Checks internal consistency, above all that each missing height is queued or in flight.
     pub fn check_invariants(&self) -> std::result::Result<(), String> {
         self.tree.check_invariants()?;
-        self.check_window()?;
+        self.bodies.check_invariants(self.tree.get_main_tip().id.height)?;
         self.commit.check_invariants(self.tree.get_main_tip().id.height)
     }
 

@@ -1,6 +1,7 @@
 //! Derives the state, the stall reason and the bottleneck that operators see.
 
 use super::Coordinator;
+use crate::bodies::Bodies;
 use crate::commit::ExecutorState;
 use crate::meter::{Meter, Seconds};
 use crate::peer::Peer;
@@ -222,7 +223,7 @@ impl<S: Storage> Coordinator<S> {
             }
             _ => None,
         };
-        let head = self.window.get_head(commit.get_consumed_height());
+        let head = self.bodies.window().get_head(commit.get_consumed_height());
         // With earlier bodies written, it is a hold or the disk that delays the commit.
         let max_height = self.limit.unheld_height().clamp(height - 1, height);
         let head = head.filter(|head| head.run.first_height <= max_height);
@@ -238,7 +239,7 @@ impl<S: Storage> Coordinator<S> {
         } else if self.peers.is_empty() {
             StallReason::NoPeers { height }
         } else if let Some(head) = head {
-            if self.estimate_slot(head) < remaining_time && self.is_receiving(head) {
+            if Bodies::estimate_arrival(self.now, &self.peers, head) < remaining_time {
                 return None;
             }
             StallReason::BodyUnavailable { height: head.run.first_height }
@@ -266,40 +267,20 @@ impl<S: Storage> Coordinator<S> {
         })
     }
 
-    fn is_receiving(&self, slot: &crate::window::Slot) -> bool {
-        let is_sending = |id: PeerId| self.peers[&id].link.has_recent_payload(self.now);
-        slot.attempts.iter().any(|attempt| is_sending(attempt.peer))
-    }
-
     pub(super) fn find_bottleneck(&self) -> Bottleneck {
-        let is_recent = |at: Option<Seconds>| at.is_some_and(|at| self.now - at < 0.5);
         let commit = &self.commit;
         let execution_rate = self.progress.execution_meter.get_rate(self.now);
         let backlog = commit.executable_height().saturating_sub(commit.executed_height()) as f64;
         if backlog > 0.0
-            && self.window.count_written_up_to(commit.executable_height()) as f64 > execution_rate
+            && self.bodies.window().count_written_up_to(commit.executable_height()) as f64
+                > execution_rate
         {
             Bottleneck::Executor
-        } else if is_recent(self.bodies.disk_wait_at)
-            || commit.get_pending_since().is_some_and(|at| self.now - at > 1.0)
-        {
+        } else if commit.get_pending_since().is_some_and(|at| self.now - at > 1.0) {
             Bottleneck::Disk
-        } else if is_recent(self.bodies.memory_wait_at) {
-            Bottleneck::Memory
-        } else if self.congestion.is_link_limited() || self.is_link_shared() {
-            Bottleneck::Link
         } else {
-            Bottleneck::Peers
+            self.bodies.get_bottleneck(self.now)
         }
-    }
-
-    /// Whether the busy peers have each been much faster than they are together now.
-    fn is_link_shared(&self) -> bool {
-        let busy = self.peers.values().filter(|peer| self.now - peer.useful_at < 2.0);
-        let (peak_rate, rate) = busy.fold((0.0, 0.0), |(peak_rate, rate), peer| {
-            (peak_rate + peer.link.peak_rate, rate + peer.link.get_rate())
-        });
-        peak_rate > 1.3 * rate
     }
 
     /// Returns a snapshot as of the last `handle_*` call.
@@ -317,7 +298,8 @@ impl<S: Storage> Coordinator<S> {
             None if self.progress.is_synced(self.now) && is_near_tip => SyncState::Synced,
             None => SyncState::Syncing,
         };
-        let written_height = self.window.get_written_height(self.commit.get_consumed_height());
+        let written_height =
+            self.bodies.window().get_written_height(self.commit.get_consumed_height());
         Status {
             state,
             stall_reason,
@@ -340,7 +322,7 @@ impl<S: Storage> Coordinator<S> {
             main_work: main_tip.work,
             first_body_height: self.commit.first_body_height(),
             backfill_heights: self.commit.find_backfill_heights(),
-            download_rate: self.download_meter.get_rate(self.now),
+            download_rate: self.bodies.get_download_rate(self.now),
             peer_count: self.peers.len(),
             invalid_blocks: self.tree.invalid_blocks.clone(),
             signers: self.signatures.get_status(&self.tree),

@@ -3,21 +3,16 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use rand::SeedableRng;
-use rand::rngs::SmallRng;
-
 use super::{Coordinator, IDLE_PASS_INTERVAL, report};
 use crate::announce::Announcer;
+use crate::bodies::Bodies;
 use crate::clock::Clock;
 use crate::commit::Committer;
 use crate::commit_limit::CommitLimit;
 use crate::headers::{HeaderSync, recover_main_tip};
-use crate::meter::Meter;
 use crate::peers::{Connector, count_search_slots};
 use crate::signatures::Signatures;
 use crate::tree::{Result, Tree};
-use crate::window::Window;
-use crate::wire::Capabilities;
 use crate::{
     Anchor, Budget, Chain, Config, Counters, Memory, Now, Recovered, Storage, StorageError,
     WorkRule,
@@ -61,7 +56,6 @@ impl<S: Storage> Coordinator<S> {
     pub fn new(
         mut config: Config,
         chain: Arc<dyn Chain>,
-        capabilities: Capabilities,
         budget: Budget,
         storage: S,
         recovered: Recovered,
@@ -91,10 +85,9 @@ impl<S: Storage> Coordinator<S> {
         let rule = WorkRule::new(&*chain, config.confirmation_depth);
         let announcer = Announcer::new(&config, (tree.get_genesis().id, tree.get_genesis().work));
         let mut coordinator = Self {
+            bodies: Bodies::new(seconds, &config, chain.clone(), &memory, state.committed.height),
             chain,
-            capabilities,
             memory,
-            rng: SmallRng::seed_from_u64(config.seed),
             clock: Clock::new(now),
             now: seconds,
             unix_seconds: now.unix_seconds,
@@ -109,13 +102,9 @@ impl<S: Storage> Coordinator<S> {
             signatures: Signatures::new(config.signing_key.clone()),
             headers: HeaderSync::new(seconds, &config),
             limit: CommitLimit::new(seconds, rule, state.limit.height),
-            window: Window::new(state.committed.height),
-            bodies: Default::default(),
-            congestion: Default::default(),
             commit: Committer::new(seconds, state, config.retain_blocks),
             announcer,
             progress: report::Progress::new(seconds),
-            download_meter: Meter::new(0.4),
             config,
         };
         let anchor = coordinator.config.anchor.clone();

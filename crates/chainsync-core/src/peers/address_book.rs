@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::slots::Demand;
 use super::subnet::{identify_subnet, is_public};
+use crate::bodies::DeliveryRecord;
 use crate::meter::Seconds;
-use crate::peer::Refusals;
 use crate::wire::ProtocolKind;
 use crate::{DisconnectCause, PeerId, PeerState};
 
@@ -76,7 +76,7 @@ pub(super) enum Origin {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct History {
     pub(crate) peer: PeerId,
-    pub(crate) refusals: Option<Refusals>,
+    pub(crate) deliveries: DeliveryRecord,
 }
 
 #[derive(Debug)]

@@ -78,9 +78,7 @@ impl PeerTable {
     /// Frees a request's memory. Its bytes still occupy the link if the protocol has no cancel.
     pub(crate) fn cancel_request(&mut self, id: PeerId, request: RequestId) {
         if let Some(peer) = self.peers.get_mut(&id) {
-            if peer.capabilities.answers_every_request {
-                peer.link.remove_unstarted(request);
-            }
+            peer.link.cancel(request, peer.capabilities.answers_every_request);
             self.actions.push_back(Action::Cancel { peer: id, id: request });
         }
     }

@@ -150,8 +150,7 @@ impl Harness {
         let recovered = Recovered { state: CommitState::at_genesis(genesis), header_count: 1 };
         let (chain, budget, now) =
             (Arc::new(TestChain), Budget::new(memory_budget), Now::default());
-        let coordinator =
-            Coordinator::new(config, chain, capabilities, budget, storage, recovered, now).unwrap();
+        let coordinator = Coordinator::new(config, chain, budget, storage, recovered, now).unwrap();
         let (honest, connections, time) = (honest.clone(), BTreeMap::new(), Duration::ZERO);
         let mut harness = Self { coordinator, servers, honest, capabilities, connections, time };
         harness.emit(Event::ExecutorReady { position: genesis });

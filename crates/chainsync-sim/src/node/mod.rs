@@ -223,7 +223,6 @@ impl Node {
         let coordinator = Coordinator::new(
             config,
             environment.chain.clone(),
-            environment.capabilities,
             budget.clone(),
             store,
             recovered,

@@ -164,16 +164,7 @@ pub(super) fn open_coordinator(
         (node.config.clone(), node.chain.clone(), components.budget.clone());
     config.saved_addresses = load_addresses(&node.data_directory);
     let now = components.clocks.read();
-    Coordinator::new(
-        config,
-        chain,
-        node.protocols.chain.capabilities(),
-        budget,
-        store,
-        recovered,
-        now,
-    )
-    .map_err(|error| match error {
+    Coordinator::new(config, chain, budget, store, recovered, now).map_err(|error| match error {
         StartError::Storage(StorageError::Io(error)) => Interruption::Fault(error),
         error => Interruption::Exit(Err(NodeError::Aborted { reason: error.to_string() })),
     })

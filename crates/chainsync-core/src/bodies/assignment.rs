@@ -1,0 +1,341 @@
+//! Assigns queued runs to the peers that have credit, as far as the congestion controller allows.
+//!
+//! A run is *due* when the requests in height order would reach it at the current rate. A peer
+//! takes the run with the least laxity among those that it can deliver about in time. So fast peers
+//! get the next blocks, slow peers get distant ones, and large bodies start early.
+
+use super::congestion::Load;
+use super::distribution::Distribution;
+use super::hedge::is_worth_duplicating;
+use super::pass::{Offer, Pass};
+use super::window::{SIZE_CLASS_COUNT, Slot};
+use crate::link::TransferState;
+use crate::meter::Seconds;
+use crate::tree::Result;
+use crate::wire::MAX_PIPELINED_REQUESTS;
+use crate::{Bottleneck, MemoryClass, PeerId};
+
+/// How much later than due, or than from another peer, a run may be expected to arrive.
+const ARRIVAL_SLACK: Seconds = 0.3;
+/// A run must be in time even if it takes this multiple of the estimate. Slow start, loss and
+/// competing transfers make errors of that size common. See `journal/real-tcp.md`.
+const ARRIVAL_MARGIN: f64 = 2.0;
+/// No run is too urgent for a peer that needs at most this multiple of the best peer's time.
+const MAX_ARRIVAL_RATIO: f64 = 1.25;
+/// Runs of one size class that are examined for one request, which bounds its cost.
+const MAX_SCAN_COUNT: usize = 256;
+/// Ordinary requests leave the rest of a connection's pipeline to headers and the head run.
+const MAX_REQUEST_COUNT: usize = MAX_PIPELINED_REQUESTS - 16;
+/// Requests stop when unwritten bodies equal this much time at the current rate, within the
+/// following bytes and a quarter of the budget.
+const MAX_WRITE_QUEUE_TIME: Seconds = 2.0;
+const MIN_WRITE_QUEUE_BYTES: f64 = 30e6;
+/// While a limit leaves peers idle, one of them is measured at this interval.
+const PROBE_INTERVAL: Seconds = 1.0;
+/// Peers that hold only the first queued runs get those to themselves if they sum to this part of
+/// the rate, which bounds how much commits slow down meanwhile.
+const MIN_PARTIAL_RATE_FRACTION: f64 = 0.125;
+/// A limit counts as the bottleneck for this long after it last stopped a request.
+const BOTTLENECK_TIMEOUT: Seconds = 0.5;
+
+#[derive(Debug, Default)]
+pub(super) struct Assigner {
+    /// The limit that last stopped a request, and when.
+    bottleneck: Option<(Bottleneck, Seconds)>,
+    /// The idle peer that was last moved to the first rank, and when.
+    probe: Option<(PeerId, Seconds)>,
+    /// Time for which the requested bytes occupy the link.
+    queue_delay: Seconds,
+}
+
+impl Assigner {
+    pub(super) fn get_bottleneck(&self, now: Seconds) -> Option<Bottleneck> {
+        self.bottleneck.filter(|(_, at)| now - at < BOTTLENECK_TIMEOUT).map(|(limit, _)| limit)
+    }
+
+    pub(super) fn queue_delay(&self) -> Seconds {
+        self.queue_delay
+    }
+
+    pub(super) fn assign_runs(
+        &mut self,
+        pass: &mut Pass,
+        distribution: &Distribution,
+    ) -> Result<()> {
+        self.queue_delay = 0.0;
+        if pass.window().has_queued_runs()
+            && let Some(bottleneck) = self.fill_credits(pass, distribution)?
+        {
+            self.bottleneck = Some((bottleneck, pass.now()));
+        }
+        Ok(())
+    }
+
+    /// Gives requests to the peers in order of latency. Returns the limit that stopped it, if any.
+    fn fill_credits(
+        &mut self,
+        pass: &mut Pass,
+        distribution: &Distribution,
+    ) -> Result<Option<Bottleneck>> {
+        let max_unwritten = (MAX_WRITE_QUEUE_TIME * pass.congestion.get_rate())
+            .min(pass.context.memory.budget().limit() as f64 / 4.0);
+        if pass.window().estimate_verified_bytes() > max_unwritten.max(MIN_WRITE_QUEUE_BYTES) {
+            return Ok(Some(Bottleneck::Disk));
+        }
+        let bottleneck = self.get_bottleneck(pass.now());
+        let mut plan = Plan::new(pass, distribution, bottleneck);
+        self.queue_delay = plan.load.bytes / plan.total_rate;
+        let probe_index = bottleneck.and_then(|_| self.choose_probe(pass, &plan.offers));
+        for index in probe_index.into_iter().chain(0..plan.offers.len()) {
+            let id = plan.offers[index].peer;
+            let mut is_probe =
+                Some(index) == probe_index && pass.get_peer(id).1.requests.is_empty();
+            while plan.has_credit(pass, id) {
+                let Some(slot) = plan.choose_run(pass, index) else { break };
+                let previous = plan.measure_load(pass, id);
+                let load = Load {
+                    transfer_count: plan.load.transfer_count - previous.transfer_count
+                        + plan.compute_weight(plan.offers[index].rate),
+                    bytes: plan.load.bytes + pass.window().estimate_length(slot),
+                };
+                if !is_probe && !pass.congestion.allows(load, plan.round_trip) {
+                    return Ok(Some(Bottleneck::Link));
+                }
+                let class = pass.get_peer(id).1.get_memory_class();
+                if !pass.request(id, slot.run.first_height, class)? {
+                    if class == MemoryClass::Body {
+                        return Ok(Some(Bottleneck::Memory));
+                    }
+                    break;
+                }
+                let (peer, source) = pass.get_peer(id);
+                let bytes = plan.load.bytes - previous.bytes + plan.measure_load(pass, id).bytes;
+                plan.load = Load { bytes, ..load };
+                plan.offers[index] = pass.create_offer(id, peer, source);
+                if std::mem::take(&mut is_probe) {
+                    self.probe = Some((id, pass.now()));
+                    break;
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Under a limit only the first peers get requests, and a faster one that was measured on a
+    /// busy link would never be found. Returns the index of the peer that has been idle longest.
+    fn choose_probe(&self, pass: &Pass, offers: &[Offer]) -> Option<usize> {
+        let is_running = |(id, started_at): (PeerId, Seconds)| {
+            let source = pass.transfers.sources.get(&id);
+            pass.now() - started_at < PROBE_INTERVAL
+                || source.is_some_and(|it| {
+                    !it.requests.is_empty() && it.requested_at == Some(started_at)
+                })
+        };
+        if (pass.congestion.is_draining() && pass.congestion.is_saturated())
+            || self.probe.is_some_and(is_running)
+        {
+            return None;
+        }
+        let sources = offers.iter().map(|offer| pass.get_peer(offer.peer).1).enumerate();
+        let idle = sources.filter(|(_, it)| it.requests.is_empty() && it.get_failure_count() == 0);
+        let times = idle.map(|(index, source)| (index, source.requested_at.unwrap_or(f64::MIN)));
+        times.min_by(|left, right| left.1.total_cmp(&right.1)).map(|(index, _)| index)
+    }
+}
+
+/// The estimates that one pass assigns by.
+struct Plan<'a> {
+    distribution: &'a Distribution,
+    offers: Vec<Offer>,
+    load: Load,
+    total_rate: f64,
+    /// Means over the sending peers, weighted by their rates.
+    transfer_rate: f64,
+    round_trip: Seconds,
+    /// Runs below this height are left to the peers that hold no others.
+    shared_height: u64,
+    is_memory_short: bool,
+}
+
+impl<'a> Plan<'a> {
+    fn new(pass: &Pass, distribution: &'a Distribution, bottleneck: Option<Bottleneck>) -> Self {
+        let offers = pass.collect_offers();
+        let (mut rate_sum, mut square_sum, mut round_trip_sum) = (f64::MIN_POSITIVE, 0.0, 0.0);
+        for offer in offers.iter().filter(|offer| is_sending(pass, offer.peer)) {
+            rate_sum += offer.rate;
+            square_sum += offer.rate * offer.rate;
+            round_trip_sum += offer.rate * pass.get_peer(offer.peer).0.link.round_trip;
+        }
+        // At the start, single peers are measured sooner than the total.
+        let best_rate = offers.first().map_or(0.0, |offer| offer.rate);
+        let mut plan = Self {
+            distribution,
+            offers,
+            load: Load::default(),
+            total_rate: pass.congestion.get_rate().max(best_rate),
+            transfer_rate: square_sum / rate_sum,
+            round_trip: round_trip_sum / rate_sum,
+            shared_height: 0,
+            is_memory_short: bottleneck == Some(Bottleneck::Memory),
+        };
+        for index in 0..plan.offers.len() {
+            let load = plan.measure_load(pass, plan.offers[index].peer);
+            plan.load.transfer_count += load.transfer_count;
+            plan.load.bytes += load.bytes;
+        }
+        if bottleneck.is_none() {
+            plan.shared_height = plan.find_shared_height(pass);
+        }
+        plan
+    }
+
+    /// The part of a transfer that one at `rate` counts for.
+    fn compute_weight(&self, rate: f64) -> f64 {
+        (rate / self.transfer_rate).min(1.0)
+    }
+
+    fn measure_load(&self, pass: &Pass, id: PeerId) -> Load {
+        let link = &pass.get_peer(id).0.link;
+        if !is_sending(pass, id) {
+            return Load::default();
+        }
+        let transfer_count =
+            if link.is_measured() { self.compute_weight(link.get_rate()) } else { 1.0 };
+        Load { transfer_count, bytes: link.get_backlog() }
+    }
+
+    /// Lagging peers and those on a fork are useful only until the runs that they hold are taken.
+    /// Returns the height above those runs, if such peers are fast enough to take them all.
+    fn find_shared_height(&self, pass: &Pass) -> u64 {
+        let end_height = pass.window().end_height().min(pass.context.commit_limit);
+        let (mut rate, mut height) = (0.0, u64::MAX);
+        for offer in &self.offers {
+            let (peer, source) = pass.get_peer(offer.peer);
+            if peer.common_height < end_height
+                && source.is_reliable()
+                && !source.requests.is_empty()
+            {
+                (rate, height) = (rate + offer.rate, height.min(peer.common_height + 1));
+            }
+        }
+        if rate > MIN_PARTIAL_RATE_FRACTION * self.total_rate { height } else { 0 }
+    }
+
+    fn has_credit(&self, pass: &Pass, id: PeerId) -> bool {
+        let (now, (peer, source)) = (pass.now(), pass.get_peer(id));
+        let link = &peer.link;
+        if peer.resume_at > now || source.is_backing_off(now) {
+            return false;
+        }
+        match link.get_state(now) {
+            TransferState::Idle => true,
+            _ if link.is_draining(now) || link.get_request_count() >= MAX_REQUEST_COUNT => false,
+            // A peer that ignores header requests may still serve bodies, and only the reply to a
+            // later request shows that a silent peer skipped one.
+            TransferState::Overdue if source.requests.is_empty() => true,
+            TransferState::Overdue => link.get_request_count() == 1 && source.is_reliable(),
+            TransferState::Stalled => false,
+            TransferState::Active => {
+                let credit = link.get_body_credit(self.is_memory_short);
+                link.get_active_backlog() < credit.min(source.get_max_credit())
+            }
+        }
+    }
+
+    fn may_request(&self, pass: &Pass, offer: &Offer, slot: &Slot) -> bool {
+        is_useful(pass, offer, slot) && self.distribution.is_eligible(offer.peer, slot.run)
+    }
+
+    /// Returns the run for the peer of the offer at `index`.
+    fn choose_run<'p>(&self, pass: &'p Pass, index: usize) -> Option<&'p Slot> {
+        let (offer, window) = (&self.offers[index], pass.window());
+        let peer = pass.get_peer(offer.peer).0;
+        let min_height = peer.claim.first_body_height;
+        let end = window.find_distance(peer.common_height + 1);
+        let choose_from = |height| {
+            let distances = (window.find_distance(height), end);
+            let timely = self.choose_timely_run(pass, index, distances);
+            timely.or_else(|| self.choose_last_run(pass, offer, distances))
+        };
+        let is_available = |slot: &&Slot| is_useful(pass, offer, slot);
+        (self.shared_height > min_height)
+            .then(|| choose_from(self.shared_height))
+            .flatten()
+            .or_else(|| choose_from(min_height))
+            .or_else(|| window.iter_background(min_height).take(MAX_SCAN_COUNT).find(is_available))
+    }
+
+    /// Returns the run with the least laxity that the peer delivers in time, or about as soon as
+    /// any other peer would.
+    fn choose_timely_run<'p>(
+        &self,
+        pass: &'p Pass,
+        index: usize,
+        (start, end): (f64, f64),
+    ) -> Option<&'p Slot> {
+        let (offer, window) = (&self.offers[index], pass.window());
+        let choices = (0..SIZE_CLASS_COUNT).filter_map(|size_class| {
+            let lead = ARRIVAL_MARGIN * offer.estimate_arrival(window.get_max_length(size_class)?);
+            let min_distance = (lead - ARRIVAL_SLACK - pass.executor_backlog) * self.total_rate;
+            let find_from = |start| {
+                let mut slots =
+                    window.iter_size_class(size_class, (start, end)).take(MAX_SCAN_COUNT);
+                slots.find(|slot| self.may_request(pass, offer, slot))
+            };
+            let first = find_from(start)?;
+            if window.estimate_distance(first) >= min_distance
+                || !self.has_faster_peer(pass, index, first)
+            {
+                return Some(first);
+            }
+            find_from(min_distance)
+        });
+        let compute_laxity = |slot: &Slot| {
+            window.estimate_distance(slot) / self.total_rate
+                - ARRIVAL_MARGIN * offer.estimate_arrival(window.estimate_length(slot))
+        };
+        choices.min_by(|left, right| compute_laxity(left).total_cmp(&compute_laxity(right)))
+    }
+
+    /// Whether a peer that ranks before the one at `index` would deliver `slot` clearly sooner.
+    fn has_faster_peer(&self, pass: &Pass, index: usize, slot: &Slot) -> bool {
+        let length = pass.window().estimate_length(slot);
+        let arrival = self.offers[index].estimate_arrival(length);
+        self.offers[..index].iter().any(|other| {
+            MAX_ARRIVAL_RATIO * other.estimate_arrival(length) + ARRIVAL_SLACK < arrival
+                && self.may_request(pass, other, slot)
+        })
+    }
+
+    /// Returns the farthest run of the largest size class that the peer delivers, without a margin,
+    /// before the others have delivered everything else.
+    fn choose_last_run<'p>(
+        &self,
+        pass: &'p Pass,
+        offer: &Offer,
+        distances: (f64, f64),
+    ) -> Option<&'p Slot> {
+        let window = pass.window();
+        let deadline = pass.executor_backlog
+            + (window.estimate_queued_bytes() + self.load.bytes) / self.total_rate;
+        let is_in_time =
+            |slot: &&Slot| offer.estimate_arrival(window.estimate_length(slot)) < deadline;
+        (0..SIZE_CLASS_COUNT).rev().find_map(|size_class| {
+            let slots = window.iter_size_class(size_class, distances).rev().take(MAX_SCAN_COUNT);
+            slots.take_while(is_in_time).find(|slot| self.may_request(pass, offer, slot))
+        })
+    }
+}
+
+/// Whether the peer may be asked for `slot`, and would be well ahead of its other requests.
+fn is_useful(pass: &Pass, offer: &Offer, slot: &Slot) -> bool {
+    let arrival = || offer.estimate_arrival(pass.window().estimate_length(slot));
+    pass.is_available(offer.peer, slot)
+        && slot.late_arrival.is_none_or(|late| is_worth_duplicating(late, arrival()))
+}
+
+/// Whether the peer's bodies, cancelled ones included, occupy the link or are about to.
+fn is_sending(pass: &Pass, id: PeerId) -> bool {
+    let link = &pass.context.peers[&id].link;
+    link.get_state(pass.now()) == TransferState::Active && link.has_body_request()
+}

@@ -1,0 +1,341 @@
+//! Keeps the progress promise for the *head* run, the lowest one that is not written.
+//!
+//! Its requests ignore credits and the congestion controller. While no copy is arriving in time,
+//! their number doubles at a fixed interval, so that liars cost a total time and not one each.
+
+use super::distribution::Distribution;
+use super::hedge::{HEDGE_SLACK, MAX_ATTEMPT_COUNT, estimate_waste, is_worth_duplicating};
+use super::pass::{Offer, Pass};
+use super::source::Source;
+use super::window::{Attempt, Slot};
+use super::{Failure, Reconnect};
+use crate::meter::Seconds;
+use crate::peers::PeerTable;
+use crate::tree::Result;
+use crate::{BlockId, MemoryClass, PeerId, Run};
+
+/// The fan-out doubles at this interval, so 49 stallers cost about 3 s in total.
+const DOUBLING_INTERVAL: Seconds = 0.4;
+/// After this long, the run also goes to peers whose estimates look no better.
+const FAN_OUT_AGE: Seconds = 1.5;
+/// A commit gap that justifies duplicates beyond their budget, and one that threatens the promise.
+const LONG_GAP: Seconds = 10.0;
+const CRITICAL_GAP: Seconds = 23.0;
+/// While a copy is arriving, each other peer is tried at most once in this time.
+const RETRY_INTERVAL: Seconds = 8.0;
+/// A copy is compared with the others after this long plus the following round trips.
+const TRIAL_TIME: Seconds = 0.4;
+const TRIAL_ROUND_TRIPS: f64 = 3.0;
+/// A transfer below this part of a typical one's rate is limited by its peer, not by the link.
+const MIN_SHARED_RATE_FRACTION: f64 = 0.4;
+/// Time for the rates to settle after connections were closed.
+const SHEDDING_INTERVAL: Seconds = 1.0;
+/// Closing a connection must gain more than this, which exceeds the cost of a reconnect.
+const MIN_SHEDDING_GAIN: Seconds = 3.0;
+/// The driver frees memory asynchronously, within this time.
+const REVOCATION_INTERVAL: Seconds = 0.05;
+/// A request that completes within this time frees its memory sooner by completing.
+const IMMINENT_TIME: Seconds = 0.5;
+
+/// The state of one request for the head run.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Progress {
+    pub(super) attempt: Attempt,
+    pub(super) arrival: Seconds,
+    pub(super) received_bytes: f64,
+    /// Whether its bytes are arriving, or those of a reply that it is queued behind.
+    pub(super) is_delivering: bool,
+}
+
+/// Returns the state of each request for `slot`, by ascending arrival. An overdue reply is trusted
+/// less, however close it seems.
+pub(super) fn collect_progress(now: Seconds, peers: &PeerTable, slot: &Slot) -> Vec<Progress> {
+    let describe = |attempt: &Attempt| {
+        let link = &peers[&attempt.peer].link;
+        let reply = link.iter_replies(now).find(|reply| reply.id == attempt.id);
+        Progress {
+            attempt: *attempt,
+            arrival: reply.map_or(0.0, |reply| reply.arrival.max(now - attempt.expected_at)),
+            received_bytes: reply.map_or(0.0, |reply| reply.received as f64),
+            is_delivering: reply.is_none() || link.is_delivering(now, attempt.id),
+        }
+    };
+    let mut progress: Vec<_> = slot.attempts.iter().map(describe).collect();
+    progress.sort_by(|left, right| left.arrival.total_cmp(&right.arrival));
+    progress
+}
+
+#[derive(Debug, Default)]
+pub(super) struct HeadMonitor {
+    /// First height of the head run, since when it is the head, and since when it has had a request.
+    height: u64,
+    since: Seconds,
+    requested_at: Option<Seconds>,
+    /// The expected commit gap, if fewer competing transfers would shorten it.
+    delay: Seconds,
+    revoked_at: Seconds,
+    shed_at: Seconds,
+}
+
+impl HeadMonitor {
+    pub(super) fn delay(&self) -> Seconds {
+        self.delay
+    }
+
+    /// Sends and cancels requests for the head run. `allowance` is the bytes that duplicates may
+    /// waste. Returns the connections that delay the run.
+    pub(super) fn advance(
+        &mut self,
+        pass: &mut Pass,
+        distribution: &Distribution,
+        allowance: Option<f64>,
+    ) -> Result<Vec<(PeerId, Reconnect)>> {
+        let head = pass.window().get_requestable_head().filter(|slot| !slot.is_verified);
+        let height = head.map_or(0, |slot| slot.run.first_height);
+        if height != self.height {
+            (self.height, self.since, self.requested_at) = (height, pass.now(), None);
+        }
+        self.delay = 0.0;
+        if head.is_none() {
+            return Ok(Vec::new());
+        }
+        while self.add_attempt(pass, distribution, allowance)? {}
+        let now = pass.now();
+        let progress = collect_progress(now, pass.context.peers, self.get_slot(pass));
+        let min_rate = MIN_SHARED_RATE_FRACTION * pass.congestion.get_transfer_rate();
+        let has_fair_share = |it: &Progress| {
+            it.is_delivering && pass.context.peers[&it.attempt.peer].link.get_rate() > min_rate
+        };
+        let is_shared = progress.iter().any(has_fair_share);
+        pass.transfers.window.modify(height, |slot| {
+            for (attempt, progress) in slot.attempts.iter_mut().zip(&progress) {
+                // A full link is no peer's fault. Otherwise the time falls with the estimate, or a
+                // reply that always looks imminent would be overdue only after its first estimate.
+                let is_new = now == self.since || now - progress.attempt.sent_at < FAN_OUT_AGE;
+                let expected_at =
+                    if (is_new || pass.congestion.is_saturated()) && has_fair_share(progress) {
+                        now + pass.context.peers[&progress.attempt.peer]
+                            .link
+                            .estimate_arrival(now, progress.attempt.id)
+                    } else {
+                        progress.attempt.expected_at.min(now + 2.0 * progress.arrival + HEDGE_SLACK)
+                    };
+                *attempt = Attempt { expected_at, ..progress.attempt };
+            }
+        });
+        let Some(best) = progress.iter().find(|it| it.is_delivering) else { return Ok(Vec::new()) };
+        let gap = now - self.since + best.arrival;
+        if allowance.is_some_and(|bytes| {
+            progress.iter().skip(1).map(|it| it.received_bytes).sum::<f64>() > bytes
+        }) {
+            let is_link_short = pass.congestion.is_saturated();
+            cancel_slow_copies(pass, &progress, if is_link_short { 1 } else { 2 });
+        }
+        if is_shared {
+            self.delay = gap - pass.executor_backlog;
+        }
+        let is_due = now - self.shed_at.max(self.since + FAN_OUT_AGE) > SHEDDING_INTERVAL;
+        Ok(if is_due && gap > CRITICAL_GAP { self.shed_transfers(pass, best) } else { Vec::new() })
+    }
+
+    fn get_slot<'p>(&self, pass: &'p Pass) -> &'p Slot {
+        &pass.window().slots()[&self.height]
+    }
+
+    /// Requests the run from one more peer if it needs one. Returns whether it did.
+    fn add_attempt(
+        &mut self,
+        pass: &mut Pass,
+        distribution: &Distribution,
+        allowance: Option<f64>,
+    ) -> Result<bool> {
+        let (now, slot) = (pass.now(), self.get_slot(pass));
+        let is_first = slot.attempts.is_empty();
+        if !is_first {
+            self.requested_at.get_or_insert(now);
+        }
+        let Some(allowance) = allowance.or(is_first.then_some(0.0)) else { return Ok(false) };
+        let Some(id) = self.choose_peer(pass, distribution, allowance) else {
+            return if is_first { self.split_for_partial_holder(pass) } else { Ok(false) };
+        };
+        // Duplicates leave the reserve to the executor, which frees memory.
+        let class = if is_first { MemoryClass::Head } else { MemoryClass::Body };
+        if !pass.request(id, self.height, class)? {
+            self.revoke_reservations(pass);
+            return Ok(false);
+        }
+        if !is_first {
+            pass.transfers.sources.entry(id).and_modify(|it| it.record.tried_at = Some(now));
+        }
+        Ok(true)
+    }
+
+    fn choose_peer(
+        &self,
+        pass: &Pass,
+        distribution: &Distribution,
+        allowance: f64,
+    ) -> Option<PeerId> {
+        let (now, slot) = (pass.now(), self.get_slot(pass));
+        let (age, length) = (now - self.since, pass.window().estimate_length(slot));
+        let progress = collect_progress(now, pass.context.peers, slot);
+        let arrival = progress.first().map_or(f64::INFINITY, |best| best.arrival);
+        // The estimate of a reply that has not started is unconfirmed: if it counted, each new
+        // staller would postpone the next request, and they would be tried in turn.
+        let delivering = progress.iter().find(|it| it.is_delivering);
+        let gap = age + delivering.map_or(f64::INFINITY, |best| best.arrival);
+        let hedge_at = self.since + distribution.get_hedge_delay();
+        let hedge_age = now - self.requested_at.unwrap_or(now).max(hedge_at);
+        let max_count = (1.0 + hedge_age / DOUBLING_INTERVAL).exp2() as usize;
+        if arrival <= (HEDGE_SLACK + pass.executor_backlog.min(LONG_GAP) - age).max(0.0)
+            || progress.len() >= max_count.max(MAX_ATTEMPT_COUNT)
+        {
+            return None;
+        }
+        let is_fanning_out = hedge_age > FAN_OUT_AGE && gap > LONG_GAP;
+        // On a full link, further copies only slow down one that would be in time by itself.
+        let is_link_cause = pass.congestion.is_saturated()
+            && delivering.is_some_and(|best| {
+                let rate = pass.get_peer(best.attempt.peer).0.link.get_rate();
+                rate > MIN_SHARED_RATE_FRACTION * pass.congestion.get_transfer_rate()
+                    && age + (length - best.received_bytes) / pass.congestion.get_rate()
+                        < CRITICAL_GAP
+            });
+        let is_due = |source: &Source| match source.record.tried_at {
+            Some(at) => !is_link_cause && (at < self.since || now - at > RETRY_INTERVAL),
+            None => !is_link_cause || !source.has_delivered(),
+        };
+        let is_useful = |offer: &Offer| {
+            let new_arrival = offer.estimate_arrival(length);
+            let is_affordable = delivering.is_none_or(|best| {
+                let waste = estimate_waste(length, best.received_bytes, best.arrival, new_arrival);
+                waste <= allowance || (gap > LONG_GAP && is_due(pass.get_peer(offer.peer).1))
+            });
+            is_worth_duplicating(arrival, new_arrival) && is_affordable
+        };
+        let is_untried = |offer: &Offer| {
+            let (peer, source) = pass.get_peer(offer.peer);
+            let Some(best) = delivering else { return true };
+            if peer.link.has_recent_payload(now) && !source.requests.is_empty() {
+                return gap > CRITICAL_GAP
+                    && length / offer.rate + MIN_SHEDDING_GAIN < best.arrival;
+            }
+            best.arrival > FAN_OUT_AGE && is_due(source)
+        };
+        let offers = pass.collect_offers().into_iter().filter(|offer| {
+            let (peer, source) = pass.get_peer(offer.peer);
+            let is_unknown = source.requested_at.is_none()
+                && hedge_age > FAN_OUT_AGE
+                && !pass.congestion.is_saturated()
+                && !pass.window().has_queued_runs();
+            (is_useful(offer) || ((is_fanning_out || is_unknown) && is_untried(offer)))
+                && pass.is_available(offer.peer, slot)
+                && (now >= hedge_at || distribution.is_eligible(offer.peer, slot.run))
+                && (source.get_failure_count() > 0
+                    || (peer.resume_at <= now && !source.is_backing_off(now)))
+        });
+        // Liars that refuse keep good estimates. With memory for few attempts they would exclude a
+        // distant peer, so the fan-out takes the peers in turn.
+        let compute_rank = |offer: &Offer| {
+            let tried_at = pass.get_peer(offer.peer).1.record.tried_at;
+            let turn = tried_at.filter(|at| is_fanning_out && *at >= self.since).unwrap_or(0.0);
+            let has_failed = hedge_age > FAN_OUT_AGE && slot.has_peer_failed(offer.peer);
+            (has_failed, turn.to_bits(), offer.estimate_arrival(length).to_bits())
+        };
+        offers.min_by_key(compute_rank).map(|offer| offer.peer)
+    }
+
+    /// Splits the run if peers hold only its first blocks. Returns whether it did.
+    fn split_for_partial_holder(&self, pass: &mut Pass) -> Result<bool> {
+        let run = self.get_slot(pass).run;
+        let first = Run { last: BlockId { height: run.first_height, ..run.last }, ..run };
+        let ends = pass
+            .context
+            .peers
+            .values()
+            .filter(|peer| peer.has_run(first) && !peer.has_run(run))
+            .map(|peer| {
+                let contiguous_height = peer.claim.last_body_height.unwrap_or(u64::MAX);
+                contiguous_height.min(peer.common_height).max(run.first_height)
+            });
+        let Some(end) = ends.max() else { return Ok(false) };
+        pass.split(run.first_height, (end + 1 - run.first_height) as usize).map(|()| true)
+    }
+
+    /// Frees memory for the run: first from the farthest requests, then from its own slowest.
+    fn revoke_reservations(&mut self, pass: &mut Pass) {
+        let (now, head, memory) = (pass.now(), self.get_slot(pass), pass.context.memory);
+        if now - self.revoked_at < REVOCATION_INTERVAL {
+            return;
+        }
+        self.revoked_at = now;
+        let required = pass.compute_reservation(head).0 + memory.get_headroom(MemoryClass::Body);
+        let (mut available, mut revoked) = (memory.budget().available(), Vec::new());
+        for slot in pass.window().slots().values().rev().filter(|slot| slot.run != head.run) {
+            for progress in collect_progress(now, pass.context.peers, slot) {
+                if available < required && progress.arrival > IMMINENT_TIME {
+                    available += pass.compute_reservation(slot).1;
+                    revoked.push(progress.attempt);
+                }
+            }
+        }
+        if revoked.is_empty() {
+            let mut progress = collect_progress(now, pass.context.peers, head);
+            progress.retain(|it| has_had_trial(pass, it));
+            for Progress { attempt, .. } in progress.into_iter().skip(1) {
+                let request = (attempt.peer, attempt.id);
+                pass.transfers.fail(now, pass.context.peers, request, Failure::Timeout);
+            }
+        }
+        revoked.into_iter().for_each(|attempt| pass.cancel(attempt.peer, attempt.id));
+    }
+
+    /// Returns the connections to close so that `best` completes in time. This discards partial
+    /// transfers, so it is the last resort, for a link that has become far slower.
+    fn shed_transfers(&mut self, pass: &Pass, best: &Progress) -> Vec<(PeerId, Reconnect)> {
+        let (now, Attempt { peer: id, id: request, .. }) = (pass.now(), best.attempt);
+        let peer = pass.get_peer(id).0;
+        self.shed_at = now;
+        let others = pass.iter_peers().filter(|it| it.0 != id && it.1.link.has_recent_payload(now));
+        // The bytes that each other transfer takes from the link before the run is complete.
+        let mut others: Vec<_> = others
+            .map(|(id, peer, _)| {
+                (id, peer.link.get_backlog().min(peer.link.get_rate() * best.arrival))
+            })
+            .collect();
+        others.sort_by(|left, right| right.1.total_cmp(&left.1));
+        let rate = pass.congestion.get_current_rate(now);
+        let other_bytes: f64 = others.iter().map(|(_, bytes)| bytes).sum();
+        let mut excess_bytes = other_bytes + peer.link.get_rate() * best.arrival
+            - rate * (self.since + CRITICAL_GAP - now).max(MIN_SHEDDING_GAIN);
+        if self.delay > 0.0
+            && excess_bytes > 0.0
+            && other_bytes > rate * MIN_SHEDDING_GAIN
+            && !pass.congestion.has_spare_capacity()
+        {
+            let shed = others.into_iter().take_while(|(_, bytes)| {
+                excess_bytes -= bytes;
+                excess_bytes + bytes > 0.0
+            });
+            return shed.map(|(id, _)| (id, Reconnect::Congestion)).collect();
+        }
+        // Replies are ordered, so only a new connection puts the run before earlier requests.
+        let is_blocked =
+            !peer.is_inbound && peer.link.estimate_queue_delay(request) > MIN_SHEDDING_GAIN;
+        Vec::from_iter(is_blocked.then_some((id, Reconnect::HeadOfLine)))
+    }
+}
+
+fn has_had_trial(pass: &Pass, progress: &Progress) -> bool {
+    let round_trip = pass.get_peer(progress.attempt.peer).0.link.round_trip;
+    let round_trip_count = if progress.received_bytes > 0.0 { TRIAL_ROUND_TRIPS } else { 1.0 };
+    pass.now() - progress.attempt.sent_at > TRIAL_TIME + round_trip_count * round_trip
+}
+
+/// Cancels the copies that are arriving, except for the first `kept_count` to complete.
+fn cancel_slow_copies(pass: &mut Pass, progress: &[Progress], kept_count: usize) {
+    let is_copy =
+        |it: &&Progress| it.is_delivering && it.received_bytes > 0.0 && has_had_trial(pass, it);
+    let slow: Vec<_> = progress.iter().filter(is_copy).skip(kept_count).collect();
+    slow.into_iter().for_each(|it| pass.cancel(it.attempt.peer, it.attempt.id));
+}

@@ -1,0 +1,437 @@
+//! Downloads the bodies of the main chain.
+
+mod assignment;
+mod congestion;
+mod distribution;
+mod head;
+mod hedge;
+mod pass;
+mod source;
+mod window;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use self::assignment::Assigner;
+use self::congestion::CongestionController;
+use self::distribution::Distribution;
+use self::head::{HeadMonitor, collect_progress};
+use self::hedge::Hedger;
+use self::pass::{Pass, Transfers, describe_blocks, read_blocks};
+pub(crate) use self::source::DeliveryRecord;
+use self::source::Source;
+pub(crate) use self::window::Window;
+use self::window::{MAX_SLOT_COUNT, Slot};
+use crate::commit::Committer;
+use crate::link::Delivery;
+use crate::meter::Seconds;
+use crate::peers::PeerTable;
+use crate::tree::{Result, Tree};
+use crate::wire::{MAX_RUN_COUNT, PayloadKind};
+use crate::{
+    Bottleneck, Chain, Config, Counters, HeaderRecords, Memory, PeerId, Policy, RequestId, Run,
+    Storage,
+};
+
+/// Headers read in one step of filling the window, and the most steps in one pass.
+const FILL_COUNT: u64 = MAX_RUN_COUNT as u64;
+const FILL_STEP_COUNT: usize = 16;
+/// Time between two scans of all requests.
+const SCAN_INTERVAL: Seconds = 0.05;
+/// Most slots for lost bodies that no commit waits for, and for backfill.
+const MAX_REPAIR_COUNT: usize = 2048;
+/// Block counts of [`Policy::low_water_refill`].
+const LOW_WATER_MARK: u64 = 2000;
+const HIGH_WATER_MARK: u64 = 4000;
+
+/// Why a request ended without its data. None of them proves a lie.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Failure {
+    /// Answered with not-found, or skipped.
+    Missing,
+    Busy,
+    Timeout,
+}
+
+/// Why a connection should be replaced. None of them blames the peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reconnect {
+    CancelledReplies,
+    Congestion,
+    HeadOfLine,
+}
+
+impl Reconnect {
+    pub(crate) fn get_reason(self) -> &'static str {
+        match self {
+            Self::CancelledReplies => "closed to cancel its requests",
+            Self::Congestion => "closed to free the local link",
+            Self::HeadOfLine => "closed to request the head block first",
+        }
+    }
+}
+
+/// The headers of the main chain, and the bodies that the store holds for them.
+pub(crate) trait MainLog {
+    fn read_headers(&mut self, first_height: u64, count: usize) -> Result<HeaderRecords>;
+
+    /// Returns the length of each stored body.
+    fn find_bodies(
+        &mut self,
+        first_height: u64,
+        records: &HeaderRecords,
+    ) -> Result<Vec<Option<u32>>>;
+}
+
+impl<S: Storage> MainLog for Tree<S> {
+    fn read_headers(&mut self, first_height: u64, count: usize) -> Result<HeaderRecords> {
+        self.read_main(first_height, count)
+    }
+
+    fn find_bodies(
+        &mut self,
+        first_height: u64,
+        records: &HeaderRecords,
+    ) -> Result<Vec<Option<u32>>> {
+        self.storage.find_bodies(first_height, records)
+    }
+}
+
+/// What a pass uses besides the state of [`Bodies`].
+pub(crate) struct Context<'a> {
+    pub(crate) now: Seconds,
+    pub(crate) peers: &'a mut PeerTable,
+    pub(crate) log: &'a mut dyn MainLog,
+    pub(crate) memory: &'a Memory,
+    pub(crate) counters: &'a mut Counters,
+    /// The commit limit, regardless of a hold.
+    pub(crate) commit_limit: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Bodies {
+    chain: Arc<dyn Chain>,
+    policy: Policy,
+    transfers: Transfers,
+    congestion: CongestionController,
+    assigner: Assigner,
+    hedger: Hedger,
+    head: HeadMonitor,
+    distribution: Distribution,
+    /// Heights that were reported lost and are not yet back in the window.
+    lost_heights: BTreeSet<u64>,
+    refill_height: u64,
+    scanned_at: Seconds,
+}
+
+impl Bodies {
+    /// Creates a scheduler that needs the bodies above `consumed_height`.
+    pub(crate) fn new(
+        now: Seconds,
+        config: &Config,
+        chain: Arc<dyn Chain>,
+        memory: &Memory,
+        consumed_height: u64,
+    ) -> Self {
+        let mut quota = config.staging_quota;
+        if config.policy.memory_window {
+            quota = quota.min(memory.budget().limit() as u64 * 3 / 4);
+        }
+        let has_lengths = chain.parse_header(chain.genesis_header()).body_length.is_some();
+        let max_unknown_length = (!has_lengths).then(|| chain.max_body_length());
+        let window = Window::new(consumed_height, quota, max_unknown_length);
+        Self {
+            chain,
+            policy: config.policy,
+            transfers: Transfers { window, sources: BTreeMap::new() },
+            congestion: CongestionController::new(now),
+            assigner: Assigner::default(),
+            hedger: Hedger::default(),
+            head: HeadMonitor::default(),
+            distribution: Distribution::new(config),
+            lost_heights: BTreeSet::new(),
+            refill_height: 0,
+            scanned_at: now,
+        }
+    }
+
+    pub(crate) fn window(&self) -> &Window {
+        &self.transfers.window
+    }
+
+    /// Payload bytes per second, headers included.
+    pub(crate) fn get_download_rate(&self, now: Seconds) -> f64 {
+        self.congestion.get_current_rate(now)
+    }
+
+    /// What limits the download: the disk, memory, the link or the peers.
+    pub(crate) fn get_bottleneck(&self, now: Seconds) -> Bottleneck {
+        let network =
+            if self.congestion.is_saturated() { Bottleneck::Link } else { Bottleneck::Peers };
+        self.assigner.get_bottleneck(now).unwrap_or(network)
+    }
+
+    /// Time until `slot` is complete; infinite if no copy is arriving.
+    pub(crate) fn estimate_arrival(now: Seconds, peers: &PeerTable, slot: &Slot) -> Seconds {
+        let best = collect_progress(now, peers, slot).into_iter().find(|it| it.is_delivering);
+        best.map_or(f64::INFINITY, |best| best.arrival)
+    }
+
+    pub(crate) fn add_peer(&mut self, id: PeerId, record: DeliveryRecord) {
+        self.transfers.sources.insert(id, Source::new(record));
+    }
+
+    /// Queues the peer's runs again, and returns the record for its next connection.
+    pub(crate) fn remove_peer(&mut self, now: Seconds, id: PeerId) -> DeliveryRecord {
+        let mut source = self.transfers.sources.remove(&id).unwrap_or_default();
+        if !source.requests.is_empty() {
+            source.add_failure(now, Failure::Missing);
+        }
+        for first_height in source.requests.into_values() {
+            self.transfers.window.modify(first_height, |slot| {
+                slot.attempts.retain(|attempt| attempt.peer != id);
+            });
+        }
+
+        source.record
+    }
+
+    pub(crate) fn set_staging_quota(&mut self, bytes: u64) {
+        self.transfers.window.set_quota(bytes);
+    }
+
+    /// Records payload bytes of any kind.
+    pub(crate) fn handle_progress(&mut self, now: Seconds, id: PeerId, delivery: &Delivery) {
+        let bytes = delivery.new_bytes as f64;
+        self.congestion.add_bytes(now, bytes);
+        if delivery.kind == Some(PayloadKind::Bodies) {
+            self.congestion.add_transfer(id, bytes, delivery.busy_time);
+            if delivery.is_cancelled {
+                self.hedger.add_wasted_bytes(bytes);
+            }
+        }
+    }
+
+    /// Queues the run of a failed request again. Returns whether it was a body request.
+    pub(crate) fn handle_failure(
+        &mut self,
+        now: Seconds,
+        peers: &mut PeerTable,
+        request: (PeerId, RequestId),
+        failure: Failure,
+    ) -> bool {
+        self.transfers.fail(now, peers, request, failure)
+    }
+
+    /// Handles a valid reply. `run` may be only the first blocks of what was requested.
+    pub(crate) fn handle_verified(
+        &mut self,
+        context: Context,
+        (id, request): (PeerId, RequestId),
+        run: Run,
+    ) -> Result<()> {
+        let (Context { now, peers, log, .. }, transfers) = (context, &mut self.transfers);
+        let is_outstanding = transfers.remove_attempt(id, request).is_some();
+        let Some(slot) = transfers.window.slots().get(&run.first_height) else { return Ok(()) };
+        let is_prefix = is_outstanding && run.last.height < slot.run.last.height;
+        if slot.run != run && !is_prefix {
+            return Ok(());
+        }
+        let (length, block_count) =
+            (transfers.window.estimate_length(slot), slot.run.block_count());
+        for progress in collect_progress(now, peers, slot) {
+            let (attempt, overdue) = (progress.attempt, now - progress.attempt.expected_at);
+            self.hedger.add_wasted_bytes(progress.received_bytes);
+            transfers.cancel(peers, attempt.peer, attempt.id);
+            let source = transfers.sources.get_mut(&attempt.peer);
+            // Losing a race is a failure only if the peer would have missed its estimate by far.
+            let lateness = overdue + progress.arrival;
+            if let Some(source) = source.filter(|_| lateness > hedge::HEDGE_SLACK / 2.0) {
+                source.start_backoff(now, lateness.min(2.0 * (now - attempt.sent_at)));
+            }
+        }
+        transfers.sources.entry(id).and_modify(|source| source.add_delivery(length));
+        if is_prefix {
+            let records = log.read_headers(run.first_height, block_count)?;
+            let blocks = describe_blocks(&*self.chain, run.first_height, &records);
+            transfers.window.split(&blocks, run.block_count());
+        }
+        transfers.window.modify(run.first_height, |slot| slot.is_verified = true);
+        Ok(())
+    }
+
+    /// Returns whether the `length` bytes that were written for `run` are to be kept.
+    pub(crate) fn handle_written(
+        &mut self,
+        peers: &mut PeerTable,
+        run: Run,
+        length: usize,
+    ) -> bool {
+        let transfers = &mut self.transfers;
+        let slot = transfers.window.slots().get(&run.first_height);
+        let Some(slot) = slot.filter(|slot| slot.run == run) else { return false };
+        for attempt in slot.attempts.clone() {
+            transfers.cancel(peers, attempt.peer, attempt.id);
+        }
+        self.hedger.add_useful_bytes(length as f64);
+        transfers.window.complete(run, length)
+    }
+
+    /// Fetches the stored body at `height` again. `is_needed` if a commit waits for it.
+    pub(crate) fn handle_lost(&mut self, height: u64, is_needed: bool) {
+        let has_room = self.lost_heights.len() < MAX_REPAIR_COUNT
+            && self.window().slots().len() < MAX_SLOT_COUNT + MAX_REPAIR_COUNT;
+        if has_room || is_needed {
+            self.lost_heights.insert(height);
+        }
+    }
+
+    /// Queues the `count` bodies from `first_height`, which are below the window's end and in no slot.
+    fn queue_missing(
+        &mut self,
+        log: &mut dyn MainLog,
+        first_height: u64,
+        count: usize,
+    ) -> Result<()> {
+        let records = log.read_headers(first_height, count)?;
+        self.transfers.window.insert_missing(&describe_blocks(
+            &*self.chain,
+            first_height,
+            &records,
+        ));
+        Ok(())
+    }
+
+    /// Frees the quota of the bodies up to `height`, and returns their bytes.
+    pub(crate) fn set_consumed_height(&mut self, height: u64) -> u64 {
+        self.transfers.window.set_consumed_height(height)
+    }
+
+    /// Forgets the bodies above `height`, and cancels their requests.
+    pub(crate) fn truncate(&mut self, peers: &mut PeerTable, height: u64) {
+        for attempt in self.transfers.window.truncate(height).into_iter().flat_map(|it| it.attempts)
+        {
+            self.transfers.cancel(peers, attempt.peer, attempt.id);
+        }
+    }
+
+    /// Forgets all bodies, and continues above `height`.
+    pub(crate) fn skip_to(&mut self, peers: &mut PeerTable, height: u64) {
+        self.truncate(peers, 0);
+        self.transfers.window.skip_to(height);
+    }
+
+    /// Queues the lost bodies, and the next pruned ones that the retention or the executor requires.
+    fn queue_repairs(&mut self, context: &mut Context, committer: &mut Committer) -> Result<()> {
+        while let Some(&height) = self.lost_heights.first() {
+            let is_kept =
+                committer.durable().holds_body(height) && height <= self.window().end_height();
+            if is_kept && !self.window().is_missing(height) {
+                self.queue_missing(context.log, height, 1)?;
+                context.counters.repairs += 1;
+            }
+            self.lost_heights.remove(&height);
+        }
+        self.transfers.window.remove_unrequested_below(committer.get_lowest_body_height());
+        for _ in 0..FILL_STEP_COUNT {
+            let (window, Some(heights)) = (self.window(), committer.find_unqueued_heights()) else {
+                break;
+            };
+            if window.slots().range(..heights.start).count() >= MAX_REPAIR_COUNT {
+                break;
+            }
+            // Slots of an earlier backfill may still be in the window.
+            let (first_height, is_queued) = (heights.start, window.is_missing(heights.start));
+            let heights = heights.take(FILL_COUNT as usize);
+            let count = heights.take_while(|it| window.is_missing(*it) == is_queued).count();
+            if !is_queued {
+                self.queue_missing(context.log, first_height, count)?;
+            }
+            committer.mark_queued(first_height + count as u64);
+        }
+        Ok(())
+    }
+
+    /// Slides the window toward `max_height` as far as the quota allows. There is no low-water
+    /// mark. Returns whether it should be called again at once.
+    pub(crate) fn fill_window(
+        &mut self,
+        mut context: Context,
+        committer: &mut Committer,
+        mut max_height: u64,
+    ) -> Result<bool> {
+        self.queue_repairs(&mut context, committer)?;
+        let window = &mut self.transfers.window;
+        if self.policy.low_water_refill {
+            if self.refill_height <= window.consumed_height() + LOW_WATER_MARK {
+                self.refill_height = window.consumed_height() + HIGH_WATER_MARK;
+            }
+            max_height = max_height.min(self.refill_height);
+        }
+        for _ in 0..FILL_STEP_COUNT {
+            window.update_limit(context.commit_limit);
+            let end_height = window.end_height();
+            if end_height >= max_height || !committer.needs_new_bodies() || !window.has_room() {
+                return Ok(false);
+            }
+            let count = (FILL_COUNT - end_height % FILL_COUNT).min(max_height - end_height);
+            window.append(&read_blocks(context.log, &*self.chain, end_height + 1, count as usize)?);
+        }
+        Ok(true)
+    }
+
+    /// Sends and cancels requests. Returns the connections to replace.
+    pub(crate) fn schedule_requests(
+        &mut self,
+        context: Context,
+    ) -> Result<Vec<(PeerId, Reconnect)>> {
+        let (now, window) = (context.now, &self.transfers.window);
+        self.congestion.update(now, self.head.delay().max(self.assigner.queue_delay() / 2.0));
+        let written_bytes =
+            window.count_written_up_to(window.get_written_height(window.consumed_height()));
+        let pass = &mut Pass {
+            context: Context { log: context.log, ..context },
+            chain: &*self.chain,
+            transfers: &mut self.transfers,
+            congestion: &self.congestion,
+            executor_backlog: written_bytes as f64 / self.congestion.get_rate() / 2.0,
+        };
+        self.distribution.update(pass);
+        let is_hedging = !self.policy.timeouts_only;
+        let allowance = is_hedging.then(|| self.hedger.get_allowance(self.congestion.get_rate()));
+        let mut reconnects = self.head.advance(pass, &self.distribution, allowance)?;
+        if now - self.scanned_at >= SCAN_INTERVAL {
+            self.scanned_at = now;
+            self.hedger.update_lengths(pass);
+            reconnects.extend(self.hedger.trim_queues(pass));
+            if is_hedging {
+                self.hedger.queue_late_runs(pass);
+            }
+        }
+        self.distribution.assign_relays(pass)?;
+        self.assigner.assign_runs(pass, &self.distribution)?;
+        Ok(reconnects)
+    }
+
+    /// Checks the window, and that each attempt is a live request and vice versa.
+    pub(crate) fn check_invariants(&self, main_height: u64) -> std::result::Result<(), String> {
+        let Transfers { window, sources } = &self.transfers;
+        window.check_invariants()?;
+        let mut attempt_count = 0;
+        for (first_height, slot) in window.slots() {
+            attempt_count += slot.attempts.len();
+            let find_height = |it: &window::Attempt| sources.get(&it.peer)?.requests.get(&it.id);
+            if slot.attempts.iter().any(|attempt| find_height(attempt) != Some(first_height)) {
+                return Err(format!("{slot:?} is neither queued nor in flight"));
+            }
+        }
+        let request_count: usize = sources.values().map(|source| source.requests.len()).sum();
+        if request_count != attempt_count {
+            return Err(format!("{request_count} requests but {attempt_count} attempts"));
+        }
+        if window.end_height() > main_height {
+            return Err(format!("the window ends at {}, above the main tip", window.end_height()));
+        }
+        Ok(())
+    }
+}

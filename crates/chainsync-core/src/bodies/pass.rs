@@ -1,0 +1,314 @@
+//! What the policies of one scheduling pass read, and the requests and cancels that they issue.
+
+use std::collections::BTreeMap;
+
+use super::congestion::CongestionController;
+use super::source::Source;
+use super::window::{Attempt, Block, Slot, Window};
+use super::{Context, Failure, MainLog};
+use crate::meter::Seconds;
+use crate::peer::Peer;
+use crate::peers::PeerTable;
+use crate::tree::Result;
+use crate::wire::{MAX_PIPELINED_REQUESTS, PayloadKind};
+use crate::{
+    Action, BlockId, BodyRequest, Chain, HeaderRecords, MemoryClass, PeerId, RequestId,
+    round_up_capacity,
+};
+
+/// Body requests leave this much of a connection's pipeline to header requests.
+const RESERVED_REQUEST_COUNT: usize = 8;
+/// A run of several blocks is split if its transfer would take longer than this.
+const MAX_RUN_DURATION: Seconds = 4.0;
+/// Replies are ordered, so a body above the commit limit delays the headers that would raise that
+/// limit. One that takes longer than this is requested only from an idle peer without an open claim.
+const MAX_HEADER_DELAY: Seconds = 1.0;
+/// Added to the estimates of a peer that has delivered no body, which keeps it off urgent runs:
+/// a constant, and round trips for TCP's slow start.
+const UNPROVEN_DELAY: Seconds = 0.2;
+const SLOW_START_ROUND_TRIPS: f64 = 3.0;
+/// A peer without a current measurement is assumed to reach this part of a typical transfer's rate.
+const UNMEASURED_RATE_FRACTION: f64 = 0.5;
+/// A measurement is current for this long. The time doubles with each failure.
+const MEASUREMENT_LIFETIME: Seconds = 10.0;
+
+/// The window and the requests for its runs, which change together.
+#[derive(Debug)]
+pub(super) struct Transfers {
+    pub(super) window: Window,
+    /// Has the same keys as the peer table.
+    pub(super) sources: BTreeMap<PeerId, Source>,
+}
+
+impl Transfers {
+    /// Forgets a request, and returns the first height of its run.
+    pub(super) fn remove_attempt(&mut self, id: PeerId, request: RequestId) -> Option<u64> {
+        let first_height = self.sources.get_mut(&id)?.requests.remove(&request)?;
+        let is_other = |attempt: &Attempt| (attempt.peer, attempt.id) != (id, request);
+        self.window.modify(first_height, |slot| slot.attempts.retain(is_other));
+        Some(first_height)
+    }
+
+    /// Cancels a request without blaming the peer, and returns the first height of its run.
+    pub(super) fn cancel(
+        &mut self,
+        peers: &mut PeerTable,
+        id: PeerId,
+        request: RequestId,
+    ) -> Option<u64> {
+        self.remove_attempt(id, request).inspect(|_| peers.cancel_request(id, request))
+    }
+
+    /// Cancels a request and records `failure`. Returns whether the request was outstanding.
+    pub(super) fn fail(
+        &mut self,
+        now: Seconds,
+        peers: &mut PeerTable,
+        (id, request): (PeerId, RequestId),
+        failure: Failure,
+    ) -> bool {
+        let Some(first_height) = self.cancel(peers, id, request) else { return false };
+        self.sources.entry(id).and_modify(|source| source.add_failure(now, failure));
+        self.window.modify(first_height, |slot| {
+            slot.add_failure(now, id, failure == Failure::Busy);
+            slot.needs_full_reservation |= failure == Failure::Busy;
+        });
+        true
+    }
+}
+
+/// When a peer would deliver a request that is sent now.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Offer {
+    pub(super) peer: PeerId,
+    /// Time until the first byte, with the penalty for its record.
+    pub(super) start: Seconds,
+    pub(super) rate: f64,
+    /// Time for a typical run if nothing were queued.
+    pub(super) latency: Seconds,
+}
+
+impl Offer {
+    pub(super) fn estimate_arrival(&self, length: f64) -> Seconds {
+        self.start + length / self.rate
+    }
+}
+
+pub(super) struct Pass<'a> {
+    pub(super) context: Context<'a>,
+    pub(super) chain: &'a dyn Chain,
+    pub(super) transfers: &'a mut Transfers,
+    pub(super) congestion: &'a CongestionController,
+    /// Time for which the executor has written bodies to work on.
+    pub(super) executor_backlog: Seconds,
+}
+
+impl Pass<'_> {
+    pub(super) fn now(&self) -> Seconds {
+        self.context.now
+    }
+
+    pub(super) fn window(&self) -> &Window {
+        &self.transfers.window
+    }
+
+    pub(super) fn get_peer(&self, id: PeerId) -> (&Peer, &Source) {
+        (&self.context.peers[&id], &self.transfers.sources[&id])
+    }
+
+    pub(super) fn iter_peers(&self) -> impl Iterator<Item = (PeerId, &Peer, &Source)> {
+        let pairs = self.context.peers.iter().zip(self.transfers.sources.values());
+        pairs.map(|((id, peer), source)| (*id, peer, source))
+    }
+
+    /// Returns the rate to assume for a peer whose own estimate is unreliable and lower. Only a
+    /// request can show how fast such a peer is.
+    fn find_assumed_rate(&self, peer: &Peer, source: &Source) -> Option<f64> {
+        let rate = UNMEASURED_RATE_FRACTION * self.congestion.get_transfer_rate();
+        let lifetime = MEASUREMENT_LIFETIME * f64::from(1 << source.get_failure_count().min(6));
+        let is_unmeasured = match source.requested_at {
+            None => !peer.link.is_measured(),
+            Some(at) => self.now() - at.max(peer.link.active_at) > lifetime,
+        };
+        let own_rate = if peer.link.received_bytes > 0 { peer.link.get_rate() } else { 0.0 };
+        (is_unmeasured && rate > own_rate).then_some(rate)
+    }
+
+    pub(super) fn create_offer(&self, id: PeerId, peer: &Peer, source: &Source) -> Offer {
+        let link = &peer.link;
+        let mut rate = self.find_assumed_rate(peer, source).unwrap_or_else(|| link.get_rate());
+        // An idle peer was measured with other competing transfers than it would have now.
+        if (source.requests.is_empty() || !link.is_measured()) && self.congestion.is_saturated() {
+            rate = rate.min(self.congestion.get_transfer_rate());
+        }
+        let mut penalty = source.get_penalty(self.now());
+        if !source.has_delivered() {
+            penalty += UNPROVEN_DELAY + SLOW_START_ROUND_TRIPS * link.round_trip;
+        }
+        let latency = penalty + link.round_trip + self.window().mean_length() / rate;
+        Offer { peer: id, start: penalty + link.estimate_start(self.now()), rate, latency }
+    }
+
+    /// Returns the offers of all peers that may hold bodies, by ascending latency.
+    pub(super) fn collect_offers(&self) -> Vec<Offer> {
+        let peers = self.iter_peers().filter(|(_, peer, _)| peer.common_height > 0);
+        let mut offers: Vec<_> =
+            peers.map(|(id, peer, source)| self.create_offer(id, peer, source)).collect();
+        offers.sort_by(|left, right| left.latency.total_cmp(&right.latency));
+        offers
+    }
+
+    /// Whether the peer holds the run of `slot` and may be asked for it.
+    pub(super) fn is_available(&self, id: PeerId, slot: &Slot) -> bool {
+        let peer = &self.context.peers[&id];
+        peer.has_run(slot.run)
+            && peer.link.get_request_count() < MAX_PIPELINED_REQUESTS - RESERVED_REQUEST_COUNT
+            && slot.is_peer_eligible(self.now(), id)
+            && !self.would_delay_headers(peer, slot)
+    }
+
+    fn would_delay_headers(&self, peer: &Peer, slot: &Slot) -> bool {
+        let link = &peer.link;
+        // A claim may be queued behind the last reply.
+        let is_idle =
+            link.get_request_count() == 0 && self.now() - link.active_at > link.round_trip;
+        slot.run.first_height > self.context.commit_limit
+            && (peer.owes_headers || !is_idle)
+            && link.get_backlog() + self.window().estimate_length(slot)
+                > MAX_HEADER_DELAY * link.get_rate()
+    }
+
+    /// Returns the budget bytes that a request for `slot` needs to be admitted, and those that it
+    /// then holds. Holding the maximum for each of many small blocks would leave the link idle;
+    /// see `journal/bitcoin-reservations.md`.
+    pub(super) fn compute_reservation(&self, slot: &Slot) -> (usize, usize) {
+        let max_length = slot.length.unwrap_or(self.chain.max_body_length());
+        let is_head = || self.window().get_requestable_head().is_some_and(|it| it.run == slot.run);
+        let length = if slot.length.is_some() || slot.needs_full_reservation || is_head() {
+            max_length
+        } else {
+            max_length.min(2 * self.window().estimate_length(slot) as usize)
+        };
+        let record_length = HeaderRecords::PREFIX_LENGTH + self.chain.header_length();
+        let header_bytes = slot.run.block_count() * record_length;
+        (round_up_capacity(max_length) + header_bytes, round_up_capacity(length) + header_bytes)
+    }
+
+    /// Requests the slot at `first_height`, or its first blocks, from a peer. Returns `false` if
+    /// `class` has no memory for it.
+    pub(super) fn request(
+        &mut self,
+        id: PeerId,
+        first_height: u64,
+        class: MemoryClass,
+    ) -> Result<bool> {
+        while let Some(count) = self.find_shorter_count(id, first_height) {
+            self.split(first_height, count)?;
+        }
+        let peer = &self.context.peers[&id];
+        if peer.capabilities.body_runs {
+            self.transfers.window.extend(first_height, |run| peer.has_run(run));
+        }
+        let (now, slot) = (self.now(), &self.window().slots()[&first_height]);
+        let (run, length) = (slot.run, self.window().estimate_length(slot));
+        let max_length = slot.length.unwrap_or(self.chain.max_body_length());
+        let (is_duplicate, memory) = (!slot.attempts.is_empty(), self.context.memory);
+        // Admission at the full capacity leaves room for one reservation to grow back to it.
+        let (admitted_bytes, held_bytes) = self.compute_reservation(slot);
+        let Some(mut reservation) = memory.try_reserve(class, admitted_bytes) else {
+            return Ok(false);
+        };
+        reservation.shrink_to(held_bytes);
+        let headers = self.context.log.read_headers(first_height, run.block_count())?;
+        let headroom = memory.get_headroom(class);
+        let request = BodyRequest {
+            run,
+            headers,
+            max_length,
+            reservation,
+            headroom,
+            body_lengths: Vec::new(),
+        };
+        let (peer, source) = self.get_peer(id);
+        let assumed_rate = self.find_assumed_rate(peer, source);
+        let peers = &mut *self.context.peers;
+        if let Some((peer, rate)) = peers.get_mut(&id).zip(assumed_rate) {
+            peer.link.assume_rate(rate);
+        }
+        let create_action =
+            |request_id| Action::RequestBodies { peer: id, id: request_id, request };
+        let kind = Some(PayloadKind::Bodies);
+        let request = peers.send_request(now, id, kind, length as usize, create_action);
+        let expected_at = now + peers[&id].link.estimate_start(now);
+        self.transfers.sources.entry(id).and_modify(|source| {
+            source.requests.insert(request, first_height);
+            source.requested_at = Some(now);
+        });
+        self.transfers.window.modify(first_height, |slot| {
+            slot.attempts.reserve_exact(1);
+            slot.attempts.push(Attempt { peer: id, id: request, sent_at: now, expected_at });
+            slot.late_arrival = None;
+        });
+        self.context.counters.duplicate_requests += u64::from(is_duplicate);
+        Ok(true)
+    }
+
+    /// Returns the block count to which a run must be cut for a peer: if its protocol has no runs,
+    /// or if the run would take it longer than the largest body, which is all that the progress
+    /// promise allows for.
+    fn find_shorter_count(&self, id: PeerId, first_height: u64) -> Option<usize> {
+        let (peer, slot) = (&self.context.peers[&id], &self.window().slots()[&first_height]);
+        let rate = if peer.link.received_bytes > 0 { peer.link.get_rate() } else { 0.0 };
+        let max_length = self.chain.max_body_length().max((rate * MAX_RUN_DURATION) as usize);
+        match slot.run.block_count() {
+            1 => None,
+            _ if !peer.capabilities.body_runs => Some(1),
+            count => (slot.length? > max_length).then_some(count / 2),
+        }
+    }
+
+    /// Cancels the requests for the slot at `first_height`, and splits it after `count` blocks.
+    pub(super) fn split(&mut self, first_height: u64, count: usize) -> Result<()> {
+        let slot = &self.transfers.window.slots()[&first_height];
+        let records = self.context.log.read_headers(first_height, slot.run.block_count())?;
+        slot.attempts.clone().into_iter().for_each(|attempt| self.cancel(attempt.peer, attempt.id));
+        self.transfers.window.split(&describe_blocks(self.chain, first_height, &records), count);
+        Ok(())
+    }
+
+    /// Cancels a request without blaming the peer.
+    pub(super) fn cancel(&mut self, id: PeerId, request: RequestId) {
+        self.transfers.cancel(self.context.peers, id, request);
+    }
+}
+
+/// Returns the blocks of `records`, none of them marked as stored.
+pub(super) fn describe_blocks(
+    chain: &dyn Chain,
+    first_height: u64,
+    records: &HeaderRecords,
+) -> Vec<Block> {
+    let blocks = (first_height..).zip(records.iter()).map(|(height, record)| Block {
+        id: BlockId { height, hash: record.hash },
+        length: chain.parse_header(record.header).body_length.map(|length| length as usize),
+        is_stored: false,
+    });
+    blocks.collect()
+}
+
+/// Reads `count` blocks from `log`, and marks those whose bodies the store holds.
+pub(super) fn read_blocks(
+    log: &mut dyn MainLog,
+    chain: &dyn Chain,
+    first_height: u64,
+    count: usize,
+) -> Result<Vec<Block>> {
+    let records = log.read_headers(first_height, count)?;
+    let mut blocks = describe_blocks(chain, first_height, &records);
+    for (block, length) in blocks.iter_mut().zip(log.find_bodies(first_height, &records)?) {
+        if let Some(length) = length {
+            (block.length, block.is_stored) = (Some(length as usize), true);
+        }
+    }
+    Ok(blocks)
+}

@@ -1,0 +1,137 @@
+//! What the body scheduler knows about one peer besides its link.
+
+use std::collections::BTreeMap;
+
+use super::Failure;
+use crate::meter::Seconds;
+use crate::{MemoryClass, RequestId};
+
+const LATENESS_HALF_LIFE: Seconds = 20.0;
+const MAX_LATENESS: Seconds = 4.0;
+const TIMEOUT_LATENESS: Seconds = 2.0;
+const REFUSAL_LATENESS: Seconds = 0.3;
+/// A busy server is not asked again for this long.
+const BUSY_DELAY: Seconds = 0.2;
+/// Refusing requests for this long costs a peer nothing, because honest servers get busy.
+const REFUSAL_TOLERANCE: Seconds = 2.0;
+/// At most this much of the time between two refusals counts. A peer that is asked rarely, and is
+/// busy twice, has not refused for all the time in between.
+const MAX_REFUSAL_INTERVAL: Seconds = 0.3;
+/// A peer may have this multiple of its verified bytes in flight.
+const CREDIT_GROWTH: f64 = 8.0;
+/// A shorter reply earns as much credit as one of this length.
+const MIN_CREDITED_LENGTH: f64 = 16_384.0;
+
+/// A peer's failures. It outlives the connection, so that reconnecting gains a liar nothing.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct DeliveryRecord {
+    /// Requests that failed since the last success.
+    failure_count: u32,
+    lateness: Seconds,
+    late_at: Seconds,
+    /// Time for which it has refused every request, and the time of the last refusal.
+    refusals: Option<(Seconds, Seconds)>,
+    /// It gets no ordinary request before this time.
+    resume_at: Seconds,
+    /// When the head run was last requested from it without regard to its estimates.
+    pub(super) tried_at: Option<Seconds>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Source {
+    /// First height of the run that each request asks for.
+    pub(super) requests: BTreeMap<RequestId, u64>,
+    pub(super) record: DeliveryRecord,
+    pub(super) requested_at: Option<Seconds>,
+    verified_bytes: f64,
+}
+
+impl Source {
+    pub(super) fn new(record: DeliveryRecord) -> Self {
+        Self { record, ..Self::default() }
+    }
+
+    pub(super) fn has_delivered(&self) -> bool {
+        self.verified_bytes > 0.0
+    }
+
+    pub(super) fn get_failure_count(&self) -> u32 {
+        self.record.failure_count
+    }
+
+    /// Whether it has delivered a body, and has failed no request since.
+    pub(super) fn is_reliable(&self) -> bool {
+        self.has_delivered() && self.record.failure_count == 0
+    }
+
+    pub(super) fn is_backing_off(&self, now: Seconds) -> bool {
+        now < self.record.resume_at
+    }
+
+    /// Time beyond [`REFUSAL_TOLERANCE`] for which it has refused every request.
+    pub(super) fn get_refusal_time(&self) -> Seconds {
+        self.record.refusals.map_or(0.0, |(duration, _)| (duration - REFUSAL_TOLERANCE).max(0.0))
+    }
+
+    fn get_lateness(&self, now: Seconds) -> Seconds {
+        match self.record.lateness {
+            0.0 => 0.0,
+            lateness => lateness * ((self.record.late_at - now) / LATENESS_HALF_LIFE).exp2(),
+        }
+    }
+
+    /// Delay to add to every arrival estimate because of its record.
+    pub(super) fn get_penalty(&self, now: Seconds) -> Seconds {
+        self.get_lateness(now) + self.get_refusal_time().min(MAX_LATENESS)
+    }
+
+    /// Most body bytes that it may have in flight, besides one request.
+    pub(super) fn get_max_credit(&self) -> f64 {
+        let is_failing = self.record.failure_count > 1 || self.get_refusal_time() > 0.0;
+        if is_failing { 0.0 } else { CREDIT_GROWTH * self.verified_bytes }
+    }
+
+    pub(super) fn get_memory_class(&self) -> MemoryClass {
+        match (self.record.failure_count, self.has_delivered()) {
+            (0 | 1, true) => MemoryClass::Body,
+            (0, false) => MemoryClass::UnprovenBody,
+            _ => MemoryClass::SuspectBody,
+        }
+    }
+
+    pub(super) fn add_delivery(&mut self, length: f64) {
+        self.verified_bytes += length.max(MIN_CREDITED_LENGTH);
+        (self.record.failure_count, self.record.refusals) = (0, None);
+    }
+
+    pub(super) fn add_lateness(&mut self, now: Seconds, lateness: Seconds) {
+        self.record.lateness = self.get_lateness(now).max(lateness).min(MAX_LATENESS);
+        self.record.late_at = now;
+    }
+
+    pub(super) fn add_failure(&mut self, now: Seconds, failure: Failure) {
+        if failure != Failure::Timeout {
+            let (duration, refused_at) = self.record.refusals.unwrap_or((0.0, now));
+            let duration = duration + (now - refused_at).min(MAX_REFUSAL_INTERVAL);
+            self.record.refusals = Some((duration, now));
+        }
+        match failure {
+            Failure::Busy => self.record.resume_at = now + BUSY_DELAY,
+            Failure::Missing => self.start_backoff(now, REFUSAL_LATENESS),
+            Failure::Timeout => self.start_backoff(now, TIMEOUT_LATENESS),
+        }
+    }
+
+    /// Counts one failure for all requests that fail together. The first costs no credit, because
+    /// a peer that withholds a few blocks is still useful.
+    pub(super) fn start_backoff(&mut self, now: Seconds, lateness: Seconds) {
+        let record = &mut self.record;
+        if record.resume_at < now {
+            let factor =
+                if record.failure_count == 0 { 0 } else { 1 << record.failure_count.min(8) };
+            record.resume_at = now + 0.05 * f64::from(factor);
+            record.failure_count += 1;
+        }
+        self.add_lateness(now, lateness);
+    }
+}

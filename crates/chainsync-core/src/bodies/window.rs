@@ -1,0 +1,593 @@
+//! The sliding window of bodies between the consumed height and the download front.
+//!
+//! Each slot has an *offset*: the size of everything before it. Sizes are bytes where headers
+//! commit to body lengths, and block counts otherwise.
+
+use std::collections::BTreeMap;
+use std::ops::RangeBounds;
+
+use crate::meter::Seconds;
+use crate::wire::{MAX_RUN_BYTES, MAX_RUN_COUNT};
+use crate::{BlockId, PeerId, RequestId, Run};
+
+/// How long a peer that failed to deliver a run is not asked for it again.
+const EXCLUSION_DURATION: Seconds = 3.0;
+/// More than the usual number of peers, so that liars cannot each have their failure forgotten.
+const MAX_FAILURE_COUNT: usize = 256;
+/// These bound the window's own memory to about 12 MB. Only bodies below 250 kB reach them.
+pub(super) const MAX_SLOT_COUNT: usize = 48 * 1024;
+const MAX_QUEUED_COUNT: usize = 16 * 1024;
+const MAX_BLOCK_COUNT: u64 = 512 * 1024;
+/// A write occupies whole pages.
+const PAGE_LENGTH: u64 = 4096;
+/// Adjacent written runs share one entry up to this size.
+const MAX_WRITTEN_ENTRY_BYTES: u64 = 256 << 10;
+/// Queued runs are indexed by length: up to [`MAX_RUN_BYTES`], then by powers of two.
+pub(super) const SIZE_CLASS_COUNT: usize = 9;
+/// The mean lengths are averages over about this many runs.
+const MEAN_SAMPLE_COUNT: f64 = 32.0;
+
+/// One request for a run.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Attempt {
+    pub(crate) peer: PeerId,
+    pub(crate) id: RequestId,
+    pub(crate) sent_at: Seconds,
+    /// When the reply should be complete.
+    pub(crate) expected_at: Seconds,
+}
+
+/// A block that enters the window.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Block {
+    pub(super) id: BlockId,
+    pub(super) length: Option<usize>,
+    pub(super) is_stored: bool,
+}
+
+/// A run that is not yet written: queued, in flight or verified.
+#[derive(Debug)]
+pub(crate) struct Slot {
+    pub(crate) run: Run,
+    /// Total body length, if headers commit to it.
+    pub(super) length: Option<usize>,
+    pub(crate) attempts: Vec<Attempt>,
+    /// Time until its first attempt completes, while that is so late that it is queued again.
+    pub(super) late_arrival: Option<Seconds>,
+    pub(super) is_verified: bool,
+    /// Set once a reply may have been discarded for exceeding its reservation.
+    pub(super) needs_full_reservation: bool,
+    /// The peers that did not deliver it, each with the end of its exclusion.
+    failures: Vec<(PeerId, Seconds)>,
+    offset: u64,
+}
+
+impl Slot {
+    pub(super) fn is_queued(&self) -> bool {
+        !self.is_verified && (self.attempts.is_empty() || self.late_arrival.is_some())
+    }
+
+    /// Records that `peer` did not deliver the run. Unless it was busy, it is excluded for a while.
+    pub(super) fn add_failure(&mut self, now: Seconds, peer: PeerId, is_busy: bool) {
+        self.failures.retain(|(other, _)| *other != peer);
+        self.failures.drain(..self.failures.len().saturating_sub(MAX_FAILURE_COUNT - 1));
+        self.failures.push((peer, if is_busy { now } else { now + EXCLUSION_DURATION }));
+    }
+
+    pub(super) fn has_peer_failed(&self, peer: PeerId) -> bool {
+        self.failures.iter().any(|(other, _)| *other == peer)
+    }
+
+    /// Whether `peer` neither has a request for the run nor recently failed one.
+    pub(super) fn is_peer_eligible(&self, now: Seconds, peer: PeerId) -> bool {
+        self.attempts.iter().all(|attempt| attempt.peer != peer)
+            && self.failures.iter().all(|(other, until)| *other != peer || *until <= now)
+    }
+
+    fn get_size(&self) -> u64 {
+        let block_count = self.run.block_count();
+        self.length.map_or(block_count as u64, |length| compute_disk_bytes(length + block_count))
+    }
+
+    fn get_size_class(&self) -> usize {
+        let multiple = self.length.unwrap_or(0).div_ceil(MAX_RUN_BYTES).next_power_of_two();
+        (multiple.ilog2() as usize).min(SIZE_CLASS_COUNT - 1)
+    }
+}
+
+fn compute_disk_bytes(length: usize) -> u64 {
+    (length as u64).max(1).next_multiple_of(PAGE_LENGTH)
+}
+
+#[derive(Clone, Copy, Debug)]
+struct WrittenRun {
+    first_height: u64,
+    bytes: u64,
+}
+
+/// An index of the slots that may be requested.
+#[derive(Debug, Default)]
+struct Queue {
+    /// For each size class, first heights by offset, and the greatest length that it has had.
+    classes: [(BTreeMap<u64, u64>, usize); SIZE_CLASS_COUNT],
+    total_size: u64,
+    /// First heights at or below the consumed height, which no commit waits for.
+    background: std::collections::BTreeSet<u64>,
+    consumed_height: u64,
+    /// Slots that start above this height wait for the staging quota or the commit limit.
+    max_height: u64,
+}
+
+impl Queue {
+    fn update(&mut self, slot: &Slot) {
+        let height = slot.run.first_height;
+        let (heights, max_length) = &mut self.classes[slot.get_size_class()];
+        if !slot.is_queued() || height > self.max_height.max(self.consumed_height) {
+            self.remove(slot);
+        } else if height <= self.consumed_height {
+            self.background.insert(height);
+        } else if heights.insert(slot.offset, height).is_none() {
+            self.total_size += slot.get_size();
+            *max_length = slot.length.unwrap_or(0).max(*max_length);
+        }
+    }
+
+    fn remove(&mut self, slot: &Slot) {
+        if slot.run.first_height <= self.consumed_height {
+            self.background.remove(&slot.run.first_height);
+        } else if self.classes[slot.get_size_class()].0.remove(&slot.offset).is_some() {
+            self.total_size -= slot.get_size();
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Window {
+    /// By first height.
+    slots: BTreeMap<u64, Slot>,
+    queue: Queue,
+    /// Highest height that is in a slot or written, and the offset after it.
+    end_height: u64,
+    end_offset: u64,
+    /// Offset of the lowest run that has never been requested.
+    front_offset: u64,
+    /// The written runs that are not yet consumed, by last height.
+    written: BTreeMap<u64, WrittenRun>,
+    written_bytes: u64,
+    /// Total size of the verified slots.
+    verified_size: u64,
+    quota: u64,
+    /// The chain's maximum body length if headers commit to no length.
+    max_unknown_length: Option<u64>,
+    /// Moving averages over written runs.
+    mean_length: f64,
+    mean_block_count: f64,
+    sample_count: f64,
+}
+
+impl Window {
+    pub(super) fn new(end_height: u64, quota: u64, max_unknown_length: Option<usize>) -> Self {
+        Self {
+            slots: BTreeMap::new(),
+            queue: Queue { consumed_height: end_height, ..Queue::default() },
+            end_height,
+            end_offset: 0,
+            front_offset: 0,
+            written: BTreeMap::new(),
+            written_bytes: 0,
+            verified_size: 0,
+            quota,
+            max_unknown_length: max_unknown_length.map(compute_disk_bytes),
+            mean_length: MAX_RUN_BYTES as f64,
+            mean_block_count: 1.0,
+            sample_count: 0.0,
+        }
+    }
+
+    pub(crate) fn end_height(&self) -> u64 {
+        self.end_height
+    }
+
+    pub(super) fn consumed_height(&self) -> u64 {
+        self.queue.consumed_height
+    }
+
+    pub(super) fn slots(&self) -> &BTreeMap<u64, Slot> {
+        &self.slots
+    }
+
+    /// Mean length of the latest runs.
+    pub(super) fn mean_length(&self) -> f64 {
+        self.mean_length
+    }
+
+    /// Body bytes for one unit of size.
+    fn get_scale(&self) -> f64 {
+        self.max_unknown_length.map_or(1.0, |_| self.mean_length / self.mean_block_count)
+    }
+
+    pub(super) fn estimate_length(&self, slot: &Slot) -> f64 {
+        slot.length.map_or(slot.get_size() as f64 * self.get_scale(), |length| length as f64)
+    }
+
+    /// Bytes from the lowest unrequested run to `slot`; negative for one that was queued again.
+    pub(super) fn estimate_distance(&self, slot: &Slot) -> f64 {
+        if slot.run.first_height <= self.queue.consumed_height {
+            return 0.0;
+        }
+        (slot.offset as f64 - self.front_offset as f64) * self.get_scale()
+    }
+
+    pub(super) fn estimate_queued_bytes(&self) -> f64 {
+        self.queue.total_size as f64 * self.get_scale()
+    }
+
+    /// Bytes that wait for the disk.
+    pub(super) fn estimate_verified_bytes(&self) -> f64 {
+        self.verified_size as f64 * self.get_scale()
+    }
+
+    /// Height up to which every body above `height` is written.
+    pub(crate) fn get_written_height(&self, height: u64) -> u64 {
+        self.get_head(height).map_or(self.end_height, |slot| slot.run.first_height - 1)
+    }
+
+    /// The lowest slot above `height`.
+    pub(crate) fn get_head(&self, height: u64) -> Option<&Slot> {
+        self.slots.range(height + 1..).next().map(|(_, slot)| slot)
+    }
+
+    /// The slot that the executor needs next, if it may be requested.
+    pub(super) fn get_requestable_head(&self) -> Option<&Slot> {
+        let head = self.get_head(self.queue.consumed_height);
+        head.filter(|slot| slot.run.first_height <= self.queue.max_height)
+    }
+
+    pub(super) fn is_missing(&self, height: u64) -> bool {
+        let slot = self.slots.range(..=height).next_back();
+        slot.is_some_and(|(_, slot)| height <= slot.run.last.height)
+    }
+
+    /// Bytes of the unconsumed written runs that end at or below `height`.
+    pub(crate) fn count_written_up_to(&self, height: u64) -> u64 {
+        self.written.range(..=height).map(|(_, run)| run.bytes).sum()
+    }
+
+    pub(super) fn has_queued_runs(&self) -> bool {
+        self.queue.total_size > 0 || !self.queue.background.is_empty()
+    }
+
+    /// The runs above the consumed height that may be requested, in height order.
+    pub(super) fn iter_queued(&self) -> impl Iterator<Item = &Slot> {
+        let slots = self.slots.range(self.queue.consumed_height + 1..).map(|(_, slot)| slot);
+        let slots = slots.take_while(|slot| slot.run.first_height <= self.queue.max_height);
+        slots.filter(|slot| slot.is_queued())
+    }
+
+    /// The queued runs at or below the consumed height, from `min_height` up.
+    pub(super) fn iter_background(&self, min_height: u64) -> impl Iterator<Item = &Slot> {
+        self.queue.background.range(min_height..).map(|height| &self.slots[height])
+    }
+
+    /// Returns an upper bound on the estimated lengths in `size_class`, unless it is empty.
+    pub(super) fn get_max_length(&self, size_class: usize) -> Option<f64> {
+        let (heights, max_length) = &self.queue.classes[size_class];
+        (!heights.is_empty()).then(|| self.get_scale().max(*max_length as f64))
+    }
+
+    /// Converts a height to the distance of the first slot that starts at or above it.
+    pub(super) fn find_distance(&self, height: u64) -> f64 {
+        let slot = self.get_head(height.saturating_sub(1).max(self.queue.consumed_height));
+        slot.map_or(f64::INFINITY, |slot| self.estimate_distance(slot))
+    }
+
+    /// The queued runs of `size_class` from the distance `start` to below `end`.
+    pub(super) fn iter_size_class(
+        &self,
+        size_class: usize,
+        (start, end): (f64, f64),
+    ) -> impl DoubleEndedIterator<Item = &Slot> {
+        let convert = |bytes| f64::round(self.front_offset as f64 + bytes / self.get_scale());
+        let offsets = convert(start.min(end)) as u64..convert(end) as u64;
+        self.queue.classes[size_class].0.range(offsets).map(|(_, height)| &self.slots[height])
+    }
+
+    /// Applies `change` to the slot at `first_height`, if there is one.
+    pub(super) fn modify<T>(
+        &mut self,
+        first_height: u64,
+        change: impl FnOnce(&mut Slot) -> T,
+    ) -> Option<T> {
+        let slot = self.slots.get_mut(&first_height)?;
+        let (was_queued, was_verified) = (slot.is_queued(), slot.is_verified);
+        let result = change(slot);
+        if slot.is_verified && !was_verified {
+            self.verified_size += slot.get_size();
+        }
+        if slot.is_queued() != was_queued {
+            self.queue.update(slot);
+        }
+        Some(result)
+    }
+
+    /// Drops the slots that end below `height` and have no request.
+    pub(super) fn remove_unrequested_below(&mut self, height: u64) {
+        let slots = self.slots.values().take_while(|slot| slot.run.last.height < height);
+        let slots = slots.filter(|slot| slot.attempts.is_empty() && !slot.is_verified);
+        for height in slots.map(|slot| slot.run.first_height).collect::<Vec<_>>() {
+            self.remove(height);
+        }
+    }
+
+    fn insert(&mut self, slot: Slot) {
+        self.queue.update(&slot);
+        self.verified_size += if slot.is_verified { slot.get_size() } else { 0 };
+        self.slots.insert(slot.run.first_height, slot);
+    }
+
+    fn remove(&mut self, first_height: u64) -> Option<Slot> {
+        let slot = self.slots.remove(&first_height)?;
+        self.queue.remove(&slot);
+        self.verified_size -= if slot.is_verified { slot.get_size() } else { 0 };
+        Some(slot)
+    }
+
+    /// Whether more blocks should be appended.
+    pub(super) fn has_room(&self) -> bool {
+        let queued_count: usize = self.queue.classes.iter().map(|class| class.0.len()).sum();
+        let written_height = self.get_written_height(self.queue.consumed_height);
+        self.slots.len() < MAX_SLOT_COUNT
+            && queued_count < MAX_QUEUED_COUNT
+            && self.end_height < written_height + MAX_BLOCK_COUNT
+            && self.written_bytes < self.quota
+            && self.get_head(self.queue.max_height.max(self.queue.consumed_height)).is_none()
+    }
+
+    /// Adds the blocks that follow the end of the window.
+    pub(super) fn append(&mut self, blocks: &[Block]) {
+        self.end_offset = self.insert_runs(blocks, self.end_offset);
+    }
+
+    /// Queues consecutive blocks below the end of the window that are in no slot.
+    pub(super) fn insert_missing(&mut self, blocks: &[Block]) {
+        let is_background = |block: &Block| block.id.height <= self.queue.consumed_height;
+        let (background, needed) = blocks.split_at(blocks.partition_point(is_background));
+        self.insert_runs(background, 0);
+        if !needed.is_empty() {
+            let max_height = std::mem::take(&mut self.queue.max_height);
+            self.insert_runs(needed, 0);
+            self.queue.max_height = max_height;
+            self.rebuild_queue();
+        }
+    }
+
+    /// Shortens the slot of `blocks`, which has no attempt, to `count` blocks, and queues the rest.
+    pub(super) fn split(&mut self, blocks: &[Block], count: usize) {
+        let Some(mut slot) = self.remove(blocks[0].id.height) else { return };
+        slot.run.last = blocks[count - 1].id;
+        slot.length = blocks[..count].iter().map(|block| block.length).sum();
+        self.insert_runs(&blocks[count..], slot.offset + (slot.length.unwrap_or(0) + count) as u64);
+        self.insert(slot);
+    }
+
+    /// Extends the slot at `first_height` by the following blocks of unknown length that have never
+    /// failed, while `is_held` accepts the run and it probably fits in one reply.
+    pub(super) fn extend(&mut self, first_height: u64, is_held: impl Fn(Run) -> bool) {
+        let is_new = |slot: &Slot| {
+            slot.length.is_none()
+                && slot.attempts.is_empty()
+                && !slot.is_verified
+                && slot.failures.is_empty()
+        };
+        // Runs break at fixed heights, so that nodes hold and request similar runs.
+        let likely_count = (MAX_RUN_BYTES as f64 / self.get_scale()) as u64;
+        let max_count = 1 << likely_count.clamp(1, MAX_RUN_COUNT.into()).ilog2();
+        let Queue { consumed_height, max_height, .. } = self.queue;
+        let max_height = if first_height <= consumed_height { consumed_height } else { max_height };
+        let max_height = max_height.min(first_height.next_multiple_of(max_count));
+        if max_height <= first_height || !is_new(&self.slots[&first_height]) {
+            return;
+        }
+        let Some(mut slot) = self.remove(first_height) else { return };
+        while let Some(next) = self.slots.get(&(slot.run.last.height + 1)).filter(|it| is_new(it))
+            && next.run.last.height <= max_height
+            && is_held(next.run)
+        {
+            slot.run.last = next.run.last;
+            self.remove(next.run.first_height);
+        }
+        self.insert(slot);
+    }
+
+    /// Groups `blocks` into runs that start at `offset`, and returns the offset after them.
+    fn insert_runs(&mut self, mut blocks: &[Block], mut offset: u64) -> u64 {
+        while let Some(first) = blocks.split_off_first() {
+            let mut run = Run { first_height: first.id.height, last: first.id };
+            let mut length = first.length;
+            // Runs break at fixed heights, so that nodes hold and request the same runs.
+            while let Some(next) = blocks.first()
+                && let Some((total, next_length)) = length.zip(next.length)
+                && next.is_stored == first.is_stored
+                && total + next_length <= MAX_RUN_BYTES
+                && !run.last.height.is_multiple_of(MAX_RUN_COUNT.into())
+            {
+                (run.last, length, blocks) = (next.id, Some(total + next_length), &blocks[1..]);
+            }
+            self.end_height = self.end_height.max(run.last.height);
+            if first.is_stored {
+                let bytes = compute_disk_bytes(length.unwrap_or(0));
+                self.insert_written(run.first_height, run.last.height, bytes);
+                offset += bytes;
+                continue;
+            }
+            let slot = Slot {
+                run,
+                length,
+                attempts: Vec::new(),
+                late_arrival: None,
+                is_verified: false,
+                needs_full_reservation: false,
+                failures: Vec::new(),
+                offset: if length.is_some() { offset } else { run.first_height },
+            };
+            offset += slot.get_size();
+            self.insert(slot);
+        }
+        offset
+    }
+
+    /// Assigns all offsets again. Takes linear time, so it is only for rare changes.
+    fn rebuild_queue(&mut self) {
+        let Queue { consumed_height, max_height, .. } = self.queue;
+        self.queue = Queue { consumed_height, max_height, ..Queue::default() };
+        (self.front_offset, self.end_offset) = (0, 0);
+        let mut written = self.written.iter().peekable();
+        for (height, slot) in &mut self.slots {
+            while let Some((_, run)) = written.next_if(|(last_height, _)| *last_height < height) {
+                self.end_offset += run.bytes;
+            }
+            slot.offset = if slot.length.is_some() { self.end_offset } else { *height };
+            self.end_offset += slot.get_size();
+            self.queue.update(slot);
+        }
+    }
+
+    /// Frees the quota of the runs up to `height`, and returns their bytes.
+    pub(super) fn set_consumed_height(&mut self, height: u64) -> u64 {
+        let previous = std::mem::replace(&mut self.queue.consumed_height, height);
+        let first = self.get_head(previous.min(height));
+        if first.is_some_and(|slot| slot.run.first_height <= previous.max(height)) {
+            self.rebuild_queue();
+        }
+        let consumed = self.written.extract_if(..=height, |_, _| true);
+        let bytes = consumed.map(|(_, run)| run.bytes).sum();
+        self.written_bytes -= bytes;
+        bytes
+    }
+
+    pub(super) fn set_quota(&mut self, bytes: u64) {
+        self.quota = bytes;
+    }
+
+    /// Decides which runs may be requested. The quota is counted in height order, so far runs never
+    /// keep a gap from being filled, and the run that the executor waits for always fits.
+    pub(super) fn update_limit(&mut self, commit_limit: u64) {
+        let consumed_height = self.queue.consumed_height;
+        let Some(head) = self.get_head(consumed_height) else { return };
+        let head_height = head.run.first_height;
+        let room = match self.max_unknown_length {
+            None => self.quota.saturating_sub(self.count_written_up_to(head_height)),
+            // Half of the quota is granted by the mean length, and the rest by the maximum.
+            Some(max_length) => {
+                let mean_length = compute_disk_bytes(self.get_scale() as usize);
+                let likely = (self.quota / 2).saturating_sub(self.written_bytes) / mean_length;
+                likely.max(self.quota.saturating_sub(self.written_bytes) / max_length)
+            }
+        };
+        let max_offset = head.offset.saturating_add(room);
+        // Blocks that cannot be committed yet must not slow down the last ones that can.
+        let is_allowed = |(height, slot): &(&u64, &Slot)| {
+            (slot.offset + slot.get_size() <= max_offset || **height == consumed_height + 1)
+                && (**height <= commit_limit || head_height > commit_limit)
+        };
+        let previous = self.queue.max_height.max(consumed_height);
+        let below = self.slots.range(consumed_height + 1..previous + 1).rev();
+        let lowered = below.take_while(|entry| !is_allowed(entry)).last().map(|it| it.0 - 1);
+        let above = self.slots.range(previous + 1..).take_while(is_allowed);
+        let raise = || above.last().map_or(previous, |(_, slot)| slot.run.last.height);
+        let height = lowered.unwrap_or_else(raise);
+        self.queue.max_height = height;
+        self.update_queue(previous.min(height) + 1..previous.max(height) + 1);
+        let fronts = self.queue.classes.iter().map(|it| it.0.range(self.front_offset..).next());
+        self.front_offset = fronts.flatten().map(|it| *it.0).min().unwrap_or(self.front_offset);
+    }
+
+    fn update_queue(&mut self, heights: impl RangeBounds<u64>) {
+        self.slots.range(heights).for_each(|(_, slot)| self.queue.update(slot));
+    }
+
+    /// Removes the slot of `run`, for which `length` bytes were written. If that is far more than
+    /// was estimated and exceeds the quota, queues it again and returns `false`.
+    pub(super) fn complete(&mut self, run: Run, length: usize) -> bool {
+        let Some(slot) = self.remove(run.first_height) else { return false };
+        self.sample_count = (self.sample_count + 1.0).min(MEAN_SAMPLE_COUNT);
+        self.mean_length += (length.max(1) as f64 - self.mean_length) / self.sample_count;
+        self.mean_block_count +=
+            (run.block_count() as f64 - self.mean_block_count) / self.sample_count;
+        let (bytes, consumed_height) = (compute_disk_bytes(length), self.queue.consumed_height);
+        if slot.length.is_none()
+            && run.first_height > consumed_height + 1
+            && self.written_bytes + bytes > self.quota
+        {
+            self.insert(Slot { is_verified: false, ..slot });
+            return false;
+        }
+        if run.last.height > consumed_height {
+            self.insert_written(run.first_height, run.last.height, bytes);
+        }
+        true
+    }
+
+    fn insert_written(&mut self, mut first_height: u64, last_height: u64, mut bytes: u64) {
+        self.written_bytes += bytes;
+        if let Some(&previous) = self.written.get(&(first_height - 1))
+            && previous.bytes + bytes <= MAX_WRITTEN_ENTRY_BYTES
+        {
+            self.written.remove(&(first_height - 1));
+            (first_height, bytes) = (previous.first_height, previous.bytes + bytes);
+        }
+        let entry = self.written.entry(last_height);
+        let run = entry.or_insert(WrittenRun { first_height, bytes: 0 });
+        (run.first_height, run.bytes) = (run.first_height.min(first_height), run.bytes + bytes);
+    }
+
+    /// Forgets everything above `height`, and returns the slots that reach above it. The window
+    /// then ends below the first of them, so that a refill covers its lower part again.
+    pub(super) fn truncate(&mut self, height: u64) -> Vec<Slot> {
+        let slots = self.slots.values().rev().take_while(|slot| slot.run.last.height > height);
+        let heights: Vec<_> = slots.map(|slot| slot.run.first_height).collect();
+        let end_height = heights.last().map_or(height, |first| height.min(first - 1));
+        self.end_height = self.end_height.min(end_height);
+        self.queue.max_height = self.queue.max_height.min(end_height);
+        for run in self.written.split_off(&(end_height + 1)).into_values() {
+            self.written_bytes -= run.bytes;
+            // The lower part of a run stays staged, and its length is not known.
+            if run.first_height <= end_height {
+                self.insert_written(run.first_height, end_height, run.bytes);
+            }
+        }
+        let slots = heights.into_iter().filter_map(|height| self.remove(height)).collect();
+        self.rebuild_queue();
+        slots
+    }
+
+    /// Continues an empty window after `height`.
+    pub(super) fn skip_to(&mut self, height: u64) {
+        self.end_height = height;
+    }
+
+    /// Checks that slots are disjoint, and that the index has exactly the queued ones.
+    pub(super) fn check_invariants(&self) -> Result<(), String> {
+        let (mut previous_height, mut total_size) = (0, 0);
+        for (height, slot) in &self.slots {
+            if *height <= previous_height || slot.run.last.height > self.end_height {
+                return Err(format!("{slot:?} overlaps another slot or the end of the window"));
+            }
+            previous_height = slot.run.last.height;
+            let (is_indexed, is_expected) = if *height <= self.queue.consumed_height {
+                (self.queue.background.contains(height), slot.is_queued())
+            } else {
+                let entry = self.queue.classes[slot.get_size_class()].0.get(&slot.offset);
+                total_size += entry.map_or(0, |_| slot.get_size());
+                (entry == Some(height), slot.is_queued() && *height <= self.queue.max_height)
+            };
+            if is_indexed != is_expected {
+                return Err(format!("{slot:?} has is_indexed {is_indexed}"));
+            }
+        }
+        match self.queue.total_size {
+            size if size == total_size => Ok(()),
+            size => Err(format!("the queue has total_size {size}, expected {total_size}")),
+        }
+    }
+}
