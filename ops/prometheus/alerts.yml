@@ -29,8 +29,26 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is syncing but commits nothing"
 
+      # Its peers are behind too, or it would need over four days to reach the commit limit.
+      - alert: ChainsyncBehind
+        expr: >-
+          (
+            chainsync_tip_age_seconds > chainsync_max_tip_age_seconds
+            or chainsync_commit_limit_height - chainsync_committed_height
+              > 0.995 * (chainsync_commit_limit_height offset 30m - chainsync_committed_height offset 30m)
+          )
+          and changes(chainsync_committed_height[1h]) > 0
+          and ignoring (state) chainsync_state{state="synced"} == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} commits blocks, but is not catching up with the network"
+
+      # The range spans the downtime of a disk replacement.
       - alert: ChainsyncHeightDecreased
-        expr: resets(chainsync_committed_height[30m]) > 0
+        expr: >-
+          chainsync_committed_height < max_over_time(chainsync_committed_height[14d])
+          or resets(chainsync_committed_height[30m]) > 0
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} started on an older or empty data directory"
@@ -58,7 +76,9 @@ groups:
           summary: "The full node of {{ $labels.instance }} is behind and connects no blocks"
 
       - alert: ChainsyncDiskFaults
-        expr: increase(chainsync_storage_faults_total[30m]) + increase(chainsync_repairs_total[30m]) > 0
+        expr: >-
+          increase(chainsync_storage_faults_total[30m]) + increase(chainsync_repairs_total[30m]) > 0
+          or chainsync_unrepaired_blocks > 0
         labels: { severity: warning }
         annotations:
           summary: "The disk of {{ $labels.instance }} failed an operation or returned corrupt data"

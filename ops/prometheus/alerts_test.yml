@@ -138,3 +138,39 @@ tests:
         exp_alerts:
           - exp_labels: { signer: bad, severity: warning }
             exp_annotations: { summary: Signer bad has stopped signing }
+
+  # Both are down for five hours.
+  - interval: 1m
+    input_series:
+      - { series: 'chainsync_committed_height{instance="bad"}', values: 500 600 _x300 0 10 20 }
+      - { series: 'chainsync_committed_height{instance="good"}', values: 500 600 _x300 600 610 620 }
+    alert_rule_test:
+      - alertname: ChainsyncHeightDecreased
+        eval_time: 304m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: critical }
+            exp_annotations: { summary: bad started on an older or empty data directory }
+
+  # "bad" follows peers that are days behind, "slow" loses ground, and "good" is in its first sync.
+  - interval: 1m
+    input_series:
+      - { series: 'chainsync_tip_age_seconds{instance="bad"}', values: 300000+0x60 }
+      - { series: 'chainsync_max_tip_age_seconds{instance="bad"}', values: 30+0x60 }
+      - { series: 'chainsync_committed_height{instance="bad"}', values: 5+60x60 }
+      - { series: 'chainsync_state{instance="bad", state="synced"}', values: 0+0x60 }
+      - { series: 'chainsync_commit_limit_height{instance="slow"}', values: 300000+60x60 }
+      - { series: 'chainsync_committed_height{instance="slow"}', values: 5+50x60 }
+      - { series: 'chainsync_state{instance="slow", state="synced"}', values: 0+0x60 }
+      - { series: 'chainsync_tip_age_seconds{instance="good"}', values: 1+0x60 }
+      - { series: 'chainsync_max_tip_age_seconds{instance="good"}', values: 30+0x60 }
+      - { series: 'chainsync_commit_limit_height{instance="good"}', values: 2000000+60x60 }
+      - { series: 'chainsync_committed_height{instance="good"}', values: 5+720x60 }
+      - { series: 'chainsync_state{instance="good", state="synced"}', values: 0+0x60 }
+    alert_rule_test:
+      - alertname: ChainsyncBehind
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations: { summary: "bad commits blocks, but is not catching up with the network" }
+          - exp_labels: { instance: slow, severity: warning }
+            exp_annotations: { summary: "slow commits blocks, but is not catching up with the network" }

@@ -14,8 +14,9 @@ pub struct Config {
     pub signing_key: Option<SigningKey>,
     /// Verified headers that must be on top of a block above the last checkpoint.
     pub confirmation_depth: u64,
-    /// The node is synced only while its best header is newer than this.
-    pub max_tip_age: Duration,
+    /// The node is synced only while its best header is newer than this. `None` selects
+    /// [`Config::get_max_tip_age`]'s default.
+    pub max_tip_age: Option<Duration>,
     /// Peers to dial, each `host:port` or `native://host:port`. A host name stands for all of its
     /// addresses.
     pub addresses: Vec<String>,
@@ -59,7 +60,7 @@ impl Config {
             anchor,
             signing_key: None,
             confirmation_depth: 100,
-            max_tip_age: Duration::from_secs(24 * 60 * 60),
+            max_tip_age: None,
             addresses,
             dns_seeds: Vec::new(),
             discovery: None,
@@ -82,6 +83,12 @@ impl Config {
     pub(crate) fn count_trial_slots(&self) -> usize {
         self.max_outbound_connections
             .min(self.addresses.len().max(self.max_peers.saturating_mul(2)))
+    }
+
+    /// Returns `max_tip_age`, by default 24 block intervals and at least 30 s. A gap that long has
+    /// a probability of 4e-11 per block, and of 6e-6 at half of the work rate.
+    pub fn get_max_tip_age(&self, chain: &dyn Chain) -> Duration {
+        self.max_tip_age.unwrap_or((24 * chain.block_interval()).max(Duration::from_secs(30)))
     }
 
     /// Returns the least memory budget for `chain`, not counting connection buffers: the head

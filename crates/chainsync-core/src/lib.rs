@@ -30,6 +30,7 @@ mod meter;
 mod peer;
 mod peers;
 mod primitives;
+mod progress;
 pub mod serve;
 mod signatures;
 mod sites;

@@ -31,6 +31,16 @@ pub enum StallReason {
          height {header_height}, waiting for height {height}"
     )]
     BelowAnchor { height: u64, header_height: u64 },
+    #[error(
+        "no peer has proven a chain that meets the trust anchor; the checkpoint at height {height} \
+         has hash {expected}, but a peer's chain has hash {actual} there"
+    )]
+    CheckpointMismatch { height: u64, expected: String, actual: String },
+    #[error(
+        "the local clock appears to be behind: the chain of {peer_count} peer(s) continues at \
+         height {height} with a timestamp {lead_seconds} s in its future; correct the clock"
+    )]
+    ClockBehind { height: u64, lead_seconds: u64, peer_count: usize },
     #[error("no peer supplies the body at height {height} of the most-work chain")]
     BodyUnavailable { height: u64 },
     #[error(
@@ -58,7 +68,7 @@ pub enum StallReason {
     SignerConflict { height: u64, hash: String, other_height: u64, other_hash: String },
     #[error(
         "the best verified header, at height {height}, is {age_seconds} s old, which exceeds \
-         max_tip_age; no peer has a newer one"
+         max_tip_age; no peer has a newer one, or the local clock is ahead"
     )]
     StaleTip { height: u64, age_seconds: u64 },
     #[error(
@@ -91,7 +101,8 @@ impl StallReason {
     pub fn code(&self) -> &'static str {
         match self {
             Self::NoPeers { .. } => "no_peers",
-            Self::BelowAnchor { .. } => "below_anchor",
+            Self::BelowAnchor { .. } | Self::CheckpointMismatch { .. } => "below_anchor",
+            Self::ClockBehind { .. } => "clock_behind",
             Self::BodyUnavailable { .. } => "body_unavailable",
             Self::BackfillUnavailable { .. } => "backfill_unavailable",
             Self::HeaderUnavailable { .. } => "header_unavailable",
@@ -192,6 +203,10 @@ pub struct Status {
     pub header_height: u64,
     /// Tip of the main log, which holds only an anchored chain.
     pub main_tip: BlockId,
+    /// Seconds from the timestamp of `main_tip` to the local clock.
+    pub tip_age_seconds: u64,
+    /// The age above which the node is not synced.
+    pub max_tip_age_seconds: u64,
     /// Total work of `main_tip`.
     pub main_work: Work,
     /// The store holds every body from this height up to the committed one.

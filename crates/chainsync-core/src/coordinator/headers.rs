@@ -42,6 +42,7 @@ impl<S: Storage> Coordinator<S> {
         self.limit.lower_to(height);
         self.bodies.truncate(&mut self.peers, height);
         self.announcer.handle_reorg(height);
+        self.progress.handle_reorg(height);
         self.actions.push_back(Action::Reorg { height });
     }
 

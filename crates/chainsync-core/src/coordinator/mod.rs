@@ -23,6 +23,7 @@ use crate::commit_limit::CommitLimit;
 use crate::headers::HeaderSync;
 use crate::meter::Seconds;
 use crate::peers::{Connector, PeerTable};
+use crate::progress::Progress;
 use crate::signatures::Signatures;
 use crate::tree::{Result, Tree};
 use crate::wire::Message;
@@ -62,7 +63,7 @@ pub struct Coordinator<S> {
     bodies: Bodies,
     commit: Committer,
     announcer: Announcer,
-    progress: report::Progress,
+    progress: Progress,
 }
 
 impl<S: Storage> Coordinator<S> {
@@ -99,7 +100,9 @@ impl<S: Storage> Coordinator<S> {
             }
             Event::BodyLost { height } => self.handle_body_lost(height),
             Event::BodyUnsupported { block, feature } => {
-                self.progress.handle_unsupported(block, feature)
+                if self.tree.is_on_main(block)? {
+                    self.progress.handle_unsupported(block, feature);
+                }
             }
             Event::HeaderLost { height } => {
                 self.run_header_step(|headers, context| headers.start_repair(context, height))?

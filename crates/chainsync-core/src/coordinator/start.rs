@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::{Coordinator, IDLE_PASS_INTERVAL, report};
+use super::{Coordinator, IDLE_PASS_INTERVAL};
 use crate::announce::Announcer;
 use crate::bodies::Bodies;
 use crate::clock::Clock;
@@ -11,6 +11,7 @@ use crate::commit::Committer;
 use crate::commit_limit::CommitLimit;
 use crate::headers::{HeaderSync, recover_main_tip};
 use crate::peers::{Connector, count_search_slots};
+use crate::progress::Progress;
 use crate::signatures::Signatures;
 use crate::tree::{Result, Tree};
 use crate::{
@@ -84,6 +85,8 @@ impl<S: Storage> Coordinator<S> {
         let memory = Memory::new(budget, &*chain);
         let rule = WorkRule::new(&*chain, config.confirmation_depth);
         let announcer = Announcer::new(&config, (tree.get_genesis().id, tree.get_genesis().work));
+        let max_tip_age = config.get_max_tip_age(&*chain);
+        let progress = Progress::new(seconds, chain.block_interval(), max_tip_age);
         let mut coordinator = Self {
             bodies: Bodies::new(seconds, &config, chain.clone(), &memory, state.committed.height),
             chain,
@@ -104,7 +107,7 @@ impl<S: Storage> Coordinator<S> {
             limit: CommitLimit::new(seconds, rule, state.limit.height),
             commit: Committer::new(seconds, state, config.retain_blocks),
             announcer,
-            progress: report::Progress::new(seconds),
+            progress,
             config,
         };
         let anchor = coordinator.config.anchor.clone();

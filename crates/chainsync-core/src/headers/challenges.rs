@@ -65,11 +65,14 @@ impl HeaderSync {
         self.sessions.values().any(|session| session.challenge.is_some())
     }
 
-    /// Whether a peer has been proving a chain well above `height` since `time` or earlier.
-    pub(crate) fn is_claim_pending(&self, peers: &PeerTable, height: u64, time: Seconds) -> bool {
-        let mut longer =
-            peers.iter().filter(|(_, it)| it.is_proving && it.claim.height > height + 2);
-        longer.any(|(id, _)| self.sessions[id].started_at <= time)
+    /// Returns the earliest time since which a peer has been proving a chain well above `height`.
+    pub(crate) fn find_pending_claim_time(
+        &self,
+        peers: &PeerTable,
+        height: u64,
+    ) -> Option<Seconds> {
+        let longer = peers.iter().filter(|(_, it)| it.is_proving && it.claim.height > height + 2);
+        longer.map(|(id, _)| self.sessions[id].started_at).reduce(Seconds::min)
     }
 }
 

@@ -28,7 +28,7 @@ use self::session::Session;
 use crate::hold::Challenge;
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
-use crate::tree::{HeaderNode, Result, Tree};
+use crate::tree::{HeaderNode, Rejection, Result, Tree};
 use crate::wire::Claim;
 use crate::{BlockId, Config, DisconnectCause, Memory, PeerId, RequestId, Storage, Work};
 
@@ -261,6 +261,11 @@ impl HeaderSync {
     /// Whether the peer's pin is the tip that it claims.
     pub(crate) fn is_resolved(&self, id: PeerId) -> bool {
         self.sessions.get(&id).is_some_and(|session| session.is_resolved)
+    }
+
+    /// Returns whether the peer's chain was last verified to its end, or why it was refused.
+    pub(crate) fn get_outcome(&self, id: PeerId) -> Option<&std::result::Result<(), Rejection>> {
+        self.sessions.get(&id)?.outcome.as_ref()
     }
 
     /// Iterates over the peer's unanswered header and skeleton requests.

@@ -210,6 +210,7 @@ impl HeaderSync {
         }
         let Some(rejection) = extension.rejection else { return Ok(Some(last)) };
         session.fail_claim(context, &rejection.to_string());
+        session.outcome = Some(Err(rejection));
         // No retry avoids the rejected header, so its challenge ends now.
         session.active_at = f64::NEG_INFINITY;
         Ok(None)

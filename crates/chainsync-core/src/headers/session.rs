@@ -8,7 +8,7 @@ use super::requests::{Job, JobKind, get_header_share};
 use super::skeleton::Skeleton;
 use crate::hold::Challenge;
 use crate::meter::Seconds;
-use crate::tree::{HeaderNode, Result};
+use crate::tree::{HeaderNode, Rejection, Result};
 use crate::wire::Claim;
 use crate::{BlockId, Budget, PeerId, RequestId, Storage};
 
@@ -36,6 +36,8 @@ pub(super) struct Session {
     pub(super) lookahead_share: Budget,
     /// Bytes of its headers that were linked, which earn lookahead memory.
     pub(super) linked_bytes: usize,
+    /// Whether its chain was last verified to its end, or refused.
+    pub(super) outcome: Option<std::result::Result<(), Rejection>>,
     /// Whether the pin is the claimed tip.
     pub(super) is_resolved: bool,
     /// Whether it is asked without having claimed anything new.
@@ -70,6 +72,7 @@ impl Session {
             jobs: BTreeMap::new(),
             lookahead_share: share.create_share(share.limit() / 2),
             linked_bytes: 0,
+            outcome: None,
             is_resolved: false,
             is_polled: false,
             claimed_at: now,
@@ -124,6 +127,7 @@ impl Session {
     /// Marks the claim that the peer had made by `claimed_at` as verified.
     pub(super) fn resolve_claim<S>(&mut self, context: &mut Context<'_, S>, claimed_at: Seconds) {
         (self.failure_count, self.has_refused) = (0, false);
+        self.outcome = Some(Ok(()));
         if self.claimed_at <= claimed_at {
             // A late reply would move the pin away from the claimed tip, and nothing would move it
             // back.

@@ -2,7 +2,8 @@
 
 use super::{Branch, HeaderNode, Result, Tree};
 use crate::{
-    Ancestor, BlockId, HeaderBatch, HeaderError, HeaderRecord, HeaderRecords, LogId, Storage, Work,
+    Ancestor, BlockHash, BlockId, HeaderBatch, HeaderError, HeaderRecord, HeaderRecords, LogId,
+    Storage, Work,
 };
 
 /// Samples of discarded headers are this fraction of their branch's length apart, so their number
@@ -11,17 +12,19 @@ const SAMPLE_DENSITY: u64 = 64;
 const MIN_SAMPLE_DISTANCE: u64 = 16;
 
 /// Why a batch was linked only in part.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub(crate) enum Rejection {
     /// The only case that proves a lie.
     #[error("header at height {height}: {error}")]
     Invalid { height: u64, error: HeaderError },
-    #[error("its chain contradicts a checkpoint")]
+    #[error("its chain forks below a checkpoint")]
     Checkpoint,
+    #[error("its chain contradicts the checkpoint at height {height}")]
+    CheckpointMismatch { height: u64, expected: BlockHash, actual: BlockHash },
     #[error("its chain contains a block that failed execution")]
     FailedExecution,
     #[error("its chain has a timestamp in the future")]
-    FutureTimestamp,
+    FutureTimestamp { height: u64, timestamp: u64 },
 }
 
 #[derive(Debug)]
@@ -180,12 +183,14 @@ impl<S: Storage> Tree<S> {
             let checkpoint = checkpoints.next_if(|(at, _)| **at == height);
             let rejection = if let Err(error) = chain.check_context(height, header, ancestors) {
                 Some(Rejection::Invalid { height, error })
-            } else if checkpoint.is_some_and(|(_, expected)| *expected != hash) {
-                Some(Rejection::Checkpoint)
+            } else if let Some((_, &expected)) = checkpoint.filter(|(_, it)| **it != hash) {
+                Some(Rejection::CheckpointMismatch { height, expected, actual: hash })
             } else if self.invalid_blocks.contains(&BlockId { height, hash }) {
                 Some(Rejection::FailedExecution)
             } else {
-                (fields.timestamp > max_timestamp).then_some(Rejection::FutureTimestamp)
+                let timestamp = fields.timestamp;
+                (timestamp > max_timestamp)
+                    .then_some(Rejection::FutureTimestamp { height, timestamp })
             };
             if rejection.is_some() {
                 return (records, rejection);

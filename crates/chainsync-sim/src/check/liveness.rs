@@ -53,6 +53,7 @@ pub(crate) fn check_bans(peers: &[PeerStatus], is_honest: impl Fn(&str) -> bool)
 /// its best header is `tip_age` old.
 pub(crate) fn check_status(
     config: &Config,
+    max_tip_age: Duration,
     status: &Status,
     idle_time: Duration,
     tip_age: Duration,
@@ -64,7 +65,7 @@ pub(crate) fn check_status(
         Status,
         "syncing without progress for {idle_time:?}: {status:?}"
     );
-    let is_at_tip = tip_age <= config.max_tip_age
+    let is_at_tip = tip_age <= max_tip_age
         && config.anchor.is_satisfied_by(status.main_tip.height, status.main_work);
     require!(
         status.state != SyncState::Synced || is_at_tip,

@@ -322,6 +322,8 @@ fn state_must_be_true() {
             header_height: 40,
             main_tip: honest.get_id(40),
             main_work,
+            tip_age_seconds: 0,
+            max_tip_age_seconds: 0,
             first_body_height: 1,
             backfill_heights: None,
             download_rate: 0.0,
@@ -329,11 +331,11 @@ fn state_must_be_true() {
             invalid_blocks: Vec::new(),
             counters: Default::default(),
         };
-        check_status(&config, &status, idle_time, tip_age)
+        check_status(&config, 60 * SECOND, &status, idle_time, tip_age)
     };
     let work = honest.get_total_work(40);
     check(SyncState::Synced, work, 100 * SECOND, SECOND).unwrap();
-    assert_fires(check(SyncState::Synced, work, SECOND, config.max_tip_age + SECOND), Rule::Status);
+    assert_fires(check(SyncState::Synced, work, SECOND, 61 * SECOND), Rule::Status);
     assert_fires(check(SyncState::Synced, Work::from(1), SECOND, SECOND), Rule::Status);
     assert_fires(check(SyncState::Syncing, work, 31 * SECOND, SECOND), Rule::Status);
     assert_fires(check(SyncState::Stalled, work, SECOND, SECOND), Rule::Status);

@@ -127,7 +127,13 @@ impl Monitor {
         let timestamp = environment.chain.parse_header(header).timestamp;
         let tip_age = clocks.unix_seconds.saturating_sub(timestamp);
         self.metrics.tip_age = Duration::from_secs(tip_age);
-        check_status(config, &status, now - self.changed_at, Duration::from_secs(tip_age))?;
+        check_status(
+            config,
+            config.get_max_tip_age(&*environment.chain),
+            &status,
+            now - self.changed_at,
+            Duration::from_secs(tip_age),
+        )?;
         self.status = Some(status);
         let factor = if environment.checks_every_step { 1 } else { 5 };
         let is_audit_due = now >= self.audited_at + AUDIT_INTERVAL * factor;

@@ -12,3 +12,4 @@ mod rotation;
 mod scenarios;
 mod search;
 mod stalls;
+mod states;

@@ -30,6 +30,9 @@ pub struct StatusDocument {
     pub downloaded_height: u64,
     /// Height of the most-work verified header.
     pub header_height: u64,
+    /// Age of the last header of the selected, anchored chain.
+    #[serde(default)]
+    pub tip_age_seconds: u64,
     /// The node holds every body from this height up to the committed one.
     pub first_body_height: u64,
     /// Bodies below `first_body_height` that the node requires and has yet to fetch.
@@ -138,6 +141,7 @@ impl StatusDocument {
             state_digest: status.execution.state_digest.map(hex::encode),
             downloaded_height: sync.downloaded_height,
             header_height: sync.header_height,
+            tip_age_seconds: sync.tip_age_seconds,
             first_body_height: sync.first_body_height,
             backfill_blocks: sync.count_backfill_blocks(),
             buffered_bytes: status.buffered_bytes as u64,

@@ -31,6 +31,10 @@ fn render_metrics(api: &Api) -> Result<String> {
     metrics.add_counters(&status)?;
     status.full_node.iter().try_for_each(|full_node| metrics.add_full_node(full_node))?;
     metrics.add_peers(&api.node.get_peers())?;
+    let tip_age = status.sync.tip_age_seconds as f64;
+    metrics.add_gauge("tip_age_seconds", "Age of the selected chain's last header.", tip_age)?;
+    let max_tip_age = status.sync.max_tip_age_seconds as f64;
+    metrics.add_gauge("max_tip_age_seconds", "Greatest tip age of a synced node.", max_tip_age)?;
     let eta_seconds = api.get_status().eta_seconds.map_or(f64::NAN, |seconds| seconds as f64);
     metrics.add_gauge("eta_seconds", "Time to the commit limit; NaN if unknown.", eta_seconds)?;
     metrics.add_gauge(

@@ -53,7 +53,7 @@ fn fill_defaults(settings: &Settings) -> ConfigFile {
         discovery: Some(!settings.dns_seeds().is_empty()),
         api_address: Some(settings.api_address()),
         confirmation_depth: Some(config.confirmation_depth),
-        max_tip_age: Some(TimeSpan(config.max_tip_age)),
+        max_tip_age: Some(TimeSpan(config.get_max_tip_age(&*settings.definition.chain))),
         max_peers: Some(config.max_peers),
         max_inbound_peers: Some(config.max_inbound_peers),
         staging_quota: Some(ByteSize(config.staging_quota)),

@@ -151,7 +151,6 @@ mod tests {
         assert_eq!(file.memory_budget.unwrap().0, Node::DEFAULT_MEMORY_BUDGET as u64);
         assert_eq!(file.api_address, Some(DEFAULT_API_ADDRESS));
         assert_eq!(file.confirmation_depth, Some(defaults.confirmation_depth));
-        assert_eq!(file.max_tip_age.unwrap().0, defaults.max_tip_age);
         assert_eq!(file.max_peers, Some(defaults.max_peers));
         assert_eq!(file.max_inbound_peers, Some(defaults.max_inbound_peers));
         assert_eq!(file.staging_quota.unwrap().0, defaults.staging_quota);

@@ -150,6 +150,7 @@ fn format_node(NodeReport { status, peers }: &NodeReport) -> String {
         ("downloaded", status.downloaded_height.to_string()),
         ("commit limit", status.commit_limit.to_string()),
         ("headers", status.header_height.to_string()),
+        ("tip age", format_eta(Some(status.tip_age_seconds))),
         ("rate", format_rate(status.download_bytes_per_second)),
         ("ETA", format_eta(status.eta_seconds)),
         ("memory", format!("{buffered} of {budget}, peak {peak}")),

@@ -94,7 +94,7 @@ impl Settings {
             confirmation_depth: file
                 .confirmation_depth
                 .unwrap_or(self.definition.chain.default_confirmation_depth()),
-            max_tip_age: file.max_tip_age.map_or(defaults.max_tip_age, |span| span.0),
+            max_tip_age: file.max_tip_age.map(|span| span.0),
             dns_seeds: self.definition.dns_seeds.clone(),
             discovery: file.discovery,
             max_peers: file.max_peers.unwrap_or(defaults.max_peers),

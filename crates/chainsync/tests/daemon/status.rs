@@ -35,3 +35,24 @@ fn status_shows_one_node_or_a_fleet_with_stalled_nodes_first() {
     assert_contains(lines[3], &[&synced.api_address, "synced", " 40 "]);
     assert_eq!(lines[5], "3 nodes: 1 stalled, 1 unreachable, 0 syncing, 1 synced");
 }
+
+#[test]
+fn headers_from_the_future_blame_the_clock_unless_another_peer_ends_at_the_tip() {
+    let trunk = Branch::mine(50);
+    let mut ahead = trunk.clone();
+    let timestamp = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 3 * 86_400;
+    let header = ahead.miner.mine_header(timestamp, 0, chainsync_native::compute_body_root(&[]));
+    ahead.blocks.push((header, Vec::new()));
+    let (current, future) = (Archive::start(&trunk), Archive::start(&ahead));
+    let installations =
+        [Installation::new(&trunk, &[&future, &current]), Installation::new(&trunk, &[&future])];
+    let [with_one_liar, with_slow_clock] = installations.each_ref().map(Daemon::start);
+
+    let status = with_slow_clock.wait_for_status("the clock is blamed", |status| {
+        assert_ne!(status.state, chainsync::SyncState::Synced);
+        status.stall_code.as_deref() == Some("clock_behind")
+    });
+    assert_contains(&status.stall_reason.unwrap(), &["clock", "height 51"]);
+    assert_eq!(with_slow_clock.get_response("/readyz").status(), 503);
+    with_one_liar.wait_until_synced(40);
+}

@@ -1,0 +1,348 @@
+//! Derives the state and the stall reason that operators see.
+
+mod observation;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+pub(crate) use observation::{HeadSummary, HeaderSummary, LimitSummary, Observation, PeerSummary};
+
+use crate::commit::ExecutorState;
+use crate::meter::{Meter, Seconds};
+use crate::{BlockId, LimitCause, StallReason, SyncState};
+
+/// The node is stalled after this long without a commit or progress toward the anchor.
+const STALL_TIMEOUT: Seconds = 8.0;
+/// A body that is arriving, or a hold, is no stall within this total time.
+const TRANSFER_TIMEOUT: Seconds = 25.0;
+/// A synced node commits each block within this time after the commit limit has reached it.
+const SYNCED_TIMEOUT: Seconds = 5.0;
+/// It is at most this many blocks below that limit, or those of [`SYNCED_TIMEOUT`] if that is more.
+const MIN_SYNCED_LAG: u64 = 16;
+/// Header sync makes progress if it covers this part of the way to the anchor in [`STALL_TIMEOUT`],
+/// or multiplies the verified work by this factor, since early blocks have little of a chain's
+/// work. Endless cheap headers soon do neither.
+const MIN_ANCHOR_PROGRESS: f64 = 0.002;
+const MIN_WORK_GROWTH: f64 = 1.2;
+
+/// Owns the [`SyncState`] and the [`StallReason`]. No claim of a peer makes the node synced.
+#[derive(Debug)]
+pub(crate) struct Progress {
+    max_tip_age: u64,
+    max_synced_lag: u64,
+    state: SyncState,
+    stall_reason: Option<StallReason>,
+    /// The part of `stall_reason` that lasts until the node makes progress.
+    timeout_reason: Option<StallReason>,
+    /// Time of the last commit, or of the last moment with nothing to commit.
+    committed_at: Seconds,
+    /// The same, or of the last progress toward the anchor.
+    advanced_at: Seconds,
+    /// The part of the way to the anchor, and the work, that last counted as progress.
+    anchor_fraction: f64,
+    anchor_work: f64,
+    /// A recent commit limit, and when it was the limit.
+    target: Option<(u64, Seconds)>,
+    synced_at: Option<Seconds>,
+    /// When only a pending claim first kept the node from being synced. A later claim does not.
+    caught_up_at: Option<Seconds>,
+    /// The last times at which the backfill advanced or was absent, and the clock looked right.
+    backfilled_at: Seconds,
+    clock_agreed_at: Seconds,
+    /// The lowest block of the main log that the node cannot store in full, and the cause.
+    unsupported: Option<(BlockId, &'static str)>,
+    execution_meter: Meter,
+    /// The last main tip that could be read, and its timestamp.
+    tip: Option<(BlockId, u64)>,
+}
+
+impl Progress {
+    pub(crate) fn new(now: Seconds, block_interval: Duration, max_tip_age: Duration) -> Self {
+        let timeout_block_count = (SYNCED_TIMEOUT / block_interval.as_secs_f64()) as u64;
+        Self {
+            max_tip_age: max_tip_age.as_secs(),
+            max_synced_lag: MIN_SYNCED_LAG.max(timeout_block_count),
+            state: SyncState::Syncing,
+            stall_reason: None,
+            timeout_reason: None,
+            committed_at: now,
+            advanced_at: now,
+            anchor_fraction: 0.0,
+            anchor_work: 0.0,
+            target: None,
+            synced_at: None,
+            caught_up_at: None,
+            backfilled_at: now,
+            clock_agreed_at: now,
+            unsupported: None,
+            tip: None,
+            execution_meter: Meter::new(1.0),
+        }
+    }
+
+    /// `tip_age` may have jumped with the wall clock since the last update.
+    pub(crate) fn get_state(&self, tip_age: u64) -> SyncState {
+        match self.state {
+            SyncState::Synced if tip_age > self.max_tip_age => SyncState::Syncing,
+            state => state,
+        }
+    }
+
+    pub(crate) fn stall_reason(&self) -> Option<&StallReason> {
+        self.stall_reason.as_ref()
+    }
+
+    /// Whether the node was at the tip within [`SYNCED_TIMEOUT`].
+    pub(crate) fn is_synced(&self, now: Seconds) -> bool {
+        self.synced_at.is_some_and(|at| now - at < SYNCED_TIMEOUT)
+    }
+
+    /// Time for which the next commit, or the next body of the backfill, has been due.
+    pub(crate) fn get_wait_time(&self, now: Seconds) -> Seconds {
+        now - self.committed_at.min(self.backfilled_at)
+    }
+
+    /// Recent body bytes executed per second.
+    pub(crate) fn get_execution_rate(&self, now: Seconds) -> f64 {
+        self.execution_meter.get_rate(now)
+    }
+
+    pub(crate) fn get_tip_timestamp(&self) -> u64 {
+        self.tip.map_or(0, |(_, timestamp)| timestamp)
+    }
+
+    /// Calls `read_timestamp` if the main tip has changed. Returns whether its timestamp is known.
+    pub(crate) fn update_tip(
+        &mut self,
+        tip: BlockId,
+        read_timestamp: impl FnOnce() -> Option<u64>,
+    ) -> bool {
+        self.tip.is_some_and(|(known, _)| known == tip)
+            || read_timestamp().map(|timestamp| self.tip = Some((tip, timestamp))).is_some()
+    }
+
+    pub(crate) fn handle_commit(&mut self, now: Seconds) {
+        (self.advanced_at, self.committed_at) = (now, now);
+    }
+
+    pub(crate) fn handle_backfill(&mut self, now: Seconds) {
+        self.backfilled_at = now;
+    }
+
+    pub(crate) fn handle_executed(&mut self, now: Seconds, bytes: u64) {
+        self.execution_meter.add(now, bytes as f64);
+    }
+
+    /// `block` must be in the main log.
+    pub(crate) fn handle_unsupported(&mut self, block: BlockId, feature: &'static str) {
+        if self.unsupported.is_none_or(|(lowest, _)| block.height < lowest.height) {
+            self.unsupported = Some((block, feature));
+        }
+    }
+
+    pub(crate) fn handle_reorg(&mut self, height: u64) {
+        self.unsupported.take_if(|(block, _)| block.height > height);
+        self.target = None;
+    }
+
+    /// Makes `synced` wait for the open claims again, as it does after the start.
+    pub(crate) fn reset_synced(&mut self) {
+        (self.synced_at, self.caught_up_at) = (None, None);
+    }
+
+    pub(crate) fn update(&mut self, observation: &Observation<'_>) {
+        let Observation { now, committer, headers, limit, .. } = observation;
+        self.record_anchor_progress(observation);
+        let backfill_heights = committer.find_backfill_heights();
+        let clock_fault = find_clock_fault(observation);
+        if backfill_heights.is_none()
+            || committer.executed_height() < committer.executable_height()
+                && committer.executed_height() < committer.first_body_height()
+        {
+            self.backfilled_at = *now;
+        }
+        if clock_fault.is_none() {
+            self.clock_agreed_at = *now;
+        }
+        let is_near_limit =
+            limit.unheld_height <= observation.get_committed_height() + self.max_synced_lag;
+        let is_tip_recent = headers.is_tip_anchored
+            && observation.get_tip_age() <= self.max_tip_age
+            && clock_fault.is_none();
+        self.record_synced(observation, is_tip_recent);
+
+        // A stall ends with progress, not with a transfer that looks promising.
+        let is_timed_out = now - self.advanced_at >= STALL_TIMEOUT && !is_replaying(observation);
+        let previous = self.timeout_reason.take();
+        if is_timed_out {
+            self.timeout_reason =
+                self.explain_timeout(observation, previous.is_some()).or(previous);
+        }
+        // A node with a slow clock still commits, as the clock reaches each header.
+        let is_clock_limited = now - self.clock_agreed_at >= STALL_TIMEOUT
+            && is_near_limit
+            && (headers.has_anchored_chain || is_timed_out);
+        let unsupported =
+            self.unsupported.filter(|(block, _)| block.height <= committer.executed_height() + 1);
+        let late_heights =
+            backfill_heights.as_ref().filter(|_| now - self.backfilled_at > TRANSFER_TIMEOUT);
+        self.stall_reason = (headers.conflict.clone())
+            .or(unsupported.map(|(BlockId { height, .. }, feature)| {
+                StallReason::UnsupportedFeature { height, feature }
+            }))
+            .or(clock_fault.filter(|_| is_clock_limited))
+            .or_else(|| self.timeout_reason.clone())
+            .or(late_heights.map(|it| StallReason::BackfillUnavailable { height: it.start }));
+        let is_complete = backfill_heights.is_none()
+            && committer.executed_height() >= observation.get_committed_height();
+        self.state = match self.stall_reason {
+            Some(_) => SyncState::Stalled,
+            None if self.is_synced(*now) && is_near_limit && is_tip_recent && is_complete => {
+                SyncState::Synced
+            }
+            None => SyncState::Syncing,
+        };
+    }
+
+    fn record_anchor_progress(&mut self, observation: &Observation<'_>) {
+        let Observation { now, anchor, headers, .. } = observation;
+        let work = f64::from(headers.leader_work.min(anchor.min_chain_work));
+        let fraction = match anchor.last_checkpoint_height() {
+            height if height > headers.leader_height => {
+                headers.leader_height as f64 / height as f64
+            }
+            _ => (work / f64::from(anchor.min_chain_work)).min(1.0),
+        };
+        if fraction >= self.anchor_fraction + MIN_ANCHOR_PROGRESS {
+            (self.anchor_fraction, self.advanced_at) = (fraction, *now);
+        }
+        if work > self.anchor_work * MIN_WORK_GROWTH {
+            (self.anchor_work, self.advanced_at) = (work, *now);
+        }
+    }
+
+    fn record_synced(&mut self, observation: &Observation<'_>, is_tip_recent: bool) {
+        let Observation { now, committer, headers, limit, peers, .. } = observation;
+        let committed_height = observation.get_committed_height();
+        let is_limit_current = is_tip_recent
+            && headers.is_tip_best
+            && !headers.is_blocked_by_invalid_block
+            && limit.is_final
+            && limit.missing_quorum.is_none();
+        // On a fast chain, the limit may rise again before each commit has finished.
+        let reached = self.target.take_if(|(height, _)| *height <= committed_height);
+        if is_limit_current && limit.unheld_height > committed_height {
+            self.target.get_or_insert((limit.unheld_height, *now));
+        }
+        let is_caught_up = is_limit_current
+            && (committed_height >= limit.unheld_height
+                || reached.is_some_and(|(_, at)| now - at < SYNCED_TIMEOUT))
+            && *committer.executor() == ExecutorState::Ready
+            && committer.executed_height() >= committed_height
+            && peers.has_committed_block
+            && !peers.is_dialing;
+        if !is_caught_up {
+            return;
+        }
+        let caught_up_at = *self.caught_up_at.get_or_insert(*now);
+        if self.synced_at.is_some() || peers.pending_claimed_at.is_none_or(|at| at > caught_up_at) {
+            self.synced_at = Some(*now);
+            self.handle_commit(*now);
+        }
+    }
+
+    /// With `is_stalled`, a transfer in progress is reported too, so that it replaces the reason
+    /// that no longer applies.
+    fn explain_timeout(
+        &self,
+        observation: &Observation<'_>,
+        is_stalled: bool,
+    ) -> Option<StallReason> {
+        let Observation { now, committer, headers, limit, peers, head, .. } = observation;
+        let height = observation.get_committed_height() + 1;
+        let executor_detail = match committer.executor() {
+            ExecutorState::Unavailable(reason) | ExecutorState::Retrying { reason, .. } => {
+                Some(&**reason)
+            }
+            ExecutorState::Attaching(position)
+                if position.height > limit.unheld_height && headers.has_anchored_chain =>
+            {
+                Some(
+                    "its height is above the commit limit; wait for more blocks, or add a \
+                     checkpoint at that height",
+                )
+            }
+            _ if committer.executed_height() >= committer.executable_height() => None,
+            _ if now - committer.executed_at() < STALL_TIMEOUT / 2.0 => return None,
+            _ => Some("it is not responding"),
+        };
+        // With earlier bodies written, it is a hold or the disk that delays the commit.
+        let head = head.filter(|head| head.height <= limit.unheld_height.clamp(height - 1, height));
+        let remaining_time =
+            if is_stalled { 0.0 } else { self.advanced_at + TRANSFER_TIMEOUT - now };
+        let (pending_since, age_seconds) =
+            (committer.get_pending_since(), observation.get_tip_age());
+        Some(if let Some(height) = headers.repair_height {
+            StallReason::HeaderUnavailable { height }
+        } else if let Some(detail) = executor_detail {
+            StallReason::Executor { height: committer.executed_height() + 1, detail: detail.into() }
+        } else if pending_since.is_some_and(|at| now - at > STALL_TIMEOUT / 2.0) {
+            StallReason::DiskError { height, detail: "a sync has not returned".into() }
+        } else if peers.count == 0 {
+            StallReason::NoPeers { height }
+        } else if let Some(head) = head {
+            if head.remaining_time < remaining_time {
+                return None;
+            }
+            match head.height < committer.first_body_height() {
+                true => StallReason::BackfillUnavailable { height: head.height },
+                false => StallReason::BodyUnavailable { height: head.height },
+            }
+        } else if headers.is_blocked_by_invalid_block {
+            StallReason::InvalidBlock { height: headers.tip_height + 1 }
+        } else if !headers.has_anchored_chain {
+            let reason = StallReason::BelowAnchor { height, header_height: headers.leader_height };
+            peers.checkpoint_mismatch.clone().unwrap_or(reason)
+        } else if let Some(reason) = &limit.missing_quorum {
+            reason.clone()
+        } else if age_seconds > self.max_tip_age && limit.unheld_height < height {
+            StallReason::StaleTip { height: headers.tip_height, age_seconds }
+        } else if pending_since.is_some()
+            || (height <= limit.height && *committer.executor() == ExecutorState::Ready)
+            || (height <= limit.unheld_height && remaining_time > 0.0)
+        {
+            return None;
+        } else {
+            match limit.cause {
+                Some(LimitCause::LowWorkRate { percent }) => {
+                    StallReason::LowWorkRate { height, percent }
+                }
+                Some(LimitCause::StaleAnchor { age_seconds }) => {
+                    StallReason::StaleAnchor { height, age_days: age_seconds / 86_400 }
+                }
+                _ => StallReason::HeaderUnavailable { height: headers.tip_height + 1 },
+            }
+        })
+    }
+}
+
+fn is_replaying(observation: &Observation<'_>) -> bool {
+    observation.committer.executed_height() < observation.get_committed_height()
+        && observation.now - observation.committer.executed_at() < STALL_TIMEOUT
+}
+
+/// A header from the future blames the local clock if no peer's chain ends without one. If some
+/// do, it takes a majority, and a tip that is itself ahead of the clock.
+fn find_clock_fault(observation: &Observation<'_>) -> Option<StallReason> {
+    let Observation { unix_seconds, headers, peers, .. } = observation;
+    let (height, timestamp) = peers.future_header?;
+    let lead_seconds = timestamp.checked_sub(*unix_seconds)?;
+    let is_corroborated =
+        peers.future_count > peers.verified_count && headers.tip_timestamp > *unix_seconds + 1;
+    (peers.verified_count == 0 || is_corroborated).then_some(StallReason::ClockBehind {
+        height,
+        lead_seconds,
+        peer_count: peers.future_count,
+    })
+}

@@ -1,0 +1,109 @@
+//! What [`super::Progress`] reads of the other components in one pass.
+
+use crate::commit::Committer;
+use crate::meter::Seconds;
+use crate::tree::Rejection;
+use crate::{Anchor, Chain, LimitCause, StallReason, Work};
+
+#[derive(Debug)]
+pub(crate) struct Observation<'a> {
+    pub(crate) now: Seconds,
+    pub(crate) unix_seconds: u64,
+    pub(crate) committer: &'a Committer,
+    pub(crate) anchor: &'a Anchor,
+    pub(crate) headers: HeaderSummary,
+    pub(crate) limit: LimitSummary,
+    pub(crate) peers: PeerSummary,
+    pub(crate) head: Option<HeadSummary>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct HeaderSummary {
+    /// Height and timestamp of the main log's last header.
+    pub(crate) tip_height: u64,
+    pub(crate) tip_timestamp: u64,
+    /// Whether the main log meets the anchor, and whether it is the whole best chain.
+    pub(crate) is_tip_anchored: bool,
+    pub(crate) is_tip_best: bool,
+    pub(crate) has_anchored_chain: bool,
+    /// The most-work verified header, anchored or not.
+    pub(crate) leader_height: u64,
+    pub(crate) leader_work: Work,
+    /// Whether a block that failed execution is all that peers have above the tip.
+    pub(crate) is_blocked_by_invalid_block: bool,
+    /// The first corrupt header that is being fetched again.
+    pub(crate) repair_height: Option<u64>,
+    /// A conflict between chains that only the operator can resolve.
+    pub(crate) conflict: Option<StallReason>,
+}
+
+/// See the methods of the same names in [`crate::commit_limit::CommitLimit`].
+#[derive(Clone, Debug, Default)]
+pub(crate) struct LimitSummary {
+    pub(crate) height: u64,
+    pub(crate) unheld_height: u64,
+    pub(crate) is_final: bool,
+    pub(crate) cause: Option<LimitCause>,
+    pub(crate) missing_quorum: Option<StallReason>,
+}
+
+/// The lowest unwritten run that the executor needs.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct HeadSummary {
+    pub(crate) height: u64,
+    /// The time until it is complete; infinite unless a peer is sending it.
+    pub(crate) remaining_time: Seconds,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct PeerSummary {
+    pub(crate) count: usize,
+    /// Whether the chain of some peer has the committed block.
+    pub(crate) has_committed_block: bool,
+    /// Whether the first dials may still connect.
+    pub(crate) is_dialing: bool,
+    /// When the earliest claim of a longer chain that is still being verified was made.
+    pub(crate) pending_claimed_at: Option<Seconds>,
+    /// Peers whose whole chain is verified, and reaches the commit limit.
+    pub(crate) verified_count: usize,
+    /// Peers whose chain continues with a timestamp too far ahead of the local clock.
+    pub(crate) future_count: usize,
+    /// The height and timestamp of the highest such header.
+    pub(crate) future_header: Option<(u64, u64)>,
+    /// The highest checkpoint that the chain of a peer contradicts.
+    pub(crate) checkpoint_mismatch: Option<StallReason>,
+}
+
+impl PeerSummary {
+    /// Adds the reason for which a peer's chain was last refused.
+    pub(crate) fn add_rejection(&mut self, chain: &dyn Chain, rejection: &Rejection) {
+        match *rejection {
+            Rejection::FutureTimestamp { height, timestamp } => {
+                self.future_count += 1;
+                self.future_header = self.future_header.max(Some((height, timestamp)));
+            }
+            Rejection::CheckpointMismatch { height, expected, actual } => {
+                let is_highest = !matches!(
+                    self.checkpoint_mismatch,
+                    Some(StallReason::CheckpointMismatch { height: other, .. }) if other >= height
+                );
+                if is_highest {
+                    let [expected, actual] = [expected, actual].map(|it| chain.format_hash(&it));
+                    self.checkpoint_mismatch =
+                        Some(StallReason::CheckpointMismatch { height, expected, actual });
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Observation<'_> {
+    pub(super) fn get_committed_height(&self) -> u64 {
+        self.committer.durable().committed.height
+    }
+
+    pub(super) fn get_tip_age(&self) -> u64 {
+        self.unix_seconds.saturating_sub(self.headers.tip_timestamp)
+    }
+}
