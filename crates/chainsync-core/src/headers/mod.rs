@@ -64,8 +64,12 @@ impl<S: Storage> Context<'_, S> {
         let is_deep = || tree.find_fork(leader).id.height < self.irreversible_height;
         // It also wins if it is the branch whose discarded headers must be sent again.
         let is_discarded = || tree.find_best().is_some_and(|best| !tree.is_extendable(best));
+        if work == leader.work && is_discarded() {
+            cov_mark::hit!(claim_ties_with_a_discarded_branch);
+            return true;
+        }
         work > leader.work
-            || (work == leader.work && (is_deep() || is_discarded()))
+            || (work == leader.work && is_deep())
             || tree.missing_signed_height.is_some_and(|height| claim.height >= height)
     }
 }

@@ -94,6 +94,7 @@ impl HeaderSync {
                     self.handle_corruption(context, log, index)?;
                     // A corrupt spool without a repair is gone, and the reply can be linked now.
                     if log == LogId::MAIN || self.repair.is_some() {
+                        cov_mark::hit!(corrupt_record_blocks_a_reply);
                         // The same request would fail again, and keep the peer from the repair.
                         let session = self.get_session(id);
                         session.restart_claim(context);

@@ -114,6 +114,7 @@ impl<S: Storage> Tree<S> {
         if !self.pins.values().any(|pin| *pin == tip) {
             return Ok(());
         }
+        cov_mark::hit!(discarded_tip_is_copied);
         let stored_height = self.branches[&tip.log].stored_height;
         let base = self.read_ancestor(tip, stored_height)?.expect("that height is stored");
         let log = self.create_branch(base);

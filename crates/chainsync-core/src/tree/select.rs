@@ -125,6 +125,9 @@ impl<S: Storage> Tree<S> {
             self.convert_to_placeholder(top.log)?;
         }
         if fork.id.height < irreversible_height {
+            if is_discarded {
+                cov_mark::hit!(discarded_branch_forks_below_a_commit);
+            }
             return Ok(Selection::DeepFork(fork.id.height));
         }
         if is_discarded {
@@ -289,6 +292,7 @@ impl<S: Storage> Tree<S> {
         let pins = self.pins.iter().filter(|(_, pin)| is_discarded(pin));
         for (peer, pin) in pins.map(|(peer, pin)| (*peer, *pin)).collect::<Vec<_>>() {
             if self.is_on_main(pin.id)? {
+                cov_mark::hit!(discarded_pin_moves_to_the_main_log);
                 self.set_pin(peer, HeaderNode { log: LogId::MAIN, ..pin });
             }
         }

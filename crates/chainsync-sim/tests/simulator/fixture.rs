@@ -51,7 +51,19 @@ impl Fixture {
         groups: &[&str],
         change: impl FnOnce(&mut Setup),
     ) -> Self {
-        let plan = Plan::new(build_scenario(chain, node, groups)).unwrap();
+        Self::with_events(chain, node, groups, "", change)
+    }
+
+    /// `events` are not injected. They only plan the branches of [`Fault::SetReorgCount`].
+    pub(crate) fn with_events(
+        chain: &str,
+        node: &str,
+        groups: &[&str],
+        events: &str,
+        change: impl FnOnce(&mut Setup),
+    ) -> Self {
+        let events = format!("[{events}]").parse::<toml::Value>().unwrap().try_into().unwrap();
+        let plan = Plan::new(Scenario { events, ..build_scenario(chain, node, groups) }).unwrap();
         let mut setup = create_setup(&plan, Duration::from_millis(10)).unwrap();
         setup.checks_every_step = true;
         change(&mut setup);

@@ -1,6 +1,8 @@
-//! Runs the coordinator in the simulator: fixed chaos seeds, scenarios and public failures.
+//! Runs the coordinator in the simulator: chaos sweeps, scenarios and public failures.
 
 mod chaos;
+mod commits;
+mod discarded_headers;
 mod fixture;
 mod header_sync;
 mod late_bodies;

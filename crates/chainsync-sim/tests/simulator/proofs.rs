@@ -24,7 +24,8 @@ fn create_race(
     let mut groups = vec![honest.as_str(), &fork];
     groups.extend(vec!["behavior = 'silent'"; spare_count]);
     let chain = describe_chain(protocol, 2400, "200B");
-    Fixture::with_setup(&chain, "anchor_height = 1000", &groups, |setup| {
+    let reorg = "{ at = '0s', action = 'reorg', target = 'group0', depth = 5 }";
+    Fixture::with_events(&chain, "anchor_height = 1000", &groups, reorg, |setup| {
         setup.peers[HONEST_HOST].1.round_trip = Duration::from_millis(250);
         setup.peers[1].1.round_trip = Duration::from_millis(2);
         let config = &mut setup.nodes[0].0.config;
@@ -37,10 +38,13 @@ fn create_race(
 /// The fork has `rate_percent` of the honest work rate. The simulator fails on a forged commit.
 fn check_races(rate_percent: u64, spare_count: usize, interrupt: impl Fn(&mut Fixture)) {
     for (protocol, bandwidth) in BANDWIDTHS {
-        for (fork_height, seconds) in [(1, 0.6), (1, 3.0), (2300, 0.6), (2300, 1.2)] {
+        for (fork_height, seconds) in [(1, 0.6), (1, 3.0), (1100, 1.2), (2300, 0.6)] {
             let mut fixture =
                 create_race(protocol, bandwidth, (fork_height, rate_percent), spare_count);
             fixture.run_for(seconds);
+            let fork_blocks = (2400 - fork_height) * rate_percent / 100;
+            assert_eq!(fixture.metrics().max_forged_header_count, fork_blocks);
+            assert!(!fixture.tree.honest_branches()[0].contains_block(fixture.status().main_tip));
             interrupt(&mut fixture);
             fixture.run_to_height(fork_height + 1);
         }
@@ -56,6 +60,28 @@ fn stop_honest_peer(fixture: &mut Fixture, seconds: f64) {
 #[test]
 fn reset_at_any_stage_of_a_proof_keeps_the_hold() {
     check_races(90, 0, |fixture| fixture.apply_node_fault(NodeFault::ResetConnections));
+}
+
+#[test]
+fn reorg_during_a_proof_keeps_the_hold() {
+    check_races(90, 0, |fixture| fixture.apply_fault(HONEST_HOST, Fault::SetReorgCount(1)));
+}
+
+/// A Bitcoin peer answers a withdrawn request anyway.
+#[test]
+fn new_checkpoint_in_mid_reply_keeps_the_hold() {
+    check_races(90, 0, |fixture| {
+        let checkpoint = fixture.tree.honest_branches()[0].get_id(1);
+        fixture.apply_node_fault(NodeFault::AddCheckpoint(checkpoint));
+    });
+}
+
+#[test]
+fn corrupt_record_in_mid_proof_is_repaired_and_keeps_the_hold() {
+    cov_mark::check!(corrupt_record_blocks_a_reply);
+    for height in [1, 2, 2300, 2301] {
+        check_races(90, 0, |fixture| fixture.apply_node_fault(NodeFault::CorruptHeader { height }));
+    }
 }
 
 #[test]
