@@ -9,19 +9,29 @@ use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
 
 const BLOCK_COUNT: u64 = 400;
 
-/// An honest peer competes with honest prefixes, forks below the anchor, and a branch of equal
-/// work that fails execution.
-fn run_race(seed: u64) {
+#[derive(Clone, Copy)]
+enum Rival {
+    Honest,
+    Prefix,
+    ForkBelowAnchor,
+    /// A branch with the honest chain's work that fails execution.
+    EqualWork,
+}
+
+/// Syncs from an honest peer and up to four peers drawn from `rivals`.
+fn run_race(seed: u64, rivals: &[Rival]) {
     let mut rng = SmallRng::seed_from_u64(seed);
     let anchor_height = rng.random_range(100..BLOCK_COUNT);
     let mut groups = vec!["behavior = 'honest'".to_owned()];
     for _ in 0..rng.random_range(1..=4) {
         let height = rng.random_range(1..BLOCK_COUNT);
-        groups.push(match rng.random_range(0..4) {
-            0 => "behavior = 'honest'".into(),
-            1 => format!("behavior = 'honest', last_height = {height}"),
-            2 => format!("behavior = 'fork', fork_blocks = {}", anchor_height - 1),
-            _ => format!(
+        groups.push(match rivals[rng.random_range(0..rivals.len())] {
+            Rival::Honest => "behavior = 'honest'".into(),
+            Rival::Prefix => format!("behavior = 'honest', last_height = {height}"),
+            Rival::ForkBelowAnchor => {
+                format!("behavior = 'fork', fork_blocks = {}", anchor_height - 1)
+            }
+            Rival::EqualWork => format!(
                 "behavior = 'invalid-block', fork_height = {height}, fork_blocks = {}",
                 BLOCK_COUNT - height
             ),
@@ -46,6 +56,12 @@ fn node_reaches_the_tip_whichever_headers_it_discards() {
     cov_mark::check!(discarded_branch_forks_below_a_commit);
     cov_mark::check!(discarded_pin_moves_to_the_main_log);
     cov_mark::check!(discarded_tip_is_copied);
+    let rivals = [Rival::Honest, Rival::Prefix, Rival::ForkBelowAnchor, Rival::EqualWork];
+    (0..150).for_each(|seed| run_race(seed, &rivals));
+}
+
+#[test]
+fn discarded_headers_are_fetched_again_despite_a_branch_of_equal_work() {
     cov_mark::check!(claim_ties_with_a_discarded_branch);
-    (0..200).for_each(run_race);
+    (0..400).for_each(|seed| run_race(seed, &[Rival::EqualWork]));
 }

@@ -68,8 +68,9 @@ fn create_rng(seed: u64, purpose: &str) -> StdRng {
 
 impl Plan {
     /// Validates `scenario` and draws from its seed.
-    pub fn new(scenario: Scenario) -> anyhow::Result<Self> {
+    pub fn new(mut scenario: Scenario) -> anyhow::Result<Self> {
         scenario.validate()?;
+        scenario.select_signature_relays();
         let groups = scenario.peers.iter().enumerate();
         let peers = groups.flat_map(|(index, group)| draw_peers(&scenario, index, group));
         let (peers, nodes) = (peers.collect(), draw_nodes(&scenario));

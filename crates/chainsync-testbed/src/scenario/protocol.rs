@@ -7,9 +7,22 @@ use chainsync_core::wire;
 
 use super::{Host, Plan, Scenario};
 use crate::behavior::Behavior;
-use crate::chain::{Distribution, ProtocolKind};
+use crate::chain::{AnchorKind, Distribution, ProtocolKind};
 
 impl Scenario {
+    /// Only the native protocol carries signatures. If the anchor needs them and no honest group
+    /// speaks it, all honest groups do.
+    pub(super) fn select_signature_relays(&mut self) {
+        let mut groups: Vec<_> =
+            self.peers.iter_mut().filter(|it| it.behavior.is_honest()).collect();
+        if self.node.anchor == AnchorKind::Signed
+            && self.chain.protocol != ProtocolKind::Native
+            && groups.iter().all(|group| group.protocol == wire::ProtocolKind::Chain)
+        {
+            groups.iter_mut().for_each(|group| group.protocol = wire::ProtocolKind::Native);
+        }
+    }
+
     /// Replaces `chain.protocol`, and whatever `protocol` cannot express.
     pub fn convert_protocol(&mut self, protocol: ProtocolKind) {
         let requested_max = self.chain.compute_max_body_length();

@@ -63,6 +63,7 @@ define_scenario_tests! {
     partition_with_drip,
     pruned_and_lagging_peers,
     reorg_and_follow,
+    signed_anchor,
     small_budget,
     #[ignore = "needs root, to create a cgroup"]
     small_budget_cgroup,
