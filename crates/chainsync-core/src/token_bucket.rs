@@ -12,9 +12,14 @@ pub struct TokenBucket {
 }
 
 impl TokenBucket {
-    /// Creates a full bucket. `tokens_per_second` must be positive.
+    /// Creates a full bucket.
     pub const fn new(tokens_per_second: f64, capacity: f64) -> Self {
         Self { tokens_per_second, capacity, balance: capacity, refilled_at: Duration::ZERO }
+    }
+
+    /// Replaces the rate and the capacity, from the last refill on.
+    pub fn set_limit(&mut self, tokens_per_second: f64, capacity: f64) {
+        (self.tokens_per_second, self.capacity) = (tokens_per_second, capacity);
     }
 
     /// Adds the tokens earned up to `now`, and returns the balance.
@@ -36,7 +41,8 @@ impl TokenBucket {
 
     /// Returns the time from the last refill until the balance reaches `tokens`.
     pub fn compute_delay(&self, tokens: f64) -> Duration {
-        Duration::from_secs_f64((tokens - self.balance).max(0.0) / self.tokens_per_second)
+        let seconds = ((tokens - self.balance) / self.tokens_per_second).max(0.0);
+        Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)
     }
 }
 

@@ -54,8 +54,9 @@ pub use chainsync_core::{
 pub use chainsync_wire::NativeProtocol;
 pub use compression::COMPRESSION_LEVEL;
 pub use error::{NodeError, ReadError};
+use executor::BodyDecoder;
 pub use executor::{
-    Acknowledgement, Block, BodyDecoder, BuiltinExecutor, ExecutionRate, Executor, ExecutorError,
+    Acknowledgement, Block, BuiltinExecutor, ExecutionRate, Executor, ExecutorError,
 };
 pub use full_node::{Credentials, FullNode, FullNodeState, FullNodeStatus, Password, Rejection};
 pub use handle::{NodeHandle, StoredBody, StoredHeader};

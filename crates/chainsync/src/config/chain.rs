@@ -10,11 +10,9 @@ use chainsync_native::{NativeChain, StateDigest, digest_body};
 use chainsync_wire::NativeProtocol;
 
 use super::ConfigError;
-use crate::{Block, BodyDecoder, BuiltinExecutor, ExecutionRate, Executor, read_toml_file};
+use crate::{Block, BodyDecoder, BuiltinExecutor, Executor, read_toml_file};
 
-/// An executor, with its throttle if it is the built-in one.
-type ThrottledExecutor = (Box<dyn Executor>, Option<ExecutionRate>);
-type ExecutorFactory = Arc<dyn Fn(&Path) -> ThrottledExecutor + Send + Sync>;
+type ExecutorFactory = Arc<dyn Fn(&Path) -> Box<dyn Executor> + Send + Sync>;
 
 /// What the `chain` key of a config names.
 #[derive(Clone)]
@@ -47,11 +45,15 @@ impl ChainDefinition {
         chain: Arc<dyn Chain>,
         create_executor: impl Fn(&Path) -> E + Send + Sync + 'static,
     ) -> Self {
-        Self::with_factory(
-            name,
+        Self {
+            name: name.into(),
+            protocol: Arc::new(NativeProtocol::new(&*chain)),
             chain,
-            Arc::new(move |path| (Box::new(create_executor(path)), None)),
-        )
+            sidecar_protocol: None,
+            shipped_anchor: Anchor::default(),
+            dns_seeds: Vec::new(),
+            executor_factory: Arc::new(move |path| Box::new(create_executor(path))),
+        }
     }
 
     /// Defines a chain whose executor folds the `compute_digest` of each body into its state.
@@ -66,30 +68,13 @@ impl ChainDefinition {
             let digest = digest.map_err(|error| error.to_string())?;
             Ok(StateDigest(*state).fold_block(&block.hash, digest).0)
         };
-        let create_executor = move |path: &Path| -> ThrottledExecutor {
-            let executor =
-                BuiltinExecutor::with_decoder(path, decoder, Box::new(transition.clone()));
-            let rate = executor.rate();
-            (Box::new(executor), Some(rate))
-        };
-        Self::with_factory(name, chain, Arc::new(create_executor))
+        Self::new(name, chain, move |path| {
+            BuiltinExecutor::with_decoder(path, decoder, Box::new(transition.clone()))
+        })
     }
 
-    fn with_factory(name: &str, chain: Arc<dyn Chain>, executor_factory: ExecutorFactory) -> Self {
-        Self {
-            name: name.into(),
-            protocol: Arc::new(NativeProtocol::new(&*chain)),
-            chain,
-            sidecar_protocol: None,
-            shipped_anchor: Anchor::default(),
-            dns_seeds: Vec::new(),
-            executor_factory,
-        }
-    }
-
-    /// Creates the chain's executor, which keeps its state in `data_directory`. The built-in one
-    /// comes with its throttle.
-    pub fn create_executor(&self, data_directory: &Path) -> ThrottledExecutor {
+    /// Creates the chain's executor, which keeps its state in `data_directory`.
+    pub fn create_executor(&self, data_directory: &Path) -> Box<dyn Executor> {
         (self.executor_factory)(data_directory)
     }
 }

@@ -52,9 +52,11 @@ pub(super) struct Components {
 }
 
 impl Components {
-    pub(super) fn new(node: &Node, engine: &Engine, inputs: InputSender) -> io::Result<Self> {
+    pub(super) fn new(node: &Node, engine: &mut Engine, inputs: InputSender) -> io::Result<Self> {
         let (body_decoder, full_node) = match engine {
-            Engine::Embedded(executor) => (executor.get_body_decoder(), None),
+            Engine::Embedded(executor) => {
+                (executor.as_builtin().and_then(|builtin| builtin.get_body_decoder()), None)
+            }
             #[cfg(feature = "full-node")]
             Engine::FullNode(_) => (None, Some(Arc::default())),
         };

@@ -34,7 +34,7 @@ pub(crate) enum Engine {
     FullNode(FullNode),
 }
 
-pub(crate) fn start(mut node: Node, engine: Engine) -> Result<NodeHandle, NodeError> {
+pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, NodeError> {
     node.config.is_serving = !node.listen_addresses.is_empty();
     node.config.serves_native_only = !node.listen_addresses.contains_key(&ProtocolKind::Chain)
         || node.protocols.chain.capabilities().answers_every_request;
@@ -44,7 +44,8 @@ pub(crate) fn start(mut node: Node, engine: Engine) -> Result<NodeHandle, NodeEr
     }
     let internal = |error: io::Error| NodeError::Internal { reason: error.to_string() };
     let (inputs, receiver) = InputSender::create_channel();
-    let components = Arc::new(Components::new(&node, &engine, inputs.clone()).map_err(internal)?);
+    let components =
+        Arc::new(Components::new(&node, &mut engine, inputs.clone()).map_err(internal)?);
     let coordinator = open_coordinator(&node, &components).map_err(|error| match error {
         Interruption::Exit(Err(error)) => error,
         Interruption::Exit(Ok(())) => unreachable!("opening is never shut down"),

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use chainsync_core::{BlockHash, BlockId};
+use chainsync_core::{BlockHash, BlockId, TokenBucket};
 
 use super::{Acknowledgement, Block, BodyDecoder, Executor, ExecutorError};
 
@@ -91,8 +91,9 @@ pub struct BuiltinExecutor {
     pending_save: Option<JoinHandle<io::Result<u64>>>,
     saved_at: Instant,
     rate: ExecutionRate,
-    credit_bytes: f64,
-    credited_at: Instant,
+    /// In body bytes, with time counted from `created_at`.
+    credit: TokenBucket,
+    created_at: Instant,
 }
 
 impl std::fmt::Debug for BuiltinExecutor {
@@ -127,8 +128,8 @@ impl BuiltinExecutor {
             pending_save: None,
             saved_at: Instant::now(),
             rate: ExecutionRate(Arc::new(u64::MAX.into())),
-            credit_bytes: 0.0,
-            credited_at: Instant::now(),
+            credit: TokenBucket::new(0.0, 0.0),
+            created_at: Instant::now(),
         }
     }
 
@@ -149,23 +150,54 @@ impl BuiltinExecutor {
         self.rate.clone()
     }
 
+    pub(crate) fn get_body_decoder(&self) -> Option<BodyDecoder> {
+        self.decoder
+    }
+
+    /// Like [`Executor::execute`], with the [`BodyDecoder`]'s result for each of `blocks`.
+    pub(crate) fn execute_decoded(
+        &mut self,
+        blocks: &[Block<'_>],
+        decoded: &[Option<u64>],
+    ) -> Result<Acknowledgement, ExecutorError> {
+        let deadline = Instant::now() + TIME_SLICE;
+        for (index, block) in blocks.iter().enumerate() {
+            if !self.acquire_credit(block.body.len(), deadline) {
+                break;
+            }
+            let value = decoded.get(index).copied().flatten();
+            // Lets the tests detect a buffer that changes between verification and execution.
+            debug_assert!(value.is_none() || value == self.decoder.and_then(|it| it(block.body)));
+            let digest = (self.transition)(&self.state.digest, block, value)
+                .map_err(|reason| ExecutorError::InvalidBlock { block: block.id(), reason })?;
+            self.state = State { block: block.id(), digest };
+            if Instant::now() >= deadline {
+                break;
+            }
+        }
+        self.save_periodically().map_err(|error| self.describe_failure(&error))?;
+        Ok(Acknowledgement {
+            received_height: self.state.block.height,
+            executed_height: self.state.block.height,
+            durable_height: self.durable_height,
+            state_digest: Some(self.state.digest),
+        })
+    }
+
     /// Waits until the rate limit covers `length` bytes. Returns false at `deadline`.
     fn acquire_credit(&mut self, length: usize, deadline: Instant) -> bool {
         while let Some(rate) = self.rate.get() {
             let (now, rate, length) = (Instant::now(), rate as f64, length as f64);
-            let earned = rate * (now - self.credited_at).as_secs_f64();
-            let max_credit = length + rate * MAX_BURST.as_secs_f64();
-            self.credit_bytes = (self.credit_bytes + earned).min(max_credit);
-            self.credited_at = now;
-            if rate > 0.0 && self.credit_bytes >= length {
-                self.credit_bytes -= length;
+            self.credit.set_limit(rate, length + rate * MAX_BURST.as_secs_f64());
+            if self.credit.refill(now - self.created_at) >= length && rate > 0.0 {
+                self.credit.charge(length);
                 break;
             }
             if now >= deadline {
                 return false;
             }
-            let delay = Duration::try_from_secs_f64((length - self.credit_bytes) / rate);
-            thread::sleep(delay.unwrap_or(TIME_SLICE).min(deadline - now));
+            let delay = if rate > 0.0 { self.credit.compute_delay(length) } else { TIME_SLICE };
+            thread::sleep(delay.min(deadline - now));
         }
         true
     }
@@ -216,37 +248,8 @@ impl Executor for BuiltinExecutor {
         self.execute_decoded(blocks, &[])
     }
 
-    fn get_body_decoder(&self) -> Option<BodyDecoder> {
-        self.decoder
-    }
-
-    fn execute_decoded(
-        &mut self,
-        blocks: &[Block<'_>],
-        decoded: &[Option<u64>],
-    ) -> Result<Acknowledgement, ExecutorError> {
-        let deadline = Instant::now() + TIME_SLICE;
-        for (index, block) in blocks.iter().enumerate() {
-            if !self.acquire_credit(block.body.len(), deadline) {
-                break;
-            }
-            let value = decoded.get(index).copied().flatten();
-            // Lets the tests detect a buffer that changes between verification and execution.
-            debug_assert!(value.is_none() || value == self.decoder.and_then(|it| it(block.body)));
-            let digest = (self.transition)(&self.state.digest, block, value)
-                .map_err(|reason| ExecutorError::InvalidBlock { block: block.id(), reason })?;
-            self.state = State { block: block.id(), digest };
-            if Instant::now() >= deadline {
-                break;
-            }
-        }
-        self.save_periodically().map_err(|error| self.describe_failure(&error))?;
-        Ok(Acknowledgement {
-            received_height: self.state.block.height,
-            executed_height: self.state.block.height,
-            durable_height: self.durable_height,
-            state_digest: Some(self.state.digest),
-        })
+    fn as_builtin(&mut self) -> Option<&mut BuiltinExecutor> {
+        Some(self)
     }
 
     fn stop(&mut self) -> Result<(), ExecutorError> {

@@ -77,9 +77,9 @@ pub enum ExecutorError {
     Failure(String),
 }
 
-/// Reduces a verified body to what an executor needs of it, or returns `None` to leave the body
-/// to the executor. See [`Executor::get_body_decoder`].
-pub type BodyDecoder = fn(&[u8]) -> Option<u64>;
+/// Computes a body's digest for the built-in executor, right after verification, while the body is
+/// in the CPU cache. Returns `None` to leave the body to the executor.
+pub(crate) type BodyDecoder = fn(&[u8]) -> Option<u64>;
 
 /// Executes blocks in height order.
 ///
@@ -102,21 +102,10 @@ pub trait Executor: Send + 'static {
     /// received blocks are not yet executed, and otherwise about every 100 ms.
     fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError>;
 
-    /// Returns a pure function that the node may apply to a body right after verifying it, while it
-    /// is in the CPU cache. It runs on other threads, in any order, and also for blocks that are
-    /// never executed. It must take less time than receiving the body.
-    fn get_body_decoder(&self) -> Option<BodyDecoder> {
+    /// Gives the node the throttle and the decoder of a [`BuiltinExecutor`].
+    #[doc(hidden)]
+    fn as_builtin(&mut self) -> Option<&mut BuiltinExecutor> {
         None
-    }
-
-    /// Like [`Executor::execute`], with the [`BodyDecoder`]'s result for each of `blocks`, or
-    /// `None` where it was not applied.
-    fn execute_decoded(
-        &mut self,
-        blocks: &[Block<'_>],
-        _decoded: &[Option<u64>],
-    ) -> Result<Acknowledgement, ExecutorError> {
-        self.execute(blocks)
     }
 
     /// Persists the state at shutdown.
@@ -134,16 +123,8 @@ impl Executor for Box<dyn Executor> {
         (**self).execute(blocks)
     }
 
-    fn get_body_decoder(&self) -> Option<BodyDecoder> {
-        (**self).get_body_decoder()
-    }
-
-    fn execute_decoded(
-        &mut self,
-        blocks: &[Block<'_>],
-        decoded: &[Option<u64>],
-    ) -> Result<Acknowledgement, ExecutorError> {
-        (**self).execute_decoded(blocks, decoded)
+    fn as_builtin(&mut self) -> Option<&mut BuiltinExecutor> {
+        (**self).as_builtin()
     }
 
     fn stop(&mut self) -> Result<(), ExecutorError> {

@@ -182,7 +182,10 @@ impl<'a> Attachment<'a> {
             }
         }
         let started_at = Instant::now();
-        let acknowledgement = self.executor.execute_decoded(&blocks, &decoded)?;
+        let acknowledgement = match self.executor.as_builtin() {
+            Some(builtin) => builtin.execute_decoded(&blocks, &decoded)?,
+            None => self.executor.execute(&blocks)?,
+        };
         let Acknowledgement { received_height, executed_height, durable_height, .. } =
             acknowledgement;
         let offered_height = previous_height + blocks.len() as u64;

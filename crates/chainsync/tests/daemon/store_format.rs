@@ -50,7 +50,7 @@ fn version_1_directory_verifies_and_commits_its_staged_blocks() {
     // An unreadable state file would be replaced by a replay, which gives the same digest.
     let spec_path = installation.get_path("chain.toml");
     let definition = ChainCatalog::default().load_chain(spec_path.to_str().unwrap()).unwrap();
-    let block = definition.create_executor(&installation.get_path("data")).0.start().unwrap();
+    let block = definition.create_executor(&installation.get_path("data")).start().unwrap();
     assert_eq!(definition.chain.format_hash(&block.unwrap().hash), COMMITTED_HASH);
 
     let daemon = Daemon::start(&installation);

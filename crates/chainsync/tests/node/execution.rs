@@ -6,7 +6,8 @@ use std::sync::mpsc::{Receiver, channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use chainsync::{Acknowledgement, Block, BlockId, BodyDecoder, Executor, ExecutorError, NodeError};
+use chainsync::config::ChainCatalog;
+use chainsync::{Acknowledgement, Block, BlockId, Executor, ExecutorError, NodeError};
 
 use crate::fixture::{
     TestChain, create_directory, create_executor, get_stall_code, stop_node, wait_for_status,
@@ -30,55 +31,17 @@ where
     }
 }
 
-/// Checks each decoded value against its body, and counts them.
-struct DecodingExecutor {
-    height: u64,
-    decoded_count: Arc<AtomicUsize>,
-}
-
-fn compute_checksum(body: &[u8]) -> Option<u64> {
-    Some(crc32fast::hash(body).into())
-}
-
-impl Executor for DecodingExecutor {
-    fn start(&mut self) -> Result<Option<BlockId>, ExecutorError> {
-        Ok(None)
-    }
-
-    fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
-        self.height += blocks.len() as u64;
-        Ok(Acknowledgement::durable_at(self.height))
-    }
-
-    fn get_body_decoder(&self) -> Option<BodyDecoder> {
-        Some(compute_checksum)
-    }
-
-    fn execute_decoded(
-        &mut self,
-        blocks: &[Block<'_>],
-        decoded: &[Option<u64>],
-    ) -> Result<Acknowledgement, ExecutorError> {
-        assert_eq!(blocks.len(), decoded.len());
-        for (block, value) in blocks.iter().zip(decoded).filter(|(_, value)| value.is_some()) {
-            assert_eq!(*value, compute_checksum(block.body), "height {}", block.height);
-            self.decoded_count.fetch_add(1, Relaxed);
-        }
-        // A prefix makes the next batch start inside a run.
-        self.execute(&blocks[..blocks.len().min(3)])
-    }
-}
-
 #[test]
-fn decoded_values_belong_to_their_blocks() {
+fn digests_computed_at_verification_belong_to_their_blocks() {
     let chain = TestChain::generate(300, |height| 20_000 + 100 * height as usize);
-    let (directory, decoded_count) = (create_directory(), Arc::<AtomicUsize>::default());
-    let executor: Box<dyn Executor> =
-        Box::new(DecodingExecutor { height: 0, decoded_count: decoded_count.clone() });
+    let (directory, spec) = (create_directory(), tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&spec, toml::to_string(chain.rules.spec()).unwrap()).unwrap();
+    let definition = ChainCatalog::default().load_chain(spec.path().to_str().unwrap()).unwrap();
+    let mut executor = definition.create_executor(directory.path());
+    // The throttle takes a prefix of each batch, so that the next one starts inside a run.
+    executor.as_builtin().unwrap().rate().set(Some(10_000_000));
     let node = chain.describe_server(directory.path(), &[start_honest_peer(&chain)]);
-    let node = node.start(executor).unwrap();
-    wait_for_status(&node, |status| status.sync.committed.height == chain.tip_height());
-    assert!(decoded_count.load(Relaxed) >= 300);
+    chain.wait_for_tip(&node.start(executor).unwrap());
 }
 
 #[test]
