@@ -46,6 +46,7 @@ define_protocol_tests! {
 
 define_scenario_tests! {
     blocked_executor,
+    both_protocols,
     every_behavior,
     fleet,
     forged_tip_and_bad_bodies,
