@@ -5,8 +5,7 @@ use std::ops::RangeInclusive;
 use rangemap::RangeInclusiveSet;
 
 use crate::meter::Seconds;
-use crate::peer::Peer;
-use crate::peers::PeerTable;
+use crate::peers::{Peer, PeerTable};
 use crate::wire::{Claim, LocalClaims, MAX_HAVE_RANGES, Message};
 use crate::{BlockId, Config, PeerId, Run, Work};
 

@@ -103,7 +103,7 @@ impl BodyCache {
     }
 
     /// Drops the highest runs until `budget` has `free_bytes` available.
-    pub(crate) fn make_room(&mut self, budget: &Budget, free_bytes: usize) {
+    pub(crate) fn evict_runs(&mut self, budget: &Budget, free_bytes: usize) {
         self.evict_while(|_| budget.available() < free_bytes);
     }
 
@@ -148,7 +148,7 @@ mod tests {
     fn highest_taken_and_stale_runs_are_dropped() {
         let (mut cache, budget) = (BodyCache::default(), Budget::new(400));
         fill_cache(&mut cache, &budget);
-        cache.make_room(&budget, 50);
+        cache.evict_runs(&budget, 50);
         assert!(cache.get(30).is_some() && cache.get(31).is_none());
         cache.advance(15, false);
         cache.truncate(25);

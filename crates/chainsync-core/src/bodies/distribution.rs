@@ -11,8 +11,8 @@ use rand::{Rng, SeedableRng};
 
 use super::pass::{Offer, Pass};
 use super::window::Slot;
-use crate::link::TransferState;
 use crate::meter::Seconds;
+use crate::peers::link::TransferState;
 use crate::tree::Result;
 use crate::{Config, PeerId, Run};
 

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use super::Reconnect;
 use super::pass::{Pass, Transfers};
 use crate::PeerId;
-use crate::link::TransferState;
 use crate::meter::Seconds;
+use crate::peers::link::TransferState;
 
 /// How much later than due a run may be expected before it is duplicated. Lower values shorten
 /// the longest commit gap and raise the redundant bytes.

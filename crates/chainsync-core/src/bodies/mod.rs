@@ -23,9 +23,9 @@ use self::source::Source;
 pub(crate) use self::window::Window;
 use self::window::{MAX_SLOT_COUNT, Slot};
 use crate::commit::Committer;
-use crate::link::Delivery;
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
+use crate::peers::link::Delivery;
 use crate::tree::{Result, Tree};
 use crate::wire::{MAX_RUN_COUNT, PayloadKind};
 use crate::{

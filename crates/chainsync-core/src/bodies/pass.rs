@@ -7,8 +7,7 @@ use super::source::Source;
 use super::window::{Attempt, Block, Slot, Window};
 use super::{Context, Failure, MainLog};
 use crate::meter::Seconds;
-use crate::peer::Peer;
-use crate::peers::PeerTable;
+use crate::peers::{Peer, PeerTable};
 use crate::tree::Result;
 use crate::wire::{MAX_PIPELINED_REQUESTS, PayloadKind};
 use crate::{

@@ -13,7 +13,7 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn announce(&mut self) -> Result<()> {
-        if !self.announcer.is_due(self.now) {
+        if !self.announcer.is_due(self.clock.now()) {
             return Ok(());
         }
         let held_height =
@@ -27,7 +27,7 @@ impl<S: Storage> Coordinator<S> {
             first_body_height: self.commit.first_body_height(),
             is_selection_complete: self.headers.is_selection_complete(),
         };
-        self.announcer.announce_inventory(self.now, inventory, &mut self.peers);
+        self.announcer.announce_inventory(self.clock.now(), inventory, &mut self.peers);
         Ok(())
     }
 }

@@ -11,7 +11,7 @@ use crate::{BodyError, DisconnectCause, Now, PeerId, RequestId, Run, Storage};
 impl<S: Storage> Coordinator<S> {
     fn borrow_bodies(&mut self) -> (&mut Bodies, Context<'_>, &mut Committer) {
         let context = Context {
-            now: self.now,
+            now: self.clock.now(),
             peers: &mut self.peers,
             log: &mut self.tree,
             memory: &self.memory,
@@ -31,9 +31,7 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn request_bodies(&mut self) -> Result<()> {
         let (bodies, context, _) = self.borrow_bodies();
         for (id, reconnect) in bodies.schedule_requests(context)? {
-            if self.peers.contains_key(&id) {
-                self.close_unless_holding(id, reconnect.get_reason());
-            }
+            self.peers.reconnect(id, reconnect.get_reason());
         }
         Ok(())
     }
@@ -49,7 +47,7 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn handle_have(&mut self, id: PeerId, ranges: Vec<RangeInclusive<u64>>) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         if peer.is_downloading() {
-            peer.relayed_at = Some(self.now);
+            peer.relayed_at = Some(self.clock.now());
         }
         peer.announced.raise_floor(self.commit.get_consumed_height());
         peer.announced.insert_ranges(ranges);
@@ -64,11 +62,11 @@ impl<S: Storage> Coordinator<S> {
     ) -> Result<()> {
         if let Err(error) = result {
             self.counters.failed_requests += 1;
-            self.disconnect(id, &DisconnectCause::Violation(error.to_string()));
+            self.peers.close(id, DisconnectCause::Violation(error.to_string()));
             return Ok(());
         }
         if let Some(peer) = self.peers.get_mut(&id) {
-            (peer.useful_at, peer.link.timeout_count) = (self.now, 0);
+            (peer.useful_at, peer.link.timeout_count) = (self.clock.now(), 0);
         }
         let (bodies, context, _) = self.borrow_bodies();
         bodies.handle_verified(context, (id, request), run)
@@ -78,13 +76,13 @@ impl<S: Storage> Coordinator<S> {
     /// driver must add them to the store's index before any other call; otherwise they are a
     /// duplicate or no longer on the main chain, and it drops them.
     pub fn handle_bodies_written(&mut self, now: Now, run: Run, length: usize) -> bool {
-        self.set_time(now);
+        self.clock.advance(now);
         self.has_pending_work = true;
         let is_kept = self.bodies.handle_written(&mut self.peers, run, length);
         if is_kept {
             self.counters.stored_bytes += length as u64;
             if self.commit.handle_written(run) {
-                self.progress.handle_backfill(self.now);
+                self.progress.handle_backfill(self.clock.now());
             }
             self.announcer.handle_written(run);
         }

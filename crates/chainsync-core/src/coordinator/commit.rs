@@ -56,14 +56,14 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn handle_committed(&mut self) {
-        if self.commit.handle_committed(self.now) {
-            self.progress.handle_commit(self.now);
+        if self.commit.handle_committed(self.clock.now()) {
+            self.progress.handle_commit(self.clock.now());
         }
     }
 
     /// Applies the executor's position or rejection, and tells it how far it may run.
     pub(super) fn synchronize_executor(&mut self) -> Result<()> {
-        let (now, (committer, chain)) = (self.now, self.split_committer());
+        let (now, (committer, chain)) = (self.clock.now(), self.split_committer());
         match committer.update_executor(now, &chain)? {
             Some(ExecutorOutcome::Mismatch(BlockId { height, hash })) => {
                 let hash = self.chain.format_hash(&hash);
@@ -81,7 +81,7 @@ impl<S: Storage> Coordinator<S> {
             None => {}
         }
         let bytes = self.bodies.set_consumed_height(self.commit.get_consumed_height());
-        self.progress.handle_executed(self.now, bytes);
+        self.progress.handle_executed(self.clock.now(), bytes);
         self.actions.extend(self.commit.grant_execution());
         Ok(())
     }
@@ -94,7 +94,7 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn request_commit(&mut self) -> Result<()> {
-        let (now, (committer, chain)) = (self.now, self.split_committer());
+        let (now, (committer, chain)) = (self.clock.now(), self.split_committer());
         let action = committer.request_commit(now, &chain)?;
         self.actions.extend(action);
         Ok(())

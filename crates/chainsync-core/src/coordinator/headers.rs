@@ -14,14 +14,14 @@ impl<S: Storage> Coordinator<S> {
         step: impl FnOnce(&mut HeaderSync, &mut Context<'_, S>) -> T,
     ) -> T {
         let mut context = Context {
-            now: self.now,
-            unix_seconds: self.unix_seconds,
+            now: self.clock.now(),
+            unix_seconds: self.clock.unix_seconds(),
             tree: &mut self.tree,
             peers: &mut self.peers,
             memory: &self.memory,
             irreversible_height: self.commit.irreversible_height(),
             released: self.commit.durable().released,
-            download_rate: self.bodies.get_download_rate(self.now),
+            download_rate: self.bodies.get_download_rate(self.clock.now()),
         };
         let result = step(&mut self.headers, &mut context);
         self.has_pending_work |= self.headers.has_pending_work();
@@ -30,7 +30,7 @@ impl<S: Storage> Coordinator<S> {
                 Outcome::Reorg(height) => self.handle_reorg(height),
                 Outcome::RepairEnded => self.commit.wake_executor(),
                 Outcome::Repaired => self.counters.repairs += 1,
-                Outcome::ClaimRestarted => self.limit.restart_challenges(self.now),
+                Outcome::ClaimRestarted => self.limit.restart_challenges(self.clock.now()),
             }
         }
         result
@@ -49,12 +49,12 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn handle_claim(&mut self, id: PeerId, claim: Claim) {
         self.run_header_step(|headers, context| headers.handle_claim(context, id, claim));
         if let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.is_downloading()) {
-            peer.relayed_at = Some(self.now);
+            peer.relayed_at = Some(self.clock.now());
         }
     }
 
     pub(super) fn find_dial_challenge(&self) -> Option<Challenge> {
-        let challenge = self.headers.find_dial_challenge(self.now, &self.peers);
+        let challenge = self.headers.find_dial_challenge(self.clock.now(), &self.peers);
         challenge.filter(|_| self.connector.is_dialing())
     }
 
@@ -65,16 +65,20 @@ impl<S: Storage> Coordinator<S> {
         });
         let signed_height = self.signatures.get_signed_height(&self.tree);
         let irreversible_height = self.commit.irreversible_height();
-        let result =
-            self.limit.evaluate(&self.tree, irreversible_height, signed_height, self.unix_seconds);
+        let result = self.limit.evaluate(
+            &self.tree,
+            irreversible_height,
+            signed_height,
+            self.clock.unix_seconds(),
+        );
         let signer_height = self.limit.estimate_signer_height(confirmed_height);
-        self.signatures.expect_height(self.now, signer_height, &self.tree);
+        self.signatures.expect_height(self.clock.now(), signer_height, &self.tree);
         self.has_pending_work |= self.limit.is_incomplete();
         let mut challenges = self.run_header_step(HeaderSync::collect_challenges);
         challenges.extend(self.find_dial_challenge());
         let committed_height = self.commit.durable().committed.height;
         self.limit.update_hold(
-            self.now,
+            self.clock.now(),
             committed_height,
             self.headers.is_receiving(),
             &challenges,

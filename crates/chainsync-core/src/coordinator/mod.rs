@@ -22,7 +22,7 @@ use crate::commit::Committer;
 use crate::commit_limit::CommitLimit;
 use crate::headers::HeaderSync;
 use crate::meter::Seconds;
-use crate::peers::{Connector, PeerTable};
+use crate::peers::{Connector, PeerTable, TipTimer};
 use crate::progress::Progress;
 use crate::signatures::Signatures;
 use crate::tree::{Result, Tree};
@@ -47,15 +47,13 @@ pub struct Coordinator<S> {
     chain: Arc<dyn Chain>,
     memory: Memory,
     clock: Clock,
-    now: Seconds,
-    unix_seconds: u64,
     passed_at: Seconds,
     has_pending_work: bool,
     actions: VecDeque<Action>,
     counters: Counters,
     connector: Connector,
     peers: PeerTable,
-    connections: connections::State,
+    tip_timer: TipTimer,
     tree: Tree<S>,
     signatures: Signatures,
     headers: HeaderSync,
@@ -69,7 +67,7 @@ pub struct Coordinator<S> {
 impl<S: Storage> Coordinator<S> {
     /// Applies one input.
     pub fn handle_event(&mut self, now: Now, event: Event) -> io::Result<()> {
-        self.set_time(now);
+        self.clock.advance(now);
         // A report in mid-payload changes estimates only, which the next timed pass picks up.
         self.has_pending_work |=
             !matches!(event, Event::Progress { received, length, .. } if received < length);
@@ -84,7 +82,7 @@ impl<S: Storage> Coordinator<S> {
             }
             Event::Disconnected { peer, cause } => self.remove_peer(peer, &cause),
             Event::Resolved { name, result } => {
-                self.connector.handle_lookup(self.now, &name, result)
+                self.connector.handle_lookup(self.clock.now(), &name, result)
             }
             Event::Message { peer, message } => return self.handle_message(peer, message),
             Event::Progress { peer, request, received, length } => {
@@ -110,7 +108,7 @@ impl<S: Storage> Coordinator<S> {
             Event::Committed => self.handle_committed(),
             Event::ExecutorReady { position } => self.commit.handle_executor_ready(position),
             Event::Executed { height, durable_height } => {
-                self.commit.handle_executed(self.now, height, durable_height);
+                self.commit.handle_executed(self.clock.now(), height, durable_height);
             }
             Event::ExecutionRejected { block, reason } => {
                 self.commit.handle_rejection(block, reason)
@@ -152,11 +150,11 @@ impl<S: Storage> Coordinator<S> {
 
     /// Runs timers and scheduling.
     pub fn handle_tick(&mut self, now: Now) -> io::Result<()> {
-        self.set_time(now);
+        self.clock.advance(now);
         if now.monotonic < self.next_deadline() {
             return Ok(());
         }
-        (self.passed_at, self.has_pending_work) = (self.now, false);
+        (self.passed_at, self.has_pending_work) = (self.clock.now(), false);
         // A corrupt record aborts only the step that read it; the others go on during the repair.
         let steps: [fn(&mut Self) -> Result<()>; _] = [
             Self::maintain_connections,
@@ -181,7 +179,12 @@ impl<S: Storage> Coordinator<S> {
     }
 
     fn update_signatures(&mut self) -> Result<()> {
-        self.signatures.update(self.now, self.commit.durable(), &mut self.tree, &mut self.peers)
+        self.signatures.update(
+            self.clock.now(),
+            self.commit.durable(),
+            &mut self.tree,
+            &mut self.peers,
+        )
     }
 
     /// Returns the next output.
@@ -193,7 +196,7 @@ impl<S: Storage> Coordinator<S> {
     pub fn next_deadline(&self) -> Duration {
         let interval = if self.has_pending_work {
             MIN_PASS_INTERVAL
-        } else if self.connections.has_requests || self.commit.is_behind() {
+        } else if self.peers.has_requests() || self.commit.is_behind() {
             BUSY_PASS_INTERVAL
         } else {
             IDLE_PASS_INTERVAL
@@ -221,11 +224,6 @@ impl<S: Storage> Coordinator<S> {
         self.tree.check_invariants()?;
         self.bodies.check_invariants(self.tree.get_main_tip().id.height)?;
         self.commit.check_invariants(self.tree.get_main_tip().id.height)
-    }
-
-    fn set_time(&mut self, now: Now) {
-        self.clock.advance(now);
-        (self.now, self.unix_seconds) = (self.clock.now(), self.clock.unix_seconds());
     }
 
     /// Applies the disconnects and the storage error that an event or a step left.

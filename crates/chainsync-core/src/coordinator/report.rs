@@ -3,7 +3,7 @@
 use super::Coordinator;
 use crate::bodies::Bodies;
 use crate::meter::Seconds;
-use crate::peer::Peer;
+use crate::peers::Peer;
 use crate::progress::{HeadSummary, HeaderSummary, LimitSummary, Observation, PeerSummary};
 use crate::{
     Bottleneck, Now, PeerId, PeerState, PeerStatus, StallReason, Status, Storage, SyncState,
@@ -14,11 +14,11 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn get_commit_wait(&self) -> Seconds {
         let is_executor_busy = self.commit.executed_height() < self.commit.executable_height()
             && self.headers.get_repair_height().is_none();
-        if is_executor_busy { 0.0 } else { self.progress.get_wait_time(self.now) }
+        if is_executor_busy { 0.0 } else { self.progress.get_wait_time(self.clock.now()) }
     }
 
     pub(super) fn get_tip_age(&self) -> u64 {
-        self.unix_seconds.saturating_sub(self.progress.get_tip_timestamp())
+        self.clock.unix_seconds().saturating_sub(self.progress.get_tip_timestamp())
     }
 
     pub(super) fn update_progress(&mut self) {
@@ -32,8 +32,8 @@ impl<S: Storage> Coordinator<S> {
                 .find_missing_quorum(self.commit.durable().committed.height),
         };
         let observation = Observation {
-            now: self.now,
-            unix_seconds: self.unix_seconds,
+            now: self.clock.now(),
+            unix_seconds: self.clock.unix_seconds(),
             headers: self.summarize_headers(),
             peers: self.summarize_peers(),
             head: self.summarize_head(),
@@ -90,7 +90,7 @@ impl<S: Storage> Coordinator<S> {
 
     fn summarize_head(&self) -> Option<HeadSummary> {
         let head = self.bodies.window().get_head(self.commit.get_consumed_height())?;
-        let remaining_time = Bodies::estimate_arrival(self.now, &self.peers, head);
+        let remaining_time = Bodies::estimate_arrival(self.clock.now(), &self.peers, head);
         Some(HeadSummary { height: head.run.first_height, remaining_time })
     }
 
@@ -114,17 +114,17 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn find_bottleneck(&self) -> Bottleneck {
         let commit = &self.commit;
-        let execution_rate = self.progress.get_execution_rate(self.now);
+        let execution_rate = self.progress.get_execution_rate(self.clock.now());
         let backlog = commit.executable_height().saturating_sub(commit.executed_height()) as f64;
         if backlog > 0.0
             && self.bodies.window().count_written_up_to(commit.executable_height()) as f64
                 > execution_rate
         {
             Bottleneck::Executor
-        } else if commit.get_pending_since().is_some_and(|at| self.now - at > 1.0) {
+        } else if commit.get_pending_since().is_some_and(|at| self.clock.now() - at > 1.0) {
             Bottleneck::Disk
         } else {
-            self.bodies.get_bottleneck(self.now)
+            self.bodies.get_bottleneck(self.clock.now())
         }
     }
 
@@ -159,7 +159,7 @@ impl<S: Storage> Coordinator<S> {
             main_work: main_tip.work,
             first_body_height: self.commit.first_body_height(),
             backfill_heights: self.commit.find_backfill_heights(),
-            download_rate: self.bodies.get_download_rate(self.now),
+            download_rate: self.bodies.get_download_rate(self.clock.now()),
             peer_count: self.peers.len(),
             invalid_blocks: self.tree.invalid_blocks.clone(),
             signers: self.signatures.get_status(&self.tree),

@@ -92,15 +92,13 @@ impl<S: Storage> Coordinator<S> {
             chain,
             memory,
             clock: Clock::new(now),
-            now: seconds,
-            unix_seconds: now.unix_seconds,
             passed_at: seconds - IDLE_PASS_INTERVAL,
             has_pending_work: true,
             actions: VecDeque::new(),
             counters: Counters::default(),
             connector: Connector::new(seconds, &config),
             peers: Default::default(),
-            connections: Default::default(),
+            tip_timer: Default::default(),
             tree,
             signatures: Signatures::new(config.signing_key.clone()),
             headers: HeaderSync::new(seconds, &config),
@@ -122,7 +120,7 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn reload(&mut self, addresses: &[String], anchor: Anchor) -> Result<()> {
         self.config.addresses = addresses.to_vec();
-        self.connector.set_addresses(self.now, &self.config);
+        self.connector.set_addresses(self.clock.now(), &self.config);
         if anchor == self.tree.anchor {
             return Ok(());
         }

@@ -3,17 +3,19 @@
 use super::requests::JobKind;
 use super::session::Session;
 use super::{Context, HeaderSync};
-use crate::Storage;
 use crate::hold::{Challenge, REPLY_TIMEOUT};
 use crate::meter::Seconds;
-use crate::peer::{MAX_FOLLOWER_LAG, Peer};
-use crate::peers::PeerTable;
+use crate::peers::{MAX_FOLLOWER_LAG, Peer, PeerTable};
 use crate::tree::{HeaderNode, Tree};
 use crate::wire::MAX_HEADER_COUNT;
+use crate::{DisconnectCause, PeerId, Storage};
 
 /// A peer gets no body request until this long after its claim held commits, because a body would
 /// delay the headers of its proof.
 const BODY_DELAY: Seconds = 0.01;
+/// A connection is replaced if withdrawn bodies would delay its proof for longer than this, which is
+/// twice the credit at the longest round trip.
+const MAX_BACKLOG_DURATION: Seconds = 5.0;
 
 impl HeaderSync {
     /// Updates what each [`Peer`] says about its chain, and returns the open challenges.
@@ -58,6 +60,25 @@ impl HeaderSync {
         let connected_at = outbound.map(|peer| peer.connected_at).reduce(f64::min);
         Some(Challenge::new(connected_at.unwrap_or(self.started_at)))
             .filter(|it| it.is_on_pace(now))
+    }
+
+    /// A pause that a challenge survives must not void its reply, which may be half of the proof.
+    pub(crate) fn get_min_timeout(&self, id: PeerId) -> Seconds {
+        self.iter_requests(id).next().map_or(0.0, |_| REPLY_TIMEOUT)
+    }
+
+    /// Replaces each connection on which only withdrawn bodies delay a proof for long. Its
+    /// challenge outlives the connection.
+    pub(crate) fn reconnect_delayed_peers(&self, peers: &mut PeerTable) {
+        let is_blocked = |(id, peer): &(&PeerId, &Peer)| {
+            let is_delayed = |id| peer.link.estimate_queue_delay(id) > MAX_BACKLOG_DURATION;
+            peer.is_proving
+                && peer.link.estimate_cancelled_time() > MAX_BACKLOG_DURATION
+                && self.iter_requests(**id).any(is_delayed)
+        };
+        for id in peers.iter().filter(is_blocked).map(|(id, _)| *id).collect::<Vec<_>>() {
+            peers.close(id, DisconnectCause::closed("closed to request headers first"));
+        }
     }
 
     /// Whether an outbound peer is sending headers that could change what may be committed.

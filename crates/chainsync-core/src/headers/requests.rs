@@ -4,7 +4,7 @@ use super::Context;
 use super::session::Session;
 use crate::hold::HOLD_DURATION;
 use crate::meter::Seconds;
-use crate::peer::Peer;
+use crate::peers::Peer;
 use crate::tree::{HeaderNode, Result, Tree, ignore_corruption};
 use crate::wire::{MAX_HEADER_COUNT, Message, PayloadKind};
 use crate::{

@@ -10,7 +10,7 @@ use super::requests::{Job, JobKind, REQUEST_ROUND_TRIPS, build_locator};
 use super::session::{RETRY_DELAY, Session, Strategy};
 use super::{Context, Pass};
 use crate::meter::Seconds;
-use crate::peer::Peer;
+use crate::peers::Peer;
 use crate::tree::{HeaderNode, Result, Tree};
 use crate::wire::{MAX_PIPELINED_REQUESTS, MAX_SKELETON_LENGTH, Message};
 use crate::{Action, BlockHash, BlockId, MemoryClass, PeerId, Storage};

@@ -4,16 +4,22 @@
 use std::collections::{BTreeMap, VecDeque, btree_map};
 use std::ops::Deref;
 
+use super::link::Link;
+use super::{Peer, Remote};
 use crate::meter::Seconds;
-use crate::peer::Peer;
-use crate::wire::{Message, PayloadKind};
-use crate::{Action, DisconnectCause, PeerId, RequestId};
+use crate::wire::{Claim, Message, PayloadKind};
+use crate::{Action, ConnectionInfo, DisconnectCause, PeerId, RequestId};
+
+/// The accepting side of a handshake cannot measure the round trip. This is lowered by replies.
+const INBOUND_ROUND_TRIP: Seconds = 0.15;
 
 /// Dereferences to the map of peers for reading.
 #[derive(Debug, Default)]
 pub(crate) struct PeerTable {
     peers: BTreeMap<PeerId, Peer>,
     actions: VecDeque<Action>,
+    /// Whether a request may be unanswered.
+    has_requests: bool,
     closes: VecDeque<(PeerId, DisconnectCause)>,
 }
 
@@ -26,6 +32,23 @@ impl Deref for PeerTable {
 }
 
 impl PeerTable {
+    /// Adds a peer whose handshake took `round_trip`.
+    pub(crate) fn add_peer(
+        &mut self,
+        now: Seconds,
+        id: PeerId,
+        remote: Remote,
+        (info, round_trip): (ConnectionInfo, Seconds),
+        claim: Claim,
+    ) {
+        let min_round_trip = if remote.is_inbound { INBOUND_ROUND_TRIP } else { 0.0 };
+        let link = Link::new(now, round_trip.max(min_round_trip));
+        self.insert(id, Peer::new(now, remote, info.capabilities, link, claim));
+        if remote.is_discovered {
+            self.send(id, Message::GetAddresses);
+        }
+    }
+
     pub(crate) fn insert(&mut self, id: PeerId, peer: Peer) {
         self.peers.insert(id, peer);
     }
@@ -36,10 +59,6 @@ impl PeerTable {
 
     pub(crate) fn get_mut(&mut self, id: &PeerId) -> Option<&mut Peer> {
         self.peers.get_mut(id)
-    }
-
-    pub(crate) fn iter_mut(&mut self) -> btree_map::IterMut<'_, PeerId, Peer> {
-        self.peers.iter_mut()
     }
 
     pub(crate) fn values_mut(&mut self) -> btree_map::ValuesMut<'_, PeerId, Peer> {
@@ -71,6 +90,7 @@ impl PeerTable {
     ) -> RequestId {
         let peer = self.peers.get_mut(&id).expect("requests go only to connected peers");
         let request = peer.link.push(now, kind, length);
+        self.has_requests = true;
         self.actions.push_back(create_action(request));
         request
     }
@@ -87,6 +107,35 @@ impl PeerTable {
     /// then. Only [`DisconnectCause::Violation`] bans it.
     pub(crate) fn close(&mut self, id: PeerId, cause: DisconnectCause) {
         self.closes.push_back((id, cause));
+    }
+
+    /// Closes a connection for a scheduling `reason`, unless commits wait for its headers.
+    pub(crate) fn reconnect(&mut self, id: PeerId, reason: &str) {
+        if self.peers.get(&id).is_some_and(|peer| !peer.is_proving) {
+            self.close(id, DisconnectCause::closed(reason));
+        }
+    }
+
+    pub(crate) fn has_requests(&self) -> bool {
+        self.has_requests
+    }
+
+    /// Withdraws and returns the requests of the peers that have been silent for too long, and for
+    /// at least `get_min_silence`.
+    pub(crate) fn poll_timeouts(
+        &mut self,
+        now: Seconds,
+        get_min_silence: impl Fn(PeerId) -> Seconds,
+    ) -> Vec<(PeerId, RequestId)> {
+        let mut timeouts = Vec::new();
+        self.has_requests = false;
+        for (&id, peer) in self.peers.iter_mut().filter(|(_, it)| it.link.get_request_count() > 0) {
+            if peer.link.get_silence(now) >= get_min_silence(id) {
+                timeouts.extend(peer.link.poll_timeout(now).into_iter().map(|it| (id, it)));
+            }
+            self.has_requests |= peer.link.get_request_count() > 0;
+        }
+        timeouts
     }
 
     /// Returns the next connection that every component must forget.

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use super::*;
-use crate::peer::Peer;
 use crate::{Action, Anchor, Config, DisconnectCause, PeerId, PeerState};
 
 const BEHIND: Demand = Demand::Behind { commit_wait: 60.0, is_peer_limited: true };

@@ -42,7 +42,7 @@ impl BodyCache {
     }
 
     /// Drops the highest runs until `budget` has `free_bytes` available.
-    pub(super) fn make_room(&mut self, budget: &Budget, free_bytes: usize) {
+    pub(super) fn evict_runs(&mut self, budget: &Budget, free_bytes: usize) {
         while budget.available() < free_bytes && self.runs.pop_last().is_some() {}
     }
 

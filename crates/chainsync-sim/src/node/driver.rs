@@ -143,7 +143,7 @@ impl Driver<'_> {
         self.run_executor()?;
         let budget = &self.process.budget;
         let free_bytes = 2 * self.compute_headroom() + (budget.limit() / 16).max(2 << 20);
-        self.process.cache.make_room(budget, free_bytes);
+        self.process.cache.evict_runs(budget, free_bytes);
         let clocks = self.machine.read_clocks(self.environment, end);
         self.machine.safety.record_time(clocks.unix_seconds);
         self.process.coordinator.handle_tick(clocks)?;

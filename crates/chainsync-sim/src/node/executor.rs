@@ -148,7 +148,7 @@ impl Driver<'_> {
                 }
             };
             let capacity = round_up_capacity(length);
-            process.cache.make_room(&process.budget, capacity);
+            process.cache.evict_runs(&process.budget, capacity);
             let Some(reservation) = process.budget.try_reserve(capacity, 0) else {
                 process.executor.needs_memory = true;
                 return Ok(false);

@@ -119,7 +119,7 @@ impl Session {
         let memory = &self.components.reader.memory;
         let (budget, headroom) = (memory.budget(), memory.get_headroom(MemoryClass::Auxiliary));
         let free_bytes = 2 * headroom + (budget.limit() / 16).max(2 << 20);
-        self.components.reader.cache.lock().make_room(budget, free_bytes);
+        self.components.reader.cache.lock().evict_runs(budget, free_bytes);
         self.components.reader.cache.lock().enforce_limit(now.monotonic);
         self.coordinator.handle_tick(now)?;
         self.run_actions()

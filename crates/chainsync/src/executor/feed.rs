@@ -133,7 +133,7 @@ impl Feed {
         let plan = LoadPlan::new(&self.context.reader, height, max_count, MAX_READ_LENGTH)?;
         self.lookup_count = (2 * plan.block_count()).min(MAX_RUN_COUNT as usize);
         let bytes = plan.compute_capacity();
-        self.context.reader.cache.lock().make_room(self.context.reader.memory.budget(), bytes);
+        self.context.reader.cache.lock().evict_runs(self.context.reader.memory.budget(), bytes);
         let reservation =
             self.context.reader.memory.budget().try_reserve(bytes, 0).ok_or(LoadError::NoMemory)?;
         let last_height = height + plan.block_count() as u64 - 1;

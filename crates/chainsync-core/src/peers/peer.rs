@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 
 use crate::Run;
 use crate::height_set::HeightSet;
-use crate::link::Link;
 use crate::meter::Seconds;
 use crate::peers::Remote;
+use crate::peers::link::Link;
 use crate::wire::{Capabilities, Claim};
 
 /// A peer that lacks at most this many blocks below its tip is following that tip.
