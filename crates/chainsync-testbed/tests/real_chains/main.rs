@@ -3,6 +3,7 @@
 
 mod compare;
 mod daemon;
+mod demo;
 mod full_node;
 mod mainnet;
 mod mock_peer;

@@ -7,12 +7,15 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail};
 use chainsync::PublicKey;
-use chainsync::config::{AnchorTable, ConfigFile, Settings, normalize_peer};
+use chainsync::config::{
+    AnchorTable, ChainDefinition, ConfigFile, FullNodeTable, Settings, SitesTable, normalize_peer,
+};
 
 use super::ConfigArgument;
 
 const TEMPLATE: &str = include_str!("config_template.toml");
 const VALIDATOR_RETAIN_BLOCKS: i64 = 10_000;
+const SIDECAR_LISTEN_ADDRESS: &str = "127.0.0.1:9333";
 
 #[derive(Debug, clap::Args)]
 pub(super) struct Arguments {
@@ -21,7 +24,7 @@ pub(super) struct Arguments {
     /// What the node keeps and serves
     #[arg(long, value_enum, ignore_case = true, default_value = "archive")]
     role: Role,
-    /// host:port of a peer; repeat it or separate addresses by commas
+    /// host:port of a peer, or native://host:port of a fleet member; repeat it or separate addresses by commas
     #[arg(long = "peer", value_name = "ADDRESS", value_delimiter = ',')]
     #[arg(value_parser = normalize_peer)]
     peers: Vec<String>,
@@ -34,6 +37,15 @@ pub(super) struct Arguments {
     /// Makes this node a signer, with a file written by `chainsync anchor keygen`
     #[arg(long, value_name = "FILE")]
     signing_key_file: Option<PathBuf>,
+    /// A site and its hosts or ranges, such as east=10.1.0.0/16,archive-1.example; repeat it
+    #[arg(long = "site", value_name = "NAME=HOSTS", value_parser = parse_site)]
+    sites: Vec<(String, Vec<String>)>,
+    /// Makes this node the sidecar of the full node with this RPC address
+    #[arg(long, value_name = "ADDRESS", requires = "cookie_file")]
+    full_node: Option<String>,
+    /// The RPC cookie of that full node
+    #[arg(long, value_name = "FILE", requires = "full_node")]
+    cookie_file: Option<PathBuf>,
     /// Where the store goes [default: "data" beside the config file]
     #[arg(long, value_name = "DIRECTORY")]
     data_directory: Option<PathBuf>,
@@ -45,7 +57,7 @@ pub(super) struct Arguments {
 enum Role {
     /// Keeps every block and serves other nodes
     Archive,
-    /// Keeps the last 10,000 blocks and accepts no connections
+    /// Keeps the last 10,000 blocks, and serves only native:// members
     Validator,
 }
 
@@ -53,26 +65,67 @@ impl Arguments {
     fn format_signers(&self) -> Option<Vec<String>> {
         (!self.signers.is_empty()).then(|| self.signers.iter().map(ToString::to_string).collect())
     }
+
+    fn build_sites_table(&self) -> SitesTable {
+        let mut table = SitesTable::default();
+        for (name, hosts) in &self.sites {
+            table.0.entry(name.clone()).or_default().extend_from_slice(hosts);
+        }
+        table
+    }
+
+    /// A member listens on the port that the other members use.
+    fn find_native_listen_address(&self) -> Option<String> {
+        let (_, port) = self.peers.iter().find(|peer| is_member(peer))?.rsplit_once(':')?;
+        Some(format!("0.0.0.0:{port}"))
+    }
+
+    fn find_listen_address(&self) -> Option<&'static str> {
+        match (&self.full_node, self.role, self.find_native_listen_address()) {
+            (Some(_), ..) => Some(SIDECAR_LISTEN_ADDRESS),
+            (None, Role::Archive, None) => Some("0.0.0.0:9333"),
+            _ => None,
+        }
+    }
+}
+
+fn is_member(address: &str) -> bool {
+    address.starts_with("native://")
+}
+
+fn parse_site(text: &str) -> Result<(String, Vec<String>), &'static str> {
+    let (name, hosts) = text.split_once('=').ok_or("expected a name, = and a list of hosts")?;
+    Ok((name.trim().into(), hosts.split(',').map(|host| host.trim().into()).collect()))
 }
 
 pub(super) fn write_config(arguments: &Arguments) -> anyhow::Result<ExitCode> {
-    let settings = Settings::from_file(
-        ConfigFile {
-            chain: arguments.chain.clone(),
-            data_directory: "data".into(),
-            peers: arguments.peers.clone(),
-            anchor_file: arguments.anchor_file.clone(),
-            anchor: arguments
-                .format_signers()
-                .map(|signers| AnchorTable { signers, ..Default::default() }),
-            signing_key_file: arguments.signing_key_file.clone(),
+    let file = ConfigFile {
+        chain: arguments.chain.clone(),
+        data_directory: "data".into(),
+        peers: arguments.peers.clone(),
+        anchor_file: arguments.anchor_file.clone(),
+        anchor: arguments
+            .format_signers()
+            .map(|signers| AnchorTable { signers, ..Default::default() }),
+        signing_key_file: arguments.signing_key_file.clone(),
+        listen_address: arguments.find_listen_address().map(str::parse).transpose()?,
+        native_listen_address: arguments
+            .find_native_listen_address()
+            .map(|it| it.parse())
+            .transpose()?,
+        sites: arguments.build_sites_table(),
+        sidecar: arguments.full_node.is_some(),
+        full_node: arguments.full_node.clone().map(|rpc_address| FullNodeTable {
+            rpc_address,
+            cookie_file: arguments.cookie_file.clone(),
             ..Default::default()
-        },
-        &arguments.config.chains,
-    )?;
+        }),
+        ..Default::default()
+    };
+    let settings = Settings::from_file(file, &arguments.config.chains)?;
     settings.read_signing_key()?;
     let path = &arguments.config.path;
-    let text = render_config(arguments)?;
+    let text = render_config(arguments, &settings.definition)?;
     match File::create_new(path).and_then(|mut file| file.write_all(text.as_bytes())) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {
             bail!("{} exists; remove it or pass another --config", path.display())
@@ -91,12 +144,15 @@ pub(super) fn write_config(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         writeln!(output, "  for a fleet, run `chainsync anchor keygen` on three nodes; set their")?;
         writeln!(output, "    signing_key_file, and anchor.signers on every node")?;
     }
+    if arguments.full_node.is_some() {
+        writeln!(output, "  start the full node with -connect={SIDECAR_LISTEN_ADDRESS}")?;
+    }
     writeln!(output, "  chainsync run --config {}", path.display())?;
     Ok(ExitCode::SUCCESS)
 }
 
 /// Every key of the template is a comment. Those that have a value replace their line.
-fn render_config(arguments: &Arguments) -> io::Result<String> {
+fn render_config(arguments: &Arguments, definition: &ChainDefinition) -> anyhow::Result<String> {
     let config_path = path::absolute(&arguments.config.path)?;
     let convert_path = |path: &Path| {
         let path = path::absolute(path)?;
@@ -110,11 +166,21 @@ fn render_config(arguments: &Arguments) -> io::Result<String> {
     };
     let data_directory = arguments.data_directory.as_deref().map(convert_path).transpose()?;
     let is_archive = arguments.role == Role::Archive;
+    // A list of peers turns discovery off, but members alone would have no source of blocks.
+    let needs_discovery = !definition.dns_seeds.is_empty()
+        && !arguments.peers.is_empty()
+        && arguments.peers.iter().all(|peer| is_member(peer));
+    let sites = toml::to_string(&arguments.build_sites_table())?;
     let values: [(&str, Option<toml::Value>); _] = [
         ("chain", Some(chain)),
         ("data_directory", Some(data_directory.unwrap_or("data".into()))),
         ("peers", Some(arguments.peers.clone().into())),
-        ("listen_address", is_archive.then(|| "0.0.0.0:9333".into())),
+        ("listen_address", arguments.find_listen_address().map(Into::into)),
+        ("native_listen_address", arguments.find_native_listen_address().map(Into::into)),
+        ("discovery", needs_discovery.then(|| true.into())),
+        ("sidecar", arguments.full_node.is_some().then(|| true.into())),
+        ("rpc_address", arguments.full_node.clone().map(Into::into)),
+        ("cookie_file", arguments.cookie_file.as_deref().map(convert_path).transpose()?),
         ("retain_blocks", (!is_archive).then(|| VALIDATOR_RETAIN_BLOCKS.into())),
         ("signing_key_file", arguments.signing_key_file.as_deref().map(convert_path).transpose()?),
         ("signers", arguments.format_signers().map(Into::into)),
@@ -125,6 +191,8 @@ fn render_config(arguments: &Arguments) -> io::Result<String> {
         match values.iter().find(|(name, _)| Some(*name) == key) {
             Some((name, Some(value))) => format!("{name} = {value}\n"),
             _ if line == "#[anchor]" && !arguments.signers.is_empty() => "[anchor]\n".into(),
+            _ if line == "#[full_node]" && arguments.full_node.is_some() => "[full_node]\n".into(),
+            _ if line == "#[sites]" && !arguments.sites.is_empty() => format!("[sites]\n{sites}"),
             _ => format!("{line}\n"),
         }
     };

@@ -35,7 +35,7 @@ struct Arguments {
 #[derive(Debug, Subcommand)]
 enum Command {
     /// Write a commented config for an archive or a validator
-    Init(init::Arguments),
+    Init(Box<init::Arguments>),
     /// Sync, follow the tip and serve other nodes
     Run(run::Arguments),
     /// Print the status and peers of a running node, or one table for several nodes
@@ -123,8 +123,8 @@ pub fn run_command(
 impl Arguments {
     fn find_config(&mut self) -> Option<&mut ConfigArgument> {
         match &mut self.command {
-            Command::Init(init::Arguments { config, .. })
-            | Command::Run(run::Arguments { config, .. })
+            Command::Init(arguments) => Some(&mut arguments.config),
+            Command::Run(run::Arguments { config, .. })
             | Command::Verify(config)
             | Command::Anchor(AnchorCommand::Export(anchor::Arguments { config, .. }))
             | Command::Rewind(rewind::Arguments { config, .. })

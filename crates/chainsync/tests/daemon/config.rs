@@ -188,3 +188,30 @@ fn config_errors_never_show_a_password() {
         assert!(output.contains("at line ") || output.contains("host:port"), "{output}");
     }
 }
+
+#[test]
+fn init_writes_a_fleet_member_with_a_full_node_signers_and_sites() {
+    let directory = tempfile::tempdir().unwrap();
+    let build_command = |line: &str| {
+        let mut command = create_command(&line.split(' ').collect::<Vec<_>>());
+        command.current_dir(&directory);
+        command
+    };
+    let key = expect_success(&mut build_command("anchor keygen --output signer.key"));
+    let line = format!(
+        "init --chain bitcoin --role validator --peer native://a.example:9400,native://b.example:9400 \
+         --signer {} --site east=10.1.0.0/16,a.example --site west=10.2.0.0/16 \
+         --full-node localhost:8332 --cookie-file /var/lib/bitcoind/.cookie",
+        key.trim()
+    );
+    let output = expect_failure(&mut build_command(&format!("{line} --site north=10.3.0.0/99")));
+    assert_contains(&output, &["sites", "10.3.0.0/99"]);
+    assert_contains(&expect_success(&mut build_command(&line)), &["-connect=127.0.0.1:9333"]);
+    let settings =
+        Settings::load(&directory.path().join("chainsync.toml"), [], &Default::default()).unwrap();
+    assert_eq!(settings.sidecar.as_ref().unwrap().1.rpc_address, "localhost:8332");
+    assert_eq!(settings.file.native_listen_address, "0.0.0.0:9400".parse().ok());
+    assert_eq!(settings.file.sites.0["east"], ["10.1.0.0/16", "a.example"]);
+    assert!(!settings.anchor.signers.is_empty() && !settings.anchor.checkpoints.is_empty());
+    assert!(!settings.dns_seeds().is_empty());
+}
