@@ -18,6 +18,7 @@ use super::rules::{
     BlockBuilder, BodyFrame, BodySpec, BodySummary, ChainSelector, ChecksumFunction, HeaderDraft,
     HeaderFault, MAX_BLOCK_SPACING, Rules,
 };
+use super::transactions::TransactionPool;
 
 /// Offset of the least significant byte of the compact target in a header.
 const BITS_OFFSET: usize = 72;
@@ -25,7 +26,11 @@ const LITECOIN_BLOCK_SPACING: u64 = 150;
 
 /// Creates the rules of `preset`, with timestamps spaced so that twice `block_count` blocks fit
 /// between genesis and the tip.
-pub(super) fn create_rules(preset: &'static Preset, block_count: u64) -> Rules {
+pub(super) fn create_rules(
+    preset: &'static Preset,
+    block_count: u64,
+    pool: Option<TransactionPool>,
+) -> Rules {
     let chain = Arc::new(BitcoinChain::new(preset));
     let time_span = DEFAULT_TIP_TIME - chain.parse_header(chain.genesis_header()).timestamp;
     let is_litecoin = preset.name == Preset::LITECOIN_REGTEST.name;
@@ -37,7 +42,7 @@ pub(super) fn create_rules(preset: &'static Preset, block_count: u64) -> Rules {
         selector: ChainSelector::Preset(preset.name),
         body_part_length: chain.max_body_length(),
         block_spacing: Duration::from_secs(spacing),
-        builder: Box::new(BitcoinBuilder { chain: Arc::clone(&chain) }),
+        builder: Box::new(BitcoinBuilder { chain: Arc::clone(&chain), pool }),
         chain,
     }
 }
@@ -50,6 +55,7 @@ pub(super) fn compute_checksum(body: &[u8]) -> [u8; 4] {
 #[derive(Debug)]
 struct BitcoinBuilder {
     chain: Arc<BitcoinChain>,
+    pool: Option<TransactionPool>,
 }
 
 impl BlockBuilder for BitcoinBuilder {
@@ -61,6 +67,12 @@ impl BlockBuilder for BitcoinBuilder {
         assert_eq!((offset, output.len()), (0, spec.length), "a block has only one part");
         fill_random(spec.seed, 0, output);
         output[..HEADER_LENGTH].copy_from_slice(header);
+        if let Some(pool) = &self.pool
+            && !spec.fails_execution
+            && pool.write_transactions(spec, output)
+        {
+            return;
+        }
         let write_transactions =
             if spec.fails_execution { make_block_invalid } else { make_block_valid };
         write_transactions(output, spec.height);

@@ -21,6 +21,7 @@ use super::recording::read_recording;
 use super::rules::{HeaderFault, Rules};
 use super::segment::BodySeed;
 use super::timestamps::Timestamps;
+use super::transactions::TransactionPool;
 use super::{bitcoin, native};
 
 /// Separates the seeds of hostile branches from those of honest ones.
@@ -45,7 +46,15 @@ fn create_rules(description: &ChainDescription) -> anyhow::Result<Rules> {
         ProtocolKind::Bitcoin => &Preset::BITCOIN_REGTEST,
         ProtocolKind::Litecoin => &Preset::LITECOIN_REGTEST,
     };
-    Ok(bitcoin::create_rules(preset, description.blocks))
+    let read_pool = |path: &Path| {
+        let path =
+            Path::new(&std::env::var_os("CHAINSYNC_BITCOIN_DATA").unwrap_or_default()).join(path);
+        TransactionPool::read_directory(&path).with_context(|| {
+            format!("cannot use chain.transactions {path:?}; is CHAINSYNC_BITCOIN_DATA set?")
+        })
+    };
+    let pool = description.transactions.as_deref().map(read_pool).transpose()?;
+    Ok(bitcoin::create_rules(preset, description.blocks, pool))
 }
 
 impl BlockTree {

@@ -1,5 +1,6 @@
 //! The parameters from which every block of a run is derived.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -80,6 +81,10 @@ pub struct ChainDescription {
     /// Timestamp of the block at height `blocks`, in Unix seconds. Default: the start of the run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tip_time: Option<u64>,
+    /// A directory of recorded blocks, relative to `CHAINSYNC_BITCOIN_DATA`. Their transactions fill
+    /// the bodies, which are otherwise incompressible.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transactions: Option<PathBuf>,
     /// Lengths of bodies.
     pub body_size: BodySize,
 }
@@ -99,6 +104,7 @@ impl ChainDescription {
             growth_duration: None,
             target_interval: None,
             tip_time: None,
+            transactions: None,
             body_size,
         }
     }
@@ -163,6 +169,10 @@ impl ChainDescription {
                 "chain.block_interval differs from chain.target_interval; set both to {interval}"
             );
         }
+        ensure!(
+            self.transactions.is_none() || self.protocol == ProtocolKind::Bitcoin,
+            r#"chain.transactions needs protocol = "bitcoin""#
+        );
         let final_height = self.compute_final_height();
         ensure!(
             final_height <= MAX_BLOCK_COUNT,

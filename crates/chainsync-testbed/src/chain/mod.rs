@@ -20,6 +20,7 @@ pub(crate) mod signers;
 #[cfg(test)]
 pub(crate) mod tests;
 mod timestamps;
+mod transactions;
 
 pub use block_tree::BlockTree;
 pub use branch::Branch;

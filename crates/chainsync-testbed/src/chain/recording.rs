@@ -46,7 +46,7 @@ pub(super) fn read_recording(
     headers_path: &Path,
     blocks_path: Option<&Path>,
 ) -> anyhow::Result<Branch> {
-    let genesis = Branch::create_genesis(Arc::new(create_rules(preset, 0)));
+    let genesis = Branch::create_genesis(Arc::new(create_rules(preset, 0, None)));
     let (rules, file, name) = (genesis.rules(), read_file(headers_path)?, headers_path.display());
     let chain = &*rules.chain;
     let headers = file.strip_prefix(chain.genesis_header()).with_context(|| {

@@ -294,3 +294,25 @@ fn recording_has_bodies_up_to_the_first_gap() {
     assert!(get_error(&Preset::BITCOIN, &records).contains("genesis"));
     assert!(get_error(&Preset::BITCOIN_REGTEST, &records[..100]).contains("record 0"));
 }
+
+#[test]
+#[ignore = "needs CHAINSYNC_BITCOIN_DATA"]
+fn blocks_of_recorded_transactions_verify_and_repeat_none() {
+    let mut plan = create_plan(ProtocolKind::Bitcoin, 200);
+    plan.chain.body_size =
+        BodySize { distribution: Distribution::Ramp, mean: ByteSize(500_000), max: None };
+    plan.chain.transactions = Some("stale_blocks".into());
+    let tree = open_tree(plan);
+    let branch = &tree.honest_branches()[0];
+    assert_eq!(find_execution_failure(ProtocolKind::Bitcoin, branch), None);
+    for height in 1..=200 {
+        let block: ::bitcoin::Block =
+            ::bitcoin::consensus::deserialize(&branch.create_body(height)).unwrap();
+        let txids: BTreeSet<_> = block.txdata.iter().map(|it| it.compute_txid()).collect();
+        assert!(
+            txids.len() == block.txdata.len()
+                && txids.len() > 1
+                && block.check_witness_commitment()
+        );
+    }
+}

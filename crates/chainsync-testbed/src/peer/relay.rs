@@ -5,6 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -92,10 +93,10 @@ impl Relay {
     /// Forwards until the future is dropped.
     pub async fn serve(self) -> anyhow::Result<()> {
         let mut tasks = JoinSet::new();
-        for (route, socket) in self.routes {
+        for (index, (route, socket)) in self.routes.into_iter().enumerate() {
             let listener = start_listening(socket)
                 .with_context(|| format!("cannot listen on {}", route.spec.listen_address))?;
-            tasks.spawn(accept_connections(Arc::new(route), listener));
+            tasks.spawn(accept_connections(Arc::new(route), index, listener));
         }
         if let Some(endpoint) = self.ready_endpoint {
             endpoint.mark_ready();
@@ -104,11 +105,21 @@ impl Relay {
     }
 }
 
-async fn accept_connections(route: Arc<Route>, listener: TcpListener) {
+async fn accept_connections(route: Arc<Route>, index: usize, listener: TcpListener) {
     loop {
         let client = accept_connection(&listener).await;
-        // An error closes both sockets, which is how the nodes learn of it.
-        tokio::spawn(relay_connection(Arc::clone(&route), client));
+        let route = Arc::clone(&route);
+        tokio::spawn(async move {
+            // Only a peer's endpoint has counters.
+            let counters = route.server.counters().get(index);
+            if let Some(counters) = counters {
+                counters.accept_count.fetch_add(1, Relaxed);
+                counters.open_connection_count.fetch_add(1, Relaxed);
+            }
+            // An error closes both sockets, which is how the nodes learn of it.
+            relay_connection(Arc::clone(&route), client).await.ok();
+            counters.map(|counters| counters.open_connection_count.fetch_sub(1, Relaxed))
+        });
     }
 }
 

@@ -20,7 +20,7 @@ use crate::scenario::{Conditions, Host, Plan};
 use crate::shaping::read_clock;
 
 const HOST: Host = Host::Node(0);
-const RPC_PORT: u16 = 23_997;
+const RPC_PORT: u16 = 23_996;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// `litecoind` starts a new block file before one exceeds this length.
 const BLOCK_FILE_LENGTH: u64 = 128 << 20;

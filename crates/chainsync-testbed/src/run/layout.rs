@@ -17,8 +17,8 @@ use crate::scenario::{Host, Plan, format_site_name};
 
 /// Every host has its own address, so ports are constant. They are below the ephemeral range.
 pub(super) const NODE_PORT: u16 = 23_998;
-const NATIVE_PORT: u16 = 23_997;
-const API_PORT: u16 = 23_999;
+pub(super) const NATIVE_PORT: u16 = 23_997;
+pub(super) const API_PORT: u16 = 23_999;
 /// Node `n` dials every host on this port plus `n`, which tells the host whose link to shape.
 const FIRST_LINK_PORT: u16 = 24_000;
 
@@ -144,20 +144,32 @@ impl Layout<'_> {
         }
     }
 
-    /// Describes the relay that carries the links from other nodes to `node`.
-    pub(super) fn create_relay_spec(&self, node: usize) -> RelaySpec {
-        let server = Host::Node(node);
-        let create_route = |client: usize| RouteSpec {
+    /// Describes the link from the node `client` to `server`, which listens at `server_address`.
+    pub(super) fn create_route(
+        &self,
+        client: usize,
+        server: Host,
+        server_address: SocketAddr,
+    ) -> RouteSpec {
+        RouteSpec {
             listen_address: self.get_link_address(client, server),
-            server_address: self.get_listen_address(node, Host::Node(client)),
+            server_address,
             client_ip: self.get_address(Host::Node(client), 0).ip(),
             client_endpoint: self.get_endpoint_path(Host::Node(client)),
             server_endpoint: self.get_endpoint_path(server),
             site_links: self.find_site_links(Host::Node(client), server),
-            latency: match self.plan.nodes[client].site == self.plan.nodes[node].site {
+            latency: match self.plan.nodes[client].site == self.plan.get_site(server) {
                 true => self.plan.scenario.node.latency,
                 false => self.plan.scenario.sites.latency,
             },
+        }
+    }
+
+    /// Describes the relay that carries the links from other nodes to `node`.
+    pub(super) fn create_relay_spec(&self, node: usize) -> RelaySpec {
+        let server = Host::Node(node);
+        let create_route = |client: usize| {
+            self.create_route(client, server, self.get_listen_address(node, Host::Node(client)))
         };
         RelaySpec {
             parent_process_id: Some(std::process::id()),
@@ -175,10 +187,9 @@ impl Layout<'_> {
         table
     }
 
-    /// Writes the node's config, and the chain spec that it names.
-    pub(super) fn write_node_config(&self, node: usize, execution_rate: Option<u64>) -> Result<()> {
-        let scenario = &self.plan.scenario;
-        let chain = match &self.tree.rules().selector {
+    /// Writes the chain's spec if it has one, and returns the value of the `chain` key.
+    pub(super) fn write_chain_spec(&self) -> Result<String> {
+        Ok(match &self.tree.rules().selector {
             ChainSelector::Preset(name) => name.to_string(),
             ChainSelector::SpecFile(text) => {
                 let path = self.sandbox.get_directory().join("chain.toml");
@@ -187,7 +198,13 @@ impl Layout<'_> {
                 }
                 path.to_str().context("--work-dir must be valid UTF-8")?.into()
             }
-        };
+        })
+    }
+
+    /// Writes the node's config, and the chain spec that it names.
+    pub(super) fn write_node_config(&self, node: usize, execution_rate: Option<u64>) -> Result<()> {
+        let scenario = &self.plan.scenario;
+        let chain = self.write_chain_spec()?;
         let branch = &self.tree.honest_branches()[0];
         let anchor = branch.create_anchor(scenario.node.anchor, scenario.get_anchor_height());
         let hosts = &self.plan.peer_lists[node];

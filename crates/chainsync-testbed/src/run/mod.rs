@@ -1,6 +1,7 @@
 //! Runs a scenario on real processes, sockets and disks.
 
 mod api;
+mod archive;
 mod audit;
 mod cgroup;
 mod corruption;
@@ -126,6 +127,7 @@ fn observe_run(layout: &Layout<'_>, hierarchy: Option<&Hierarchy>) -> Result<Obs
         "Starting {honest_count} honest and {} hostile peers",
         plan.peers.len() - honest_count
     );
+    let _archives = archive::start_archives(layout)?;
     let mut network = Network::start(layout)?;
     let measure_disk = || {
         let length = (chain_bytes / 8).clamp(32 << 20, 2 << 30);
@@ -142,12 +144,14 @@ fn observe_run(layout: &Layout<'_>, hierarchy: Option<&Hierarchy>) -> Result<Obs
     nodes.iter().try_for_each(audit::audit_store)?;
 
     let Conclusion { outcome, node_outcomes, steps, peers, errors } = conclusion;
+    let body_bytes = branch.get_total_body_bytes(layout.get_target_height());
     Ok(Observations {
         outcome,
         steps,
         peers,
         nodes: node_outcomes.into_iter().zip(nodes.into_iter().map(Node::into_record)).collect(),
-        needed_bytes: header_bytes + branch.get_total_body_bytes(layout.get_target_height()),
+        needed_bytes: header_bytes
+            + (body_bytes as f64 * layout.measure_compression_ratio()) as u64,
         chain_bytes,
         cross_site_bytes,
         disk_rate: disk_rate.map(|rate| rate as u64),

@@ -83,8 +83,12 @@ impl<'a> Network<'a> {
         let (command_name, spec_path) = match host {
             Host::Peer(index) => {
                 self.endpoints.push(Endpoint::create(&path, self.clients[index].len())?);
-                let spec = layout.create_peer_spec(index);
-                ("peer", write_toml_file(layout.get_path(host, "toml"), &spec)?)
+                let spec_path = layout.get_path(host, "toml");
+                if layout.plan.get_group(index).archive {
+                    ("relay", write_toml_file(spec_path, &layout.create_archive_relay_spec(index))?)
+                } else {
+                    ("peer", write_toml_file(spec_path, &layout.create_peer_spec(index))?)
+                }
             }
             Host::Node(index) => {
                 let endpoint = Endpoint::create_for_node(

@@ -222,6 +222,9 @@ pub struct PeerGroup {
     /// The chain's own protocol, or the native one.
     #[serde(default)]
     pub protocol: wire::ProtocolKind,
+    /// Each peer is a real chainsync archive behind a shaped link.
+    #[serde(default)]
+    pub archive: bool,
 }
 
 impl PeerGroup {

@@ -137,6 +137,15 @@ impl Scenario {
             "first_height is {}; lower it to at most last_height",
             group.first_height
         );
+        let is_plain = group.is_honest_at(std::time::Duration::MAX)
+            && !group.inbound
+            && (group.first_height, group.last_height, group.start_at) == (0, None, None)
+            && self.chain.block_interval.is_none()
+            && self.events.iter().all(|event| event.action != Action::Reorg);
+        ensure!(
+            !group.archive || is_plain,
+            "archive needs an honest, listed peer with all of a fixed chain"
+        );
         group.behavior.validate(&self.chain)
     }
 
