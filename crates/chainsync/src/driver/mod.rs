@@ -102,7 +102,9 @@ impl Driver {
                 let status = session.coordinator.get_status(now);
                 let server = &self.components.network.server;
                 server.commit_limit.store(status.commit_limit, Relaxed);
-                server.executed_height.store(status.executed_height, Relaxed);
+                let full_node = self.components.full_node.as_ref();
+                let connected_height = full_node.map_or(u64::MAX, |it| it.get_connected_height());
+                server.connected_height.store(connected_height, Relaxed);
                 self.publish_status(status);
             }
             if now.monotonic >= peers_at {

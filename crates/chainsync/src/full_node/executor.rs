@@ -134,6 +134,7 @@ impl FullNodeExecutor {
         let tip = self.rpc.fetch_tip()?;
         let offer = self.monitor.get_offer();
         let common = self.find_common_block(&tip)?;
+        self.monitor.set_connected_height(common.height);
         let is_far_ahead = |executed_height: u64| {
             let stored_height = offer.downloaded_height.max(executed_height);
             common.height.min(offer.commit_limit) >= stored_height + MIN_SKIPPED_COUNT
@@ -362,6 +363,7 @@ impl FullNodeExecutor {
 
     fn report_failure(&mut self, cause: &str) {
         let reason = format!("the full node at {} {cause}", self.rpc.address());
+        self.monitor.set_connected_height(0);
         (self.acknowledged, self.caught_up_at, self.prober) = (None, None, Prober::default());
         self.monitor.update_status(|status| {
             (status.state, status.detail) = (FullNodeState::Down, Some(reason.clone()));

@@ -60,6 +60,7 @@ pub(super) struct Offer {
 #[derive(Debug, Default)]
 struct Observation {
     offer: Offer,
+    connected_height: u64,
     status: FullNodeStatus,
     /// When the poll in progress started.
     poll_started_at: Option<Instant>,
@@ -72,6 +73,15 @@ struct Observation {
 pub(crate) struct FullNodeMonitor(Mutex<Observation>);
 
 impl FullNodeMonitor {
+    /// The highest block of the main log that the full node has connected; 0 while it is down.
+    pub(crate) fn get_connected_height(&self) -> u64 {
+        self.0.lock().connected_height
+    }
+
+    pub(super) fn set_connected_height(&self, height: u64) {
+        self.0.lock().connected_height = height;
+    }
+
     pub(super) fn get_offer(&self) -> Offer {
         self.0.lock().offer
     }

@@ -18,6 +18,9 @@ use crate::system::Clocks;
 use crate::worker_pool::WorkerPool;
 use reply::{ReplyError, Responder};
 
+/// A peer asks for an announced header only once, possibly before the full node is polled again.
+const MAX_UNVALIDATED_HEADER_COUNT: u64 = 8;
+
 /// What a load knows about its connection.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Client {
@@ -46,8 +49,8 @@ pub(crate) struct Server {
     /// What the node has announced.
     pub(crate) claims: Mutex<LocalClaims>,
     pub(crate) commit_limit: AtomicU64,
-    /// Pruned bodies above this height are fetched again.
-    pub(crate) executed_height: AtomicU64,
+    /// The last block that a sidecar's full node has connected; `u64::MAX` on other nodes.
+    pub(crate) connected_height: AtomicU64,
     /// Absent if compression is off.
     pub(crate) compressor: Option<Compressor>,
     reader: Arc<BlockReader>,
@@ -64,8 +67,8 @@ impl Server {
         clocks: Clocks,
         compressor: Option<Compressor>,
     ) -> Self {
-        let (claims, commit_limit, executed_height) = Default::default();
-        Self { claims, commit_limit, executed_height, compressor, reader, uplink, workers, clocks }
+        let (claims, commit_limit, connected_height) = Default::default();
+        Self { claims, commit_limit, connected_height, compressor, reader, uplink, workers, clocks }
     }
 
     /// Runs `load`, and sends its result to `results`.
@@ -120,7 +123,7 @@ impl Server {
             LoadError::CorruptBody { .. } | LoadError::CorruptHeader { .. } => true,
             LoadError::Missing { height } => {
                 height >= self.claims.lock().body_tip.first_body_height
-                    || (client.is_full_node && height > self.executed_height.load(Relaxed))
+                    || (client.is_full_node && height > self.connected_height.load(Relaxed))
             }
             _ => false,
         };
@@ -134,11 +137,17 @@ impl Server {
         if !client.capabilities.answers_every_request {
             // Such a client assumes that a server has the body of every header that it sends.
             downloaded_height = self.claims.lock().body_tip.height;
-            // A sidecar's full node can wait for bodies, but requests none before its headers
-            // reach its own minimum chain work.
-            let final_height =
-                if client.is_full_node { self.commit_limit.load(Relaxed) } else { 0 };
-            tip_height = tip_height.min(downloaded_height.max(final_height));
+            if client.is_full_node {
+                // It can wait for bodies, but requests none before its headers reach its own
+                // minimum chain work.
+                tip_height = tip_height.min(downloaded_height.max(self.commit_limit.load(Relaxed)));
+            } else {
+                // Another full node would disconnect a sidecar that relays an invalid block.
+                let connected_height = self.connected_height.load(Relaxed);
+                let max_height = connected_height.saturating_add(MAX_UNVALIDATED_HEADER_COUNT);
+                tip_height = tip_height.min(downloaded_height).min(max_height);
+                downloaded_height = downloaded_height.min(connected_height);
+            }
         }
         let quota = self.uplink.select_quota(kind);
         Responder { reader, client, tip_height, downloaded_height, quota }

@@ -4,6 +4,7 @@ use chainsync::{FullNodeState, SyncState};
 use serde_json::{Value, json};
 
 use super::fixture::{BLOCK_LENGTH, CHECKPOINT_HEIGHT, Host, create_network};
+use crate::full_node::FullNode;
 use crate::mock_peer::{MockPeer, Reward, TestChain};
 
 const FORK_HEIGHT: u64 = 200;
@@ -115,4 +116,25 @@ fn full_node_with_a_slow_clock_marks_nothing_and_recovers() {
     host.full_node.call_rpc::<Value>("setmocktime", json!([0]));
     assert_eq!(host.wait_for_chain(&chain).invalid_blocks, []);
     host.wait_for_state(FullNodeState::Synced, "");
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn invalid_block_is_not_relayed_to_another_full_node() {
+    let honest = TestChain::new(BLOCK_LENGTH, 205).extend(200, Reward::Valid);
+    let (source, liar) = (MockPeer::start(&honest), MockPeer::start(&honest));
+    let public_node = FullNode::start(&[source.address], &[]);
+    public_node.wait_for_height(200);
+    let mut host =
+        Host::new(public_node.create_daemon(&[public_node.listen_address, liar.address]));
+    host.start();
+    host.wait_for_full_node_tip(&honest);
+    let list_peer_ids = || {
+        let peers: Vec<Value> = public_node.call_rpc("getpeerinfo", json!([]));
+        peers.iter().map(|peer| peer["id"].as_u64()).collect::<Vec<_>>()
+    };
+    let peer_ids = list_peer_ids();
+    liar.set_chain(&honest.extend(5, Reward::AboveSupply));
+    host.sidecar.wait_for_status("a block is invalid", |status| !status.invalid_blocks.is_empty());
+    assert_eq!((peer_ids.len(), list_peer_ids()), (2, peer_ids));
 }
