@@ -476,6 +476,8 @@ impl Codec for BitcoinCodec {
             Message::Addresses(_)
             | Message::Have(_)
             | Message::Signatures(_)
+            | Message::HavePieces(_)
+            | Message::GetPieces { .. }
             | Message::GetSkeleton { .. }
             | Message::GetBodies { .. }
             | Message::BodyLengths { .. }

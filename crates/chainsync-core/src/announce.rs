@@ -1,12 +1,13 @@
 //! Tells peers which headers and bodies this node can serve.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use rangemap::RangeInclusiveSet;
 
 use crate::meter::Seconds;
 use crate::peers::{Peer, PeerTable};
-use crate::wire::{Claim, LocalClaims, MAX_HAVE_RANGES, Message};
+use crate::wire::{Claim, Features, LocalClaims, MAX_HAVE_RANGES, MAX_PARTIAL_BODY_COUNT, Message};
 use crate::{BlockId, Config, PeerId, Run, Work};
 
 /// New bodies are announced in batches. Each hop of a block through a fleet waits for one.
@@ -37,6 +38,9 @@ pub(crate) struct Announcer {
     /// Written heights beyond the claimed body range, and those of them not yet announced.
     written: RangeInclusiveSet<u64>,
     unannounced: RangeInclusiveSet<u64>,
+    /// The pieces of each incomplete body, and the entries that are not yet announced.
+    pieces: BTreeMap<u64, u128>,
+    unannounced_pieces: BTreeMap<u64, u128>,
 }
 
 fn create_claim(
@@ -57,6 +61,20 @@ fn needs_claim(peer: &Peer, claims: &LocalClaims) -> bool {
             && (!peer.is_discovered || height >= claims.header_tip.height))
 }
 
+/// Announces `pieces` of the bodies that the peer `id` lacks.
+fn send_pieces(pieces: &BTreeMap<u64, u128>, id: PeerId, peers: &mut PeerTable) {
+    let peer = &peers[&id];
+    let held_height = peer.claim.last_body_height.unwrap_or(peer.claim.height);
+    let needed = pieces.iter().map(|(height, mask)| (*height, *mask)).filter(|&(height, _)| {
+        peer.capabilities.features.contains(Features::PIECES)
+            && height > held_height
+            && !peer.announced.contains(height, height)
+    });
+    for bodies in needed.collect::<Vec<_>>().chunks(MAX_PARTIAL_BODY_COUNT) {
+        peers.send(id, Message::HavePieces(bodies.to_vec()));
+    }
+}
+
 impl Announcer {
     pub(crate) fn new(config: &Config, genesis: (BlockId, Work)) -> Self {
         let Config { is_serving, serves_native_only, .. } = *config;
@@ -70,6 +88,8 @@ impl Announcer {
             announced_at: Seconds::NEG_INFINITY,
             written: RangeInclusiveSet::new(),
             unannounced: RangeInclusiveSet::new(),
+            pieces: BTreeMap::new(),
+            unannounced_pieces: BTreeMap::new(),
         }
     }
 
@@ -81,10 +101,21 @@ impl Announcer {
         if self.is_serving {
             self.written.insert(run.heights());
             self.unannounced.insert(run.heights());
+            self.pieces.remove(&run.first_height);
+            self.unannounced_pieces.remove(&run.first_height);
+        }
+    }
+
+    pub(crate) fn handle_pieces(&mut self, height: u64, pieces: u128) {
+        if self.is_serving {
+            self.pieces.insert(height, pieces);
+            self.unannounced_pieces.insert(height, pieces);
         }
     }
 
     pub(crate) fn handle_reorg(&mut self, height: u64) {
+        self.pieces.split_off(&(height + 1));
+        self.unannounced_pieces.split_off(&(height + 1));
         self.written.remove(height + 1..=u64::MAX);
         self.unannounced.remove(height + 1..=u64::MAX);
     }
@@ -97,6 +128,7 @@ impl Announcer {
         if !ranges.is_empty() {
             peers.send(id, Message::Have(ranges));
         }
+        send_pieces(&self.pieces, id, peers);
     }
 
     /// Whether to call [`Announcer::announce_inventory`].
@@ -119,6 +151,12 @@ impl Announcer {
                 (claim != previous && needs_claim(peer, &changes[1]))
                     .then_some(Message::Claim(claim))
             });
+        }
+        let pieces = std::mem::take(&mut self.unannounced_pieces);
+        if !pieces.is_empty() {
+            for id in peers.keys().copied().collect::<Vec<_>>() {
+                send_pieces(&pieces, id, peers);
+            }
         }
         let unannounced = std::mem::take(&mut self.unannounced);
         if unannounced.is_empty() {

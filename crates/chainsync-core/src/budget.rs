@@ -111,6 +111,15 @@ impl Reservation {
         has_room
     }
 
+    /// Moves the reservation from its share to the parent budget, if it has one.
+    pub(crate) fn into_parent(mut self) -> Self {
+        if let Some(parent) = self.budget.0.parent.clone() {
+            self.budget.0.used.fetch_sub(self.bytes, Relaxed);
+            self.budget = parent;
+        }
+        self
+    }
+
     /// Returns everything above `bytes` to the budget.
     pub fn shrink_to(&mut self, bytes: usize) {
         let excess = self.bytes.saturating_sub(bytes);

@@ -120,6 +120,12 @@ pub trait Chain: Debug + Send + Sync + 'static {
         None
     }
 
+    /// Returns the BLAKE3 hash of the body, if `header` commits to it and to the body length. Each
+    /// [piece](crate::pieces) of the body can then be verified and relayed by itself.
+    fn find_body_blake3(&self, _header: &[u8]) -> Option<[u8; 32]> {
+        None
+    }
+
     /// Whether [`Chain::verify_body`] takes about as long as receiving the body, for any content.
     /// It may then run on the network thread, where the body is still in the CPU cache.
     fn is_body_verification_cheap(&self) -> bool {

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
+use crate::pieces::BodyScope;
 use crate::wire::{Capabilities, Claim, Message, ProtocolKind, WireError};
 use crate::{
     Anchor, BlockId, BodyError, Chain, DeepFork, DiscoveredAddress, HeaderBatch, HeaderError,
@@ -48,6 +49,8 @@ pub struct BodyRequest {
     pub headroom: usize,
     /// The length of each body according to the reply, if it has a [`Message::BodyLengths`].
     pub body_lengths: Vec<u32>,
+    /// With [`BodyScope::Part`], the request is a [`Message::GetPieces`].
+    pub scope: BodyScope,
 }
 
 impl BodyRequest {
@@ -94,10 +97,19 @@ impl BodyRequest {
                 .map_err(|error| BodyError(format!("body at height {height}: {error}")))?;
             lengths.push(length as u32);
         }
-        match rest.len() {
-            0 => Ok(lengths),
-            excess => Err(BodyError(format!("{excess} bytes follow the last body"))),
+        if !rest.is_empty() {
+            return Err(BodyError(format!("{} bytes follow the last body", rest.len())));
         }
+        if let BodyScope::Audit(assembly) = &self.scope {
+            assembly.record_valid_body(payload.len(), blake3::hash(payload).into());
+        }
+        Ok(lengths)
+    }
+
+    /// Turns the request whose pieces completed a body into one for that body, which `reservation`
+    /// covers. The buffer of the pieces must be freed first.
+    pub fn into_assembled(self, reservation: Reservation) -> Self {
+        Self { reservation, body_lengths: Vec::new(), scope: BodyScope::Whole, ..self }
     }
 }
 
@@ -230,6 +242,9 @@ pub enum Event {
     /// calls `handle_bodies_written`. `run` may be a prefix of the requested one; see
     /// [`Message::GetBodies`].
     BodiesVerified { peer: PeerId, request: RequestId, run: Run, result: Result<(), BodyError> },
+    /// A reply with pieces passed verification, and is in its assembly. One that fails, or that
+    /// completes the body, ends in [`Event::BodiesVerified`] instead.
+    PiecesVerified { peer: PeerId, request: RequestId, run: Run },
     /// The stored body at `height` is missing or failed verification when it was read back.
     BodyLost { height: u64 },
     /// The verified body of `block` uses `feature`; see [`Chain::find_unsupported_feature`].

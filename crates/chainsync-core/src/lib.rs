@@ -27,6 +27,7 @@ mod median_time;
 mod memory;
 mod meter;
 mod peers;
+pub mod pieces;
 mod primitives;
 mod progress;
 pub mod serve;

@@ -20,6 +20,9 @@ pub enum MemoryClass {
     UnprovenBody,
     /// A request to a peer that keeps failing.
     SuspectBody,
+    /// A body that is being assembled from pieces. It is never revoked, so its share is small
+    /// enough for all other users to go on.
+    PartialBody,
     /// A header reply, in flight or held.
     Headers,
     /// The same from an inbound peer; a part of [`MemoryClass::Headers`].
@@ -33,6 +36,7 @@ pub struct Memory {
     body_capacity: usize,
     unproven_bodies: Budget,
     suspect_bodies: Budget,
+    partial_bodies: Budget,
     headers: Budget,
     inbound_headers: Budget,
 }
@@ -50,6 +54,7 @@ impl Memory {
             body_capacity: round_up_capacity(max_body_length),
             unproven_bodies: budget.create_share(budget.limit() / 3),
             suspect_bodies: budget.create_share(budget.limit() / 16),
+            partial_bodies: budget.create_share(budget.limit() / 3),
             inbound_headers: headers.create_share(headers.limit() / 4),
             headers,
             budget,
@@ -67,6 +72,7 @@ impl Memory {
             MemoryClass::Head | MemoryClass::Auxiliary | MemoryClass::Body => &self.budget,
             MemoryClass::UnprovenBody => &self.unproven_bodies,
             MemoryClass::SuspectBody => &self.suspect_bodies,
+            MemoryClass::PartialBody => &self.partial_bodies,
             MemoryClass::Headers => &self.headers,
             MemoryClass::InboundHeaders => &self.inbound_headers,
         }
@@ -77,9 +83,10 @@ impl Memory {
         match class {
             MemoryClass::Head | MemoryClass::Headers | MemoryClass::InboundHeaders => 0,
             MemoryClass::Auxiliary => self.body_capacity,
-            MemoryClass::Body | MemoryClass::UnprovenBody | MemoryClass::SuspectBody => {
-                self.body_capacity + RUN_HEADER_BYTES
-            }
+            MemoryClass::Body
+            | MemoryClass::UnprovenBody
+            | MemoryClass::SuspectBody
+            | MemoryClass::PartialBody => self.body_capacity + RUN_HEADER_BYTES,
         }
     }
 

@@ -6,11 +6,12 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use crate::pieces::PieceRange;
 use crate::wire::{
     BlockReference, MAX_HEADER_COUNT, MAX_RUN_BYTES, MAX_RUN_COUNT, MAX_SKELETON_LENGTH, Message,
     PayloadKind,
 };
-use crate::{BlockHash, Chain, RequestId};
+use crate::{BlockHash, BlockId, Chain, RequestId};
 
 /// The header chain that a server offers, from genesis to its tip.
 pub trait HeaderSource {
@@ -92,6 +93,13 @@ pub trait PayloadSource: HeaderSource {
         heights: RangeInclusive<u64>,
         last_hash: BlockHash,
     ) -> Result<Option<LoadedRun<Self::Payload>>, Self::Error>;
+
+    /// Loads `pieces` of the body of `block`, followed by its outline. The body may be incomplete.
+    fn load_pieces(
+        &mut self,
+        block: BlockId,
+        pieces: &PieceRange,
+    ) -> Result<Option<Self::Payload>, Self::Error>;
 }
 
 /// Returns the reply to `request`, whose id is `id`.
@@ -116,6 +124,12 @@ pub fn build_reply<S: PayloadSource>(
             Some(heights) => {
                 source.load_bodies(heights, last.hash)?.map(|bodies| (PayloadKind::Bodies, bodies))
             }
+            None => None,
+        },
+        Message::GetPieces { block, pieces, .. } => match resolve_bodies(source, *block, 1) {
+            Some(heights) => source
+                .load_pieces(BlockId { height: *heights.end(), hash: block.hash }, pieces)?
+                .map(|payload| (PayloadKind::Bodies, (payload, Vec::new()))),
             None => None,
         },
         _ => None,

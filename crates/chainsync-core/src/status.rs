@@ -149,6 +149,9 @@ pub struct Counters {
     pub body_bytes: u64,
     /// Bytes of distinct bodies written.
     pub stored_bytes: u64,
+    /// Verified replies that held pieces of a body and left it incomplete.
+    #[serde(default)]
+    pub piece_replies: u64,
     /// Body requests sent for blocks that were already in flight.
     pub duplicate_requests: u64,
     /// Body requests that were skipped, refused, timed out or answered wrongly.

@@ -10,6 +10,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+use crate::pieces::PieceRange;
 use crate::{BlockHash, BlockId, BlockSignature, RequestId, Work};
 
 /// A codec never needs more contiguous input than this. It streams or skips longer messages.
@@ -22,6 +23,8 @@ pub const MAX_HEADER_COUNT: u32 = 2000;
 pub const MAX_SKELETON_LENGTH: u32 = 512;
 /// Most ranges in one [`Message::Have`].
 pub const MAX_HAVE_RANGES: usize = 1024;
+/// Most bodies in one [`Message::HavePieces`], which keeps it within 1 KiB.
+pub const MAX_PARTIAL_BODY_COUNT: usize = 32;
 /// Most signatures in one [`Message::Signatures`], which keeps it within 1 KiB.
 pub const MAX_SIGNATURE_COUNT: usize = 7;
 /// Most blocks in one body request.
@@ -51,6 +54,8 @@ bitflags::bitflags! {
     pub struct Features: u64 {
         /// [`Message::BodyLengths`], and so runs on a chain whose headers have no body length.
         const BODY_LENGTHS = 1;
+        /// [`Message::GetPieces`] and [`Message::HavePieces`].
+        const PIECES = 1 << 1;
     }
 }
 
@@ -124,6 +129,8 @@ pub enum Message {
     Claim(Claim),
     /// The sender also holds the bodies at these heights of its claimed chain.
     Have(Vec<RangeInclusive<u64>>),
+    /// For each height of its claimed chain, the set of pieces that the sender holds of that body.
+    HavePieces(Vec<(u64, u128)>),
     /// Signatures that the sender has made or verified. An invalid one is a violation.
     Signatures(Vec<BlockSignature>),
     /// Asks for the headers after the first `locator` entry that is on the server's chain.
@@ -188,6 +195,16 @@ pub enum Message {
         id: RequestId,
         /// The exact length of the payload after decompression, which exceeds that of the frame.
         expanded_length: u32,
+    },
+    /// Asks for `pieces` of the body of `block`. Answered like [`Message::GetBodies`], but the
+    /// payload is the pieces followed by the body's [`crate::pieces::Outline`].
+    GetPieces {
+        /// Names the reply.
+        id: RequestId,
+        /// The block.
+        block: BlockReference,
+        /// Not empty.
+        pieces: PieceRange,
     },
     /// Withdraws a request. If its reply has not started, the server sends
     /// [`Message::NotFound`] instead, at once or in its turn.

@@ -143,6 +143,10 @@ impl Chain for NativeChain {
         true
     }
 
+    fn find_body_blake3(&self, header: &[u8]) -> Option<[u8; 32]> {
+        Some(Header::decode(header).body_root)
+    }
+
     fn verify_body(&self, _height: u64, header: &[u8], body: &[u8]) -> Result<(), BodyError> {
         let Header { body_root, body_length, .. } = Header::decode(header);
         if body.len() != body_length as usize {

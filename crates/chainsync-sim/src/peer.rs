@@ -212,7 +212,8 @@ impl Connection {
                 Ok(Some(Decoded::Message(
                     Message::GetHeaders { id, .. }
                     | Message::GetSkeleton { id, .. }
-                    | Message::GetBodies { id, .. },
+                    | Message::GetBodies { id, .. }
+                    | Message::GetPieces { id, .. },
                 ))) if is_busy => self.endpoint.send_message(port, &Message::Busy(id)),
                 Ok(Some(Decoded::Message(message))) => self.session.handle_message(now, message),
                 Ok(Some(Decoded::Payload { .. } | Decoded::Skip { .. })) => {
@@ -253,19 +254,27 @@ impl Connection {
             self.endpoint.send_message(port, &table);
         }
         let length = payload.compute_length();
-        let behavior::Content::Bodies(heights) = &payload.content else {
-            let mut headers = Vec::with_capacity(length);
-            payload.append_bytes(&mut headers);
-            self.endpoint.send_headers(port, payload.id, headers);
-            return true;
+        let (branch, is_forged) = (&payload.branch, payload.corrupt_height.is_some());
+        let (height, content) = match payload.content.clone() {
+            behavior::Content::Headers(_) => {
+                let mut headers = Vec::with_capacity(length);
+                payload.append_bytes(&mut headers);
+                self.endpoint.send_headers(port, payload.id, headers);
+                return true;
+            }
+            behavior::Content::Bodies(heights) if is_forged => (*heights.end(), Content::Corrupt),
+            behavior::Content::Bodies(heights) => {
+                let last = branch.get_hash(*heights.end());
+                (*heights.end(), Content::Bodies { last, count: heights.count() })
+            }
+            behavior::Content::Pieces(height, pieces) => {
+                (height, Content::Pieces { hash: branch.get_hash(height), pieces, is_forged })
+            }
         };
-        let last = payload.branch.get_hash(*heights.end());
-        let content = match (payload.truncated_length, payload.corrupt_height) {
-            (Some(sent_length), _) => Content::Truncated { sent_length },
-            (None, Some(_)) => Content::Corrupt,
-            (None, None) => Content::Bodies { last, count: heights.clone().count() },
-        };
-        let header = payload.branch.get_header(*heights.end());
+        let content = payload
+            .truncated_length
+            .map_or(content, |sent_length| Content::Truncated { sent_length });
+        let header = branch.get_header(height);
         self.endpoint.send_bodies(port, payload.id, header, length, content);
         payload.truncated_length.is_none()
     }

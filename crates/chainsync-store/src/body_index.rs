@@ -31,6 +31,17 @@ pub struct BodyLocation {
     pub length: u32,
 }
 
+impl BodyLocation {
+    /// Returns the location of the bytes at `offsets` in the body, if it has them.
+    pub fn select_range(self, offsets: std::ops::Range<usize>) -> Option<Self> {
+        (offsets.end <= self.length as usize).then(|| Self {
+            offset: self.offset + offsets.start as u32,
+            length: offsets.len() as u32,
+            ..self
+        })
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Entry {
     pub(crate) location: BodyLocation,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use chainsync_core::pieces::PieceLayout;
 use chainsync_core::wire::{
     Capabilities, Codec, Decoded, Features, Hello, MAX_CONTROL_LENGTH, MAX_HEADER_COUNT,
     MAX_RUN_BYTES, Message, PayloadKind, Protocol, WireError,
@@ -35,11 +36,13 @@ impl NativeProtocol {
     /// Creates the protocol for `chain`.
     pub fn new(chain: &dyn Chain) -> Self {
         let genesis = chain.genesis_header();
+        let max_body_length = chain.max_body_length();
+        let outline_length = PieceLayout::new(chain).compute_outline_length(max_body_length);
         Self {
             genesis_hash: chain.hash_header(genesis),
             network_name: chain.network_name().into(),
             header_length: chain.header_length(),
-            max_bodies_length: chain.max_body_length().max(MAX_RUN_BYTES),
+            max_bodies_length: (max_body_length + outline_length).max(MAX_RUN_BYTES),
             has_body_lengths: chain.parse_header(genesis).body_length.is_some(),
         }
     }

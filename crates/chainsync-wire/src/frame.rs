@@ -1,8 +1,10 @@
 //! The byte layout of frames and messages. All integers are little-endian.
 
+use chainsync_core::pieces::{MAX_PIECE_COUNT, PieceRange};
 use chainsync_core::wire::{
-    BlockReference, Claim, MAX_HAVE_RANGES, MAX_HEADER_COUNT, MAX_LOCATOR_LENGTH, MAX_RUN_COUNT,
-    MAX_SIGNATURE_COUNT, MAX_SKELETON_LENGTH, Message, WireError,
+    BlockReference, Claim, MAX_HAVE_RANGES, MAX_HEADER_COUNT, MAX_LOCATOR_LENGTH,
+    MAX_PARTIAL_BODY_COUNT, MAX_RUN_COUNT, MAX_SIGNATURE_COUNT, MAX_SKELETON_LENGTH, Message,
+    WireError,
 };
 use chainsync_core::{BlockHash, BlockId, BlockSignature, PublicKey, RequestId, Work};
 
@@ -32,6 +34,8 @@ pub(crate) mod frame_type {
     pub(crate) const SIGNATURES: u8 = 14;
     pub(crate) const ACCEPT_COMPRESSION: u8 = 30;
     pub(crate) const COMPRESSED: u8 = 31;
+    pub(crate) const GET_PIECES: u8 = 15;
+    pub(crate) const HAVE_PIECES: u8 = 16;
     pub(crate) const BODY_LENGTHS: u8 = 32;
 }
 
@@ -135,6 +139,16 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
         Message::BodyLengths { id, lengths } => FrameWriter::new(output, frame_type::BODY_LENGTHS)
             .put_u64(id.0)
             .put_list(lengths, |writer, length| writer.put_u32(*length)),
+        Message::GetPieces { id, block, pieces } => {
+            FrameWriter::new(output, frame_type::GET_PIECES)
+                .put_u64(id.0)
+                .put_reference(block)
+                .put_bytes(&[pieces.start, pieces.end])
+        }
+        Message::HavePieces(bodies) => FrameWriter::new(output, frame_type::HAVE_PIECES)
+            .put_list(bodies, |writer, (height, mask)| {
+                writer.put_u64(*height).put_bytes(&mask.to_le_bytes())
+            }),
         Message::Cancel(id) => FrameWriter::new(output, frame_type::CANCEL).put_u64(id.0),
         Message::NotFound(id) => FrameWriter::new(output, frame_type::NOT_FOUND).put_u64(id.0),
         Message::Busy(id) => FrameWriter::new(output, frame_type::BUSY).put_u64(id.0),
@@ -211,6 +225,21 @@ impl<'a> FrameReader<'a> {
         Ok(first..=last)
     }
 
+    fn read_pieces(&mut self) -> Result<PieceRange, WireError> {
+        let [start, end] = self.read_array()?;
+        if start >= end || end > MAX_PIECE_COUNT {
+            return self.reject(format_args!("invalid piece range {start}..{end}"));
+        }
+        Ok(start..end)
+    }
+
+    fn read_partial_bodies(&mut self) -> Result<Vec<(u64, u128)>, WireError> {
+        let count = self.read_count("body count", 0, MAX_PARTIAL_BODY_COUNT as u32)?;
+        (0..count)
+            .map(|_| Ok((self.read_u64()?, u128::from_le_bytes(self.read_array()?))))
+            .collect()
+    }
+
     fn read_signature(&mut self) -> Result<BlockSignature, WireError> {
         Ok(BlockSignature {
             signer: PublicKey(self.read_array()?),
@@ -278,6 +307,12 @@ impl<'a> FrameReader<'a> {
                 let lengths = (0..count).map(|_| self.read_array().map(u32::from_le_bytes));
                 Message::BodyLengths { id, lengths: lengths.collect::<Result<_, _>>()? }
             }
+            frame_type::GET_PIECES => Message::GetPieces {
+                id: self.read_id()?,
+                block: self.read_reference()?,
+                pieces: self.read_pieces()?,
+            },
+            frame_type::HAVE_PIECES => Message::HavePieces(self.read_partial_bodies()?),
             frame_type::CANCEL => Message::Cancel(self.read_id()?),
             frame_type::NOT_FOUND => Message::NotFound(self.read_id()?),
             frame_type::BUSY => Message::Busy(self.read_id()?),

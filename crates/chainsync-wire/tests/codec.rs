@@ -57,6 +57,8 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
         Message::GetSkeleton { id, locator, stride: rng.random_range(1..=u32::MAX) },
         Message::Skeleton { id, base_height: rng.random(), hashes },
         Message::GetBodies { id, last, count: get_length(1024) as u32 },
+        Message::GetPieces { id, block: last, pieces: 0..get_length(128) as u8 },
+        Message::HavePieces(vec![rng.random(); get_length(32)]),
         Message::Signatures(vec![signature; get_length(7)]),
         Message::BodyLengths { id, lengths: vec![rng.random(); get_length(1024).max(2)] },
         Message::AcceptCompression(rng.random()),
@@ -100,7 +102,7 @@ fn messages_round_trip_at_any_split() {
 #[test]
 fn counts_above_their_limit_are_violations() {
     let messages = generate_messages(&mut StdRng::seed_from_u64(1), |limit| limit + 1);
-    for message in &messages[1..8] {
+    for message in &messages[1..10] {
         let mut sender = connect_endpoint();
         sender.send_message(message);
         let result = connect_endpoint().receive_bytes(&sender.output);
@@ -119,7 +121,7 @@ fn malformed_frames_are_rejected_before_their_content_arrives() {
         build_frame(6, 7, &[]),
         build_frame(6, 8 + 249, &[]),
         build_frame(6, 8 + 2001 * 250, &[]),
-        build_frame(10, 8 + 8_000_001, &[]),
+        build_frame(10, 8 + 8_000_997, &[]),
         build_frame(1, 0, &[]),
         build_frame(4, 20, &reversed_range),
         build_frame(7, 56, &[0; 56]),
@@ -129,7 +131,7 @@ fn malformed_frames_are_rejected_before_their_content_arrives() {
         assert!(matches!(result, Err(WireError::Violation(_))), "{frame:?}: {result:?}");
     }
     assert_eq!(
-        connect_endpoint().receive_bytes(&build_frame(10, 8 + 8_000_000, &[0; 8])),
+        connect_endpoint().receive_bytes(&build_frame(10, 8 + 8_000_996, &[0; 8])),
         Ok(vec![])
     );
 }

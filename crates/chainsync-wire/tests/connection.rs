@@ -84,6 +84,7 @@ impl Pair {
             headers.push(HeaderRecord { hash, total_work: Work::ZERO, header: &[0; 80] });
         }
         let request = BodyRequest {
+            scope: Default::default(),
             run: Run { first_height: 1, last: create_block_id(4) },
             headers,
             max_length: 4_000_000,

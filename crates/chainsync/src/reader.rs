@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use chainsync_core::pieces::{AssemblyIndex, OutlineCache};
 use chainsync_core::{
     Budget, Chain, Event, HeaderRecords, Memory, MemoryClass, Reservation, StorageError,
     round_up_capacity,
@@ -54,6 +55,8 @@ pub(crate) struct BlockReader {
     pub(crate) memory: Memory,
     pub(crate) pool: BufferPool,
     pub(crate) cache: Mutex<BodyCache>,
+    pub(crate) assemblies: Arc<AssemblyIndex>,
+    pub(crate) outlines: Mutex<OutlineCache>,
     pub(crate) store: StoreSlot,
     pub(crate) scrubber: Scrubber,
     /// Reaches whichever session is current.

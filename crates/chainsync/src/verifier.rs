@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use chainsync_core::connection::Request;
+use chainsync_core::pieces::{BodyPart, BodyScope};
 use chainsync_core::wire::{Capabilities, Message};
 use chainsync_core::{BodyRequest, Chain, Event, HeaderBatch, PeerId, RequestId};
 
@@ -93,7 +94,7 @@ impl Verifier {
                     drop(frame);
                     request.release_frame(length);
                     match result {
-                        Ok(()) => verifier.verify_bodies(
+                        Ok(()) => verifier.verify_reply(
                             inputs,
                             (peer, id),
                             request,
@@ -111,7 +112,7 @@ impl Verifier {
             }
             (PayloadBuffer::Bodies(buffer), Request::Bodies(request)) => {
                 let verify =
-                    move || verifier.verify_bodies(inputs, (peer, id), request, buffer, length);
+                    move || verifier.verify_reply(inputs, (peer, id), request, buffer, length);
                 if !self.chain.is_body_verification_cheap() || length > MAX_INLINE_LENGTH {
                     self.workers.submit_batched(verify);
                 } else if self.writer.has_backlog() {
@@ -122,6 +123,46 @@ impl Verifier {
                 }
             }
             _ => unreachable!("PayloadBuffer::allocate matches the buffer to its request"),
+        }
+    }
+
+    /// Verifies bodies, or adds pieces to their assembly and verifies the body that they complete.
+    fn verify_reply(
+        &self,
+        inputs: InputSender,
+        (peer, id): (PeerId, RequestId),
+        request: BodyRequest,
+        buffer: Buffer,
+        length: usize,
+    ) {
+        let BodyScope::Part(BodyPart { assembly, pieces }) = &request.scope else {
+            return self.verify_bodies(inputs, (peer, id), request, buffer, length);
+        };
+        let result = assembly.verify_reply(pieces, &buffer[..length]).map(|(outline, data)| {
+            let allocate = |length| self.pool.allocate(length).ok();
+            let write =
+                |body: &mut Buffer, offset| body[offset..][..data.len()].copy_from_slice(data);
+            (
+                outline.body_length,
+                assembly.insert_pieces((peer, id), (outline, pieces), allocate, write),
+            )
+        });
+        drop(buffer);
+        let run = request.run;
+        match result {
+            Ok((length, Some((body, reservation)))) => {
+                self.verify_bodies(
+                    inputs,
+                    (peer, id),
+                    request.into_assembled(reservation),
+                    body,
+                    length,
+                );
+            }
+            Ok((_, None)) => inputs.send(Event::PiecesVerified { peer, request: id, run }),
+            Err(error) => {
+                inputs.send(Event::BodiesVerified { peer, request: id, run, result: Err(error) })
+            }
         }
     }
 

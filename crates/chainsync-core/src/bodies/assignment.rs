@@ -102,7 +102,7 @@ impl Assigner {
                     return Ok(Some(Bottleneck::Link));
                 }
                 let class = pass.get_peer(id).1.get_memory_class();
-                if !pass.request(id, slot.run.first_height, class)? {
+                if !pass.request(id, slot.key(), class)? {
                     if class == MemoryClass::Body {
                         return Ok(Some(Bottleneck::Memory));
                     }

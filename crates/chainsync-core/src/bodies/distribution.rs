@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
 use super::pass::{Offer, Pass};
-use super::window::Slot;
+use super::window::{Slot, SlotKey};
 use crate::meter::Seconds;
 use crate::peers::link::TransferState;
 use crate::tree::Result;
@@ -124,18 +124,16 @@ impl Distribution {
         Ok(())
     }
 
-    fn choose_run(&mut self, pass: &Pass, offer: &Offer) -> Option<u64> {
+    fn choose_run(&mut self, pass: &Pass, offer: &Offer) -> Option<SlotKey> {
         let (window, is_relay) = (pass.window(), self.relays.contains(&offer.peer));
         let get_due =
             |slot: &Slot| window.estimate_distance(slot).max(0.0) / pass.congestion.get_rate();
         let relays = self.relays.iter().map(|id| pass.get_peer(*id));
         let relays: Vec<_> = relays.filter(|(_, source)| source.get_failure_count() == 0).collect();
         let count_holders =
-            |slot: &&Slot| relays.iter().filter(|it| it.0.has_run(slot.run)).count();
-        let peer = pass.get_peer(offer.peer).0;
+            |slot: &&Slot| relays.iter().filter(|it| pass.is_held_by(it.0, slot)).count();
         let slots = window.iter_queued().take(MAX_SCAN_COUNT);
-        let slots =
-            slots.filter(|slot| peer.has_run(slot.run) && pass.is_available(offer.peer, slot));
+        let slots = slots.filter(|slot| pass.is_available(offer.peer, slot));
         let slot = if is_relay {
             let arrival = offer.estimate_arrival(2.0 * window.mean_length());
             let mut slots = slots.filter(|slot| get_due(slot) + SLACK >= arrival);
@@ -149,13 +147,14 @@ impl Distribution {
                     .min_by_key(count_holders)
             }
         } else {
-            let unrelayed = slots.filter(|slot| !relays.iter().any(|it| it.0.has_run(slot.run)));
+            let unrelayed =
+                slots.filter(|slot| !relays.iter().any(|it| pass.is_held_by(it.0, slot)));
             let mut slots: Vec<_> = unrelayed.take(CHOICE_COUNT).collect();
             // A large run must start early: a shared source may take many seconds to send it.
             let get_laxity = |slot| get_due(slot) - window.estimate_length(slot) / offer.rate;
             slots.sort_by(|left, right| get_laxity(left).total_cmp(&get_laxity(right)));
             slots.get((self.rng.random::<f64>().powf(1.5) * slots.len() as f64) as usize).copied()
         };
-        slot.map(|slot| slot.run.first_height)
+        slot.map(Slot::key)
     }
 }

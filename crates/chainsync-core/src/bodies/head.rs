@@ -6,8 +6,9 @@
 use super::distribution::Distribution;
 use super::hedge::{HEDGE_SLACK, MAX_ATTEMPT_COUNT, estimate_waste, is_worth_duplicating};
 use super::pass::{Offer, Pass};
+use super::pieces::supports_pieces;
 use super::source::Source;
-use super::window::{Attempt, Slot};
+use super::window::{Attempt, Slot, SlotKey};
 use super::{Failure, Reconnect};
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
@@ -21,6 +22,9 @@ const FAN_OUT_AGE: Seconds = 1.5;
 /// A commit gap that justifies duplicates beyond their budget, and one that threatens the promise.
 const LONG_GAP: Seconds = 10.0;
 const CRITICAL_GAP: Seconds = 23.0;
+/// After one piece has been the head for this long, or its body for [`LONG_GAP`], peers that cannot
+/// send pieces may be asked for the whole body.
+const PIECE_TIMEOUT: Seconds = 4.0;
 /// While a copy is arriving, each other peer is tried at most once in this time.
 const RETRY_INTERVAL: Seconds = 8.0;
 /// A copy is compared with the others after this long plus the following round trips.
@@ -71,6 +75,8 @@ pub(super) struct HeadMonitor {
     height: u64,
     since: Seconds,
     requested_at: Option<Seconds>,
+    /// The first slot at that height, and since when it is the first.
+    slot: (SlotKey, Seconds),
     /// The expected commit gap, if fewer competing transfers would shorten it.
     delay: Seconds,
     revoked_at: Seconds,
@@ -99,6 +105,7 @@ impl HeadMonitor {
         if head.is_none() {
             return Ok(Vec::new());
         }
+        self.follow_pieces(pass);
         while self.add_attempt(pass, distribution, allowance)? {}
         let now = pass.now();
         let progress = collect_progress(now, pass.context.peers, self.get_slot(pass));
@@ -107,7 +114,8 @@ impl HeadMonitor {
             it.is_delivering && pass.context.peers[&it.attempt.peer].link.get_rate() > min_rate
         };
         let is_shared = progress.iter().any(has_fair_share);
-        pass.transfers.window.modify(height, |slot| {
+        let key = self.get_slot(pass).key();
+        pass.transfers.window.modify(key, |slot| {
             for (attempt, progress) in slot.attempts.iter_mut().zip(&progress) {
                 // A full link is no peer's fault. Otherwise the time falls with the estimate, or a
                 // reply that always looks imminent would be overdue only after its first estimate.
@@ -138,8 +146,22 @@ impl HeadMonitor {
         Ok(if is_due && gap > CRITICAL_GAP { self.shed_transfers(pass, best) } else { Vec::new() })
     }
 
+    /// Each piece gets its own fan-out, but the age stays that of the body.
+    fn follow_pieces(&mut self, pass: &mut Pass) {
+        let (now, slot) = (pass.now(), self.get_slot(pass));
+        if slot.key() != self.slot.0 {
+            (self.slot, self.requested_at) = ((slot.key(), now), None);
+        }
+        if (now - self.slot.1 > PIECE_TIMEOUT || now - self.since > LONG_GAP)
+            && pass.iter_peers().any(|it| !supports_pieces(it.1) && it.1.has_run(slot.run))
+        {
+            let run = slot.run;
+            pass.transfers.window.add_whole_slot(run);
+        }
+    }
+
     fn get_slot<'p>(&self, pass: &'p Pass) -> &'p Slot {
-        &pass.window().slots()[&self.height]
+        pass.window().get_head(self.height - 1).expect("requests never remove the head run")
     }
 
     /// Requests the run from one more peer if it needs one. Returns whether it did.
@@ -160,7 +182,7 @@ impl HeadMonitor {
         };
         // Duplicates leave the reserve to the executor, which frees memory.
         let class = if is_first { MemoryClass::Head } else { MemoryClass::Body };
-        if !pass.request(id, self.height, class)? {
+        if !pass.request(id, slot.key(), class)? {
             self.revoke_reservations(pass);
             return Ok(false);
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::Reconnect;
 use super::pass::{Pass, Transfers};
+use super::window::SlotKey;
 use crate::PeerId;
 use crate::meter::Seconds;
 use crate::peers::link::TransferState;
@@ -47,8 +48,8 @@ struct SlowAttempts {
 pub(super) struct Hedger {
     /// Duplicate bytes that may still be received. Silent peers use none.
     balance: f64,
-    /// First heights of the runs that the last scan queued again.
-    late_heights: Vec<u64>,
+    /// The slots that the last scan queued again.
+    late_keys: Vec<SlotKey>,
     /// The mean length that the links' queues were last updated with.
     mean_length: f64,
 }
@@ -114,12 +115,12 @@ impl Hedger {
     pub(super) fn queue_late_runs(&mut self, pass: &mut Pass) {
         let rate = pass.congestion.get_rate();
         self.balance = self.balance.clamp(-MAX_BALANCE_TIME * rate, MAX_BALANCE_TIME * rate);
-        for height in self.late_heights.drain(..) {
-            pass.transfers.window.modify(height, |slot| slot.late_arrival = None);
+        for key in self.late_keys.drain(..) {
+            pass.transfers.window.modify(key, |slot| slot.late_arrival = None);
         }
         let mut allowance = self.get_allowance(rate);
-        for (height, slow) in collect_slow_attempts(pass) {
-            let (window, slot) = (pass.window(), &pass.window().slots()[&height]);
+        for (key, slow) in collect_slow_attempts(pass) {
+            let (window, slot) = (pass.window(), &pass.window().slots()[&key]);
             let length = window.estimate_length(slot);
             let transfer_time = length / pass.congestion.get_transfer_rate().max(1.0);
             let due = pass.executor_backlog + window.estimate_distance(slot).max(0.0) / rate;
@@ -132,8 +133,8 @@ impl Hedger {
                 && waste <= allowance
             {
                 allowance -= waste;
-                pass.transfers.window.modify(height, |slot| slot.late_arrival = Some(slow.arrival));
-                self.late_heights.push(height);
+                pass.transfers.window.modify(key, |slot| slot.late_arrival = Some(slow.arrival));
+                self.late_keys.push(key);
             }
         }
     }
@@ -150,13 +151,13 @@ pub(super) fn estimate_waste(
     received_bytes + (length - received_bytes).max(0.0) * (duplicate_arrival / arrival).min(1.0)
 }
 
-fn collect_slow_attempts(pass: &Pass) -> BTreeMap<u64, SlowAttempts> {
+fn collect_slow_attempts(pass: &Pass) -> BTreeMap<SlotKey, SlowAttempts> {
     let mut runs = BTreeMap::new();
     for (_, peer, source) in pass.iter_peers() {
         for reply in peer.link.iter_replies(pass.now()).filter(|it| it.arrival > HEDGE_SLACK) {
-            let Some(height) = source.requests.get(&reply.id) else { continue };
+            let Some(key) = source.requests.get(&reply.id) else { continue };
             let first = SlowAttempts { count: 0, arrival: f64::INFINITY, received_bytes: 0.0 };
-            let slow = runs.entry(*height).or_insert(first);
+            let slow = runs.entry(*key).or_insert(first);
             slow.count += 1;
             slow.arrival = slow.arrival.min(reply.arrival);
             slow.received_bytes += reply.received as f64;

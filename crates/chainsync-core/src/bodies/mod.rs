@@ -6,6 +6,7 @@ mod distribution;
 mod head;
 mod hedge;
 mod pass;
+mod pieces;
 mod source;
 mod window;
 
@@ -21,7 +22,7 @@ use self::pass::{Pass, Transfers, describe_blocks, read_blocks};
 pub(crate) use self::source::DeliveryRecord;
 use self::source::Source;
 pub(crate) use self::window::Window;
-use self::window::{MAX_SLOT_COUNT, Slot};
+use self::window::{MAX_SLOT_COUNT, Slot, SlotKey};
 use crate::commit::Committer;
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
@@ -187,8 +188,8 @@ impl Bodies {
         if !source.requests.is_empty() {
             source.add_failure(now, Failure::Missing);
         }
-        for first_height in source.requests.into_values() {
-            self.transfers.window.modify(first_height, |slot| {
+        for key in source.requests.into_values() {
+            self.transfers.window.modify(key, |slot| {
                 slot.attempts.retain(|attempt| attempt.peer != id);
             });
         }
@@ -232,13 +233,30 @@ impl Bodies {
     ) -> Result<()> {
         let (Context { now, peers, log, .. }, transfers) = (context, &mut self.transfers);
         let is_outstanding = transfers.remove_attempt(id, request).is_some();
-        let Some(slot) = transfers.window.slots().get(&run.first_height) else { return Ok(()) };
+        let Some(slot) = transfers.window.slots().get(&run.first_height.into()) else {
+            return Ok(());
+        };
         let is_prefix = is_outstanding && run.last.height < slot.run.last.height;
         if slot.run != run && !is_prefix {
             return Ok(());
         }
-        let (length, block_count) =
-            (transfers.window.estimate_length(slot), slot.run.block_count());
+        let (key, block_count) = (slot.key(), slot.run.block_count());
+        self.finish_attempts(now, peers, id, key);
+        let transfers = &mut self.transfers;
+        if is_prefix {
+            let records = log.read_headers(run.first_height, block_count)?;
+            let blocks = describe_blocks(&*self.chain, run.first_height, &records);
+            transfers.window.split(&blocks, run.block_count());
+        }
+        transfers.window.modify(key, |slot| slot.is_verified = true);
+        Ok(())
+    }
+
+    /// Credits the peer `id` for the slot at `key`, and cancels the other requests for it.
+    fn finish_attempts(&mut self, now: Seconds, peers: &mut PeerTable, id: PeerId, key: SlotKey) {
+        let transfers = &mut self.transfers;
+        let slot = &transfers.window.slots()[&key];
+        let length = transfers.window.estimate_length(slot);
         for progress in collect_progress(now, peers, slot) {
             let (attempt, overdue) = (progress.attempt, now - progress.attempt.expected_at);
             self.hedger.add_wasted_bytes(progress.received_bytes);
@@ -251,13 +269,6 @@ impl Bodies {
             }
         }
         transfers.sources.entry(id).and_modify(|source| source.add_delivery(length));
-        if is_prefix {
-            let records = log.read_headers(run.first_height, block_count)?;
-            let blocks = describe_blocks(&*self.chain, run.first_height, &records);
-            transfers.window.split(&blocks, run.block_count());
-        }
-        transfers.window.modify(run.first_height, |slot| slot.is_verified = true);
-        Ok(())
     }
 
     /// Returns whether the `length` bytes that were written for `run` are to be kept.
@@ -268,7 +279,8 @@ impl Bodies {
         length: usize,
     ) -> bool {
         let transfers = &mut self.transfers;
-        let slot = transfers.window.slots().get(&run.first_height);
+        transfers.join_pieces(peers, run);
+        let slot = transfers.window.slots().get(&run.first_height.into());
         let Some(slot) = slot.filter(|slot| slot.run == run) else { return false };
         for attempt in slot.attempts.clone() {
             transfers.cancel(peers, attempt.peer, attempt.id);
@@ -337,7 +349,7 @@ impl Bodies {
             let (window, Some(heights)) = (self.window(), committer.find_unqueued_heights()) else {
                 break;
             };
-            if window.slots().range(..heights.start).count() >= MAX_REPAIR_COUNT {
+            if window.iter_heights(0..heights.start).count() >= MAX_REPAIR_COUNT {
                 break;
             }
             // Slots of an earlier backfill may still be in the window.
@@ -394,6 +406,7 @@ impl Bodies {
             chain: &*self.chain,
             transfers: &mut self.transfers,
             congestion: &self.congestion,
+            max_part_length: f64::INFINITY,
             executor_backlog: written_bytes as f64 / self.congestion.get_rate() / 2.0,
         };
         self.distribution.update(pass);
@@ -418,10 +431,10 @@ impl Bodies {
         let Transfers { window, sources } = &self.transfers;
         window.check_invariants()?;
         let mut attempt_count = 0;
-        for (first_height, slot) in window.slots() {
+        for (key, slot) in window.slots() {
             attempt_count += slot.attempts.len();
-            let find_height = |it: &window::Attempt| sources.get(&it.peer)?.requests.get(&it.id);
-            if slot.attempts.iter().any(|attempt| find_height(attempt) != Some(first_height)) {
+            let find_key = |it: &window::Attempt| sources.get(&it.peer)?.requests.get(&it.id);
+            if slot.attempts.iter().any(|attempt| find_key(attempt) != Some(key)) {
                 return Err(format!("{slot:?} is neither queued nor in flight"));
             }
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::congestion::CongestionController;
 use super::source::Source;
-use super::window::{Attempt, Block, Slot, Window};
+use super::window::{Attempt, Block, Slot, SlotKey, Window};
 use super::{Context, Failure, MainLog};
 use crate::meter::Seconds;
 use crate::peers::{Peer, PeerTable};
@@ -40,21 +40,21 @@ pub(super) struct Transfers {
 }
 
 impl Transfers {
-    /// Forgets a request, and returns the first height of its run.
-    pub(super) fn remove_attempt(&mut self, id: PeerId, request: RequestId) -> Option<u64> {
-        let first_height = self.sources.get_mut(&id)?.requests.remove(&request)?;
+    /// Forgets a request, and returns its slot.
+    pub(super) fn remove_attempt(&mut self, id: PeerId, request: RequestId) -> Option<SlotKey> {
+        let key = self.sources.get_mut(&id)?.requests.remove(&request)?;
         let is_other = |attempt: &Attempt| (attempt.peer, attempt.id) != (id, request);
-        self.window.modify(first_height, |slot| slot.attempts.retain(is_other));
-        Some(first_height)
+        self.window.modify(key, |slot| slot.attempts.retain(is_other));
+        Some(key)
     }
 
-    /// Cancels a request without blaming the peer, and returns the first height of its run.
+    /// Cancels a request without blaming the peer, and returns its slot.
     pub(super) fn cancel(
         &mut self,
         peers: &mut PeerTable,
         id: PeerId,
         request: RequestId,
-    ) -> Option<u64> {
+    ) -> Option<SlotKey> {
         self.remove_attempt(id, request).inspect(|_| peers.cancel_request(id, request))
     }
 
@@ -66,9 +66,9 @@ impl Transfers {
         (id, request): (PeerId, RequestId),
         failure: Failure,
     ) -> bool {
-        let Some(first_height) = self.cancel(peers, id, request) else { return false };
+        let Some(key) = self.cancel(peers, id, request) else { return false };
         self.sources.entry(id).and_modify(|source| source.add_failure(now, failure));
-        self.window.modify(first_height, |slot| {
+        self.window.modify(key, |slot| {
             slot.add_failure(now, id, failure == Failure::Busy);
             slot.needs_full_reservation |= failure == Failure::Busy;
         });
@@ -100,6 +100,8 @@ pub(super) struct Pass<'a> {
     pub(super) congestion: &'a CongestionController,
     /// Time for which the executor has written bodies to work on.
     pub(super) executor_backlog: Seconds,
+    /// A body of more than twice this length is requested in pieces even from a fast peer.
+    pub(super) max_part_length: f64,
 }
 
 impl Pass<'_> {
@@ -160,7 +162,7 @@ impl Pass<'_> {
     /// Whether the peer holds the run of `slot` and may be asked for it.
     pub(super) fn is_available(&self, id: PeerId, slot: &Slot) -> bool {
         let peer = &self.context.peers[&id];
-        peer.has_run(slot.run)
+        self.is_held_by(peer, slot)
             && peer.link.get_request_count() < MAX_PIPELINED_REQUESTS - RESERVED_REQUEST_COUNT
             && slot.is_peer_eligible(self.now(), id)
             && !self.would_delay_headers(peer, slot)
@@ -177,11 +179,19 @@ impl Pass<'_> {
                 > MAX_HEADER_DELAY * link.get_rate()
     }
 
+    /// Returns the greatest length of a reply for `slot`, which is exact if the slot has a length.
+    fn compute_max_length(&self, slot: &Slot) -> usize {
+        let max_length = self.chain.max_body_length();
+        let Some(part) = slot.part() else { return slot.length.unwrap_or(max_length) };
+        let body_length = slot.length.and(part.assembly.find_body_length()).unwrap_or(max_length);
+        part.assembly.layout().compute_reply_length(body_length, &part.pieces)
+    }
+
     /// Returns the budget bytes that a request for `slot` needs to be admitted, and those that it
     /// then holds. Holding the maximum for each of many small blocks would leave the link idle;
     /// see `journal/bitcoin-reservations.md`.
     pub(super) fn compute_reservation(&self, slot: &Slot) -> (usize, usize) {
-        let max_length = slot.length.unwrap_or(self.chain.max_body_length());
+        let max_length = self.compute_max_length(slot);
         let is_head = || self.window().get_requestable_head().is_some_and(|it| it.run == slot.run);
         let length = if slot.length.is_some() || slot.needs_full_reservation || is_head() {
             max_length
@@ -193,24 +203,21 @@ impl Pass<'_> {
         (round_up_capacity(max_length) + header_bytes, round_up_capacity(length) + header_bytes)
     }
 
-    /// Requests the slot at `first_height`, or its first blocks, from a peer. Returns `false` if
+    /// Requests the slot at `key`, or some of its blocks or pieces, from a peer. Returns `false` if
     /// `class` has no memory for it.
-    pub(super) fn request(
-        &mut self,
-        id: PeerId,
-        first_height: u64,
-        class: MemoryClass,
-    ) -> Result<bool> {
-        while let Some(count) = self.find_shorter_count(id, first_height) {
-            self.split(first_height, count)?;
+    pub(super) fn request(&mut self, id: PeerId, key: SlotKey, class: MemoryClass) -> Result<bool> {
+        while let Some(count) = self.find_shorter_count(id, key) {
+            self.split(key.height, count)?;
         }
+        let key = self.select_pieces(id, key)?;
         let peer = &self.context.peers[&id];
-        if peer.capabilities.body_runs {
-            self.transfers.window.extend(first_height, |run| peer.has_run(run));
+        if peer.capabilities.body_runs && key == key.height.into() {
+            self.transfers.window.extend(key.height, |run| peer.has_run(run));
         }
-        let (now, slot) = (self.now(), &self.window().slots()[&first_height]);
-        let (run, length) = (slot.run, self.window().estimate_length(slot));
-        let max_length = slot.length.unwrap_or(self.chain.max_body_length());
+        let (now, slot) = (self.now(), &self.window().slots()[&key]);
+        let (run, scope, length) =
+            (slot.run, slot.scope.clone(), self.window().estimate_length(slot));
+        let max_length = self.compute_max_length(slot);
         let (is_duplicate, memory) = (!slot.attempts.is_empty(), self.context.memory);
         // Admission at the full capacity leaves room for one reservation to grow back to it.
         let (admitted_bytes, held_bytes) = self.compute_reservation(slot);
@@ -218,7 +225,7 @@ impl Pass<'_> {
             return Ok(false);
         };
         reservation.shrink_to(held_bytes);
-        let headers = self.context.log.read_headers(first_height, run.block_count())?;
+        let headers = self.context.log.read_headers(key.height, run.block_count())?;
         let headroom = memory.get_headroom(class);
         let request = BodyRequest {
             run,
@@ -227,6 +234,7 @@ impl Pass<'_> {
             reservation,
             headroom,
             body_lengths: Vec::new(),
+            scope,
         };
         let (peer, source) = self.get_peer(id);
         let assumed_rate = self.find_assumed_rate(peer, source);
@@ -240,10 +248,10 @@ impl Pass<'_> {
         let request = peers.send_request(now, id, kind, length as usize, create_action);
         let expected_at = now + peers[&id].link.estimate_start(now);
         self.transfers.sources.entry(id).and_modify(|source| {
-            source.requests.insert(request, first_height);
+            source.requests.insert(request, key);
             source.requested_at = Some(now);
         });
-        self.transfers.window.modify(first_height, |slot| {
+        self.transfers.window.modify(key, |slot| {
             slot.attempts.reserve_exact(1);
             slot.attempts.push(Attempt { peer: id, id: request, sent_at: now, expected_at });
             slot.late_arrival = None;
@@ -255,8 +263,8 @@ impl Pass<'_> {
     /// Returns the block count to which a run must be cut for a peer: if its protocol has no runs,
     /// or if the run would take it longer than the largest body, which is all that the progress
     /// promise allows for.
-    fn find_shorter_count(&self, id: PeerId, first_height: u64) -> Option<usize> {
-        let (peer, slot) = (&self.context.peers[&id], &self.window().slots()[&first_height]);
+    fn find_shorter_count(&self, id: PeerId, key: SlotKey) -> Option<usize> {
+        let (peer, slot) = (&self.context.peers[&id], &self.window().slots()[&key]);
         let rate = if peer.link.received_bytes > 0 { peer.link.get_rate() } else { 0.0 };
         let max_length = self.chain.max_body_length().max((rate * MAX_RUN_DURATION) as usize);
         match slot.run.block_count() {
@@ -268,7 +276,7 @@ impl Pass<'_> {
 
     /// Cancels the requests for the slot at `first_height`, and splits it after `count` blocks.
     pub(super) fn split(&mut self, first_height: u64, count: usize) -> Result<()> {
-        let slot = &self.transfers.window.slots()[&first_height];
+        let slot = &self.transfers.window.slots()[&first_height.into()];
         let records = self.context.log.read_headers(first_height, slot.run.block_count())?;
         slot.attempts.clone().into_iter().for_each(|attempt| self.cancel(attempt.peer, attempt.id));
         self.transfers.window.split(&describe_blocks(self.chain, first_height, &records), count);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Failure;
+use super::window::SlotKey;
 use crate::meter::Seconds;
 use crate::{MemoryClass, RequestId};
 
@@ -39,8 +40,8 @@ pub(crate) struct DeliveryRecord {
 
 #[derive(Debug, Default)]
 pub(super) struct Source {
-    /// First height of the run that each request asks for.
-    pub(super) requests: BTreeMap<RequestId, u64>,
+    /// The slot that each request asks for.
+    pub(super) requests: BTreeMap<RequestId, SlotKey>,
     pub(super) record: DeliveryRecord,
     pub(super) requested_at: Option<Seconds>,
     verified_bytes: f64,

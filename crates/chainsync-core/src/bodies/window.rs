@@ -3,10 +3,13 @@
 //! Each slot has an *offset*: the size of everything before it. Sizes are bytes where headers
 //! commit to body lengths, and block counts otherwise.
 
-use std::collections::BTreeMap;
-use std::ops::RangeBounds;
+mod parts;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use crate::meter::Seconds;
+use crate::pieces::{BodyPart, BodyScope};
 use crate::wire::{MAX_RUN_BYTES, MAX_RUN_COUNT};
 use crate::{BlockId, PeerId, RequestId, Run};
 
@@ -45,11 +48,27 @@ pub(super) struct Block {
     pub(super) is_stored: bool,
 }
 
-/// A run that is not yet written: queued, in flight or verified.
+/// Names a slot, and orders slots by height and then by piece.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SlotKey {
+    pub(super) height: u64,
+    /// 0 for a whole run; otherwise one more than the index of the first piece.
+    piece_number: u8,
+}
+
+/// Returns the key of the whole run that starts at a height, which is the lowest at that height.
+impl From<u64> for SlotKey {
+    fn from(height: u64) -> Self {
+        Self { height, piece_number: 0 }
+    }
+}
+
+/// A run, or consecutive pieces of one body, that is queued, in flight, or verified and unwritten.
 #[derive(Debug)]
 pub(crate) struct Slot {
     pub(crate) run: Run,
-    /// Total body length, if headers commit to it.
+    pub(super) scope: BodyScope,
+    /// Total length of the bodies or pieces, if headers commit to it.
     pub(super) length: Option<usize>,
     pub(crate) attempts: Vec<Attempt>,
     /// Time until its first attempt completes, while that is so late that it is queued again.
@@ -63,6 +82,34 @@ pub(crate) struct Slot {
 }
 
 impl Slot {
+    fn new(run: Run, scope: BodyScope, length: Option<usize>, offset: u64) -> Self {
+        Self {
+            run,
+            scope,
+            length,
+            attempts: Vec::new(),
+            late_arrival: None,
+            is_verified: false,
+            needs_full_reservation: false,
+            failures: Vec::new(),
+            offset: if length.is_some() { offset } else { run.first_height },
+        }
+    }
+
+    pub(super) fn key(&self) -> SlotKey {
+        SlotKey {
+            height: self.run.first_height,
+            piece_number: self.part().map_or(0, |part| part.pieces.start + 1),
+        }
+    }
+
+    pub(super) fn part(&self) -> Option<&BodyPart> {
+        match &self.scope {
+            BodyScope::Part(part) => Some(part),
+            _ => None,
+        }
+    }
+
     pub(super) fn is_queued(&self) -> bool {
         !self.is_verified && (self.attempts.is_empty() || self.late_arrival.is_some())
     }
@@ -108,11 +155,11 @@ struct WrittenRun {
 /// An index of the slots that may be requested.
 #[derive(Debug, Default)]
 struct Queue {
-    /// For each size class, first heights by offset, and the greatest length that it has had.
-    classes: [(BTreeMap<u64, u64>, usize); SIZE_CLASS_COUNT],
+    /// For each size class, offsets and keys, and the greatest length that it has had.
+    classes: [(BTreeSet<(u64, SlotKey)>, usize); SIZE_CLASS_COUNT],
     total_size: u64,
-    /// First heights at or below the consumed height, which no commit waits for.
-    background: std::collections::BTreeSet<u64>,
+    /// Slots at or below the consumed height, which no commit waits for.
+    background: BTreeSet<SlotKey>,
     consumed_height: u64,
     /// Slots that start above this height wait for the staging quota or the commit limit.
     max_height: u64,
@@ -121,12 +168,12 @@ struct Queue {
 impl Queue {
     fn update(&mut self, slot: &Slot) {
         let height = slot.run.first_height;
-        let (heights, max_length) = &mut self.classes[slot.get_size_class()];
+        let (keys, max_length) = &mut self.classes[slot.get_size_class()];
         if !slot.is_queued() || height > self.max_height.max(self.consumed_height) {
             self.remove(slot);
         } else if height <= self.consumed_height {
-            self.background.insert(height);
-        } else if heights.insert(slot.offset, height).is_none() {
+            self.background.insert(slot.key());
+        } else if keys.insert((slot.offset, slot.key())) {
             self.total_size += slot.get_size();
             *max_length = slot.length.unwrap_or(0).max(*max_length);
         }
@@ -134,8 +181,8 @@ impl Queue {
 
     fn remove(&mut self, slot: &Slot) {
         if slot.run.first_height <= self.consumed_height {
-            self.background.remove(&slot.run.first_height);
-        } else if self.classes[slot.get_size_class()].0.remove(&slot.offset).is_some() {
+            self.background.remove(&slot.key());
+        } else if self.classes[slot.get_size_class()].0.remove(&(slot.offset, slot.key())) {
             self.total_size -= slot.get_size();
         }
     }
@@ -143,8 +190,7 @@ impl Queue {
 
 #[derive(Debug)]
 pub(crate) struct Window {
-    /// By first height.
-    slots: BTreeMap<u64, Slot>,
+    slots: BTreeMap<SlotKey, Slot>,
     queue: Queue,
     /// Highest height that is in a slot or written, and the offset after it.
     end_height: u64,
@@ -192,8 +238,16 @@ impl Window {
         self.queue.consumed_height
     }
 
-    pub(super) fn slots(&self) -> &BTreeMap<u64, Slot> {
+    pub(super) fn slots(&self) -> &BTreeMap<SlotKey, Slot> {
         &self.slots
+    }
+
+    /// The slots that start at `heights`.
+    pub(super) fn iter_heights(
+        &self,
+        heights: Range<u64>,
+    ) -> impl DoubleEndedIterator<Item = &Slot> {
+        self.slots.range(SlotKey::from(heights.start)..heights.end.into()).map(|(_, slot)| slot)
     }
 
     /// Mean length of the latest runs.
@@ -207,7 +261,11 @@ impl Window {
     }
 
     pub(super) fn estimate_length(&self, slot: &Slot) -> f64 {
-        slot.length.map_or(slot.get_size() as f64 * self.get_scale(), |length| length as f64)
+        let max_part_length =
+            slot.part().map(|part| part.pieces.len() * part.assembly.layout().piece_length());
+        slot.length
+            .or(max_part_length)
+            .map_or(slot.get_size() as f64 * self.get_scale(), |length| length as f64)
     }
 
     /// Bytes from the lowest unrequested run to `slot`; negative for one that was queued again.
@@ -234,7 +292,7 @@ impl Window {
 
     /// The lowest slot above `height`.
     pub(crate) fn get_head(&self, height: u64) -> Option<&Slot> {
-        self.slots.range(height + 1..).next().map(|(_, slot)| slot)
+        self.iter_heights(height + 1..u64::MAX).next()
     }
 
     /// The slot that the executor needs next, if it may be requested.
@@ -244,8 +302,8 @@ impl Window {
     }
 
     pub(super) fn is_missing(&self, height: u64) -> bool {
-        let slot = self.slots.range(..=height).next_back();
-        slot.is_some_and(|(_, slot)| height <= slot.run.last.height)
+        let slot = self.iter_heights(0..height + 1).next_back();
+        slot.is_some_and(|slot| height <= slot.run.last.height)
     }
 
     /// Bytes of the unconsumed written runs that end at or below `height`.
@@ -259,20 +317,20 @@ impl Window {
 
     /// The runs above the consumed height that may be requested, in height order.
     pub(super) fn iter_queued(&self) -> impl Iterator<Item = &Slot> {
-        let slots = self.slots.range(self.queue.consumed_height + 1..).map(|(_, slot)| slot);
+        let slots = self.iter_heights(self.queue.consumed_height + 1..u64::MAX);
         let slots = slots.take_while(|slot| slot.run.first_height <= self.queue.max_height);
         slots.filter(|slot| slot.is_queued())
     }
 
     /// The queued runs at or below the consumed height, from `min_height` up.
     pub(super) fn iter_background(&self, min_height: u64) -> impl Iterator<Item = &Slot> {
-        self.queue.background.range(min_height..).map(|height| &self.slots[height])
+        self.queue.background.range(SlotKey::from(min_height)..).map(|key| &self.slots[key])
     }
 
     /// Returns an upper bound on the estimated lengths in `size_class`, unless it is empty.
     pub(super) fn get_max_length(&self, size_class: usize) -> Option<f64> {
-        let (heights, max_length) = &self.queue.classes[size_class];
-        (!heights.is_empty()).then(|| self.get_scale().max(*max_length as f64))
+        let (keys, max_length) = &self.queue.classes[size_class];
+        (!keys.is_empty()).then(|| self.get_scale().max(*max_length as f64))
     }
 
     /// Converts a height to the distance of the first slot that starts at or above it.
@@ -288,17 +346,17 @@ impl Window {
         (start, end): (f64, f64),
     ) -> impl DoubleEndedIterator<Item = &Slot> {
         let convert = |bytes| f64::round(self.front_offset as f64 + bytes / self.get_scale());
-        let offsets = convert(start.min(end)) as u64..convert(end) as u64;
-        self.queue.classes[size_class].0.range(offsets).map(|(_, height)| &self.slots[height])
+        let [start, end] = [start.min(end), end].map(|it| (convert(it) as u64, SlotKey::default()));
+        self.queue.classes[size_class].0.range(start..end).map(|(_, key)| &self.slots[key])
     }
 
-    /// Applies `change` to the slot at `first_height`, if there is one.
+    /// Applies `change` to the slot at `key`, if there is one.
     pub(super) fn modify<T>(
         &mut self,
-        first_height: u64,
+        key: SlotKey,
         change: impl FnOnce(&mut Slot) -> T,
     ) -> Option<T> {
-        let slot = self.slots.get_mut(&first_height)?;
+        let slot = self.slots.get_mut(&key)?;
         let (was_queued, was_verified) = (slot.is_queued(), slot.is_verified);
         let result = change(slot);
         if slot.is_verified && !was_verified {
@@ -313,20 +371,21 @@ impl Window {
     /// Drops the slots that end below `height` and have no request.
     pub(super) fn remove_unrequested_below(&mut self, height: u64) {
         let slots = self.slots.values().take_while(|slot| slot.run.last.height < height);
-        let slots = slots.filter(|slot| slot.attempts.is_empty() && !slot.is_verified);
-        for height in slots.map(|slot| slot.run.first_height).collect::<Vec<_>>() {
-            self.remove(height);
+        let slots = slots
+            .filter(|slot| slot.attempts.is_empty() && !slot.is_verified && slot.part().is_none());
+        for key in slots.map(Slot::key).collect::<Vec<_>>() {
+            self.remove(key);
         }
     }
 
     fn insert(&mut self, slot: Slot) {
         self.queue.update(&slot);
         self.verified_size += if slot.is_verified { slot.get_size() } else { 0 };
-        self.slots.insert(slot.run.first_height, slot);
+        self.slots.insert(slot.key(), slot);
     }
 
-    fn remove(&mut self, first_height: u64) -> Option<Slot> {
-        let slot = self.slots.remove(&first_height)?;
+    fn remove(&mut self, key: SlotKey) -> Option<Slot> {
+        let slot = self.slots.remove(&key)?;
         self.queue.remove(&slot);
         self.verified_size -= if slot.is_verified { slot.get_size() } else { 0 };
         Some(slot)
@@ -363,7 +422,7 @@ impl Window {
 
     /// Shortens the slot of `blocks`, which has no attempt, to `count` blocks, and queues the rest.
     pub(super) fn split(&mut self, blocks: &[Block], count: usize) {
-        let Some(mut slot) = self.remove(blocks[0].id.height) else { return };
+        let Some(mut slot) = self.remove(blocks[0].id.height.into()) else { return };
         slot.run.last = blocks[count - 1].id;
         slot.length = blocks[..count].iter().map(|block| block.length).sum();
         self.insert_runs(&blocks[count..], slot.offset + (slot.length.unwrap_or(0) + count) as u64);
@@ -375,6 +434,7 @@ impl Window {
     pub(super) fn extend(&mut self, first_height: u64, is_held: impl Fn(Run) -> bool) {
         let is_new = |slot: &Slot| {
             slot.length.is_none()
+                && matches!(slot.scope, BodyScope::Whole)
                 && slot.attempts.is_empty()
                 && !slot.is_verified
                 && slot.failures.is_empty()
@@ -385,16 +445,17 @@ impl Window {
         let Queue { consumed_height, max_height, .. } = self.queue;
         let max_height = if first_height <= consumed_height { consumed_height } else { max_height };
         let max_height = max_height.min(first_height.next_multiple_of(max_count));
-        if max_height <= first_height || !is_new(&self.slots[&first_height]) {
+        if max_height <= first_height || !is_new(&self.slots[&first_height.into()]) {
             return;
         }
-        let Some(mut slot) = self.remove(first_height) else { return };
-        while let Some(next) = self.slots.get(&(slot.run.last.height + 1)).filter(|it| is_new(it))
+        let Some(mut slot) = self.remove(first_height.into()) else { return };
+        while let Some(next) =
+            self.slots.get(&(slot.run.last.height + 1).into()).filter(|it| is_new(it))
             && next.run.last.height <= max_height
             && is_held(next.run)
         {
             slot.run.last = next.run.last;
-            self.remove(next.run.first_height);
+            self.remove(next.key());
         }
         self.insert(slot);
     }
@@ -420,16 +481,7 @@ impl Window {
                 offset += bytes;
                 continue;
             }
-            let slot = Slot {
-                run,
-                length,
-                attempts: Vec::new(),
-                late_arrival: None,
-                is_verified: false,
-                needs_full_reservation: false,
-                failures: Vec::new(),
-                offset: if length.is_some() { offset } else { run.first_height },
-            };
+            let slot = Slot::new(run, BodyScope::Whole, length, offset);
             offset += slot.get_size();
             self.insert(slot);
         }
@@ -442,7 +494,7 @@ impl Window {
         self.queue = Queue { consumed_height, max_height, ..Queue::default() };
         (self.front_offset, self.end_offset) = (0, 0);
         let mut written = self.written.iter().peekable();
-        for (height, slot) in &mut self.slots {
+        for (SlotKey { height, .. }, slot) in &mut self.slots {
             while let Some((_, run)) = written.next_if(|(last_height, _)| *last_height < height) {
                 self.end_offset += run.bytes;
             }
@@ -486,30 +538,38 @@ impl Window {
         };
         let max_offset = head.offset.saturating_add(room);
         // Blocks that cannot be committed yet must not slow down the last ones that can.
-        let is_allowed = |(height, slot): &(&u64, &Slot)| {
-            (slot.offset + slot.get_size() <= max_offset || **height == consumed_height + 1)
-                && (**height <= commit_limit || head_height > commit_limit)
+        let is_allowed = |slot: &&Slot| {
+            let height = slot.run.first_height;
+            (slot.offset + slot.get_size() <= max_offset || height == consumed_height + 1)
+                && (height <= commit_limit || head_height > commit_limit)
         };
         let previous = self.queue.max_height.max(consumed_height);
-        let below = self.slots.range(consumed_height + 1..previous + 1).rev();
-        let lowered = below.take_while(|entry| !is_allowed(entry)).last().map(|it| it.0 - 1);
-        let above = self.slots.range(previous + 1..).take_while(is_allowed);
-        let raise = || above.last().map_or(previous, |(_, slot)| slot.run.last.height);
+        let below = self.iter_heights(consumed_height + 1..previous + 1).rev();
+        let lowered =
+            below.take_while(|entry| !is_allowed(entry)).last().map(|it| it.run.first_height - 1);
+        let above = self.iter_heights(previous + 1..u64::MAX).take_while(is_allowed);
+        let raise = || above.last().map_or(previous, |slot| slot.run.last.height);
         let height = lowered.unwrap_or_else(raise);
         self.queue.max_height = height;
         self.update_queue(previous.min(height) + 1..previous.max(height) + 1);
-        let fronts = self.queue.classes.iter().map(|it| it.0.range(self.front_offset..).next());
-        self.front_offset = fronts.flatten().map(|it| *it.0).min().unwrap_or(self.front_offset);
+        let fronts = self
+            .queue
+            .classes
+            .iter()
+            .map(|it| it.0.range((self.front_offset, SlotKey::default())..).next());
+        self.front_offset = fronts.flatten().map(|it| it.0).min().unwrap_or(self.front_offset);
     }
 
-    fn update_queue(&mut self, heights: impl RangeBounds<u64>) {
-        self.slots.range(heights).for_each(|(_, slot)| self.queue.update(slot));
+    fn update_queue(&mut self, heights: Range<u64>) {
+        self.slots
+            .range(SlotKey::from(heights.start)..heights.end.into())
+            .for_each(|(_, slot)| self.queue.update(slot));
     }
 
     /// Removes the slot of `run`, for which `length` bytes were written. If that is far more than
     /// was estimated and exceeds the quota, queues it again and returns `false`.
     pub(super) fn complete(&mut self, run: Run, length: usize) -> bool {
-        let Some(slot) = self.remove(run.first_height) else { return false };
+        let Some(slot) = self.remove(run.first_height.into()) else { return false };
         self.sample_count = (self.sample_count + 1.0).min(MEAN_SAMPLE_COUNT);
         self.mean_length += (length.max(1) as f64 - self.mean_length) / self.sample_count;
         self.mean_block_count +=
@@ -545,8 +605,8 @@ impl Window {
     /// then ends below the first of them, so that a refill covers its lower part again.
     pub(super) fn truncate(&mut self, height: u64) -> Vec<Slot> {
         let slots = self.slots.values().rev().take_while(|slot| slot.run.last.height > height);
-        let heights: Vec<_> = slots.map(|slot| slot.run.first_height).collect();
-        let end_height = heights.last().map_or(height, |first| height.min(first - 1));
+        let keys: Vec<_> = slots.map(Slot::key).collect();
+        let end_height = keys.last().map_or(height, |first| height.min(first.height - 1));
         self.end_height = self.end_height.min(end_height);
         self.queue.max_height = self.queue.max_height.min(end_height);
         for run in self.written.split_off(&(end_height + 1)).into_values() {
@@ -556,7 +616,7 @@ impl Window {
                 self.insert_written(run.first_height, end_height, run.bytes);
             }
         }
-        let slots = heights.into_iter().filter_map(|height| self.remove(height)).collect();
+        let slots = keys.into_iter().filter_map(|key| self.remove(key)).collect();
         self.rebuild_queue();
         slots
     }
@@ -568,19 +628,22 @@ impl Window {
 
     /// Checks that slots are disjoint, and that the index has exactly the queued ones.
     pub(super) fn check_invariants(&self) -> Result<(), String> {
-        let (mut previous_height, mut total_size) = (0, 0);
-        for (height, slot) in &self.slots {
-            if *height <= previous_height || slot.run.last.height > self.end_height {
+        let (mut previous_end, mut total_size) = (SlotKey::default(), 0);
+        for (key, slot) in &self.slots {
+            if *key <= previous_end || slot.run.last.height > self.end_height {
                 return Err(format!("{slot:?} overlaps another slot or the end of the window"));
             }
-            previous_height = slot.run.last.height;
-            let (is_indexed, is_expected) = if *height <= self.queue.consumed_height {
-                (self.queue.background.contains(height), slot.is_queued())
+            let piece_number = slot.part().map_or(0, |part| part.pieces.end);
+            previous_end = SlotKey { height: slot.run.last.height, piece_number };
+            let (is_indexed, is_expected) = if key.height <= self.queue.consumed_height {
+                (self.queue.background.contains(key), slot.is_queued())
             } else {
-                let entry = self.queue.classes[slot.get_size_class()].0.get(&slot.offset);
-                total_size += entry.map_or(0, |_| slot.get_size());
-                (entry == Some(height), slot.is_queued() && *height <= self.queue.max_height)
+                let is_indexed =
+                    self.queue.classes[slot.get_size_class()].0.contains(&(slot.offset, *key));
+                total_size += if is_indexed { slot.get_size() } else { 0 };
+                (is_indexed, slot.is_queued() && key.height <= self.queue.max_height)
             };
+            self.check_coverage(slot)?;
             if is_indexed != is_expected {
                 return Err(format!("{slot:?} has is_indexed {is_indexed}"));
             }

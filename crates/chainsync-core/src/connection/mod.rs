@@ -19,6 +19,7 @@ pub use self::requests::Request;
 use self::requests::{ExpectedReply, Pending, Requests};
 pub use self::serve_queue::{Encoding, Load, ServeQueue};
 pub use self::uplink::{LoadKind, Uplink};
+use crate::pieces::{AssemblyIndex, BodyPart, BodyScope};
 use crate::serve::Reply;
 use crate::wire::{Capabilities, Codec, Hello, MAX_RUN_BYTES, Message, PayloadKind, Protocol};
 use crate::{
@@ -53,6 +54,8 @@ pub struct Context {
     pub unallocated: Budget,
     /// The limits on serving.
     pub uplink: Arc<Uplink>,
+    /// The bodies that are arriving in pieces.
+    pub assemblies: Arc<AssemblyIndex>,
 }
 
 impl Context {
@@ -60,7 +63,13 @@ impl Context {
     pub fn new(chain: Arc<dyn Chain>, budget: Budget, upload_limit: Option<u64>) -> Self {
         let memory = Memory::new(budget, &*chain);
         let uplink = Arc::new(Uplink::new(&memory, upload_limit));
-        Self { chain, memory, unallocated: Budget::new(usize::MAX), uplink }
+        Self {
+            chain,
+            memory,
+            unallocated: Budget::new(usize::MAX),
+            assemblies: Arc::default(),
+            uplink,
+        }
     }
 }
 
@@ -177,7 +186,8 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
     /// Carries out an action of the coordinator.
     pub fn handle_command(&mut self, command: Command) {
         match command {
-            Command::Send(Message::Have(_)) if self.output.len() > HAVE_BACKLOG_LIMIT => {}
+            Command::Send(Message::Have(_) | Message::HavePieces(_))
+                if self.output.len() > HAVE_BACKLOG_LIMIT => {}
             Command::Send(message) => {
                 if let Message::GetSkeleton { id, .. } = message {
                     self.requests.insert(id, Pending::new(ExpectedReply::Skeleton, None));
@@ -222,9 +232,16 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         };
         let capacity = reservation.bytes().saturating_sub(headers.as_bytes().len());
         let _unallocated = self.context.unallocated.try_reserve(capacity, 0);
+        let message = match &request.scope {
+            BodyScope::Part(BodyPart { assembly, pieces }) => {
+                self.context.assemblies.insert(run.last.hash, assembly);
+                Message::GetPieces { id, block: last, pieces: pieces.clone() }
+            }
+            _ => Message::GetBodies { id, last, count },
+        };
         let request = Some(Request::Bodies(request));
         self.requests.insert(id, Pending { expected, request, _unallocated });
-        self.encode(&Message::GetBodies { id, last, count });
+        self.encode(&message);
     }
 
     fn encode(&mut self, message: &Message) {

@@ -213,7 +213,8 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         match message {
             Message::GetHeaders { id, .. }
             | Message::GetSkeleton { id, .. }
-            | Message::GetBodies { id, .. } => self.handle_request(now, id, message),
+            | Message::GetBodies { id, .. }
+            | Message::GetPieces { id, .. } => self.handle_request(now, id, message),
             Message::BodyLengths { id, lengths } => {
                 // Its payload pays for one table.
                 if self.length_table.replace((id, lengths)).is_some() {
@@ -241,6 +242,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             | Message::Addresses(_)
             | Message::Claim(_)
             | Message::Have(_)
+            | Message::HavePieces(_)
             | Message::Signatures(_) => {
                 self.limiter.charge(length);
                 self.forward_message(message);
@@ -284,6 +286,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
     fn forward_message(&mut self, message: Message) {
         let heap_bytes = match &message {
             Message::Have(ranges) => size_of_val(&ranges[..]),
+            Message::HavePieces(bodies) => size_of_val(&bodies[..]),
             Message::Signatures(signatures) => size_of_val(&signatures[..]),
             Message::Skeleton { hashes, .. } => size_of_val(&hashes[..]),
             _ => 0,

@@ -142,7 +142,8 @@ impl<P> ServeQueue<P> {
         else {
             return Err(Refusal::Full(request));
         };
-        let is_scheduled = self.has_busy_reply && matches!(request, Message::GetBodies { .. });
+        let is_scheduled = self.has_busy_reply
+            && matches!(request, Message::GetBodies { .. } | Message::GetPieces { .. });
         if is_scheduled && !self.uplink.scheduler.lock().try_admit(now, self.peer) {
             return Err(Refusal::Overloaded);
         }

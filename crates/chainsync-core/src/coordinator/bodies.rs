@@ -60,16 +60,35 @@ impl<S: Storage> Coordinator<S> {
         run: Run,
         result: std::result::Result<(), BodyError>,
     ) -> Result<()> {
+        self.bodies.settle_pieces(&mut self.peers, (id, request), run, result.is_ok());
         if let Err(error) = result {
             self.counters.failed_requests += 1;
             self.peers.close(id, DisconnectCause::Violation(error.to_string()));
             return Ok(());
         }
+        self.record_delivery(id);
+        let (bodies, context, _) = self.borrow_bodies();
+        bodies.handle_verified(context, (id, request), run)
+    }
+
+    pub(super) fn handle_pieces_verified(&mut self, id: PeerId, request: RequestId, run: Run) {
+        self.record_delivery(id);
+        self.counters.piece_replies += 1;
+        let (bodies, context, _) = self.borrow_bodies();
+        if let Some(pieces) = bodies.handle_pieces(context, (id, request), run) {
+            self.announcer.handle_pieces(run.first_height, pieces);
+        }
+    }
+
+    fn record_delivery(&mut self, id: PeerId) {
         if let Some(peer) = self.peers.get_mut(&id) {
             (peer.useful_at, peer.link.timeout_count) = (self.clock.now(), 0);
         }
-        let (bodies, context, _) = self.borrow_bodies();
-        bodies.handle_verified(context, (id, request), run)
+    }
+
+    /// Returns the bytes that are reserved for incomplete bodies.
+    pub fn count_partial_body_bytes(&self) -> usize {
+        self.memory.get_share(crate::MemoryClass::PartialBody).used()
     }
 
     /// Reports that `length` bytes of verified bodies are written. If this returns `true`, the

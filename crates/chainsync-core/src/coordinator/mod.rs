@@ -96,6 +96,9 @@ impl<S: Storage> Coordinator<S> {
             Event::BodiesVerified { peer, request, run, result } => {
                 return self.handle_bodies_verified(peer, request, run, result);
             }
+            Event::PiecesVerified { peer, request, run } => {
+                self.handle_pieces_verified(peer, request, run)
+            }
             Event::BodyLost { height } => self.handle_body_lost(height),
             Event::BodyUnsupported { block, feature } => {
                 if self.tree.is_on_main(block)? {
@@ -127,6 +130,11 @@ impl<S: Storage> Coordinator<S> {
         match message {
             Message::Claim(claim) => self.handle_claim(id, claim),
             Message::Have(ranges) => self.handle_have(id, ranges),
+            Message::HavePieces(bodies) => {
+                if let Some(peer) = self.peers.get_mut(&id) {
+                    peer.add_pieces(bodies, self.commit.get_consumed_height());
+                }
+            }
             Message::Signatures(signatures) => self.signatures.handle_signatures(id, signatures),
             Message::Skeleton { id: request, base_height, hashes } => {
                 return self.run_header_step(|headers, context| {
@@ -140,6 +148,7 @@ impl<S: Storage> Coordinator<S> {
             | Message::GetHeaders { .. }
             | Message::GetSkeleton { .. }
             | Message::GetBodies { .. }
+            | Message::GetPieces { .. }
             | Message::BodyLengths { .. }
             | Message::AcceptCompression(_)
             | Message::Compressed { .. }

@@ -1,5 +1,7 @@
 //! What the coordinator knows about one connected peer.
 
+use std::collections::BTreeMap;
+
 use std::net::SocketAddr;
 
 use crate::Run;
@@ -30,6 +32,8 @@ pub(crate) struct Peer {
     pub(crate) common_height: u64,
     /// Bodies that it announced beyond its contiguous range.
     pub(crate) announced: HeightSet,
+    /// The pieces that it announced of incomplete bodies, by height.
+    announced_pieces: BTreeMap<u64, u128>,
     /// When it last showed that it is itself downloading.
     pub(crate) relayed_at: Option<Seconds>,
     /// When it last delivered something valid and needed.
@@ -58,6 +62,7 @@ impl Peer {
             is_proving: false,
             common_height: 0,
             announced: HeightSet::default(),
+            announced_pieces: BTreeMap::new(),
             relayed_at: None,
             useful_at: now,
             resume_at: now,
@@ -72,6 +77,27 @@ impl Peer {
         }
         let contiguous_height = self.claim.last_body_height.unwrap_or(u64::MAX);
         last <= contiguous_height || self.announced.contains(first.max(contiguous_height + 1), last)
+    }
+
+    /// Returns the set of pieces that the peer has announced of the body at `height`.
+    pub(crate) fn get_pieces(&self, height: u64) -> u128 {
+        self.announced_pieces
+            .get(&height)
+            .filter(|_| height <= self.common_height)
+            .map_or(0, |mask| *mask)
+    }
+
+    /// Adds announced pieces, and keeps the lowest incomplete bodies above `floor_height`.
+    pub(crate) fn add_pieces(&mut self, bodies: Vec<(u64, u128)>, floor_height: u64) {
+        const MAX_BODY_COUNT: usize = 256;
+        let mut pieces = std::mem::take(&mut self.announced_pieces);
+        if self.capabilities.features.contains(crate::wire::Features::PIECES) {
+            pieces.extend(bodies);
+        }
+        let is_needed = |(height, _): &(u64, _)| {
+            *height > floor_height && !self.announced.contains(*height, *height)
+        };
+        self.announced_pieces = pieces.into_iter().filter(is_needed).take(MAX_BODY_COUNT).collect();
     }
 
     /// Whether its claim shows a serving node that is still far from its own tip. A node that

@@ -1,5 +1,6 @@
 //! Limits on memory, disk and requests.
 
+use chainsync_core::pieces::BodyScope;
 use chainsync_core::wire::{Capabilities, MAX_PIPELINED_REQUESTS, MAX_RUN_COUNT};
 use chainsync_core::{BodyRequest, Budget, Chain, Config, round_up_capacity, serve};
 
@@ -24,6 +25,10 @@ pub(crate) fn check_body_request(
     // Without exact lengths, the server shortens a run that is too long.
     let sent_count = if is_exact { lengths.len() } else { 1 };
     let length = lengths.iter().take(sent_count).sum();
+    let length = match &request.scope {
+        BodyScope::Part(part) => part.assembly.layout().compute_reply_length(length, &part.pieces),
+        _ => length,
+    };
     require!(
         lengths.len() == run.block_count()
             && headers.iter().next_back().map(|record| record.hash) == Some(run.last.hash)

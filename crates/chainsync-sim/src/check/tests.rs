@@ -237,6 +237,7 @@ fn body_request_must_match_its_headers_and_reserve_its_reply() {
     let fixture = Fixture::new();
     let check = |last_height, reserved_bytes| {
         let request = BodyRequest {
+            scope: Default::default(),
             run: Run { first_height: 1, last: fixture.honest.get_id(last_height) },
             headers: build_records(&fixture.honest, 1..=2),
             max_length: 2 * BODY_LENGTH as usize,

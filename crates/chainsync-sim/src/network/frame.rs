@@ -1,6 +1,7 @@
 //! What hosts send to each other. Bodies travel as descriptors, everything else as real bytes.
 
 use chainsync_core::BlockHash;
+use chainsync_core::pieces::PieceRange;
 use chainsync_core::wire::ProtocolKind;
 
 use super::HostId;
@@ -32,6 +33,8 @@ pub(crate) enum Content {
     Headers(Vec<u8>),
     /// The bodies of the `count` blocks that end with `last`.
     Bodies { last: BlockHash, count: usize },
+    /// Pieces of the body of the block `hash`. Forged ones come with an outline that matches them.
+    Pieces { hash: BlockHash, pieces: PieceRange, is_forged: bool },
     /// Bytes that are no block's body.
     Corrupt,
     /// The sender stops after `sent_length` bytes.

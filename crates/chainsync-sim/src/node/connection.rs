@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use chainsync_core::connection::{self, Request};
+use chainsync_core::pieces::BodyScope;
 use chainsync_core::wire::{Protocol, ProtocolKind};
 use chainsync_core::{DisconnectCause, Event, HeaderBatch, PeerId};
 
@@ -236,8 +237,16 @@ impl Driver<'_> {
         Ok(())
     }
 
+    pub(super) fn submit_verification(&mut self, length: usize, job: Job) {
+        self.submit_job(Duration::from_secs_f64(length as f64 / VERIFICATION_RATE), job);
+    }
+
     fn count_received_bodies(&mut self, connection: &Connection, length: usize, content: &Content) {
+        if let (Content::Pieces { hash, pieces, .. }, true) = (content, connection.is_honest) {
+            self.count_received_pieces(*hash, pieces);
+        }
         if let (Content::Bodies { last, count }, true) = (content, connection.is_honest) {
+            self.count_replaced_pieces(self.environment.oracle[last].height, length);
             let (height, heights) =
                 (self.environment.oracle[last].height, &mut self.machine.received_heights);
             self.machine.redundant_body_bytes +=
@@ -265,11 +274,16 @@ impl Driver<'_> {
                 let duration = Duration::from_secs_f64(length as f64 / HEADER_VERIFICATION_RATE);
                 self.submit_job(duration, Job::VerifyHeaders { event, reserved_bytes });
             }
+            (Request::Bodies(bodies), content) if matches!(bodies.scope, BodyScope::Part(_)) => {
+                self.submit_verification(length, Job::VerifyPieces { peer, id, bodies, content });
+            }
             (Request::Bodies(bodies), content) => {
                 let is_valid = matches!(content, Content::Bodies { last, count }
                     if last == bodies.run.last.hash && count == bodies.run.block_count());
-                let duration = Duration::from_secs_f64(length as f64 / VERIFICATION_RATE);
-                self.submit_job(duration, Job::VerifyBodies { peer, id, bodies, length, is_valid });
+                self.submit_verification(
+                    length,
+                    Job::VerifyBodies { peer, id, bodies, length, is_valid },
+                );
             }
             (Request::Headers(_), _) => {}
         }

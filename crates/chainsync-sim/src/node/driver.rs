@@ -20,7 +20,7 @@ use super::executor::ExecutorThread;
 use super::{Machine, MemoryStore};
 use crate::check::{Rule, Violation, check_body_request, check_request_count, require};
 use crate::environment::{Environment, parse_address};
-use crate::network::{ConnectionId, HostId, Port};
+use crate::network::{ConnectionId, Content, HostId, Port};
 use crate::timeline::Timeline;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -58,6 +58,7 @@ impl From<io::Error> for Halt {
 pub(super) enum Job {
     VerifyHeaders { event: Box<Event>, reserved_bytes: usize },
     VerifyBodies { peer: PeerId, id: RequestId, bodies: BodyRequest, length: usize, is_valid: bool },
+    VerifyPieces { peer: PeerId, id: RequestId, bodies: BodyRequest, content: Content },
     WriteBodies,
     PublishBodies { bodies: BodyRequest, length: usize },
     Commit,
@@ -91,15 +92,16 @@ impl Process {
     pub(super) fn count_reserved_bytes(&self) -> usize {
         let count_job_bytes = |job: &Job| match job {
             Job::VerifyHeaders { reserved_bytes, .. } => *reserved_bytes,
-            Job::VerifyBodies { bodies, .. } | Job::PublishBodies { bodies, .. } => {
-                bodies.reservation.bytes()
-            }
+            Job::VerifyBodies { bodies, .. }
+            | Job::VerifyPieces { bodies, .. }
+            | Job::PublishBodies { bodies, .. } => bodies.reservation.bytes(),
             _ => 0,
         };
         self.connection_reservation.bytes()
             + self.connections.values().map(|it| it.state.count_reserved_bytes()).sum::<usize>()
             + self.jobs.iter().map(count_job_bytes).sum::<usize>()
             + self.writes.iter().map(|(bodies, _)| bodies.reservation.bytes()).sum::<usize>()
+            + self.coordinator.count_partial_body_bytes()
             + self.cache.count_reserved_bytes()
             + self.executor.count_reserved_bytes()
     }
@@ -185,12 +187,16 @@ impl Driver<'_> {
                 let error = || chainsync_core::BodyError("root mismatch".into());
                 let (run, result) = (bodies.run, is_valid.then_some(()).ok_or_else(error));
                 if is_valid {
+                    super::pieces::record_valid_body(&bodies, length);
                     self.process.writes.push_back((bodies, length));
                     if self.process.writes.len() == 1 {
                         self.start_write();
                     }
                 }
                 self.emit(Event::BodiesVerified { peer, request: id, run, result })
+            }
+            Job::VerifyPieces { peer, id, bodies, content } => {
+                self.verify_pieces((peer, id), bodies, &content)
             }
             Job::WriteBodies => {
                 if let Some((bodies, length)) = self.process.writes.pop_front() {

@@ -5,6 +5,7 @@ mod connection;
 mod driver;
 mod executor;
 mod monitor;
+mod pieces;
 mod server;
 mod settings;
 mod store;
@@ -50,6 +51,8 @@ struct Machine {
     busy_reply_count: u64,
     /// The heights whose body an honest host has sent.
     received_heights: RangeInclusiveSet<u64>,
+    /// The pieces that honest peers have sent, by height.
+    received_pieces: rustc_hash::FxHashMap<u64, u128>,
     redundant_body_bytes: u64,
 }
 
@@ -97,6 +100,7 @@ impl Node {
             event_count: 0,
             busy_reply_count: 0,
             received_heights: RangeInclusiveSet::new(),
+            received_pieces: Default::default(),
             redundant_body_bytes: 0,
         };
         let state = State::Stopped { store: store.into(), start_at: Duration::ZERO };

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::ops::{Range, RangeInclusive};
 
 use chainsync_core::connection::{Load, LoadKind};
+use chainsync_core::pieces::{AssemblyState, PieceLayout, PieceRange};
 use chainsync_core::serve::{self, HeaderSource, LoadedRun, PayloadSource, Reply, RunPlan};
 use chainsync_core::wire::Capabilities;
 use chainsync_core::{
@@ -36,6 +37,7 @@ impl AsRef<[u8]> for Upload {
 
 enum LoadError {
     NoMemory,
+    BeingWritten,
     Lost(Loss),
 }
 
@@ -107,6 +109,29 @@ impl PayloadSource for ServedChain<'_> {
         let bodies = Some(Content::Bodies { last, count });
         Ok(Some((Upload { bytes, bodies, length, _reservations }, table)))
     }
+
+    fn load_pieces(
+        &mut self,
+        block: BlockId,
+        pieces: &PieceRange,
+    ) -> Result<Option<Upload>, LoadError> {
+        let context = &self.process.context;
+        let assembly = context.assemblies.get(&block.hash);
+        let partial = assembly
+            .as_ref()
+            .and_then(|it| it.read_pieces(pieces, |(), outline| outline.body_length));
+        let stored = self.store.read_body(block.height).map(|(_, length)| length);
+        let body_length = match (partial.map_or(stored, Ok), assembly.map(|it| it.get_state())) {
+            (Err(_), Some(AssemblyState::Complete(..))) => return Err(LoadError::BeingWritten),
+            (result, _) => result.map_err(LoadError::Lost)?,
+        };
+        let length = PieceLayout::new(&*context.chain).compute_reply_length(body_length, pieces);
+        let _reservations = self.reserve_memory(length, false).ok_or(LoadError::NoMemory)?;
+        let bytes = create_descriptor(self.store.get_main_header(block.height), length);
+        let bodies =
+            Some(Content::Pieces { hash: block.hash, pieces: pieces.clone(), is_forged: false });
+        Ok(Some(Upload { bytes, bodies, length, _reservations }))
+    }
 }
 
 impl ServedChain<'_> {
@@ -177,7 +202,7 @@ impl Driver<'_> {
             ServedChain { process, store, oracle, capabilities, load_kind, tip_height, loss };
         let reply = match serve::build_reply(&mut chain, load.id, &load.request) {
             Ok(reply) => Some(reply),
-            Err(LoadError::NoMemory) => None,
+            Err(LoadError::NoMemory | LoadError::BeingWritten) => None,
             Err(LoadError::Lost(loss)) => {
                 chain.loss.set(Some(loss));
                 Some(Reply::empty(load.id, &load.request))

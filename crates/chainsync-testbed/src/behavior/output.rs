@@ -1,12 +1,18 @@
 //! What a scripted peer sends, as descriptors that hold no body bytes.
 
+use std::cell::RefCell;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use chainsync_core::RequestId;
+use chainsync_core::pieces::{Outline, OutlineCache, PieceLayout, PieceRange};
 use chainsync_core::wire::{Message, PayloadKind};
 
 use crate::chain::Branch;
+
+thread_local! {
+    static OUTLINES: RefCell<OutlineCache> = RefCell::default();
+}
 
 /// The next item to send on a connection.
 #[derive(Clone, Debug)]
@@ -30,6 +36,8 @@ pub enum Content {
     Headers(Range<u64>),
     /// The bodies at these heights.
     Bodies(RangeInclusive<u64>),
+    /// Pieces of the body at this height, and its outline.
+    Pieces(u64, PieceRange),
 }
 
 /// A header or body reply.
@@ -43,7 +51,8 @@ pub struct Payload {
     pub content: Content,
     /// The distance between headers.
     pub header_stride: usize,
-    /// The last byte of the body at this height is inverted.
+    /// The last byte of the body at this height is inverted. For pieces it is their last byte,
+    /// and the outline is forged to match.
     pub corrupt_height: Option<u64>,
     /// The peer disconnects after this many bytes of the payload.
     pub truncated_length: Option<usize>,
@@ -71,7 +80,7 @@ impl Payload {
     pub fn kind(&self) -> PayloadKind {
         match self.content {
             Content::Headers(_) => PayloadKind::Headers,
-            Content::Bodies(_) => PayloadKind::Bodies,
+            Content::Bodies(_) | Content::Pieces(..) => PayloadKind::Bodies,
         }
     }
 
@@ -89,7 +98,43 @@ impl Payload {
                 heights.end.saturating_sub(heights.start) as usize * self.header_stride
             }
             Content::Bodies(heights) => self.branch.sum_body_lengths(heights.clone()),
+            Content::Pieces(height, pieces) => {
+                self.get_layout().compute_reply_length(self.branch.get_body_length(*height), pieces)
+            }
         }
+    }
+
+    /// Returns how the chain's bodies are divided.
+    pub fn get_layout(&self) -> PieceLayout {
+        PieceLayout::new(&*self.branch.rules().chain)
+    }
+
+    fn append_pieces(&self, height: u64, pieces: &PieceRange, output: &mut Vec<u8>) {
+        let (branch, layout, start) = (&self.branch, self.get_layout(), output.len());
+        let (hash, offsets) =
+            (branch.get_hash(height), layout.locate_pieces(branch.get_body_length(height), pieces));
+        let is_corrupt = self.corrupt_height.is_some();
+        let is_derivable = layout.piece_length().is_multiple_of(branch.rules().body_part_length);
+        let outline = match OUTLINES.with_borrow(|outlines| outlines.get(&hash)) {
+            Some(outline) if is_derivable && !is_corrupt => {
+                output.resize(start + offsets.len(), 0);
+                branch.write_body(height, offsets.start, &mut output[start..]);
+                outline.encode()
+            }
+            _ => {
+                let mut body = branch.create_body(height);
+                if let Some(byte) = body[..offsets.end].last_mut().filter(|_| is_corrupt) {
+                    *byte = !*byte;
+                }
+                output.extend_from_slice(&body[offsets]);
+                let outline = Outline::compute(layout, &body);
+                if !is_corrupt {
+                    OUTLINES.with_borrow_mut(|outlines| outlines.insert(hash, outline.clone()));
+                }
+                outline.encode()
+            }
+        };
+        output.extend(outline);
     }
 
     /// Appends the whole payload, including any corruption but ignoring truncation.
@@ -98,6 +143,7 @@ impl Payload {
             Content::Headers(heights) => {
                 self.branch.append_headers(heights.clone(), self.header_stride, output)
             }
+            Content::Pieces(height, pieces) => self.append_pieces(*height, pieces, output),
             Content::Bodies(heights) => {
                 for height in heights.clone() {
                     let start = output.len();

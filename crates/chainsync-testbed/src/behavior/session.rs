@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use chainsync_core::pieces::PieceRange;
 use chainsync_core::serve::{resolve_bodies, resolve_headers, resolve_skeleton};
 use chainsync_core::wire::{BlockReference, Capabilities, Claim, Message};
 use chainsync_core::{BlockHash, RequestId};
@@ -96,6 +97,9 @@ impl Session {
             Message::GetHeaders { id, .. } | Message::GetSkeleton { id, .. } => (id, None),
             Message::GetBodies { id, last, count } => {
                 (id, self.find_bodies(now, last, count).map(|heights| *heights.end()))
+            }
+            Message::GetPieces { id, block, .. } => {
+                (id, self.find_bodies(now, block, 1).map(|heights| *heights.end()))
             }
             Message::Cancel(id) => return self.handle_cancel(now, id),
             Message::NotFound(_) | Message::Busy(_) => return self.handle_reply(),
@@ -248,7 +252,12 @@ impl Session {
                     None => resolve_skeleton(&self.peer.get_view(now), id, &locator, stride),
                 }))
             }
-            Message::GetBodies { id, last, count } => self.answer_bodies(now, id, last, count),
+            Message::GetBodies { id, last, count } => {
+                self.answer_bodies(now, id, last, count, None)
+            }
+            Message::GetPieces { id, block, pieces } => {
+                self.answer_bodies(now, id, block, 1, Some(pieces))
+            }
             _ => None,
         }
     }
@@ -302,6 +311,7 @@ impl Session {
         id: RequestId,
         last: BlockReference,
         count: u32,
+        pieces: Option<PieceRange>,
     ) -> Option<Output> {
         let behavior = self.peer.get_behavior(now);
         if behavior == (Behavior::Stall {}) {
@@ -312,7 +322,10 @@ impl Session {
             return self.capabilities.answers_every_request.then_some(not_found);
         };
         let branch = self.peer.get_view(now).branch;
-        let mut payload = Payload::new(id, branch, Content::Bodies(heights.clone()));
+        let content = pieces.map_or(Content::Bodies(heights.clone()), |pieces| {
+            Content::Pieces(*heights.end(), pieces)
+        });
+        let mut payload = Payload::new(id, branch, content);
         // The choice depends on the peer and the height only, so a retry meets the same fault.
         let seed = derive_seed(self.peer.script().seed, 3);
         let select_heights = |probability| {

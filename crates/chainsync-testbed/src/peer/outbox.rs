@@ -128,6 +128,15 @@ impl Outbox {
         self.sent_prefix_length += prefix_length;
         self.unsent_part.start += part_length;
         self.derive_next_part();
+        if let Some(payload @ Payload { content: Content::Pieces(height, pieces), .. }) =
+            &self.payload
+        {
+            let offsets =
+                payload.get_layout().locate_pieces(payload.branch.get_body_length(*height), pieces);
+            let step = part_length.min(offsets.len() - self.body_offset);
+            self.body_offset += step;
+            report(*height, step);
+        }
         let Some(Payload { branch, content: Content::Bodies(heights), .. }) = &self.payload else {
             return;
         };

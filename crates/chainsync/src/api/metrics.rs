@@ -137,6 +137,7 @@ impl Metrics {
             ("served_bytes", "Header and body bytes sent to peers.", status.served_bytes),
             ("compression_input_bytes", "Body bytes compressed.", status.compression_input_bytes),
             ("compression_saved_bytes", "Upload bytes saved.", status.compression_saved_bytes),
+            ("piece_replies", "Replies with a part of one body.", counters.piece_replies),
             ("duplicate_requests", "Requests for blocks in flight.", counters.duplicate_requests),
             ("failed_requests", "Body requests without a valid reply.", counters.failed_requests),
             ("busy_replies", "Requests of peers declined under load.", status.busy_replies),

@@ -24,8 +24,8 @@ const MIN_SAVING_DIVISOR: usize = 32;
 const MAX_CACHE_BYTES: usize = 128 << 20;
 const LOCK_COUNT: usize = 256;
 
-/// Identifies the content of a reply: the last block and the number of blocks.
-type Key = (BlockHash, u32);
+/// Identifies the content of a reply: the last block, the number of blocks, and any piece range.
+type Key = (BlockHash, u32, [u8; 2]);
 
 /// A compressed reply without its request id.
 #[derive(Debug)]
@@ -182,7 +182,10 @@ impl Compressor {
 
 fn get_key(request: &Message) -> Option<Key> {
     match request {
-        Message::GetBodies { last, count, .. } => Some((last.hash, *count)),
+        Message::GetBodies { last, count, .. } => Some((last.hash, *count, [0; 2])),
+        Message::GetPieces { block, pieces, .. } => {
+            Some((block.hash, 1, [pieces.start, pieces.end]))
+        }
         _ => None,
     }
 }

@@ -69,6 +69,8 @@ impl Components {
             memory: context.memory.clone(),
             pool: BufferPool::new(node.memory_budget - connection_bytes)?,
             cache: Default::default(),
+            assemblies: context.assemblies.clone(),
+            outlines: Default::default(),
             store: StoreSlot::default(),
             scrubber: Default::default(),
             inputs: inputs.clone(),

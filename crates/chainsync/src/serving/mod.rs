@@ -1,5 +1,6 @@
 //! Loads the replies to the requests of peers.
 
+mod pieces;
 mod reply;
 
 use std::sync::Arc;

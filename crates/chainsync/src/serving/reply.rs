@@ -3,9 +3,10 @@
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
+use chainsync_core::pieces::PieceRange;
 use chainsync_core::serve::{self, HeaderSource, LoadedRun, PayloadSource, RunPlan};
 use chainsync_core::wire::MAX_RUN_BYTES;
-use chainsync_core::{BlockHash, Budget, HeaderRecords, MemoryClass, Reservation};
+use chainsync_core::{BlockHash, BlockId, Budget, HeaderRecords, MemoryClass, Reservation};
 
 use super::Client;
 use crate::reader::{BlockReader, Lease, LoadError};
@@ -104,17 +105,29 @@ impl PayloadSource for Responder<'_> {
         }
         Ok(self.load_body(height, last_hash)?.map(|body| (body, Vec::new())))
     }
+
+    fn load_pieces(
+        &mut self,
+        block: BlockId,
+        pieces: &PieceRange,
+    ) -> Result<Option<Bytes>, ReplyError> {
+        super::pieces::load_pieces(self, block, pieces)
+    }
 }
 
 impl Responder<'_> {
-    fn reserve_memory(&self, bytes: usize) -> Result<[Reservation; 2], LoadError> {
+    pub(super) fn reserve_memory(&self, bytes: usize) -> Result<[Reservation; 2], LoadError> {
         let (quota, spare_quota) = self.quota;
         let quota = quota.try_reserve(bytes, spare_quota);
         let memory = || self.reader.memory.try_reserve(MemoryClass::Auxiliary, bytes);
         quota.and_then(|quota| Some([quota, memory()?])).ok_or(LoadError::NoMemory)
     }
 
-    fn acquire_lease(&self, height: u64, limits: (usize, usize)) -> Result<Lease, LoadError> {
+    pub(super) fn acquire_lease(
+        &self,
+        height: u64,
+        limits: (usize, usize),
+    ) -> Result<Lease, LoadError> {
         Lease::acquire(self.reader, height, limits, self.quota)
     }
 

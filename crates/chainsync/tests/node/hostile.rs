@@ -123,19 +123,19 @@ fn late_reply_to_a_cancelled_request_costs_nothing() {
         let mut output = Vec::new();
         connection.codec.encode_payload_prefix(id, PayloadKind::Bodies, &payload, &mut output);
         connection.stream.write_all(&[&output, &payload[..1000]].concat())?;
-        requested.send(()).ok();
+        requested.send(payload.len() as u64 - 1000).ok();
         release_receiver.recv().ok();
         connection.stream.write_all(&payload[1000..])
     });
     let node = chain.start_node(directory.path(), &[slow_address]);
-    request_receiver.recv().unwrap();
+    let late_length = request_receiver.recv().unwrap();
     let addresses = [slow_address, start_honest_peer(&chain)].map(|address| address.to_string());
     node.reload(addresses.into(), chain.anchor.clone()).unwrap();
     let body_bytes = chain.wait_for_tip(&node).sync.counters.body_bytes;
     // Only the connections' buffers stay reserved, although a payload is incomplete.
     assert!(wait_until(|| node.get_status().buffered_bytes < 150 * 32 * 1024 + 100_000));
     drop(release);
-    assert!(wait_until(|| node.get_status().sync.counters.body_bytes >= body_bytes + 299_000));
+    assert!(wait_until(|| node.get_status().sync.counters.body_bytes >= body_bytes + late_length));
     let is_healthy =
         |peer: &&PeerStatus| peer.state == PeerState::Connected && peer.last_error.is_none();
     assert!(wait_until(|| node.get_peers().iter().filter(is_healthy).count() == 2));

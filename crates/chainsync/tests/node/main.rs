@@ -8,6 +8,7 @@ mod execution;
 mod fixture;
 mod hostile;
 mod mock;
+mod pieces;
 mod serving;
 mod storage;
 mod sync;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use chainsync::wire::{
     BlockReference, Claim, Codec, Decoded, Hello, Message, PayloadKind, Protocol,
 };
+use chainsync_core::pieces::{Outline, PieceLayout, PieceRange};
 use chainsync_core::{RequestId, serve};
 use chainsync_wire::NativeProtocol;
 
@@ -100,7 +101,8 @@ impl MockConnection {
     pub(crate) fn receive(&mut self) -> io::Result<Incoming> {
         loop {
             match self.receive_frame()? {
-                Decoded::Message(Message::Claim(_) | Message::Have(_)) => {}
+                Decoded::Message(Message::Claim(_) | Message::Have(_) | Message::HavePieces(_)) => {
+                }
                 Decoded::Message(message) => return Ok(Incoming::Message(message)),
                 Decoded::Payload { id, length, .. } => {
                     return Ok(Incoming::Payload(id.unwrap(), self.receive_payload(length)?));
@@ -139,10 +141,19 @@ impl MockConnection {
                     let bodies = &chain.bodies[*heights.start() as usize..=*heights.end() as usize];
                     send_bodies(self, id, bodies.concat())?;
                 }
+                Message::GetPieces { id, block, pieces } => {
+                    send_bodies(self, id, encode_pieces(&chain, block.height.unwrap(), &pieces))?;
+                }
                 _ => {}
             }
         }
     }
+}
+
+pub(crate) fn encode_pieces(chain: &TestChain, height: u64, pieces: &PieceRange) -> Vec<u8> {
+    let (body, layout) = (&chain.bodies[height as usize], PieceLayout::new(&*chain.rules));
+    [&body[layout.locate_pieces(body.len(), pieces)], &Outline::compute(layout, body).encode()]
+        .concat()
 }
 
 type SendBodies = dyn Fn(&mut MockConnection, RequestId, Vec<u8>) -> io::Result<()> + Send + Sync;
@@ -155,6 +166,18 @@ pub(crate) fn start_mock_peer(
     + Sync
     + 'static,
 ) -> SocketAddr {
+    start_partial_peer(chain, None, send_bodies)
+}
+
+/// The same, but with `pieces` the peer announces only that set of each body.
+pub(crate) fn start_partial_peer(
+    chain: &Arc<TestChain>,
+    pieces: Option<u128>,
+    send_bodies: impl Fn(&mut MockConnection, RequestId, Vec<u8>) -> io::Result<()>
+    + Send
+    + Sync
+    + 'static,
+) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (address, chain) = (listener.local_addr().unwrap(), chain.clone());
     let claim = Claim {
@@ -162,14 +185,19 @@ pub(crate) fn start_mock_peer(
         hash: chain.hashes.last().copied(),
         work: Some(chain.anchor.min_chain_work),
         first_body_height: 1,
-        last_body_height: None,
+        last_body_height: pieces.map(|_| 0),
     };
     let send_bodies = Arc::new(send_bodies);
     thread::spawn(move || {
         for stream in listener.incoming() {
             let (chain, send_bodies) = (chain.clone(), send_bodies.clone());
             thread::spawn(move || {
-                MockConnection::start(&chain, stream?, claim)?.serve(&*send_bodies)
+                let mut connection = MockConnection::start(&chain, stream?, claim)?;
+                if let Some(pieces) = pieces {
+                    let bodies = (1..=claim.height).map(|height| (height, pieces));
+                    connection.send(&Message::HavePieces(bodies.collect()))?;
+                }
+                connection.serve(&*send_bodies)
             });
         }
     });

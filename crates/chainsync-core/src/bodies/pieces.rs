@@ -1,0 +1,205 @@
+//! Decides when a body is requested in pieces, and accounts for those that arrive.
+//!
+//! A request takes only as many pieces as its peer holds and can send in a short time. The rest
+//! stay queued like any other run, which gives striping and resumption with no further policy.
+
+use std::sync::Arc;
+
+use super::pass::{Pass, Transfers};
+use super::window::{Slot, SlotKey};
+use super::{Bodies, Context};
+use crate::meter::Seconds;
+use crate::peers::{Peer, PeerTable};
+use crate::pieces::{Assembly, AssemblyState, BodyScope, PieceLayout, PieceRange, create_mask};
+use crate::tree::Result;
+use crate::wire::Features;
+use crate::{DisconnectCause, MemoryClass, PeerId, RequestId, Run};
+
+/// A request for pieces is sized to take this long, and at least the following round trips. A body
+/// that takes less than twice as long is requested whole, which saves a copy and a second hash.
+const PART_DURATION: Seconds = 0.25;
+const PART_ROUND_TRIPS: f64 = 2.0;
+
+pub(super) fn supports_pieces(peer: &Peer) -> bool {
+    peer.capabilities.features.contains(Features::PIECES)
+}
+
+impl Pass<'_> {
+    /// Whether `peer` says that it holds all of `slot`, or pieces of it that can be requested.
+    pub(super) fn is_held_by(&self, peer: &Peer, slot: &Slot) -> bool {
+        if peer.has_run(slot.run) {
+            return slot.part().is_none() || supports_pieces(peer);
+        }
+        let held = peer.get_pieces(slot.run.first_height);
+        if held == 0 || slot.length.is_none() {
+            return false;
+        }
+        let needed = self.list_pieces(slot).map_or(0, |pieces| create_mask(&pieces));
+        match slot.part() {
+            Some(_) if !slot.attempts.is_empty() => needed & !held == 0,
+            Some(_) => needed & held != 0,
+            None => {
+                needed & held != 0 && slot.attempts.is_empty() && self.has_assembly_memory(slot)
+            }
+        }
+    }
+
+    /// Returns the pieces that `slot` has or probably has, unless it must stay whole.
+    fn list_pieces(&self, slot: &Slot) -> Option<PieceRange> {
+        match &slot.scope {
+            BodyScope::Part(part) => Some(part.pieces.clone()),
+            BodyScope::Whole
+                if slot.run.block_count() == 1
+                    && slot.run.first_height > self.window().consumed_height() =>
+            {
+                let length = self.window().estimate_length(slot) as usize;
+                Some(0..PieceLayout::new(self.chain).count_pieces(length)).filter(|it| it.len() > 1)
+            }
+            _ => None,
+        }
+    }
+
+    fn has_assembly_memory(&self, slot: &Slot) -> bool {
+        let (memory, bytes) = (self.context.memory, self.compute_reservation(slot).0);
+        memory.get_share(MemoryClass::PartialBody).available() >= bytes
+            && memory.budget().available()
+                >= 2 * bytes + memory.get_headroom(MemoryClass::PartialBody)
+    }
+
+    /// Divides the slot at `key` if the peer should send only some of its pieces. Returns the slot
+    /// to request.
+    pub(super) fn select_pieces(&mut self, id: PeerId, key: SlotKey) -> Result<SlotKey> {
+        let ((peer, source), slot) = (self.get_peer(id), &self.window().slots()[&key]);
+        let is_divisible = supports_pieces(peer) && slot.attempts.is_empty();
+        let Some(all) = self.list_pieces(slot).filter(|_| is_divisible) else { return Ok(key) };
+        let held = if peer.has_run(slot.run) { u128::MAX } else { peer.get_pieces(key.height) };
+        let duration = PART_DURATION.max(PART_ROUND_TRIPS * peer.link.round_trip);
+        let length =
+            (self.create_offer(id, peer, source).rate * duration).min(self.max_part_length);
+        let count = (length / PieceLayout::new(self.chain).piece_length() as f64).round() as u8;
+        let pieces = choose_pieces(&all, held, count.max(1));
+        if pieces == all || pieces.is_empty() {
+            return Ok(key);
+        }
+        // Without a length in the header, the first reply tells how many pieces follow.
+        let end = if slot.length.is_none() && slot.part().is_none() { 0 } else { all.end };
+        let assembly = match slot.part() {
+            Some(part) => part.assembly.clone(),
+            None => {
+                let bytes = self.compute_reservation(slot).0;
+                let reserve = || self.context.memory.try_reserve(MemoryClass::PartialBody, bytes);
+                let Some(reservation) = self.has_assembly_memory(slot).then(reserve).flatten()
+                else {
+                    return Ok(key);
+                };
+                let records = self.context.log.read_headers(key.height, 1)?;
+                Arc::new(Assembly::new(self.chain, records.get(0).header, reservation))
+            }
+        };
+        let ranges = [pieces.clone(), all.start..pieces.start, pieces.end..end];
+        Ok(self.transfers.window.divide_slot(key, &assembly, &ranges))
+    }
+}
+
+/// Returns the first consecutive pieces of `all` that are in `held`: `count` of them, or up to
+/// twice as many if that leaves none.
+fn choose_pieces(all: &PieceRange, held: u128, count: u8) -> PieceRange {
+    let available = held & create_mask(all);
+    let start = available.trailing_zeros();
+    let available_count = available.unbounded_shr(start).trailing_ones() as u8;
+    let count = if available_count <= count.saturating_mul(2) { available_count } else { count };
+    start as u8..start as u8 + count
+}
+
+impl Transfers {
+    /// Cancels the requests for pieces of `run`, and leaves it one whole slot.
+    pub(super) fn join_pieces(&mut self, peers: &mut PeerTable, run: Run) {
+        let parts = self.window.iter_run(run).filter(|slot| slot.part().is_some());
+        for attempt in parts.flat_map(|slot| slot.attempts.clone()).collect::<Vec<_>>() {
+            self.cancel(peers, attempt.peer, attempt.id);
+        }
+        self.window.join_slots(run);
+    }
+
+    fn find_assembly(&self, run: Run) -> Option<Arc<Assembly>> {
+        match &self.window.iter_run(run).next()?.scope {
+            BodyScope::Whole => None,
+            BodyScope::Part(part) => Some(part.assembly.clone()),
+            BodyScope::Audit(assembly) => Some(assembly.clone()),
+        }
+    }
+}
+
+impl Bodies {
+    /// Handles valid pieces that leave their body incomplete. Returns those that may be relayed.
+    pub(crate) fn handle_pieces(
+        &mut self,
+        Context { now, peers, .. }: Context,
+        (id, request): (PeerId, RequestId),
+        run: Run,
+    ) -> Option<u128> {
+        let key = self.transfers.remove_attempt(id, request);
+        let assembly = self.transfers.find_assembly(run)?;
+        let mask = match assembly.get_state() {
+            AssemblyState::Partial(mask) => mask,
+            // Another thread has completed it, and will report whether it is valid.
+            AssemblyState::Complete(..) => {
+                self.transfers.window.modify(key?, |slot| slot.is_verified = true);
+                return None;
+            }
+            AssemblyState::Disputed => {
+                self.transfers.join_pieces(peers, run);
+                return None;
+            }
+        };
+        let slot = &self.window().slots()[&key?];
+        let (key, pieces) = (slot.key(), slot.part()?.pieces.clone());
+        let count = assembly.layout().count_pieces(assembly.find_body_length()?);
+        let others = self.window().iter_run(run).filter_map(Slot::part);
+        let covered = others.fold(mask, |mask, part| mask | create_mask(&part.pieces));
+        if create_mask(&(pieces.start..pieces.end.min(count))) & !mask == 0 {
+            self.finish_attempts(now, peers, id, key);
+            // Empty unless this is the first reply for a body of unknown length.
+            let rest = covered.trailing_ones() as u8..count;
+            self.transfers.window.divide_slot(key, &assembly, &[rest]);
+        }
+        assembly.has_proven_pieces().then_some(mask)
+    }
+
+    /// Applies the verdict on a whole body to its pieces, if it had any: bans those who sent false
+    /// ones, and ends their slots unless they may still yield a valid body.
+    pub(crate) fn settle_pieces(
+        &mut self,
+        peers: &mut PeerTable,
+        request: (PeerId, RequestId),
+        run: Run,
+        is_valid: bool,
+    ) {
+        let Some(assembly) = self.transfers.find_assembly(run) else { return };
+        for liar in assembly
+            .find_liars(request, is_valid)
+            .into_iter()
+            .filter(|id| is_valid || *id != request.0)
+        {
+            let reason = format!("false pieces of the body at height {}", run.first_height);
+            peers.close(liar, DisconnectCause::Violation(reason));
+        }
+        if is_valid || assembly.get_state() == AssemblyState::Complete(request.0, request.1) {
+            self.transfers.join_pieces(peers, run);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn request_takes_the_first_held_pieces_and_leaves_no_short_rest() {
+        assert_eq!(choose_pieces(&(0..128), u128::MAX, 4), 0..4);
+        assert_eq!(choose_pieces(&(0..128), u128::MAX, 200), 0..128);
+        assert_eq!(choose_pieces(&(3..11), u128::MAX, 4), 3..11);
+        assert_eq!(choose_pieces(&(2..11), 0b1011_0011, 4), 4..6);
+        assert!(choose_pieces(&(2..4), 0b1011_0011, 4).is_empty());
+    }
+}
