@@ -101,3 +101,16 @@ delivered heights of all branches, so it could miss a gap among the confirming h
 | 364331 | **Forged commit.** The honest peer reorganized in mid-proof, its stale route failed the claim, and a lighter anchored fork was committed | A holding peer that has replaced its claim gets a new route on the same clock |
 | 400262, 427374 | Blocks arrived faster than the only honest peer could prove them, so it was always proving and never asked for a body | Bodies do not wait for a peer that only follows the tip |
 | 481411 | Slow-link mode closed a peer that was sending 200 times faster than the head's | A much faster flow rules out a full link |
+
+## Sweeps of release 0.1.0
+
+At `8d61a8f`, on 16 threads of a 32-core AMD EPYC VM, with seeds that had not been run before:
+
+| Command | Result | Time |
+| --- | --- | --- |
+| `chaos --seeds 3900000..4050000` | All 150,000 seeds pass. The first 100,000 have 1,164 simulated hours and 1,667,825 faults, of which 76,656 node kills and 78,747 power cuts | 335 s |
+| `chaos --profile forks --seeds 700000..800000` | 99,999 seeds pass. 788113 tripped an error in the `CommitLimit` rule, and passes with the corrected rule | 390 s |
+| `chaos --profile outages --seeds 200000..300000` | All 100,000 seeds pass | 378 s |
+
+Outside those ranges, a liar that delivers headers on pace can hold a commit beyond 30 s, as the guarantees then
+allowed. `Progress` does not excuse that. Examples are `forks` seed 187464, and `outages` seed 385, in which a corrupt spool starts the deadline again.

@@ -211,13 +211,14 @@ impl Parameters {
     }
 
     /// Returns what the host with `seed` speaks. On a Bitcoin chain, that is the native protocol for
-    /// none, half or all of the hosts.
-    fn select_protocol(&self, seed: u64) -> wire::ProtocolKind {
+    /// none, half or all of the hosts. With signers, the reliable peer needs it for their signatures.
+    pub(super) fn select_protocol(&self, seed: u64) -> wire::ProtocolKind {
         let plan = self.tree.plan();
         let fraction =
             draw_item(&mut SmallRng::seed_from_u64(plan.seed), &[0.0, 0.0, 0.5, 0.5, 1.0]);
         let is_native = plan.chain.protocol != ProtocolKind::Native
-            && SmallRng::seed_from_u64(!plan.seed ^ seed << 32).random_bool(fraction);
+            && ((plan.has_signers && seed == 0)
+                || SmallRng::seed_from_u64(!plan.seed ^ seed << 32).random_bool(fraction));
         if is_native { wire::ProtocolKind::Native } else { wire::ProtocolKind::Chain }
     }
 

@@ -66,7 +66,7 @@ fn draw_chain(
     chaos_duration: Duration,
 ) -> ChainPlan {
     let has_signers = defense == Defense::Signers;
-    let is_native = has_signers || rng.random_bool(0.65);
+    let is_native = rng.random_bool(0.65);
     let protocol = if is_native { ProtocolKind::Native } else { ProtocolKind::Bitcoin };
     let mean = ByteSize(draw_logarithmic(rng, 200.0..=20_000.0) as u64);
     let body_size = BodySize { distribution: Distribution::Lognormal, mean, max: None };
@@ -92,7 +92,10 @@ fn draw_peers(
     parameters: &Parameters,
     defense: Defense,
 ) -> anyhow::Result<Vec<Arc<ScriptedPeer>>> {
-    let create_peer = |script| ScriptedPeer::new(&parameters.tree, script);
+    let create_peer = |script: Script| {
+        let protocol = parameters.select_protocol(script.seed);
+        ScriptedPeer::new(&parameters.tree, Script { protocol, ..script })
+    };
     let honest = Script::new(0, Behavior::Honest {});
     let mut peers = vec![create_peer(honest)?];
     for index in 0..draw_item(rng, &[1, 2, 3]) {

@@ -29,9 +29,9 @@ pub struct Stall {
     pub delay_seconds: f64,
     /// Cores used on average.
     pub cpu_cores: f64,
-    /// The last sample's `stall_code`.
+    /// The `stall_code` that was reported longest without a change.
     pub code: Option<String>,
-    /// The last sample's `stall_reason`.
+    /// The last `stall_reason` with that code.
     pub reason: Option<String>,
 }
 
@@ -113,13 +113,17 @@ impl NodeRecord {
         let progress_times = self.list_commits().chain(synced).map(|sample| sample.seconds);
         let last_progress =
             progress_times.filter(|time| *time <= first.seconds).fold(0.0, f64::max);
+        // The code changes for a moment when the cause ends, before the next commit ends the stall.
+        let parts =
+            period.chunk_by(|first, second| first.status.stall_code == second.status.stall_code);
+        let status = &parts.max_by_key(|part| part.len())?.last()?.status;
         Some(Stall {
             start_seconds: first.seconds,
             duration_seconds: measure(period),
             delay_seconds: first.seconds - last_progress,
             cpu_cores: (last.cpu_seconds - first.cpu_seconds) / measure(period).max(1.0),
-            code: last.status.stall_code.clone(),
-            reason: last.status.stall_reason.clone(),
+            code: status.stall_code.clone(),
+            reason: status.stall_reason.clone(),
         })
     }
 
