@@ -149,11 +149,6 @@ impl CommitLimit {
         Ok(())
     }
 
-    /// See [`Hold::restart_challenges`].
-    pub(crate) fn restart_challenges(&mut self, now: Seconds) {
-        self.hold.restart_challenges(now);
-    }
-
     /// Releases the blocks that none of `challenges` can displace in time.
     pub(crate) fn update_hold(
         &mut self,

@@ -25,6 +25,8 @@ pub(crate) struct Challenge {
     /// The work that has arrived, as a fraction of the best chain's work above `common_height`.
     pub(crate) progress: f64,
     pub(crate) started_at: Seconds,
+    /// The time up to here does not count, because it had no headers of its own to send.
+    pub(crate) excused_until: Seconds,
     /// It needs no progress for this long.
     pub(crate) grace_period: Seconds,
 }
@@ -37,6 +39,7 @@ impl Challenge {
             has_forked: false,
             progress: 0.0,
             started_at,
+            excused_until: Seconds::NEG_INFINITY,
             grace_period: REPLY_TIMEOUT,
         }
     }
@@ -44,7 +47,7 @@ impl Challenge {
     /// Whether it can still be complete within [`HOLD_DURATION`]. The required progress is
     /// quadratic in time, which leaves slack for slow start, whole batches and rising difficulty.
     pub(crate) fn is_on_pace(&self, now: Seconds) -> bool {
-        let elapsed = (now - self.started_at - self.grace_period).max(0.0);
+        let elapsed = (now - self.started_at.max(self.excused_until) - self.grace_period).max(0.0);
         self.progress.min(1.0) >= (elapsed / (HOLD_DURATION - self.grace_period)).powi(2)
     }
 }
@@ -70,8 +73,6 @@ pub(crate) struct Hold {
     gap_started_at: Seconds,
     /// When a block was first held in this gap.
     held_at: Option<Seconds>,
-    /// When this node last dropped headers that a challenge had delivered.
-    restarted_at: Seconds,
     is_holding: bool,
     active_at: Seconds,
 }
@@ -83,7 +84,6 @@ impl Hold {
             committed_height: 0,
             gap_started_at: now,
             held_at: None,
-            restarted_at: now,
             is_holding: false,
             active_at: now,
         }
@@ -98,11 +98,6 @@ impl Hold {
         self.height = self.height.min(height);
     }
 
-    /// Lets challenges start again, within the same deadline.
-    pub(crate) fn restart_challenges(&mut self, now: Seconds) {
-        self.restarted_at = now;
-    }
-
     /// Releases the blocks that need not wait any longer.
     pub(crate) fn update(&mut self, now: Seconds, input: HoldInput, challenges: &[Challenge]) {
         self.track_gap(now, input);
@@ -112,7 +107,7 @@ impl Hold {
         if now < deadline {
             // A later start earns no time, or liars would take turns with bare claims.
             let is_on_pace = |challenge: &&Challenge| {
-                let started_at = challenge.started_at.min(held_at.max(self.restarted_at));
+                let started_at = challenge.started_at.min(held_at);
                 Challenge { started_at, ..**challenge }.is_on_pace(now)
             };
             let open =

@@ -30,7 +30,6 @@ impl<S: Storage> Coordinator<S> {
                 Outcome::Reorg(height) => self.handle_reorg(height),
                 Outcome::RepairEnded => self.commit.wake_executor(),
                 Outcome::Repaired => self.counters.repairs += 1,
-                Outcome::ClaimRestarted => self.limit.restart_challenges(self.clock.now()),
             }
         }
         result

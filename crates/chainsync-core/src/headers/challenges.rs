@@ -2,12 +2,12 @@
 
 use super::requests::JobKind;
 use super::session::Session;
+use super::skeleton::STRIDE;
 use super::{Context, HeaderSync};
 use crate::hold::{Challenge, REPLY_TIMEOUT};
 use crate::meter::Seconds;
 use crate::peers::{MAX_FOLLOWER_LAG, Peer, PeerTable};
 use crate::tree::{HeaderNode, Tree};
-use crate::wire::MAX_HEADER_COUNT;
 use crate::{DisconnectCause, PeerId, Storage};
 
 /// A peer gets no body request until this long after its claim held commits, because a body would
@@ -25,11 +25,12 @@ impl HeaderSync {
     ) -> Vec<Challenge> {
         let (best, leader, now) =
             (context.tree.find_best(), context.tree.find_leader(), context.now);
-        let has_grown = std::mem::replace(&mut self.leader_work, leader.work) < leader.work;
+        let previous = self.leader.replace(leader).filter(|previous| previous.work < leader.work);
+        let growth = previous.map(|previous| previous.id.height.abs_diff(leader.id.height));
         let closed = self.closed_sessions.iter();
         let mut challenges: Vec<_> = closed.filter_map(|it| it.get_challenge(now)).collect();
         for session in self.sessions.values_mut() {
-            session.update_challenge(context, leader, best, has_grown);
+            session.update_challenge(context, leader, best, growth);
             let challenge = session.challenge.filter(|_| best.is_some());
             challenges.extend(challenge);
             let pin = context.tree.get_pin(session.id);
@@ -98,12 +99,13 @@ impl HeaderSync {
 }
 
 impl Session {
+    /// `growth` is the change in height, if `leader` has gained work since the last call.
     fn update_challenge<S: Storage>(
         &mut self,
         context: &Context<'_, S>,
         leader: HeaderNode,
         best: Option<HeaderNode>,
-        has_leader_grown: bool,
+        growth: Option<u64>,
     ) {
         let (now, tree) = (context.now, &*context.tree);
         let (peer, pin) = (&context.peers[&self.id], tree.get_pin(self.id));
@@ -115,20 +117,27 @@ impl Session {
         if !is_open || (self.jobs.is_empty() && !self.has_refused) {
             self.active_at = now;
         }
+        if !is_open {
+            (self.started_at, self.known_count) = (now, 0);
+        }
         // Without a skeleton, a pin does not follow the headers that other peers deliver.
-        let is_following = || {
-            tree.is_ancestor(pin, leader)
-                && (!self.has_skeleton()
-                    || leader.id.height - pin.id.height <= MAX_HEADER_COUNT.into())
-        };
-        if !is_open || (has_leader_grown && is_following()) {
-            self.started_at = now;
+        let max_lag = if self.has_skeleton() { 2 * STRIDE } else { u64::MAX };
+        let is_following =
+            || tree.is_ancestor(pin, leader) && leader.id.height - pin.id.height <= max_lag;
+        // New blocks at the tip do not count, or any claim would last as long as the chain grows.
+        if growth.is_some_and(|count| pin == leader || (count > MAX_FOLLOWER_LAG && is_following()))
+        {
+            self.excused_until = now;
         }
         let grace_period = REPLY_TIMEOUT + 2.0 * peer.link.round_trip;
         let is_active = is_open && now - self.active_at < grace_period;
         self.challenge = is_active.then(|| {
             let measured = best.map(|best| self.measure_challenge(tree, peer, best));
-            Challenge { grace_period, ..measured.unwrap_or(Challenge::new(now)) }
+            Challenge {
+                grace_period,
+                excused_until: self.excused_until,
+                ..measured.unwrap_or(Challenge::new(now))
+            }
         });
     }
 
@@ -142,6 +151,9 @@ impl Session {
         let common = tree.find_common_ancestor(pin, best);
         let (common_height, has_forked) = (common.id.height, common != pin);
         let received_length: usize = self.jobs.values().map(|job| job.received_length).sum();
+        // Up to one stride of known headers may precede a fork that is not located yet.
+        let known_count = if has_forked { 0 } else { self.known_count.min(STRIDE) };
+        let received_count = known_count + (received_length / self.stride) as u64;
         // Without a skeleton, only a complete reply shows where a longer chain forks.
         let is_locating = !self.has_skeleton()
             && !has_forked
@@ -151,8 +163,7 @@ impl Session {
             1.0
         } else {
             f64::from(pin.work - common.work) / f64::from(best.work - common.work).max(1.0)
-                + (received_length / self.stride) as f64
-                    / (best.id.height - common_height).max(1) as f64
+                + received_count as f64 / (best.id.height - common_height).max(1) as f64
         };
         Challenge { common_height, has_forked, progress, ..Challenge::new(self.started_at) }
     }

@@ -54,7 +54,7 @@ impl HeaderSync {
         invalid_blocks.push(block);
         invalid_blocks
             .drain(..invalid_blocks.len().saturating_sub(CommitState::MAX_INVALID_BLOCKS));
-        self.outcomes.push_back(Outcome::ClaimRestarted);
+        self.sessions.values_mut().for_each(|session| session.excused_until = context.now);
         Ok(())
     }
 

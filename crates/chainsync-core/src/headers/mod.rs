@@ -30,7 +30,7 @@ use crate::meter::Seconds;
 use crate::peers::PeerTable;
 use crate::tree::{HeaderNode, Rejection, Result, Tree};
 use crate::wire::Claim;
-use crate::{BlockId, Config, DisconnectCause, Memory, PeerId, RequestId, Storage, Work};
+use crate::{BlockId, Config, DisconnectCause, Memory, PeerId, RequestId, Storage};
 
 /// A disconnected peer's unproven headers are kept this long, so that it need not send them again.
 const CLOSED_PIN_DURATION: Seconds = 30.0;
@@ -83,8 +83,6 @@ pub(crate) enum Outcome {
     RepairEnded,
     /// Corrupt records were fetched again, or their spool was dropped.
     Repaired,
-    /// A peer must prove its chain again, for a local cause.
-    ClaimRestarted,
 }
 
 /// What remains of a closed connection.
@@ -113,8 +111,8 @@ pub(crate) struct HeaderSync {
     outcomes: VecDeque<Outcome>,
     confirmation_depth: u64,
     started_at: Seconds,
-    /// The leader's work when the challenges were last collected.
-    leader_work: Work,
+    /// The leading tip when the challenges were last collected.
+    leader: Option<HeaderNode>,
     is_selection_complete: bool,
     garbage_collected_at: Seconds,
     rng: SmallRng,
@@ -131,7 +129,7 @@ impl HeaderSync {
             outcomes: VecDeque::new(),
             confirmation_depth: config.confirmation_depth,
             started_at: now,
-            leader_work: Work::ZERO,
+            leader: None,
             is_selection_complete: false,
             garbage_collected_at: now,
             rng: SmallRng::seed_from_u64(config.seed),
@@ -151,7 +149,8 @@ impl HeaderSync {
             && let Some(challenge) = previous.get_challenge(context.now)
         {
             context.tree.set_pin(id, context.tree.get_pin(previous.id));
-            session.started_at = challenge.started_at;
+            (session.started_at, session.excused_until) =
+                (challenge.started_at, challenge.excused_until);
         }
         self.sessions.insert(id, session);
     }
@@ -209,7 +208,6 @@ impl HeaderSync {
     /// Challenges every claim again, after the rules for accepting a chain have changed.
     pub(crate) fn restart_claims<S>(&mut self, context: &mut Context<'_, S>) {
         self.sessions.values_mut().for_each(|session| session.restart_claim(context));
-        self.outcomes.push_back(Outcome::ClaimRestarted);
     }
 
     /// Links lookahead segments, and moves each pin over the headers that others have delivered.
@@ -224,7 +222,6 @@ impl HeaderSync {
         for id in std::mem::take(&mut context.tree.reset_peers) {
             if let Some(session) = self.sessions.get_mut(&id) {
                 session.restart_claim(context);
-                self.outcomes.push_back(Outcome::ClaimRestarted);
             }
         }
         self.link_lookahead(context)?;

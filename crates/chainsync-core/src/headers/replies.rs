@@ -4,7 +4,7 @@ use super::lookahead::Segment;
 use super::repair::ROUND_INTERVAL;
 use super::requests::{Job, JobKind};
 use super::session::{Session, Strategy};
-use super::{Context, HeaderSync, Outcome};
+use super::{Context, HeaderSync};
 use crate::tree::{HeaderNode, Rejection, Result};
 use crate::wire::MAX_HEADER_COUNT;
 use crate::{
@@ -99,7 +99,6 @@ impl HeaderSync {
                         let session = self.get_session(id);
                         session.restart_claim(context);
                         session.retry_at += ROUND_INTERVAL;
-                        self.outcomes.push_back(Outcome::ClaimRestarted);
                         return Ok(());
                     }
                 }
@@ -186,6 +185,7 @@ impl HeaderSync {
             return Ok(None);
         };
         (peer.link.timeout_count, session.has_refused) = (0, false);
+        session.known_count += linked_count as u64 - extension.new_count;
         if extension.new_count > 0 {
             let is_leading = last.work > leader.work;
             // Endless headers of a hopeless fork must not keep an outbound slot.

@@ -51,8 +51,12 @@ pub(super) struct Session {
     pub(super) failure_count: u32,
     /// Whether a request has failed since the last reply that was linked.
     pub(super) has_refused: bool,
-    /// Since when it has had a chain of its own to prove.
+    /// Since when it has had a claim to prove.
     pub(super) started_at: Seconds,
+    /// When it last kept up with the leading chain, or this node dropped its headers.
+    pub(super) excused_until: Seconds,
+    /// Headers that it has sent for this claim although the tree had them.
+    pub(super) known_count: u64,
     /// When it last sent bytes toward a header reply, or owed none.
     pub(super) active_at: Seconds,
     pub(super) challenge: Option<Challenge>,
@@ -82,6 +86,8 @@ impl Session {
             failure_count: 0,
             has_refused: false,
             started_at: now,
+            excused_until: Seconds::NEG_INFINITY,
+            known_count: 0,
             active_at: now,
             challenge: None,
         }
@@ -150,7 +156,7 @@ impl Session {
     pub(super) fn restart_claim<S>(&mut self, context: &mut Context<'_, S>) {
         self.cancel_plan(context);
         let now = context.now;
-        (self.retry_at, self.started_at, self.active_at) = (now, now, now);
+        (self.retry_at, self.excused_until, self.active_at) = (now, now, now);
         // The reply to an earlier request says nothing about the chain that the node has now.
         (self.claimed_at, self.is_polled) = (now.next_up(), false);
     }

@@ -16,7 +16,7 @@ use crate::wire::{MAX_PIPELINED_REQUESTS, MAX_SKELETON_LENGTH, Message};
 use crate::{Action, BlockHash, BlockId, MemoryClass, PeerId, Storage};
 
 /// Distance between entries. One segment for each of 50 peers fits in a 64 MiB budget.
-const STRIDE: u64 = 1024;
+pub(super) const STRIDE: u64 = 1024;
 /// The first request is this small, so that it measures even a slow peer quickly.
 const FIRST_HEADER_COUNT: u64 = 64;
 /// Later requests may be this small, so that a very slow peer loses little with a lost reply.
@@ -102,6 +102,7 @@ impl Session {
             // Each skeleton request reads a locator from the disk, so repeating them takes time.
             if !tree.is_ancestor(tree.get_pin(self.id), node) {
                 self.retry_at = self.retry_at.max(context.now + RETRY_DELAY);
+                self.excused_until = Seconds::NEG_INFINITY;
             }
             tree.set_pin(self.id, node);
             (*skeleton, self.advanced_at) = (Skeleton::default(), context.now);

@@ -108,7 +108,7 @@ fn pause_of_the_node_does_not_count_as_an_outage() {
     });
 }
 
-/// A near peer's lease gets no slack from its round trip, and an early outage leaves no pace.
+/// A near peer gets no slack from its round trip, and an early outage leaves no pace.
 #[test]
 fn outage_of_two_seconds_of_a_near_peer_keeps_the_hold() {
     let outages: [fn(bool) -> Fault; 3] =
