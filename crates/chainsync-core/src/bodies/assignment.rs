@@ -98,6 +98,11 @@ impl Assigner {
                         + plan.compute_weight(plan.offers[index].rate),
                     bytes: plan.load.bytes + pass.window().estimate_length(slot),
                 };
+                if slot.run.first_height > pass.context.commit_limit
+                    && pass.context.prefetch_window.is_some_and(|window| load.bytes > window)
+                {
+                    return Ok(Some(Bottleneck::Link));
+                }
                 if !is_probe && !pass.congestion.allows(load, plan.round_trip) {
                     return Ok(Some(Bottleneck::Link));
                 }

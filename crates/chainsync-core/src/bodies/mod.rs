@@ -86,7 +86,7 @@ pub(crate) trait MainLog {
 
 impl<S: Storage> MainLog for Tree<S> {
     fn read_headers(&mut self, first_height: u64, count: usize) -> Result<HeaderRecords> {
-        self.read_main(first_height, count)
+        self.read_download_chain(first_height, count)
     }
 
     fn find_bodies(
@@ -107,6 +107,8 @@ pub(crate) struct Context<'a> {
     pub(crate) counters: &'a mut Counters,
     /// The commit limit, regardless of a hold.
     pub(crate) commit_limit: u64,
+    /// A limit on the bytes in flight for runs above `commit_limit`, which leaves room for headers.
+    pub(crate) prefetch_window: Option<f64>,
 }
 
 #[derive(Debug)]
@@ -427,7 +429,7 @@ impl Bodies {
     }
 
     /// Checks the window, and that each attempt is a live request and vice versa.
-    pub(crate) fn check_invariants(&self, main_height: u64) -> std::result::Result<(), String> {
+    pub(crate) fn check_invariants(&self, max_height: u64) -> std::result::Result<(), String> {
         let Transfers { window, sources } = &self.transfers;
         window.check_invariants()?;
         let mut attempt_count = 0;
@@ -442,8 +444,11 @@ impl Bodies {
         if request_count != attempt_count {
             return Err(format!("{request_count} requests but {attempt_count} attempts"));
         }
-        if window.end_height() > main_height {
-            return Err(format!("the window ends at {}, above the main tip", window.end_height()));
+        if window.end_height() > max_height {
+            return Err(format!(
+                "the window ends at {}, above the download tip",
+                window.end_height()
+            ));
         }
         Ok(())
     }

@@ -17,12 +17,13 @@ impl<S: Storage> Coordinator<S> {
             memory: &self.memory,
             counters: &mut self.counters,
             commit_limit: self.limit.unheld_height(),
+            prefetch_window: self.headers.get_prefetch_window(),
         };
         (&mut self.bodies, context, &mut self.commit)
     }
 
     pub(super) fn fill_window(&mut self) -> Result<()> {
-        let max_height = self.tree.get_main_tip().id.height;
+        let max_height = self.tree.get_download_tip().id.height;
         let (bodies, context, committer) = self.borrow_bodies();
         self.has_pending_work |= bodies.fill_window(context, committer, max_height)?;
         Ok(())

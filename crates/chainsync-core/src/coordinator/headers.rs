@@ -24,6 +24,7 @@ impl<S: Storage> Coordinator<S> {
             download_rate: self.bodies.get_download_rate(self.clock.now()),
         };
         let result = step(&mut self.headers, &mut context);
+        self.headers.check_prefetch(&mut context);
         self.has_pending_work |= self.headers.has_pending_work();
         while let Some(outcome) = self.headers.poll_outcome() {
             match outcome {

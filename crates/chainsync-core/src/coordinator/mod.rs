@@ -231,7 +231,7 @@ impl<S: Storage> Coordinator<S> {
     /// Checks internal consistency, above all that each missing height is queued or in flight.
     pub fn check_invariants(&self) -> std::result::Result<(), String> {
         self.tree.check_invariants()?;
-        self.bodies.check_invariants(self.tree.get_main_tip().id.height)?;
+        self.bodies.check_invariants(self.tree.get_download_tip().id.height)?;
         self.commit.check_invariants(self.tree.get_main_tip().id.height)
     }
 

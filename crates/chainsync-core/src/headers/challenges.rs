@@ -16,6 +16,8 @@ const BODY_DELAY: Seconds = 0.01;
 /// A connection is replaced if withdrawn bodies would delay its proof for longer than this, which is
 /// twice the credit at the longest round trip.
 const MAX_BACKLOG_DURATION: Seconds = 5.0;
+/// With this many peers, one can be spared for headers alone.
+const MIN_SPARE_PEER_COUNT: usize = 4;
 
 impl HeaderSync {
     /// Updates what each [`Peer`] says about its chain, and returns the open challenges.
@@ -29,13 +31,18 @@ impl HeaderSync {
         let growth = previous.map(|previous| previous.id.height.abs_diff(leader.id.height));
         let closed = self.closed_sessions.iter();
         let mut challenges: Vec<_> = closed.filter_map(|it| it.get_challenge(now)).collect();
+        let has_spare_peers = self.sessions.len() >= MIN_SPARE_PEER_COUNT;
+        let body_tip = match self.prefetch.is_active() {
+            true => context.tree.get_download_tip(),
+            false => context.tree.get_main_tip(),
+        };
         for session in self.sessions.values_mut() {
             session.update_challenge(context, leader, best, growth);
             let challenge = session.challenge.filter(|_| best.is_some());
             challenges.extend(challenge);
             let pin = context.tree.get_pin(session.id);
             let Some(peer) = context.peers.get_mut(&session.id) else { continue };
-            peer.common_height = context.tree.find_fork(pin).id.height;
+            peer.common_height = context.tree.find_common_ancestor(pin, body_tip).id.height;
             peer.is_proving = challenge.is_some_and(|challenge| challenge.is_on_pace(now));
             let is_probed = !session.has_skeleton()
                 && context.tree.is_ancestor(pin, leader)
@@ -43,7 +50,13 @@ impl HeaderSync {
             peer.owes_headers = !session.is_resolved && !is_probed;
             let is_at_tip = peer.claim.height <= pin.id.height + MAX_FOLLOWER_LAG
                 && peer.common_height.saturating_add(self.confirmation_depth) >= leader.id.height;
-            if peer.is_proving && peer.owes_headers && !is_at_tip && pin != leader {
+            // Serial headers are only as fast as this one connection.
+            let is_serial = has_spare_peers
+                && !session.has_skeleton()
+                && session.challenge.is_some()
+                && session.jobs.values().any(|job| job.kind == JobKind::Linked);
+            if peer.owes_headers && !is_at_tip && (is_serial || (peer.is_proving && pin != leader))
+            {
                 peer.resume_at = peer.resume_at.max(now + BODY_DELAY);
             }
         }

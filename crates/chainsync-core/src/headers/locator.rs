@@ -23,22 +23,45 @@ const PROBE_INTERVAL: Seconds = 1.0;
 const FAN_OUT_INTERVAL: Seconds = 0.25;
 /// The same for the number of replies in transfer, which may be slowing each other down.
 const TRANSFER_FAN_OUT_INTERVAL: Seconds = 1.0;
+/// Duplicates of the front that measure nearer peers: at first, and at most. Each fourth batch
+/// earns one more.
+const INITIAL_TRIAL_COUNT: u64 = 8;
+const MAX_TRIAL_COUNT: u64 = 40;
+const BATCH_TIME_HALF_LIFE: Seconds = 2.0;
 /// The lookahead replies in flight take at most this long at the recent download rate.
 const LOOKAHEAD_DURATION: Seconds = 1.0;
 /// The front counts as fetched over skeletons for this long after a segment of theirs.
 const SKELETON_TIMEOUT: Seconds = 0.5;
 
-/// What is still to be requested of the headers between two checkpoints.
+/// What is still to be requested of the headers from a checkpoint to the next, or to the tip.
 #[derive(Clone, Copy, Debug)]
 struct Gap {
     start: BlockId,
-    end: BlockId,
+    end: Option<BlockId>,
+}
+
+/// How long a peer takes from a request to the end of a batch.
+#[derive(Clone, Copy, Debug)]
+struct BatchTime {
+    best: Seconds,
+    last: Seconds,
+    measured_at: Seconds,
+}
+
+impl BatchTime {
+    /// A slow batch may have waited behind bodies, so the estimate returns to the best time.
+    fn estimate(self, now: Seconds) -> Seconds {
+        let weight = ((self.measured_at - now) / BATCH_TIME_HALF_LIFE).exp2();
+        self.best + weight * (self.last - self.best)
+    }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Locator {
-    /// Time that its last batch took, unless it has failed or sent a short reply since.
-    batch_time: Option<Seconds>,
+    /// `None` if it has failed or sent a short reply since its last batch.
+    batch_time: Option<BatchTime>,
+    /// The first batch on a connection measures only its slow start.
+    batch_count: u64,
     /// Since when it has left the front to others.
     deferred_at: Option<Seconds>,
     /// The gap that it has begun. No other peer is asked to continue from its unverified hash.
@@ -50,13 +73,22 @@ impl Locator {
         *self = Self::default();
     }
 
+    fn estimate_batch_time(&self, now: Seconds) -> Option<Seconds> {
+        self.batch_time.map(|time| time.estimate(now))
+    }
+
     /// Records a reply to `job` that starts above `parent` and ends with `last`.
     pub(super) fn record_reply(&mut self, now: Seconds, job: &Job, parent: BlockId, last: BlockId) {
         if last.height - parent.height >= BATCH_COUNT / 2 {
-            self.batch_time = (job.locator.first() == Some(&parent)).then_some(now - job.sent_at);
+            let last = now - job.sent_at;
+            let best = self.batch_time.map_or(last, |time| time.best.min(last));
+            let time = BatchTime { best, last, measured_at: now };
+            self.batch_time = (job.locator.first() == Some(&parent)).then_some(time);
+            self.batch_count += 1;
         }
         if job.kind == JobKind::Lookahead {
-            self.gap = job.end.filter(|end| *end != last).map(|end| Gap { start: last, end });
+            let has_more = last.height - parent.height == BATCH_COUNT && job.end != Some(last);
+            self.gap = has_more.then_some(Gap { start: last, end: job.end });
         }
     }
 }
@@ -97,6 +129,8 @@ pub(super) struct LocatorScheduler {
     /// When the front last advanced by a batch, and when it last did so over a skeleton.
     advanced_at: Seconds,
     skeleton_advanced_at: Option<Seconds>,
+    batch_count: u64,
+    trial_count: u64,
 }
 
 fn find_checkpoint_above(anchor: &Anchor, height: u64) -> Option<BlockId> {
@@ -108,14 +142,14 @@ impl LocatorScheduler {
     /// liar could keep the front with a trickle.
     pub(super) fn record_growth(&mut self, now: Seconds, header_count: u64, is_by_skeleton: bool) {
         if header_count >= BATCH_COUNT / 2 {
-            self.advanced_at = now;
+            (self.advanced_at, self.batch_count) = (now, self.batch_count + 1);
             self.skeleton_advanced_at = is_by_skeleton.then_some(now).or(self.skeleton_advanced_at);
         }
     }
 
     /// Sends the requests of one pass: to measured peers by speed, then to the nearest others.
     pub(super) fn request_headers<S: Storage>(
-        &self,
+        &mut self,
         context: &mut Context<'_, S>,
         sessions: &mut BTreeMap<PeerId, Session>,
         pass: &Pass<'_>,
@@ -129,15 +163,22 @@ impl LocatorScheduler {
         let mut gaps = find_gaps(context, sessions, pass);
         let mut order = Vec::new();
         for session in sessions.values_mut().filter(|session| is_idle(session)) {
-            let Strategy::Locator(Locator { batch_time, .. }) = session.strategy else { continue };
-            let start = context.peers[&session.id].link.estimate_start(now);
-            order.push((batch_time.is_none(), start.max(batch_time.unwrap_or(0.0)), session));
+            let Strategy::Locator(locator) = &session.strategy else { continue };
+            let batch_time = locator.estimate_batch_time(now);
+            let link = &context.peers[&session.id].link;
+            let transfer_time = batch_time.map_or(0.0, |time| (time - link.round_trip).max(0.0));
+            order.push((batch_time.is_none(), link.estimate_start(now) + transfer_time, session));
         }
         order.sort_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
         for (_, arrival, session) in order {
             self.request_from(context, session, pass, (&mut front, arrival), &mut gaps)?;
         }
         Ok(())
+    }
+
+    fn allows_trial(&self, front: &Front, round_trip: Seconds) -> bool {
+        let max_count = (INITIAL_TRIAL_COUNT + self.batch_count / 4).min(MAX_TRIAL_COUNT);
+        self.trial_count < max_count && front.request_count < 2 && 1.15 * round_trip < front.arrival
     }
 
     fn measure_front(
@@ -155,14 +196,18 @@ impl LocatorScheduler {
                 job.locator.first() == Some(&tip) || (counts_passed && job.kind == JobKind::Linked)
             };
             for job in session.jobs.values().filter(is_at_front) {
-                front.add_request(locator.batch_time, now - job.sent_at, job.received_length > 0);
+                front.add_request(
+                    locator.estimate_batch_time(now),
+                    now - job.sent_at,
+                    job.received_length > 0,
+                );
             }
         }
         front
     }
 
     fn request_from<S: Storage>(
-        &self,
+        &mut self,
         context: &mut Context<'_, S>,
         session: &mut Session,
         pass: &Pass<'_>,
@@ -184,10 +229,19 @@ impl LocatorScheduler {
         }
         locator.gap.take_if(|gap| gap.start.height <= leader.id.height);
         let (batch_time, own_gap) = (locator.batch_time, locator.gap);
-        let is_finishing =
-            own_gap.is_some_and(|gap| gap.end.height - gap.start.height <= BATCH_COUNT);
+        let is_finishing = own_gap.is_some_and(|gap| {
+            gap.end.is_some_and(|end| end.height - gap.start.height <= BATCH_COUNT)
+        });
         let wait_time = now - locator.deferred_at.get_or_insert(now).max(self.advanced_at);
-        if !is_finishing && front.needs_request(arrival, wait_time) {
+        let is_on_time = front.arrival.is_finite() && wait_time < FAN_OUT_INTERVAL;
+        let is_trial = is_on_time && locator.batch_count < 2;
+        let round_trip = context.peers[&session.id].link.estimate_start(now);
+        let is_needed = match is_trial {
+            true => self.allows_trial(front, round_trip),
+            false => front.needs_request(arrival, wait_time),
+        };
+        if is_needed && !is_finishing {
+            self.trial_count += u64::from(is_trial);
             locator.deferred_at = None;
             if request_linked(context, session, pass, u64::MAX)? {
                 front.add_request(batch_time.map(|_| arrival), 0.0, false);
@@ -198,13 +252,15 @@ impl LocatorScheduler {
         if !is_finishing && is_probe_due && pin.id.height < leader.id.height {
             return request_probe(context, session, pass);
         }
-        let is_eligible =
-            |gap: &mut Gap| gap.end.height <= tip_height && session.failure_count == 0;
+        let is_eligible = |gap: &mut Gap| {
+            gap.end.map_or(gap.start.height + 1, |end| end.height) <= tip_height
+                && session.failure_count == 0
+        };
         if (own_gap.is_some() || !gaps.is_empty())
             && let Some(buffer) = session.reserve_reply(context, JobKind::Lookahead, BATCH_COUNT)
             && let Some(gap) = own_gap.or_else(|| gaps.pop_front_if(is_eligible))
         {
-            session.send_request(context, buffer, vec![gap.start], Some(gap.end));
+            session.send_request(context, buffer, vec![gap.start], gap.end);
         }
         Ok(())
     }
@@ -221,16 +277,18 @@ fn find_gaps<S>(
     for session in sessions.values() {
         let Strategy::Locator(locator) = &session.strategy else { continue };
         let jobs = session.jobs.values().filter(|job| job.kind == JobKind::Lookahead);
-        begun.extend(jobs.filter_map(|job| job.end).chain(locator.gap.map(|gap| gap.end)));
+        begun.extend(jobs.map(|job| job.end).chain(locator.gap.map(|gap| gap.end)));
         stride = session.stride;
     }
     let batch_length = BATCH_COUNT as f64 * stride as f64;
     let max_count = 2 + (context.download_rate * LOOKAHEAD_DURATION / batch_length) as usize;
     let leader_height = pass.leader.id.height;
-    let begun_count = begun.iter().filter(|end| end.height > leader_height).count();
+    let begun_count =
+        begun.iter().filter(|end| end.is_none_or(|end| end.height > leader_height)).count();
     let checkpoints = context.tree.anchor.checkpoints.range(leader_height + 1..);
     let checkpoints = checkpoints.map(|(&height, &hash)| BlockId { height, hash });
-    let gaps = checkpoints.clone().zip(checkpoints.skip(1)).map(|(start, end)| Gap { start, end });
+    let ends = checkpoints.clone().skip(1).map(Some).chain([None]);
+    let gaps = checkpoints.zip(ends).map(|(start, end)| Gap { start, end });
     let open = gaps.filter(|gap| !begun.contains(&gap.end) && !pass.lookahead.has_child(gap.start));
     open.take(max_count.saturating_sub(begun_count)).collect()
 }

@@ -24,6 +24,7 @@ impl HeaderSync {
                 }
             }
         }
+        self.extend_prefetch(context);
         if context.now - self.garbage_collected_at >= COLLECTION_INTERVAL {
             self.garbage_collected_at = context.now;
             context.tree.collect_garbage()?;

@@ -8,6 +8,7 @@ mod locator;
 mod lookahead;
 mod low_work_branches;
 mod main_log;
+mod prefetch;
 mod repair;
 mod replies;
 mod requests;
@@ -23,6 +24,7 @@ use rand::rngs::SmallRng;
 use self::locator::LocatorScheduler;
 use self::lookahead::Lookahead;
 use self::low_work_branches::LowWorkPeers;
+use self::prefetch::Prefetch;
 use self::repair::Repair;
 use self::session::Session;
 use crate::hold::Challenge;
@@ -77,7 +79,7 @@ impl<S: Storage> Context<'_, S> {
 /// A change that concerns other components.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Outcome {
-    /// The main log lost its headers above this height.
+    /// The chain whose bodies are downloaded lost its headers above this height.
     Reorg(u64),
     /// A read of the main log that failed may succeed now.
     RepairEnded,
@@ -107,6 +109,7 @@ pub(crate) struct HeaderSync {
     closed_sessions: VecDeque<ClosedSession>,
     lookahead: Lookahead,
     locators: LocatorScheduler,
+    prefetch: Prefetch,
     repair: Option<Repair>,
     outcomes: VecDeque<Outcome>,
     confirmation_depth: u64,
@@ -125,6 +128,7 @@ impl HeaderSync {
             closed_sessions: VecDeque::new(),
             lookahead: Lookahead::default(),
             locators: LocatorScheduler::default(),
+            prefetch: Prefetch::default(),
             repair: None,
             outcomes: VecDeque::new(),
             confirmation_depth: config.confirmation_depth,

@@ -86,6 +86,7 @@ impl HeaderSync {
         batch: &HeaderBatch,
     ) -> Result<()> {
         let previous_height = context.tree.get_pin(id).id.height;
+        let previous_leader = context.tree.find_leader();
         let last = loop {
             match self.link_batch(context, id, parent, batch) {
                 Ok(Some(last)) => break last,
@@ -105,6 +106,13 @@ impl HeaderSync {
                 Err(error) => return Err(error),
             }
         };
+        let is_full = batch.hashes().len() == MAX_HEADER_COUNT as usize;
+        if is_full && parent == previous_leader.id {
+            let links = context.peers.values().map(|peer| &peer.link);
+            let in_flight_bytes =
+                links.filter(|link| link.has_body_request()).map(|link| link.get_backlog()).sum();
+            self.prefetch.record_batch(context.now, context.now - job.sent_at, in_flight_bytes);
+        }
         let session = self.get_session(id);
         if let Strategy::Locator(locator) = &mut session.strategy {
             locator.record_reply(context.now, job, parent, last.id);
@@ -112,7 +120,7 @@ impl HeaderSync {
         if job.end == Some(last.id) {
             return Ok(());
         }
-        if !session.has_skeleton() && batch.hashes().len() < MAX_HEADER_COUNT as usize {
+        if !session.has_skeleton() && !is_full {
             session.resolve_claim(context, job.sent_at);
         } else if session.has_skeleton() && job.end.is_some_and(|end| last.id.height >= end.height)
         {
@@ -137,7 +145,7 @@ impl HeaderSync {
     ) -> Result<()> {
         let (session, last) = (self.get_session(segment.sender), segment.get_last());
         let is_full = segment.batch.hashes().len() == MAX_HEADER_COUNT as usize;
-        if !job.end.is_some_and(|end| end == last || (is_full && last.height < end.height)) {
+        if !job.end.is_none_or(|end| end == last || (is_full && last.height < end.height)) {
             session.fail_claim(context, "its headers do not lead to the requested hash");
             return Ok(());
         }

@@ -28,7 +28,7 @@ pub(crate) struct Peer {
     pub(crate) owes_headers: bool,
     /// Whether it is on pace to prove a heavier chain, so that scheduling must not close it.
     pub(crate) is_proving: bool,
-    /// Highest height of the main log that is verified to be on the peer's chain.
+    /// Highest height of the download chain that is verified to be on the peer's chain.
     pub(crate) common_height: u64,
     /// Bodies that it announced beyond its contiguous range.
     pub(crate) announced: HeightSet,

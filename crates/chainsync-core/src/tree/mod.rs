@@ -21,6 +21,9 @@ use crate::{
 
 pub(crate) type Result<T> = std::result::Result<T, StorageError>;
 
+/// Owns the pin of the download tip. No connection has this id.
+const DOWNLOAD_PIN: PeerId = PeerId(u64::MAX - 1);
+
 /// Treats a corrupt record as absent.
 pub(crate) fn ignore_corruption<T>(result: Result<Option<T>>) -> Result<Option<T>> {
     match result {
@@ -242,32 +245,64 @@ impl<S: Storage> Tree<S> {
         TreeChain { tree: self, tip }
     }
 
-    /// Reads the ancestors of the stored header `tip` at `heights`, and converts the fields and the
-    /// total work of each.
+    /// Reads the ancestors of the stored header `tip` at `heights`, except genesis. Returns the
+    /// records of each log, the lowest first.
+    fn read_path_records(
+        &self,
+        tip: HeaderNode,
+        heights: Range<u64>,
+    ) -> Result<Vec<HeaderRecords>> {
+        let mut parts = Vec::new();
+        for top in self.walk_path(tip) {
+            let first_height = heights.start.max(self.branches[&top.log].base.id.height + 1);
+            let count = heights.end.min(top.id.height + 1).saturating_sub(first_height);
+            if count > 0 {
+                parts.insert(0, self.read_records(top.log, first_height, count as usize)?);
+            }
+        }
+        Ok(parts)
+    }
+
+    /// Converts the fields and the total work of each ancestor of the stored `tip` at `heights`.
     fn read_path<T>(
         &self,
         tip: HeaderNode,
         heights: Range<u64>,
         convert: impl Fn(HeaderFields, Work) -> T,
     ) -> Result<Vec<T>> {
-        let mut items = Vec::with_capacity((heights.end - heights.start) as usize);
-        for top in self.walk_path(tip) {
-            let first_height = heights.start.max(self.branches[&top.log].base.id.height + 1);
-            let count = heights.end.min(top.id.height + 1).saturating_sub(first_height);
-            if count > 0 {
-                for record in self.read_records(top.log, first_height, count as usize)?.iter().rev()
-                {
-                    items.push(convert(self.chain.parse_header(record.header), record.total_work));
-                }
-            }
-        }
         // Genesis comes from the chain, so that a corrupt record of it cannot void a first reply.
-        if heights.contains(&0) {
-            let fields = self.chain.parse_header(self.chain.genesis_header());
-            items.push(convert(fields, self.get_genesis().work));
+        let genesis =
+            heights.contains(&0).then(|| (self.chain.genesis_header(), self.get_genesis().work));
+        let parts = self.read_path_records(tip, heights)?;
+        let records = parts.iter().flat_map(HeaderRecords::iter);
+        let headers = genesis.into_iter().chain(records.map(|it| (it.header, it.total_work)));
+        Ok(headers.map(|(header, work)| convert(self.chain.parse_header(header), work)).collect())
+    }
+
+    /// The tip of the chain whose bodies are downloaded: the main tip, or a stored descendant.
+    pub(crate) fn get_download_tip(&self) -> HeaderNode {
+        self.pins.get(&DOWNLOAD_PIN).copied().unwrap_or_else(|| self.get_main_tip())
+    }
+
+    pub(crate) fn set_download_tip(&mut self, node: Option<HeaderNode>) {
+        self.remove_pin(DOWNLOAD_PIN);
+        self.pins.extend(node.map(|node| (DOWNLOAD_PIN, node)));
+    }
+
+    /// Reads `count` records above genesis from the chain that ends at the download tip.
+    pub(crate) fn read_download_chain(
+        &self,
+        first_height: u64,
+        count: usize,
+    ) -> Result<HeaderRecords> {
+        let heights = first_height..first_height + count as u64;
+        if heights.end <= self.get_main_tip().id.height + 1 {
+            return self.read_main(first_height, count);
         }
-        items.reverse();
-        Ok(items)
+        let parts = self.read_path_records(self.get_download_tip(), heights)?;
+        let mut records = HeaderRecords::with_capacity(self.chain.header_length(), count);
+        parts.iter().flat_map(HeaderRecords::iter).for_each(|record| records.push(record));
+        Ok(records)
     }
 
     fn read_records(&self, log: LogId, first_height: u64, count: usize) -> Result<HeaderRecords> {

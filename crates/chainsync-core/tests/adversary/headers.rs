@@ -81,3 +81,31 @@ fn liars_that_fork_between_checkpoints_delay_little() {
     let (seconds, _) = sync_headers(&honest, servers, 2016);
     assert!(seconds < 6.0, "{seconds} s");
 }
+
+/// Runs until three servers of `majority` have supplied bodies, before any chain is anchored.
+fn start_prefetch(honest: &Rc<Branch>, majority: &Rc<Branch>) -> Harness {
+    let served = honest.clone();
+    let late_server = Server::new(honest, 50e6).with_script(move |now, request| {
+        vec![(0.0, if now < 3.0 { Reply::Close } else { build_reply(&served, request) })]
+    });
+    let servers = (0..3).map(|_| Server { round_trip: ROUND_TRIP, ..Server::new(majority, 50e6) });
+    let mut settings = Settings { is_native: false, ..Settings::default() };
+    settings.config.anchor.min_chain_work = Work::from(TIP_HEIGHT);
+    let mut harness = Harness::new(settings, honest, servers.chain([late_server]).collect());
+    harness.run_for(2.5);
+    let status = harness.get_status();
+    assert!(status.downloaded_height > 50, "{status:?}");
+    assert_eq!((status.main_tip.height, status.commit_limit), (0, 0));
+    harness
+}
+
+#[test]
+fn bodies_fetched_below_the_anchor_are_kept_only_if_their_chain_wins() {
+    let honest = Branch::new(TIP_HEIGHT);
+    let forged = honest.create_fork(10, TIP_HEIGHT / 2, 1, 1);
+    for (majority, expected_reorg_count) in [(&honest, 0), (&forged, 1)] {
+        let mut harness = start_prefetch(&honest, majority);
+        harness.run_to_height(100, 27.0);
+        assert_eq!(harness.get_status().counters.reorgs, expected_reorg_count);
+    }
+}
