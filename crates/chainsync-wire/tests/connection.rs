@@ -17,6 +17,8 @@ use chainsync_core::{
     RequestId, Run, Work,
 };
 use chainsync_wire::NativeProtocol;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 const ID: RequestId = RequestId(5);
 const NOW: Duration = Duration::ZERO;
@@ -249,4 +251,53 @@ fn partly_sent_reply_is_loaded_again_in_the_same_encoding() {
         queue.release_replies();
         assert_eq!(queue.poll_load(NOW).unwrap().encoding, expected);
     }
+}
+
+/// Sends one well-formed frame that may contradict the request or the frames before it.
+fn send_random_frame(peer: &mut Endpoint, rng: &mut StdRng) {
+    let id = if rng.random_bool(0.9) { ID } else { RequestId(rng.random_range(0..10)) };
+    let length = [0, 1, 3000, 6000, 9000, 300_000][rng.random_range(0..6)];
+    let extreme_length = if rng.random_bool(0.9) { length } else { u32::MAX };
+    let message = match rng.random_range(0..9) {
+        0 | 1 => return peer.send_payload(id, PayloadKind::Bodies, &vec![0; length as usize]),
+        2 => return peer.send_payload(id, PayloadKind::Headers, &[0; 80]),
+        3..=5 => Message::BodyLengths { id, lengths: vec![extreme_length; rng.random_range(2..6)] },
+        6 => Message::Compressed { id, expanded_length: extreme_length },
+        7 => Message::NotFound(id),
+        _ => Message::Cancel(id),
+    };
+    peer.send_message(&message);
+}
+
+#[test]
+fn random_replies_answer_a_request_at_most_once_and_leak_no_memory() {
+    let mut table_count = 0;
+    for seed in 0..5000 {
+        let (mut pair, mut rng) =
+            (Pair::connect(ProtocolKind::Native), StdRng::seed_from_u64(seed));
+        pair.connection.accept_compression(rng.random());
+        pair.request_run();
+        let mut answered = Vec::new();
+        for _ in 0..8 {
+            if rng.random_bool(0.05) {
+                pair.connection.handle_command(Command::Cancel(ID));
+            }
+            send_random_frame(&mut pair.peer, &mut rng);
+            let Ok(requests) = pair.deliver_input() else { break };
+            answered.extend(requests);
+        }
+        assert!(answered.len() <= 1, "seed {seed}");
+        for request in answered {
+            let BodyRequest { run, headers, body_lengths, reservation, .. } = request;
+            assert_eq!([run.block_count(), headers.len()], [body_lengths.len().max(1); 2]);
+            assert!(
+                reservation.bytes() >= body_lengths.iter().sum::<u32>() as usize,
+                "seed {seed}"
+            );
+            table_count += usize::from(!body_lengths.is_empty());
+        }
+        drop(pair.connection);
+        assert_eq!(pair.budget.used(), 0, "seed {seed}");
+    }
+    assert!(table_count >= 20, "only {table_count} length tables were accepted");
 }
