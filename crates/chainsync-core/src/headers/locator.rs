@@ -42,10 +42,10 @@ struct Gap {
 
 /// How long a peer takes from a request to the end of a batch.
 #[derive(Clone, Copy, Debug)]
-struct BatchTime {
-    best: Seconds,
-    last: Seconds,
-    measured_at: Seconds,
+pub(super) struct BatchTime {
+    pub(super) best: Seconds,
+    pub(super) last: Seconds,
+    pub(super) measured_at: Seconds,
 }
 
 impl BatchTime {
@@ -58,8 +58,8 @@ impl BatchTime {
 
 #[derive(Debug, Default)]
 pub(super) struct Locator {
-    /// `None` if it has failed or sent a short reply since its last batch.
-    batch_time: Option<BatchTime>,
+    /// `None` once its claim has failed or is resolved.
+    pub(super) batch_time: Option<BatchTime>,
     /// The first batch on a connection measures only its slow start.
     batch_count: u64,
     /// Since when it has left the front to others.

@@ -4,6 +4,7 @@
 //! that most outbound peers have. They are only staged: nothing is committed or served before the
 //! main log has their headers.
 
+use super::locator::BatchTime;
 use super::{Context, HeaderSync, Outcome};
 use crate::Storage;
 use crate::meter::Seconds;
@@ -13,7 +14,7 @@ use crate::tree::HeaderNode;
 /// adequately fast peer must stay below the 30 s of the progress promise.
 const MAX_SLOWDOWN: f64 = 1.2;
 const MAX_DELAY: Seconds = 2.0;
-/// A batch that takes longer than this factor of the best time, plus the jitter of a pass, was
+/// A batch that takes longer than this factor of its sender's best, plus the jitter of a pass, was
 /// delayed by bodies.
 const DELAYED_BATCH_FACTOR: f64 = 1.2;
 const BATCH_JITTER: Seconds = 0.01;
@@ -38,13 +39,14 @@ pub(super) struct Prefetch {
 }
 
 impl Prefetch {
-    /// Records that a request in series has extended the leading chain in `batch_time`.
-    pub(super) fn record_batch(&mut self, now: Seconds, batch_time: Seconds, in_flight_bytes: f64) {
+    /// Records that a request in series has extended the leading chain.
+    pub(super) fn record_batch(&mut self, time: BatchTime, in_flight_bytes: f64) {
+        let (now, batch_time) = (time.measured_at, time.last);
         let min_time = self.min_batch_time.map_or(batch_time, |time| time.min(batch_time));
         self.min_batch_time = Some(min_time);
         let undisturbed_time = if in_flight_bytes > MIN_WINDOW { min_time } else { batch_time };
         *self.deadline.get_or_insert(now + MAX_DELAY) += MAX_SLOWDOWN * undisturbed_time;
-        let window = if batch_time > DELAYED_BATCH_FACTOR * min_time + BATCH_JITTER {
+        let window = if batch_time > DELAYED_BATCH_FACTOR * time.best + BATCH_JITTER {
             self.has_delayed_headers |= in_flight_bytes > MIN_WINDOW;
             0.8 * self.window.min(in_flight_bytes)
         } else {
@@ -118,13 +120,17 @@ impl HeaderSync {
 mod tests {
     use super::*;
 
+    fn create_time(measured_at: Seconds, last: Seconds) -> BatchTime {
+        BatchTime { best: 0.1, last, measured_at }
+    }
+
     /// Returns whether prefetching goes on after 200 batches, of which the first takes 0.1 s.
     fn is_allowed_after_batches(batch_time: Seconds) -> bool {
         let mut prefetch = Prefetch::default();
         assert!(!prefetch.is_allowed(0.0));
-        prefetch.record_batch(0.0, 0.1, 0.0);
+        prefetch.record_batch(create_time(0.0, 0.1), 0.0);
         (1..200).for_each(|index| {
-            prefetch.record_batch(f64::from(index) * batch_time, batch_time, 1e6)
+            prefetch.record_batch(create_time(f64::from(index) * batch_time, batch_time), 1e6)
         });
         prefetch.is_allowed(200.0 * batch_time)
     }
@@ -133,7 +139,7 @@ mod tests {
     fn window_grows_until_a_batch_is_delayed() {
         let mut prefetch = Prefetch::default();
         let windows = [0.1, 0.1, 0.1, 0.2, 0.1].map(|batch_time| {
-            prefetch.record_batch(0.0, batch_time, prefetch.window);
+            prefetch.record_batch(create_time(0.0, batch_time), prefetch.window);
             prefetch.window.round()
         });
         assert_eq!(windows, [128e3, 256e3, 512e3, 409_600.0, 430_080.0]);

@@ -107,15 +107,16 @@ impl HeaderSync {
             }
         };
         let is_full = batch.hashes().len() == MAX_HEADER_COUNT as usize;
-        if is_full && parent == previous_leader.id {
-            let links = context.peers.values().map(|peer| &peer.link);
-            let in_flight_bytes =
-                links.filter(|link| link.has_body_request()).map(|link| link.get_backlog()).sum();
-            self.prefetch.record_batch(context.now, context.now - job.sent_at, in_flight_bytes);
-        }
-        let session = self.get_session(id);
+        let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
         if let Strategy::Locator(locator) = &mut session.strategy {
             locator.record_reply(context.now, job, parent, last.id);
+            if let Some(time) =
+                locator.batch_time.filter(|_| is_full && parent == previous_leader.id)
+            {
+                let links = context.peers.values().map(|peer| &peer.link);
+                let sending = links.filter(|link| link.has_body_request());
+                self.prefetch.record_batch(time, sending.map(|link| link.get_backlog()).sum());
+            }
         }
         if job.end == Some(last.id) {
             return Ok(());

@@ -100,7 +100,7 @@ fn spare_address_does_not_take_the_slot_of_an_interrupted_proof() {
 
 #[test]
 fn pause_of_the_node_does_not_count_as_an_outage() {
-    check_races(65, 0, |fixture| {
+    check_races(90, 0, |fixture| {
         fixture.apply_node_fault(NodeFault::ResetConnections);
         fixture.apply_fault(fixture.node_host, Fault::SetPaused(true));
         fixture.run_for(20.0);

@@ -117,10 +117,23 @@ pub(super) fn list_warnings(settings: &Settings) -> impl Iterator<Item = &'stati
             !settings.api_address().ip().is_loopback(),
             "api_address is not loopback, and the API has no authentication",
         ),
-(signing_key.is_some_and(|key| !signers.is_empty() && !signers.contains(&key.public_key())),
-"signing_key_file is not one of anchor.signers, yet it exempts this node from their quorum"),
-(settings.anchor.get_quorum() <= signers.len() / 2,
-"signer_quorum is not a majority, so two groups of signers can approve different chains"),
+        (
+            signing_key
+                .is_some_and(|key| !signers.is_empty() && !signers.contains(&key.public_key())),
+            "signing_key_file is not one of anchor.signers, yet it exempts this node from their \
+             quorum",
+        ),
+        (
+            settings.anchor.get_quorum() <= signers.len() / 2,
+            "signer_quorum is not a majority, so two groups of signers can approve different \
+             chains",
+        ),
+        (
+            settings.anchor.last_checkpoint_height() == 0
+                && (signers.is_empty() || file.signing_key_file.is_some()),
+            "the anchor has no checkpoint, so whoever mines min_chain_work from genesis can forge \
+             a chain; add the output of `chainsync anchor export`",
+        ),
         (
             file.confirmation_depth == Some(0),
             "confirmation_depth is 0, so a one-block reorg stalls the node permanently",
