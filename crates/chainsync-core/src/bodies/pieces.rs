@@ -15,8 +15,9 @@ use crate::tree::Result;
 use crate::wire::Features;
 use crate::{DisconnectCause, MemoryClass, PeerId, RequestId, Run};
 
-/// A request for pieces is sized to take this long, and at least the following round trips. A body
-/// that takes less than twice as long is requested whole, which saves a copy and a second hash.
+/// A body that takes a peer at most this long is requested whole, which saves a copy and a hash.
+const MAX_WHOLE_DURATION: Seconds = 1.0;
+/// A request for pieces is sized to take this long, and at least the following round trips.
 const PART_DURATION: Seconds = 0.25;
 const PART_ROUND_TRIPS: f64 = 2.0;
 
@@ -73,9 +74,16 @@ impl Pass<'_> {
         let is_divisible = supports_pieces(peer) && slot.attempts.is_empty();
         let Some(all) = self.list_pieces(slot).filter(|_| is_divisible) else { return Ok(key) };
         let held = if peer.has_run(slot.run) { u128::MAX } else { peer.get_pieces(key.height) };
+        let rate = self.create_offer(id, peer, source).rate;
+        let max_length = (rate * MAX_WHOLE_DURATION).min(2.0 * self.max_part_length);
+        if slot.part().is_none()
+            && held == u128::MAX
+            && self.window().estimate_length(slot) <= max_length
+        {
+            return Ok(key);
+        }
         let duration = PART_DURATION.max(PART_ROUND_TRIPS * peer.link.round_trip);
-        let length =
-            (self.create_offer(id, peer, source).rate * duration).min(self.max_part_length);
+        let length = (rate * duration).min(self.max_part_length);
         let count = (length / PieceLayout::new(self.chain).piece_length() as f64).round() as u8;
         let pieces = choose_pieces(&all, held, count.max(1));
         if pieces == all || pieces.is_empty() {
