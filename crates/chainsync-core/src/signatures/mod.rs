@@ -32,6 +32,7 @@ const REPEAT_INTERVAL: Seconds = 5.0;
 /// blocks they are late.
 const MAX_SIGNING_DELAY: Seconds = 5.0;
 const MAX_SIGNING_LAG: u64 = 16;
+const MIN_REFETCH_DELAY: Seconds = 2.0;
 
 /// Signs, verifies and relays signatures, and marks the block that a quorum covers in the tree.
 #[derive(Debug, Default)]
@@ -52,6 +53,10 @@ pub(crate) struct Signatures {
     informed_peers: BTreeSet<PeerId>,
     unlisted_relayed_at: Seconds,
     repeated_at: Seconds,
+    /// The backoff of [`Signatures::refetch_branches`], and the signed height that it is for.
+    refetch_at: Seconds,
+    refetch_delay: Seconds,
+    refetch_height: u64,
     /// The height that signers could have committed.
     expected_height: u64,
     /// An earlier `expected_height` that still lacks a quorum, and when it was reached.
@@ -109,11 +114,28 @@ impl Signatures {
             let node = self.quorum.find_signed_node(tree, self.signer_quorum, durable.committed)?;
             let is_required = self.is_quorum_required(tree);
             tree.set_signed_node(node.filter(|_| is_required));
-            tree.missing_signed_height =
-                self.quorum.find_missing_height(self.signer_quorum).filter(|_| is_required);
+            let signed_height = self.get_signed_height(tree).unwrap_or(u64::MAX);
+            let blocks = self.quorum.list_missing_blocks(self.signer_quorum, signed_height);
+            tree.missing_signed_height = blocks.iter().map(|block| block.height).min();
+            tree.missing_signed_blocks = blocks;
             self.evaluated_version = Some(tree.version);
         }
         self.relay_signatures(now, durable.deep_fork.is_some(), peers);
+        self.refetch_branches(now, tree)
+    }
+
+    /// Searches discarded headers again for blocks that were signed later. The delay doubles, so a
+    /// stolen key cannot keep restarting the download of the right branch.
+    fn refetch_branches(&mut self, now: Seconds, tree: &mut Tree<impl Storage>) -> Result<()> {
+        let signed_height = tree.get_signed_node().id.height;
+        if std::mem::replace(&mut self.refetch_height, signed_height) != signed_height {
+            (self.refetch_at, self.refetch_delay) =
+                (self.refetch_at.min(now + MIN_REFETCH_DELAY), 0.0);
+        }
+        if now >= self.refetch_at && tree.refetch_unchecked_branches()? {
+            self.refetch_delay = MIN_REFETCH_DELAY.max(2.0 * self.refetch_delay);
+            self.refetch_at = now + self.refetch_delay;
+        }
         Ok(())
     }
 

@@ -26,7 +26,7 @@ pub(super) struct Vote {
 
 impl Vote {
     pub(super) fn locate(signature: BlockSignature, tree: &Tree<impl Storage>) -> Result<Self> {
-        let node = tree.locate(tree.get_genesis(), signature.block)?;
+        let node = tree.locate_signed(signature.block)?;
         let position = match node {
             Some(node) if node.log == LogId::MAIN => Position::MainLog,
             Some(_) => Position::SideBranch,
@@ -53,8 +53,8 @@ pub(super) struct Conflict {
     pub(super) other: BlockId,
 }
 
-/// Keeps at most five signatures of each signer: the highest in each [`Position`], and the lowest
-/// above the tip, which headers reach even if newer signatures always arrive ahead of them.
+/// Keeps at most seven signatures of each signer: the highest in each [`Position`], and outside the
+/// main log also the lowest, which headers reach even if newer signatures always arrive first.
 #[derive(Debug, Default)]
 pub(super) struct Quorum {
     votes: Vec<Vote>,
@@ -96,7 +96,7 @@ impl Quorum {
         for index in (0..self.votes.len()).rev() {
             let vote = self.votes.remove(index);
             let is_lowest = self.iter_heights(vote.get_group()).all(|it| it > vote.get_height());
-            if self.is_improved_by(&vote) || (is_lowest && vote.position == Position::AboveTip) {
+            if self.is_improved_by(&vote) || (is_lowest && vote.position != Position::MainLog) {
                 self.votes.insert(index, vote);
             }
         }
@@ -126,7 +126,7 @@ impl Quorum {
     ) -> Result<Option<HeaderNode>> {
         let covered = self.votes.iter().filter(|vote| self.count_signers(tree, vote) >= quorum);
         let mut blocks: Vec<_> = covered.map(|vote| (vote.signature.block, vote.node)).collect();
-        let locate = |block| tree.locate(tree.get_genesis(), block).map(|node| (block, node));
+        let locate = |block| tree.locate_signed(block).map(|node| (block, node));
         blocks.extend(self.signed.map(locate).transpose()?);
         blocks.sort_by_key(|(block, _)| *block);
         blocks.dedup();
@@ -143,16 +143,14 @@ impl Quorum {
         Ok(highest.filter(|_| self.conflict.is_none()))
     }
 
-    /// The lowest height above the signed block of a vote outside the main log, if `quorum`
-    /// signers have such a vote.
-    pub(super) fn find_missing_height(&self, quorum: usize) -> Option<u64> {
-        let signed_height = self.signed.map_or(0, |block| block.height);
-        let missing = self
-            .votes
-            .iter()
-            .filter(|vote| vote.position != Position::MainLog && vote.get_height() > signed_height);
-        let signers: BTreeSet<_> = missing.clone().map(|vote| vote.signature.signer).collect();
-        missing.map(Vote::get_height).min().filter(|_| signers.len() >= quorum)
+    /// The blocks of the votes above `signed_height` that the main log lacks, if `quorum` signers
+    /// have a vote above that height.
+    pub(super) fn list_missing_blocks(&self, quorum: usize, signed_height: u64) -> Vec<BlockId> {
+        let votes = self.votes.iter().filter(|vote| vote.get_height() > signed_height);
+        let signers: BTreeSet<_> = votes.clone().map(|vote| vote.signature.signer).collect();
+        let missing =
+            votes.filter(|vote| signers.len() >= quorum && vote.position != Position::MainLog);
+        missing.map(|vote| vote.signature.block).collect()
     }
 
     fn count_signers(&self, tree: &Tree<impl Storage>, target: &Vote) -> usize {

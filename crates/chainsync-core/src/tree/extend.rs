@@ -91,12 +91,16 @@ impl<S: Storage> Tree<S> {
             self.storage.append_headers(log, &records)?;
             self.get_branch_mut(log).stored_height = tip.id.height;
         } else {
+            let signed_blocks = self.missing_signed_blocks.clone();
             let Branch { samples, base, .. } = self.get_branch_mut(log);
             for (height, record) in (parent.id.height + 1..).zip(records.iter()) {
                 let distance =
                     ((height - base.id.height) / SAMPLE_DENSITY).max(MIN_SAMPLE_DISTANCE);
-                if samples.last().is_none_or(|last| last.height + distance <= height) {
-                    samples.push(BlockId { height, hash: record.hash });
+                let id = BlockId { height, hash: record.hash };
+                if samples.last().is_none_or(|last| last.height + distance <= height)
+                    || signed_blocks.contains(&id)
+                {
+                    samples.push(id);
                 }
             }
         }
@@ -237,7 +241,8 @@ impl<S: Storage> Tree<S> {
         let spooled_count = new_tip.id.height - self.find_fork(new_tip).id.height;
         let spools = self.branches.range(LogId(1)..).map(|(_, spool)| spool);
         let is_winning = self.anchor.is_satisfied_by(new_tip.id.height, new_tip.work)
-            && self.iter_tips().all(|tip| tip.work <= new_tip.work);
+            && self.has_signed_node(new_tip)
+            && self.iter_tips().all(|tip| tip.work <= new_tip.work || !self.has_signed_node(tip));
         !branch.is_truncated()
             && (is_winning
                 || spooled_count <= self.branch_quota

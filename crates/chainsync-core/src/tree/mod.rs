@@ -6,6 +6,7 @@
 
 mod extend;
 mod select;
+mod signed;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -99,6 +100,8 @@ pub(crate) struct Tree<S> {
     /// A quorum has signed blocks from this height up that the main log lacks. A chain that may
     /// have them is worth fetching, whatever its work.
     pub(crate) missing_signed_height: Option<u64>,
+    /// Those blocks. A branch that discards one of them keeps it as a sample.
+    pub(crate) missing_signed_blocks: Vec<BlockId>,
     branches: BTreeMap<LogId, Branch>,
     pins: BTreeMap<PeerId, HeaderNode>,
     /// Peers whose pin moved backward, so that they must prove their chain again.
@@ -152,6 +155,7 @@ impl<S: Storage> Tree<S> {
             invalid_blocks: Vec::new(),
             deep_fork: None,
             missing_signed_height: None,
+            missing_signed_blocks: Vec::new(),
             branches: BTreeMap::from([(LogId::MAIN, main)]),
             pins: BTreeMap::new(),
             reset_peers: Vec::new(),

@@ -3,16 +3,15 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::signed::SIGNED_PIN;
 use super::{Branch, HeaderNode, Result, Tree};
 use crate::deep_fork::MainChain;
-use crate::{DeepFork, LogId, PeerId, Storage};
+use crate::{DeepFork, LogId, Storage};
 
 /// Records copied in one step, which bounds both memory and the time between events.
 const COPY_COUNT: u64 = 4096;
 /// Branches beyond one per pin that may exist before spools are merged.
 const SPARE_BRANCH_COUNT: usize = 32;
-/// Owns the pin of the block that a quorum has signed. No connection has this id.
-const SIGNED_PIN: PeerId = PeerId(u64::MAX);
 
 /// What one step of fork choice did.
 #[derive(Debug, PartialEq, Eq)]
@@ -37,21 +36,7 @@ pub(super) struct SuffixCopy {
 
 impl<S: Storage> Tree<S> {
     fn is_anchored(&self, node: HeaderNode) -> bool {
-        self.anchor.is_satisfied_by(node.id.height, node.work)
-            && self.pins.get(&SIGNED_PIN).is_none_or(|signed| self.is_ancestor(*signed, node))
-    }
-
-    /// Excludes every chain without `node` from fork choice, as a checkpoint would.
-    pub(crate) fn set_signed_node(&mut self, node: Option<HeaderNode>) {
-        match node {
-            Some(node) => self.set_pin(SIGNED_PIN, node),
-            None => self.remove_pin(SIGNED_PIN),
-        }
-    }
-
-    /// The last argument of [`Tree::set_signed_node`], its highest remaining ancestor, or genesis.
-    pub(crate) fn get_signed_node(&self) -> HeaderNode {
-        self.get_pin(SIGNED_PIN)
+        self.anchor.is_satisfied_by(node.id.height, node.work) && self.has_signed_node(node)
     }
 
     /// The tip with the most work that satisfies the anchor. On a tie, the chain that follows the

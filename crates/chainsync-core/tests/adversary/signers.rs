@@ -18,7 +18,10 @@ fn sign_block(key: u8, branch: &Branch, height: u64) -> BlockSignature {
 
 /// Connects one server for each of `branches`, of which the first is honest.
 fn start_harness(branches: &[&Rc<Branch>]) -> Harness {
-    let mut settings = Settings::default();
+    start_with_settings(branches, Settings::default())
+}
+
+fn start_with_settings(branches: &[&Rc<Branch>], mut settings: Settings) -> Harness {
     let keys = (0..3).map(|key| SigningKey::from_secret(&[key; 32]).public_key());
     settings.config.anchor.signers = keys.collect();
     let servers = branches.iter().map(|branch| Server::new(branch, 1e8)).collect();
@@ -108,4 +111,25 @@ fn signers_that_wait_for_depth_in_work_are_not_reported_as_late() {
     harness.send_message(0, Message::Signatures(signatures.collect()));
     harness.run_for(20.0);
     assert_eq!(harness.get_status().state, SyncState::Synced, "{:?}", harness.get_status());
+}
+
+#[test]
+fn signed_chain_is_committed_although_it_exceeds_the_spool_quota() {
+    let honest = Branch::new(600);
+    let fork = honest.create_fork(10, 700, 1, 1);
+    // With `has_decoy`, a stolen key makes the node discard the chain before a quorum has signed it.
+    for has_decoy in [false, true] {
+        cov_mark::check!(signed_block_was_discarded);
+        let mut settings = Settings::default();
+        settings.config.header_spool_quota = 10_000;
+        let mut harness = start_with_settings(&[&honest, &fork], settings);
+        if has_decoy {
+            let signatures = vec![sign_block(0, &fork, 650), sign_block(1, &honest, 587)];
+            harness.send_message(1, Message::Signatures(signatures));
+            harness.run_for(10.0);
+        }
+        let signatures = vec![sign_block(1, &honest, 587), sign_block(2, &honest, 589)];
+        harness.send_message(0, Message::Signatures(signatures));
+        harness.run_to_height(587, 20.0);
+    }
 }

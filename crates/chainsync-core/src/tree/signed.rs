@@ -1,0 +1,56 @@
+//! What the tree knows about signed blocks. A liar with unlimited work can exhaust the spool quota,
+//! so a signed block must be found even on a branch whose headers were discarded.
+
+use super::{Branch, HeaderNode, Result, Tree};
+use crate::{BlockId, PeerId, Storage};
+
+/// Owns the pin of the block that a quorum has signed. No connection has this id.
+pub(super) const SIGNED_PIN: PeerId = PeerId(u64::MAX);
+
+impl<S: Storage> Tree<S> {
+    /// Excludes every chain without `node` from fork choice, as a checkpoint would.
+    pub(crate) fn set_signed_node(&mut self, node: Option<HeaderNode>) {
+        match node {
+            Some(node) => self.set_pin(SIGNED_PIN, node),
+            None => self.remove_pin(SIGNED_PIN),
+        }
+    }
+
+    /// The last argument of [`Tree::set_signed_node`], its highest remaining ancestor, or genesis.
+    pub(crate) fn get_signed_node(&self) -> HeaderNode {
+        self.get_pin(SIGNED_PIN)
+    }
+
+    /// Whether the chain up to `node` has the signed node.
+    pub(super) fn has_signed_node(&self, node: HeaderNode) -> bool {
+        self.pins.get(&SIGNED_PIN).is_none_or(|signed| self.is_ancestor(*signed, node))
+    }
+
+    /// Finds `id`, also if it was discarded while it was in [`Tree::missing_signed_blocks`]. The
+    /// work of a discarded header is only a lower bound.
+    pub(crate) fn locate_signed(&self, id: BlockId) -> Result<Option<HeaderNode>> {
+        let has_sample = |branch: &&Branch| {
+            branch.is_truncated()
+                && (branch.tip.id == id || branch.samples.binary_search(&id).is_ok())
+        };
+        Ok(self.locate(self.get_genesis(), id)?.or_else(|| {
+            let branch = self.branches.values().rfind(has_sample)?;
+            cov_mark::hit!(signed_block_was_discarded);
+            Some(HeaderNode { log: branch.tip.log, id, work: branch.base.work })
+        }))
+    }
+
+    /// Makes peers send again each branch that may have discarded a missing signed block unnoticed.
+    /// Returns whether there was one.
+    pub(crate) fn refetch_unchecked_branches(&mut self) -> Result<bool> {
+        let is_unchecked = |branch: &&Branch| {
+            let heights = branch.stored_height + 1..=branch.tip.id.height;
+            let mut blocks = self.missing_signed_blocks.iter();
+            blocks.any(|id| heights.contains(&id.height) && !branch.samples.contains(id))
+                && branch.tip.log != self.get_signed_node().log
+        };
+        let logs: Vec<_> =
+            self.branches.values().filter(is_unchecked).map(|it| it.tip.log).collect();
+        logs.iter().try_for_each(|log| self.remove_branch(*log)).map(|()| !logs.is_empty())
+    }
+}
