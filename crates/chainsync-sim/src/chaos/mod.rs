@@ -50,6 +50,8 @@ pub enum Profile {
     QuarterRate,
     /// The same with a third, at which the work rule is expected to fail for rare seeds.
     ThirdRate,
+    /// The same with half, as a control in which liars often succeed.
+    HalfRate,
     /// The same with unlimited work and one stolen key, against a node with signers.
     Signers,
 }
@@ -136,6 +138,7 @@ impl Run {
             Profile::Outages => forks::draw_seed(seed, &mut rng, &forks::NEAR_PEER, allows_signers),
             Profile::QuarterRate => forgers::draw_seed(seed, &mut rng, Defense::WorkRule(0.25)),
             Profile::ThirdRate => forgers::draw_seed(seed, &mut rng, Defense::WorkRule(1.0 / 3.0)),
+            Profile::HalfRate => forgers::draw_seed(seed, &mut rng, Defense::WorkRule(0.5)),
             Profile::Signers => forgers::draw_seed(seed, &mut rng, Defense::Signers),
         };
         let (parameters, mut setup) = draw
@@ -319,6 +322,12 @@ impl Run {
                             || has_signers
                                 && it.main_work >= honest_work
                                 && !honest.contains_block(it.main_tip)
+                    });
+                    // A chain that runs in real time stops growing, and its tip may age first.
+                    is_synced[index] |= status.is_some_and(|it| {
+                        it.main_work == honest_work
+                            && node.metrics().tip_age.as_secs() > it.max_tip_age_seconds
+                            && matches!(it.stall_reason, Some(StallReason::StaleTip { .. }))
                     });
                     let is_late = now > *finished_at[index].get_or_insert(now) + SYNCED_TIMEOUT;
                     require!(is_synced[index] || !is_late, Status, "not synced: {status:?}");

@@ -50,6 +50,14 @@ fn liars_with_unlimited_work_succeed_without_signers() {
 }
 
 #[test]
+fn liars_with_half_the_work_rate_can_pass_the_work_rule() {
+    let is_forged = |seed| {
+        run_profile_seed(Profile::HalfRate, seed).is_err_and(|it| it.rule == Rule::ForgedCommit)
+    };
+    assert!((0..2000).into_par_iter().any(is_forged));
+}
+
+#[test]
 fn seed_replays_exactly() {
     for seed in 0..10 {
         assert_eq!(run_seed(seed), run_seed(seed));

@@ -181,6 +181,11 @@ impl BlockTree {
     fn create_hostile_spec(&self, peer_seed: u64, base_height: u64, count: u64) -> SegmentSpec {
         let seed = derive_seed(derive_seed(self.plan.seed, HOSTILE_SEED_INDEX), peer_seed);
         let mut spec = self.create_spec(seed, base_height, count);
+        if base_height == 0 {
+            // Genesis is years older than the first honest block.
+            let first_time = self.honest_branches[0].get_timestamp(1);
+            spec.timestamps.base_timestamp = first_time - self.rules().block_spacing.as_secs();
+        }
         // The whole branch exists from the start.
         spec.timestamps.initial_tip_height = base_height + count;
         spec
