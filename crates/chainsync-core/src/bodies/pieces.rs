@@ -22,7 +22,7 @@ const PART_DURATION: Seconds = 0.25;
 const PART_ROUND_TRIPS: f64 = 2.0;
 
 pub(super) fn supports_pieces(peer: &Peer) -> bool {
-    peer.capabilities.features.contains(Features::PIECES)
+    peer.capabilities.features.contains(Features::PIECES) && peer.disputed_height.is_none()
 }
 
 impl Pass<'_> {
@@ -156,6 +156,11 @@ impl Bodies {
                 return None;
             }
             AssemblyState::Disputed => {
+                for sender in assembly.list_senders().into_iter().filter(|_| key.is_some()) {
+                    if let Some(peer) = peers.get_mut(&sender) {
+                        peer.disputed_height = Some(run.first_height);
+                    }
+                }
                 self.transfers.join_pieces(peers, run);
                 return None;
             }
@@ -191,6 +196,9 @@ impl Bodies {
         {
             let reason = format!("false pieces of the body at height {}", run.first_height);
             peers.close(liar, DisconnectCause::Violation(reason));
+        }
+        for peer in peers.values_mut().filter(|_| is_valid) {
+            peer.disputed_height.take_if(|height| *height == run.first_height);
         }
         if is_valid || assembly.get_state() == AssemblyState::Complete(request.0, request.1) {
             self.transfers.join_pieces(peers, run);

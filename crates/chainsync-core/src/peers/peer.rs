@@ -32,6 +32,9 @@ pub(crate) struct Peer {
     pub(crate) common_height: u64,
     /// Bodies that it announced beyond its contiguous range.
     pub(crate) announced: HeightSet,
+    /// A body on whose content it disagrees with another peer. Until that is settled it gets no
+    /// request for pieces, so a liar spoils few bodies.
+    pub(crate) disputed_height: Option<u64>,
     /// The pieces that it announced of incomplete bodies, by height.
     announced_pieces: BTreeMap<u64, u128>,
     /// When it last showed that it is itself downloading.
@@ -62,6 +65,7 @@ impl Peer {
             is_proving: false,
             common_height: 0,
             announced: HeightSet::default(),
+            disputed_height: None,
             announced_pieces: BTreeMap::new(),
             relayed_at: None,
             useful_at: now,

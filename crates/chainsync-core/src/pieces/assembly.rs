@@ -189,6 +189,10 @@ impl Assembly {
         self.content.lock().true_digest = Some((body_length, root));
     }
 
+    pub(crate) fn list_senders(&self) -> BTreeSet<PeerId> {
+        self.content.lock().claims.iter().map(|(peer, _)| *peer).collect()
+    }
+
     /// Returns the senders that are proven to have lied, given that the body from `request` has
     /// just been found valid or not. An honest peer sends only what it has verified.
     pub(crate) fn find_liars(

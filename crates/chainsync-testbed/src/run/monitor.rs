@@ -84,8 +84,9 @@ impl Monitor<'_> {
         let entries = client.fetch_peers().unwrap_or_default();
         let record = &mut self.node.lock_state().record;
         for entry in entries.into_iter().filter(|entry| entry.state == PeerState::Banned) {
-            let socket_ip = entry.address.parse::<SocketAddr>().map(|address| address.ip());
-            let ip = socket_ip.or(entry.address.parse());
+            let address = entry.address.trim_start_matches("native://");
+            let socket_ip = address.parse::<SocketAddr>().map(|address| address.ip());
+            let ip = socket_ip.or(address.parse());
             let Some(host) = ip.ok().and_then(|ip| hosts.get(&ip)) else { continue };
             if plan.is_honest(*host) {
                 let cause = format!("banned for {:?}", entry.last_error.unwrap_or_default());

@@ -48,6 +48,7 @@ define_scenario_tests! {
     blocked_executor,
     both_protocols,
     every_behavior,
+    false_pieces,
     fleet,
     forged_tip_and_bad_bodies,
     fork_above_anchor,
