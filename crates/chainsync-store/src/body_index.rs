@@ -19,8 +19,6 @@ use crate::segments::{DATA_OFFSET, Extent, Segment};
 pub(crate) const INDEX_FILE: &str = "index";
 /// Divides the sector size, so that no entry spans two sectors.
 pub(crate) const ENTRY_LENGTH: usize = 32;
-/// Marks an entry whose tag has the frame's length in its lowest 32 bits.
-const FRAME_FLAG: u32 = 1 << 31;
 /// Entries in one read of a search by segment.
 const SEARCH_ENTRY_COUNT: usize = 2048;
 
@@ -29,8 +27,6 @@ const SEARCH_ENTRY_COUNT: usize = 2048;
 pub struct BodyLocation {
     pub(crate) segment: u32,
     pub(crate) offset: u32,
-    /// The stored length if the body is compressed, and otherwise 0.
-    pub(crate) frame_length: u32,
     /// Length of the body in bytes.
     pub length: u32,
 }
@@ -58,25 +54,20 @@ impl Entry {
         let mut fields = &mut bytes[..];
         fields.put_u32_le(self.location.segment);
         fields.put_u32_le(self.location.offset);
-        let BodyLocation { length, frame_length, .. } = self.location;
-        if frame_length == 0 {
-            fields.put_u32_le(length);
-            fields.put_u128_le(self.tag);
-        } else {
-            fields.put_u32_le(length | FRAME_FLAG);
-            fields.put_u128_le(self.tag >> 32 << 32 | u128::from(frame_length));
-        }
+        fields.put_u32_le(self.location.length);
+        fields.put_u128_le(self.tag);
         write_checksum(height, &mut bytes);
         bytes
     }
 
     pub(crate) fn decode(height: u64, bytes: &[u8; ENTRY_LENGTH]) -> Option<Self> {
         let mut fields = verify_checksum(height, bytes)?;
-        let [segment, offset, length] = [(); 3].map(|()| fields.get_u32_le());
-        let tag = fields.get_u128_le();
-        let frame_length = if length & FRAME_FLAG == 0 { 0 } else { tag as u32 };
-        let location = BodyLocation { segment, offset, frame_length, length: length & !FRAME_FLAG };
-        (offset >= DATA_OFFSET).then_some(Self { location, tag })
+        let location = BodyLocation {
+            segment: fields.get_u32_le(),
+            offset: fields.get_u32_le(),
+            length: fields.get_u32_le(),
+        };
+        (location.offset >= DATA_OFFSET).then(|| Self { location, tag: fields.get_u128_le() })
     }
 }
 
@@ -123,8 +114,7 @@ impl BodyIndex {
         let pending = &mut self.batches.lock().pending;
         pending.segments.insert(segment, extent.segment.clone());
         for (height, (hash, length)) in extent.run.heights().zip(bodies) {
-            let location =
-                BodyLocation { segment, offset, frame_length: extent.frame_length, length };
+            let location = BodyLocation { segment, offset, length };
             pending.entries.insert(height, Entry { location, tag: compute_tag(&hash) });
             offset += length;
         }
@@ -156,9 +146,7 @@ impl BodyIndex {
             }
         }
         let locations = entries.into_iter().zip(hashes).map(|(entry, hash)| {
-            entry
-                .filter(|entry| entry.tag >> 32 == compute_tag(&hash) >> 32)
-                .map(|entry| entry.location)
+            entry.filter(|entry| entry.tag == compute_tag(&hash)).map(|entry| entry.location)
         });
         Ok(locations.collect())
     }

@@ -59,8 +59,6 @@ pub struct Options {
     /// Whether bodies bypass the page cache where the filesystem supports it. Default: `true`.
     /// `false` selects the fallback, which costs more CPU; see `journal/store-writes.md`.
     pub direct_io: bool,
-    /// Whether a run of one body is written as a Zstandard frame. Default: `false`.
-    pub compression: bool,
     /// Bytes after which a new segment file starts. It is the unit of pruning and preallocation.
     pub segment_length: u32,
     /// Most pruned segments that are kept to be overwritten, which is faster than allocating new
@@ -79,7 +77,6 @@ impl Default for Options {
         Self {
             access: Access::ReadWrite,
             direct_io: true,
-            compression: false,
             segment_length: 64 << 20,
             max_spare_segments: 64,
             background_maintenance: true,

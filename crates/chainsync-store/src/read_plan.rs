@@ -16,8 +16,6 @@ pub(crate) struct Read {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ReadPlan {
     pub(crate) reads: Vec<Read>,
-    /// The range of the frame from which the only body is decompressed, if it has one.
-    pub(crate) frame_range: Option<Range<usize>>,
     body_ranges: Vec<Range<usize>>,
 }
 
@@ -30,18 +28,6 @@ impl ReadPlan {
     ) -> Self {
         let mut plan = Self::default();
         for location in locations {
-            if location.frame_length > 0 {
-                if plan.body_ranges.is_empty() {
-                    plan.try_push(
-                        BodyLocation { length: location.frame_length, ..location },
-                        usize::MAX,
-                    );
-                    plan.frame_range = plan.body_ranges.pop();
-                    let start = plan.get_buffer_length();
-                    plan.body_ranges.push(start..start + location.length as usize);
-                }
-                break;
-            }
             let limit = if plan.body_ranges.is_empty() { usize::MAX } else { max_buffer_length };
             if !plan.try_push(location, limit) {
                 break;
@@ -82,11 +68,7 @@ impl ReadPlan {
 
     /// Returns the least length of the buffer, a multiple of [`ALIGNMENT`].
     pub fn get_buffer_length(&self) -> usize {
-        let body_end = self.body_ranges.last().map_or(0, |range| range.end);
-        self.reads
-            .last()
-            .map_or(0, |read| read.buffer_range.end)
-            .max(body_end.next_multiple_of(ALIGNMENT))
+        self.reads.last().map_or(0, |read| read.buffer_range.end)
     }
 
     /// Returns the range of each planned body in the buffer. They ascend if the locations were

@@ -103,7 +103,6 @@ pub struct Extent {
     pub(crate) segment: Arc<Segment>,
     pub(crate) offset: u32,
     pub(crate) length: usize,
-    pub(crate) frame_length: u32,
     pub(crate) run: Run,
 }
 
@@ -252,7 +251,6 @@ impl Segments {
             extents.push(Extent {
                 segment: tail.segment.clone(),
                 offset: tail.length,
-                frame_length: 0,
                 length,
                 run,
             });

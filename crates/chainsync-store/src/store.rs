@@ -23,14 +23,11 @@ use crate::{
     ALIGNMENT, AlignedBuffer, BodyLocation, Extent, Genesis, OpenError, Options, ReadPlan,
 };
 
-thread_local!(static FRAME_BUFFERS: std::cell::RefCell<Vec<AlignedBuffer>> = Default::default());
-
 /// The headers, bodies and commit record of one chain. Clones share them; dropping the last clone
 /// releases the directory lock. Only one thread at a time may call the `&mut` methods of
 /// [`Storage`], on whichever clone.
 #[derive(Clone, Debug)]
 pub struct Store {
-    uses_compression: bool,
     maintenance: Option<Arc<Maintenance>>,
     shared: Arc<Shared>,
 }
@@ -51,10 +48,7 @@ impl Store {
         let maintenance = (options.background_maintenance && shared.poison.check().is_ok())
             .then(|| Maintenance::start(shared.clone()).map(Arc::new))
             .transpose()?;
-        Ok((
-            Self { uses_compression: options.compression, maintenance, shared },
-            Recovered { state, header_count },
-        ))
+        Ok((Self { maintenance, shared }, Recovered { state, header_count }))
     }
 
     /// Fails with the error that poisoned the store, which may come from its background thread.
@@ -112,36 +106,8 @@ impl Store {
             check_buffer(buffer, padded_length)?;
             padded_runs.push(RunData { run, buffer: &buffer[..padded_length], length });
         }
-        FRAME_BUFFERS.with_borrow_mut(|buffers| {
-            let mut frame_lengths = vec![0; runs.len()];
-            let count = if self.uses_compression { runs.len() } else { 0 };
-            buffers.resize_with(buffers.len().max(count), || AlignedBuffer::new(ALIGNMENT));
-            let mut padded_runs = padded_runs;
-            for (index, buffer) in buffers.iter_mut().enumerate().take(count) {
-                let data = &mut padded_runs[index];
-                if data.run.block_count() > 1 {
-                    continue;
-                }
-                if buffer.len() < data.buffer.len() {
-                    *buffer = AlignedBuffer::new(data.buffer.len());
-                }
-                let output = &mut buffer[..data.length.saturating_sub(ALIGNMENT)];
-                if let Ok(length) = zstd_safe::compress(output, &data.buffer[..data.length], -1) {
-                    frame_lengths[index] = length as u32;
-                    data.buffer = &buffer[..length.next_multiple_of(ALIGNMENT)];
-                }
-            }
-            let total_length = padded_runs.iter().map(|data| data.buffer.len()).sum();
-            let mut extents = self
-                .shared
-                .write_gate
-                .run_write(total_length, || self.shared.segments.write(&padded_runs))?;
-            extents
-                .iter_mut()
-                .zip(frame_lengths)
-                .for_each(|(extent, length)| extent.frame_length = length);
-            Ok(extents)
-        })
+        let total_length = padded_runs.iter().map(|data| data.buffer.len()).sum();
+        self.shared.write_gate.run_write(total_length, || self.shared.segments.write(&padded_runs))
     }
 
     /// Puts a written run in the index, replacing any entries at its heights. `headers` and
@@ -195,12 +161,6 @@ impl Store {
             if !self.shared.segments.read(read.segment, read.offset as u64, target)? {
                 return Ok(false);
             }
-        }
-        if let (Some(frame), [body]) = (&plan.frame_range, plan.get_body_ranges()) {
-            let (input, output) = buffer.split_at_mut(body.start);
-            return Ok(
-                zstd_safe::decompress(&mut output[..body.len()], &input[frame.clone()]).is_ok()
-            );
         }
         Ok(true)
     }

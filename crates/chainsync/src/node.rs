@@ -104,12 +104,6 @@ impl Node {
         self
     }
 
-    /// Stores large bodies compressed. Experimental; see `journal/compression.md`.
-    pub fn compressed_store(mut self, is_enabled: bool) -> Self {
-        self.store_options.compression = is_enabled;
-        self
-    }
-
     /// Writes bodies through the page cache instead of with direct I/O. Off by default because it
     /// costs several times the CPU; it helps only on a filesystem whose direct I/O is slow. See
     /// `journal/store-writes.md`.

@@ -125,6 +125,4 @@ pub struct PolicyTable {
     /// slower and uses 67% more CPU; turn it on if the filesystem accepts `O_DIRECT` but handles it
     /// badly. See `journal/store-writes.md`.
     pub buffered_writes: bool,
-    /// Stores large bodies compressed. Experimental; see `journal/compression.md`.
-    pub compressed_store: bool,
 }

@@ -128,7 +128,6 @@ impl Settings {
             .native_listen_address(file.native_listen_address)
             .upload_limit(file.upload_rate.map(|rate| rate.0))
             .compression(file.compression.unwrap_or(true))
-            .compressed_store(file.policy.compressed_store)
             .buffered_writes(file.policy.buffered_writes);
         node.validate()?;
         Ok(node)
