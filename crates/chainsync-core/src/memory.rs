@@ -54,7 +54,7 @@ impl Memory {
             body_capacity: round_up_capacity(max_body_length),
             unproven_bodies: budget.create_share(budget.limit() / 3),
             suspect_bodies: budget.create_share(budget.limit() / 16),
-            partial_bodies: budget.create_share(budget.limit() / 3),
+            partial_bodies: budget.create_share(budget.limit() / 5 * 3),
             inbound_headers: headers.create_share(headers.limit() / 4),
             headers,
             budget,

@@ -22,6 +22,11 @@ const ARRIVAL_SLACK: Seconds = 0.3;
 const ARRIVAL_MARGIN: f64 = 2.0;
 /// No run is too urgent for a peer that needs at most this multiple of the best peer's time.
 const MAX_ARRIVAL_RATIO: f64 = 1.25;
+/// A peer's credit lasts for a number of round trips plus a delay. It is highest where an idle peer
+/// costs rate, which also lets TCP double its window, and lowest where it takes memory from others.
+const PEER_LIMITED_CREDIT: (f64, Seconds) = (2.25, 0.06);
+const LINK_LIMITED_CREDIT: (f64, Seconds) = (1.25, 0.06);
+const MEMORY_LIMITED_CREDIT: (f64, Seconds) = (1.1, 0.01);
 /// Runs of one size class that are examined for one request, which bounds its cost.
 const MAX_SCAN_COUNT: usize = 256;
 /// Ordinary requests leave the rest of a connection's pipeline to headers and the head run.
@@ -32,6 +37,15 @@ const MAX_WRITE_QUEUE_TIME: Seconds = 2.0;
 const MIN_WRITE_QUEUE_BYTES: f64 = 30e6;
 /// While a limit leaves peers idle, one of them is measured at this interval.
 const PROBE_INTERVAL: Seconds = 1.0;
+/// It has the first rank for this many round trips, which slow start needs, within the following times.
+const PROBE_ROUND_TRIPS: f64 = 12.0;
+const MIN_PROBE_TIME: Seconds = 0.4;
+const MAX_PROBE_TIME: Seconds = 3.0;
+/// A peer that is too slow for every run is assumed twice as fast after each such idle time. The time
+/// doubles with each failure.
+const MEASUREMENT_LIFETIME: Seconds = 10.0;
+/// A body whose header has no length must be in time at this multiple of the mean.
+const UNKNOWN_LENGTH_MARGIN: f64 = 1.5;
 /// Peers that hold only the first queued runs get those to themselves if they sum to this part of
 /// the rate, which bounds how much commits slow down meanwhile.
 const MIN_PARTIAL_RATE_FRACTION: f64 = 0.125;
@@ -46,6 +60,7 @@ pub(super) struct Assigner {
     probe: Option<(PeerId, Seconds)>,
     /// Time for which the requested bytes occupy the link.
     queue_delay: Seconds,
+    transfer_count: f64,
 }
 
 impl Assigner {
@@ -57,12 +72,17 @@ impl Assigner {
         self.queue_delay
     }
 
+    /// The admitted transfers at the start of the last pass.
+    pub(super) fn transfer_count(&self) -> f64 {
+        self.transfer_count
+    }
+
     pub(super) fn assign_runs(
         &mut self,
         pass: &mut Pass,
         distribution: &Distribution,
     ) -> Result<()> {
-        self.queue_delay = 0.0;
+        (self.queue_delay, self.transfer_count) = (0.0, 0.0);
         if pass.window().has_queued_runs()
             && let Some(bottleneck) = self.fill_credits(pass, distribution)?
         {
@@ -85,66 +105,57 @@ impl Assigner {
         let bottleneck = self.get_bottleneck(pass.now());
         let mut plan = Plan::new(pass, distribution, bottleneck);
         self.queue_delay = plan.load.bytes / plan.total_rate;
+        pass.is_memory_short =
+            bottleneck == Some(Bottleneck::Memory) && !pass.congestion.is_saturated();
         let probe_index = bottleneck.and_then(|_| self.choose_probe(pass, &plan.offers));
-        for index in probe_index.into_iter().chain(0..plan.offers.len()) {
-            let id = plan.offers[index].peer;
-            let mut is_probe =
-                Some(index) == probe_index && pass.get_peer(id).1.requests.is_empty();
-            while plan.has_credit(pass, id) {
-                let Some(slot) = plan.choose_run(pass, index) else { break };
-                let previous = plan.measure_load(pass, id);
-                let load = Load {
-                    transfer_count: plan.load.transfer_count - previous.transfer_count
-                        + plan.compute_weight(plan.offers[index].rate),
-                    bytes: plan.load.bytes + pass.window().estimate_length(slot),
-                };
-                if slot.run.first_height > pass.context.commit_limit
-                    && pass.context.prefetch_window.is_some_and(|window| load.bytes > window)
-                {
-                    return Ok(Some(Bottleneck::Link));
-                }
-                if !is_probe && !pass.congestion.allows(load, plan.round_trip) {
-                    return Ok(Some(Bottleneck::Link));
-                }
-                let class = pass.get_peer(id).1.get_memory_class();
-                if !pass.request(id, slot.key(), class)? {
-                    if class == MemoryClass::Body {
-                        return Ok(Some(Bottleneck::Memory));
-                    }
-                    break;
-                }
-                let (peer, source) = pass.get_peer(id);
-                let bytes = plan.load.bytes - previous.bytes + plan.measure_load(pass, id).bytes;
-                plan.load = Load { bytes, ..load };
-                plan.offers[index] = pass.create_offer(id, peer, source);
-                if std::mem::take(&mut is_probe) {
-                    self.probe = Some((id, pass.now()));
-                    break;
-                }
+        let mut bottleneck = None;
+        for index in probe_index
+            .into_iter()
+            .chain((0..plan.offers.len()).filter(|it| Some(*it) != probe_index))
+        {
+            bottleneck = plan.fill_credit(pass, index, Some(index) == probe_index)?;
+            if bottleneck.is_some() {
+                break;
             }
         }
-        Ok(None)
+        self.transfer_count = plan.load.transfer_count;
+        Ok(bottleneck)
     }
 
     /// Under a limit only the first peers get requests, and a faster one that was measured on a
     /// busy link would never be found. Returns the index of the peer that has been idle longest.
-    fn choose_probe(&self, pass: &Pass, offers: &[Offer]) -> Option<usize> {
-        let is_running = |(id, started_at): (PeerId, Seconds)| {
-            let source = pass.transfers.sources.get(&id);
-            pass.now() - started_at < PROBE_INTERVAL
-                || source.is_some_and(|it| {
-                    !it.requests.is_empty() && it.requested_at == Some(started_at)
-                })
-        };
-        if (pass.congestion.is_draining() && pass.congestion.is_saturated())
-            || self.probe.is_some_and(is_running)
+    fn choose_probe(&mut self, pass: &Pass, offers: &[Offer]) -> Option<usize> {
+        let now = pass.now();
+        let elapsed = self.probe.map_or(f64::INFINITY, |(_, started_at)| now - started_at);
+        if let Some(index) =
+            offers.iter().position(|it| self.probe.is_some_and(|(id, _)| id == it.peer))
+        {
+            let (peer, source) = pass.get_peer(offers[index].peer);
+            if elapsed
+                < (PROBE_ROUND_TRIPS * peer.link.round_trip).clamp(MIN_PROBE_TIME, MAX_PROBE_TIME)
+            {
+                return Some(index);
+            }
+            if !source.requests.is_empty()
+                && elapsed < MAX_PROBE_TIME
+                && pass.congestion.is_saturated()
+            {
+                return None;
+            }
+        }
+        if elapsed < PROBE_INTERVAL
+            || (pass.congestion.is_saturated() && self.queue_delay > PROBE_INTERVAL)
         {
             return None;
         }
         let sources = offers.iter().map(|offer| pass.get_peer(offer.peer).1).enumerate();
-        let idle = sources.filter(|(_, it)| it.requests.is_empty() && it.get_failure_count() == 0);
+        let idle = sources.filter(|(_, it)| it.requests.is_empty() && it.get_failure_count() <= 1);
         let times = idle.map(|(index, source)| (index, source.requested_at.unwrap_or(f64::MIN)));
-        times.min_by(|left, right| left.1.total_cmp(&right.1)).map(|(index, _)| index)
+        let (index, requested_at) = times.min_by(|left, right| left.1.total_cmp(&right.1))?;
+        (now - requested_at > MAX_PROBE_TIME).then(|| {
+            self.probe = Some((offers[index].peer, now));
+            index
+        })
     }
 }
 
@@ -154,22 +165,22 @@ struct Plan<'a> {
     offers: Vec<Offer>,
     load: Load,
     total_rate: f64,
-    /// Means over the sending peers, weighted by their rates.
-    transfer_rate: f64,
+    /// The mean over the sending peers, weighted by their rates.
     round_trip: Seconds,
     /// Runs below this height are left to the peers that hold no others.
     shared_height: u64,
-    is_memory_short: bool,
+    /// The limit that recently stopped requests; without one, the peers are the limit.
+    bottleneck: Option<Bottleneck>,
 }
 
 impl<'a> Plan<'a> {
     fn new(pass: &Pass, distribution: &'a Distribution, bottleneck: Option<Bottleneck>) -> Self {
         let offers = pass.collect_offers();
-        let (mut rate_sum, mut square_sum, mut round_trip_sum) = (f64::MIN_POSITIVE, 0.0, 0.0);
+        let (mut rate_sum, mut round_trip_sum) = (f64::MIN_POSITIVE, 0.0);
         for offer in offers.iter().filter(|offer| is_sending(pass, offer.peer)) {
-            rate_sum += offer.rate;
-            square_sum += offer.rate * offer.rate;
-            round_trip_sum += offer.rate * pass.get_peer(offer.peer).0.link.round_trip;
+            let link = &pass.get_peer(offer.peer).0.link;
+            rate_sum += link.get_rate();
+            round_trip_sum += link.get_rate() * link.round_trip;
         }
         // At the start, single peers are measured sooner than the total.
         let best_rate = offers.first().map_or(0.0, |offer| offer.rate);
@@ -177,16 +188,24 @@ impl<'a> Plan<'a> {
             distribution,
             offers,
             load: Load::default(),
-            total_rate: pass.congestion.get_rate().max(best_rate),
-            transfer_rate: square_sum / rate_sum,
+            total_rate: pass.congestion.get_rate().max(if pass.congestion.is_saturated() {
+                0.0
+            } else {
+                best_rate
+            }),
             round_trip: round_trip_sum / rate_sum,
             shared_height: 0,
-            is_memory_short: bottleneck == Some(Bottleneck::Memory),
+            bottleneck,
         };
         for index in 0..plan.offers.len() {
-            let load = plan.measure_load(pass, plan.offers[index].peer);
-            plan.load.transfer_count += load.transfer_count;
-            plan.load.bytes += load.bytes;
+            let id = plan.offers[index].peer;
+            if is_sending(pass, id) {
+                plan.load.bytes += pass.get_peer(id).0.link.get_backlog();
+                // A transfer that is about to end competes with the idle peers for its continuation.
+                if !plan.has_credit(pass, id) {
+                    plan.load.transfer_count += plan.compute_weight(pass, id);
+                }
+            }
         }
         if bottleneck.is_none() {
             plan.shared_height = plan.find_shared_height(pass);
@@ -194,19 +213,58 @@ impl<'a> Plan<'a> {
         plan
     }
 
-    /// The part of a transfer that one at `rate` counts for.
-    fn compute_weight(&self, rate: f64) -> f64 {
-        (rate / self.transfer_rate).min(1.0)
+    /// The part of a transfer that the peer counts for: less than 1 if it is known to be slower than others.
+    fn compute_weight(&self, pass: &Pass, id: PeerId) -> f64 {
+        let (peer, source) = pass.get_peer(id);
+        if source.record.rate.is_some()
+            && peer.link.has_recent_payload(pass.now())
+            && !source.requests.is_empty()
+            && !peer.link.is_in_slow_start(pass.now())
+        {
+            (peer.link.get_recent_rate() / pass.congestion.get_transfer_rate()).min(1.0)
+        } else if pass.congestion.is_saturated() || pass.congestion.is_draining() {
+            1.0
+        } else {
+            source.record.rate_fraction.map_or(1.0, |fraction| (2.0 * fraction).min(1.0))
+        }
     }
 
-    fn measure_load(&self, pass: &Pass, id: PeerId) -> Load {
+    /// Sends requests to the peer of the offer at `index`. Returns a limit that also stops later peers.
+    fn fill_credit(
+        &mut self,
+        pass: &mut Pass,
+        index: usize,
+        is_probe: bool,
+    ) -> Result<Option<Bottleneck>> {
+        let id = self.offers[index].peer;
+        let transfer_count = self.load.transfer_count + self.compute_weight(pass, id);
+        // A transfer that is far faster than the others replaces several of them.
         let link = &pass.get_peer(id).0.link;
-        if !is_sending(pass, id) {
-            return Load::default();
+        let is_exempt = is_probe
+            || (is_sending(pass, id)
+                && pass.congestion.is_dominant(link.get_rate().min(link.get_recent_rate())));
+        while self.has_credit(pass, id)
+            && let Some(slot) = self.choose_run(pass, index)
+        {
+            let bytes = self.load.bytes + pass.window().estimate_length(slot);
+            let is_prefetch = slot.run.first_height > pass.context.commit_limit;
+            if (is_prefetch && pass.context.prefetch_window.is_some_and(|window| bytes > window))
+                || !(is_exempt
+                    || pass.congestion.allows(Load { transfer_count, bytes }, self.round_trip))
+            {
+                return Ok(Some(Bottleneck::Link));
+            }
+            let (peer, source) = pass.get_peer(id);
+            let (other_bytes, class) =
+                (self.load.bytes - peer.link.get_backlog(), source.get_memory_class());
+            if !pass.request(id, slot.key(), class)? {
+                return Ok((class == MemoryClass::Body).then_some(Bottleneck::Memory));
+            }
+            let (peer, source) = pass.get_peer(id);
+            self.load = Load { transfer_count, bytes: other_bytes + peer.link.get_backlog() };
+            self.offers[index] = pass.create_offer(id, peer, source);
         }
-        let transfer_count =
-            if link.is_measured() { self.compute_weight(link.get_rate()) } else { 1.0 };
-        Load { transfer_count, bytes: link.get_backlog() }
+        Ok(None)
     }
 
     /// Lagging peers and those on a fork are useful only until the runs that they hold are taken.
@@ -241,7 +299,16 @@ impl<'a> Plan<'a> {
             TransferState::Overdue => link.get_request_count() == 1 && source.is_reliable(),
             TransferState::Stalled => false,
             TransferState::Active => {
-                let credit = link.get_body_credit(self.is_memory_short);
+                let (round_trip_count, delay) = match self.bottleneck {
+                    _ if link.is_in_slow_start(now) && !pass.congestion.is_saturated() => {
+                        PEER_LIMITED_CREDIT
+                    }
+                    None => PEER_LIMITED_CREDIT,
+                    Some(Bottleneck::Memory) => MEMORY_LIMITED_CREDIT,
+                    Some(_) => LINK_LIMITED_CREDIT,
+                };
+                let credit = link.get_rate().max(link.get_recent_rate())
+                    * (round_trip_count * link.round_trip + delay);
                 link.get_active_backlog() < credit.min(source.get_max_credit())
             }
         }
@@ -288,17 +355,21 @@ impl<'a> Plan<'a> {
                 slots.find(|slot| self.may_request(pass, offer, slot))
             };
             let first = find_from(start)?;
-            if window.estimate_distance(first) >= min_distance
+            let is_in_time = |slot: &&Slot| self.is_before_deadline(pass, offer, slot);
+            if (window.estimate_distance(first) >= min_distance && is_in_time(&first))
                 || !self.has_faster_peer(pass, index, first)
             {
                 return Some(first);
             }
-            find_from(min_distance)
+            find_from(min_distance.max(start)).filter(is_in_time)
         });
         let compute_laxity = |slot: &Slot| {
             window.estimate_distance(slot) / self.total_rate
                 - ARRIVAL_MARGIN * offer.estimate_arrival(window.estimate_length(slot))
         };
+        if pass.is_memory_short {
+            return choices.min_by_key(|slot| slot.key());
+        }
         choices.min_by(|left, right| compute_laxity(left).total_cmp(&compute_laxity(right)))
     }
 
@@ -321,14 +392,29 @@ impl<'a> Plan<'a> {
         distances: (f64, f64),
     ) -> Option<&'p Slot> {
         let window = pass.window();
-        let deadline = pass.executor_backlog
-            + (window.estimate_queued_bytes() + self.load.bytes) / self.total_rate;
-        let is_in_time =
-            |slot: &&Slot| offer.estimate_arrival(window.estimate_length(slot)) < deadline;
+        let (peer, source) = pass.get_peer(offer.peer);
+        let idle_time = pass.now() - peer.link.active_at.max(source.requested_at.unwrap_or(0.0));
+        let lifetime = MEASUREMENT_LIFETIME * f64::from(1 << source.get_failure_count().min(6));
+        // Only a request can show that an idle peer has become faster.
+        let optimism = if source.requests.is_empty() {
+            (idle_time / lifetime).floor().min(32.0).exp2()
+        } else {
+            1.0
+        };
+        let offer = &Offer { rate: offer.rate * optimism, start: offer.start / optimism, ..*offer };
         (0..SIZE_CLASS_COUNT).rev().find_map(|size_class| {
             let slots = window.iter_size_class(size_class, distances).rev().take(MAX_SCAN_COUNT);
-            slots.take_while(is_in_time).find(|slot| self.may_request(pass, offer, slot))
+            let mut slots = slots.take_while(|slot| self.is_before_deadline(pass, offer, slot));
+            slots.find(|slot| slot.attempts.is_empty() && self.may_request(pass, offer, slot))
         })
+    }
+
+    /// Whether the peer would deliver `slot` before the others have delivered all queued runs.
+    fn is_before_deadline(&self, pass: &Pass, offer: &Offer, slot: &Slot) -> bool {
+        let margin = if slot.length.is_some() { 1.0 } else { UNKNOWN_LENGTH_MARGIN };
+        let bytes = pass.window().estimate_queued_bytes() + self.load.bytes;
+        offer.estimate_arrival(margin * pass.window().estimate_length(slot))
+            < pass.executor_backlog + ARRIVAL_SLACK + bytes / self.total_rate
     }
 }
 
@@ -342,5 +428,13 @@ fn is_useful(pass: &Pass, offer: &Offer, slot: &Slot) -> bool {
 /// Whether the peer's bodies, cancelled ones included, occupy the link or are about to.
 fn is_sending(pass: &Pass, id: PeerId) -> bool {
     let link = &pass.context.peers[&id].link;
-    link.get_state(pass.now()) == TransferState::Active && link.has_body_request()
+    let is_expected = match link.get_state(pass.now()) {
+        TransferState::Active => true,
+        // The queue of a full link delays the first byte.
+        TransferState::Overdue => {
+            link.iter_replies(pass.now()).next().is_some_and(|it| it.arrival.is_finite())
+        }
+        TransferState::Idle | TransferState::Stalled => false,
+    };
+    is_expected && link.has_body_request()
 }

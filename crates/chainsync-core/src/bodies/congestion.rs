@@ -17,21 +17,29 @@ const MIN_SAMPLE_BYTES: f64 = 50e3;
 /// Rates that differ by less than this part count as equal.
 const RATE_TOLERANCE: f64 = 0.12;
 const INITIAL_TRANSFER_COUNT: f64 = 3.0;
-/// The limit as a multiple of the saturation point: normally, and while draining.
-const PROBE_GAIN: f64 = 2.0;
-const DRAIN_GAIN: f64 = 0.7;
+/// Fewer low samples are ignored: transfers of equal length end together, and the next start slowly.
+const MIN_LOW_SAMPLE_COUNT: u64 = 3;
+/// Growth of an expiring saturation point with each sample.
+const EXPIRY_FACTOR: f64 = 1.03;
+/// Allows one transfer besides much slower ones.
+const MIN_TRANSFER_LIMIT: f64 = 1.3;
+/// A transfer below this part of a typical one's rate is limited by its peer.
+const MIN_FAIR_SHARE: f64 = 0.4;
 /// A lower saturation point leaves nothing to drain.
 const MIN_DRAINED_COUNT: f64 = 1.7;
 /// The link counts as saturated when this multiple of the saturation point gains nothing.
-const SATURATION_RATIO: f64 = 1.4;
+const SATURATION_RATIO: f64 = 1.5;
 /// Bytes in flight up to the bandwidth-delay product plus this delay need no limit on transfers.
 const TARGET_DELAY: Seconds = 0.1;
 /// Above this delay, the controller tests whether fewer transfers fill the link.
-const DRAIN_DELAY: Seconds = 1.2;
+const DRAIN_DELAY: Seconds = 3.0;
+/// The same once the link is known to be full, where the test costs next to nothing.
+const SATURATED_DRAIN_DELAY: Seconds = 1.0;
 /// Above this delay it gives up some of the rate, to keep the progress promise.
 const CRITICAL_DELAY: Seconds = 20.0;
-/// Time from a drain that lowered the rate to the next one. It doubles each time.
-const MIN_DRAIN_BACKOFF: Seconds = 4.0;
+/// Time from a drain that lowered the rate to the next one. It quadruples each time, unless
+/// the link has been found full since.
+const MIN_DRAIN_BACKOFF: Seconds = 1.0;
 const MAX_DRAIN_BACKOFF: Seconds = 60.0;
 /// The rate estimate is a maximum that decays with this time constant.
 const RATE_DECAY_TIME: Seconds = 2.0;
@@ -42,6 +50,30 @@ const RATE_DECAY_TIME: Seconds = 2.0;
 struct Sample {
     rate: f64,
     transfer_count: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Mode {
+    /// Tests whether more transfers raise the rate.
+    Probe,
+    /// Adds few transfers, because the link is full, or because slow start would be taken for a gain.
+    Hold,
+    /// Tests whether fewer transfers keep the rate.
+    Drain,
+    /// Leaves the link to the head run.
+    Critical,
+}
+
+impl Mode {
+    /// The limit on transfers as a multiple of the saturation point.
+    fn get_gain(self) -> f64 {
+        match self {
+            Self::Probe => 2.0,
+            Self::Hold => 1.25,
+            Self::Drain => 0.7,
+            Self::Critical => 0.0,
+        }
+    }
 }
 
 /// What is requested from the peers that are sending.
@@ -60,12 +92,20 @@ pub(super) struct CongestionController {
     sampled_at: Seconds,
     sample_bytes: f64,
     transfers: BTreeMap<PeerId, (f64, Seconds)>,
+    /// The sum of the admitted transfer counts, and the number of its terms.
+    admitted: (f64, f64),
     latest: Sample,
     saturation: Sample,
+    /// Among the samples at about that rate: the rate with the fewest transfers, and one with many.
+    narrow_rate: f64,
+    widest: Sample,
+    /// Consecutive samples below the rate of the saturation point.
+    low_count: u64,
     /// The rate at which more transfers last gained nothing.
     link_rate: f64,
-    /// The limit as a multiple of the saturation point.
-    gain: f64,
+    mode: Mode,
+    /// Whether each transfer is becoming faster, as in slow start.
+    is_accelerating: bool,
     drain_at: Seconds,
     drain_backoff: Seconds,
 }
@@ -79,10 +119,15 @@ impl CongestionController {
             sampled_at: now,
             sample_bytes: 0.0,
             transfers: BTreeMap::new(),
+            admitted: (0.0, 0.0),
             latest: Sample::default(),
             saturation: Sample { rate: 0.0, transfer_count: INITIAL_TRANSFER_COUNT },
+            narrow_rate: 0.0,
+            widest: Sample::default(),
+            low_count: 0,
             link_rate: 0.0,
-            gain: PROBE_GAIN,
+            mode: Mode::Probe,
+            is_accelerating: false,
             drain_at: now,
             drain_backoff: MIN_DRAIN_BACKOFF,
         }
@@ -110,20 +155,33 @@ impl CongestionController {
         if duration >= if is_long { MAX_SAMPLE_TIME } else { MIN_SAMPLE_TIME } {
             if let Some(sample) = self.compute_sample(duration) {
                 self.apply_sample(now, sample);
+                // Without a delay to avoid, the point expires, in case a noisy sample has set it.
+                if delay < SATURATED_DRAIN_DELAY / 2.0
+                    && self.saturation.transfer_count < sample.transfer_count
+                {
+                    self.saturation.transfer_count *= EXPIRY_FACTOR;
+                }
             }
             self.transfers.clear();
-            (self.sampled_at, self.sample_bytes) = (now, 0.0);
+            (self.sampled_at, self.sample_bytes, self.admitted) = (now, 0.0, (0.0, 0.0));
         }
-        self.gain = match delay {
-            CRITICAL_DELAY.. if self.is_saturated() => 0.0,
-            CRITICAL_DELAY.. => DRAIN_GAIN,
-            DRAIN_DELAY..
-                if now >= self.drain_at && self.saturation.transfer_count > MIN_DRAINED_COUNT =>
-            {
-                DRAIN_GAIN
+        let max_delay = if self.is_saturated() { SATURATED_DRAIN_DELAY } else { DRAIN_DELAY };
+        let may_drain = now >= self.drain_at && self.saturation.transfer_count > MIN_DRAINED_COUNT;
+        self.mode = match delay {
+            CRITICAL_DELAY.. if self.is_saturated() => Mode::Critical,
+            CRITICAL_DELAY.. => Mode::Drain,
+            _ if delay > max_delay && may_drain && self.low_count > 0 => Mode::Hold,
+            _ if delay > max_delay && may_drain => Mode::Drain,
+            _ if delay > SATURATED_DRAIN_DELAY && (self.is_accelerating || self.is_saturated()) => {
+                Mode::Hold
             }
-            _ => PROBE_GAIN,
+            _ => Mode::Probe,
         };
+    }
+
+    /// Records how many transfers are admitted, in the unit of [`Load::transfer_count`].
+    pub(super) fn add_admitted_count(&mut self, transfer_count: f64) {
+        self.admitted = (self.admitted.0 + transfer_count, self.admitted.1 + 1.0);
     }
 
     fn compute_sample(&self, duration: Seconds) -> Option<Sample> {
@@ -131,45 +189,89 @@ impl CongestionController {
         let (bytes, weighted_rate) = transfers.fold((0.0, 0.0), |sums, (bytes, busy_time)| {
             (sums.0 + bytes, sums.1 + bytes * bytes / busy_time.max(duration / 4.0))
         });
-        let transfer_count = bytes / duration / (weighted_rate / bytes);
+        let transfer_count =
+            self.sample_bytes.min(2.0 * bytes) / duration / (weighted_rate / bytes);
         (bytes > 0.0).then_some(Sample { rate: self.sample_bytes / duration, transfer_count })
     }
 
     fn apply_sample(&mut self, now: Seconds, sample: Sample) {
-        tracing::trace!(now, ?sample, ?self.saturation, self.gain, "rate sample");
+        tracing::trace!(now, ?sample, ?self.saturation, ?self.mode, "rate sample");
+        let (previous_rate, was_saturated) = (self.get_transfer_rate(), self.is_saturated());
         (self.latest, self.peak_rate) = (sample, self.peak_rate.max(sample.rate));
-        let (point, count) = (&mut self.saturation, sample.transfer_count.max(1.0));
+        self.is_accelerating = self.get_transfer_rate() > (1.0 + RATE_TOLERANCE) * previous_rate;
+        let count = sample.transfer_count.max(self.admitted.0 / self.admitted.1).max(1.0);
+        let (is_draining, point) = (self.is_draining(), &mut self.saturation);
         let min_rate = (1.0 - RATE_TOLERANCE) * point.rate;
+        self.low_count = if sample.rate < min_rate { self.low_count + 1 } else { 0 };
+        if (1..MIN_LOW_SAMPLE_COUNT).contains(&self.low_count) {
+            if is_draining && !was_saturated {
+                self.postpone_drain(now);
+            }
+            return;
+        }
         if sample.rate > (1.0 + RATE_TOLERANCE) * point.rate {
-            *point = Sample { transfer_count: count.max(point.transfer_count), ..sample };
-            self.drain_at = self.drain_at.max(now + MAX_SAMPLE_TIME);
+            // Transfers that did not raise the rate in proportion are not needed for it.
+            let needed_count =
+                point.transfer_count * sample.rate / point.rate * (1.0 + RATE_TOLERANCE);
+            let transfer_count = count.min(needed_count).max(point.transfer_count);
+            self.set_saturation(Sample { transfer_count, ..sample });
+            if !was_saturated {
+                self.drain_at = self.drain_at.max(now + MAX_SAMPLE_TIME);
+            }
         } else if sample.rate >= min_rate {
-            if count > SATURATION_RATIO * point.transfer_count {
-                self.link_rate = sample.rate;
+            if count < point.transfer_count
+                && sample.rate > (1.0 - RATE_TOLERANCE / 2.0) * point.rate
+            {
+                (point.transfer_count, self.narrow_rate) = (count, sample.rate);
+            } else if is_draining && count < point.transfer_count * (1.0 - RATE_TOLERANCE) {
+                return self.postpone_drain(now);
             }
-            point.transfer_count = count.min(point.transfer_count);
-        } else {
-            if self.gain < PROBE_GAIN && now >= self.drain_at {
-                self.drain_at = now + self.drain_backoff;
-                self.drain_backoff = (2.0 * self.drain_backoff).min(MAX_DRAIN_BACKOFF);
+            if sample.transfer_count
+                > self.widest.transfer_count.min(SATURATION_RATIO * point.transfer_count)
+            {
+                self.widest = sample;
             }
+            if self.widest.transfer_count > SATURATION_RATIO * point.transfer_count
+                && self.widest.rate.min(self.narrow_rate)
+                    > (1.0 - RATE_TOLERANCE / 2.0) * point.rate.max(self.widest.rate)
+            {
+                (self.link_rate, self.drain_backoff) = (sample.rate, MIN_DRAIN_BACKOFF);
+            }
+        } else if sample.rate < min_rate * (count / point.transfer_count).min(1.0) {
             // Fewer transfers do not explain this rate, so the link or the peers have slowed down.
-            if sample.rate < min_rate * (sample.transfer_count / point.transfer_count).min(1.0) {
-                *point = Sample { transfer_count: count, ..sample };
+            self.set_saturation(Sample { transfer_count: count, ..sample });
+            if is_draining && !was_saturated {
+                self.postpone_drain(now);
             }
+        } else if is_draining || self.low_count == MIN_LOW_SAMPLE_COUNT {
+            self.postpone_drain(now);
+        }
+    }
+
+    fn set_saturation(&mut self, point: Sample) {
+        (self.saturation, self.narrow_rate, self.widest) = (point, point.rate, Sample::default());
+    }
+
+    fn postpone_drain(&mut self, now: Seconds) {
+        if now >= self.drain_at {
+            (self.drain_at, self.link_rate) = (now + self.drain_backoff, 0.0);
+            self.widest = Sample::default();
+            self.drain_backoff = (4.0 * self.drain_backoff).min(MAX_DRAIN_BACKOFF);
         }
     }
 
     /// Whether a request may be sent that brings the total to `load`. `round_trip` is the mean of
     /// the sending peers.
     pub(super) fn allows(&self, load: Load, round_trip: Seconds) -> bool {
-        let window = self.peak_rate * (PROBE_GAIN * round_trip + TARGET_DELAY);
-        load.transfer_count < (self.gain * self.saturation.transfer_count).max(1.0) + 0.5
-            || (load.bytes < window && !self.is_draining())
+        let window = self.peak_rate * (Mode::Probe.get_gain() * round_trip + TARGET_DELAY);
+        let max_count =
+            (self.mode.get_gain() * self.saturation.transfer_count).max(MIN_TRANSFER_LIMIT);
+        load.transfer_count <= max_count
+            || (load.bytes < window && self.mode == Mode::Probe && !self.is_saturated())
     }
 
     pub(super) fn is_draining(&self) -> bool {
-        self.gain < PROBE_GAIN
+        matches!(self.mode, Mode::Drain | Mode::Critical)
     }
 
     /// The payload rate over the last few tenths of a second.
@@ -185,6 +287,18 @@ impl CongestionController {
     /// The rate of a typical transfer in the last sample.
     pub(super) fn get_transfer_rate(&self) -> f64 {
         self.latest.rate / self.latest.transfer_count.max(1.0)
+    }
+
+    /// Whether a transfer at `rate` is about as fast as the others, so that the link may be its limit.
+    pub(super) fn has_fair_share(&self, rate: f64) -> bool {
+        rate > MIN_FAIR_SHARE * self.get_transfer_rate()
+    }
+
+    /// Whether a transfer at `rate` is so much faster than the others that it should never wait.
+    pub(super) fn is_dominant(&self, rate: f64) -> bool {
+        self.mode != Mode::Critical
+            && !self.is_saturated()
+            && rate > SATURATION_RATIO * self.get_transfer_rate()
     }
 
     /// Whether the rate is about one at which more transfers have gained nothing.

@@ -4,7 +4,9 @@
 //! their number doubles at a fixed interval, so that liars cost a total time and not one each.
 
 use super::distribution::Distribution;
-use super::hedge::{HEDGE_SLACK, MAX_ATTEMPT_COUNT, estimate_waste, is_worth_duplicating};
+use super::hedge::{
+    HEDGE_SLACK, MAX_ATTEMPT_COUNT, compute_drain_time, estimate_waste, is_worth_duplicating,
+};
 use super::pass::{Offer, Pass};
 use super::pieces::supports_pieces;
 use super::source::Source;
@@ -30,8 +32,6 @@ const RETRY_INTERVAL: Seconds = 8.0;
 /// A copy is compared with the others after this long plus the following round trips.
 const TRIAL_TIME: Seconds = 0.4;
 const TRIAL_ROUND_TRIPS: f64 = 3.0;
-/// A transfer below this part of a typical one's rate is limited by its peer, not by the link.
-const MIN_SHARED_RATE_FRACTION: f64 = 0.4;
 /// Time for the rates to settle after connections were closed.
 const SHEDDING_INTERVAL: Seconds = 1.0;
 /// Closing a connection must gain more than this, which exceeds the cost of a reconnect.
@@ -46,6 +46,7 @@ const IMMINENT_TIME: Seconds = 0.5;
 pub(super) struct Progress {
     pub(super) attempt: Attempt,
     pub(super) arrival: Seconds,
+    length: f64,
     pub(super) received_bytes: f64,
     /// Whether its bytes are arriving, or those of a reply that it is queued behind.
     pub(super) is_delivering: bool,
@@ -60,6 +61,7 @@ pub(super) fn collect_progress(now: Seconds, peers: &PeerTable, slot: &Slot) -> 
         Progress {
             attempt: *attempt,
             arrival: reply.map_or(0.0, |reply| reply.arrival.max(now - attempt.expected_at)),
+            length: reply.map_or(0.0, |reply| reply.length as f64),
             received_bytes: reply.map_or(0.0, |reply| reply.received as f64),
             is_delivering: reply.is_none() || link.is_delivering(now, attempt.id),
         }
@@ -109,9 +111,12 @@ impl HeadMonitor {
         while self.add_attempt(pass, distribution, allowance)? {}
         let now = pass.now();
         let progress = collect_progress(now, pass.context.peers, self.get_slot(pass));
-        let min_rate = MIN_SHARED_RATE_FRACTION * pass.congestion.get_transfer_rate();
+
         let has_fair_share = |it: &Progress| {
-            it.is_delivering && pass.context.peers[&it.attempt.peer].link.get_rate() > min_rate
+            it.is_delivering
+                && pass
+                    .congestion
+                    .has_fair_share(pass.context.peers[&it.attempt.peer].link.get_rate())
         };
         let is_shared = progress.iter().any(has_fair_share);
         let key = self.get_slot(pass).key();
@@ -199,58 +204,27 @@ impl HeadMonitor {
         allowance: f64,
     ) -> Option<PeerId> {
         let (now, slot) = (pass.now(), self.get_slot(pass));
-        let (age, length) = (now - self.since, pass.window().estimate_length(slot));
         let progress = collect_progress(now, pass.context.peers, slot);
-        let arrival = progress.first().map_or(f64::INFINITY, |best| best.arrival);
-        // The estimate of a reply that has not started is unconfirmed: if it counted, each new
-        // staller would postpone the next request, and they would be tried in turn.
-        let delivering = progress.iter().find(|it| it.is_delivering);
-        let gap = age + delivering.map_or(f64::INFINITY, |best| best.arrival);
+        let outlook = Outlook::new(pass, slot, &progress, self.since);
         let hedge_at = self.since + distribution.get_hedge_delay();
         let hedge_age = now - self.requested_at.unwrap_or(now).max(hedge_at);
         let max_count = (1.0 + hedge_age / DOUBLING_INTERVAL).exp2() as usize;
-        if arrival <= (HEDGE_SLACK + pass.executor_backlog.min(LONG_GAP) - age).max(0.0)
+        if outlook.arrival
+            <= (self.since + HEDGE_SLACK + pass.executor_backlog.min(LONG_GAP) - now).max(0.0)
             || progress.len() >= max_count.max(MAX_ATTEMPT_COUNT)
         {
             return None;
         }
-        let is_fanning_out = hedge_age > FAN_OUT_AGE && gap > LONG_GAP;
-        // On a full link, further copies only slow down one that would be in time by itself.
-        let is_link_cause = pass.congestion.is_saturated()
-            && delivering.is_some_and(|best| {
-                let rate = pass.get_peer(best.attempt.peer).0.link.get_rate();
-                rate > MIN_SHARED_RATE_FRACTION * pass.congestion.get_transfer_rate()
-                    && age + (length - best.received_bytes) / pass.congestion.get_rate()
-                        < CRITICAL_GAP
-            });
-        let is_due = |source: &Source| match source.record.tried_at {
-            Some(at) => !is_link_cause && (at < self.since || now - at > RETRY_INTERVAL),
-            None => !is_link_cause || !source.has_delivered(),
-        };
-        let is_useful = |offer: &Offer| {
-            let new_arrival = offer.estimate_arrival(length);
-            let is_affordable = delivering.is_none_or(|best| {
-                let waste = estimate_waste(length, best.received_bytes, best.arrival, new_arrival);
-                waste <= allowance || (gap > LONG_GAP && is_due(pass.get_peer(offer.peer).1))
-            });
-            is_worth_duplicating(arrival, new_arrival) && is_affordable
-        };
-        let is_untried = |offer: &Offer| {
-            let (peer, source) = pass.get_peer(offer.peer);
-            let Some(best) = delivering else { return true };
-            if peer.link.has_recent_payload(now) && !source.requests.is_empty() {
-                return gap > CRITICAL_GAP
-                    && length / offer.rate + MIN_SHEDDING_GAIN < best.arrival;
-            }
-            best.arrival > FAN_OUT_AGE && is_due(source)
-        };
+        let is_fanning_out = hedge_age > FAN_OUT_AGE && outlook.gap > LONG_GAP;
+        // Without other runs to request, nothing else shows how fast an unknown peer is.
+        let is_probing = hedge_age > FAN_OUT_AGE
+            && !pass.congestion.is_saturated()
+            && !pass.window().has_queued_runs();
         let offers = pass.collect_offers().into_iter().filter(|offer| {
             let (peer, source) = pass.get_peer(offer.peer);
-            let is_unknown = source.requested_at.is_none()
-                && hedge_age > FAN_OUT_AGE
-                && !pass.congestion.is_saturated()
-                && !pass.window().has_queued_runs();
-            (is_useful(offer) || ((is_fanning_out || is_unknown) && is_untried(offer)))
+            let may_try = is_fanning_out || (is_probing && source.requested_at.is_none());
+            (outlook.is_faster(pass, offer, allowance)
+                || (may_try && outlook.is_worth_trying(pass, offer)))
                 && pass.is_available(offer.peer, slot)
                 && (now >= hedge_at || distribution.is_eligible(offer.peer, slot.run))
                 && (source.get_failure_count() > 0
@@ -262,7 +236,7 @@ impl HeadMonitor {
             let tried_at = pass.get_peer(offer.peer).1.record.tried_at;
             let turn = tried_at.filter(|at| is_fanning_out && *at >= self.since).unwrap_or(0.0);
             let has_failed = hedge_age > FAN_OUT_AGE && slot.has_peer_failed(offer.peer);
-            (has_failed, turn.to_bits(), offer.estimate_arrival(length).to_bits())
+            (has_failed, turn.to_bits(), offer.estimate_arrival(outlook.length).to_bits())
         };
         offers.min_by_key(compute_rank).map(|offer| offer.peer)
     }
@@ -318,7 +292,9 @@ impl HeadMonitor {
         let (now, Attempt { peer: id, id: request, .. }) = (pass.now(), best.attempt);
         let peer = pass.get_peer(id).0;
         self.shed_at = now;
-        let others = pass.iter_peers().filter(|it| it.0 != id && it.1.link.has_recent_payload(now));
+        let others = pass.iter_peers().filter(|it| {
+            it.0 != id && it.1.link.has_recent_payload(now) && it.1.link.has_body_request()
+        });
         // The bytes that each other transfer takes from the link before the run is complete.
         let mut others: Vec<_> = others
             .map(|(id, peer, _)| {
@@ -348,16 +324,95 @@ impl HeadMonitor {
     }
 }
 
+/// What the current requests for the head run promise.
+struct Outlook {
+    /// Since when the run is the head.
+    since: Seconds,
+    length: f64,
+    /// The earliest estimate of all requests.
+    arrival: Seconds,
+    /// The first to complete of those that are arriving. The estimate of any other is unconfirmed:
+    /// if it counted, each new staller would postpone the next request.
+    best: Option<Progress>,
+    /// The commit gap if `best` keeps its estimate.
+    gap: Seconds,
+    /// Whether further copies would only slow down one that a full link delays.
+    is_link_limited: bool,
+}
+
+impl Outlook {
+    fn new(pass: &Pass, slot: &Slot, progress: &[Progress], since: Seconds) -> Self {
+        let (age, congestion) = (pass.now() - since, pass.congestion);
+        let best = progress.iter().find(|it| it.is_delivering).copied();
+        let is_in_time_alone = |best: Progress| {
+            congestion.has_fair_share(pass.get_peer(best.attempt.peer).0.link.get_rate())
+                && age + (best.length - best.received_bytes) / congestion.get_rate() < CRITICAL_GAP
+        };
+        Self {
+            since,
+            length: best.map_or(pass.window().estimate_length(slot), |best| best.length),
+            arrival: progress.first().map_or(f64::INFINITY, |first| first.arrival),
+            best,
+            gap: age + best.map_or(f64::INFINITY, |best| best.arrival),
+            is_link_limited: congestion.is_saturated() && best.is_some_and(is_in_time_alone),
+        }
+    }
+
+    /// Whether the peer may get a duplicate that the budget does not cover.
+    fn is_due(&self, now: Seconds, source: &Source) -> bool {
+        match source.record.tried_at {
+            Some(at) => !self.is_link_limited && (at < self.since || now - at > RETRY_INTERVAL),
+            None => !self.is_link_limited || !source.has_delivered(),
+        }
+    }
+
+    /// Whether the peer's estimates justify a duplicate that may waste `allowance` bytes.
+    fn is_faster(&self, pass: &Pass, offer: &Offer, allowance: f64) -> bool {
+        let arrival = offer.estimate_arrival(self.length);
+        is_worth_duplicating(self.arrival, arrival)
+            && self.best.is_none_or(|best| {
+                let drain_time = compute_drain_time(&pass.get_peer(best.attempt.peer).0.link);
+                let waste = estimate_waste(
+                    self.length,
+                    best.received_bytes,
+                    best.arrival,
+                    arrival + drain_time,
+                );
+                (waste <= allowance && !self.is_link_limited)
+                    || (self.gap > LONG_GAP && self.is_due(pass.now(), pass.get_peer(offer.peer).1))
+            })
+    }
+
+    /// Whether the peer might help although its estimates do not say so.
+    fn is_worth_trying(&self, pass: &Pass, offer: &Offer) -> bool {
+        let (now, (peer, source)) = (pass.now(), pass.get_peer(offer.peer));
+        let Some(best) = self.best else { return true };
+        let (age, transfer_time) = (now - self.since, self.length / offer.rate);
+        if peer.link.has_recent_payload(now) && !source.requests.is_empty() {
+            return self.gap > CRITICAL_GAP && transfer_time + MIN_SHEDDING_GAIN < best.arrival;
+        }
+        best.arrival > FAN_OUT_AGE
+            && self.is_due(now, source)
+            && (source.record.rate.is_none()
+                || transfer_time < best.arrival
+                || age + best.arrival.min(age) > CRITICAL_GAP)
+    }
+}
+
 fn has_had_trial(pass: &Pass, progress: &Progress) -> bool {
     let round_trip = pass.get_peer(progress.attempt.peer).0.link.round_trip;
     let round_trip_count = if progress.received_bytes > 0.0 { TRIAL_ROUND_TRIPS } else { 1.0 };
     pass.now() - progress.attempt.sent_at > TRIAL_TIME + round_trip_count * round_trip
 }
 
-/// Cancels the copies that are arriving, except for the first `kept_count` to complete.
+/// Cancels the copies that are arriving, except for the first `kept_count` to complete. A liar can look
+/// fastest and never finish, so the first from a peer that has ever delivered a body stays too.
 fn cancel_slow_copies(pass: &mut Pass, progress: &[Progress], kept_count: usize) {
     let is_copy =
         |it: &&Progress| it.is_delivering && it.received_bytes > 0.0 && has_had_trial(pass, it);
-    let slow: Vec<_> = progress.iter().filter(is_copy).skip(kept_count).collect();
+    let is_proven = |it: &&Progress| pass.get_peer(it.attempt.peer).1.record.is_proven;
+    let proven = progress.iter().filter(is_copy).find(is_proven).map(|it| it.attempt);
+    let slow = progress.iter().filter(is_copy).skip(kept_count);
+    let slow: Vec<_> = slow.filter(|it| Some(it.attempt) != proven).collect();
     slow.into_iter().for_each(|it| pass.cancel(it.attempt.peer, it.attempt.id));
 }

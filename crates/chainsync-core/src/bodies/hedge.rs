@@ -7,7 +7,7 @@ use super::pass::{Pass, Transfers};
 use super::window::SlotKey;
 use crate::PeerId;
 use crate::meter::Seconds;
-use crate::peers::link::TransferState;
+use crate::peers::link::{Link, TransferState};
 
 /// How much later than due a run may be expected before it is duplicated. Lower values shorten
 /// the longest commit gap and raise the redundant bytes.
@@ -17,7 +17,7 @@ const HEDGE_HORIZON: Seconds = 1.5;
 /// Most requests in flight for a run that is not the head.
 pub(super) const MAX_ATTEMPT_COUNT: usize = 3;
 /// Part of the delivered bytes that duplicates may waste.
-const DUPLICATE_FRACTION: f64 = 0.03;
+const DUPLICATE_FRACTION: f64 = 0.025;
 /// The balance of duplicate bytes, as time at the current rate: what may be borrowed, and the
 /// bound on both savings and debt.
 const OVERDRAFT_TIME: Seconds = 0.25;
@@ -41,6 +41,7 @@ pub(super) fn is_worth_duplicating(current_arrival: Seconds, arrival: Seconds) -
 struct SlowAttempts {
     count: usize,
     arrival: Seconds,
+    length: f64,
     received_bytes: f64,
 }
 
@@ -96,7 +97,7 @@ impl Hedger {
                 continue;
             }
             let drain_time = link.estimate_cancelled_time();
-            if drain_time > MAX_DRAIN_TIME + RECONNECT_ROUND_TRIPS * link.round_trip {
+            if drain_time > compute_drain_time(link) {
                 reconnects.push((id, Reconnect::CancelledReplies));
                 cancelled_rate += link.get_recent_rate();
             }
@@ -118,26 +119,44 @@ impl Hedger {
         for key in self.late_keys.drain(..) {
             pass.transfers.window.modify(key, |slot| slot.late_arrival = None);
         }
+        let queued_bytes = pass.window().estimate_queued_bytes();
+        // Peers that have nothing else to send lose no time by sending duplicates.
+        let is_free = !pass.congestion.is_saturated() && queued_bytes < rate * HEDGE_SLACK;
         let mut allowance = self.get_allowance(rate);
         for (key, slow) in collect_slow_attempts(pass) {
             let (window, slot) = (pass.window(), &pass.window().slots()[&key]);
-            let length = window.estimate_length(slot);
+            // Assignment compares by the estimated length, which the reply may have shown to be wrong.
+            let (length, scale) =
+                (slow.length, window.estimate_length(slot) / slow.length.max(1.0));
             let transfer_time = length / pass.congestion.get_transfer_rate().max(1.0);
-            let due = pass.executor_backlog + window.estimate_distance(slot).max(0.0) / rate;
-            let waste = estimate_waste(length, slow.received_bytes, slow.arrival, transfer_time);
+            let due = pass.executor_backlog
+                + window.estimate_distance(slot).clamp(0.0, queued_bytes) / rate;
+            let waste = estimate_waste(
+                length,
+                slow.received_bytes,
+                slow.arrival,
+                transfer_time + MAX_DRAIN_TIME,
+            );
             if slow.count < slot.attempts.len() {
                 allowance -= waste;
             } else if slow.count < MAX_ATTEMPT_COUNT
-                && slow.arrival > due + HEDGE_SLACK
+                && slow.arrival > due + HEDGE_SLACK.max(2.0 * transfer_time)
                 && due < HEDGE_HORIZON + 2.0 * transfer_time
-                && waste <= allowance
+                && (waste <= allowance || (is_free && waste < length / 2.0))
             {
                 allowance -= waste;
-                pass.transfers.window.modify(key, |slot| slot.late_arrival = Some(slow.arrival));
+                pass.transfers.window.modify(key, |slot| {
+                    slot.late_arrival = Some(slow.arrival * scale.clamp(0.01, 1.0))
+                });
                 self.late_keys.push(key);
             }
         }
     }
+}
+
+/// Time for which cancelled replies are received rather than the connection replaced.
+pub(super) fn compute_drain_time(link: &Link) -> Seconds {
+    MAX_DRAIN_TIME + RECONNECT_ROUND_TRIPS * link.round_trip
 }
 
 /// Bytes of a reply of `length` bytes, complete after `arrival`, that are received in vain if a
@@ -154,11 +173,22 @@ pub(super) fn estimate_waste(
 fn collect_slow_attempts(pass: &Pass) -> BTreeMap<SlotKey, SlowAttempts> {
     let mut runs = BTreeMap::new();
     for (_, peer, source) in pass.iter_peers() {
-        for reply in peer.link.iter_replies(pass.now()).filter(|it| it.arrival > HEDGE_SLACK) {
+        let link = &peer.link;
+        // A duplicate would get the same part of a full link.
+        let is_link_limited = pass.congestion.is_saturated()
+            && pass.congestion.has_fair_share(link.get_recent_rate())
+            && link.get_state(pass.now()) == TransferState::Active;
+        for reply in link
+            .iter_replies(pass.now())
+            .filter(|it| !is_link_limited || it.arrival.is_infinite())
+            .filter(|it| it.arrival > HEDGE_SLACK)
+        {
             let Some(key) = source.requests.get(&reply.id) else { continue };
-            let first = SlowAttempts { count: 0, arrival: f64::INFINITY, received_bytes: 0.0 };
+            let first =
+                SlowAttempts { count: 0, arrival: f64::INFINITY, length: 0.0, received_bytes: 0.0 };
             let slow = runs.entry(*key).or_insert(first);
             slow.count += 1;
+            slow.length = slow.length.max(reply.length as f64);
             slow.arrival = slow.arrival.min(reply.arrival);
             slow.received_bytes += reply.received as f64;
         }

@@ -187,7 +187,7 @@ impl Bodies {
     /// Queues the peer's runs again, and returns the record for its next connection.
     pub(crate) fn remove_peer(&mut self, now: Seconds, id: PeerId) -> DeliveryRecord {
         let mut source = self.transfers.sources.remove(&id).unwrap_or_default();
-        if !source.requests.is_empty() {
+        if !source.requests.is_empty() && !source.is_reliable() {
             source.add_failure(now, Failure::Missing);
         }
         for key in source.requests.into_values() {
@@ -209,6 +209,10 @@ impl Bodies {
         self.congestion.add_bytes(now, bytes);
         if delivery.kind == Some(PayloadKind::Bodies) {
             self.congestion.add_transfer(id, bytes, delivery.busy_time);
+            if let Some((source, rate)) = self.transfers.sources.get_mut(&id).zip(delivery.rate) {
+                source.record.rate = Some(rate);
+                source.record.rate_fraction = Some(rate / self.congestion.get_transfer_rate());
+            }
             if delivery.is_cancelled {
                 self.hedger.add_wasted_bytes(bytes);
             }
@@ -400,6 +404,7 @@ impl Bodies {
         context: Context,
     ) -> Result<Vec<(PeerId, Reconnect)>> {
         let (now, window) = (context.now, &self.transfers.window);
+        self.congestion.add_admitted_count(self.assigner.transfer_count());
         self.congestion.update(now, self.head.delay().max(self.assigner.queue_delay() / 2.0));
         let written_bytes =
             window.count_written_up_to(window.get_written_height(window.consumed_height()));
@@ -409,6 +414,7 @@ impl Bodies {
             transfers: &mut self.transfers,
             congestion: &self.congestion,
             max_part_length: f64::INFINITY,
+            is_memory_short: false,
             executor_backlog: written_bytes as f64 / self.congestion.get_rate() / 2.0,
         };
         self.distribution.update(pass);

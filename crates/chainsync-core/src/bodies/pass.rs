@@ -26,10 +26,10 @@ const MAX_HEADER_DELAY: Seconds = 1.0;
 /// a constant, and round trips for TCP's slow start.
 const UNPROVEN_DELAY: Seconds = 0.2;
 const SLOW_START_ROUND_TRIPS: f64 = 3.0;
+/// A peer that reached this part of a typical transfer's rate may have been limited by the link.
+const FULL_SHARE_FRACTION: f64 = 0.75;
 /// A peer without a current measurement is assumed to reach this part of a typical transfer's rate.
 const UNMEASURED_RATE_FRACTION: f64 = 0.5;
-/// A measurement is current for this long. The time doubles with each failure.
-const MEASUREMENT_LIFETIME: Seconds = 10.0;
 
 /// The window and the requests for its runs, which change together.
 #[derive(Debug)]
@@ -100,6 +100,8 @@ pub(super) struct Pass<'a> {
     pub(super) congestion: &'a CongestionController,
     /// Time for which the executor has written bodies to work on.
     pub(super) executor_backlog: Seconds,
+    /// Whether memory, and not the link, limits the number of transfers.
+    pub(super) is_memory_short: bool,
     /// A body of more than twice this length is requested in pieces even from a fast peer.
     pub(super) max_part_length: f64,
 }
@@ -122,29 +124,31 @@ impl Pass<'_> {
         pairs.map(|((id, peer), source)| (*id, peer, source))
     }
 
-    /// Returns the rate to assume for a peer whose own estimate is unreliable and lower. Only a
-    /// request can show how fast such a peer is.
+    /// Returns the rate to assume for a peer whose connection has not been measured.
     fn find_assumed_rate(&self, peer: &Peer, source: &Source) -> Option<f64> {
         let rate = UNMEASURED_RATE_FRACTION * self.congestion.get_transfer_rate();
-        let lifetime = MEASUREMENT_LIFETIME * f64::from(1 << source.get_failure_count().min(6));
-        let is_unmeasured = match source.requested_at {
-            None => !peer.link.is_measured(),
-            Some(at) => self.now() - at.max(peer.link.active_at) > lifetime,
-        };
-        let own_rate = if peer.link.received_bytes > 0 { peer.link.get_rate() } else { 0.0 };
-        (is_unmeasured && rate > own_rate).then_some(rate)
+        match source.record.rate {
+            Some(previous_rate) => source.requested_at.is_none().then_some(previous_rate),
+            None if peer.link.received_bytes == 0 => (rate > 0.0).then_some(rate),
+            None => (!peer.link.is_measured() && rate > peer.link.get_rate()).then_some(rate),
+        }
     }
 
     pub(super) fn create_offer(&self, id: PeerId, peer: &Peer, source: &Source) -> Offer {
         let link = &peer.link;
         let mut rate = self.find_assumed_rate(peer, source).unwrap_or_else(|| link.get_rate());
-        // An idle peer was measured with other competing transfers than it would have now.
-        if (source.requests.is_empty() || !link.is_measured()) && self.congestion.is_saturated() {
-            rate = rate.min(self.congestion.get_transfer_rate());
+        // On a full link, a peer that got its share before gets the current share.
+        if self.congestion.is_saturated() {
+            let share = self.congestion.get_transfer_rate();
+            let had_share = source.record.rate_fraction.is_some_and(|it| it > FULL_SHARE_FRACTION);
+            rate = if had_share { share } else { rate.min(share) };
         }
         let mut penalty = source.get_penalty(self.now());
         if !source.has_delivered() {
-            penalty += UNPROVEN_DELAY + SLOW_START_ROUND_TRIPS * link.round_trip;
+            penalty += UNPROVEN_DELAY;
+        }
+        if !source.has_delivered() || link.has_been_idle(self.now()) {
+            penalty += SLOW_START_ROUND_TRIPS * link.round_trip;
         }
         let latency = penalty + link.round_trip + self.window().mean_length() / rate;
         Offer { peer: id, start: penalty + link.estimate_start(self.now()), rate, latency }
@@ -209,7 +213,7 @@ impl Pass<'_> {
         while let Some(count) = self.find_shorter_count(id, key) {
             self.split(key.height, count)?;
         }
-        let key = self.select_pieces(id, key)?;
+        let Some(key) = self.select_pieces(id, key)? else { return Ok(false) };
         let peer = &self.context.peers[&id];
         if peer.capabilities.body_runs && key == key.height.into() {
             self.transfers.window.extend(key.height, |run| peer.has_run(run));

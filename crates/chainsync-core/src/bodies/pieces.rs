@@ -12,7 +12,7 @@ use crate::meter::Seconds;
 use crate::peers::{Peer, PeerTable};
 use crate::pieces::{Assembly, AssemblyState, BodyScope, PieceLayout, PieceRange, create_mask};
 use crate::tree::Result;
-use crate::wire::Features;
+use crate::wire::{Features, MAX_RUN_BYTES};
 use crate::{DisconnectCause, MemoryClass, PeerId, RequestId, Run};
 
 /// A body that takes a peer at most this long is requested whole, which saves a copy and a hash.
@@ -20,6 +20,8 @@ const MAX_WHOLE_DURATION: Seconds = 1.0;
 /// A request for pieces is sized to take this long, and at least the following round trips.
 const PART_DURATION: Seconds = 0.25;
 const PART_ROUND_TRIPS: f64 = 2.0;
+/// While memory is short, a body of this many bandwidth-delay products is always divided.
+const MIN_SHARED_PART_COUNT: f64 = 16.0;
 
 pub(super) fn supports_pieces(peer: &Peer) -> bool {
     peer.capabilities.features.contains(Features::PIECES) && peer.disputed_height.is_none()
@@ -64,30 +66,38 @@ impl Pass<'_> {
         let (memory, bytes) = (self.context.memory, self.compute_reservation(slot).0);
         memory.get_share(MemoryClass::PartialBody).available() >= bytes
             && memory.budget().available()
-                >= 2 * bytes + memory.get_headroom(MemoryClass::PartialBody)
+                >= bytes + bytes / 4 + memory.get_headroom(MemoryClass::PartialBody)
     }
 
     /// Divides the slot at `key` if the peer should send only some of its pieces. Returns the slot
-    /// to request.
-    pub(super) fn select_pieces(&mut self, id: PeerId, key: SlotKey) -> Result<SlotKey> {
+    /// to request, or `None` if it must wait for memory.
+    pub(super) fn select_pieces(&mut self, id: PeerId, key: SlotKey) -> Result<Option<SlotKey>> {
         let ((peer, source), slot) = (self.get_peer(id), &self.window().slots()[&key]);
         let is_divisible = supports_pieces(peer) && slot.attempts.is_empty();
-        let Some(all) = self.list_pieces(slot).filter(|_| is_divisible) else { return Ok(key) };
+        let Some(all) = self.list_pieces(slot).filter(|_| is_divisible) else {
+            return Ok(Some(key));
+        };
         let held = if peer.has_run(slot.run) { u128::MAX } else { peer.get_pieces(key.height) };
         let rate = self.create_offer(id, peer, source).rate;
+        let duration = PART_DURATION.max(PART_ROUND_TRIPS * peer.link.round_trip);
+        // Peers that share one body's memory each need little more than a bandwidth-delay product.
+        let min_length = (rate * peer.link.round_trip).max(MAX_RUN_BYTES as f64);
+        let body_length = slot.part().map_or(slot.length, |part| part.assembly.find_body_length());
+        let is_shared = self.is_memory_short
+            && body_length.is_some_and(|length| length as f64 > MIN_SHARED_PART_COUNT * min_length);
         let max_length = (rate * MAX_WHOLE_DURATION).min(2.0 * self.max_part_length);
         if slot.part().is_none()
+            && !is_shared
             && held == u128::MAX
             && self.window().estimate_length(slot) <= max_length
         {
-            return Ok(key);
+            return Ok(Some(key));
         }
-        let duration = PART_DURATION.max(PART_ROUND_TRIPS * peer.link.round_trip);
-        let length = (rate * duration).min(self.max_part_length);
+        let length = if is_shared { min_length } else { rate * duration }.min(self.max_part_length);
         let count = (length / PieceLayout::new(self.chain).piece_length() as f64).round() as u8;
         let pieces = choose_pieces(&all, held, count.max(1));
         if pieces == all || pieces.is_empty() {
-            return Ok(key);
+            return Ok(Some(key));
         }
         // Without a length in the header, the first reply tells how many pieces follow.
         let end = if slot.length.is_none() && slot.part().is_none() { 0 } else { all.end };
@@ -98,14 +108,14 @@ impl Pass<'_> {
                 let reserve = || self.context.memory.try_reserve(MemoryClass::PartialBody, bytes);
                 let Some(reservation) = self.has_assembly_memory(slot).then(reserve).flatten()
                 else {
-                    return Ok(key);
+                    return Ok((!is_shared).then_some(key));
                 };
                 let records = self.context.log.read_headers(key.height, 1)?;
                 Arc::new(Assembly::new(self.chain, records.get(0).header, reservation))
             }
         };
         let ranges = [pieces.clone(), all.start..pieces.start, pieces.end..end];
-        Ok(self.transfers.window.divide_slot(key, &assembly, &ranges))
+        Ok(Some(self.transfers.window.divide_slot(key, &assembly, &ranges)))
     }
 }
 

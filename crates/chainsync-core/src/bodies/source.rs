@@ -8,6 +8,8 @@ use crate::meter::Seconds;
 use crate::{MemoryClass, RequestId};
 
 const LATENESS_HALF_LIFE: Seconds = 20.0;
+/// Each delivery also lowers the lateness.
+const DELIVERY_LATENESS_FACTOR: f64 = 0.97;
 const MAX_LATENESS: Seconds = 4.0;
 const TIMEOUT_LATENESS: Seconds = 2.0;
 const REFUSAL_LATENESS: Seconds = 0.3;
@@ -28,6 +30,8 @@ const MIN_CREDITED_LENGTH: f64 = 16_384.0;
 pub(crate) struct DeliveryRecord {
     /// Requests that failed since the last success.
     failure_count: u32,
+    /// Whether any of its connections has delivered a body.
+    pub(super) is_proven: bool,
     lateness: Seconds,
     late_at: Seconds,
     /// Time for which it has refused every request, and the time of the last refusal.
@@ -36,6 +40,9 @@ pub(crate) struct DeliveryRecord {
     resume_at: Seconds,
     /// When the head run was last requested from it without regard to its estimates.
     pub(super) tried_at: Option<Seconds>,
+    /// The rate at which it last sent bodies, and that over the rate of a typical transfer at the time.
+    pub(super) rate: Option<f64>,
+    pub(super) rate_fraction: Option<f64>,
 }
 
 #[derive(Debug, Default)]
@@ -103,6 +110,8 @@ impl Source {
     pub(super) fn add_delivery(&mut self, length: f64) {
         self.verified_bytes += length.max(MIN_CREDITED_LENGTH);
         (self.record.failure_count, self.record.refusals) = (0, None);
+        self.record.is_proven = true;
+        self.record.lateness *= DELIVERY_LATENESS_FACTOR;
     }
 
     pub(super) fn add_lateness(&mut self, now: Seconds, lateness: Seconds) {

@@ -423,6 +423,10 @@ impl Window {
     /// Shortens the slot of `blocks`, which has no attempt, to `count` blocks, and queues the rest.
     pub(super) fn split(&mut self, blocks: &[Block], count: usize) {
         let Some(mut slot) = self.remove(blocks[0].id.height.into()) else { return };
+        // A reply with so few of the blocks shows that the mean length is obsolete.
+        if slot.length.is_none() && 4 * count < blocks.len() {
+            self.sample_count = 0.0;
+        }
         slot.run.last = blocks[count - 1].id;
         slot.length = blocks[..count].iter().map(|block| block.length).sum();
         self.insert_runs(&blocks[count..], slot.offset + (slot.length.unwrap_or(0) + count) as u64);
@@ -502,6 +506,7 @@ impl Window {
             self.end_offset += slot.get_size();
             self.queue.update(slot);
         }
+        self.end_offset += written.map(|(_, run)| run.bytes).sum::<u64>();
     }
 
     /// Frees the quota of the runs up to `height`, and returns their bytes.

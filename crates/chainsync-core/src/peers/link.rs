@@ -81,6 +81,8 @@ pub(crate) enum TransferState {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Reply {
     pub(crate) id: RequestId,
+    /// An estimate until the reply starts.
+    pub(crate) length: usize,
     pub(crate) received: usize,
     /// Time until it is complete; infinite if the peer is withholding it.
     pub(crate) arrival: Seconds,
@@ -115,6 +117,8 @@ pub(crate) struct Delivery {
     pub(crate) new_bytes: usize,
     /// Time in which they arrived, without the round trip and any idle time.
     pub(crate) busy_time: Seconds,
+    /// The recent rate, if it rests on more than one burst.
+    pub(crate) rate: Option<f64>,
     pub(crate) kind: Option<PayloadKind>,
     pub(crate) is_cancelled: bool,
     /// Earlier requests of the same kind, which an ordered server will never answer.
@@ -175,8 +179,7 @@ impl Link {
         kind: Option<PayloadKind>,
         length: usize,
     ) -> RequestId {
-        let is_idle = self.queue.is_empty() && now - self.active_at > SLOW_START_IDLE_TIME;
-        if is_idle || !self.is_measured() {
+        if self.has_been_idle(now) || !self.is_measured() {
             self.slow_start_until =
                 now + (MAX_SLOW_START_ROUND_TRIPS * self.round_trip).min(MAX_SLOW_START_TIME);
         }
@@ -240,14 +243,15 @@ impl Link {
             }
             !is_skipped && (pending.id != id || received < length)
         });
-        Delivery { new_bytes, busy_time, kind, is_cancelled, skipped }
+        let rate = self.is_measured().then(|| self.get_recent_rate());
+        Delivery { new_bytes, busy_time, rate, kind, is_cancelled, skipped }
     }
 
     /// Lets the round trip estimate rise. It is too low after a route change, or after a late reply
     /// was matched to a repeated request; the rate and the credit then shrink to one request.
     fn add_delay_sample(&mut self, now: Seconds, sent_at: Seconds) {
         let delay = now - sent_at;
-        if delay <= self.get_credit_time() {
+        if delay <= 2.0 * self.get_credit_time() {
             self.long_delays = None;
             return;
         }
@@ -366,6 +370,11 @@ impl Link {
         self.recent_average.get_rate()
     }
 
+    /// Whether the next reply would begin with slow start.
+    pub(crate) fn has_been_idle(&self, now: Seconds) -> bool {
+        self.queue.is_empty() && now - self.active_at > SLOW_START_IDLE_TIME
+    }
+
     /// Whether the rate may still double in each round trip.
     pub(crate) fn is_in_slow_start(&self, now: Seconds) -> bool {
         now < self.slow_start_until
@@ -374,15 +383,6 @@ impl Link {
     /// Whether the rate estimate rests on more than one burst.
     pub(crate) fn is_measured(&self) -> bool {
         self.average.time > MIN_MEASURED_TIME || self.average.bytes > MIN_MEASURED_BYTES
-    }
-
-    /// Body bytes in flight that keep the connection busy. Unless `is_memory_short`, they also let
-    /// TCP double its window in each round trip.
-    pub(crate) fn get_body_credit(&self, is_memory_short: bool) -> f64 {
-        if is_memory_short {
-            return self.get_rate() * (self.round_trip + 0.01);
-        }
-        self.get_rate().max(self.get_recent_rate()) * self.get_credit_time()
     }
 
     /// Bytes in flight that keep the connection busy: its bandwidth-delay product with slack.
@@ -425,7 +425,7 @@ impl Link {
                 && pending.received == 0
                 && now - pending.sent_at > self.round_trip + max_delay;
             let arrival = if is_withheld { f64::INFINITY } else { arrival };
-            Reply { id: pending.id, received: pending.received, arrival }
+            Reply { id: pending.id, length: pending.length, received: pending.received, arrival }
         })
     }
 
@@ -508,6 +508,7 @@ mod tests {
     fn queueing_at_a_slow_sender_does_not_raise_the_round_trip() {
         let mut link = Link::new(0.0, 0.05);
         let mut id = link.push(0.0, BODIES, 1000);
+        link.handle_progress(0.05, id, 1, 1000);
         let mut now = 0.0;
         while !link.is_draining(now) {
             let next_id = link.push(now, BODIES, 1000);

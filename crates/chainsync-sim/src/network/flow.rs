@@ -53,10 +53,8 @@ pub(super) struct Flow {
 /// What one call of [`Flow::receive`] delivered.
 #[derive(Debug, Default)]
 pub(super) struct Receipt {
-    /// The length of the body payloads that it completed.
-    pub body_bytes: u64,
     /// The bytes that belong to body payloads, complete or not.
-    pub partial_body_bytes: f64,
+    pub body_bytes: f64,
     pub is_closed: bool,
 }
 
@@ -143,16 +141,13 @@ impl Flow {
         let mut receipt = Receipt::default();
         let reach = self.received + OFFSET_TOLERANCE;
         let started = self.segments.iter().take_while(|segment| segment.start < self.received);
-        receipt.partial_body_bytes = (started.filter(|segment| segment.is_body()))
+        receipt.body_bytes = (started.filter(|segment| segment.is_body()))
             .map(|segment| segment.end.min(self.received) - segment.start.max(previous))
             .sum();
         while let Some(segment) = self.segments.pop_front_if(|segment| segment.end <= reach) {
             let seconds = (segment.end - previous) / bytes_per_second;
             let delay = Duration::try_from_secs_f64(seconds).unwrap_or_default();
             let departure = start.saturating_add(delay).min(end);
-            if segment.is_body() {
-                receipt.body_bytes += (segment.end - segment.start) as u64;
-            }
             receipt.is_closed |= matches!(segment.frame, Frame::Close);
             self.deliver(departure, Input::Frame(segment.frame), target);
             self.next_progress = Duration::ZERO;

@@ -87,7 +87,7 @@ struct Interface {
     /// Hosts in different partitions cannot reach each other.
     partition: usize,
     is_paused: bool,
-    sent_body_bytes: u64,
+    sent_body_bytes: f64,
 }
 
 impl Interface {
@@ -131,7 +131,7 @@ impl Network {
             attachment,
             partition: 0,
             is_paused: false,
-            sent_body_bytes: 0,
+            sent_body_bytes: 0.0,
         };
         let interfaces: Vec<_> = attachments.into_iter().map(create_interface).collect();
         let sites = || interfaces.iter().map(|interface| interface.attachment.site);
@@ -179,9 +179,9 @@ impl Network {
         is_reachable(&self.interfaces, source, target)
     }
 
-    /// Bytes of whole body payloads from `host` that have arrived.
+    /// Bytes of body payloads from `host` that have arrived.
     pub(crate) fn get_sent_body_bytes(&self, host: HostId) -> u64 {
-        self.interfaces[host].sent_body_bytes
+        self.interfaces[host].sent_body_bytes.round() as u64
     }
 
     /// The most body bytes that have entered one site from the others.

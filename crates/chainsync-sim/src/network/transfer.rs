@@ -110,7 +110,7 @@ impl Network {
             self.interfaces[flow.source].sent_body_bytes += receipt.body_bytes;
             if flow.site_link.is_some() {
                 let site = self.interfaces[host].attachment.site;
-                self.imported_bytes[site.index] += receipt.partial_body_bytes;
+                self.imported_bytes[site.index] += receipt.body_bytes;
             }
             if receipt.is_closed {
                 let id = flow.connection;

@@ -242,6 +242,7 @@ impl Run<'_> {
                 .map(|it| it.as_secs_f64()),
             max_commit_gap_seconds: find_max(|it| it.max_commit_gap.as_secs_f64()),
             redundant_ratio: find_max(|it| it.redundant_body_bytes as f64)
+                .max(source_bytes as f64 / nodes.len() as f64 - chain_bytes)
                 / body_bytes.max(1) as f64,
             source_egress_ratio: source_bytes as f64 / chain_bytes,
             cross_site_copies: self.world.find_max_imported_bytes() / chain_bytes,

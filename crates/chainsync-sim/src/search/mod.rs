@@ -26,6 +26,8 @@ use crate::scenario::{choose_step, run_scenario};
 pub enum Workload {
     /// One node and 1 to 200 honest peers.
     Single,
+    /// The same with up to half as many liars, which give no useful bytes.
+    Hostile,
     /// 4 to 60 nodes in 1 to 4 sites, with archives, liars and faults.
     Fleet,
 }
@@ -85,7 +87,8 @@ impl Search {
     fn run_seed(&self, seed: u64) -> Result<Trial> {
         let mut draw = Draw::new(seed, self.bound.0.as_secs_f64());
         let (name, (description, tables)) = match self.workload {
-            Workload::Single => ("single", single::draw_workload(&mut draw)),
+            Workload::Single => ("single", single::draw_workload(&mut draw, false)),
+            Workload::Hostile => ("hostile", single::draw_workload(&mut draw, true)),
             Workload::Fleet => ("fleet", fleet::draw_workload(&mut draw)),
         };
         let timeout = TimeSpan(5 * self.bound.0 + Duration::from_secs(60));

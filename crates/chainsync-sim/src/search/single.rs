@@ -4,11 +4,13 @@ use rand::Rng;
 
 use super::draw::{Draw, MEGABIT, format_rate, format_seconds};
 
+/// Behaviors that give no useful bytes.
+const LIAR_BEHAVIORS: [&str; 5] = ["silent", "stall", "tarpit", "spam", "flood"];
 /// Keeps a run on processes from filling the disk.
 const RETAINED_BYTES: f64 = 500e6;
 
 /// Returns a description, and the tables of the scenario file.
-pub(super) fn draw_workload(draw: &mut Draw) -> (String, String) {
+pub(super) fn draw_workload(draw: &mut Draw, has_liars: bool) -> (String, String) {
     let downlink = draw.draw_log_uniform(10.0..=10_000.0) * MEGABIT;
     let max_latency = draw.draw_log_uniform(0.001..=0.3);
     let min_latency = (max_latency / draw.draw_log_uniform(1.0..=10.0)).max(0.001);
@@ -41,7 +43,8 @@ pub(super) fn draw_workload(draw: &mut Draw) -> (String, String) {
     let best_rate = total_bandwidth * stable_count / peer_count / total_weight;
     let best_peer = (best_rate.min(lowest_downlink), max_latency);
     let chain = draw.draw_chain(downlink.min(total_bandwidth), best_peer, 500.0);
-    let min_budget = chain.estimate_minimum_budget(peer_count);
+    let liar_count = if has_liars { (peer_count / 2.0).ceil() } else { 0.0 };
+    let min_budget = chain.estimate_minimum_budget(peer_count + liar_count);
     let budget =
         if draw.rng.random_bool(0.5) { 2e9 } else { draw.draw_log_uniform(min_budget..=2e9) };
     let budget_megabytes = (budget / 1e6).ceil();
@@ -64,6 +67,7 @@ pub(super) fn draw_workload(draw: &mut Draw) -> (String, String) {
             );
         }
     }
+    let (liar_notes, liar_tables) = draw_liars(draw, liar_count, (downlink / 2.0, min_latency));
     let description = format!(
         "{}, {:.0} Mbit/s, {peer_count} peers with {:.1} times that, {:.0} ms, {budget_megabytes} MB{notes}",
         chain.format_description(),
@@ -71,5 +75,22 @@ pub(super) fn draw_workload(draw: &mut Draw) -> (String, String) {
         total_bandwidth / downlink,
         max_latency * 1e3,
     );
-    (description, tables + &events)
+    (description + &liar_notes, tables + &liar_tables + &events)
+}
+
+/// Returns a description and the tables of `liar_count` colluding liars of two behaviors.
+fn draw_liars(draw: &mut Draw, liar_count: f64, (rate, latency): (f64, f64)) -> (String, String) {
+    let (mut notes, mut tables) = (String::new(), String::new());
+    let first_count = (liar_count * draw.rng.random_range(0.0..=1.0)).round();
+    for count in [first_count, liar_count - first_count].into_iter().filter(|it| *it > 0.0) {
+        let behavior = draw.choose_item(&LIAR_BEHAVIORS);
+        tables += &format!(
+            "\n[[peers]]\ncount = {count}\nbehavior = \"{behavior}\"\ncollude = true\n\
+             bandwidth = {}\nlatency = {}\n",
+            format_rate(rate),
+            format_seconds(latency)
+        );
+        notes += &format!(", {count} {behavior}");
+    }
+    (notes, tables)
 }
