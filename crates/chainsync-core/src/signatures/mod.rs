@@ -186,7 +186,9 @@ impl Signatures {
             self.unlisted.is_new(signature) && self.quorum.iter().all(|known| known != *signature)
         }) {
             let is_listed = self.signers.contains(&signature.signer);
-            let vote = is_listed.then(|| Vote::locate(signature, tree)).transpose()?;
+            let vote = is_listed.then(|| Vote::locate(signature, tree)).transpose();
+            // A corrupt header is repaired, and the signature is then checked again.
+            let vote = vote.inspect_err(|_| self.inbox.push(peer, signature, true))?;
             match vote {
                 Some(vote) if !self.quorum.is_improved_by(&vote) => {}
                 _ if !signature.is_valid(tree.get_genesis().id.hash) => {

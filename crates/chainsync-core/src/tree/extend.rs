@@ -92,7 +92,11 @@ impl<S: Storage> Tree<S> {
             self.get_branch_mut(log).stored_height = tip.id.height;
         } else {
             let signed_blocks = self.missing_signed_blocks.clone();
-            let Branch { samples, base, .. } = self.get_branch_mut(log);
+            let Branch { samples, checked_blocks, base, .. } = self.get_branch_mut(log);
+            let heights = parent.id.height + 1..=tip.id.height;
+            let is_checked =
+                |id: &&BlockId| heights.contains(&id.height) || checked_blocks.contains(id);
+            *checked_blocks = signed_blocks.iter().filter(is_checked).copied().collect();
             for (height, record) in (parent.id.height + 1..).zip(records.iter()) {
                 let distance =
                     ((height - base.id.height) / SAMPLE_DENSITY).max(MIN_SAMPLE_DISTANCE);

@@ -60,6 +60,8 @@ struct Branch {
     context: Vec<Ancestor>,
     /// Some of the discarded headers, by which the branch is recognized when it is sent again.
     samples: Vec<BlockId>,
+    /// The missing signed blocks that the discarded headers were compared with.
+    checked_blocks: Vec<BlockId>,
     /// [`Tree::version`] at the last extension.
     extended_version: u64,
     /// The branch won while its headers were discarded. It now only stands for their work.
@@ -75,6 +77,7 @@ impl Branch {
             stored_height: base.id.height,
             context: Vec::new(),
             samples: Vec::new(),
+            checked_blocks: Vec::new(),
             extended_version: 0,
             is_placeholder: false,
         }

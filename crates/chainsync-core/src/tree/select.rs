@@ -234,6 +234,7 @@ impl<S: Storage> Tree<S> {
         (branch.tip, branch.stored_height, branch.is_placeholder) = (last, last.id.height, false);
         branch.context.clear();
         branch.samples.clear();
+        branch.checked_blocks.clear();
         let count = branch.count_records();
         self.storage.truncate_headers(last.log, count)
     }

@@ -46,7 +46,7 @@ impl<S: Storage> Tree<S> {
         let is_unchecked = |branch: &&Branch| {
             let heights = branch.stored_height + 1..=branch.tip.id.height;
             let mut blocks = self.missing_signed_blocks.iter();
-            blocks.any(|id| heights.contains(&id.height) && !branch.samples.contains(id))
+            blocks.any(|id| heights.contains(&id.height) && !branch.checked_blocks.contains(id))
                 && branch.tip.log != self.get_signed_node().log
         };
         let logs: Vec<_> =
