@@ -12,6 +12,8 @@ pub struct Anchor {
     pub min_chain_work: Work,
     /// Hashes that the chain must have, by height.
     pub checkpoints: BTreeMap<u64, BlockHash>,
+    /// Body bytes up to and including some of the checkpoints, by height. Only the ETA uses them.
+    pub total_bytes: BTreeMap<u64, u64>,
     /// If not empty, a block above the last checkpoint needs a quorum of these keys.
     pub signers: BTreeSet<PublicKey>,
     /// How many of `signers` are a quorum; `None` for a majority.

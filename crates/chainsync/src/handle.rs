@@ -1,5 +1,6 @@
 //! Observes and controls a running node.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -104,11 +105,17 @@ impl NodeHandle {
         self.control().read_body(height)
     }
 
+    /// Returns [`Anchor::total_bytes`] of the last anchor that the node was given.
+    pub fn get_total_bytes(&self) -> Arc<BTreeMap<u64, u64>> {
+        self.control().total_bytes.lock().clone()
+    }
+
     /// Replaces the peer addresses and the trust anchor.
     pub fn reload(&self, addresses: Vec<String>, anchor: Anchor) -> Result<(), NodeError> {
         if anchor.is_empty() {
             return Err(NodeError::EmptyAnchor);
         }
+        *self.control().total_bytes.lock() = Arc::new(anchor.total_bytes.clone());
         self.control().inputs().send(Event::Reload { addresses, anchor });
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! What the API remembers between requests.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -34,8 +34,9 @@ impl Api {
         let mut estimator = self.estimator.lock();
         let status = self.node.get_status();
         let sync = &status.sync;
-        let eta =
-            estimator.estimate_seconds(Instant::now(), sync.committed.height, sync.commit_limit);
+        let (heights, totals) =
+            ((sync.committed.height, sync.commit_limit), self.node.get_total_bytes());
+        let eta = estimator.estimate_seconds(Instant::now(), heights, &totals);
         let eta = eta.filter(|_| sync.state == SyncState::Syncing);
         StatusDocument::new(&status, &**self.node.chain(), eta)
     }
@@ -51,7 +52,12 @@ impl Api {
 struct EtaEstimator(VecDeque<(Instant, u64)>);
 
 impl EtaEstimator {
-    fn estimate_seconds(&mut self, now: Instant, height: u64, target_height: u64) -> Option<u64> {
+    fn estimate_seconds(
+        &mut self,
+        now: Instant,
+        (height, commit_limit): (u64, u64),
+        totals: &BTreeMap<u64, u64>,
+    ) -> Option<u64> {
         let samples = &mut self.0;
         if samples.back().is_none_or(|(time, _)| now - *time >= SAMPLE_INTERVAL) {
             samples.push_back((now, height));
@@ -63,12 +69,27 @@ impl EtaEstimator {
             samples.pop_front();
         }
         let (start, start_height) = samples[0];
-        let (elapsed, block_count) = (now - start, height.saturating_sub(start_height));
-        let remaining_count = target_height.saturating_sub(height);
-        (block_count > 0 && remaining_count > 0 && elapsed >= SAMPLE_INTERVAL).then(|| {
-            (elapsed.as_secs_f64() * remaining_count as f64 / block_count as f64).ceil() as u64
+        let target_height =
+            totals.keys().next_back().map_or(commit_limit, |it| commit_limit.max(*it));
+        let [first, current, target] =
+            [start_height, height, target_height].map(|height| estimate_total(totals, height));
+        (first < current && current < target && now - start >= SAMPLE_INTERVAL).then(|| {
+            ((now - start).as_secs_f64() * (target - current) / (current - first)).ceil() as u64
         })
     }
+}
+
+/// Returns the bytes up to `height`, plus one for each block, so that without `totals` it counts
+/// blocks. It is linear between two entries, and continues at the slope of the last tenth.
+fn estimate_total(totals: &BTreeMap<u64, u64>, height: u64) -> f64 {
+    let find_lower = |height| totals.range(..height).next_back().unwrap_or((&0, &0));
+    let (low, high) = match (totals.range(height..).next(), totals.last_key_value()) {
+        (Some(high), _) => (find_lower(*high.0), high),
+        (None, Some(last)) => (find_lower(last.0 - last.0 / 10), last),
+        (None, None) => return height as f64,
+    };
+    let slope = high.1.saturating_sub(*low.1) as f64 / (high.0 - low.0).max(1) as f64;
+    *low.1 as f64 + slope * (height - low.0) as f64 + height as f64
 }
 
 #[cfg(test)]
@@ -79,7 +100,11 @@ mod tests {
     fn eta_ignores_header_sync_and_follows_a_rate_change() {
         let (start, mut estimator) = (Instant::now(), EtaEstimator::default());
         let mut sample = |second, height| {
-            estimator.estimate_seconds(start + Duration::from_secs(second), height, 10_000)
+            estimator.estimate_seconds(
+                start + Duration::from_secs(second),
+                (height, 10_000),
+                &BTreeMap::new(),
+            )
         };
         assert!((0..=10).all(|second| sample(second, 0).is_none()));
         let etas: Vec<_> = (1..=10).map(|second| sample(10 + second, 100 * second)).collect();
@@ -87,5 +112,23 @@ mod tests {
         let etas: Vec<_> =
             (1..=100).map(|second| sample(20 + second, 1000 + 10 * second)).collect();
         assert_eq!(etas[99], Some(800));
+    }
+
+    #[test]
+    fn eta_counts_bytes_on_a_chain_whose_blocks_grow() {
+        let totals = BTreeMap::from([(100_000, 100_000_000), (200_000, 100_100_000_000)]);
+        let (start, mut estimator) = (Instant::now(), EtaEstimator::default());
+        let mut sample = |second, limit, totals| {
+            estimator.estimate_seconds(
+                start + Duration::from_secs(second),
+                (10_000 * second, limit),
+                totals,
+            )
+        };
+        assert_eq!(sample(0, 0, &totals), None);
+        // At 10 MB/s, and although header sync has not reached the last checkpoint.
+        assert_eq!(sample(5, 60_000, &totals), Some(9996));
+        assert_eq!(sample(5, 300_000, &totals), Some(19_986));
+        assert_eq!(sample(5, 200_000, &BTreeMap::new()), Some(15));
     }
 }

@@ -41,6 +41,8 @@ pub struct Checkpoint {
     pub height: u64,
     /// The block's hash in the chain's usual hex spelling.
     pub hash: String,
+    /// Body bytes of the chain up to and including this block, for the ETA.
+    pub total_bytes: Option<u64>,
 }
 
 /// A value in the `[anchor]` table is invalid.
@@ -75,7 +77,11 @@ impl AnchorTable {
         Self {
             min_chain_work: (!work.is_zero()).then(|| format!("{work:#x}")),
             checkpoints: checkpoints
-                .map(|(height, hash)| Checkpoint { height: *height, hash: chain.format_hash(hash) })
+                .map(|(height, hash)| Checkpoint {
+                    height: *height,
+                    hash: chain.format_hash(hash),
+                    total_bytes: anchor.total_bytes.get(height).copied(),
+                })
                 .collect(),
             signers: anchor.signers.iter().map(ToString::to_string).collect(),
             signer_quorum: anchor.signer_quorum,
@@ -97,7 +103,8 @@ impl AnchorTable {
                 parse_work(value).ok_or_else(|| AnchorError::Work { value: value.clone() })?;
             anchor.min_chain_work = anchor.min_chain_work.max(work);
         }
-        for &Checkpoint { height, hash: ref value } in &self.checkpoints {
+        for &Checkpoint { height, hash: ref value, total_bytes } in &self.checkpoints {
+            anchor.total_bytes.extend(total_bytes.map(|bytes| (height, bytes)));
             let hash = chain
                 .parse_hash(strip_hex_prefix(value).unwrap_or(value.trim()))
                 .map_err(|_| AnchorError::Hash { height, value: value.clone() })?;
@@ -165,8 +172,9 @@ impl fmt::Display for AnchorTable {
             writeln!(formatter, "signer_quorum = {quorum}")?;
         }
         writeln!(formatter, "checkpoints = [")?;
-        for Checkpoint { height, hash } in &self.checkpoints {
-            writeln!(formatter, "    {{ height = {height}, hash = {hash:?} }},")?;
+        for Checkpoint { height, hash, total_bytes } in &self.checkpoints {
+            let bytes = total_bytes.map_or(String::new(), |it| format!(", total_bytes = {it}"));
+            writeln!(formatter, "    {{ height = {height}, hash = {hash:?}{bytes} }},")?;
         }
         writeln!(formatter, "]")
     }

@@ -28,6 +28,8 @@ pub(crate) struct Control {
     pub(crate) listen_addresses: BTreeMap<ProtocolKind, SocketAddr>,
     pub(crate) status: watch::Receiver<NodeStatus>,
     pub(crate) peers: Mutex<Vec<PeerStatus>>,
+    /// The anchor's [`chainsync_core::Anchor::total_bytes`].
+    pub(crate) total_bytes: Mutex<Arc<BTreeMap<u64, u64>>>,
     pub(crate) reorgs: broadcast::Sender<u64>,
     pub(crate) outcome: OnceLock<Result<(), NodeError>>,
 }

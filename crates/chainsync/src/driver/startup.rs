@@ -65,6 +65,7 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
             .collect(),
         status: status_receiver,
         peers: coordinator.get_peers(components.clocks.read()).into(),
+        total_bytes: Arc::new(node.config.anchor.total_bytes.clone()).into(),
         reorgs: broadcast::Sender::new(REORG_QUEUE_LENGTH),
         outcome: OnceLock::new(),
     });

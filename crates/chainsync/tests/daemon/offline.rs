@@ -187,7 +187,17 @@ fn anchor_from_a_running_node_starts_another_node() {
     let min_chain_work = Work::from(genesis_difficulty + difficulties.sum::<u64>());
     assert_eq!(
         anchor,
-        Anchor { min_chain_work, checkpoints: checkpoints.into(), ..Anchor::default() }
+        Anchor {
+            min_chain_work,
+            checkpoints: checkpoints.into(),
+            total_bytes: checkpoints
+                .map(|(height, _)| (
+                    height,
+                    (1..=height).map(|it| branch.get_body(it).len() as u64).sum()
+                ))
+                .into(),
+            ..Anchor::default()
+        }
     );
     assert_contains(&run_failing_verify(&installation), &["in use by another process"]);
     daemon.stop();
