@@ -255,8 +255,13 @@ impl<'a> Plan<'a> {
                 return Ok(Some(Bottleneck::Link));
             }
             let (peer, source) = pass.get_peer(id);
-            let (other_bytes, class) =
-                (self.load.bytes - peer.link.get_backlog(), source.get_memory_class());
+            let other_bytes = self.load.bytes - peer.link.get_backlog();
+            // The share of failing peers may be smaller than one body. Without a head run, only the
+            // lowest background run can then show that such a peer works again.
+            let is_lowest_background = slot.run.first_height <= pass.window().consumed_height()
+                && pass.window().slots().keys().next() == Some(&slot.key());
+            let class =
+                if is_lowest_background { MemoryClass::Body } else { source.get_memory_class() };
             if !pass.request(id, slot.key(), class)? {
                 return Ok((class == MemoryClass::Body).then_some(Bottleneck::Memory));
             }

@@ -129,8 +129,9 @@ impl Hedger {
             let (length, scale) =
                 (slow.length, window.estimate_length(slot) / slow.length.max(1.0));
             let transfer_time = length / pass.congestion.get_transfer_rate().max(1.0);
-            let due = pass.executor_backlog
-                + window.estimate_distance(slot).clamp(0.0, queued_bytes) / rate;
+            let is_background = slot.run.first_height <= window.consumed_height();
+            let backlog = if is_background { 0.0 } else { pass.executor_backlog };
+            let due = backlog + window.estimate_distance(slot).clamp(0.0, queued_bytes) / rate;
             let waste = estimate_waste(
                 length,
                 slow.received_bytes,

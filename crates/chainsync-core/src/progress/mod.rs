@@ -31,6 +31,7 @@ const MIN_WORK_GROWTH: f64 = 1.2;
 pub(crate) struct Progress {
     max_tip_age: u64,
     max_synced_lag: u64,
+    updated_at: Seconds,
     state: SyncState,
     stall_reason: Option<StallReason>,
     /// The part of `stall_reason` that lasts until the node makes progress.
@@ -63,6 +64,7 @@ impl Progress {
         Self {
             max_tip_age: max_tip_age.as_secs(),
             max_synced_lag: MIN_SYNCED_LAG.max(timeout_block_count),
+            updated_at: now,
             state: SyncState::Syncing,
             stall_reason: None,
             timeout_reason: None,
@@ -161,6 +163,11 @@ impl Progress {
                 && committer.executed_height() < committer.first_body_height()
         {
             self.backfilled_at = *now;
+        }
+        // The backfill yields to new bodies, so the time in which those arrive does not count.
+        let elapsed = now - std::mem::replace(&mut self.updated_at, *now);
+        if observation.head.is_some_and(|head| head.remaining_time.is_finite()) {
+            self.backfilled_at = now.min(self.backfilled_at + elapsed);
         }
         if clock_fault.is_none() {
             self.clock_agreed_at = *now;

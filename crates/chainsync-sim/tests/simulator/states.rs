@@ -85,3 +85,19 @@ fn wiped_archive_gets_every_body_again_despite_power_cuts() {
         assert_eq!((status.state, status.first_body_height), (SyncState::Synced, 1), "{status:?}");
     }
 }
+
+#[test]
+fn backfill_resumes_from_a_peer_that_timed_out_within_a_small_budget() {
+    let chain = describe_chain("bitcoin", 300, "100kB");
+    let node = "downlink = '2MB/s', memory_budget = '40MB'";
+    let mut fixture = Fixture::new(&chain, node, &["behavior = 'honest'"]);
+    fixture.run_to_tip();
+    fixture.apply_node_fault(NodeFault::Wipe { keeps_executor: true });
+    fixture.run_for(7.0);
+    assert!(fixture.status().count_backfill_blocks() > 0);
+    for (is_paused, seconds) in [(true, 25.0), (false, 45.0)] {
+        fixture.apply_fault(0, Fault::SetPaused(is_paused));
+        fixture.run_for(seconds);
+    }
+    assert_eq!(fixture.status().state, SyncState::Synced, "{:?}", fixture.status());
+}
