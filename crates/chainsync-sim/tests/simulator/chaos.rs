@@ -12,16 +12,10 @@ fn run_sweep(profile: Profile, seed_count: u64) -> Statistics {
         (0..seed_count).into_par_iter().map(|seed| run_profile_seed(profile, seed)).collect();
     let mut totals = Statistics::default();
     for (seed, result) in results.into_iter().enumerate() {
-        match result {
-            Ok(statistics) => totals.add(&statistics),
-            // Known failures: tarpits and long address lists still delay commits beyond 30 s.
-            Err(violation) if violation.rule == Rule::Progress => {
-                println!("seed {seed}: {violation}")
-            }
-            Err(violation) => panic!("{profile:?} seed {seed}: {violation}"),
-        }
+        totals.add(
+            &result.unwrap_or_else(|violation| panic!("{profile:?} seed {seed}: {violation}")),
+        );
     }
-    assert!(totals.seed_count * 10 >= seed_count * 9, "{} seeds passed", totals.seed_count);
     totals
 }
 

@@ -21,6 +21,8 @@ use crate::chain::random::{derive_fraction, derive_seed};
 
 /// The peer stops reading while this many requests wait.
 const MAX_QUEUE_LENGTH: usize = 4096;
+/// A receiver may drop signatures, so the protocol repeats them at this interval.
+const SIGNATURE_INTERVAL: Duration = Duration::from_secs(5);
 /// Chance that a request for headers that the peer only claims is ignored. Otherwise the reply is
 /// empty.
 const IGNORE_PROBABILITY: f64 = 0.75;
@@ -54,8 +56,8 @@ pub struct Session {
     slow_reply: Option<SlowReply>,
     /// Requests that the peer has sent and that have no reply yet.
     unanswered_count: usize,
-    /// Whether the signatures that go with `claim` have been sent.
-    has_sent_signatures: bool,
+    /// When to send signatures next, if the run has signers.
+    signatures_at: Option<Duration>,
 }
 
 impl Session {
@@ -76,7 +78,7 @@ impl Session {
             fake_member: FakeMember::default(),
             slow_reply: None,
             unanswered_count: 0,
-            has_sent_signatures: false,
+            signatures_at: peer.tree().plan().has_signers.then_some(Duration::ZERO),
         }
     }
 
@@ -149,10 +151,15 @@ impl Session {
     pub fn next_deadline(&self, now: Duration) -> Option<Duration> {
         let is_member = matches!(self.peer.get_behavior(now), Behavior::FakeMember { .. });
         let announce_at = is_member.then(|| self.fake_member.get_deadline());
-        [self.hold_state.get_deadline(), self.peer.find_next_change(now), announce_at]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.hold_state.get_deadline(),
+            self.peer.find_next_change(now),
+            announce_at,
+            self.signatures_at,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Returns the next output. A returned reply has started, so a cancel no longer affects it.
@@ -176,12 +183,11 @@ impl Session {
         }
         let claim = self.peer.create_claim(now);
         if std::mem::replace(&mut self.claim, claim) != claim {
-            self.has_sent_signatures = false;
+            self.signatures_at = self.signatures_at.map(|_| now);
             return Some(Output::Message(Message::Claim(claim)));
         }
-        if self.peer.tree().plan().has_signers
-            && !std::mem::replace(&mut self.has_sent_signatures, true)
-        {
+        if self.signatures_at.is_some_and(|time| now >= time) {
+            self.signatures_at = Some(now + SIGNATURE_INTERVAL);
             return Some(Output::Message(Message::Signatures(self.peer.create_signatures(now))));
         }
         let output =

@@ -1,12 +1,14 @@
 //! One chain from genesis to a tip.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use chainsync_core::serve::{RunPlan, plan_run};
 use chainsync_core::wire::Codec;
-use chainsync_core::{Ancestor, Anchor, BlockHash, BlockId, RequestId, Work};
+use chainsync_core::{Ancestor, Anchor, BlockHash, BlockId, BlockSignature, RequestId, Work};
+use parking_lot::Mutex;
 
 use super::description::AnchorKind;
 use super::rules::{BodyFrame, Rules};
@@ -23,6 +25,8 @@ pub struct Branch {
     rules: Arc<Rules>,
     /// In ascending height. A segment hides the blocks of earlier ones from its first height on.
     segments: Vec<Arc<Segment>>,
+    /// Caches [`Branch::sign_block`] by key index and height, since each connection repeats it.
+    pub(super) signatures: Mutex<BTreeMap<(usize, u64), BlockSignature>>,
 }
 
 impl fmt::Debug for Branch {
@@ -43,7 +47,7 @@ impl Branch {
         layout.write_hash(&mut storage, 0, &chain.hash_header(header));
         let (storage, bodies) = (storage.into(), BodySource::Recorded(Vec::new()));
         let segment = Segment { first_height: 0, layout, storage, bodies };
-        Self { rules, segments: vec![Arc::new(segment)] }
+        Self { rules, segments: vec![Arc::new(segment)], signatures: Mutex::default() }
     }
 
     /// Returns the branch in which `segment` replaces every block from its first height on.
@@ -51,7 +55,7 @@ impl Branch {
         let mut segments = self.segments.clone();
         segments.retain(|other| other.first_height < segment.first_height);
         segments.push(Arc::new(segment));
-        Self { rules: Arc::clone(&self.rules), segments }
+        Self { rules: Arc::clone(&self.rules), segments, signatures: Mutex::default() }
     }
 
     /// The rules of the chain.

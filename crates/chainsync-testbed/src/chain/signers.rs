@@ -19,6 +19,7 @@ pub(super) static KEYS: LazyLock<[SigningKey; KEY_COUNT]> =
 impl Branch {
     /// Signs the block at `height` with the key at `key_index`.
     pub(crate) fn sign_block(&self, key_index: usize, height: u64) -> BlockSignature {
-        KEYS[key_index].sign_block(self.get_hash(0), self.get_id(height))
+        let sign_block = || KEYS[key_index].sign_block(self.get_hash(0), self.get_id(height));
+        *self.signatures.lock().entry((key_index, height)).or_insert_with(sign_block)
     }
 }
