@@ -38,6 +38,7 @@ class Deployment:
     timeout_seconds: float
     peers: list[Peer]
     node_hosts: list[str]
+    sites: dict[str, list[str]]
 
 
 def read_deployment(directory: Path) -> Deployment:
@@ -55,6 +56,7 @@ def create_deployment(
     honest_hosts: Sequence[str],
     hostile_hosts: Sequence[str],
     node_hosts: Sequence[str],
+    sites: dict[str, list[str]] | None = None,
 ) -> Deployment:
     """Exports scenario, places its peers round-robin, and writes the config of all nodes."""
     export = ["export", str(scenario), "--seed", str(seed), "--output", str(directory)]
@@ -67,6 +69,7 @@ def create_deployment(
             Peer(**peer, host=hosts[index % len(hosts)], port=FIRST_PEER_PORT + index)
         )
     fields.update(peers=[asdict(peer) for peer in peers], node_hosts=list(node_hosts))
+    fields["sites"] = sites or {}
     (directory / "deployment.json").write_text(json.dumps(fields))
 
     addresses = [f"{peer.host}:{peer.port}" for peer in peers]
@@ -76,6 +79,8 @@ def create_deployment(
     prefix = (
         f'listen_address = "0.0.0.0:{NODE_PORT}"\npeers = {json.dumps(addresses)}\n'
     )
+    for name, site_hosts in fields["sites"].items():
+        prefix += f"sites.{json.dumps(name)} = {json.dumps(site_hosts)}\n"
     config.write_text(prefix + config.read_text())
     return read_deployment(directory)
 

@@ -7,7 +7,6 @@
 
 import argparse
 import json
-import math
 import os
 import signal
 import socket
@@ -27,7 +26,13 @@ from deployment import (
     read_deployment,
     run_processes,
 )
-from node_trace import TraceChecker, read_trace, record_node
+from node_trace import (
+    TraceChecker,
+    compute_percentiles,
+    count_cross_site_copies,
+    read_trace,
+    record_node,
+)
 
 DEFAULT_BINARY_DIRECTORY = Path(__file__).resolve().parent.parent / "target" / "release"
 
@@ -42,6 +47,7 @@ def prepare_directory(arguments: argparse.Namespace) -> int:
         arguments.honest_hosts,
         arguments.hostile_hosts or arguments.honest_hosts,
         arguments.node_hosts,
+        {name: hosts for name, *hosts in arguments.site},
     )
     return 0
 
@@ -88,6 +94,26 @@ def serve_peers(arguments: argparse.Namespace) -> int:
         print("ready", flush=True)
         signal.pause()
     return 0
+
+
+def run_archive(arguments: argparse.Namespace) -> int:
+    """Runs a synced daemon in place of the honest peer of --host, and prints "ready"."""
+    deployment = read_deployment(arguments.directory)
+    peers = [peer for peer in deployment.peers if peer.host == arguments.host]
+    if [peer.is_honest for peer in peers] != [True]:
+        sys.exit(f"--host is {arguments.host!r}, which must have one honest peer only")
+    command = [str(arguments.binary_directory / "chainsync"), "run"]
+    command += ["--config", str(deployment.directory / "node.toml")]
+    os.environ["CHAINSYNC_DATA_DIRECTORY"] = str(arguments.data_directory.resolve())
+    os.environ["CHAINSYNC_RETAIN_BLOCKS"] = ""
+    os.environ["CHAINSYNC_PEERS"] = f"127.0.0.1:{peers[0].port}"
+    arguments.unpaced, arguments.add_latency = True, False
+    with run_processes([build_peer_command(arguments, deployment, peers[0])]):
+        subprocess.run([*command, "--exit-at-tip"], check=True)
+    os.environ["CHAINSYNC_LISTEN_ADDRESS"] = f"0.0.0.0:{peers[0].port}"
+    with run_processes([command]) as (daemon,):
+        print("ready", flush=True)
+        return daemon.wait()
 
 
 def measure_tcp(arguments: argparse.Namespace) -> int:
@@ -146,20 +172,14 @@ def print_report(arguments: argparse.Namespace) -> int:
     times = sorted(
         node.finish_seconds for node in nodes if node.finish_seconds is not None
     )
-    ranks = {
-        "min": 1,
-        "p50": len(nodes) / 2,
-        "p95": len(nodes) * 0.95,
-        "max": len(nodes),
-    }
-    indices = {name: math.ceil(rank) - 1 for name, rank in ranks.items()}
+    traffic = [(node.site, node.site_bytes) for node in nodes]
     violations = [f"{node.name}: {text}" for node in nodes for text in node.violations]
     report = {
         "finished_count": len(times),
         "target_body_bytes": deployment.target_body_bytes,
-        "finish_seconds": {
-            name: times[i] for name, i in indices.items() if i < len(times)
-        },
+        "finish_seconds": compute_percentiles(times, len(nodes)),
+        "max_commit_gap_seconds": max(node.max_commit_gap_seconds for node in nodes),
+        "cross_site_copies": count_cross_site_copies(traffic, deployment),
         "violations": violations,
         "nodes": [asdict(node) for node in nodes],
     }
@@ -191,6 +211,12 @@ def build_parser() -> argparse.ArgumentParser:
     prepare.add_argument("--honest-hosts", nargs="+", required=True)
     prepare.add_argument("--hostile-hosts", nargs="+", help="default: --honest-hosts")
     prepare.add_argument("--node-hosts", nargs="+", required=True)
+    prepare.add_argument(
+        "--site", nargs="+", action="append", default=[], metavar=("NAME", "HOST")
+    )
+    archive = add_step("archive", run_archive)
+    archive.add_argument("--host", required=True, help="one of --honest-hosts")
+    archive.add_argument("--data-directory", type=Path, required=True)
     serve = add_step("serve", serve_peers)
     serve.add_argument(
         "--host", required=True, help="this host's name as given to `prepare`"

@@ -2,9 +2,11 @@
 
 import csv
 import json
+import math
 import subprocess
 import time
 import urllib.request
+from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TextIO
@@ -80,6 +82,31 @@ def record_node(
     return False
 
 
+def compute_percentiles(times: list[float], node_count: int) -> dict[str, float]:
+    """Returns the percentiles over node_count nodes that the finished ones' times reach."""
+    ranks = {
+        "min": 1,
+        "p50": node_count / 2,
+        "p95": node_count * 0.95,
+        "max": node_count,
+    }
+    indices = {name: math.ceil(rank) - 1 for name, rank in ranks.items()}
+    return {name: sorted(times)[i] for name, i in indices.items() if i < len(times)}
+
+
+def count_cross_site_copies(
+    traffic: list[tuple[str | None, dict[str, int]]], deployment: Deployment
+) -> dict[str, float]:
+    """Returns the copies that entered each site. traffic has each node's site and site_bytes."""
+    totals = Counter[str]()
+    for site, site_bytes in traffic:
+        if site is not None:
+            totals[site] += sum(site_bytes.values()) - site_bytes.get(site, 0)
+    return {
+        site: total / deployment.target_body_bytes for site, total in totals.items()
+    }
+
+
 @dataclass
 class NodeSummary:
     """The figures of one trace. Times count from the node's first start."""
@@ -92,6 +119,8 @@ class NodeSummary:
     redundant_ratio: float = 0.0
     restart_count: int = 0
     hostile_peers_banned: int = 0
+    site: str | None = None
+    site_bytes: dict[str, int] = field(default_factory=dict)
     violations: list[str] = field(default_factory=list)
 
 
@@ -135,10 +164,12 @@ class TraceChecker:
         banned_addresses = set[str]()
         start_time = wait_start = records[0]["time"]
         height = 0
+        earlier_site_bytes = Counter[str]()
         for record in records[1:]:
             now, rules = record["time"], []
             if record["kind"] == "start":
                 summary.restart_count += 1
+                earlier_site_bytes = Counter(summary.site_bytes)
                 wait_start = now
             elif record["kind"] == "peers":
                 banned = (peer for peer in record["peers"] if peer["state"] == "banned")
@@ -161,6 +192,10 @@ class TraceChecker:
                         summary.first_commit_seconds or now - start_time
                     )
                 self.update_figures(summary, record, now - start_time)
+                summary.site = record.get("site")
+                summary.site_bytes = dict(
+                    earlier_site_bytes + Counter(record.get("site_bytes"))
+                )
             else:
                 rules = ["unexpected_exit" if record["kind"] == "exit" else "timeout"]
             for rule in rules:

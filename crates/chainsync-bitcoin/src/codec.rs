@@ -475,6 +475,7 @@ impl Codec for BitcoinCodec {
             }
             Message::Addresses(_)
             | Message::Have(_)
+            | Message::Importers(_)
             | Message::Signatures(_)
             | Message::HavePieces(_)
             | Message::GetPieces { .. }

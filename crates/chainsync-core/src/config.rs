@@ -41,6 +41,8 @@ pub struct Config {
     pub header_spool_quota: u64,
     /// Bodies to keep below the committed height; `None` keeps all.
     pub retain_blocks: Option<u64>,
+    /// Most bytes of bodies whose pruning is delayed while other members are downloading.
+    pub relay_cache: u64,
     /// Whether the node serves peers, and so announces its chain to them.
     pub is_serving: bool,
     /// Whether a serving node offers nothing to peers on a chain's own protocol, such as Bitcoin's.
@@ -71,6 +73,7 @@ impl Config {
             staging_quota: 4_000_000_000,
             header_spool_quota: 6_000_000_000,
             retain_blocks: None,
+            relay_cache: 4_000_000_000,
             is_serving: false,
             serves_native_only: false,
             sites: SiteMap::default(),

@@ -56,7 +56,7 @@ pub use memory::{Memory, MemoryClass};
 pub use peers::{AddressSource, DiscoveredAddress, NATIVE_SCHEME, split_scheme};
 pub use primitives::{BlockHash, BlockId, Now, PeerId, RequestId, Work};
 pub use signatures::{BlockSignature, KeyError, PublicKey, SigningKey};
-pub use sites::{SiteId, SiteMap};
+pub use sites::{SiteId, SiteMap, SitesStatus};
 pub use status::{
     Bottleneck, Counters, PeerState, PeerStatus, SignerStatus, SignersStatus, StallReason, Status,
     SyncState,

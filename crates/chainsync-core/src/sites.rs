@@ -1,12 +1,24 @@
 //! The operator's map from addresses to sites. A peer's own statement never sets its site.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
 
 /// Identifies a site within one [`SiteMap`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SiteId(usize);
+
+/// A node's site and its traffic by site. Empty without configured sites.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SitesStatus {
+    /// The name of the node's own site.
+    pub site: Option<String>,
+    /// Body bytes received since start from the peers of each site, duplicates included.
+    pub site_bytes: BTreeMap<String, u64>,
+}
 
 /// Groups of addresses between which traffic is cheap, such as the zones of a cloud.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

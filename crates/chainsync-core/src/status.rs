@@ -219,6 +219,8 @@ pub struct Status {
     pub backfill_heights: Option<Range<u64>>,
     /// Recent payload bytes per second from all peers.
     pub download_rate: f64,
+    /// This node's site, and its traffic by site.
+    pub sites: crate::SitesStatus,
     /// Connections that finished their handshake.
     pub peer_count: usize,
     /// Blocks that failed execution.

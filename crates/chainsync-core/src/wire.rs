@@ -27,6 +27,8 @@ pub const MAX_HAVE_RANGES: usize = 1024;
 pub const MAX_PARTIAL_BODY_COUNT: usize = 32;
 /// Most signatures in one [`Message::Signatures`], which keeps it within 1 KiB.
 pub const MAX_SIGNATURE_COUNT: usize = 7;
+/// Most entries in one [`Message::Importers`].
+pub const MAX_IMPORTER_COUNT: usize = 16;
 /// Most blocks in one body request.
 pub const MAX_RUN_COUNT: u32 = 1024;
 /// Most body bytes in a request for more than one block.
@@ -56,6 +58,8 @@ bitflags::bitflags! {
         const BODY_LENGTHS = 1;
         /// [`Message::GetPieces`] and [`Message::HavePieces`].
         const PIECES = 1 << 1;
+        /// [`Message::Importers`].
+        const IMPORTERS = 1 << 4;
     }
 }
 
@@ -106,6 +110,30 @@ impl LocalClaims {
     }
 }
 
+/// How a node reaches bodies that no downloading member holds, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SourceAccess {
+    /// A source in its own site has delivered to it.
+    InOwnSite = 0,
+    /// A source elsewhere has delivered to it, and it knows of no site with its own.
+    Remote = 1,
+    /// It is connected to members of other sites.
+    ThroughOtherSites = 2,
+}
+
+/// An unproven statement that some node volunteers to import bodies into the sender's site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Importer {
+    /// Random for each process.
+    pub id: u64,
+    /// Where it gets the bodies.
+    pub access: SourceAccess,
+    /// Where headers have no body length, it proposes stripes of two to this power of blocks.
+    pub stripe_exponent: u8,
+    /// Time since the node itself made the statement; 0 only if that node is the sender.
+    pub age_milliseconds: u16,
+}
+
 /// A block that a request names. A decoded request has no height if the protocol sends none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BlockReference {
@@ -131,6 +159,8 @@ pub enum Message {
     Have(Vec<RangeInclusive<u64>>),
     /// For each height of its claimed chain, the set of pieces that the sender holds of that body.
     HavePieces(Vec<(u64, u128)>),
+    /// The first volunteers that the sender knows in its site, by access and then by id.
+    Importers(Vec<Importer>),
     /// Signatures that the sender has made or verified. An invalid one is a violation.
     Signatures(Vec<BlockSignature>),
     /// Asks for the headers after the first `locator` entry that is on the server's chain.

@@ -2,9 +2,9 @@
 
 use chainsync_core::pieces::{MAX_PIECE_COUNT, PieceRange};
 use chainsync_core::wire::{
-    BlockReference, Claim, MAX_HAVE_RANGES, MAX_HEADER_COUNT, MAX_LOCATOR_LENGTH,
-    MAX_PARTIAL_BODY_COUNT, MAX_RUN_COUNT, MAX_SIGNATURE_COUNT, MAX_SKELETON_LENGTH, Message,
-    WireError,
+    BlockReference, Claim, Importer, MAX_HAVE_RANGES, MAX_HEADER_COUNT, MAX_IMPORTER_COUNT,
+    MAX_LOCATOR_LENGTH, MAX_PARTIAL_BODY_COUNT, MAX_RUN_COUNT, MAX_SIGNATURE_COUNT,
+    MAX_SKELETON_LENGTH, Message, SourceAccess, WireError,
 };
 use chainsync_core::{BlockHash, BlockId, BlockSignature, PublicKey, RequestId, Work};
 
@@ -36,6 +36,7 @@ pub(crate) mod frame_type {
     pub(crate) const COMPRESSED: u8 = 31;
     pub(crate) const GET_PIECES: u8 = 15;
     pub(crate) const HAVE_PIECES: u8 = 16;
+    pub(crate) const IMPORTERS: u8 = 24;
     pub(crate) const BODY_LENGTHS: u8 = 32;
 }
 
@@ -77,6 +78,12 @@ impl<'a> FrameWriter<'a> {
         self.put_u64(reference.height.unwrap_or(u64::MAX)).put_bytes(&reference.hash.0)
     }
 
+    fn put_importer(self, entry: &Importer) -> Self {
+        self.put_u64(entry.id)
+            .put_bytes(&[entry.access as u8, entry.stripe_exponent])
+            .put_bytes(&entry.age_milliseconds.to_le_bytes())
+    }
+
     fn put_signature(self, entry: &BlockSignature) -> Self {
         self.put_bytes(&entry.signer.0)
             .put_reference(&entry.block.into())
@@ -104,6 +111,8 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
         Message::Claim(claim) => FrameWriter::new(output, frame_type::CLAIM).put_claim(claim),
         Message::Have(ranges) => FrameWriter::new(output, frame_type::HAVE)
             .put_list(ranges, |writer, range| writer.put_u64(*range.start()).put_u64(*range.end())),
+        Message::Importers(entries) => FrameWriter::new(output, frame_type::IMPORTERS)
+            .put_list(entries, FrameWriter::put_importer),
         Message::Signatures(signatures) => FrameWriter::new(output, frame_type::SIGNATURES)
             .put_list(signatures, FrameWriter::put_signature),
         Message::GetHeaders { id, locator, stop, max_count } => {
@@ -240,6 +249,17 @@ impl<'a> FrameReader<'a> {
             .collect()
     }
 
+    fn read_importer(&mut self) -> Result<Importer, WireError> {
+        let (id, [access, stripe_exponent]) = (self.read_u64()?, self.read_array()?);
+        let access = match access {
+            0 => SourceAccess::InOwnSite,
+            1 => SourceAccess::Remote,
+            _ => SourceAccess::ThroughOtherSites,
+        };
+        let age_milliseconds = u16::from_le_bytes(self.read_array()?);
+        Ok(Importer { id, access, stripe_exponent, age_milliseconds })
+    }
+
     fn read_signature(&mut self) -> Result<BlockSignature, WireError> {
         Ok(BlockSignature {
             signer: PublicKey(self.read_array()?),
@@ -266,6 +286,12 @@ impl<'a> FrameReader<'a> {
             frame_type::HAVE => {
                 let count = self.read_count("range count", 0, MAX_HAVE_RANGES as u32)?;
                 Message::Have((0..count).map(|_| self.read_range()).collect::<Result<_, _>>()?)
+            }
+            frame_type::IMPORTERS => {
+                let count = self.read_count("importer count", 0, MAX_IMPORTER_COUNT as u32)?;
+                Message::Importers(
+                    (0..count).map(|_| self.read_importer()).collect::<Result<_, _>>()?,
+                )
             }
             frame_type::SIGNATURES => {
                 let count = self.read_count("signature count", 0, MAX_SIGNATURE_COUNT as u32)?;

@@ -3,7 +3,8 @@
 use chainsync_bitcoin::{BitcoinChain, Preset};
 use chainsync_core::codec_harness::{Endpoint, Received, fuzz_stream};
 use chainsync_core::wire::{
-    BlockReference, Claim, Decoded, Features, Hello, Message, PayloadKind, Protocol, WireError,
+    BlockReference, Claim, Decoded, Features, Hello, Importer, Message, PayloadKind, Protocol,
+    SourceAccess, WireError,
 };
 use chainsync_core::{BlockHash, BlockId, RequestId, SigningKey, Work};
 use chainsync_native::{ChainSpec, HEADER_LENGTH, NativeChain};
@@ -63,6 +64,15 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
         Message::BodyLengths { id, lengths: vec![rng.random(); get_length(1024).max(2)] },
         Message::AcceptCompression(rng.random()),
         Message::Compressed { id, expanded_length: rng.random() },
+        Message::Importers(vec![
+            Importer {
+                id: rng.random(),
+                access: SourceAccess::Remote,
+                stripe_exponent: rng.random(),
+                age_milliseconds: rng.random()
+            };
+            get_length(16)
+        ]),
         Message::Cancel(id),
         Message::NotFound(id),
         Message::Busy(id),

@@ -47,7 +47,8 @@ impl Pair {
         };
         let context = Arc::new(Context::new(Arc::new(chain), budget.clone(), None));
         let hello = Hello { nonce: 1, is_outbound: true, unix_seconds: 0, claim: Claim::default() };
-        let connection = Connection::new(context, PeerId(0), &*protocol, hello, NOW);
+        let connection =
+            Connection::new(context, (PeerId(0), [127, 0, 0, 1].into()), &*protocol, hello, NOW);
         let peer = Endpoint::new(&*protocol, Hello { nonce: 2, is_outbound: false, ..hello });
         let mut pair = Self { connection, peer, budget };
         pair.deliver_output();

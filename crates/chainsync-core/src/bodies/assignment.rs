@@ -320,7 +320,7 @@ impl<'a> Plan<'a> {
     }
 
     fn may_request(&self, pass: &Pass, offer: &Offer, slot: &Slot) -> bool {
-        is_useful(pass, offer, slot) && self.distribution.is_eligible(offer.peer, slot.run)
+        is_useful(pass, offer, slot) && self.distribution.is_eligible(offer.peer)
     }
 
     /// Returns the run for the peer of the offer at `index`.

@@ -226,7 +226,7 @@ impl HeadMonitor {
             (outlook.is_faster(pass, offer, allowance)
                 || (may_try && outlook.is_worth_trying(pass, offer)))
                 && pass.is_available(offer.peer, slot)
-                && (now >= hedge_at || distribution.is_eligible(offer.peer, slot.run))
+                && (now >= hedge_at || distribution.is_eligible(offer.peer))
                 && (source.get_failure_count() > 0
                     || (peer.resume_at <= now && !source.is_backing_off(now)))
         });

@@ -25,13 +25,13 @@ pub(crate) use self::window::Window;
 use self::window::{MAX_SLOT_COUNT, Slot, SlotKey};
 use crate::commit::Committer;
 use crate::meter::Seconds;
-use crate::peers::PeerTable;
 use crate::peers::link::Delivery;
+use crate::peers::{Peer, PeerTable};
 use crate::tree::{Result, Tree};
-use crate::wire::{MAX_RUN_COUNT, PayloadKind};
+use crate::wire::{MAX_RUN_COUNT, Message, PayloadKind};
 use crate::{
     Bottleneck, Chain, Config, Counters, HeaderRecords, Memory, PeerId, Policy, RequestId, Run,
-    Storage,
+    SitesStatus, Storage,
 };
 
 /// Headers read in one step of filling the window, and the most steps in one pass.
@@ -180,12 +180,20 @@ impl Bodies {
         best.map_or(f64::INFINITY, |best| best.arrival)
     }
 
-    pub(crate) fn add_peer(&mut self, id: PeerId, record: DeliveryRecord) {
+    pub(crate) fn add_peer(
+        &mut self,
+        id: PeerId,
+        peer: &Peer,
+        node_id: u64,
+        record: DeliveryRecord,
+    ) {
+        self.distribution.add_peer(id, peer, node_id);
         self.transfers.sources.insert(id, Source::new(record));
     }
 
     /// Queues the peer's runs again, and returns the record for its next connection.
     pub(crate) fn remove_peer(&mut self, now: Seconds, id: PeerId) -> DeliveryRecord {
+        self.distribution.remove_peer(id);
         let mut source = self.transfers.sources.remove(&id).unwrap_or_default();
         if !source.requests.is_empty() && !source.is_reliable() {
             source.add_failure(now, Failure::Missing);
@@ -208,6 +216,7 @@ impl Bodies {
         let bytes = delivery.new_bytes as f64;
         self.congestion.add_bytes(now, bytes);
         if delivery.kind == Some(PayloadKind::Bodies) {
+            self.distribution.add_received_bytes(now, id, delivery.new_bytes as u64);
             self.congestion.add_transfer(id, bytes, delivery.busy_time);
             if let Some((source, rate)) = self.transfers.sources.get_mut(&id).zip(delivery.rate) {
                 source.record.rate = Some(rate);
@@ -321,8 +330,25 @@ impl Bodies {
     }
 
     /// Frees the quota of the bodies up to `height`, and returns their bytes.
-    pub(crate) fn set_consumed_height(&mut self, height: u64) -> u64 {
-        self.transfers.window.set_consumed_height(height)
+    pub(crate) fn set_consumed_height(&mut self, now: Seconds, height: u64) -> u64 {
+        let first_height = self.window().consumed_height() + 1;
+        let bytes = self.transfers.window.set_consumed_height(height);
+        self.distribution.handle_consumed(now, first_height, bytes);
+        bytes
+    }
+
+    /// The lowest height that is kept for other members of the fleet.
+    pub(crate) fn get_relay_height(&self) -> u64 {
+        self.distribution.get_relay_height()
+    }
+
+    pub(crate) fn get_sites_status(&self) -> SitesStatus {
+        self.distribution.get_sites_status()
+    }
+
+    /// Sees every message, before the component that it is for.
+    pub(crate) fn handle_message(&mut self, now: Seconds, id: PeerId, message: &Message) {
+        self.distribution.handle_message(now, id, message);
     }
 
     /// Forgets the bodies above `height`, and cancels their requests.
@@ -415,6 +441,7 @@ impl Bodies {
             congestion: &self.congestion,
             max_part_length: f64::INFINITY,
             is_memory_short: false,
+            piece_offset: 0.0,
             executor_backlog: written_bytes as f64 / self.congestion.get_rate() / 2.0,
         };
         self.distribution.update(pass);
@@ -430,7 +457,9 @@ impl Bodies {
             }
         }
         self.distribution.assign_relays(pass)?;
-        self.assigner.assign_runs(pass, &self.distribution)?;
+        if !self.distribution.is_active() || pass.window().iter_background(0).next().is_some() {
+            self.assigner.assign_runs(pass, &self.distribution)?;
+        }
         Ok(reconnects)
     }
 

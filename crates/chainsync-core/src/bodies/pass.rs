@@ -104,6 +104,9 @@ pub(super) struct Pass<'a> {
     pub(super) is_memory_short: bool,
     /// A body of more than twice this length is requested in pieces even from a fast peer.
     pub(super) max_part_length: f64,
+    /// The part of the available pieces that a request skips, from 0 to below 1. Members that take
+    /// different pieces from one holder can exchange them.
+    pub(super) piece_offset: f64,
 }
 
 impl Pass<'_> {

@@ -17,6 +17,8 @@ use crate::{DisconnectCause, MemoryClass, PeerId, RequestId, Run};
 
 /// A body that takes a peer at most this long is requested whole, which saves a copy and a hash.
 const MAX_WHOLE_DURATION: Seconds = 1.0;
+/// The same in a fleet where headers have no body length, because such pieces cannot be forwarded.
+const MAX_WHOLE_RELAY_DURATION: Seconds = 6.0;
 /// A request for pieces is sized to take this long, and at least the following round trips.
 const PART_DURATION: Seconds = 0.25;
 const PART_ROUND_TRIPS: f64 = 2.0;
@@ -85,7 +87,10 @@ impl Pass<'_> {
         let body_length = slot.part().map_or(slot.length, |part| part.assembly.find_body_length());
         let is_shared = self.is_memory_short
             && body_length.is_some_and(|length| length as f64 > MIN_SHARED_PART_COUNT * min_length);
-        let max_length = (rate * MAX_WHOLE_DURATION).min(2.0 * self.max_part_length);
+        let max_length = match slot.length {
+            None if self.max_part_length.is_finite() => rate * MAX_WHOLE_RELAY_DURATION,
+            _ => (rate * MAX_WHOLE_DURATION).min(2.0 * self.max_part_length),
+        };
         if slot.part().is_none()
             && !is_shared
             && held == u128::MAX
@@ -95,6 +100,7 @@ impl Pass<'_> {
         }
         let length = if is_shared { min_length } else { rate * duration }.min(self.max_part_length);
         let count = (length / PieceLayout::new(self.chain).piece_length() as f64).round() as u8;
+        let held = skip_pieces(held & create_mask(&all), count.max(1), self.piece_offset);
         let pieces = choose_pieces(&all, held, count.max(1));
         if pieces == all || pieces.is_empty() {
             return Ok(Some(key));
@@ -117,6 +123,13 @@ impl Pass<'_> {
         let ranges = [pieces.clone(), all.start..pieces.start, pieces.end..end];
         Ok(Some(self.transfers.window.divide_slot(key, &assembly, &ranges)))
     }
+}
+
+/// Removes about `fraction` of the lowest pieces of `available`, in multiples of `count`.
+fn skip_pieces(available: u128, count: u8, fraction: f64) -> u128 {
+    let request_count = available.count_ones() / u32::from(count);
+    let skipped_count = (fraction * f64::from(request_count)) as u32 * u32::from(count);
+    (0..skipped_count).fold(available, |rest, _| rest & rest.wrapping_sub(1))
 }
 
 /// Returns the first consecutive pieces of `all` that are in `held`: `count` of them, or up to

@@ -255,9 +255,14 @@ impl Window {
         self.mean_length
     }
 
+    /// Mean length of the latest bodies.
+    pub(super) fn get_mean_body_length(&self) -> f64 {
+        self.mean_length / self.mean_block_count
+    }
+
     /// Body bytes for one unit of size.
     fn get_scale(&self) -> f64 {
-        self.max_unknown_length.map_or(1.0, |_| self.mean_length / self.mean_block_count)
+        self.max_unknown_length.map_or(1.0, |_| self.get_mean_body_length())
     }
 
     pub(super) fn estimate_length(&self, slot: &Slot) -> f64 {
@@ -315,11 +320,9 @@ impl Window {
         self.queue.total_size > 0 || !self.queue.background.is_empty()
     }
 
-    /// The runs above the consumed height that may be requested, in height order.
-    pub(super) fn iter_queued(&self) -> impl Iterator<Item = &Slot> {
-        let slots = self.iter_heights(self.queue.consumed_height + 1..u64::MAX);
-        let slots = slots.take_while(|slot| slot.run.first_height <= self.queue.max_height);
-        slots.filter(|slot| slot.is_queued())
+    /// The slots that start at `heights` and may be requested, whatever their state.
+    pub(super) fn iter_requestable(&self, heights: Range<u64>) -> impl Iterator<Item = &Slot> {
+        self.iter_heights(heights).take_while(|slot| slot.run.first_height <= self.queue.max_height)
     }
 
     /// The queued runs at or below the consumed height, from `min_height` up.

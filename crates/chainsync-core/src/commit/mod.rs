@@ -90,6 +90,8 @@ pub(crate) struct Committer {
     epoch: u64,
     /// Bodies from this height up are kept for a consumer.
     consumer_height: u64,
+    /// Bodies from this height up are kept for other members of the fleet.
+    relay_height: u64,
     retention: Retention,
 }
 
@@ -109,9 +111,14 @@ impl Committer {
             executor: ExecutorState::Unavailable("it has not started".into()),
             epoch: 0,
             consumer_height: u64::MAX,
+            relay_height: u64::MAX,
             retention: Retention::new(&durable),
             durable,
         }
+    }
+
+    pub(crate) fn set_relay_height(&mut self, height: u64) {
+        self.relay_height = height;
     }
 
     /// The last durable record.
@@ -420,7 +427,7 @@ impl Committer {
     fn plan_body_ranges(&self) -> BodyRanges {
         let is_ready = self.executor == ExecutorState::Ready;
         let executor_height = if is_ready { self.executor_durable_height + 1 } else { 0 };
-        let protected_height = executor_height.min(self.consumer_height);
+        let protected_height = executor_height.min(self.consumer_height).min(self.relay_height);
         self.retention.plan_ranges(self.find_required_height(), protected_height)
     }
 

@@ -10,6 +10,7 @@ mod serve_queue;
 mod uplink;
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -95,6 +96,7 @@ pub enum Command {
 pub struct Connection<B, P> {
     context: Arc<Context>,
     peer: PeerId,
+    remote_ip: IpAddr,
     codec: Box<dyn Codec>,
     capabilities: Capabilities,
     /// Until the handshake is complete: the local nonce, and the time of the first output.
@@ -124,7 +126,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
     /// Starts the handshake.
     pub fn new(
         context: Arc<Context>,
-        peer: PeerId,
+        (peer, remote_ip): (PeerId, IpAddr),
         protocol: &dyn Protocol,
         hello: Hello,
         now: Duration,
@@ -135,6 +137,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             server: ServeQueue::new(context.uplink.clone(), peer, has_busy_reply),
             context,
             peer,
+            remote_ip,
             codec: protocol.create_codec(hello, &mut output),
             capabilities,
             handshake: Some((hello.nonce, now)),

@@ -104,6 +104,9 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             self.events.push_back((event, None));
             self.limiter.credit_transfer();
         }
+        if incoming.target.is_some() {
+            self.context.uplink.scheduler.lock().record_received(self.peer, incoming.length);
+        }
         Some(incoming)
     }
 
@@ -114,6 +117,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         }
         self.record_activity();
         self.capabilities = self.codec.restrict_capabilities(self.capabilities);
+        self.context.uplink.scheduler.lock().add_peer(self.peer, (self.remote_ip, nonce));
         let info = ConnectionInfo { capabilities: self.capabilities, node_id: nonce };
         let (peer, round_trip) = (self.peer, now.saturating_sub(started_at));
         self.events.push_back((Event::Connected { peer, claim, round_trip, info }, None));
@@ -243,6 +247,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             | Message::Claim(_)
             | Message::Have(_)
             | Message::HavePieces(_)
+            | Message::Importers(_)
             | Message::Signatures(_) => {
                 self.limiter.charge(length);
                 self.forward_message(message);
@@ -287,6 +292,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         let heap_bytes = match &message {
             Message::Have(ranges) => size_of_val(&ranges[..]),
             Message::HavePieces(bodies) => size_of_val(&bodies[..]),
+            Message::Importers(entries) => size_of_val(&entries[..]),
             Message::Signatures(signatures) => size_of_val(&signatures[..]),
             Message::Skeleton { hashes, .. } => size_of_val(&hashes[..]),
             _ => 0,

@@ -142,9 +142,18 @@ impl<P> ServeQueue<P> {
         else {
             return Err(Refusal::Full(request));
         };
-        let is_scheduled = self.has_busy_reply
-            && matches!(request, Message::GetBodies { .. } | Message::GetPieces { .. });
-        if is_scheduled && !self.uplink.scheduler.lock().try_admit(now, self.peer) {
+        let content = match &request {
+            Message::GetBodies { last, .. } => Some((last.hash, u128::MAX)),
+            Message::GetPieces { block, pieces, .. } => {
+                Some((block.hash, crate::pieces::create_mask(pieces)))
+            }
+            _ => None,
+        };
+        let content = content.filter(|_| self.has_busy_reply);
+        let is_scheduled = content.is_some();
+        if content
+            .is_some_and(|content| !self.uplink.scheduler.lock().try_admit(now, self.peer, content))
+        {
             return Err(Refusal::Overloaded);
         }
         self.next_sequence += 1;

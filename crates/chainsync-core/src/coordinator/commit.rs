@@ -80,7 +80,9 @@ impl<S: Storage> Coordinator<S> {
             Some(ExecutorOutcome::Rejected(block)) => self.apply_rejection(block)?,
             None => {}
         }
-        let bytes = self.bodies.set_consumed_height(self.commit.get_consumed_height());
+        let bytes =
+            self.bodies.set_consumed_height(self.clock.now(), self.commit.get_consumed_height());
+        self.commit.set_relay_height(self.bodies.get_relay_height());
         self.progress.handle_executed(self.clock.now(), bytes);
         self.actions.extend(self.commit.grant_execution());
         Ok(())

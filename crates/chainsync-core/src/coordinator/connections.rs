@@ -38,8 +38,9 @@ impl<S: Storage> Coordinator<S> {
         else {
             return;
         };
-        self.bodies.add_peer(id, remote.history.map(|it| it.deliveries).unwrap_or_default());
         self.peers.add_peer(self.clock.now(), id, remote, (info, round_trip), claim);
+        let deliveries = remote.history.map(|it| it.deliveries).unwrap_or_default();
+        self.bodies.add_peer(id, &self.peers[&id], info.node_id, deliveries);
         let previous_id = remote.history.map(|history| history.peer);
         self.run_header_step(|headers, context| headers.add_peer(context, id, previous_id));
         self.handle_claim(id, claim);

@@ -127,6 +127,7 @@ impl<S: Storage> Coordinator<S> {
     }
 
     fn handle_message(&mut self, id: PeerId, message: Message) -> Result<()> {
+        self.bodies.handle_message(self.clock.now(), id, &message);
         match message {
             Message::Claim(claim) => self.handle_claim(id, claim),
             Message::Have(ranges) => self.handle_have(id, ranges),
@@ -149,6 +150,7 @@ impl<S: Storage> Coordinator<S> {
             | Message::GetSkeleton { .. }
             | Message::GetBodies { .. }
             | Message::GetPieces { .. }
+            | Message::Importers(_)
             | Message::BodyLengths { .. }
             | Message::AcceptCompression(_)
             | Message::Compressed { .. }

@@ -162,6 +162,7 @@ impl<S: Storage> Coordinator<S> {
             download_rate: self.bodies.get_download_rate(self.clock.now()),
             peer_count: self.peers.len(),
             invalid_blocks: self.tree.invalid_blocks.clone(),
+            sites: self.bodies.get_sites_status(),
             signers: self.signatures.get_status(&self.tree),
             counters: self.counters,
         }

@@ -312,6 +312,7 @@ fn state_must_be_true() {
     let Fixture { config, honest, .. } = Fixture::new();
     let check = |state, main_work, idle_time, tip_age| {
         let status = Status {
+            sites: Default::default(),
             signers: Default::default(),
             state,
             stall_reason: None,

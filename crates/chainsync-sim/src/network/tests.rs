@@ -142,6 +142,7 @@ fn full_queue_delays_a_message_on_another_connection() {
 fn flows_between_two_sites_share_one_link() {
     let attach = |index| Attachment {
         site: Site { index, round_trip: Duration::ZERO, bytes_per_second: 2e6 },
+        mesh_round_trip: Some(Duration::ZERO),
         ..Attachment::new(1e7, Duration::ZERO)
     };
     let mut fixture = Fixture::with_hosts([0, 0, 1, 1, 2].map(attach).to_vec());

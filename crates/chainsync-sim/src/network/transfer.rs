@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::flow::Flow;
-use super::{HostId, Network, Port, QUEUE_TIME, is_blocked};
+use super::{Attachment, HostId, Network, Port, QUEUE_TIME, is_blocked};
 
 impl Network {
     /// Returns the most bytes that the links after the uplink took from one flow in the last step.
@@ -108,8 +108,9 @@ impl Network {
             let rate = (share / step_seconds).min(flow.rate_limit);
             let receipt = flow.receive(length, rate, (start, now), port);
             self.interfaces[flow.source].sent_body_bytes += receipt.body_bytes;
-            if flow.site_link.is_some() {
-                let site = self.interfaces[host].attachment.site;
+            // What a scripted peer downloads for itself is no import.
+            let Attachment { site, mesh_round_trip, .. } = self.interfaces[host].attachment;
+            if flow.site_link.is_some() && mesh_round_trip.is_some() {
                 self.imported_bytes[site.index] += receipt.body_bytes;
             }
             if receipt.is_closed {

@@ -74,7 +74,13 @@ impl Driver<'_> {
         let hello = environment.create_hello(self.now, self.port.host(), is_outbound, claim);
         let context = self.process.context.clone();
         let connection = Connection {
-            state: connection::Connection::new(context, peer, &protocol, hello, self.now),
+            state: connection::Connection::new(
+                context,
+                (peer, crate::create_address(remote).ip()),
+                &protocol,
+                hello,
+                self.now,
+            ),
             socket,
             upload: None,
             is_honest: environment.is_honest[remote],

@@ -1,6 +1,8 @@
 //! The JSON documents of the HTTP API. Hashes are in the chain's usual hex spelling.
 
-use chainsync_core::{BlockId, Bottleneck, Chain, Counters, SignersStatus, Status, SyncState};
+use chainsync_core::{
+    BlockId, Bottleneck, Chain, Counters, SignersStatus, SitesStatus, Status, SyncState,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{CorruptionStatus, FullNodeStatus, NodeStatus, StoredHeader};
@@ -55,6 +57,9 @@ pub struct StatusDocument {
     /// The fields `signing_key`, `signed_height` and `signers`.
     #[serde(flatten)]
     pub signers: SignersStatus,
+    /// The fields `site` and `site_bytes`.
+    #[serde(flatten)]
+    pub sites: SitesStatus,
     /// The corruption found in the store.
     #[serde(default)]
     pub corruption: CorruptionStatus,
@@ -152,6 +157,7 @@ impl StatusDocument {
             peer_count: sync.peer_count,
             invalid_blocks: invalid_blocks.map(|block| BlockReference::new(block, chain)).collect(),
             signers: sync.signers.clone(),
+            sites: sync.sites.clone(),
             corruption: status.corruption,
             full_node: status.full_node.clone(),
             counters: sync.counters,

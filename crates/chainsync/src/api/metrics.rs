@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use chainsync_core::{Bottleneck, PeerState, PeerStatus, SyncState};
-use prometheus::{GaugeVec, IntCounter, Opts, Registry, TextEncoder};
+use prometheus::{GaugeVec, IntCounter, IntCounterVec, Opts, Registry, TextEncoder};
 use serde::Serialize;
 
 use super::Api;
@@ -27,6 +27,7 @@ fn render_metrics(api: &Api) -> Result<String> {
     metrics.add_states(&status)?;
     metrics.add_heights(&status)?;
     metrics.add_signers(&status)?;
+    metrics.add_sites(&status)?;
     metrics.add_levels(&status)?;
     metrics.add_counters(&status)?;
     status.full_node.iter().try_for_each(|full_node| metrics.add_full_node(full_node))?;
@@ -107,6 +108,17 @@ impl Metrics {
         let signers = sync.signers.signers.iter();
         let heights = signers.map(|signer| (&signer.public_key, signer.signed_height as f64));
         self.add_family("signer_height", "Highest block that a signer signed.", "signer", heights)
+    }
+
+    fn add_sites(&self, NodeStatus { sync, .. }: &NodeStatus) -> Result<()> {
+        let options =
+            Opts::new("site_body_bytes_total", "Body bytes received, by the sender's site.");
+        let family = IntCounterVec::new(options, &["from_site", "to_site"])?;
+        let own_site = sync.sites.site.as_deref().unwrap_or_default();
+        for (site, bytes) in &sync.sites.site_bytes {
+            family.with_label_values(&[site.as_str(), own_site]).inc_by(*bytes);
+        }
+        self.0.register(Box::new(family))
     }
 
     fn add_levels(&self, status: &NodeStatus) -> Result<()> {

@@ -1,6 +1,7 @@
 //! `chainsync status`.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
@@ -132,7 +133,24 @@ fn format_fleet(rows: &[FleetRow]) -> String {
         let count = rows.iter().filter(|row| row.get_state() == state).count();
         format!("{count} {}", format_state(state))
     });
-    format!("{table}\n{} nodes: {}\n", rows.len(), counts.join(", "))
+    format!("{table}\n{} nodes: {}\n", rows.len(), counts.join(", ")) + &format_site_traffic(rows)
+}
+
+/// Returns a table of the body bytes that the nodes of each site received from each site, if any.
+fn format_site_traffic(rows: &[FleetRow]) -> String {
+    let mut totals = BTreeMap::<_, u64>::new();
+    for sites in rows.iter().filter_map(|row| Some(&row.status.as_ref()?.sites)) {
+        for (source, bytes) in &sites.site_bytes {
+            let total = totals.entry((sites.site.as_deref().unwrap_or("-"), source)).or_default();
+            *total = total.saturating_add(*bytes);
+        }
+    }
+    let cells = totals
+        .iter()
+        .map(|((site, source), bytes)| [site.to_string(), source.to_string(), format_size(*bytes)]);
+    let table =
+        format_table([["SITE", "FROM", "RECEIVED"].map(String::from)].into_iter().chain(cells));
+    if totals.is_empty() { String::new() } else { format!("\n{table}") }
 }
 
 fn format_node(NodeReport { status, peers }: &NodeReport) -> String {

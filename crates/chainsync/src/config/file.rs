@@ -38,6 +38,8 @@ pub struct ConfigFile {
     pub api_address: Option<SocketAddr>,
     /// Bodies to keep below the committed height. If absent, all are kept.
     pub retain_blocks: Option<u64>,
+    /// Most bytes of bodies whose pruning is delayed while other members are downloading.
+    pub relay_cache: Option<ByteSize>,
     /// Serves a Bitcoin-family full node on `listen_address`, and makes it the executor.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub sidecar: bool,

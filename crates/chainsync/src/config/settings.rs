@@ -101,6 +101,7 @@ impl Settings {
             max_inbound_peers: file.max_inbound_peers.unwrap_or(defaults.max_inbound_peers),
             staging_quota: file.staging_quota.map_or(defaults.staging_quota, |size| size.0),
             retain_blocks: file.retain_blocks,
+            relay_cache: file.relay_cache.map_or(defaults.relay_cache, |size| size.0),
             policy: file.policy.scheduling,
             ..defaults
         }

@@ -64,13 +64,14 @@ impl ConnectionTask {
         stream.set_nodelay(true).map_err(DisconnectCause::closed)?;
         let socket = SockRef::from(&stream);
         socket.set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES).map_err(DisconnectCause::closed)?;
+        let remote_ip = stream.peer_addr().map_err(DisconnectCause::closed)?.ip().to_canonical();
         let now = context.clocks.read();
         let claim = context.server.claims.lock().select_claim(service.protocol.capabilities());
         let hello =
             Hello { nonce: context.nonce, is_outbound, unix_seconds: now.unix_seconds, claim };
         let (shared, protocol) = (context.connections.clone(), &*service.protocol);
         Ok(Self {
-            connection: Connection::new(shared, peer, protocol, hello, now.monotonic),
+            connection: Connection::new(shared, (peer, remote_ip), protocol, hello, now.monotonic),
             context,
             inputs,
             stream,

@@ -101,8 +101,12 @@ impl MockConnection {
     pub(crate) fn receive(&mut self) -> io::Result<Incoming> {
         loop {
             match self.receive_frame()? {
-                Decoded::Message(Message::Claim(_) | Message::Have(_) | Message::HavePieces(_)) => {
-                }
+                Decoded::Message(
+                    Message::Claim(_)
+                    | Message::Have(_)
+                    | Message::Importers(_)
+                    | Message::HavePieces(_),
+                ) => {}
                 Decoded::Message(message) => return Ok(Incoming::Message(message)),
                 Decoded::Payload { id, length, .. } => {
                     return Ok(Incoming::Payload(id.unwrap(), self.receive_payload(length)?));

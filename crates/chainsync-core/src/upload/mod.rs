@@ -1,9 +1,12 @@
 //! Decides which body requests a server queues and which it answers with `Busy`.
 
+mod ledger;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::PeerId;
+use self::ledger::{Identity, Ledger};
+use crate::{BlockHash, PeerId};
 
 /// Upload time that may be queued. Longer, and clients wait for bodies that another server could
 /// send now; shorter than a round trip, and the uplink idles between requests.
@@ -24,6 +27,14 @@ const CONTENTION_PERIOD: Duration = Duration::from_secs(1);
 /// A few slow receivers look like a saturated uplink. So refused connections take turns to exceed
 /// the backlog limit, and a fast one raises the measured rate. A turn covers a whole rate window.
 const PROBE_DURATION: Duration = RATE_WINDOW.saturating_mul(2);
+/// Above this part of the backlog limit, content that was requested within the following time is
+/// refused. Its first receiver will relay it, and the uplink sends something new instead.
+const REPEAT_BACKLOG_FRACTION: f64 = 0.5;
+const REPEAT_SECONDS: f64 = 0.6;
+const MAX_RECENT_COUNT: usize = 512;
+
+/// The last block of a request, and the set of its pieces.
+type Content = (BlockHash, u128);
 
 #[derive(Debug)]
 struct Queue {
@@ -57,6 +68,9 @@ pub struct UploadScheduler {
     probe: Option<(PeerId, Duration)>,
     /// Refused connections in the order of their turns.
     probe_queue: VecDeque<PeerId>,
+    ledger: Ledger,
+    /// The latest admitted requests, newest first.
+    recent: VecDeque<(Duration, Content)>,
 }
 
 impl Default for UploadScheduler {
@@ -71,14 +85,25 @@ impl Default for UploadScheduler {
             refused_at: None,
             probe: None,
             probe_queue: VecDeque::new(),
+            ledger: Ledger::default(),
+            recent: VecDeque::new(),
         }
     }
 }
 
 impl UploadScheduler {
+    pub(crate) fn add_peer(&mut self, peer: PeerId, identity: Identity) {
+        self.ledger.add_peer(peer, identity);
+    }
+
+    /// Records a requested payload from `peer`.
+    pub(crate) fn record_received(&mut self, peer: PeerId, length: usize) {
+        self.ledger.record_received(peer, length);
+    }
+
     /// Whether to queue a body request of `peer`. If so, call [`UploadScheduler::finish`] once it
     /// is sent, cancelled or not found.
-    pub fn try_admit(&mut self, now: Duration, peer: PeerId) -> bool {
+    pub(crate) fn try_admit(&mut self, now: Duration, peer: PeerId, content: Content) -> bool {
         let backlog_bytes = self.bytes_per_second * MAX_BACKLOG.as_secs_f64();
         let share = (backlog_bytes / MIN_CONNECTION_COUNT / self.mean_reply_length).max(1.0);
         // A receiver far below its share of the rate is slow by itself, and loads no uplink.
@@ -94,10 +119,13 @@ impl UploadScheduler {
         let own_count = self.queues.get(&peer).map_or(0, |queue| queue.request_count);
         let is_full =
             backlog >= if own_count == 0 { limit * IDLE_CONNECTION_FACTOR } else { limit };
+        let is_repeat = backlog >= REPEAT_BACKLOG_FRACTION * limit && self.is_recent(now, content);
+        let must_yield = self.ledger.must_yield(now.as_secs_f64(), peer);
         if is_full {
             self.refused_at = Some(now);
         }
-        if (is_full || (is_contended && own_count as f64 > share)) && !self.request_probe(now, peer)
+        if (is_full || is_repeat || must_yield || (is_contended && own_count as f64 > share))
+            && !self.request_probe(now, peer)
         {
             return false;
         }
@@ -106,8 +134,16 @@ impl UploadScheduler {
             advanced_at: now,
             last_reply_time: Duration::ZERO,
         });
+        self.recent.truncate(MAX_RECENT_COUNT - 1);
+        self.recent.push_front((now, content));
         queue.request_count += 1;
         true
+    }
+
+    fn is_recent(&self, now: Duration, (hash, pieces): Content) -> bool {
+        let is_new = |time: &Duration| now.saturating_sub(*time).as_secs_f64() < REPEAT_SECONDS;
+        let mut recent = self.recent.iter().take_while(|(time, _)| is_new(time));
+        recent.any(|(_, other)| other.0 == hash && other.1 & pieces != 0)
     }
 
     /// Returns whether it is the turn of `peer`, and otherwise queues it for one. A connection
@@ -144,6 +180,7 @@ impl UploadScheduler {
         let Some(queue) = self.queues.get_mut(&peer) else { return };
         queue.request_count -= 1;
         if let Some(length) = reply_length {
+            self.ledger.record_sent(now.as_secs_f64(), peer, length);
             let reply_time = now.saturating_sub(std::mem::replace(&mut queue.advanced_at, now));
             queue.last_reply_time = reply_time;
             self.mean_reply_seconds += (reply_time.as_secs_f64() - self.mean_reply_seconds) / 8.0;
@@ -156,6 +193,7 @@ impl UploadScheduler {
 
     /// Forgets the requests of a closed connection.
     pub fn remove(&mut self, peer: PeerId) {
+        self.ledger.remove_peer(peer);
         self.queues.remove(&peer);
         self.probe_queue.retain(|other| *other != peer);
     }
@@ -165,9 +203,23 @@ impl UploadScheduler {
 mod tests {
     use super::*;
 
+    /// Repeats nothing.
+    const UNIQUE: Content = (BlockHash([0; 32]), 0);
+
     fn count_admitted(scheduler: &mut UploadScheduler, seconds: u64, peer: u64) -> usize {
         let now = Duration::from_secs(seconds);
-        (0..100).filter(|_| scheduler.try_admit(now, PeerId(peer))).count()
+        (0..100).filter(|_| scheduler.try_admit(now, PeerId(peer), UNIQUE)).count()
+    }
+
+    #[test]
+    fn loaded_uplink_sends_new_pieces_before_it_repeats_any() {
+        let mut scheduler = UploadScheduler::default();
+        let mut admit =
+            |peer, pieces| scheduler.try_admit(Duration::ZERO, PeerId(peer), (UNIQUE.0, pieces));
+        // Peer 2 has the turn to exceed the limits.
+        let actual =
+            [(0, 1), (1, 1), (2, 1), (3, 3), (4, 2)].map(|(peer, pieces)| admit(peer, pieces));
+        assert_eq!(actual, [true, true, true, false, true]);
     }
 
     #[test]
@@ -185,7 +237,7 @@ mod tests {
         assert_eq!((counts[4], counts[49]), (1, 0));
         // Peer 6 has the turn to exceed the limit.
         [0, 6].into_iter().for_each(|peer| scheduler.remove(PeerId(peer)));
-        assert!(scheduler.try_admit(Duration::ZERO, PeerId(49)));
+        assert!(scheduler.try_admit(Duration::ZERO, PeerId(49), UNIQUE));
     }
 
     #[test]
@@ -205,7 +257,8 @@ mod tests {
         let mut scheduler = UploadScheduler::default();
         let counts: Vec<_> = (0..9).map(|peer| count_admitted(&mut scheduler, 0, peer)).collect();
         assert_eq!(counts[4..], [1, 1, 100, 0, 0]);
-        let admitted = [8, 7, 6].map(|peer| scheduler.try_admit(PROBE_DURATION, PeerId(peer)));
+        let admitted =
+            [8, 7, 6].map(|peer| scheduler.try_admit(PROBE_DURATION, PeerId(peer), UNIQUE));
         assert_eq!(admitted, [false, true, false]);
     }
 

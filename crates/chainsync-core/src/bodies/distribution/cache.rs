@@ -1,0 +1,73 @@
+//! Delays pruning, so that a member that falls behind still finds its bodies in the site.
+
+use std::collections::VecDeque;
+
+use crate::meter::Seconds;
+
+/// On equal links a delayed member never catches up, so this is the longest outage that costs the
+/// site no second import.
+const RETENTION_TIME: Seconds = 120.0;
+/// Bodies that are consumed within this time share an entry.
+const ENTRY_TIME: Seconds = 0.25;
+
+#[derive(Debug)]
+struct Entry {
+    created_at: Seconds,
+    first_height: u64,
+    bytes: u64,
+}
+
+/// The most recently consumed bodies, within a time and a byte quota.
+#[derive(Debug)]
+pub(super) struct RelayCache {
+    quota: u64,
+    entries: VecDeque<Entry>,
+    bytes: u64,
+}
+
+impl RelayCache {
+    pub(super) fn new(quota: u64) -> Self {
+        Self { quota, entries: VecDeque::new(), bytes: 0 }
+    }
+
+    /// Keeps the `bytes` of bodies that were just consumed, from `first_height` up.
+    pub(super) fn insert(&mut self, now: Seconds, first_height: u64, bytes: u64) {
+        self.bytes += bytes;
+        match self.entries.back_mut() {
+            Some(last) if now - last.created_at < ENTRY_TIME => last.bytes += bytes,
+            _ => self.entries.push_back(Entry { created_at: now, first_height, bytes }),
+        }
+        self.evict_entries(now);
+    }
+
+    pub(super) fn evict_entries(&mut self, now: Seconds) {
+        while let Some(entry) = (self.entries)
+            .pop_front_if(|it| self.bytes > self.quota || now - it.created_at > RETENTION_TIME)
+        {
+            self.bytes -= entry.bytes;
+        }
+    }
+
+    /// The lowest height that must not be pruned.
+    pub(super) fn get_first_height(&self) -> u64 {
+        self.entries.front().map_or(u64::MAX, |entry| entry.first_height)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bodies_are_released_by_quota_and_by_age() {
+        let mut cache = RelayCache::new(250);
+        for second in 0..4 {
+            cache.insert(second as f64, 10 * second + 1, 100);
+        }
+        assert_eq!(cache.get_first_height(), 21);
+        cache.evict_entries(RETENTION_TIME + 2.5);
+        assert_eq!(cache.get_first_height(), 31);
+        cache.evict_entries(RETENTION_TIME + 3.5);
+        assert_eq!(cache.get_first_height(), u64::MAX);
+    }
+}

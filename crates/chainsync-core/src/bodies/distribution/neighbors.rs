@@ -1,0 +1,253 @@
+//! The role of each connected peer in the fleet.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::ops::RangeInclusive;
+
+use crate::bodies::pass::Pass;
+use crate::meter::Seconds;
+use crate::peers::Peer;
+use crate::wire::Message;
+use crate::{Action, BlockId, PeerId, RequestId, SiteId, SiteMap, SitesStatus};
+
+/// A member counts as downloading for this long after it last showed that it is.
+const RELAY_TIMEOUT: Seconds = 20.0;
+/// Without configured sites, a peer is local up to this multiple of the nearest member's round
+/// trip, plus a constant that absorbs scheduling delays.
+const LOCAL_ROUND_TRIP_FACTOR: f64 = 1.5;
+const LOCAL_ROUND_TRIP_MARGIN: Seconds = 0.01;
+/// A member's round trip is measured this often, at doubling intervals, because load adds to it.
+const PROBE_COUNT: u32 = 6;
+
+/// What a peer is asked for, from the cheapest role to the most expensive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Role {
+    /// A member in this site: any stripe.
+    LocalRelay,
+    /// Any other peer in this site: the stripes that this node imports.
+    LocalSource,
+    /// A member elsewhere: those of them that no local source supplies.
+    RemoteRelay,
+    /// The same in a site that has a source: those that no other site imports first. Such a site
+    /// has the spare uplink for one copy.
+    OriginRelay,
+    /// Any other peer: the same, if no site has a source.
+    RemoteSource,
+    /// The inbound one of two connections to a member: nothing, because it carries the uploads to
+    /// that member, and a request would wait behind them.
+    Duplicate,
+}
+
+#[derive(Debug)]
+pub(super) struct Neighbor {
+    pub(super) role: Role,
+    /// Equal for two connections to one node.
+    identity: (IpAddr, u64),
+    /// Whether it has sent a list of volunteers.
+    pub(super) has_sent_list: bool,
+    /// Whether that list says that its site has a source.
+    pub(super) is_near_source: bool,
+    is_local: bool,
+    site: Option<SiteId>,
+    round_trip: Seconds,
+    /// Whether its list names volunteers that import the bodies which this node needs next.
+    pub(super) has_relevant_list: bool,
+    /// The last request that measures the round trip, its time, and the number of them.
+    probe: Option<(RequestId, Seconds)>,
+    probe_count: u32,
+}
+
+impl Neighbor {
+    fn is_member(&self, peer: &Peer) -> bool {
+        self.has_sent_list || peer.relayed_at.is_some()
+    }
+
+    pub(super) fn handle_reply(&mut self, now: Seconds, request: RequestId) {
+        if let Some((_, sent_at)) = self.probe.filter(|(id, _)| *id == request) {
+            self.round_trip = self.round_trip.min(now - sent_at);
+        }
+    }
+
+    pub(super) fn is_local(&self) -> bool {
+        self.is_local
+    }
+}
+
+/// Has the same keys as the peer table.
+#[derive(Debug)]
+pub(super) struct Neighbors {
+    sites: SiteMap,
+    neighbors: BTreeMap<PeerId, Neighbor>,
+    max_local_round_trip: Seconds,
+    /// Body bytes received from each site, and from addresses in none.
+    received_bytes: BTreeMap<Option<SiteId>, u64>,
+    has_partner: bool,
+    has_downloading_member: bool,
+}
+
+impl Neighbors {
+    pub(super) fn new(sites: SiteMap) -> Self {
+        Self {
+            sites,
+            neighbors: BTreeMap::new(),
+            max_local_round_trip: LOCAL_ROUND_TRIP_MARGIN,
+            received_bytes: BTreeMap::new(),
+            has_partner: false,
+            has_downloading_member: false,
+        }
+    }
+
+    pub(super) fn insert(&mut self, id: PeerId, peer: &Peer, node_id: u64) {
+        // The handshake of an inbound connection does not wait for a round trip.
+        let round_trip = if peer.is_inbound { f64::INFINITY } else { peer.link.round_trip };
+        let site = self.sites.find_site(peer.address.ip());
+        let is_local = is_local(&self.sites, site, round_trip <= self.max_local_round_trip);
+        let role = if is_local { Role::LocalSource } else { Role::RemoteSource };
+        let neighbor = Neighbor {
+            role,
+            is_local,
+            identity: (peer.address.ip(), node_id),
+            has_sent_list: false,
+            is_near_source: false,
+            site,
+            round_trip,
+            has_relevant_list: false,
+            probe: None,
+            probe_count: 0,
+        };
+        self.neighbors.insert(id, neighbor);
+    }
+
+    pub(super) fn remove(&mut self, id: PeerId) {
+        self.neighbors.remove(&id);
+    }
+
+    pub(super) fn get(&self, id: PeerId) -> Option<&Neighbor> {
+        self.neighbors.get(&id)
+    }
+
+    pub(super) fn get_mut(&mut self, id: PeerId) -> Option<&mut Neighbor> {
+        self.neighbors.get_mut(&id)
+    }
+
+    /// In the order of [`Pass::iter_peers`].
+    pub(super) fn iter_roles(&self) -> impl Iterator<Item = Role> {
+        self.neighbors.values().map(|neighbor| neighbor.role)
+    }
+
+    pub(super) fn has_configured_site(&self) -> bool {
+        self.sites.own_site().is_some()
+    }
+
+    pub(super) fn has_downloading_member(&self) -> bool {
+        self.has_downloading_member
+    }
+
+    /// Whether a downloading member is not far behind this node.
+    pub(super) fn has_partner(&self) -> bool {
+        self.has_partner
+    }
+
+    pub(super) fn add_received_bytes(&mut self, id: PeerId, bytes: u64) {
+        if let Some(neighbor) = self.neighbors.get(&id) {
+            *self.received_bytes.entry(neighbor.site).or_default() += bytes;
+        }
+    }
+
+    pub(super) fn get_sites_status(&self) -> SitesStatus {
+        let get_name = |site: Option<SiteId>| Some(self.sites.get_name(site?)?.to_owned());
+        let totals = self.received_bytes.iter();
+        let site_bytes = totals.filter_map(|(site, bytes)| Some((get_name(*site)?, *bytes)));
+        SitesStatus { site: get_name(self.sites.own_site()), site_bytes: site_bytes.collect() }
+    }
+
+    /// Asks members for the skeleton above a block that does not exist, which they refuse at once.
+    pub(super) fn probe_round_trips(&mut self, pass: &mut Pass) {
+        let (now, peers) = (pass.now(), &mut *pass.context.peers);
+        for (&peer, neighbor) in
+            self.neighbors.iter_mut().filter(|_| self.sites.own_site().is_none())
+        {
+            let interval = f64::from(1 << neighbor.probe_count) / 4.0;
+            if neighbor.probe_count < PROBE_COUNT
+                && neighbor.probe.is_none_or(|(_, sent_at)| now - sent_at > interval)
+                && peers[&peer].capabilities.skeletons
+                && peers[&peer].relayed_at.is_some()
+            {
+                let create_action = |id| {
+                    let locator = vec![BlockId::default().into()];
+                    Action::Send { peer, message: Message::GetSkeleton { id, locator, stride: 1 } }
+                };
+                neighbor.probe = Some((peers.send_request(now, peer, None, 0, create_action), now));
+                neighbor.probe_count += 1;
+            }
+        }
+    }
+
+    /// Assigns the roles again. Members whose contiguous bodies end within `cohort` download the
+    /// same bodies as this node.
+    pub(super) fn update(&mut self, pass: &Pass, cohort: RangeInclusive<u64>) {
+        self.update_locations(pass);
+        let get_height = |peer: &Peer| peer.claim.last_body_height.unwrap_or(peer.claim.height);
+        let is_ahead = |peer: &Peer| peer.relayed_at.is_none() || get_height(peer) > *cohort.end();
+        let (mut ahead_count, mut cohort_count, mut dialed) = (0, 0, BTreeSet::new());
+        (self.has_downloading_member, self.has_partner) = (false, false);
+        for ((_, peer, source), neighbor) in pass.iter_peers().zip(self.neighbors.values()) {
+            let is_behind = get_height(peer) < *cohort.start();
+            self.has_downloading_member |= is_downloading(pass.now(), peer);
+            // Anybody can connect and claim to be downloading.
+            if neighbor.is_member(peer) && (!peer.is_inbound || source.has_delivered()) {
+                self.has_partner |= is_downloading(pass.now(), peer) && !is_behind;
+                ahead_count += usize::from(neighbor.is_local && is_ahead(peer));
+                cohort_count += usize::from(neighbor.is_local && !is_ahead(peer) && !is_behind);
+                dialed.extend((!peer.is_inbound).then_some(neighbor.identity));
+            }
+        }
+        let head_height = pass.window().consumed_height() + 1;
+        for ((_, peer, _), neighbor) in pass.iter_peers().zip(self.neighbors.values_mut()) {
+            // A few members that are far ahead are as scarce as archives.
+            let is_relay =
+                !is_ahead(peer) || (neighbor.is_member(peer) && ahead_count > cohort_count);
+            neighbor.role = match neighbor.is_local {
+                _ if peer.is_inbound && dialed.contains(&neighbor.identity) => Role::Duplicate,
+                true if is_relay => Role::LocalRelay,
+                true => Role::LocalSource,
+                false if peer.relayed_at.is_some() && neighbor.is_near_source => Role::OriginRelay,
+                false if peer.relayed_at.is_some() => Role::RemoteRelay,
+                false => Role::RemoteSource,
+            };
+            neighbor.has_relevant_list = (self.sites.own_site().is_some()
+                || neighbor.round_trip.is_finite())
+                && get_height(peer) >= *cohort.start()
+                && match neighbor.is_local {
+                    true => !is_ahead(peer),
+                    false => peer.claim.first_body_height <= head_height,
+                };
+        }
+    }
+
+    fn update_locations(&mut self, pass: &Pass) {
+        if self.has_configured_site() {
+            return;
+        }
+        let (mut min, mut max) = (f64::INFINITY, 0.0);
+        for ((_, peer, _), neighbor) in pass.iter_peers().zip(self.neighbors.values()) {
+            if is_downloading(pass.now(), peer) && neighbor.round_trip.is_finite() {
+                (min, max) = (neighbor.round_trip.min(min), neighbor.round_trip.max(max));
+            }
+        }
+        let limit = LOCAL_ROUND_TRIP_FACTOR * min + LOCAL_ROUND_TRIP_MARGIN;
+        // A fleet in one site has no reason to prefer the nearer sources.
+        self.max_local_round_trip = if max <= limit { f64::MAX } else { limit };
+        for neighbor in self.neighbors.values_mut() {
+            neighbor.is_local = neighbor.round_trip <= self.max_local_round_trip;
+        }
+    }
+}
+
+pub(super) fn is_downloading(now: Seconds, peer: &Peer) -> bool {
+    peer.relayed_at.is_some_and(|at| now - at < RELAY_TIMEOUT)
+}
+
+fn is_local(sites: &SiteMap, site: Option<SiteId>, is_near: bool) -> bool {
+    sites.own_site().map_or(is_near, |own| site == Some(own))
+}
