@@ -202,7 +202,7 @@ impl<'a> Plan<'a> {
             if is_sending(pass, id) {
                 plan.load.bytes += pass.get_peer(id).0.link.get_backlog();
                 // A transfer that is about to end competes with the idle peers for its continuation.
-                if !plan.has_credit(pass, id) {
+                if !plan.is_ending(pass, id) {
                     plan.load.transfer_count += plan.compute_weight(pass, id);
                 }
             }
@@ -237,7 +237,12 @@ impl<'a> Plan<'a> {
         is_probe: bool,
     ) -> Result<Option<Bottleneck>> {
         let id = self.offers[index].peer;
-        let transfer_count = self.load.transfer_count + self.compute_weight(pass, id);
+        if !self.has_credit(pass, id) {
+            return Ok(None);
+        }
+        let is_counted = is_sending(pass, id) && !self.is_ending(pass, id);
+        let transfer_count =
+            self.load.transfer_count + if is_counted { 0.0 } else { self.compute_weight(pass, id) };
         // A transfer that is far faster than the others replaces several of them.
         let link = &pass.get_peer(id).0.link;
         let is_exempt = is_probe
@@ -287,6 +292,10 @@ impl<'a> Plan<'a> {
             }
         }
         if rate > MIN_PARTIAL_RATE_FRACTION * self.total_rate { height } else { 0 }
+    }
+
+    fn is_ending(&self, pass: &Pass, id: PeerId) -> bool {
+        pass.get_peer(id).0.link.is_receiving() && self.has_credit(pass, id)
     }
 
     fn has_credit(&self, pass: &Pass, id: PeerId) -> bool {

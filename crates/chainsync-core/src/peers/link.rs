@@ -350,6 +350,11 @@ impl Link {
         }
     }
 
+    /// Whether bytes have arrived since the first outstanding request was sent.
+    pub(crate) fn is_receiving(&self) -> bool {
+        self.queue.front().is_some_and(|front| front.received > 0 || self.active_at > front.sent_at)
+    }
+
     /// Whether a body reply is outstanding, even a cancelled one.
     pub(crate) fn has_body_request(&self) -> bool {
         self.queue.iter().any(|pending| pending.kind == Some(PayloadKind::Bodies))
