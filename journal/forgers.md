@@ -1,0 +1,53 @@
+# Testing a commit rule that reads the clock
+
+## Problem
+
+Release 0.1.0 passed 350,000 simulator seeds and 1,920 audit races, and still committed a 101-block fork whenever only liars were
+reachable. The tests had been narrowed to the design: no fault cut off the honest peer once a liar had a deep fork, and a node always had
+slots for half of its addresses. The liars were also unlike miners. A fork had a length and no cost, and every chain ended on 2025-01-01.
+
+## Timestamps of generated chains
+
+The work rule accepts a chain that has stopped for about 0.9 of its confirmation time at depth 100.
+
+| Option | Result |
+| --- | --- |
+| Inject a clock into the daemon | Rejected: the testbed would no longer run the product as shipped |
+| 1 s blocks, growing in every run | A stopped chain passes for only 88 s, and every scenario would need growth. Kept as `target_interval`, for the forger tests |
+| 600 s blocks that end at the start of the run | Chosen. A chain passes for 14 h at depth 100, and 52 min at depth 6 |
+| Cache body roots apart from headers, so that a new tip time costs only mining | Not built. Rounding the tip time to 20 min lets consecutive runs share the cache |
+
+Three things followed, none of which the first plan had:
+
+- A clock allowance of 12 intervals fails every depth below 11, even at a fresh tip. The rule now caps it at a quarter of the confirmation time.
+- Blocks that appear every 500 ms on a 600 s chain would raise the difficulty, and so the depth in work. Such chains have `max_difficulty`
+  equal to the honest difficulty.
+- A fork from genesis began in 1970. It was too stale to threaten anything, and a heavier one stalled 3 of 21,000 seeds. It now starts with the honest chain.
+
+## The forger
+
+It makes 32 attempts per honest block's work, from one random sequence that is indexed by time. Independent luck for each fork point was
+the first idea for restarts, but that gives a liar 300 times its budget. With one sequence, choosing the fork point in hindsight is an
+upper bound on every restart rule and costs no extra work.
+
+Spacing every block four intervals apart was the first way to lower the difficulty. One late timestamp just before each retarget is
+better: 101 blocks then cost the work of 8. The first trial with that fork passed against 0.1.0, because the run reached its target
+height on the fork's first 32 headers and ended. The fork is now shown whole.
+
+## What the harder tests found
+
+| Finding | Rate | Where |
+| --- | --- | --- |
+| With a full spool quota, a heavier unsigned fork kept the signed chain out forever | 5% of `signers` seeds | Node |
+| The hold ended early while the honest peer had not yet reached a shallow fork | 34 of 21,000 `forks` seeds | Node |
+| A backfill never ended | 1 in 7,000 `quarter-rate` seeds | Node |
+| 31 tarpits held the head block for over 30 s | 1 of 1,500 `mixed` seeds | The first scheduler |
+| An empty payload waited for the next frame on its connection | 3 of 1,500 `mixed` seeds | Simulator. It was first blamed on the scheduler |
+| Scripted peers sent each signature once, though the protocol repeats them | 5 of 4,000 race seeds | Test peers |
+
+## Seed replays
+
+36 tests replayed the seed number of an earlier failure. None asserted that it reached its case, and a new scheduler gives each seed another
+run. Those about leases, dial rounds, slot trials and the slow-link mode went with their mechanisms. The others are directed scenarios that
+assert their precondition, or small random races that check a coverage mark. The precondition showed at once that one of the four existing
+hold races had ended before its interruption.
