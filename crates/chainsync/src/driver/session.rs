@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 
 use chainsync_core::connection::Command;
@@ -16,6 +17,9 @@ use crate::address_file::save_addresses;
 use crate::input::{Input, InputSender};
 use crate::net::{ConnectionHandle, NetworkHandle, Origin};
 use crate::resolver::start_lookup;
+
+const DEFAULT_SOURCE_ADDRESSES: [IpAddr; 2] =
+    [IpAddr::V4(Ipv4Addr::LOCALHOST), IpAddr::V6(Ipv6Addr::LOCALHOST)];
 
 /// Why a session ends.
 #[derive(Debug)]
@@ -78,9 +82,11 @@ impl Session {
             }
             Input::Inbound { stream, address, protocol, permit } => {
                 let service = self.components.network.protocols.select_service(protocol, false);
-                if let Some(peer) =
-                    self.coordinator.handle_inbound(now, address, service.is_sidecar)
-                {
+                // A full node does not choose its source address, so a client from any other
+                // loopback address is subject to bans.
+                let is_exempt =
+                    service.is_sidecar && DEFAULT_SOURCE_ADDRESSES.contains(&address.ip());
+                if let Some(peer) = self.coordinator.handle_inbound(now, address, is_exempt) {
                     self.connect(peer, protocol, Origin::Accepted(stream));
                 }
                 drop(permit);
