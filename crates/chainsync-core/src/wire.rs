@@ -35,6 +35,8 @@ pub const MAX_RUN_COUNT: u32 = 1024;
 pub const MAX_RUN_BYTES: usize = 256 * 1024;
 /// Most unanswered requests that a client has on one connection.
 pub const MAX_PIPELINED_REQUESTS: usize = 256;
+/// The same without runs; below the 1,000 requests that a server queues.
+const MAX_SINGLE_BLOCK_REQUESTS: usize = 960;
 
 /// Which of a node's protocols a connection speaks. On the native chain they are the same.
 #[derive(
@@ -77,6 +79,13 @@ pub struct Capabilities {
     pub answers_every_request: bool,
     /// The optional parts that are in use.
     pub features: Features,
+}
+
+impl Capabilities {
+    /// Most unanswered requests. Small blocks need more of them in a protocol without runs.
+    pub fn get_max_request_count(&self) -> usize {
+        if self.body_runs { MAX_PIPELINED_REQUESTS } else { MAX_SINGLE_BLOCK_REQUESTS }
+    }
 }
 
 /// A peer's unproven statement about its chain.

@@ -12,7 +12,6 @@ use super::window::{SIZE_CLASS_COUNT, Slot};
 use crate::meter::Seconds;
 use crate::peers::link::TransferState;
 use crate::tree::Result;
-use crate::wire::MAX_PIPELINED_REQUESTS;
 use crate::{Bottleneck, MemoryClass, PeerId};
 
 /// How much later than due, or than from another peer, a run may be expected to arrive.
@@ -29,8 +28,8 @@ const LINK_LIMITED_CREDIT: (f64, Seconds) = (1.25, 0.06);
 const MEMORY_LIMITED_CREDIT: (f64, Seconds) = (1.1, 0.01);
 /// Runs of one size class that are examined for one request, which bounds its cost.
 const MAX_SCAN_COUNT: usize = 256;
-/// Ordinary requests leave the rest of a connection's pipeline to headers and the head run.
-const MAX_REQUEST_COUNT: usize = MAX_PIPELINED_REQUESTS - 16;
+/// Ordinary requests leave this much of a connection's pipeline to headers and the head run.
+const RESERVED_REQUEST_COUNT: usize = 16;
 /// Requests stop when unwritten bodies equal this much time at the current rate, within the
 /// following bytes and a quarter of the budget.
 const MAX_WRITE_QUEUE_TIME: Seconds = 2.0;
@@ -267,7 +266,9 @@ impl<'a> Plan<'a> {
                 && pass.window().slots().keys().next() == Some(&slot.key());
             let class =
                 if is_lowest_background { MemoryClass::Body } else { source.get_memory_class() };
-            if !pass.request(id, slot.key(), class)? {
+            if !pass.request(id, slot.key(), class)?
+                && !self.request_open_part(pass, index, class)?
+            {
                 return Ok((class == MemoryClass::Body).then_some(Bottleneck::Memory));
             }
             let (peer, source) = pass.get_peer(id);
@@ -275,6 +276,18 @@ impl<'a> Plan<'a> {
             self.offers[index] = pass.create_offer(id, peer, source);
         }
         Ok(None)
+    }
+
+    /// Requests pieces of a body that already has its memory. Returns whether it did.
+    fn request_open_part(&self, pass: &mut Pass, index: usize, class: MemoryClass) -> Result<bool> {
+        let offer = &self.offers[index];
+        let part = pass
+            .window()
+            .iter_queued_parts()
+            .take(MAX_SCAN_COUNT)
+            .find(|slot| self.may_request(pass, offer, slot))
+            .map(Slot::key);
+        part.map_or(Ok(false), |key| pass.request(offer.peer, key, class))
     }
 
     /// Lagging peers and those on a fork are useful only until the runs that they hold are taken.
@@ -304,9 +317,10 @@ impl<'a> Plan<'a> {
         if peer.resume_at > now || source.is_backing_off(now) {
             return false;
         }
+        let max_count = peer.capabilities.get_max_request_count() - RESERVED_REQUEST_COUNT;
         match link.get_state(now) {
             TransferState::Idle => true,
-            _ if link.is_draining(now) || link.get_request_count() >= MAX_REQUEST_COUNT => false,
+            _ if link.is_draining(now) || link.get_request_count() >= max_count => false,
             // A peer that ignores header requests may still serve bodies, and only the reply to a
             // later request shows that a silent peer skipped one.
             TransferState::Overdue if source.requests.is_empty() => true,
@@ -361,7 +375,8 @@ impl<'a> Plan<'a> {
     ) -> Option<&'p Slot> {
         let (offer, window) = (&self.offers[index], pass.window());
         let choices = (0..SIZE_CLASS_COUNT).filter_map(|size_class| {
-            let lead = ARRIVAL_MARGIN * offer.estimate_arrival(window.get_max_length(size_class)?);
+            let lead =
+                ARRIVAL_MARGIN * offer.estimate_first_arrival(window.get_max_length(size_class)?);
             let min_distance = (lead - ARRIVAL_SLACK - pass.executor_backlog) * self.total_rate;
             let find_from = |start| {
                 let mut slots =
@@ -379,7 +394,7 @@ impl<'a> Plan<'a> {
         });
         let compute_laxity = |slot: &Slot| {
             window.estimate_distance(slot) / self.total_rate
-                - ARRIVAL_MARGIN * offer.estimate_arrival(window.estimate_length(slot))
+                - ARRIVAL_MARGIN * offer.estimate_first_arrival(window.estimate_length(slot))
         };
         if pass.is_memory_short {
             return choices.min_by_key(|slot| slot.key());
@@ -390,9 +405,9 @@ impl<'a> Plan<'a> {
     /// Whether a peer that ranks before the one at `index` would deliver `slot` clearly sooner.
     fn has_faster_peer(&self, pass: &Pass, index: usize, slot: &Slot) -> bool {
         let length = pass.window().estimate_length(slot);
-        let arrival = self.offers[index].estimate_arrival(length);
+        let arrival = self.offers[index].estimate_first_arrival(length);
         self.offers[..index].iter().any(|other| {
-            MAX_ARRIVAL_RATIO * other.estimate_arrival(length) + ARRIVAL_SLACK < arrival
+            MAX_ARRIVAL_RATIO * other.estimate_first_arrival(length) + ARRIVAL_SLACK < arrival
                 && self.may_request(pass, other, slot)
         })
     }
@@ -427,7 +442,7 @@ impl<'a> Plan<'a> {
     fn is_before_deadline(&self, pass: &Pass, offer: &Offer, slot: &Slot) -> bool {
         let margin = if slot.length.is_some() { 1.0 } else { UNKNOWN_LENGTH_MARGIN };
         let bytes = pass.window().estimate_queued_bytes() + self.load.bytes;
-        offer.estimate_arrival(margin * pass.window().estimate_length(slot))
+        offer.estimate_first_arrival(margin * pass.window().estimate_length(slot))
             < pass.executor_backlog + ARRIVAL_SLACK + bytes / self.total_rate
     }
 }

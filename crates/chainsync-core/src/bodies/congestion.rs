@@ -101,6 +101,8 @@ pub(super) struct CongestionController {
     widest: Sample,
     /// Consecutive samples below the rate of the saturation point.
     low_count: u64,
+    /// When the rate last rose by far more than noise.
+    grown_at: Seconds,
     /// The rate at which more transfers last gained nothing.
     link_rate: f64,
     mode: Mode,
@@ -125,6 +127,7 @@ impl CongestionController {
             narrow_rate: 0.0,
             widest: Sample::default(),
             low_count: 0,
+            grown_at: now,
             link_rate: 0.0,
             mode: Mode::Probe,
             is_accelerating: false,
@@ -152,7 +155,10 @@ impl CongestionController {
         self.updated_at = now;
         let duration = now - self.sampled_at;
         let is_long = self.sample_bytes < MIN_SAMPLE_BYTES && !self.transfers.is_empty();
-        if duration >= if is_long { MAX_SAMPLE_TIME } else { MIN_SAMPLE_TIME } {
+        // Long transfers end rarely, so a longer sample loses no time and has less noise.
+        let steady_time =
+            (delay.min(now - self.grown_at) / 4.0).clamp(MIN_SAMPLE_TIME, MAX_SAMPLE_TIME / 2.0);
+        if duration >= if is_long { MAX_SAMPLE_TIME } else { steady_time } {
             if let Some(sample) = self.compute_sample(duration) {
                 self.apply_sample(now, sample);
                 // Without a delay to avoid, the point expires, in case a noisy sample has set it.
@@ -211,6 +217,9 @@ impl CongestionController {
         }
         if sample.rate > (1.0 + RATE_TOLERANCE) * point.rate {
             // Transfers that did not raise the rate in proportion are not needed for it.
+            if sample.rate > SATURATION_RATIO * point.rate {
+                self.grown_at = now;
+            }
             let needed_count =
                 point.transfer_count * sample.rate / point.rate * (1.0 + RATE_TOLERANCE);
             let transfer_count = count.min(needed_count).max(point.transfer_count);
@@ -219,6 +228,10 @@ impl CongestionController {
                 self.drain_at = self.drain_at.max(now + MAX_SAMPLE_TIME);
             }
         } else if sample.rate >= min_rate {
+            // A noisy sample may have set the point's rate too high.
+            if count >= point.transfer_count {
+                point.rate += (sample.rate - point.rate).min(0.0) / 4.0;
+            }
             if count < point.transfer_count
                 && sample.rate > (1.0 - RATE_TOLERANCE / 2.0) * point.rate
             {

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use super::congestion::CongestionController;
+use super::pieces::supports_pieces;
 use super::source::Source;
 use super::window::{Attempt, Block, Slot, SlotKey, Window};
 use super::{Context, Failure, MainLog};
 use crate::meter::Seconds;
 use crate::peers::{Peer, PeerTable};
 use crate::tree::Result;
-use crate::wire::{MAX_PIPELINED_REQUESTS, PayloadKind};
+use crate::wire::PayloadKind;
 use crate::{
     Action, BlockId, BodyRequest, Chain, HeaderRecords, MemoryClass, PeerId, RequestId,
     round_up_capacity,
@@ -85,6 +86,8 @@ pub(super) struct Offer {
     pub(super) rate: f64,
     /// Time for a typical run if nothing were queued.
     pub(super) latency: Seconds,
+    /// Whether a long body would be requested from it in pieces.
+    pub(super) has_pieces: bool,
 }
 
 impl Offer {
@@ -154,7 +157,13 @@ impl Pass<'_> {
             penalty += SLOW_START_ROUND_TRIPS * link.round_trip;
         }
         let latency = penalty + link.round_trip + self.window().mean_length() / rate;
-        Offer { peer: id, start: penalty + link.estimate_start(self.now()), rate, latency }
+        Offer {
+            peer: id,
+            start: penalty + link.estimate_start(self.now()),
+            rate,
+            latency,
+            has_pieces: supports_pieces(peer),
+        }
     }
 
     /// Returns the offers of all peers that may hold bodies, by ascending latency.
@@ -170,7 +179,8 @@ impl Pass<'_> {
     pub(super) fn is_available(&self, id: PeerId, slot: &Slot) -> bool {
         let peer = &self.context.peers[&id];
         self.is_held_by(peer, slot)
-            && peer.link.get_request_count() < MAX_PIPELINED_REQUESTS - RESERVED_REQUEST_COUNT
+            && peer.link.get_request_count()
+                < peer.capabilities.get_max_request_count() - RESERVED_REQUEST_COUNT
             && slot.is_peer_eligible(self.now(), id)
             && !self.would_delay_headers(peer, slot)
     }
@@ -203,7 +213,8 @@ impl Pass<'_> {
         let length = if slot.length.is_some() || slot.needs_full_reservation || is_head() {
             max_length
         } else {
-            max_length.min(2 * self.window().estimate_length(slot) as usize)
+            let factor = if self.is_memory_short { 1.1 } else { 2.0 };
+            max_length.min((factor * self.window().estimate_length(slot)) as usize)
         };
         let record_length = HeaderRecords::PREFIX_LENGTH + self.chain.header_length();
         let header_bytes = slot.run.block_count() * record_length;
@@ -216,7 +227,7 @@ impl Pass<'_> {
         while let Some(count) = self.find_shorter_count(id, key) {
             self.split(key.height, count)?;
         }
-        let Some(key) = self.select_pieces(id, key)? else { return Ok(false) };
+        let Some(key) = self.select_pieces(id, key, class)? else { return Ok(false) };
         let peer = &self.context.peers[&id];
         if peer.capabilities.body_runs && key == key.height.into() {
             self.transfers.window.extend(key.height, |run| peer.has_run(run));

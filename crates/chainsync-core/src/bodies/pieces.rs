@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use super::pass::{Pass, Transfers};
+use super::pass::{Offer, Pass, Transfers};
 use super::window::{Slot, SlotKey};
 use super::{Bodies, Context};
 use crate::meter::Seconds;
@@ -27,6 +27,19 @@ const MIN_SHARED_PART_COUNT: f64 = 16.0;
 
 pub(super) fn supports_pieces(peer: &Peer) -> bool {
     peer.capabilities.features.contains(Features::PIECES) && peer.disputed_height.is_none()
+}
+
+impl Offer {
+    /// Time until the first request for a divisible body of `length` bytes is complete.
+    pub(super) fn estimate_first_arrival(&self, length: f64) -> Seconds {
+        let is_divided = self.has_pieces && length > self.rate * MAX_WHOLE_DURATION;
+        let part_length = (self.rate * PART_DURATION).max(MAX_RUN_BYTES as f64);
+        self.estimate_arrival(if is_divided && length > 2.0 * part_length {
+            part_length
+        } else {
+            length
+        })
+    }
 }
 
 impl Pass<'_> {
@@ -73,7 +86,12 @@ impl Pass<'_> {
 
     /// Divides the slot at `key` if the peer should send only some of its pieces. Returns the slot
     /// to request, or `None` if it must wait for memory.
-    pub(super) fn select_pieces(&mut self, id: PeerId, key: SlotKey) -> Result<Option<SlotKey>> {
+    pub(super) fn select_pieces(
+        &mut self,
+        id: PeerId,
+        key: SlotKey,
+        class: MemoryClass,
+    ) -> Result<Option<SlotKey>> {
         let ((peer, source), slot) = (self.get_peer(id), &self.window().slots()[&key]);
         let is_divisible = supports_pieces(peer) && slot.attempts.is_empty();
         let Some(all) = self.list_pieces(slot).filter(|_| is_divisible) else {
@@ -114,7 +132,10 @@ impl Pass<'_> {
                 let reserve = || self.context.memory.try_reserve(MemoryClass::PartialBody, bytes);
                 let Some(reservation) = self.has_assembly_memory(slot).then(reserve).flatten()
                 else {
-                    return Ok((!is_shared).then_some(key));
+                    return Ok((class == MemoryClass::Head
+                        || !(is_shared
+                            || self.window().estimate_length(slot) > rate * MAX_WHOLE_DURATION))
+                        .then_some(key));
                 };
                 let records = self.context.log.read_headers(key.height, 1)?;
                 Arc::new(Assembly::new(self.chain, records.get(0).header, reservation))

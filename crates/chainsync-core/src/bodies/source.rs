@@ -100,9 +100,9 @@ impl Source {
     }
 
     pub(super) fn get_memory_class(&self) -> MemoryClass {
-        match (self.record.failure_count, self.has_delivered()) {
+        match (self.record.failure_count, self.record.is_proven) {
             (0 | 1, true) => MemoryClass::Body,
-            (0, false) => MemoryClass::UnprovenBody,
+            (0 | 1, false) => MemoryClass::UnprovenBody,
             _ => MemoryClass::SuspectBody,
         }
     }

@@ -160,6 +160,8 @@ struct Queue {
     total_size: u64,
     /// Slots at or below the consumed height, which no commit waits for.
     background: BTreeSet<SlotKey>,
+    /// The slots in `classes` that are pieces of a body.
+    parts: BTreeSet<SlotKey>,
     consumed_height: u64,
     /// Slots that start above this height wait for the staging quota or the commit limit.
     max_height: u64,
@@ -175,6 +177,7 @@ impl Queue {
             self.background.insert(slot.key());
         } else if keys.insert((slot.offset, slot.key())) {
             self.total_size += slot.get_size();
+            self.parts.extend(slot.part().map(|_| slot.key()));
             *max_length = slot.length.unwrap_or(0).max(*max_length);
         }
     }
@@ -184,6 +187,7 @@ impl Queue {
             self.background.remove(&slot.key());
         } else if self.classes[slot.get_size_class()].0.remove(&(slot.offset, slot.key())) {
             self.total_size -= slot.get_size();
+            self.parts.remove(&slot.key());
         }
     }
 }
@@ -323,6 +327,10 @@ impl Window {
     /// The slots that start at `heights` and may be requested, whatever their state.
     pub(super) fn iter_requestable(&self, heights: Range<u64>) -> impl Iterator<Item = &Slot> {
         self.iter_heights(heights).take_while(|slot| slot.run.first_height <= self.queue.max_height)
+    }
+
+    pub(super) fn iter_queued_parts(&self) -> impl Iterator<Item = &Slot> {
+        self.queue.parts.iter().map(|key| &self.slots[key])
     }
 
     /// The queued runs at or below the consumed height, from `min_height` up.

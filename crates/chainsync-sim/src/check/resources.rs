@@ -1,7 +1,7 @@
 //! Limits on memory, disk and requests.
 
 use chainsync_core::pieces::BodyScope;
-use chainsync_core::wire::{Capabilities, MAX_PIPELINED_REQUESTS, MAX_RUN_COUNT};
+use chainsync_core::wire::{Capabilities, MAX_RUN_COUNT};
 use chainsync_core::{BodyRequest, Budget, Chain, Config, round_up_capacity, serve};
 
 use super::{Verdict, require};
@@ -48,9 +48,9 @@ pub(crate) fn check_body_request(
 }
 
 /// Checks the number of unanswered requests on one connection.
-pub(crate) fn check_request_count(request_count: usize) -> Verdict {
+pub(crate) fn check_request_count(request_count: usize, max_count: usize) -> Verdict {
     require!(
-        request_count <= MAX_PIPELINED_REQUESTS,
+        request_count <= max_count,
         RequestLimits,
         "{request_count} requests are outstanding on one connection"
     );

@@ -255,8 +255,8 @@ fn body_request_must_match_its_headers_and_reserve_its_reply() {
     check(2, 5000).unwrap();
     assert_fires(check(2, 4096), Rule::MemoryBudget);
     assert_fires(check(3, 5000), Rule::RequestLimits);
-    check_request_count(256).unwrap();
-    assert_fires(check_request_count(257), Rule::RequestLimits);
+    check_request_count(256, 256).unwrap();
+    assert_fires(check_request_count(257, 256), Rule::RequestLimits);
 }
 
 #[test]

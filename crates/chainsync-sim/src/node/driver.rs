@@ -306,7 +306,10 @@ impl Driver<'_> {
                 check_body_request(&**chain, oracle, state.capabilities(), request)?;
             }
             state.handle_command(command);
-            Ok(check_request_count(state.count_active_requests())?)
+            Ok(check_request_count(
+                state.count_active_requests(),
+                state.capabilities().get_max_request_count(),
+            )?)
         };
         self.with_connection(id, |connection| Ok(run_command(connection)?))
     }

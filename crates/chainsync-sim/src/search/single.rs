@@ -43,6 +43,12 @@ pub(super) fn draw_workload(draw: &mut Draw, has_liars: bool) -> (String, String
     let best_rate = total_bandwidth * stable_count / peer_count / total_weight;
     let best_peer = (best_rate.min(lowest_downlink), max_latency);
     let chain = draw.draw_chain(downlink.min(total_bandwidth), best_peer, 500.0);
+    // Peers that are too slow for enough blocks or headers would shorten the bound.
+    if chain.block_count * chain.mean_length
+        < 0.95 * draw.bound_seconds * downlink.min(total_bandwidth)
+    {
+        return draw_workload(draw, has_liars);
+    }
     let liar_count = if has_liars { (peer_count / 2.0).ceil() } else { 0.0 };
     let min_budget = chain.estimate_minimum_budget(peer_count + liar_count);
     let budget =
