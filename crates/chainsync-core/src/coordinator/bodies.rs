@@ -17,7 +17,7 @@ impl<S: Storage> Coordinator<S> {
             memory: &self.memory,
             counters: &mut self.counters,
             commit_limit: self.limit.unheld_height(),
-            prefetch_window: self.headers.get_prefetch_window(),
+            prefetch_window: self.headers.get_prefetch_window(self.clock.now()),
         };
         (&mut self.bodies, context, &mut self.commit)
     }

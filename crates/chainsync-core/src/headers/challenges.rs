@@ -146,11 +146,7 @@ impl Session {
         let is_active = is_open && now - self.active_at < grace_period;
         self.challenge = is_active.then(|| {
             let measured = best.map(|best| self.measure_challenge(tree, peer, best));
-            Challenge {
-                grace_period,
-                excused_until: self.excused_until,
-                ..measured.unwrap_or(Challenge::new(now))
-            }
+            Challenge { grace_period, ..measured.unwrap_or(Challenge::new(now)) }
         });
     }
 
@@ -167,17 +163,21 @@ impl Session {
         // Up to one stride of known headers may precede a fork that is not located yet.
         let known_count = if has_forked { 0 } else { self.known_count.min(STRIDE) };
         let received_count = known_count + (received_length / self.stride) as u64;
-        // Without a skeleton, only a complete reply shows where a longer chain forks.
-        let is_locating = !self.has_skeleton()
-            && !has_forked
-            && peer.claim.height > best.id.height
-            && peer.link.received_bytes > 0;
-        let progress = if is_locating {
-            1.0
+        let progress = if !self.has_skeleton() && !has_forked {
+            // Only a complete reply shows where its chain forks, which a longer one is given time for.
+            f64::from(peer.claim.height > best.id.height && peer.link.received_bytes > 0)
         } else {
             f64::from(pin.work - common.work) / f64::from(best.work - common.work).max(1.0)
                 + received_count as f64 / (best.id.height - common_height).max(1) as f64
         };
-        Challenge { common_height, has_forked, progress, ..Challenge::new(self.started_at) }
+        let is_reached = !self.has_skeleton() && !has_forked && peer.claim.height <= best.id.height;
+        let excused_until = if is_reached { Seconds::NEG_INFINITY } else { self.excused_until };
+        Challenge {
+            common_height,
+            has_forked,
+            progress,
+            excused_until,
+            ..Challenge::new(self.started_at)
+        }
     }
 }

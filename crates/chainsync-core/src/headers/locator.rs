@@ -11,6 +11,7 @@ use super::requests::{Job, JobKind, build_locator};
 use super::session::{Session, Strategy};
 use super::{Context, Pass};
 use crate::meter::Seconds;
+use crate::peers::link::Link;
 use crate::tree::{Result, ignore_corruption};
 use crate::wire::MAX_HEADER_COUNT;
 use crate::{Anchor, BlockId, PeerId, Storage};
@@ -19,14 +20,19 @@ const BATCH_COUNT: u64 = MAX_HEADER_COUNT as u64;
 /// A peer is probed at this interval while the front advances. It gets body requests only below
 /// its last probe, and its fork is found only by a probe.
 const PROBE_INTERVAL: Seconds = 1.0;
-/// While the front waits, the number of peers asked for it doubles at this interval.
-const FAN_OUT_INTERVAL: Seconds = 0.25;
+/// While the front waits, the number of peers asked for it doubles every two round trips, within
+/// these bounds.
+const MIN_FAN_OUT_INTERVAL: Seconds = 0.25;
+const MAX_FAN_OUT_INTERVAL: Seconds = 0.75;
+/// Round trips that TCP's slow start needs for the first batch on a connection.
+const FIRST_BATCH_ROUND_TRIPS: f64 = 4.0;
 /// The same for the number of replies in transfer, which may be slowing each other down.
 const TRANSFER_FAN_OUT_INTERVAL: Seconds = 1.0;
 /// Duplicates of the front that measure nearer peers: at first, and at most. Each fourth batch
 /// earns one more.
 const INITIAL_TRIAL_COUNT: u64 = 8;
 const MAX_TRIAL_COUNT: u64 = 40;
+const TRANSFER_DURATION: Seconds = 3.0;
 const BATCH_TIME_HALF_LIFE: Seconds = 2.0;
 /// The lookahead replies in flight take at most this long at the recent download rate.
 const LOOKAHEAD_DURATION: Seconds = 1.0;
@@ -98,12 +104,15 @@ impl Locator {
 struct Front {
     request_count: u32,
     transfer_count: u32,
+    /// Batches that the link is known to carry within [`TRANSFER_DURATION`].
+    carried_count: u32,
     /// Time until the first reply from a measured peer.
     arrival: Seconds,
 }
 
 impl Front {
-    const EMPTY: Self = Self { request_count: 0, transfer_count: 0, arrival: Seconds::INFINITY };
+    const EMPTY: Self =
+        Self { request_count: 0, transfer_count: 0, carried_count: 0, arrival: Seconds::INFINITY };
 
     fn add_request(&mut self, batch_time: Option<Seconds>, age: Seconds, is_in_transfer: bool) {
         self.request_count += 1;
@@ -114,13 +123,14 @@ impl Front {
     }
 
     /// Whether to ask a peer that needs `arrival` for a batch, and has deferred for `wait_time`.
-    fn needs_request(&self, arrival: Seconds, wait_time: Seconds) -> bool {
+    fn needs_request(&self, arrival: Seconds, wait_time: Seconds, interval: Seconds) -> bool {
         let is_below_limit = |count: u32, interval: Seconds| {
             f64::from(count) < (1.0 + wait_time / interval).exp2().floor()
         };
         self.arrival > 1.5 * arrival + 0.01
-            && is_below_limit(self.request_count, FAN_OUT_INTERVAL)
-            && is_below_limit(self.transfer_count, TRANSFER_FAN_OUT_INTERVAL)
+            && is_below_limit(self.request_count, interval)
+            && (self.transfer_count < self.carried_count
+                || is_below_limit(self.transfer_count, TRANSFER_FAN_OUT_INTERVAL))
     }
 }
 
@@ -131,6 +141,11 @@ pub(super) struct LocatorScheduler {
     skeleton_advanced_at: Option<Seconds>,
     batch_count: u64,
     trial_count: u64,
+}
+
+/// Returns the time that a batch occupies `link`, if other replies have measured its rate.
+fn estimate_transfer_time(link: &Link, stride: usize) -> Option<Seconds> {
+    link.is_measured().then(|| BATCH_COUNT as f64 * stride as f64 / link.get_rate())
 }
 
 fn find_checkpoint_above(anchor: &Anchor, height: u64) -> Option<BlockId> {
@@ -160,13 +175,21 @@ impl LocatorScheduler {
             return Ok(());
         }
         let mut front = self.measure_front(now, sessions, pass.leader.id);
-        let mut gaps = find_gaps(context, sessions, pass);
+        let stride = sessions.values().find(|it| is_idle(it)).map_or(1, |session| session.stride);
+        let batch_rate = context.download_rate / (BATCH_COUNT as f64 * stride as f64);
+        front.carried_count = (batch_rate * TRANSFER_DURATION) as u32;
+        let mut gaps =
+            find_gaps(context, sessions, pass, 2 + (batch_rate * LOOKAHEAD_DURATION) as usize);
         let mut order = Vec::new();
         for session in sessions.values_mut().filter(|session| is_idle(session)) {
             let Strategy::Locator(locator) = &session.strategy else { continue };
             let batch_time = locator.estimate_batch_time(now);
             let link = &context.peers[&session.id].link;
-            let transfer_time = batch_time.map_or(0.0, |time| (time - link.round_trip).max(0.0));
+            let transfer_time = match batch_time {
+                Some(time) => (time - link.round_trip).max(0.0),
+                None => estimate_transfer_time(link, session.stride)
+                    .unwrap_or((FIRST_BATCH_ROUND_TRIPS - 1.0) * link.round_trip),
+            };
             order.push((batch_time.is_none(), link.estimate_start(now) + transfer_time, session));
         }
         order.sort_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
@@ -176,9 +199,11 @@ impl LocatorScheduler {
         Ok(())
     }
 
-    fn allows_trial(&self, front: &Front, round_trip: Seconds) -> bool {
+    fn allows_trial(&self, front: &Front, best_arrival: Seconds) -> bool {
         let max_count = (INITIAL_TRIAL_COUNT + self.batch_count / 4).min(MAX_TRIAL_COUNT);
-        self.trial_count < max_count && front.request_count < 2 && 1.15 * round_trip < front.arrival
+        self.trial_count < max_count
+            && front.request_count < 2
+            && 1.15 * best_arrival < front.arrival
     }
 
     fn measure_front(
@@ -233,12 +258,17 @@ impl LocatorScheduler {
             gap.end.is_some_and(|end| end.height - gap.start.height <= BATCH_COUNT)
         });
         let wait_time = now - locator.deferred_at.get_or_insert(now).max(self.advanced_at);
-        let is_on_time = front.arrival.is_finite() && wait_time < FAN_OUT_INTERVAL;
+        let link = &context.peers[&session.id].link;
+        let interval = (2.0 * link.round_trip).clamp(MIN_FAN_OUT_INTERVAL, MAX_FAN_OUT_INTERVAL);
+        let is_on_time = front.arrival.is_finite() && wait_time < interval;
         let is_trial = is_on_time && locator.batch_count < 2;
-        let round_trip = context.peers[&session.id].link.estimate_start(now);
         let is_needed = match is_trial {
-            true => self.allows_trial(front, round_trip),
-            false => front.needs_request(arrival, wait_time),
+            true => self.allows_trial(
+                front,
+                link.estimate_start(now)
+                    + estimate_transfer_time(link, session.stride).unwrap_or(0.0) / 2.0,
+            ),
+            false => front.needs_request(arrival, wait_time, interval),
         };
         if is_needed && !is_finishing {
             self.trial_count += u64::from(is_trial);
@@ -266,22 +296,19 @@ impl LocatorScheduler {
     }
 }
 
-/// Returns the lowest gaps above the leading tip that nobody has begun, as many as the link carries.
+/// Returns the lowest gaps above the leading tip that nobody has begun, so that `max_count` are.
 fn find_gaps<S>(
     context: &Context<'_, S>,
     sessions: &BTreeMap<PeerId, Session>,
     pass: &Pass<'_>,
+    max_count: usize,
 ) -> VecDeque<Gap> {
     let mut begun = BTreeSet::new();
-    let mut stride = 1;
     for session in sessions.values() {
         let Strategy::Locator(locator) = &session.strategy else { continue };
         let jobs = session.jobs.values().filter(|job| job.kind == JobKind::Lookahead);
         begun.extend(jobs.map(|job| job.end).chain(locator.gap.map(|gap| gap.end)));
-        stride = session.stride;
     }
-    let batch_length = BATCH_COUNT as f64 * stride as f64;
-    let max_count = 2 + (context.download_rate * LOOKAHEAD_DURATION / batch_length) as usize;
     let leader_height = pass.leader.id.height;
     let begun_count =
         begun.iter().filter(|end| end.is_none_or(|end| end.height > leader_height)).count();
@@ -353,9 +380,9 @@ mod tests {
 
     #[test]
     fn front_is_duplicated_only_to_a_faster_peer_or_when_it_is_late() {
-        assert!(!create_front(1, Some(0.1), 0.0, false).needs_request(0.1, 0.0));
-        assert!(create_front(1, Some(0.1), 0.0, false).needs_request(0.02, 0.0));
-        assert!(create_front(1, Some(0.1), 0.2, false).needs_request(0.1, 0.0));
+        assert!(!create_front(1, Some(0.1), 0.0, false).needs_request(0.1, 0.0, 0.25));
+        assert!(create_front(1, Some(0.1), 0.0, false).needs_request(0.02, 0.0, 0.25));
+        assert!(create_front(1, Some(0.1), 0.2, false).needs_request(0.1, 0.0, 0.25));
     }
 
     #[test]
@@ -363,11 +390,11 @@ mod tests {
         let (silent, sending) =
             (create_front(49, None, 0.0, false), create_front(49, None, 0.0, true));
         assert_eq!(
-            [1.0, 1.25].map(|wait_time| silent.needs_request(0.3, wait_time)),
+            [1.0, 1.25].map(|wait_time| silent.needs_request(0.3, wait_time, 0.25)),
             [false, true]
         );
         assert_eq!(
-            [4.0, 5.0].map(|wait_time| sending.needs_request(0.3, wait_time)),
+            [4.0, 5.0].map(|wait_time| sending.needs_request(0.3, wait_time, 0.25)),
             [false, true]
         );
     }

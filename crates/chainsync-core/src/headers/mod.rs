@@ -18,8 +18,6 @@ mod skeleton;
 use std::collections::{BTreeMap, VecDeque};
 
 pub(crate) use main_log::recover_main_tip;
-use rand::SeedableRng;
-use rand::rngs::SmallRng;
 
 use self::locator::LocatorScheduler;
 use self::lookahead::Lookahead;
@@ -118,7 +116,6 @@ pub(crate) struct HeaderSync {
     leader: Option<HeaderNode>,
     is_selection_complete: bool,
     garbage_collected_at: Seconds,
-    rng: SmallRng,
 }
 
 impl HeaderSync {
@@ -136,7 +133,6 @@ impl HeaderSync {
             leader: None,
             is_selection_complete: false,
             garbage_collected_at: now,
-            rng: SmallRng::seed_from_u64(config.seed),
         }
     }
 

@@ -33,6 +33,8 @@ pub(super) struct Prefetch {
     /// The most body bytes in flight. A full link would halve the pace of the headers.
     window: f64,
     has_delayed_headers: bool,
+    /// Without another batch by this time, the serial headers have ended.
+    serial_until: Seconds,
     /// One wrong guess ends prefetching, or liars could fill the disk with their bodies.
     has_failed: bool,
     is_active: bool,
@@ -50,10 +52,11 @@ impl Prefetch {
             self.has_delayed_headers |= in_flight_bytes > MIN_WINDOW;
             0.8 * self.window.min(in_flight_bytes)
         } else {
-            let factor = if self.has_delayed_headers { 1.05 } else { 2.0 };
+            let factor = if self.has_delayed_headers { 1.05 } else { 1.5 };
             (factor * self.window).min(2.0 * in_flight_bytes + WINDOW_SLACK)
         };
         self.window = window.max(MIN_WINDOW);
+        self.serial_until = now + (3.0 * batch_time).min(MAX_DELAY);
     }
 
     fn is_allowed(&self, now: Seconds) -> bool {
@@ -67,9 +70,11 @@ impl Prefetch {
 }
 
 impl HeaderSync {
-    /// Returns the most body bytes in flight while only blocks above the main log are missing.
-    pub(crate) fn get_prefetch_window(&self) -> Option<f64> {
-        (self.prefetch.height > 0).then_some(self.prefetch.window)
+    /// Returns the most bytes in flight for bodies above the commit limit, which is waiting for
+    /// serial headers: those up to the anchor, or those that the work rule needs.
+    pub(crate) fn get_prefetch_window(&self, now: Seconds) -> Option<f64> {
+        (self.prefetch.height > 0 || now < self.prefetch.serial_until)
+            .then_some(self.prefetch.window)
     }
 
     /// Moves the download tip up to the highest leading header that most outbound peers have.
@@ -142,7 +147,7 @@ mod tests {
             prefetch.record_batch(create_time(0.0, batch_time), prefetch.window);
             prefetch.window.round()
         });
-        assert_eq!(windows, [128e3, 256e3, 512e3, 409_600.0, 430_080.0]);
+        assert_eq!(windows, [128e3, 192e3, 288e3, 230_400.0, 241_920.0]);
     }
 
     #[test]

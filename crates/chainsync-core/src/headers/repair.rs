@@ -1,14 +1,14 @@
 //! Fetches stored headers again after they failed their checksum.
 
-use rand::seq::IteratorRandom;
-
 use super::requests::JobKind;
 use super::session::Session;
 use super::{Context, HeaderSync, Outcome};
 use crate::meter::Seconds;
 use crate::tree::{HeaderNode, Result, Tree};
 use crate::wire::MAX_HEADER_COUNT;
-use crate::{BlockId, HeaderBatch, HeaderRecord, HeaderRecords, LogId, Storage, StorageError};
+use crate::{
+    BlockId, HeaderBatch, HeaderRecord, HeaderRecords, LogId, PeerId, Storage, StorageError,
+};
 
 /// The number of peers asked doubles at this interval.
 pub(super) const ROUND_INTERVAL: Seconds = 0.5;
@@ -153,11 +153,15 @@ impl HeaderSync {
         let available = self.sessions.values_mut().filter(|session| {
             session.jobs.is_empty() || (session.has_skeleton() && !has_repair_job(session))
         });
-        for session in available.choose_multiple(&mut self.rng, 1 << repair.round_count) {
+        // Every peer gets its turn, and the last one that answered goes first.
+        let mut available: Vec<_> = available.collect();
+        available.sort_by(|left, right| left.repair_asked_at.total_cmp(&right.repair_asked_at));
+        for session in available.into_iter().take(1 << repair.round_count) {
             if let Some(buffer) =
                 session.reserve_reply(context, JobKind::Repair, repair.count_headers())
             {
                 session.send_request(context, buffer, vec![repair.parent.id], Some(repair.last));
+                session.repair_asked_at = now;
             }
         }
         Ok(())
@@ -190,6 +194,7 @@ impl HeaderSync {
     pub(super) fn finish_repair<S: Storage>(
         &mut self,
         context: &mut Context<'_, S>,
+        sender: PeerId,
         batch: &HeaderBatch,
     ) -> Result<()> {
         let (tree, hashes) = (&mut *context.tree, batch.hashes());
@@ -200,6 +205,7 @@ impl HeaderSync {
             return Ok(());
         };
         self.outcomes.push_back(Outcome::RepairEnded);
+        self.sessions.entry(sender).and_modify(|it| it.repair_asked_at = Seconds::NEG_INFINITY);
         // A spool may have been cut or removed since the request.
         let first_height = repair.parent.id.height + 1;
         if repair.log != LogId::MAIN

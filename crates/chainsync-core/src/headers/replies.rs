@@ -57,7 +57,7 @@ impl HeaderSync {
         let parent =
             fields.and_then(|fields| job.locator.iter().find(|it| it.hash == fields.parent));
         match (job.kind, parent.copied()) {
-            (JobKind::Repair, _) => return self.finish_repair(context, &batch),
+            (JobKind::Repair, _) => return self.finish_repair(context, id, &batch),
             (JobKind::Linked | JobKind::Probe, Some(parent)) => {
                 return self.handle_linked_reply(context, id, &job, parent, &batch);
             }

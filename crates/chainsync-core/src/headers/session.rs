@@ -48,6 +48,7 @@ pub(super) struct Session {
     /// The tree version that the claim was last compared with.
     pub(super) tree_version: u64,
     pub(super) retry_at: Seconds,
+    pub(super) repair_asked_at: Seconds,
     pub(super) failure_count: u32,
     /// Whether a request has failed since the last reply that was linked.
     pub(super) has_refused: bool,
@@ -83,6 +84,7 @@ impl Session {
             advanced_at: now,
             tree_version: 0,
             retry_at: now,
+            repair_asked_at: now,
             failure_count: 0,
             has_refused: false,
             started_at: now,
