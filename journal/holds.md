@@ -1,5 +1,7 @@
 # Holds on commits
 
+This design ended with 168a85a. [work-rule.md](work-rule.md) has its replacement.
+
 ## Problem
 
 Eight bugs had committed a lighter anchored fork while an honest peer was proving the heavier chain. Only 20% of the chaos seeds have such a fork,

@@ -97,9 +97,11 @@ impl HeaderSync {
                     if log == LogId::MAIN || self.repair.is_some() {
                         cov_mark::hit!(corrupt_record_blocks_a_reply);
                         // The same request would fail again, and keep the peer from the repair.
+                        // It answers requests, so it is asked before the silent ones.
                         let session = self.get_session(id);
                         session.restart_claim(context);
                         session.retry_at += ROUND_INTERVAL;
+                        session.repair_asked_at = session.repair_asked_at.min(0.0);
                         return Ok(());
                     }
                 }

@@ -101,7 +101,6 @@ impl Session {
         let (memory, peer) = (context.memory, &context.peers[&self.id]);
         let share = memory.get_share(MemoryClass::Headers);
         let reservation = match kind {
-            JobKind::Repair => share.try_reserve(capacity, 0),
             JobKind::Lookahead => {
                 // A gap between checkpoints earns nothing until the whole chain below is linked.
                 let allowance = share.limit() / if self.has_skeleton() { 128 } else { 32 };

@@ -1,0 +1,58 @@
+# The work rule and one hold
+
+## Problem
+
+Above the last checkpoint, 168a85a committed any anchored chain with 100 headers on top unless an honest
+peer proved a heavier one in time. With only liars, or with honest peers 3 s late, a fork with 0.27% of
+the honest work was committed in every trial. [holds.md](holds.md) records some thirty fixes to that
+race; each sweep found another. The limit had to stop depending on peers.
+
+## The rule
+
+The rule and its thresholds come from an earlier study; `docs/guarantees.md` states them. Its table of
+probabilities was recomputed by dynamic programming over the block count of a Poisson miner.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| The heaviest header above each fork point | A backward scan reads 630 MB at each start on 2,000,000 headers. A monotonic deque can grow with the chain, and needs undoing in a reorg | Bisect total work: a range with less work than the threshold has no heavier header. No state, and a test bounds a step of 1,000 blocks to 2,300 header reads |
+| Clock allowance of 12 intervals | Fails every block at a depth below 11, even on a fresh tip | At most a quarter of the depth's time |
+| A clock that steps back | Storing the highest time turns one wrong clock into a lasting stall. The highest timestamp lets one header move the time | The median of the last 11 timestamps as a lower bound |
+| The limit in the commit record | Trusting it would keep a limit set by the old rule, or by another depth or anchor | It only exempts blocks from the hold. The rule is evaluated again after a start |
+| Genesis as a fork point | First skipped, because its timestamp is years early. The simulator then committed block 1 of a forged chain | Block 1 supplies the time and the mean work |
+
+Two limits remain.
+
+- With `min_chain_work` alone, a chain that is mined from genesis, has that work and is dated up to the
+  present looks like an honest chain that began later. A timestamp and a mean work in the anchor would
+  exclude it. They were not added: existing anchors lack them, and any new export has checkpoints, which
+  do the same. The node warns instead.
+- Headers beyond the clock drift are ignored, so they do not prove the time. A clock that is behind by
+  400 block intervals gives a quarter-rate miner the time for 100 blocks. Linking such headers would close
+  that, but would drop the consensus rule that bounds timestamps. Not built.
+
+## The hold
+
+Leases, their clock, interruptions and dial rounds became `hold.rs`: one deadline per commit gap, and one
+formula for pace. The 22 adversary tests of the old design passed unchanged at the first run.
+
+| Option | Result |
+| --- | --- |
+| The deadline starts at the first held block | Rejected on paper: 20 s of header sync and 24 s of hold exceed 30 s |
+| It starts with the commit gap | **Chosen**, with at least 4 s of hold, so that a long header sync keeps some protection |
+| Any arriving header holds | Rejected on paper: a dripping fork would delay each first commit by 24 s |
+| Linear pace | Rejected on paper: an honest peer that needs 20 s falls behind it between two batches |
+| Quadratic pace | **Chosen.** A liar with a quarter of the work holds for half of the time |
+
+Faults of the first version, all found by `chainsync-sim chaos --profile forks`:
+
+| Cause | Fix |
+| --- | --- |
+| After a restart no peer was connected yet, so a held fork in the main log was released at once | The first dials are a challenge |
+| A slow honest peer sent known headers below a shallow fork, which counted as no progress | Up to one skeleton stride of them counts |
+| The fork arrived after a hold had begun, and the shared grace period was over | Time in which a peer kept up with the leading chain does not count |
+| A Bitcoin poll counted as a challenge, and had its connection replaced | Polls are no claims |
+| Slow Bitcoin peers that had nothing more to prove delayed the first commit by 2.5 s | Their grace counts from the connection once their claimed height is reached: 7.7 s to 5.5 s in one workload |
+
+Forged commits in that profile fell from 3 in 4,000 seeds to none in seeds 0 to 8,000. Seed 12322 still
+loses: a branch heavier than the honest chain uses 22 s of the gap and then fails execution, which leaves
+2 s for the honest proof. A second deadline would break the 30 s, and that liar is far beyond the rule.
