@@ -250,7 +250,7 @@ impl<'a> Plan<'a> {
         while self.has_credit(pass, id)
             && let Some(slot) = self.choose_run(pass, index)
         {
-            let bytes = self.load.bytes + pass.window().estimate_length(slot);
+            let bytes = self.load.bytes + pass.estimate_request_length(&self.offers[index], slot);
             let is_prefetch = slot.run.first_height > pass.context.commit_limit;
             if (is_prefetch && pass.context.prefetch_window.is_some_and(|window| bytes > window))
                 || !(is_exempt
@@ -374,9 +374,10 @@ impl<'a> Plan<'a> {
         (start, end): (f64, f64),
     ) -> Option<&'p Slot> {
         let (offer, window) = (&self.offers[index], pass.window());
+        let max_length = pass.get_max_request_length(offer);
         let choices = (0..SIZE_CLASS_COUNT).filter_map(|size_class| {
-            let lead =
-                ARRIVAL_MARGIN * offer.estimate_first_arrival(window.get_max_length(size_class)?);
+            let lead = ARRIVAL_MARGIN
+                * offer.estimate_first_arrival(window.get_max_length(size_class)?.min(max_length));
             let min_distance = (lead - ARRIVAL_SLACK - pass.executor_backlog) * self.total_rate;
             let find_from = |start| {
                 let mut slots =
@@ -394,7 +395,8 @@ impl<'a> Plan<'a> {
         });
         let compute_laxity = |slot: &Slot| {
             window.estimate_distance(slot) / self.total_rate
-                - ARRIVAL_MARGIN * offer.estimate_first_arrival(window.estimate_length(slot))
+                - ARRIVAL_MARGIN
+                    * offer.estimate_first_arrival(pass.estimate_request_length(offer, slot))
         };
         if pass.is_memory_short {
             return choices.min_by_key(|slot| slot.key());
@@ -404,7 +406,7 @@ impl<'a> Plan<'a> {
 
     /// Whether a peer that ranks before the one at `index` would deliver `slot` clearly sooner.
     fn has_faster_peer(&self, pass: &Pass, index: usize, slot: &Slot) -> bool {
-        let length = pass.window().estimate_length(slot);
+        let length = pass.estimate_request_length(&self.offers[index], slot);
         let arrival = self.offers[index].estimate_first_arrival(length);
         self.offers[..index].iter().any(|other| {
             MAX_ARRIVAL_RATIO * other.estimate_first_arrival(length) + ARRIVAL_SLACK < arrival
@@ -442,7 +444,7 @@ impl<'a> Plan<'a> {
     fn is_before_deadline(&self, pass: &Pass, offer: &Offer, slot: &Slot) -> bool {
         let margin = if slot.length.is_some() { 1.0 } else { UNKNOWN_LENGTH_MARGIN };
         let bytes = pass.window().estimate_queued_bytes() + self.load.bytes;
-        offer.estimate_first_arrival(margin * pass.window().estimate_length(slot))
+        offer.estimate_first_arrival(margin * pass.estimate_request_length(offer, slot))
             < pass.executor_backlog + ARRIVAL_SLACK + bytes / self.total_rate
     }
 }

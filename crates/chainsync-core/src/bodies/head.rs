@@ -161,6 +161,9 @@ impl HeadMonitor {
             && pass.iter_peers().any(|it| !supports_pieces(it.1) && it.1.has_run(slot.run))
         {
             let run = slot.run;
+            if slot.part().is_some() {
+                cov_mark::hit!(divided_head_is_requested_whole);
+            }
             pass.transfers.window.add_whole_slot(run);
         }
     }

@@ -62,6 +62,28 @@ impl Pass<'_> {
         }
     }
 
+    /// Returns about the most bytes that the peer of `offer` is asked for of a body that can be
+    /// divided. Judged by the whole body, a slow peer would start every large one and finish none.
+    pub(super) fn get_max_request_length(&self, offer: &Offer) -> f64 {
+        let available = self.context.memory.get_share(MemoryClass::PartialBody).available();
+        if !supports_pieces(self.get_peer(offer.peer).0)
+            || available < 2 * self.chain.max_body_length()
+        {
+            return f64::INFINITY;
+        }
+        (offer.rate * MAX_WHOLE_DURATION)
+            .max(2.0 * PieceLayout::new(self.chain).piece_length() as f64)
+    }
+
+    /// Returns about how much of `slot` one request to the peer of `offer` would take.
+    pub(super) fn estimate_request_length(&self, offer: &Offer, slot: &Slot) -> f64 {
+        let length = self.window().estimate_length(slot);
+        let is_divisible = length > offer.rate * MAX_WHOLE_DURATION
+            && slot.attempts.is_empty()
+            && self.list_pieces(slot).is_some();
+        if is_divisible { length.min(self.get_max_request_length(offer)) } else { length }
+    }
+
     /// Returns the pieces that `slot` has or probably has, unless it must stay whole.
     fn list_pieces(&self, slot: &Slot) -> Option<PieceRange> {
         match &slot.scope {

@@ -8,6 +8,7 @@ mod header_sync;
 mod late_bodies;
 mod local_faults;
 mod lying_peers;
+mod pieces;
 mod proofs;
 mod resources;
 mod rotation;

@@ -107,3 +107,19 @@ fn rewind_names_the_engine_step_and_creates_no_store() {
     let output = expect_success(&mut create_rewind_command(&installation, 0));
     assert_contains(&output, &["roll your engine back to height 0"]);
 }
+
+#[test]
+fn pruned_node_rewinds_below_its_first_body() {
+    let branch = Branch::mine(300);
+    let archive = Archive::start(&branch);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    installation.config.retain_blocks = Some(20);
+    // Pruning waits for the executor's state, which is saved at the stop.
+    assert_same_state(&installation, &branch, &archive, 290);
+    let daemon = Daemon::start(&installation);
+    daemon.wait_for_status("pruned", |status| status.first_body_height > 200);
+    daemon.stop();
+    let output = expect_success(&mut create_rewind_command(&installation, 100));
+    assert_contains(&output, &["downloads the pruned blocks again"]);
+    assert_same_state(&installation, &branch, &archive, 290);
+}
