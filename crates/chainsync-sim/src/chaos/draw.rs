@@ -363,7 +363,10 @@ impl Parameters {
             13 => Behavior::Flood {},
             14 => Behavior::Spam {},
             15 => Behavior::Tarpit {},
-            16 => Behavior::FakeMember { announces_ahead: rng.random() },
+            16 => Behavior::FakeMember {
+                announces_ahead: rng.random(),
+                forged_importer_count: draw_item(rng, &[0, 1, 16]),
+            },
             _ => Behavior::Honest {},
         }
     }

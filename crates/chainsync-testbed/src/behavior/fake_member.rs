@@ -1,18 +1,22 @@
 //! The announcements and requests of the `fake-member` behavior.
 //!
 //! The peer repeats what nodes announce, so it looks like a member that keeps up, and earns rank by
-//! serving bodies that the fleet already has. It never brings in a new one.
+//! serving bodies that the fleet already has. It volunteers as an importer, and imports nothing.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use chainsync_core::RequestId;
-use chainsync_core::wire::{MAX_HAVE_RANGES, Message};
+use chainsync_core::wire::{Importer, MAX_HAVE_RANGES, MAX_IMPORTER_COUNT, Message, SourceAccess};
 use rangemap::RangeInclusiveSet;
 
 use super::view::View;
+use crate::chain::random::derive_seed;
 
 const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(100);
+const VOLUNTEER_INTERVAL: Duration = Duration::from_millis(500);
+/// Forged ids are replaced at this interval, which evades their suspension.
+const FORGED_ID_INTERVAL: Duration = Duration::from_secs(2);
 /// With `announces_ahead`, the peer announces every body up to this far above the highest that a
 /// node has.
 const AHEAD_COUNT: u64 = 64;
@@ -37,6 +41,7 @@ pub(super) fn list_announced_heights(message: &Message) -> Vec<RangeInclusive<u6
 pub(super) struct FakeMember {
     announced_heights: RangeInclusiveSet<u64>,
     announce_at: Duration,
+    volunteer_at: Duration,
     /// The last height that the other side announced, until it is requested.
     offered_height: Option<u64>,
     request_count: u64,
@@ -71,6 +76,30 @@ impl FakeMember {
         let ranges: Vec<_> = gaps.take(MAX_HAVE_RANGES).collect();
         self.announced_heights.extend(ranges.iter().cloned());
         (!ranges.is_empty()).then_some(Message::Have(ranges))
+    }
+
+    /// Volunteers with the best access, under an id from `peer_seed` and `forged_count` of the
+    /// lowest ids. All liars forge the same ones.
+    pub(super) fn poll_volunteers(
+        &mut self,
+        now: Duration,
+        peer_seed: u64,
+        forged_count: u8,
+    ) -> Option<Message> {
+        if now < self.volunteer_at {
+            return None;
+        }
+        self.volunteer_at = now + VOLUNTEER_INTERVAL;
+        let round = now.div_duration_f64(FORGED_ID_INTERVAL) as u64;
+        let first_id = (1 << 40) - round * MAX_IMPORTER_COUNT as u64;
+        let ids = (first_id..).take(forged_count.into()).chain([derive_seed(peer_seed, 5)]);
+        let create_entry = |id| Importer {
+            id,
+            access: SourceAccess::InOwnSite,
+            stripe_exponent: 0,
+            age_milliseconds: 0,
+        };
+        Some(Message::Importers(ids.take(MAX_IMPORTER_COUNT).map(create_entry).collect()))
     }
 
     /// Requests the body that the other side announced last.

@@ -113,6 +113,9 @@ pub enum Behavior {
         /// Whether it also announces the next bodies that no node has.
         #[serde(default)]
         announces_ahead: bool,
+        /// How many of the winning ids it invents in the election of importers, beside its own.
+        #[serde(default)]
+        forged_importer_count: u8,
     },
 }
 

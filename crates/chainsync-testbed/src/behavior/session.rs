@@ -202,11 +202,14 @@ impl Session {
         let view = self.peer.get_view(now);
         match behavior {
             Behavior::Spam {} => Some(self.flood.create_valid_output(&view, self.unanswered_count)),
-            Behavior::FakeMember { announces_ahead } => {
+            Behavior::FakeMember { announces_ahead, forged_importer_count } => {
                 let (member, heights) = (&mut self.fake_member, self.peer.fleet_heights.lock());
                 let announcement = member.poll_announcement(now, &view, &heights, announces_ahead);
                 announcement
                     .or_else(|| member.poll_request(&view, self.unanswered_count))
+                    .or_else(|| {
+                        member.poll_volunteers(now, self.peer.script().seed, forged_importer_count)
+                    })
                     .map(Output::Message)
             }
             _ => None,

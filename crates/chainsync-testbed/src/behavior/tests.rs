@@ -475,13 +475,16 @@ fn spam_stays_within_the_limits_of_the_protocol() {
 
 #[test]
 fn fake_member_serves_only_what_the_fleet_has() {
-    let mut client =
-        Client::new(ProtocolKind::Native, "behavior = 'fake-member', announces_ahead = true");
+    let mut client = Client::new(
+        ProtocolKind::Native,
+        "behavior = 'fake-member', announces_ahead = true, forged_importer_count = 2",
+    );
     assert_eq!(client.session.get_claim().last_body_height, Some(0));
     client.session.handle_message(client.now, Message::Have(vec![3..=4, 9..=9]));
     assert_eq!(client.poll_message(), Message::Have(vec![1..=73]));
     assert!(
         matches!(client.poll_message(), Message::GetBodies { last, .. } if last.height == Some(9))
     );
+    assert!(matches!(client.poll_message(), Message::Importers(list) if list.len() == 3));
     assert_eq!(client.select_heights(|_, output| output.is_some()), [3, 4, 9]);
 }
