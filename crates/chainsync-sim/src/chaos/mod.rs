@@ -28,7 +28,7 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// A node must report `synced` within this time of its last commit.
+/// A node must report `synced` within this time of its last commit or backfilled body.
 const SYNCED_TIMEOUT: Duration = Duration::from_secs(30);
 /// Bounds the liveness phase. The reliable peer transfers the whole chain in 40 s.
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(900);
@@ -292,6 +292,7 @@ impl Run {
     fn run_liveness_phase(&mut self) -> Verdict {
         let (start, final_height) = (self.world.now(), self.compute_due_height(Duration::MAX));
         let mut finished_at = vec![None; self.nodes.len()];
+        let mut backfill_counts = vec![0; self.nodes.len()];
         let mut is_synced = vec![false; self.nodes.len()];
         let tree = self.parameters.tree.clone();
         let (honest, has_signers) =
@@ -329,6 +330,12 @@ impl Run {
                             && node.metrics().tip_age.as_secs() > it.max_tip_age_seconds
                             && matches!(it.stall_reason, Some(StallReason::StaleTip { .. }))
                     });
+                    let backfill_count = status.map_or(0, |it| it.count_backfill_blocks());
+                    if backfill_count
+                        < std::mem::replace(&mut backfill_counts[index], backfill_count)
+                    {
+                        finished_at[index] = None;
+                    }
                     let is_late = now > *finished_at[index].get_or_insert(now) + SYNCED_TIMEOUT;
                     require!(is_synced[index] || !is_late, Status, "not synced: {status:?}");
                 }
