@@ -13,7 +13,7 @@ use crate::network::{ConnectionId, Content, Frame, HostId, Input, Port, Socket};
 
 /// Bounds the cost of a flood of tiny frames.
 const MAX_OUTPUTS_PER_STEP: usize = 300;
-const PING_LENGTH: usize = 16;
+pub(crate) const PING_LENGTH: usize = 16;
 /// Enough random bytes for any codec to reject them.
 const MALFORMED_BYTES: [u8; 64] = [0xa7; 64];
 /// How often a peer opens a connection to one of its targets.

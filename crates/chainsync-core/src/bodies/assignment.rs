@@ -206,7 +206,7 @@ impl<'a> Plan<'a> {
                 }
             }
         }
-        if bottleneck.is_none() {
+        if bottleneck != Some(Bottleneck::Memory) && !pass.congestion.is_saturated() {
             plan.shared_height = plan.find_shared_height(pass);
         }
         plan
@@ -358,11 +358,12 @@ impl<'a> Plan<'a> {
             timely.or_else(|| self.choose_last_run(pass, offer, distances))
         };
         let is_available = |slot: &&Slot| is_useful(pass, offer, slot);
-        (self.shared_height > min_height)
-            .then(|| choose_from(self.shared_height))
-            .flatten()
-            .or_else(|| choose_from(min_height))
+        let rare = (self.shared_height > min_height).then(|| choose_from(self.shared_height));
+        let slot = rare.flatten().or_else(|| choose_from(min_height));
+        // Repairs and backfill yield only to runs that can be committed.
+        slot.filter(|slot| slot.run.first_height <= pass.context.commit_limit)
             .or_else(|| window.iter_background(min_height).take(MAX_SCAN_COUNT).find(is_available))
+            .or(slot)
     }
 
     /// Returns the run with the least laxity that the peer delivers in time, or about as soon as

@@ -16,7 +16,7 @@ const MAX_SAMPLE_TIME: Seconds = 1.0;
 const MIN_SAMPLE_BYTES: f64 = 50e3;
 /// Rates that differ by less than this part count as equal.
 const RATE_TOLERANCE: f64 = 0.12;
-const INITIAL_TRANSFER_COUNT: f64 = 3.0;
+const INITIAL_TRANSFER_COUNT: f64 = 4.0;
 /// Fewer low samples are ignored: transfers of equal length end together, and the next start slowly.
 const MIN_LOW_SAMPLE_COUNT: u64 = 3;
 /// Growth of an expiring saturation point with each sample.
@@ -32,15 +32,17 @@ const SATURATION_RATIO: f64 = 1.5;
 /// Bytes in flight up to the bandwidth-delay product plus this delay need no limit on transfers.
 const TARGET_DELAY: Seconds = 0.1;
 /// Above this delay, the controller tests whether fewer transfers fill the link.
-const DRAIN_DELAY: Seconds = 3.0;
+const DRAIN_DELAY: Seconds = 4.0;
 /// The same once the link is known to be full, where the test costs next to nothing.
-const SATURATED_DRAIN_DELAY: Seconds = 1.0;
+const SATURATED_DRAIN_DELAY: Seconds = 1.2;
 /// Above this delay it gives up some of the rate, to keep the progress promise.
 const CRITICAL_DELAY: Seconds = 20.0;
 /// Time from a drain that lowered the rate to the next one. It quadruples each time, unless
-/// the link has been found full since.
-const MIN_DRAIN_BACKOFF: Seconds = 1.0;
+/// the rate has fallen by itself since.
+const MIN_DRAIN_BACKOFF: Seconds = 5.0;
 const MAX_DRAIN_BACKOFF: Seconds = 60.0;
+/// For this long after a drain, the limit follows the current number of transfers.
+const RECOVERY_TIME: Seconds = 2.0;
 /// The rate estimate is a maximum that decays with this time constant.
 const RATE_DECAY_TIME: Seconds = 2.0;
 
@@ -69,7 +71,7 @@ impl Mode {
     fn get_gain(self) -> f64 {
         match self {
             Self::Probe => 2.0,
-            Self::Hold => 1.25,
+            Self::Hold => 1.5,
             Self::Drain => 0.7,
             Self::Critical => 0.0,
         }
@@ -95,6 +97,8 @@ pub(super) struct CongestionController {
     /// The sum of the admitted transfer counts, and the number of its terms.
     admitted: (f64, f64),
     latest: Sample,
+    /// The transfers that the latest sample measured or that were admitted, whichever are more.
+    latest_count: f64,
     saturation: Sample,
     /// Among the samples at about that rate: the rate with the fewest transfers, and one with many.
     narrow_rate: f64,
@@ -108,6 +112,8 @@ pub(super) struct CongestionController {
     mode: Mode,
     /// Whether each transfer is becoming faster, as in slow start.
     is_accelerating: bool,
+    /// When it last drained, and when it may drain again.
+    drained_at: Option<Seconds>,
     drain_at: Seconds,
     drain_backoff: Seconds,
 }
@@ -123,6 +129,7 @@ impl CongestionController {
             transfers: BTreeMap::new(),
             admitted: (0.0, 0.0),
             latest: Sample::default(),
+            latest_count: INITIAL_TRANSFER_COUNT,
             saturation: Sample { rate: 0.0, transfer_count: INITIAL_TRANSFER_COUNT },
             narrow_rate: 0.0,
             widest: Sample::default(),
@@ -131,6 +138,7 @@ impl CongestionController {
             link_rate: 0.0,
             mode: Mode::Probe,
             is_accelerating: false,
+            drained_at: None,
             drain_at: now,
             drain_backoff: MIN_DRAIN_BACKOFF,
         }
@@ -175,14 +183,20 @@ impl CongestionController {
         let may_drain = now >= self.drain_at && self.saturation.transfer_count > MIN_DRAINED_COUNT;
         self.mode = match delay {
             CRITICAL_DELAY.. if self.is_saturated() => Mode::Critical,
-            CRITICAL_DELAY.. => Mode::Drain,
-            _ if delay > max_delay && may_drain && self.low_count > 0 => Mode::Hold,
+            CRITICAL_DELAY..
+                if self.low_count == 0 || self.latest_count >= self.saturation.transfer_count =>
+            {
+                Mode::Drain
+            }
             _ if delay > max_delay && may_drain => Mode::Drain,
             _ if delay > SATURATED_DRAIN_DELAY && (self.is_accelerating || self.is_saturated()) => {
                 Mode::Hold
             }
             _ => Mode::Probe,
         };
+        if self.is_draining() {
+            self.drained_at = Some(now);
+        }
     }
 
     /// Records how many transfers are admitted, in the unit of [`Load::transfer_count`].
@@ -206,58 +220,62 @@ impl CongestionController {
         (self.latest, self.peak_rate) = (sample, self.peak_rate.max(sample.rate));
         self.is_accelerating = self.get_transfer_rate() > (1.0 + RATE_TOLERANCE) * previous_rate;
         let count = sample.transfer_count.max(self.admitted.0 / self.admitted.1).max(1.0);
-        let (is_draining, point) = (self.is_draining(), &mut self.saturation);
-        let min_rate = (1.0 - RATE_TOLERANCE) * point.rate;
-        self.low_count = if sample.rate < min_rate { self.low_count + 1 } else { 0 };
-        if (1..MIN_LOW_SAMPLE_COUNT).contains(&self.low_count) {
-            if is_draining && !was_saturated {
-                self.postpone_drain(now);
-            }
-            return;
+        self.latest_count = count;
+        let (rate_ratio, count_ratio) =
+            (sample.rate / self.saturation.rate, count / self.saturation.transfer_count);
+        let has_kept_rate = rate_ratio > 1.0 - RATE_TOLERANCE / 2.0;
+        let was_draining = self.drained_at.is_some_and(|at| now - at < MAX_SAMPLE_TIME);
+        if was_draining && !has_kept_rate && count_ratio < 1.0 && now >= self.drain_at {
+            self.drain_at = now + self.drain_backoff;
+            self.drain_backoff = (4.0 * self.drain_backoff).min(MAX_DRAIN_BACKOFF);
         }
-        if sample.rate > (1.0 + RATE_TOLERANCE) * point.rate {
-            // Transfers that did not raise the rate in proportion are not needed for it.
-            if sample.rate > SATURATION_RATIO * point.rate {
+        self.low_count = if rate_ratio < 1.0 - RATE_TOLERANCE { self.low_count + 1 } else { 0 };
+        if rate_ratio > 1.0 + RATE_TOLERANCE {
+            if rate_ratio > SATURATION_RATIO {
                 self.grown_at = now;
             }
-            let needed_count =
-                point.transfer_count * sample.rate / point.rate * (1.0 + RATE_TOLERANCE);
-            let transfer_count = count.min(needed_count).max(point.transfer_count);
-            self.set_saturation(Sample { transfer_count, ..sample });
             if !was_saturated {
                 self.drain_at = self.drain_at.max(now + MAX_SAMPLE_TIME);
             }
-        } else if sample.rate >= min_rate {
-            // A noisy sample may have set the point's rate too high.
-            if count >= point.transfer_count {
-                point.rate += (sample.rate - point.rate).min(0.0) / 4.0;
-            }
-            if count < point.transfer_count
-                && sample.rate > (1.0 - RATE_TOLERANCE / 2.0) * point.rate
-            {
-                (point.transfer_count, self.narrow_rate) = (count, sample.rate);
-            } else if is_draining && count < point.transfer_count * (1.0 - RATE_TOLERANCE) {
-                return self.postpone_drain(now);
-            }
-            if sample.transfer_count
-                > self.widest.transfer_count.min(SATURATION_RATIO * point.transfer_count)
-            {
-                self.widest = sample;
-            }
-            if self.widest.transfer_count > SATURATION_RATIO * point.transfer_count
-                && self.widest.rate.min(self.narrow_rate)
-                    > (1.0 - RATE_TOLERANCE / 2.0) * point.rate.max(self.widest.rate)
-            {
-                (self.link_rate, self.drain_backoff) = (sample.rate, MIN_DRAIN_BACKOFF);
-            }
-        } else if sample.rate < min_rate * (count / point.transfer_count).min(1.0) {
+            // Transfers that did not raise the rate in proportion are not needed for it.
+            let growth = count_ratio.min(rate_ratio * (1.0 + RATE_TOLERANCE)).max(1.0);
+            self.set_saturation(Sample {
+                transfer_count: growth * self.saturation.transfer_count,
+                ..sample
+            });
+        } else if self.low_count == 0 {
+            self.apply_equal_rate(sample, has_kept_rate.then_some(count));
+        } else if self.low_count >= MIN_LOW_SAMPLE_COUNT {
+            (self.link_rate, self.widest) = (0.0, Sample::default());
             // Fewer transfers do not explain this rate, so the link or the peers have slowed down.
-            self.set_saturation(Sample { transfer_count: count, ..sample });
-            if is_draining && !was_saturated {
-                self.postpone_drain(now);
+            if rate_ratio < (1.0 - RATE_TOLERANCE) * count_ratio.min(1.0) {
+                self.set_saturation(Sample { transfer_count: count, ..sample });
+                if rate_ratio * SATURATION_RATIO < count_ratio.min(1.0) {
+                    (self.drain_at, self.drain_backoff) = (now, MIN_DRAIN_BACKOFF);
+                }
             }
-        } else if is_draining || self.low_count == MIN_LOW_SAMPLE_COUNT {
-            self.postpone_drain(now);
+        }
+    }
+
+    /// Applies a sample at about the rate of the saturation point. `count` is its number of transfers,
+    /// if the rate is close enough to lower the point.
+    fn apply_equal_rate(&mut self, sample: Sample, count: Option<f64>) {
+        let (is_draining, point) = (self.is_draining(), &mut self.saturation);
+        if let Some(count) = count.filter(|count| *count < point.transfer_count) {
+            (point.transfer_count, self.narrow_rate) = (count, sample.rate);
+        } else if !is_draining && sample.transfer_count >= point.transfer_count {
+            // A noisy sample may have set the rate too high.
+            point.rate += (sample.rate - point.rate).min(0.0) / 4.0;
+        }
+        let wide_count = SATURATION_RATIO * point.transfer_count;
+        if sample.transfer_count > self.widest.transfer_count.min(wide_count) {
+            self.widest = sample;
+        }
+        let min_rate = (1.0 - RATE_TOLERANCE / 2.0) * point.rate.max(self.widest.rate);
+        if self.widest.transfer_count > wide_count
+            && self.widest.rate.min(self.narrow_rate) > min_rate
+        {
+            self.link_rate = sample.rate;
         }
     }
 
@@ -265,20 +283,21 @@ impl CongestionController {
         (self.saturation, self.narrow_rate, self.widest) = (point, point.rate, Sample::default());
     }
 
-    fn postpone_drain(&mut self, now: Seconds) {
-        if now >= self.drain_at {
-            (self.drain_at, self.link_rate) = (now + self.drain_backoff, 0.0);
-            self.widest = Sample::default();
-            self.drain_backoff = (4.0 * self.drain_backoff).min(MAX_DRAIN_BACKOFF);
-        }
-    }
-
     /// Whether a request may be sent that brings the total to `load`. `round_trip` is the mean of
     /// the sending peers.
     pub(super) fn allows(&self, load: Load, round_trip: Seconds) -> bool {
         let window = self.peak_rate * (Mode::Probe.get_gain() * round_trip + TARGET_DELAY);
-        let max_count =
-            (self.mode.get_gain() * self.saturation.transfer_count).max(MIN_TRANSFER_LIMIT);
+        // Growing back step by step after a drain finds a saturation point that the drain skipped.
+        let is_recovering = !self.is_draining()
+            && self.drained_at.is_some_and(|at| self.updated_at - at < RECOVERY_TIME);
+        let base_count = self.saturation.transfer_count.min(if is_recovering {
+            self.latest_count
+        } else {
+            f64::INFINITY
+        });
+        let max_count = (self.mode.get_gain() * base_count
+            + if self.is_draining() { 0.0 } else { 0.5 })
+        .max(MIN_TRANSFER_LIMIT);
         load.transfer_count <= max_count
             || (load.bytes < window && self.mode == Mode::Probe && !self.is_saturated())
     }
@@ -322,5 +341,87 @@ impl CongestionController {
     /// Whether the link has recently carried clearly more than in the last sample.
     pub(super) fn has_spare_capacity(&self) -> bool {
         self.latest.rate < (1.0 - 2.0 * RATE_TOLERANCE) * self.saturation.rate
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP: Seconds = 0.05;
+    const PEER_COUNT: u32 = 200;
+
+    /// Equal peers behind one link, which divides its rate equally.
+    struct Network {
+        controller: CongestionController,
+        now: Seconds,
+    }
+
+    impl Network {
+        fn new() -> Self {
+            Self { controller: CongestionController::new(0.0), now: 0.0 }
+        }
+
+        /// Transfers bodies of `length` bytes for 20 s. Returns the mean rate and the highest
+        /// number of transfers in the last 10 s.
+        fn run(&mut self, link_rate: f64, peer_rate: f64, length: f64) -> (f64, u32) {
+            let (mut rate_sum, mut count, mut max_count) = (0.0, 0, 0);
+            for step in 0..400 {
+                let controller = &mut self.controller;
+                let is_allowed = |count: &u32| {
+                    let transfer_count = f64::from(*count);
+                    controller.allows(Load { transfer_count, bytes: transfer_count * length }, 0.05)
+                };
+                // Transfers cannot start and end in every step.
+                if step % 10 == 0 {
+                    count = (1..=PEER_COUNT).take_while(is_allowed).last().unwrap();
+                }
+                let rate = link_rate.min(f64::from(count) * peer_rate);
+                self.now += STEP;
+                controller.add_bytes(self.now, rate * STEP);
+                for index in 0..count {
+                    controller.add_transfer(
+                        PeerId(index.into()),
+                        rate * STEP / f64::from(count),
+                        STEP,
+                    );
+                }
+                controller.add_admitted_count(count.into());
+                controller.update(self.now, f64::from(count) * length / rate);
+                if step >= 200 {
+                    (rate_sum, max_count) = (rate_sum + rate, max_count.max(count));
+                }
+            }
+            (rate_sum / 200.0, max_count)
+        }
+    }
+
+    #[test]
+    fn slow_link_is_filled_by_few_of_many_fast_peers() {
+        let mut network = Network::new();
+        let (rate, count) = network.run(1e6, 10e6, 1e6);
+        assert!(rate == 1e6 && count <= 2, "{rate} B/s from {count} transfers");
+        assert!(network.controller.is_saturated());
+    }
+
+    #[test]
+    fn slow_peers_are_all_used_although_each_transfer_is_long() {
+        let mut network = Network::new();
+        let (rate, count) = network.run(1e9, 100e3, 1e6);
+        assert!(rate > 0.97 * 20e6 && count == PEER_COUNT, "{rate} B/s from {count} transfers");
+        assert!(!network.controller.is_saturated());
+    }
+
+    #[test]
+    fn limit_follows_a_link_that_slows_down_and_recovers() {
+        let mut network = Network::new();
+        for link_rate in [50e6, 2e6, 50e6] {
+            let (rate, count) = network.run(link_rate, 1e6, 2e6);
+            assert!(rate > 0.95 * link_rate, "{rate} of {link_rate} B/s");
+            assert!(
+                f64::from(count) <= 3.0 * link_rate / 1e6,
+                "{count} transfers at {link_rate} B/s"
+            );
+        }
     }
 }

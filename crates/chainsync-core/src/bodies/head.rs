@@ -41,6 +41,9 @@ const REVOCATION_INTERVAL: Seconds = 0.05;
 /// A request that completes within this time frees its memory sooner by completing.
 const IMMINENT_TIME: Seconds = 0.5;
 
+/// Bounds the cost of repairs that no peer holds.
+const MAX_REPAIR_SCAN_COUNT: usize = 16;
+
 /// The state of one request for the head run.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Progress {
@@ -98,7 +101,7 @@ impl HeadMonitor {
         distribution: &Distribution,
         allowance: Option<f64>,
     ) -> Result<Vec<(PeerId, Reconnect)>> {
-        let head = pass.window().get_requestable_head().filter(|slot| !slot.is_verified);
+        let head = find_head(pass).filter(|slot| !slot.is_verified);
         let height = head.map_or(0, |slot| slot.run.first_height);
         if height != self.height {
             (self.height, self.since, self.requested_at) = (height, pass.now(), None);
@@ -400,6 +403,17 @@ impl Outlook {
                 || transfer_time < best.arrival
                 || age + best.arrival.min(age) > CRITICAL_GAP)
     }
+}
+
+/// Returns the run that a commit waits for, or else the lowest repair or backfill that a peer holds.
+fn find_head<'p>(pass: &'p Pass) -> Option<&'p Slot> {
+    let (window, head) = (pass.window(), pass.window().get_requestable_head());
+    let is_held = |slot: &&Slot| pass.context.peers.values().any(|peer| peer.has_run(slot.run));
+    let mut repairs =
+        window.iter_heights(0..window.consumed_height() + 1).take(MAX_REPAIR_SCAN_COUNT);
+    head.filter(|slot| slot.run.first_height <= pass.context.commit_limit)
+        .or_else(|| repairs.find(is_held))
+        .or(head)
 }
 
 fn has_had_trial(pass: &Pass, progress: &Progress) -> bool {

@@ -24,7 +24,7 @@ const OVERDRAFT_TIME: Seconds = 0.25;
 const MAX_BALANCE_TIME: Seconds = 2.0;
 /// Requests whose replies would start later than this are cancelled. That happens when bodies turn
 /// out far longer, or a peer far slower, than when they were requested.
-const MAX_QUEUE_TIME: Seconds = 5.0;
+const MAX_QUEUE_TIME: Seconds = 8.0;
 /// A connection is replaced if cancelled replies would occupy it for longer than this plus the
 /// following round trips, which is the cost of a handshake and slow start.
 const MAX_DRAIN_TIME: Seconds = 0.5;
@@ -195,4 +195,25 @@ fn collect_slow_attempts(pass: &Pass) -> BTreeMap<SlotKey, SlowAttempts> {
         }
     }
     runs
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn duplicating_a_withheld_reply_is_free_and_a_progressing_one_is_not() {
+        assert_eq!(estimate_waste(1e6, 0.0, f64::INFINITY, 1.0), 0.0);
+        assert_eq!(estimate_waste(1e6, 200e3, 4.0, 1.0), 400e3);
+    }
+
+    #[test]
+    fn useful_bytes_repay_wasted_ones() {
+        let mut hedger = Hedger::default();
+        hedger.add_wasted_bytes(1e6);
+        hedger.add_useful_bytes(20e6);
+        assert!(hedger.get_allowance(1e6) < 0.0);
+        hedger.add_useful_bytes(20e6);
+        assert!(hedger.get_allowance(1e6) > 0.0);
+    }
 }

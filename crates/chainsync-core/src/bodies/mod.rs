@@ -37,6 +37,8 @@ use crate::{
 /// Headers read in one step of filling the window, and the most steps in one pass.
 const FILL_COUNT: u64 = MAX_RUN_COUNT as u64;
 const FILL_STEP_COUNT: usize = 16;
+/// Only the head run, and no longer queue than this, makes the congestion critical.
+const MAX_QUEUE_DELAY: Seconds = 30.0;
 /// Time between two scans of all requests.
 const SCAN_INTERVAL: Seconds = 0.05;
 /// Most slots for lost bodies that no commit waits for, and for backfill.
@@ -431,7 +433,10 @@ impl Bodies {
     ) -> Result<Vec<(PeerId, Reconnect)>> {
         let (now, window) = (context.now, &self.transfers.window);
         self.congestion.add_admitted_count(self.assigner.transfer_count());
-        self.congestion.update(now, self.head.delay().max(self.assigner.queue_delay() / 2.0));
+        self.congestion.update(
+            now,
+            self.head.delay().max(self.assigner.queue_delay().min(MAX_QUEUE_DELAY) / 2.0),
+        );
         let written_bytes =
             window.count_written_up_to(window.get_written_height(window.consumed_height()));
         let pass = &mut Pass {

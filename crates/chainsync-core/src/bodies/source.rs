@@ -8,8 +8,6 @@ use crate::meter::Seconds;
 use crate::{MemoryClass, RequestId};
 
 const LATENESS_HALF_LIFE: Seconds = 20.0;
-/// Each delivery also lowers the lateness.
-const DELIVERY_LATENESS_FACTOR: f64 = 0.97;
 const MAX_LATENESS: Seconds = 4.0;
 const TIMEOUT_LATENESS: Seconds = 2.0;
 const REFUSAL_LATENESS: Seconds = 0.3;
@@ -111,7 +109,6 @@ impl Source {
         self.verified_bytes += length.max(MIN_CREDITED_LENGTH);
         (self.record.failure_count, self.record.refusals) = (0, None);
         self.record.is_proven = true;
-        self.record.lateness *= DELIVERY_LATENESS_FACTOR;
     }
 
     pub(super) fn add_lateness(&mut self, now: Seconds, lateness: Seconds) {
@@ -137,11 +134,47 @@ impl Source {
     pub(super) fn start_backoff(&mut self, now: Seconds, lateness: Seconds) {
         let record = &mut self.record;
         if record.resume_at < now {
-            let factor =
-                if record.failure_count == 0 { 0 } else { 1 << record.failure_count.min(8) };
+            let exponent = if record.is_proven {
+                record.failure_count.min(8)
+            } else {
+                (2 * record.failure_count).min(10)
+            };
+            let factor = if record.failure_count == 0 { 0 } else { 1 << exponent };
             record.resume_at = now + 0.05 * f64::from(factor);
             record.failure_count += 1;
         }
         self.add_lateness(now, lateness);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn requests_that_fail_together_count_once_and_add_no_lateness_twice() {
+        let mut source = Source::default();
+        (0..100).for_each(|_| source.add_failure(1.0, Failure::Missing));
+        assert_eq!((source.get_failure_count(), source.get_penalty(1.0)), (1, REFUSAL_LATENESS));
+        assert_eq!(source.get_penalty(1.0 + LATENESS_HALF_LIFE), REFUSAL_LATENESS / 2.0);
+    }
+
+    #[test]
+    fn busy_replies_cost_credit_only_if_they_go_on() {
+        let mut source = Source::default();
+        source.add_delivery(1e6);
+        [1.0, 60.0].into_iter().for_each(|now| source.add_failure(now, Failure::Busy));
+        assert_eq!((source.get_max_credit(), source.get_penalty(60.0)), (8e6, 0.0));
+        (0..20).for_each(|index| source.add_failure(61.0 + 0.2 * f64::from(index), Failure::Busy));
+        assert_eq!(source.get_max_credit(), 0.0);
+    }
+
+    #[test]
+    fn reconnecting_keeps_the_backoff() {
+        let mut source = Source::default();
+        [1.0, 2.0, 3.0].into_iter().for_each(|now| source.add_failure(now, Failure::Timeout));
+        let source = Source::new(source.record);
+        assert!(source.is_backing_off(3.5));
+        assert_eq!(source.get_memory_class(), MemoryClass::SuspectBody);
     }
 }

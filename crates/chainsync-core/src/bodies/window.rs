@@ -4,6 +4,8 @@
 //! commit to body lengths, and block counts otherwise.
 
 mod parts;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -25,6 +25,8 @@ const MIN_MEASURED_BYTES: f64 = 250e3;
 const SLOW_START_IDLE_TIME: Seconds = 0.5;
 const MAX_SLOW_START_ROUND_TRIPS: f64 = 8.0;
 const MAX_SLOW_START_TIME: Seconds = 2.0;
+/// Slow start goes on while the recent rate exceeds this multiple of the average.
+const SLOW_START_RATE_RATIO: f64 = 1.5;
 /// Most withdrawn header requests that are remembered, in case they are answered after all.
 const MAX_WITHDRAWN_COUNT: usize = 256;
 /// Silence that is normal between progress reports.
@@ -280,6 +282,10 @@ impl Link {
         let busy_time = (now - self.active_at.max(sent_at + self.round_trip)).max(0.0);
         self.average.add(bytes as f64, busy_time, RATE_TIME_CONSTANT);
         self.recent_average.add(bytes as f64, busy_time, RECENT_TIME_CONSTANT);
+        if self.get_recent_rate() > SLOW_START_RATE_RATIO * self.get_rate() {
+            self.slow_start_until =
+                self.slow_start_until.max(now + (2.0 * self.round_trip).min(SLOW_START_IDLE_TIME));
+        }
         if !STEADY_RATE_RATIOS.contains(&(self.recent_average.get_rate() / self.get_rate())) {
             self.average = self.recent_average;
         }

@@ -13,6 +13,7 @@ use super::server::Upload;
 use crate::endpoint::DescriptorProtocol;
 use crate::environment::create_address;
 use crate::network::{ConnectionId, Content, Frame, HostId, Input, Socket};
+use crate::peer::PING_LENGTH;
 
 /// Bytes that one worker thread verifies in a second.
 const VERIFICATION_RATE: f64 = 4e9;
@@ -196,7 +197,10 @@ impl Driver<'_> {
                 self.finish_payload(connection, content)?;
             }
             Input::Frame(Frame::Padding { length }) => {
-                connection.state.skip_input(length, 0);
+                // The daemon charges each ping as a message of its own.
+                for _ in 0..length.div_ceil(PING_LENGTH) {
+                    connection.state.skip_input(PING_LENGTH, 0);
+                }
                 connection.state.decode(self.now, &[])?;
             }
             Input::Frame(Frame::Open { .. } | Frame::Close) | Input::Writable { .. } => {}

@@ -1,0 +1,95 @@
+use std::ops::RangeInclusive;
+
+use super::*;
+
+/// With its block count, such a body occupies exactly 1 MiB of the quota.
+const LENGTH: usize = (1 << 20) - 1;
+
+fn create_blocks(heights: RangeInclusive<u64>, length: Option<usize>) -> Vec<Block> {
+    let create_id = |height| BlockId { height, ..BlockId::default() };
+    heights.map(|height| Block { id: create_id(height), length, is_stored: false }).collect()
+}
+
+fn create_window(block_count: u64, length: Option<usize>, quota: u64) -> Window {
+    let mut window = Window::new(0, quota, length.is_none().then_some(4_000_000));
+    window.append(&create_blocks(1..=block_count, length));
+    window
+}
+
+fn list_queued_heights(window: &mut Window, commit_limit: u64) -> Vec<u64> {
+    window.update_limit(commit_limit);
+    window.check_invariants().unwrap();
+    let all = (f64::NEG_INFINITY, f64::INFINITY);
+    (0..SIZE_CLASS_COUNT)
+        .flat_map(|size_class| window.iter_size_class(size_class, all))
+        .map(|slot| slot.run.first_height)
+        .collect()
+}
+
+fn write_run(window: &mut Window, first_height: u64, length: usize) -> bool {
+    window.complete(window.slots()[&first_height.into()].run, length)
+}
+
+#[test]
+fn quota_is_counted_in_height_order_and_slides_with_the_executor() {
+    let mut window = create_window(10, Some(LENGTH), 4 << 20);
+    assert!(write_run(&mut window, 1, LENGTH) && write_run(&mut window, 4, LENGTH));
+    assert_eq!(list_queued_heights(&mut window, 10), [2, 3]);
+    assert_eq!(window.set_consumed_height(1), 1 << 20);
+    assert_eq!(list_queued_heights(&mut window, 10), [2, 3, 5]);
+}
+
+#[test]
+fn bodies_written_below_a_reorg_still_count_against_the_quota() {
+    let mut window = create_window(10, Some(LENGTH), 4 << 20);
+    assert!(write_run(&mut window, 2, LENGTH) && write_run(&mut window, 3, LENGTH));
+    assert_eq!(window.truncate(3).len(), 7);
+    window.append(&create_blocks(4..=10, Some(LENGTH)));
+    assert_eq!(list_queued_heights(&mut window, 10), [1, 4]);
+}
+
+#[test]
+fn blocks_above_the_commit_limit_wait_for_those_below_it() {
+    let mut window = create_window(3, Some(LENGTH), u64::MAX);
+    assert_eq!(list_queued_heights(&mut window, 1), [1]);
+    write_run(&mut window, 1, LENGTH);
+    assert_eq!(list_queued_heights(&mut window, 1), [2, 3]);
+}
+
+#[test]
+fn unknown_lengths_are_requested_by_their_mean_and_kept_only_within_the_quota() {
+    let mut window = create_window(1000, None, 10_000_000);
+    assert!(write_run(&mut window, 1, 8192));
+    assert_eq!(list_queued_heights(&mut window, 1000).len(), 609);
+    let results = [3, 4, 5].map(|height| write_run(&mut window, height, 4_000_000));
+    assert_eq!(results, [true, true, false]);
+    window.set_consumed_height(1);
+    assert_eq!(list_queued_heights(&mut window, 1000), [2]);
+    assert!(write_run(&mut window, 2, 4_000_000) && window.is_missing(5));
+}
+
+#[test]
+fn run_of_unknown_lengths_is_formed_for_a_request_and_split_by_a_short_reply() {
+    let mut window = create_window(10, None, u64::MAX);
+    write_run(&mut window, 10, 30_000);
+    window.update_limit(10);
+    window.extend(1, |_| true);
+    assert_eq!(list_queued_heights(&mut window, 10), [1, 9]);
+    window.split(&create_blocks(1..=8, None), 5);
+    assert_eq!(list_queued_heights(&mut window, 10), [1, 6, 7, 8, 9]);
+}
+
+#[test]
+fn repair_becomes_the_head_when_the_executor_falls_below_it() {
+    let mut window = Window::new(10, u64::MAX, None);
+    window.insert_missing(&create_blocks(5..=5, Some(LENGTH)));
+    assert_eq!(
+        (list_queued_heights(&mut window, 10).len(), window.iter_background(0).count()),
+        (0, 1)
+    );
+    window.set_consumed_height(4);
+    assert_eq!(
+        (list_queued_heights(&mut window, 10), window.iter_background(0).count()),
+        (vec![5], 0)
+    );
+}
