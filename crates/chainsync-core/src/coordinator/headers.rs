@@ -3,6 +3,7 @@
 use super::Coordinator;
 use crate::headers::{Context, HeaderSync, Outcome};
 use crate::hold::Challenge;
+use crate::signatures::find_rival_limit;
 use crate::tree::Result;
 use crate::wire::Claim;
 use crate::{Action, PeerId, Storage};
@@ -72,7 +73,13 @@ impl<S: Storage> Coordinator<S> {
             self.clock.unix_seconds(),
         );
         let signer_height = self.limit.estimate_signer_height(confirmed_height);
-        self.signatures.expect_height(self.clock.now(), signer_height, &self.tree);
+        let rival_height =
+            find_rival_limit(&self.tree, &self.config, &*self.chain, self.clock.unix_seconds());
+        self.signatures.expect_height(
+            self.clock.now(),
+            signer_height.min(rival_height),
+            &self.tree,
+        );
         self.has_pending_work |= self.limit.is_incomplete();
         let mut challenges = self.run_header_step(HeaderSync::collect_challenges);
         challenges.extend(self.find_dial_challenge());

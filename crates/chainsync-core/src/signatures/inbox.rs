@@ -8,7 +8,7 @@ use crate::{BlockSignature, PeerId};
 
 /// 4.4 kB for each connection.
 const MAX_QUEUE_LENGTH: usize = 32;
-/// Over all peers. A check takes about 40 µs, so this is 2% of one core.
+/// Over all peers. See `journal/signed-anchors.md` for the cost of a flood.
 const CHECKS_PER_SECOND: f64 = 500.0;
 /// Bounds the delay that checks add to one scheduling pass.
 const MAX_BURST_COUNT: f64 = 64.0;

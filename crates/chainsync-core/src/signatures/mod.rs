@@ -15,11 +15,11 @@ use unlisted::UnlistedSignatures;
 
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
-use crate::tree::{Result, Tree};
+use crate::tree::{HeaderNode, Result, Tree};
 use crate::wire::{MAX_SIGNATURE_COUNT, Message};
 use crate::{
-    BlockId, Chain, CommitState, DisconnectCause, PeerId, SignerStatus, SignersStatus, StallReason,
-    Storage,
+    BlockId, Chain, CommitState, Config, DisconnectCause, PeerId, SignerStatus, SignersStatus,
+    StallReason, Storage,
 };
 
 /// Least time between two signatures of this node, each of which every node of a fleet relays.
@@ -33,6 +33,21 @@ const REPEAT_INTERVAL: Seconds = 5.0;
 const MAX_SIGNING_DELAY: Seconds = 5.0;
 const MAX_SIGNING_LAG: u64 = 16;
 const MIN_REFETCH_DELAY: Seconds = 2.0;
+
+/// Returns how far signers could have committed if they follow a lighter chain that a peer has
+/// proven, as when a liar outweighs the honest chain above the signed block. That explains missing
+/// signatures only while the signed block is as recent as the work rule requires of a commit.
+pub(crate) fn find_rival_limit(
+    tree: &Tree<impl Storage>,
+    config: &Config,
+    chain: &dyn Chain,
+    unix_seconds: u64,
+) -> u64 {
+    let depth_seconds = chain.block_interval().as_secs_f64() * config.confirmation_depth as f64;
+    let max_age = 2.0 * depth_seconds + config.get_max_tip_age(chain).as_secs_f64();
+    let height = tree.find_rival_height(unix_seconds.saturating_sub(max_age as u64));
+    height.map_or(u64::MAX, |height| height.saturating_sub(config.confirmation_depth))
+}
 
 /// Signs, verifies and relays signatures, and marks the block that a quorum covers in the tree.
 #[derive(Debug, Default)]
@@ -113,15 +128,32 @@ impl Signatures {
         if self.evaluated_version != Some(tree.version) {
             let node = self.quorum.find_signed_node(tree, self.signer_quorum, durable.committed)?;
             let is_required = self.is_quorum_required(tree);
-            tree.set_signed_node(node.filter(|_| is_required));
+            let node = self.find_released_node(tree, durable)?.into_iter().chain(node);
+            tree.set_signed_node(node.max_by_key(|it| it.id.height).filter(|_| is_required));
             let signed_height = self.get_signed_height(tree).unwrap_or(u64::MAX);
             let blocks = self.quorum.list_missing_blocks(self.signer_quorum, signed_height);
-            tree.missing_signed_height = blocks.iter().map(|block| block.height).min();
             tree.missing_signed_blocks = blocks;
             self.evaluated_version = Some(tree.version);
         }
+        // While signatures are late, a lighter chain may show why.
+        let late_height = self.is_quorum_late.then(|| tree.get_signed_node().id.height + 1);
+        tree.missing_signed_height =
+            tree.missing_signed_blocks.iter().map(|block| block.height).min().or(late_height);
         self.relay_signatures(now, durable.deep_fork.is_some(), peers);
         self.refetch_branches(now, tree)
+    }
+
+    /// Signatures are not stored, so the released block stands for those that released it, unless
+    /// the node has evidence against it.
+    fn find_released_node(
+        &self,
+        tree: &Tree<impl Storage>,
+        durable: &CommitState,
+    ) -> Result<Option<HeaderNode>> {
+        if tree.deep_fork.is_some() || self.quorum.get_conflict().is_some() {
+            return Ok(None);
+        }
+        tree.locate(tree.get_genesis(), durable.released)
     }
 
     /// Searches discarded headers again for blocks that were signed later. The delay doubles, so a
@@ -258,6 +290,13 @@ impl Signatures {
     /// Notes that the main log is deep enough above `height` for signers to commit it.
     pub(crate) fn expect_height(&mut self, now: Seconds, height: u64, tree: &Tree<impl Storage>) {
         let signed_height = self.get_signed_height(tree).unwrap_or(u64::MAX);
+        // Against a heavier chain, the released block needs a quorum to vouch for it again.
+        let is_unconfirmed = self.quorum.get_signed_height() < signed_height
+            && tree.iter_tips().any(|tip| {
+                tip.work > tree.get_main_tip().work && tree.find_fork(tip).id.height < signed_height
+            });
+        let height =
+            if is_unconfirmed { height.max(signed_height.saturating_add(1)) } else { height };
         let awaited = self.awaited.filter(|(awaited_height, _)| signed_height < *awaited_height);
         self.awaited = (signed_height < height).then(|| awaited.unwrap_or((height, now)));
         self.expected_height = height;

@@ -68,6 +68,10 @@ impl Quorum {
         self.votes.iter().map(|vote| vote.signature)
     }
 
+    pub(super) fn get_signed_height(&self) -> u64 {
+        self.signed.map_or(0, |block| block.height)
+    }
+
     pub(super) fn get_conflict(&self) -> Option<Conflict> {
         self.conflict
     }

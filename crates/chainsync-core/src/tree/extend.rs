@@ -222,6 +222,11 @@ impl<S: Storage> Tree<S> {
         let Some(winner) = winner.filter(|winner| tip.id.height < winner.tip.id.height) else {
             return Ok(false);
         };
+        // The winner may be a liar's branch that has only the signed block in common with this one.
+        let signed = self.get_signed_node();
+        if signed.log == winner.tip.log && records.iter().any(|it| it.hash == signed.id.hash) {
+            return Ok(!branch.is_truncated());
+        }
         let known = [&winner.base.id].into_iter().chain(&winner.samples).chain([&winner.tip.id]);
         let hash = match known.rev().find(|id| id.height <= last_height) {
             Some(id) if id.height > tip.id.height => {

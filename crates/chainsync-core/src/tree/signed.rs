@@ -2,7 +2,7 @@
 //! so a signed block must be found even on a branch whose headers were discarded.
 
 use super::{Branch, HeaderNode, Result, Tree};
-use crate::{BlockId, PeerId, Storage};
+use crate::{BlockId, LogId, PeerId, Storage};
 
 /// Owns the pin of the block that a quorum has signed. No connection has this id.
 pub(super) const SIGNED_PIN: PeerId = PeerId(u64::MAX);
@@ -21,6 +21,18 @@ impl<S: Storage> Tree<S> {
         self.get_pin(SIGNED_PIN)
     }
 
+    /// The lowest tip of a peer whose verified chain has the signed node but leaves the main log
+    /// above it, provided that the signed block's timestamp is at least `min_timestamp`.
+    pub(crate) fn find_rival_height(&self, min_timestamp: u64) -> Option<u64> {
+        let signed = self.pins.get(&SIGNED_PIN).filter(|node| node.log == LogId::MAIN)?;
+        let rivals =
+            self.pins.values().filter(|pin| pin.log != LogId::MAIN && self.has_signed_node(**pin));
+        let height = rivals.map(|pin| pin.id.height).min()?;
+        let records = self.read_main(signed.id.height, 1).ok()?;
+        (self.chain.parse_header(records.get(0).header).timestamp >= min_timestamp)
+            .then_some(height)
+    }
+
     /// Whether the chain up to `node` has the signed node.
     pub(super) fn has_signed_node(&self, node: HeaderNode) -> bool {
         self.pins.get(&SIGNED_PIN).is_none_or(|signed| self.is_ancestor(*signed, node))
@@ -34,7 +46,9 @@ impl<S: Storage> Tree<S> {
                 && (branch.tip.id == id || branch.samples.binary_search(&id).is_ok())
         };
         Ok(self.locate(self.get_genesis(), id)?.or_else(|| {
-            let branch = self.branches.values().rfind(has_sample)?;
+            // Moving on to a newer copy would abandon the placeholder that is being fetched again.
+            let branch =
+                self.branches.values().filter(has_sample).max_by_key(|it| it.is_placeholder)?;
             cov_mark::hit!(signed_block_was_discarded);
             Some(HeaderNode { log: branch.tip.log, id, work: branch.base.work })
         }))

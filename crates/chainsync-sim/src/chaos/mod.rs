@@ -317,12 +317,15 @@ impl Run {
                     "not synced within {LIVENESS_TIMEOUT:?}: {status:?}"
                 );
                 if node.get_committed().height >= final_height {
-                    // Above a signed block, a heavier forged chain is the best one and gets no quorum.
+                    // Until the next signature, a heavier forged chain above the signed block is the
+                    // best one, and its timestamps may be wrong.
                     is_synced[index] |= status.is_some_and(|it| {
+                        let code = it.stall_reason.as_ref().map(StallReason::code);
                         it.state == SyncState::Synced
                             || has_signers
                                 && it.main_work >= honest_work
                                 && !honest.contains_block(it.main_tip)
+                                && matches!(code, Some("stale_tip" | "clock_behind"))
                     });
                     // A chain that runs in real time stops growing, and its tip may age first.
                     is_synced[index] |= status.is_some_and(|it| {
