@@ -84,6 +84,8 @@ pub(super) struct HeadMonitor {
     slot: (SlotKey, Seconds),
     /// The expected commit gap, if fewer competing transfers would shorten it.
     delay: Seconds,
+    /// When the previous head run was complete.
+    completed_at: Seconds,
     revoked_at: Seconds,
     shed_at: Seconds,
 }
@@ -104,6 +106,9 @@ impl HeadMonitor {
         let head = find_head(pass).filter(|slot| !slot.is_verified);
         let height = head.map_or(0, |slot| slot.run.first_height);
         if height != self.height {
+            if self.height != 0 {
+                self.completed_at = pass.now();
+            }
             (self.height, self.since, self.requested_at) = (height, pass.now(), None);
         }
         self.delay = 0.0;
@@ -151,7 +156,11 @@ impl HeadMonitor {
             self.delay = gap - pass.executor_backlog;
         }
         let is_due = now - self.shed_at.max(self.since + FAN_OUT_AGE) > SHEDDING_INTERVAL;
-        Ok(if is_due && gap > CRITICAL_GAP { self.shed_transfers(pass, best) } else { Vec::new() })
+        Ok(if is_due && now + best.arrival > self.get_deadline() {
+            self.shed_transfers(pass, best)
+        } else {
+            Vec::new()
+        })
     }
 
     /// Each piece gets its own fan-out, but the age stays that of the body.
@@ -169,6 +178,11 @@ impl HeadMonitor {
             }
             pass.transfers.window.add_whole_slot(run);
         }
+    }
+
+    /// When the run must be complete. Commits may already have waited for its header.
+    fn get_deadline(&self) -> Seconds {
+        self.completed_at.max(self.since - LONG_GAP) + CRITICAL_GAP
     }
 
     fn get_slot<'p>(&self, pass: &'p Pass) -> &'p Slot {
@@ -311,7 +325,7 @@ impl HeadMonitor {
         let rate = pass.congestion.get_current_rate(now);
         let other_bytes: f64 = others.iter().map(|(_, bytes)| bytes).sum();
         let mut excess_bytes = other_bytes + peer.link.get_rate() * best.arrival
-            - rate * (self.since + CRITICAL_GAP - now).max(MIN_SHEDDING_GAIN);
+            - rate * (self.get_deadline() - now).max(MIN_SHEDDING_GAIN);
         if self.delay > 0.0
             && excess_bytes > 0.0
             && other_bytes > rate * MIN_SHEDDING_GAIN
