@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::peers::MAX_LISTED_COUNT;
 use crate::{Anchor, Chain, DiscoveredAddress, SigningKey, SiteMap, round_up_capacity};
 
 /// Settings of the coordinator. The memory budget is passed separately.
@@ -80,6 +81,12 @@ impl Config {
             seed: 0,
             policy: Policy::default(),
         }
+    }
+
+    /// Returns the outbound connections for which memory must exist: the progress promise needs one
+    /// to every listed address at once.
+    pub fn count_reserved_slots(&self) -> usize {
+        self.max_peers.max(self.addresses.len().min(MAX_LISTED_COUNT))
     }
 
     /// The most outbound connections, including those of a search.

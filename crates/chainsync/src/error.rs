@@ -16,7 +16,7 @@ pub enum NodeError {
     EmptyAnchor,
     #[error(
         "memory_budget is {budget} bytes, below the minimum of {minimum} bytes for this chain's \
-         largest body and the connection limits; set it to at least {}MiB",
+         largest body, peers and the connection limits; set it to at least {}MiB",
         minimum.div_ceil(1 << 20)
     )]
     BudgetTooSmall { budget: usize, minimum: usize },

@@ -138,7 +138,10 @@ impl Node {
     pub(crate) fn compute_connection_bytes(&self) -> usize {
         let inbound_count =
             if self.listen_addresses.is_empty() { 0 } else { self.config.max_inbound_peers };
-        self.config.max_peers.saturating_add(inbound_count).saturating_mul(CONNECTION_BYTES)
+        self.config
+            .count_reserved_slots()
+            .saturating_add(inbound_count)
+            .saturating_mul(CONNECTION_BYTES)
     }
 
     /// Checks the settings without touching the disk or the network.

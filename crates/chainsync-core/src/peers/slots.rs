@@ -24,7 +24,7 @@ const TRIAL_INTERVAL: Seconds = 15.0;
 /// The node's own site gets this many slots for each one of the other sites.
 const OWN_SITE_WEIGHT: usize = 3;
 /// The longest list for which the progress promise holds.
-const MAX_LISTED_COUNT: usize = 1000;
+pub(crate) const MAX_LISTED_COUNT: usize = 1000;
 /// A tip is overdue after this many block intervals, which a Poisson process exceeds once in 148.
 const OVERDUE_INTERVAL_COUNT: f64 = 5.0;
 
@@ -162,6 +162,14 @@ impl OutboundSlots {
 
     /// Sets the number of listed addresses, each of which gets a slot in a search.
     pub(super) fn set_listed_count(&mut self, count: usize) {
+        if (self.listed_count..count).contains(&self.max_connections) {
+            tracing::warn!(
+                address_count = count,
+                max_connections = self.max_connections,
+                "peers has more addresses than can be dialed at once; shorten it, or raise \
+                 memory_budget and the limit on open files"
+            );
+        }
         self.listed_count = count;
     }
 

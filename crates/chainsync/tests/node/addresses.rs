@@ -72,3 +72,13 @@ fn name_that_led_to_the_node_itself_later_leads_to_a_fleet() {
     chain.wait_for_tip(&node);
     assert!(wait_until(|| count_peers(PeerState::Connected) == 3), "{:?}", node.get_peers());
 }
+
+#[test]
+fn minimum_budget_covers_a_connection_to_every_listed_address() {
+    let (chain, directory) = (TestChain::generate(1, |_| 0), create_directory());
+    let [short, long] = [50, 1000].map(|count| {
+        let peers: Vec<_> = (1..=count).map(|port| ([127, 0, 0, 1], port).into()).collect();
+        chain.describe_node(directory.path(), chain.create_config(&peers)).compute_minimum_budget()
+    });
+    assert_eq!(long - short, 950 * 32 * 1024);
+}
