@@ -124,7 +124,7 @@ impl Daemon {
 
     async fn reload_config(&mut self, config: &ConfigArgument) -> anyhow::Result<()> {
         let loaded = config.load_settings()?;
-        loaded.build_node(Vec::new())?;
+        loaded.build_node(loaded.file.peers.clone())?;
         ensure!(
             loaded.definition.chain.genesis_header() == self.node.chain().genesis_header(),
             "chain now names another chain; restore it, or restart with a new data_directory"
