@@ -1,0 +1,323 @@
+"""Puts nodes into states that the docs describe, and checks what they report. See docs/audit.md."""
+
+import argparse
+import asyncio
+import re
+import resource
+import sys
+import tempfile
+import time
+import traceback
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing
+from functools import partial
+from pathlib import Path
+
+from behaviors import BodyAttack, Silent
+from harness import Harness, Node, ViolationError
+from native import Header
+from native_generator import BLOCK_INTERVAL_SECONDS, extend_branch, generate_chain
+from reference import CONFIRMATION_DEPTH
+from session import Session
+from signers import KEYS, encode_signatures
+
+BLOCK_COUNT = 3000
+COMMIT_LIMIT = BLOCK_COUNT - CONFIRMATION_DEPTH
+CHECKPOINT_HEIGHT = BLOCK_COUNT // 2
+DAY_SECONDS = 86_400
+
+
+class SlowHandshake(Session):
+    """Honest, and barely reachable."""
+
+    async def run(self) -> None:
+        await asyncio.sleep(3.5)
+        await super().run()
+
+
+def create_relay_class(key_count: int, height: int) -> type[Session]:
+    """Return a session that relays `key_count` signatures of its block at `height`."""
+
+    class Relay(Session):
+        async def send_unrequested(self) -> None:
+            await self.send_bytes(encode_signatures(KEYS[:key_count], self.chain, height))
+
+    return Relay
+
+
+def mine_fork(harness: Harness, fork_height: int, block_count: int) -> list[Header]:
+    prefix = harness.honest_chain[: fork_height + 1]
+    timestamp = prefix[-1].timestamp + BLOCK_INTERVAL_SECONDS
+    return extend_branch(harness.rng, prefix, block_count, timestamp, spacing=1)
+
+
+def get_signed_anchor(harness: Harness) -> str:
+    return str(harness.chain_directory / "anchor-signed.toml")
+
+
+def sync_to_prefix(harness: Harness, missing_count: int, **settings: object) -> Node:
+    """Return a stopped node that lacks the last `missing_count` headers."""
+    peer = harness.start_peer(harness.honest_chain[:-missing_count])
+    node = harness.start_node(peers=[peer], **settings)
+    node.wait_for_status(0, committed_height=COMMIT_LIMIT - missing_count)
+    node.kill_process()
+    return node
+
+
+def check_old_disk(harness: Harness, missing_count: int) -> None:
+    """A restored node is not synced before a peer has answered, however recent its tip is."""
+    node = sync_to_prefix(harness, missing_count)
+    node.write_config(peers=[harness.start_peer(harness.honest_chain, SlowHandshake)])
+    node.start_process()
+    node.wait_until_synced()
+    node.check_bodies(1)
+
+
+def check_old_peer(harness: Harness) -> None:
+    node = harness.start_node(peers=[harness.start_peer(harness.honest_chain[:-30])])
+    node.wait_for_status(stall_code="stale_tip")
+    node.reload_config(peers=[harness.start_peer(harness.honest_chain)])
+    node.wait_until_synced()
+
+
+def check_removed_retention(harness: Harness) -> None:
+    node = harness.start_node(peers=[harness.start_peer(harness.honest_chain)], retain_blocks=10)
+    node.wait_until_synced()
+    node.wait_for_status(first_body_height=COMMIT_LIMIT - 9)
+    node.kill_process()
+    staller = harness.start_peer(harness.honest_chain, BodyAttack)
+    node.write_config(retain_blocks=None, peers=[staller])
+    node.start_process()
+    node.wait_for_status(BLOCK_COUNT, stall_code="backfill_unavailable")
+    node.reload_config(peers=[staller, harness.start_peer(harness.honest_chain)])
+    node.wait_until_synced()
+    node.check_bodies(1)
+
+
+def check_wrong_clock(harness: Harness, offset: int, missing_count: int | None) -> None:
+    """The stall names the clock, and ends without a restart once it is corrected."""
+    node = sync_to_prefix(harness, missing_count) if missing_count else harness.create_node()
+    node.write_config(peers=[harness.start_peer(harness.honest_chain) for _ in range(3)])
+    node.set_clock_offset(offset)
+    node.start_process()
+    node.wait_for_status(state="stalled")
+    node.expect_steady_status(10, state="stalled")
+    reason = node.wait_for_status(state="stalled")["stall_reason"]
+    if "clock" not in reason:
+        raise ViolationError(f"stall_reason does not name the clock: {reason}")
+    node.set_clock_offset(0)
+    if ban_count := node.wait_until_synced()["counters"]["bans"]:
+        raise ViolationError(f"{ban_count} honest peers are banned")
+
+
+def check_slow_clock_with_old_peer(harness: Harness, honest_count: int, old_count: int) -> None:
+    """A peer whose chain ends at the node's wrong time must not make it synced."""
+    old_chain = harness.honest_chain[: -3 * DAY_SECONDS // BLOCK_INTERVAL_SECONDS + 12]
+    chains = [harness.honest_chain] * honest_count + [old_chain] * old_count
+    node = harness.create_node(peers=[harness.start_peer(chain) for chain in chains])
+    node.set_clock_offset(-3 * DAY_SECONDS)
+    node.start_process()
+    node.wait_for_status(stall_code="clock_behind")
+
+
+def check_clock_before_own_tip(harness: Harness) -> None:
+    """A node with a stale tip does not become synced when its clock steps back past that tip."""
+    node = harness.create_node(peers=[harness.start_peer(harness.honest_chain[:-30])])
+    node.set_clock_offset(0)
+    node.start_process()
+    node.wait_for_status(stall_code="stale_tip")
+    node.set_clock_offset(-3 * DAY_SECONDS)
+    node.wait_for_status(stall_code="clock_behind")
+
+
+def check_slow_fleet_clock(harness: Harness) -> None:
+    """Four members share a wrong time source, and outnumber their two honest sources."""
+    sources = [harness.start_peer(harness.honest_chain) for _ in range(2)]
+    nodes = [harness.create_node() for _ in range(4)]
+    for node in nodes:
+        node.write_config(peers=sources + [member.address for member in nodes])
+        node.set_clock_offset(-3 * DAY_SECONDS)
+        node.start_process()
+    for node in nodes:
+        node.wait_for_status(stall_code="clock_behind")
+    nodes[0].expect_steady_status(12, stall_code="clock_behind")
+
+
+def check_lone_future_header(harness: Harness) -> None:
+    """The same liar is the only peer."""
+    node = harness.start_node(peers=[harness.start_peer(harness.branches["future_timestamp"])])
+    node.wait_for_status(stall_code="stale_tip")
+
+
+def check_tiny_staging_quota(harness: Harness) -> None:
+    peers = [harness.start_peer(harness.honest_chain)]
+    harness.start_node(peers=peers, staging_quota="1kB", retain_blocks=0).wait_until_synced()
+
+
+def check_future_header(harness: Harness) -> None:
+    """One liar's header from the future does not make a correct clock suspect."""
+    chains = [harness.honest_chain, harness.branches["future_timestamp"]]
+    node = harness.start_node(peers=[harness.start_peer(chain) for chain in chains])
+    node.wait_until_synced()
+    node.expect_steady_status(12, state="synced")
+
+
+def check_stale_anchor(harness: Harness, fork_blocks: int) -> None:
+    """The checkpoint is 1,500 blocks old, and only forgers are reachable at first."""
+    fork = mine_fork(harness, CHECKPOINT_HEIGHT + 10, fork_blocks)
+    liars = [harness.start_peer(fork) for _ in range(5)]
+    node = harness.start_node(peers=liars)
+    for _ in range(2):
+        node.wait_for_status(state="stalled")
+        node.expect_steady_status(14, state="stalled")
+        node.kill_process()
+        node.start_process()
+    node.reload_config(peers=[*liars, harness.start_peer(harness.honest_chain, SlowHandshake)])
+    node.wait_until_synced()
+
+
+def check_deep_fork(harness: Harness) -> None:
+    honest_peer = harness.start_peer(harness.honest_chain)
+    node = harness.start_node(peers=[honest_peer])
+    node.wait_until_synced()
+    anchor_path = node.directory / "anchor.toml"
+    anchor_path.write_text(node.run_command("anchor", "export").stdout)
+    node.reload_config(peers=[honest_peer, harness.start_peer(mine_fork(harness, 2800, 400))])
+    node.wait_for_status(stall_code="deep_fork")
+    node.kill_process()
+    node.write_config(peers=[honest_peer])
+    node.start_process()
+    node.wait_for_status(BLOCK_COUNT, stall_code="deep_fork")
+    if node.run_command("anchor", "export").returncode == 0:
+        raise ViolationError("`anchor export` succeeded during a deep_fork stall")
+    node.reload_config(anchor_file=str(anchor_path))
+    node.wait_until_synced()
+
+
+def check_unsigned_fork(harness: Harness) -> None:
+    """Liars have the most work and one key. They are alone at first, and after a restart."""
+    fork = mine_fork(harness, 2800, 400)
+    liars = [harness.start_peer(fork, create_relay_class(1, 3100)) for _ in range(3)]
+    relay = harness.start_peer(harness.honest_chain, create_relay_class(2, COMMIT_LIMIT - 5))
+    node = harness.start_node(peers=liars, anchor_file=get_signed_anchor(harness))
+    node.wait_for_status(stall_code="no_signer_quorum")
+    node.reload_config(peers=[*liars, relay])
+    node.wait_for_status(0, committed_height=COMMIT_LIMIT - 5)
+    node.kill_process()
+    node.write_config(peers=liars)
+    node.start_process()
+    if node.wait_for_status(0, state="stalled")["stall_code"] == "deep_fork":
+        raise ViolationError("an unsigned fork below a signed commit is reported as deep_fork")
+    relay = harness.start_peer(harness.honest_chain, create_relay_class(2, COMMIT_LIMIT))
+    node.reload_config(peers=[*liars, relay])
+    node.wait_for_status(0, state="synced", committed_height=COMMIT_LIMIT)
+
+
+def check_unsigned_tip(harness: Harness) -> None:
+    """A liar without keys extends the signed block with more work than the honest chain."""
+    relay = harness.start_peer(harness.honest_chain, create_relay_class(3, COMMIT_LIMIT))
+    node = harness.start_node(peers=[relay], anchor_file=get_signed_anchor(harness))
+    node.wait_until_synced()
+    node.reload_config(peers=[relay, harness.start_peer(mine_fork(harness, 2950, 200))])
+    node.expect_steady_status(20, state="synced", committed_height=COMMIT_LIMIT)
+
+
+def check_old_signatures(harness: Harness) -> None:
+    """A recent tip with old signatures is not synced."""
+    relay = harness.start_peer(harness.honest_chain, create_relay_class(2, 2000))
+    node = harness.start_node(peers=[relay], anchor_file=get_signed_anchor(harness))
+    node.wait_for_status(stall_code="no_signer_quorum", committed_height=2000)
+
+
+def check_signer_conflict(harness: Harness) -> None:
+    relay = harness.start_peer(harness.honest_chain, create_relay_class(2, COMMIT_LIMIT))
+    node = harness.start_node(peers=[relay], anchor_file=get_signed_anchor(harness))
+    node.wait_until_synced()
+    liar = harness.start_peer(mine_fork(harness, 2800, 400), create_relay_class(2, 3100))
+    node.reload_config(peers=[relay, liar])
+    node.wait_for_status(stall_code="signer_conflict")
+
+
+def check_long_list(harness: Harness, liar_class: type[Session], is_budget_minimal: bool) -> None:
+    """One barely reachable honest peer is among 1,000 listed addresses."""
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    # A short chain keeps the handshakes of 999 liars from overloading this process.
+    peers = [harness.start_peer(harness.honest_chain[:20], liar_class) for _ in range(999)]
+    peers.append(harness.start_peer(harness.honest_chain, SlowHandshake))
+    node = harness.create_node(peers=peers)
+    if is_budget_minimal:
+        node.write_config(memory_budget="1MB")
+        error = node.run_command("config", "check").stderr
+        node.write_config(memory_budget=re.findall(r"[\d.]+ ?Mi?B", error)[-1])
+    node.start_process()
+    node.wait_for_commit()
+
+
+CASES: dict[str, Callable[[Harness], None]] = {
+    "old_disk": partial(check_old_disk, missing_count=60),
+    "recent_disk": partial(check_old_disk, missing_count=15),
+    "old_peer": check_old_peer,
+    "removed_retention": check_removed_retention,
+    "slow_clock": partial(check_wrong_clock, offset=-3 * DAY_SECONDS, missing_count=None),
+    "slow_clock_restart": partial(check_wrong_clock, offset=-3 * DAY_SECONDS, missing_count=60),
+    "slow_clock_anchor": partial(check_wrong_clock, offset=-15 * DAY_SECONDS, missing_count=None),
+    "fast_clock": partial(check_wrong_clock, offset=3 * DAY_SECONDS, missing_count=None),
+    "slow_clock_one_peer": partial(check_slow_clock_with_old_peer, honest_count=1, old_count=0),
+    "slow_clock_old_peer": partial(check_slow_clock_with_old_peer, honest_count=5, old_count=1),
+    "clock_before_own_tip": check_clock_before_own_tip,
+    "slow_fleet_clock": check_slow_fleet_clock,
+    "lone_future_header": check_lone_future_header,
+    "tiny_staging_quota": check_tiny_staging_quota,
+    "unsigned_tip": check_unsigned_tip,
+    "future_header": check_future_header,
+    "stale_anchor_short_fork": partial(check_stale_anchor, fork_blocks=110),
+    "stale_anchor_long_fork": partial(check_stale_anchor, fork_blocks=500),
+    "deep_fork": check_deep_fork,
+    "unsigned_fork": check_unsigned_fork,
+    "old_signatures": check_old_signatures,
+    "signer_conflict": check_signer_conflict,
+    "long_list_empty": partial(check_long_list, liar_class=Session, is_budget_minimal=False),
+    "long_list_silent": partial(check_long_list, liar_class=Silent, is_budget_minimal=False),
+    "long_list_min_budget": partial(check_long_list, liar_class=Silent, is_budget_minimal=True),
+}
+
+
+def run_case(node_binary: Path, directory: Path, name: str) -> bool:
+    start_time = time.monotonic()
+    with closing(Harness(node_binary, directory / "chain", directory / name)) as harness:
+        try:
+            CASES[name](harness)
+        except ViolationError as error:
+            step = traceback.extract_tb(error.__traceback__)[1].line
+            print(f"{name}: FAILED at `{step}`: {error}", flush=True)
+            return False
+    print(f"{name}: passed in {time.monotonic() - start_time:.1f} s", flush=True)
+    return True
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--case", action="append", choices=CASES, metavar="NAME")
+    parser.add_argument("--jobs", type=int, default=4, help="cases that run at once")
+    parser.add_argument("--binary-directory", type=Path, default=Path("target/release"))
+    parser.add_argument("--record-directory", type=Path, help="keep the records and logs there")
+    parser.add_argument("--seed", type=int, default=1, help="of the chain")
+    arguments = parser.parse_args()
+    if arguments.record_directory and arguments.record_directory.exists():
+        parser.error(f"--record-directory {arguments.record_directory} exists; name a new one")
+    node_binary = (arguments.binary_directory / "chainsync").resolve()
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        directory = Path(arguments.record_directory or temporary_directory).resolve()
+        (directory / "chain").mkdir(parents=True)
+        generate_chain(directory / "chain", BLOCK_COUNT, 2000, arguments.seed)
+        # A case's peers end with its process.
+        with ProcessPoolExecutor(arguments.jobs, max_tasks_per_child=1) as pool:
+            names = arguments.case or CASES
+            results = list(pool.map(partial(run_case, node_binary, directory), names))
+    return int(not all(results))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
