@@ -31,7 +31,7 @@ def generate_chain(arguments: argparse.Namespace) -> int:
     if arguments.protocol == "native":
         native_generator.generate_chain(*parameters)
     else:
-        bitcoin.generate_chain(*parameters, arguments.testbed_binary)
+        bitcoin.generate_chain(*parameters, arguments.testbed_binary, arguments.protocol)
     return 0
 
 
@@ -119,7 +119,8 @@ def build_parser() -> argparse.ArgumentParser:
     add_option("node observe", "--api-address", "the node's api_address", **address)
     testbed_binary = "target/release/chainsync-testbed"
     add_option("generate peers", "--testbed-binary", "for Bitcoin", default=testbed_binary, **path)
-    add_option("generate", "--protocol", "", choices=("native", "bitcoin"), default="native")
+    protocols = ("native", *bitcoin.GENESIS_HASHES)
+    add_option("generate", "--protocol", "", choices=protocols, default="native")
     add_option("generate", "--blocks", "height of the honest tip", type=int, default=3000)
     add_option("generate", "--mean-body", "in bytes", type=int, default=50_000)
     add_option("peers", "--bytes-per-second", "of each connection", type=int, default=2_000_000)
@@ -139,6 +140,11 @@ def build_parser() -> argparse.ArgumentParser:
     add_option("node", "--socket-executor", "execute in `consume`", action="store_true")
     add_option("node", "--fault-interval", "mean seconds between faults", type=float, default=None)
     add_option("node", "--reload-interval", "mean seconds per SIGHUP", type=float, default=None)
+    add_option("node", "--members", "further items of peers", nargs="*", default=[])
+    add_option("node", "--native-address", "its native_listen_address", default=None)
+    add_option("node", "--signers", "public keys", nargs="*", default=[])
+    add_option("node", "--signing-key-file", "makes it a signer", default=None)
+    add_option("node", "--rpc-address", "run as a sidecar for litecoind", default=None, **address)
     add_option("consume", "--socket", "the node's executor_socket", **path)
     add_option("consume", "--position-file", "holds the durable height and hash", **path)
     add_option("observe", "--timeout", "seconds to reach the limit", type=float, default=600)

@@ -14,7 +14,10 @@ from reference import Reference, compute_state_digests
 from transport import Address, Connection, parse_address
 
 REGTEST_MAGIC = bytes.fromhex("fabfb5da")
-REGTEST_GENESIS = "0f9188f13cb7b2c71f2a335e3a4fc328bf5beb436012afca590b1a11466e2206"
+GENESIS_HASHES = {
+    "bitcoin": "0f9188f13cb7b2c71f2a335e3a4fc328bf5beb436012afca590b1a11466e2206",
+    "litecoin": "530827f38f93b43ed12af0b3ad25a288dc02ed74d6d7857862df51fc56c416f9",
+}
 PROTOCOL_VERSION = 70016
 WITNESS_BLOCK = 0x40000002
 # A header and its transaction count, in a `headers` message.
@@ -126,11 +129,11 @@ def compute_execution_digest(block: bytes) -> int:
 
 
 def download_branch(
-    address: Address, body_hashes: dict[str, str]
+    address: Address, genesis_hash: str, body_hashes: dict[str, str]
 ) -> tuple[list[str], list[int], list[int]]:
     """Add a peer's new blocks to `body_hashes`. Return hashes, execution digests and lengths."""
     client = BitcoinClient(address, timeout=60)
-    hashes, digests, lengths = [REGTEST_GENESIS], [], [0]
+    hashes, digests, lengths = [genesis_hash], [], [0]
     while batch := client.fetch_hashes(len(hashes) - 1, hashes[-1]):
         hashes += batch
     for height, block_hash in enumerate(hashes):
@@ -146,9 +149,14 @@ def download_branch(
 
 
 def generate_chain(
-    chain_directory: Path, block_count: int, mean_length: int, seed: int, testbed_binary: Path
+    chain_directory: Path,
+    block_count: int,
+    mean_length: int,
+    seed: int,
+    testbed_binary: Path,
+    protocol: str,
 ) -> None:
-    options = f"--protocol bitcoin --tip-time now --max 1MB --mean {mean_length}B --seed {seed}"
+    options = f"--protocol {protocol} --tip-time now --max 1MB --mean {mean_length}B --seed {seed}"
     options += f" --blocks {block_count} --anchor-height {block_count // 2}"
     command = [str(testbed_binary), "generate", "--output", str(chain_directory), *options.split()]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
@@ -159,7 +167,7 @@ def generate_chain(
     for name in ("honest", "fork"):
         script = list_peer_scripts(block_count)[name]
         with run_testbed_peer(testbed_binary, chain_directory, ("127.0.0.1", 0), script) as address:
-            branches[name] = download_branch(address, body_hashes)
+            branches[name] = download_branch(address, GENESIS_HASHES[protocol], body_hashes)
     hashes, digests, lengths = branches["honest"]
     states = compute_state_digests([to_wire_order(value) for value in hashes[1:]], digests)
-    Reference("bitcoin", hashes, states, lengths, body_hashes, []).write_file(chain_directory)
+    Reference(protocol, hashes, states, lengths, body_hashes, []).write_file(chain_directory)

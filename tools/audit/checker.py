@@ -212,6 +212,18 @@ def check_executed_blocks(record: Record) -> Iterator[str]:
                 yield f"the engine got block {block_hash} with body {body_hash} at height {height}"
 
 
+def check_full_node(record: Record) -> Iterator[str]:
+    if not record.get_setting("sidecar"):
+        return
+    reference, connected_height = record.reference, 0
+    for event in record.select_events("full_node_tip", "status"):
+        if event["kind"] == "full_node_tip":
+            if event["hash"] == reference.get_honest_hash(event["height"]):
+                connected_height = max(connected_height, event["height"])
+        elif event["committed_height"] > connected_height:
+            yield f"the full node has connected height {connected_height}: {event}"
+
+
 def check_final_store(record: Record) -> Iterator[str]:
     results = record.select_events("verify")
     if not results:
@@ -262,6 +274,7 @@ RULES: dict[str, Callable[[Record], Iterator[str]]] = {
     "bans": check_bans,
     "executor_order": check_executor_order,
     "executed_blocks": check_executed_blocks,
+    "full_node": check_full_node,
     "final_store": check_final_store,
     "exits": check_exits,
     "protocols": check_protocols,

@@ -9,7 +9,7 @@ import tempfile
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -24,6 +24,8 @@ class Case:
     protocol: str
     node_options: str
     peer_options: str = ""
+    node_count: int = 1
+    signer_count: int = 0
 
 
 CASES = {
@@ -62,14 +64,24 @@ RACE_CASES = {
         "race_restarts": "--max-peers=4 --fault-interval=5",
     }.items()
 }
-ALL_CASES = CASES | SWEEP_CASES | RACE_CASES
+SIDECAR_OPTIONS = "--fault-interval=6 --rpc-address={host}:9004"
+FLEET_CASES = {
+    "native_fleet": Case("native", "--fault-interval=3", node_count=6),
+    "native_signed_fleet": Case("native", "--fault-interval=3", node_count=6, signer_count=3),
+    "bitcoin_fleet": Case("bitcoin", "--fault-interval=3", node_count=6),
+    "bitcoin_signed_fleet": Case("bitcoin", "--fault-interval=3", node_count=6, signer_count=3),
+    "sidecar": Case("litecoin", SIDECAR_OPTIONS),
+    "sidecar_pruned": Case("litecoin", f"{SIDECAR_OPTIONS} --retain-blocks=200"),
+    "sidecar_signed_fleet": Case("litecoin", SIDECAR_OPTIONS, node_count=5, signer_count=3),
+}
+ALL_CASES = CASES | FLEET_CASES | SWEEP_CASES | RACE_CASES
 
 
 @contextmanager
-def run_in_background(*arguments: str) -> Iterator[None]:
+def run_in_background(*arguments: str) -> Iterator[subprocess.Popen[bytes]]:
     with subprocess.Popen([*AUDIT_COMMAND, *arguments]) as process:
         try:
-            yield
+            yield process
         finally:
             process.terminate()
 
@@ -87,26 +99,59 @@ def run_case(
     data_directory = work_directory / f"{name}_data"
     record_directory = (arguments.record_directory or work_directory) / name
     chain = f"--chain-directory={work_directory / case.protocol}"
-    common = [chain, f"--record-directory={record_directory}", f"--node-address={subnet}.1:9001"]
-    api = f"--api-address={subnet}.1:9002"
-    network = [*common, f"--first-peer-address={subnet}.2:9100", f"--seed={seed}"]
-    peers = [*network, *case.peer_options.split()]
+    peer_directory = record_directory / "peers"
+    first_peer = f"--first-peer-address={subnet}.254:9100"
+    peers = [chain, first_peer, f"--record-directory={peer_directory}", f"--seed={seed}"]
+    peers += [f"--node-address={subnet}.1:9001", *case.peer_options.split()]
     peers += [f"--testbed-binary={arguments.binary_directory / 'chainsync-testbed'}"]
-    node = [*network, api, *case.node_options.split()]
-    node += [f"--node-binary={arguments.binary_directory / 'chainsync'}"]
-    node += [f"--data-directory={data_directory}"]
-    with run_in_background("peers", *peers):
-        wait_until_listening(record_directory, "--honest-delay" not in case.peer_options)
-        with run_in_background("node", *node):
-            observe = ["observe", *common, api, f"--timeout={arguments.timeout}"]
-            subprocess.run([*AUDIT_COMMAND, *observe], check=True)
+    node_binary = arguments.binary_directory / "chainsync"
+    hosts = [f"{subnet}.{index + 1}" for index in range(case.node_count)]
+    data_directory.mkdir()
+    member_options = list_member_options(case, hosts, node_binary, data_directory)
+    with run_in_background("peers", *peers), ExitStack() as stack:
+        wait_until_listening(peer_directory, "--honest-delay" not in case.peer_options)
+        observers = []
+        for index, host in enumerate(hosts):
+            common = [chain, f"--record-directory={record_directory / str(index)}"]
+            common += [f"--node-address={host}:9001", f"--api-address={host}:9002"]
+            node = [*common, first_peer, f"--node-binary={node_binary}", *member_options[index]]
+            node += [f"--data-directory={data_directory / str(index)}"]
+            node += [f"--seed={seed + 1000 * index}", *case.node_options.format(host=host).split()]
+            stack.enter_context(run_in_background("node", *node))
+            observe = ["observe", *common, f"--timeout={arguments.timeout}"]
+            observers.append(stack.enter_context(run_in_background(*observe)))
+        is_passed = all(observer.wait() == 0 for observer in observers)
     shutil.rmtree(data_directory)
-    check = [*AUDIT_COMMAND, "check", chain, str(record_directory)]
-    result = subprocess.run(check, stdout=subprocess.PIPE, text=True, check=False)
-    print(
-        f"{name}: {'FAILED' if result.returncode else 'passed'} {result.stdout}", end="", flush=True
-    )
-    return result.returncode == 0
+    for index in range(case.node_count):
+        check = [*AUDIT_COMMAND, "check", chain, str(peer_directory), f"{record_directory}/{index}"]
+        result = subprocess.run(check, stdout=subprocess.PIPE, text=True, check=False)
+        label = f"{name}/{index}" if case.node_count > 1 else name
+        verdict = "FAILED" if result.returncode else "passed"
+        print(f"{label}: {verdict} {result.stdout}", end="", flush=True)
+        is_passed &= result.returncode == 0
+    return is_passed
+
+
+def list_member_options(
+    case: Case, hosts: list[str], node_binary: Path, key_directory: Path
+) -> list[list[str]]:
+    """Return the options that join each host to the fleet. Every second member is pruned."""
+    if len(hosts) == 1:
+        return [[]]
+    key_paths = [key_directory / f"signer_{index}.key" for index in range(case.signer_count)]
+    public_keys = [
+        subprocess.check_output(
+            [node_binary, "anchor", "keygen", "--output", path], text=True
+        ).strip()
+        for path in key_paths
+    ]
+    common = ["--members", *(f"native://{host}:9003" for host in hosts), "--signers", *public_keys]
+    return [
+        [*common, f"--native-address={host}:9003"]
+        + ([f"--signing-key-file={key_paths[index]}"] if index < case.signer_count else [])
+        + (["--retain-blocks=200"] if index % 2 else [])
+        for index, host in enumerate(hosts)
+    ]
 
 
 def wait_until_listening(record_directory: Path, is_honest_required: bool) -> None:
@@ -123,6 +168,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--case", action="append", choices=ALL_CASES, metavar="NAME")
     parser.add_argument("--sweep", action="store_true", help="add a case for each behavior")
+    parser.add_argument("--fleet", action="store_true", help="add the fleets and sidecars")
     parser.add_argument("--race", action="store_true", help="run the fork races instead")
     parser.add_argument("--runs", type=int, default=1, help="of each case, each with a new seed")
     parser.add_argument("--jobs", type=int, default=len(CASES), help="cases that run at once")
@@ -137,6 +183,7 @@ def main() -> int:
         parser.error(f"--record-directory {arguments.record_directory} exists; name a new one")
     names = arguments.case or list(RACE_CASES if arguments.race else CASES)
     names += list(SWEEP_CASES) if arguments.sweep and not arguments.case else []
+    names += list(FLEET_CASES) if arguments.fleet and not arguments.case else []
     runs = [
         (name, arguments.seed + (index if arguments.runs > 1 else 0))
         for index, name in enumerate(names * arguments.runs)

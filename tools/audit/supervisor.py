@@ -4,6 +4,7 @@ import json
 import os
 import random
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -12,6 +13,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from full_node import record_tips, start_full_node
 from peers import list_peer_addresses
 from record import Recorder
 from reference import Reference
@@ -39,7 +41,20 @@ class NodeOptions:
     socket_executor: bool
     fault_interval: float | None
     reload_interval: float | None
+    members: list[str]
+    native_address: str | None
+    signers: list[str]
+    signing_key_file: str | None
+    rpc_address: Address | None
     seed: int
+
+    @property
+    def full_node_directory(self) -> Path:
+        return self.data_directory / "full_node"
+
+    @property
+    def full_node_log_path(self) -> Path:
+        return self.record_directory / "full_node.log"
 
     @property
     def socket_path(self) -> Path:
@@ -54,12 +69,15 @@ def write_config(options: NodeOptions, rng: random.Random | None = None) -> Path
         for address in rng.sample(addresses[:-2], rng.randint(0, 3)):
             addresses.remove(address)
         rng.shuffle(addresses)
-    is_native = reference.protocol == "native"
+    is_native, preset = reference.protocol == "native", f"{reference.protocol}-regtest"
     settings = {
-        "chain": str(options.chain_directory / "chain.toml") if is_native else "bitcoin-regtest",
+        "chain": str(options.chain_directory / "chain.toml") if is_native else preset,
         "anchor_file": str(options.chain_directory / f"anchor-{options.anchor}.toml"),
         "data_directory": str(options.data_directory / "store"),
-        "peers": [f"{host}:{port}" for host, port in addresses],
+        "peers": [f"{host}:{port}" for host, port in addresses] + options.members,
+        "native_listen_address": options.native_address,
+        "anchor.signers": options.signers,
+        "signing_key_file": options.signing_key_file,
         "listen_address": "{}:{}".format(*options.node_address),
         "api_address": "{}:{}".format(*options.api_address),
         "memory_budget": f"{options.memory_budget}B",
@@ -68,6 +86,12 @@ def write_config(options: NodeOptions, rng: random.Random | None = None) -> Path
         "executor_socket": str(options.socket_path) if options.socket_executor else None,
         "policy.buffered_writes": options.buffered_writes,
     }
+    if options.rpc_address:
+        settings |= {
+            "sidecar": True,
+            "full_node.rpc_address": "{}:{}".format(*options.rpc_address),
+            "full_node.cookie_file": str(options.full_node_directory / "regtest/.cookie"),
+        }
     lines = (f"{key} = {json.dumps(value)}\n" for key, value in settings.items() if value)
     path = options.record_directory / "node.toml"
     # The node may still be reading the file for the previous SIGHUP.
@@ -113,15 +137,18 @@ class Supervisor:
         self.config_path = write_config(options)
         self.log = (options.record_directory / "node.log").open("ab")
         self.is_stopping = False
+        self.has_wiped = False
         recorder.write_event(
             "supervisor_start",
             memory_budget=options.memory_budget,
             retain_blocks=options.retain_blocks,
             socket_executor=options.socket_executor,
+            sidecar=options.rpc_address is not None,
         )
         signal.signal(signal.SIGTERM, self.request_stop)
         signal.signal(signal.SIGINT, self.request_stop)
-        self.consumer = self.start_consumer() if options.socket_executor else None
+        has_consumer = options.socket_executor or options.rpc_address
+        self.consumer = self.start_consumer() if has_consumer else None
         self.node = self.start_node()
 
     def request_stop(self, *_: object) -> None:
@@ -133,6 +160,12 @@ class Supervisor:
         return subprocess.Popen(command, stdout=self.log, stderr=self.log)
 
     def start_consumer(self) -> subprocess.Popen[bytes]:
+        options = self.options
+        if options.rpc_address:
+            addresses = (options.rpc_address, options.node_address)
+            return start_full_node(
+                options.full_node_directory, *addresses, options.full_node_log_path
+            )
         command = [sys.executable, str(Path(__file__).with_name("audit.py")), "consume"]
         command += [f"--socket={self.options.socket_path}"]
         command += [f"--position-file={self.options.data_directory / 'engine.json'}"]
@@ -157,15 +190,19 @@ class Supervisor:
 
     def inject_fault(self) -> None:
         faults = ["kill", "kill", "kill_during_start", "terminate", "pause"]
+        faults += ["wipe_full_node"] if self.options.rpc_address and not self.has_wiped else []
         fault = self.rng.choice(faults + ["kill_consumer"] * (2 if self.consumer else 0))
         self.recorder.write_event("fault", fault=fault)
         if fault == "pause":
             self.node.send_signal(signal.SIGSTOP)
             time.sleep(self.rng.uniform(0.2, 3))
             self.node.send_signal(signal.SIGCONT)
-        elif fault == "kill_consumer" and self.consumer:
+        elif fault in ("kill_consumer", "wipe_full_node") and self.consumer:
             self.consumer.kill()
             self.consumer.wait()
+            if fault == "wipe_full_node":
+                shutil.rmtree(self.options.full_node_directory)
+                self.has_wiped = True
             self.consumer = self.start_consumer()
         else:
             self.stop_node(signal.SIGTERM if fault == "terminate" else signal.SIGKILL)
@@ -212,6 +249,8 @@ class Supervisor:
             if self.consumer:
                 self.consumer.kill()
                 self.consumer.wait()
+        if self.options.rpc_address:
+            record_tips(self.options.full_node_log_path, self.recorder)
         command = [str(self.options.node_binary), "verify", f"--config={self.config_path}"]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         output = (result.stdout + result.stderr)[-2000:]

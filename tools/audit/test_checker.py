@@ -20,7 +20,12 @@ REFERENCE = Reference(
 )
 
 DEFAULTS: dict[str, Event] = {
-    "supervisor_start": {"memory_budget": BUDGET, "retain_blocks": 3, "socket_executor": False},
+    "supervisor_start": {
+        "memory_budget": BUDGET,
+        "retain_blocks": 3,
+        "socket_executor": False,
+        "sidecar": False,
+    },
     "peer_start": {"behavior": "honest", "address": "honest:1", "is_honest": True},
     "process": {"uptime": 0.05, "peak_rss": BUDGET + (64 << 20), "is_direct": False},
     "bans": {"banned": {"liar:1": "invalid header"}},
@@ -97,12 +102,18 @@ def build_archive_record(allocated_bytes: int, start_count: int) -> Record:
     return Record(REFERENCE, events)
 
 
+def build_sidecar_record(height: int, block_hash: str) -> Record:
+    tip = build_event("full_node_tip", height=height, hash=block_hash)
+    return Record(REFERENCE, [tip, *build_record(SIDECAR_START).events])
+
+
 def prepend_liar_phase(status: Event) -> Record:
     return Record(REFERENCE, [build_event("process", uptime=40), status, *build_record().events])
 
 
 READY = build_event("engine_ready", height=0)
 SOCKET_START = build_event("supervisor_start", socket_executor=True)
+SIDECAR_START = build_event("supervisor_start", sidecar=True)
 
 DEFECTS = {
     "height_order": [
@@ -164,6 +175,11 @@ DEFECTS = {
         build_record(READY, build_engine_blocks(1, 1, rejected_hash="hash2")),
         build_record(READY, build_engine_blocks(1, COMMIT_LIMIT + 1)),
     ],
+    "full_node": [
+        build_record(SIDECAR_START, build_event("full_node_tip", height=5, hash="hash5")),
+        build_sidecar_record(4, "hash4"),
+        build_sidecar_record(5, "fork"),
+    ],
     "final_store": [
         remove_events("verify"),
         append_event(build_event("verify", code=1)),
@@ -176,6 +192,7 @@ DEFECTS = {
 }
 
 CORRECT_RECORDS = [
+    build_sidecar_record(5, "hash5"),
     build_record(),
     build_archive_record(3 * GIGABYTE, start_count=4),
     build_record(build_event("process", uptime=29.9)),
