@@ -114,7 +114,9 @@ impl BuiltinExecutor {
         Self::with_decoder(data_directory, None, Box::new(transition))
     }
 
-    pub(crate) fn with_decoder(
+    /// Like [`BuiltinExecutor::new`]; `transition` also gets the result of `decoder`.
+    #[doc(hidden)]
+    pub fn with_decoder(
         data_directory: &Path,
         decoder: Option<BodyDecoder>,
         transition: Box<Transition>,

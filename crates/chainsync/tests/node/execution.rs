@@ -7,7 +7,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use chainsync::config::ChainCatalog;
-use chainsync::{Acknowledgement, Block, BlockId, Executor, ExecutorError, NodeError};
+use chainsync::{
+    Acknowledgement, Block, BlockId, BuiltinExecutor, Executor, ExecutorError, NodeError,
+};
 
 use crate::fixture::{
     TestChain, create_directory, create_executor, get_stall_code, stop_node, wait_for_status,
@@ -42,6 +44,25 @@ fn digests_computed_at_verification_belong_to_their_blocks() {
     executor.as_builtin().unwrap().rate().set(Some(10_000_000));
     let node = chain.describe_server(directory.path(), &[start_honest_peer(&chain)]);
     chain.wait_for_tip(&node.start(executor).unwrap());
+}
+
+#[test]
+fn decoded_values_belong_to_their_blocks() {
+    let chain = TestChain::generate(300, |height| 20_000 + 100 * height as usize);
+    let (directory, decoded_count) = (create_directory(), Arc::<AtomicUsize>::default());
+    let count = decoded_count.clone();
+    let executor = BuiltinExecutor::with_decoder(
+        directory.path(),
+        Some(|body| Some(body.len() as u64)),
+        Box::new(move |state, block, decoded| {
+            count.fetch_add(usize::from(decoded == Some(block.body.len() as u64)), Relaxed);
+            Ok(*state)
+        }),
+    );
+    let node = chain.describe_server(directory.path(), &[start_honest_peer(&chain)]);
+    let node = node.start(Box::new(executor) as Box<dyn Executor>).unwrap();
+    wait_for_status(&node, |status| status.sync.committed.height == chain.tip_height());
+    assert_eq!(decoded_count.load(Relaxed), 300);
 }
 
 #[test]
