@@ -36,6 +36,15 @@ class SlowHandshake(Session):
         await super().run()
 
 
+class SyncingSigners(Session):
+    """Relays the signatures of signers that are still catching up."""
+
+    async def send_unrequested(self) -> None:
+        for height in (*range(2000, 2300, 2), COMMIT_LIMIT):
+            await self.send_bytes(encode_signatures(KEYS[:2], self.chain, height))
+            await asyncio.sleep(0.03)
+
+
 def create_relay_class(key_count: int, height: int) -> type[Session]:
     """Return a session that relays `key_count` signatures of its block at `height`."""
 
@@ -230,6 +239,17 @@ def check_old_signatures(harness: Harness) -> None:
     node.wait_for_status(stall_code="no_signer_quorum", committed_height=2000)
 
 
+def check_syncing_signers(harness: Harness) -> None:
+    """A node that keeps pace with signers far below the tip is not synced."""
+    peers = [harness.start_peer(harness.honest_chain, SyncingSigners)]
+    relay = harness.start_peer(harness.honest_chain, create_relay_class(2, 2000))
+    node = harness.start_node(peers=[relay], anchor_file=get_signed_anchor(harness))
+    node.wait_for_status(committed_height=2000)
+    # With the throttle, the next signatures arrive before each commit has finished.
+    node.reload_config(peers=peers, execution_rate="150kB/s")
+    node.wait_for_status(commit_limit=COMMIT_LIMIT)
+
+
 def check_signer_conflict(harness: Harness) -> None:
     relay = harness.start_peer(harness.honest_chain, create_relay_class(2, COMMIT_LIMIT))
     node = harness.start_node(peers=[relay], anchor_file=get_signed_anchor(harness))
@@ -277,6 +297,7 @@ CASES: dict[str, Callable[[Harness], None]] = {
     "deep_fork": check_deep_fork,
     "unsigned_fork": check_unsigned_fork,
     "old_signatures": check_old_signatures,
+    "syncing_signers": check_syncing_signers,
     "signer_conflict": check_signer_conflict,
     "long_list_empty": partial(check_long_list, liar_class=Session, is_budget_minimal=False),
     "long_list_silent": partial(check_long_list, liar_class=Silent, is_budget_minimal=False),

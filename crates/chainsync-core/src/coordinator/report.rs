@@ -25,7 +25,7 @@ impl<S: Storage> Coordinator<S> {
         let limit = LimitSummary {
             height: self.limit.height(),
             unheld_height: self.limit.unheld_height(),
-            is_final: self.limit.is_final(),
+            is_final: self.limit.is_final() && !self.signatures.is_quorum_late(),
             cause: self.limit.cause(),
             missing_quorum: self
                 .signatures

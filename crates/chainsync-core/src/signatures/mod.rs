@@ -307,6 +307,11 @@ impl Signatures {
         });
     }
 
+    /// Whether the signed height trails what signers should have committed, even if it is rising.
+    pub(crate) fn is_quorum_late(&self) -> bool {
+        self.is_quorum_late
+    }
+
     /// Returns the cause if signatures are late, so that the node is not synced at its limit.
     pub(crate) fn find_missing_quorum(&self, committed_height: u64) -> Option<StallReason> {
         let (height, quorum) = (committed_height + 1, self.signer_quorum);
