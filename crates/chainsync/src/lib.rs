@@ -16,6 +16,7 @@ mod buffer_pool;
 mod cache;
 #[cfg(feature = "cli")]
 pub mod cli;
+mod coalescing;
 mod compression;
 #[cfg(feature = "config")]
 pub mod config;

@@ -2,18 +2,22 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use chainsync_core::Run;
 use chainsync_store::{ALIGNMENT, RunData};
 use parking_lot::Mutex;
 
 use crate::bodies::Bodies;
+use crate::coalescing::Coalescing;
 use crate::input::{Input, InputSender};
 use crate::store_slot::StoreSlot;
 use crate::worker_pool::WorkerPool;
 
 /// Most bytes of one write, unless a single run is longer. See `journal/cpu-cost.md`.
 const MAX_BATCH_BYTES: usize = 8 << 20;
+/// Low enough that the run which reaches it usually fits the same write.
+const MAX_DEFERRED_BYTES: usize = 6 << 20;
 /// Bounds the cost of [`WriteQueue::has_backlog`] when the runs are short.
 const MAX_BACKLOG_SCAN_COUNT: usize = 256;
 
@@ -33,6 +37,9 @@ pub(crate) struct Writer {
     store: StoreSlot,
     workers: WorkerPool,
     executor_readers: Arc<WorkerPool>,
+    coalescing: Arc<Coalescing>,
+    /// Capacity of the queued runs for which no job has been submitted.
+    deferred_bytes: AtomicUsize,
 }
 
 impl Writer {
@@ -40,18 +47,45 @@ impl Writer {
         store: StoreSlot,
         workers: WorkerPool,
         executor_readers: Arc<WorkerPool>,
+        coalescing: Arc<Coalescing>,
     ) -> Self {
-        Self { queue: WriteQueue::default(), store, workers, executor_readers }
+        Self {
+            queue: WriteQueue::default(),
+            store,
+            workers,
+            executor_readers,
+            coalescing,
+            deferred_bytes: 0.into(),
+        }
     }
 
     /// Writes the run, and then sends [`Input::Written`] or [`Input::Fault`].
     pub(crate) fn submit_write(self: &Arc<Self>, mut write: PendingWrite) {
         // The padding reaches the disk, and must not hold an earlier user's data.
         write.bodies.buffer[write.length..write.length.next_multiple_of(ALIGNMENT)].fill(0);
+        let bytes = write.bodies.reservation.bytes();
         self.queue.insert(write);
+        if self.coalescing.is_active() {
+            if self.deferred_bytes.fetch_add(bytes, SeqCst) + bytes >= MAX_DEFERRED_BYTES {
+                self.start_deferred_writes();
+            }
+            return;
+        }
         // There is one job per run, so a job may find that an earlier one has taken its run.
         let writer = self.clone();
         self.workers.submit_batched(move || write_batch(&writer));
+    }
+
+    /// Starts to write the runs that wait for a longer batch.
+    pub(crate) fn start_deferred_writes(self: &Arc<Self>) {
+        if self.deferred_bytes.swap(0, SeqCst) > 0 {
+            let writer = self.clone();
+            self.workers.submit(move || {
+                while !writer.queue.0.lock().is_empty() {
+                    write_batch(&writer);
+                }
+            });
+        }
     }
 
     /// Whether a full batch is waiting for a thread.

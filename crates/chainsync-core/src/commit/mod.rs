@@ -78,6 +78,7 @@ pub(crate) struct Committer {
     durable: CommitState,
     pending: Option<PendingCommit>,
     requested_at: Seconds,
+    interval: Seconds,
     is_behind: bool,
     irreversible_height: u64,
     executable_height: u64,
@@ -101,6 +102,7 @@ impl Committer {
             retain_blocks,
             pending: None,
             requested_at: now - COMMIT_INTERVAL,
+            interval: COMMIT_INTERVAL,
             is_behind: false,
             irreversible_height: durable.released.height,
             executable_height: durable.committed.height,
@@ -205,6 +207,10 @@ impl Committer {
     /// Records a run that is added to the store's index. Returns whether it advances the backfill.
     pub(crate) fn handle_written(&mut self, run: Run) -> bool {
         self.retention.handle_written(run.heights())
+    }
+
+    pub(crate) fn set_interval(&mut self, interval: Seconds) {
+        self.interval = interval.max(COMMIT_INTERVAL);
     }
 
     pub(crate) fn set_consumer_height(&mut self, height: u64) {
@@ -389,7 +395,7 @@ impl Committer {
         let is_blocked =
             self.pending.is_some() || matches!(self.executor, ExecutorState::Rejected { .. });
         self.is_behind = has_changes && !is_blocked;
-        if !self.is_behind || now - self.requested_at < COMMIT_INTERVAL {
+        if !self.is_behind || now - self.requested_at < self.interval {
             return Ok(None);
         }
         let released_height = executable_height.max(self.irreversible_height);

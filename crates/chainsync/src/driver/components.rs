@@ -13,6 +13,7 @@ use super::Engine;
 use crate::Node;
 use crate::Resolver;
 use crate::buffer_pool::BufferPool;
+use crate::coalescing::Coalescing;
 use crate::compression::Compressor;
 use crate::executor::{ExecutorContext, ExecutorLink};
 use crate::full_node::FullNodeMonitor;
@@ -78,11 +79,17 @@ impl Components {
         let executor_readers =
             Arc::new(WorkerPool::start("executor-reader", READER_COUNT, &inputs)?);
         let writers = WorkerPool::start("writer", WRITER_COUNT, &inputs)?;
+        let coalescing = Arc::<Coalescing>::default();
         let verifier = Verifier {
             pool: reader.pool.clone(),
             chain: node.chain.clone(),
             workers: WorkerPool::start("verifier", count_cores().min(MAX_VERIFIER_COUNT), &inputs)?,
-            writer: Arc::new(Writer::new(reader.store.clone(), writers, executor_readers.clone())),
+            writer: Arc::new(Writer::new(
+                reader.store.clone(),
+                writers,
+                executor_readers.clone(),
+                coalescing.clone(),
+            )),
             body_decoder,
         };
         let network = NetworkContext {
@@ -90,6 +97,7 @@ impl Components {
             connections: Arc::new(context),
             clocks,
             protocols: node.protocols.clone(),
+            coalescing,
             nonce: rand::random(),
             connection_budget: Budget::new(connection_bytes),
             pool: reader.pool.clone(),

@@ -21,6 +21,7 @@ use chainsync_store::{Store, is_disk_full};
 use crossbeam_channel::Receiver;
 use tokio::sync::watch;
 
+use crate::coalescing::{COALESCING_INTERVAL, CoalescingPolicy, Workload, find_next_tick};
 use crate::input::{Envelope, Input};
 use crate::net::NetworkThreads;
 use crate::{Node, NodeError, NodeStatus};
@@ -35,6 +36,8 @@ use startup::{create_session, open_coordinator};
 /// Inputs that arrive within this interval share one wakeup. The coordinator schedules no more
 /// often than this anyway.
 const BATCH_INTERVAL: Duration = Duration::from_millis(2);
+/// While work is coalesced, the driver wakes this long after the network threads.
+const TICK_OFFSET: Duration = Duration::from_millis(5);
 const MAX_BATCH_COUNT: usize = 4096;
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 const PEERS_INTERVAL: Duration = Duration::from_millis(250);
@@ -57,6 +60,7 @@ struct Driver {
     /// Disconnects when the executor's thread ends.
     executor_exit: Receiver<()>,
     memory: MemoryBalancer,
+    coalescing: CoalescingPolicy,
     session_id: u64,
     /// When the session started, unless it has ended.
     session_start: Option<Instant>,
@@ -106,6 +110,7 @@ impl Driver {
                 let connected_height = full_node.map_or(u64::MAX, |it| it.get_connected_height());
                 server.connected_height.store(connected_height, Relaxed);
                 self.publish_status(status);
+                self.update_coalescing(session, now.monotonic);
             }
             if now.monotonic >= peers_at {
                 peers_at = now.monotonic + PEERS_INTERVAL;
@@ -114,6 +119,18 @@ impl Driver {
             let deadline = session.coordinator.next_deadline().min(status_at);
             self.handle_batch(session, now, deadline)?;
         }
+    }
+
+    fn update_coalescing(&mut self, session: &mut Session, now: Duration) {
+        let (status, network) = (self.status.borrow(), &self.components.network);
+        let workload = Workload {
+            tolerates_delay: session.coordinator.tolerates_delay(),
+            download_rate: status.sync.download_rate,
+            served_bytes: status.served_bytes,
+        };
+        let interval = self.coalescing.update(now, workload, &network.coalescing);
+        session.coordinator.set_commit_interval(interval);
+        network.verifier.writer.start_deferred_writes();
     }
 
     /// Waits for inputs until `deadline`, and handles them. `now` is the time of the last tick.
@@ -125,7 +142,11 @@ impl Driver {
     ) -> Result<(), Interruption> {
         let started_at = self.components.clocks.started_at;
         if self.receiver.len() < MAX_BATCH_COUNT {
-            let batch_end = started_at + now.monotonic + BATCH_INTERVAL;
+            let batch_end = started_at
+                + match self.components.network.coalescing.is_active() {
+                    true => find_next_tick(now.monotonic, COALESCING_INTERVAL) + TICK_OFFSET,
+                    false => now.monotonic + BATCH_INTERVAL,
+                };
             thread::sleep(batch_end.saturating_duration_since(Instant::now()));
         }
         let first = self.receiver.recv_deadline(started_at + deadline).ok();

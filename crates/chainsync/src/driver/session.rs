@@ -179,14 +179,8 @@ impl Session {
     fn connect(&mut self, peer: PeerId, protocol: ProtocolKind, origin: Origin) {
         let (context, inputs) = (self.components.network.clone(), self.inputs.clone());
         let service = context.protocols.select_service(protocol, matches!(origin, Origin::Dial(_)));
-        let connection = ConnectionHandle::spawn(
-            self.network.get_runtime(peer),
-            context,
-            inputs,
-            peer,
-            service,
-            origin,
-        );
+        let connection =
+            ConnectionHandle::spawn(self.network.clone(), context, inputs, peer, service, origin);
         self.connections.insert(peer, connection);
     }
 

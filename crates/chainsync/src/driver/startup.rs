@@ -83,6 +83,7 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
         network,
         executor_exit,
         memory: MemoryBalancer::new(),
+        coalescing: Default::default(),
         session_id: 0,
         session_start: None,
         fault: None,
@@ -137,9 +138,9 @@ fn start_network(
     listeners: Vec<(ProtocolKind, TcpListener)>,
     inputs: &InputSender,
 ) -> io::Result<NetworkThreads> {
-    let threads = NetworkThreads::start()?;
+    let threads = NetworkThreads::start(!listeners.is_empty())?;
     for (protocol, listener) in listeners {
-        let runtime = threads.create_handle().get_runtime(PeerId(0)).clone();
+        let runtime = threads.create_handle().get_runtime(PeerId(0), None).clone();
         let _context = runtime.enter();
         runtime.spawn(accept_connections(listener.try_into()?, protocol, inputs.clone()));
     }

@@ -1,6 +1,5 @@
 //! The event loop that runs the core's [`Connection`] on a socket.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +17,7 @@ use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use super::context::{NetworkContext, Service};
 use super::outbox::Outbox;
 use super::socket_reader::SocketReader;
+use crate::coalescing::{COALESCING_INTERVAL, find_next_tick};
 use crate::input::InputSender;
 use crate::serving::{Client, Loaded};
 use crate::verifier::PayloadBuffer;
@@ -87,20 +87,25 @@ impl ConnectionTask {
         })
     }
 
-    /// Runs the connection until it ends.
-    pub(super) async fn run(mut self, commands: UnboundedReceiver<Command>) -> DisconnectCause {
-        let Err(cause) = self.run_loop(commands).await;
-        if cause == DisconnectCause::OwnAddress {
+    /// Runs the connection until it ends, or until `should_move` holds at one of its ticks.
+    pub(super) async fn run(
+        &mut self,
+        commands: &mut UnboundedReceiver<Command>,
+        should_move: impl Fn() -> bool,
+    ) -> ConnectionResult {
+        let result = self.run_loop(commands, should_move).await;
+        if result == Err(DisconnectCause::OwnAddress) {
             // The dialing end needs this end's handshake to reach the same conclusion.
             self.outbox.write(&self.stream, self.connection.output_mut()).ok();
         }
-        cause
+        result
     }
 
     async fn run_loop(
         &mut self,
-        mut commands: UnboundedReceiver<Command>,
-    ) -> ConnectionResult<Infallible> {
+        commands: &mut UnboundedReceiver<Command>,
+        should_move: impl Fn() -> bool,
+    ) -> ConnectionResult {
         let (clocks, uplink) = (self.context.clocks, self.context.connections.uplink.clone());
         let (results, mut loaded_replies) = mpsc::unbounded_channel();
         let mut tick_at = clocks.get_uptime() + TICK_INTERVAL;
@@ -109,8 +114,11 @@ impl ConnectionTask {
         loop {
             let now = clocks.get_uptime();
             if now >= tick_at {
-                tick_at = now + TICK_INTERVAL;
+                tick_at = find_next_tick(now + TICK_INTERVAL, COALESCING_INTERVAL);
                 self.handle_tick(now)?;
+                if should_move() {
+                    return Ok(());
+                }
             }
             self.advance_upload(now)?;
             if self.is_input_paused() {

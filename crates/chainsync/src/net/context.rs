@@ -7,6 +7,7 @@ use chainsync_core::connection::Context;
 use chainsync_core::wire::{Protocol, ProtocolKind};
 
 use crate::buffer_pool::BufferPool;
+use crate::coalescing::Coalescing;
 use crate::serving::Server;
 use crate::system::Clocks;
 use crate::verifier::Verifier;
@@ -17,6 +18,7 @@ pub(crate) struct NetworkContext {
     pub(crate) connections: Arc<Context>,
     pub(crate) protocols: Protocols,
     pub(crate) clocks: Clocks,
+    pub(crate) coalescing: Arc<Coalescing>,
     /// Identifies this node in handshakes.
     pub(crate) nonce: u64,
     /// Reserved at start, so that requests in flight never keep a peer from connecting.

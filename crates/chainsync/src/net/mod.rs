@@ -20,7 +20,7 @@ use socket2::{Domain, Socket, Type};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
-use tokio::task::AbortHandle;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use crate::input::{Input, InputSender};
@@ -52,7 +52,7 @@ pub(crate) struct ConnectionHandle {
 impl ConnectionHandle {
     /// Starts a task that ends by sending [`Event::Disconnected`].
     pub(crate) fn spawn(
-        runtime: &Handle,
+        threads: NetworkHandle,
         context: Arc<NetworkContext>,
         inputs: InputSender,
         peer: PeerId,
@@ -60,34 +60,28 @@ impl ConnectionHandle {
         origin: Origin,
     ) -> Self {
         let (commands, receiver) = mpsc::unbounded_channel();
-        let task_inputs = inputs.clone();
-        let task = runtime.spawn(async move {
-            let (stream, is_outbound) = match origin {
-                Origin::Dial(address) => {
-                    (dial(address).await.map_err(DisconnectCause::closed)?, true)
-                }
-                Origin::Accepted(stream) => {
-                    // Moves the socket from the listener's runtime to this one.
-                    (
-                        stream
-                            .into_std()
-                            .and_then(TcpStream::from_std)
-                            .map_err(DisconnectCause::closed)?,
-                        false,
-                    )
-                }
+        let runtime = threads.get_runtime(peer, context.coalescing.get_thread_count()).clone();
+        let supervisor = runtime.spawn(async move {
+            let run = async {
+                let (stream, is_outbound) = match origin {
+                    Origin::Dial(address) => {
+                        (dial(address).await.map_err(DisconnectCause::closed)?, true)
+                    }
+                    Origin::Accepted(stream) => (stream, false),
+                };
+                let task = ConnectionTask::new(
+                    context,
+                    inputs.clone(),
+                    (peer, &service),
+                    stream,
+                    is_outbound,
+                )?;
+                supervise_task(Box::new(task), receiver, threads).await
             };
-            let task =
-                ConnectionTask::new(context, task_inputs, (peer, &service), stream, is_outbound)?;
-            Err::<Infallible, _>(task.run(receiver).await)
-        });
-        let handle = Self { commands, task: task.abort_handle() };
-        // Awaiting the task orders the event after the drop of its reservations, even on a panic.
-        runtime.spawn(async move {
-            let cause = task.await.map_or_else(DisconnectCause::closed, |Err(cause)| cause);
+            let Err(cause) = run.await;
             inputs.send(Event::Disconnected { peer, cause });
         });
-        handle
+        Self { commands, task: supervisor.abort_handle() }
     }
 
     pub(crate) fn send(&self, command: Command) {
@@ -99,6 +93,31 @@ impl ConnectionHandle {
 impl Drop for ConnectionHandle {
     fn drop(&mut self) {
         self.task.abort();
+    }
+}
+
+/// Runs `task` on its thread, and moves it when that changes. Returns after the drop of its
+/// reservations, even on a panic.
+async fn supervise_task(
+    mut task: Box<ConnectionTask>,
+    mut commands: mpsc::UnboundedReceiver<Command>,
+    threads: NetworkHandle,
+) -> Result<Infallible, DisconnectCause> {
+    let (peer, coalescing) = (task.connection.peer(), task.context.coalescing.clone());
+    let select_runtime = move || threads.get_runtime(peer, coalescing.get_thread_count()).clone();
+    // Dropping the set aborts the task.
+    let mut tasks = JoinSet::new();
+    loop {
+        let (runtime, select_runtime) = (select_runtime(), select_runtime.clone());
+        let run = async move {
+            let stream = task.stream.into_std().and_then(TcpStream::from_std);
+            task.stream = stream.map_err(DisconnectCause::closed)?;
+            task.run(&mut commands, || select_runtime().id() != Handle::current().id()).await?;
+            Ok::<_, DisconnectCause>((task, commands))
+        };
+        tasks.spawn_on(run, &runtime);
+        let result = tasks.join_next().await.expect("a task was just spawned");
+        (task, commands) = result.map_err(DisconnectCause::closed)??;
     }
 }
 

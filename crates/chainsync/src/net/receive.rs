@@ -6,6 +6,8 @@ use chainsync_core::connection::{ConnectionResult, Incoming, Target};
 use chainsync_core::{DisconnectCause, Event, Reservation};
 
 use super::connection::ConnectionTask;
+use super::socket_reader::MAX_LOW_WATER_MARK;
+use crate::coalescing::{COALESCING_INTERVAL, find_next_tick};
 use crate::input::Input;
 use crate::verifier::{Payload, PayloadBuffer};
 
@@ -30,7 +32,11 @@ impl ConnectionTask {
         self.decode_input()?;
         // A peer that sent nothing for a whole interval is not worth polling.
         let awaited = self.connection.incoming_mut().filter(|_| length > 0 || !is_forced);
-        let awaited_length = awaited.map_or(0, |incoming| incoming.count_remaining());
+        let awaited_length = match awaited {
+            // The next report finds the end of the payload.
+            Some(_) if self.context.coalescing.is_active() => usize::MAX,
+            awaited => awaited.map_or(0, |incoming| incoming.count_remaining()),
+        };
         let result = self.input.set_awaited_length(&self.stream, awaited_length);
         result.map(|()| length).map_err(DisconnectCause::closed)
     }
@@ -77,8 +83,14 @@ impl ConnectionTask {
     /// Reports a partial payload if it is due, and schedules the next report.
     pub(super) fn report_progress(&mut self, now: Duration) -> ConnectionResult {
         if self.report_at.take_if(|report_at| *report_at <= now).is_some() {
-            if self.input.is_batching() && !self.is_input_paused() {
-                self.read(true)?;
+            let mut length = 0;
+            // A longer backlog reaches the low-water mark, and so causes its own wakeup.
+            while self.input.is_batching() && !self.is_input_paused() && length < MAX_LOW_WATER_MARK
+            {
+                length += self.read(true)?;
+                if self.input.was_read_short() {
+                    break;
+                }
             }
             if self.has_unreported_bytes() && self.inbox.used() < MAX_INBOX_BYTES {
                 self.connection.report_progress();
@@ -87,8 +99,9 @@ impl ConnectionTask {
         }
         if self.report_at.is_none() && (self.input.is_batching() || self.has_unreported_bytes()) {
             // All connections report at the same instants, and so share one wakeup.
-            let phase = now.as_nanos() % PROGRESS_INTERVAL.as_nanos();
-            self.report_at = Some(now + PROGRESS_INTERVAL - Duration::from_nanos(phase as u64));
+            let is_coalescing = self.context.coalescing.is_active();
+            let interval = if is_coalescing { COALESCING_INTERVAL } else { PROGRESS_INTERVAL };
+            self.report_at = Some(find_next_tick(now, interval));
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use crate::verifier::PayloadBuffer;
 
 /// Most bytes that gather in the kernel before a wakeup. They are outside the memory budget.
-const MAX_LOW_WATER_MARK: usize = 512 * 1024;
+pub(super) const MAX_LOW_WATER_MARK: usize = 512 * 1024;
 /// Waiting for fewer bytes saves less than setting the mark costs.
 const MIN_LOW_WATER_MARK: usize = 16 * 1024;
 const DISCARD_LENGTH: usize = 256 * 1024;
@@ -28,6 +28,8 @@ pub(super) struct SocketReader {
     start: usize,
     end: usize,
     /// Whether the last read emptied the socket.
+    was_read_short: bool,
+    /// Whether the task may wait after the last read.
     is_drained: bool,
     low_water_mark: usize,
 }
@@ -35,7 +37,7 @@ pub(super) struct SocketReader {
 impl Default for SocketReader {
     fn default() -> Self {
         let bytes = vec![0; MAX_CONTROL_LENGTH].into();
-        Self { bytes, start: 0, end: 0, is_drained: true, low_water_mark: 1 }
+        Self { bytes, start: 0, end: 0, was_read_short: true, is_drained: true, low_water_mark: 1 }
     }
 }
 
@@ -61,6 +63,10 @@ impl SocketReader {
     /// Whether bytes may be waiting in the kernel although the socket is not readable.
     pub(super) fn is_batching(&self) -> bool {
         self.low_water_mark > 1
+    }
+
+    pub(super) fn was_read_short(&self) -> bool {
+        self.was_read_short
     }
 
     /// Fills `payload` and then this buffer with one system call, even if the socket is not
@@ -110,6 +116,7 @@ impl SocketReader {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => true,
             result => result.map(|()| is_forced)?,
         };
+        self.was_read_short = length < capacity;
         self.end += length.saturating_sub(destination_length);
         Ok(length)
     }

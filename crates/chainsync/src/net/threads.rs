@@ -22,8 +22,10 @@ pub(crate) struct NetworkThreads(Vec<Runtime>);
 pub(crate) struct NetworkHandle(Arc<[Handle]>);
 
 impl NetworkThreads {
-    pub(crate) fn start() -> io::Result<Self> {
-        let thread_count = (count_cores() / 2).clamp(1, MAX_THREAD_COUNT);
+    pub(crate) fn start(is_serving: bool) -> io::Result<Self> {
+        // Most of a server's CPU time is spent in sending.
+        let min_count = if is_serving { count_cores().min(2) } else { 1 };
+        let thread_count = (count_cores() / 2).clamp(min_count, MAX_THREAD_COUNT);
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(1).thread_name("network").enable_all();
         (0..thread_count).map(|_| builder.build()).collect::<Result<_, _>>().map(Self)
@@ -40,7 +42,8 @@ impl NetworkThreads {
 }
 
 impl NetworkHandle {
-    pub(crate) fn get_runtime(&self, peer: PeerId) -> &Handle {
-        &self.0[peer.0 as usize % self.0.len()]
+    /// Spreads the peers over `thread_count` threads, or else over all.
+    pub(crate) fn get_runtime(&self, peer: PeerId, thread_count: Option<usize>) -> &Handle {
+        &self.0[peer.0 as usize % self.0.len().min(thread_count.unwrap_or(usize::MAX))]
     }
 }
