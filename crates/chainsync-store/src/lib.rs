@@ -12,6 +12,7 @@
 //! Drop all clones and open it again.
 
 mod aligned_buffer;
+mod body_checksums;
 mod body_index;
 mod checksum;
 mod commit_record;
@@ -30,6 +31,7 @@ mod store;
 mod write_gate;
 
 pub use aligned_buffer::{ALIGNMENT, AlignedBuffer};
+pub use body_checksums::BodyChecksum;
 pub use body_index::BodyLocation;
 pub use commit_record::FORMAT_VERSION;
 pub use disk_rate::measure_direct_write_rate;

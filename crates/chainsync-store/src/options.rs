@@ -68,6 +68,8 @@ pub struct Options {
     /// Whether a thread of the store calls [`crate::Store::prune`] after each commit, and
     /// [`crate::Store::flush`] twice a second. Default: `true`; deterministic tests turn it off.
     pub background_maintenance: bool,
+    /// Whether to keep the file of [`crate::BodyChecksum`]s. Default: `false`.
+    pub body_checksums: bool,
     /// Default: [`OsFileSystem`].
     pub file_system: Arc<dyn FileSystem>,
 }
@@ -80,6 +82,7 @@ impl Default for Options {
             segment_length: 64 << 20,
             max_spare_segments: 64,
             background_maintenance: true,
+            body_checksums: false,
             file_system: Arc::new(OsFileSystem),
         }
     }

@@ -6,6 +6,7 @@ use std::path::Path;
 use chainsync_core::{CommitState, LogId, StorageError};
 use parking_lot::Mutex;
 
+use crate::body_checksums::BodyChecksums;
 use crate::body_index::{BodyIndex, INDEX_FILE};
 use crate::commit_record::CommitRecord;
 use crate::directory::{Directory, Handle, run_operation};
@@ -58,6 +59,11 @@ pub(crate) fn open_store(
     let shared = Shared {
         headers: Headers::open(&root, mode, genesis.header.len(), record.header_count)?,
         index: BodyIndex::open(index_file)?,
+        checksums: if is_writable && options.body_checksums {
+            BodyChecksums::open(&root)?
+        } else {
+            BodyChecksums::default()
+        },
         segments: Segments::new(&root, options, &record.segments),
         poison: root.poison.clone(),
         write_gate: WriteGate::default(),

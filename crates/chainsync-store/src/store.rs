@@ -10,6 +10,7 @@ use chainsync_core::{
 use parking_lot::Mutex;
 
 use crate::aligned_buffer::check_buffer;
+use crate::body_checksums::BodyChecksums;
 use crate::body_index::BodyIndex;
 use crate::commit_record::{CommitRecord, MAX_HEIGHT};
 use crate::directory::{Handle, Poison};
@@ -20,7 +21,8 @@ use crate::maintenance::{MAX_PENDING_ENTRIES, Maintenance};
 use crate::segments::{MAX_RUN_LENGTH, RunData, Segments};
 use crate::write_gate::WriteGate;
 use crate::{
-    ALIGNMENT, AlignedBuffer, BodyLocation, Extent, Genesis, OpenError, Options, ReadPlan,
+    ALIGNMENT, AlignedBuffer, BodyChecksum, BodyLocation, Extent, Genesis, OpenError, Options,
+    ReadPlan,
 };
 
 /// The headers, bodies and commit record of one chain. Clones share them; dropping the last clone
@@ -165,6 +167,21 @@ impl Store {
         Ok(true)
     }
 
+    /// Records the `checksums` of verified bodies, which start at `first_height`.
+    pub fn write_checksums(&self, first_height: u64, checksums: &[BodyChecksum]) -> io::Result<()> {
+        self.shared.checksums.write(first_height, checksums)
+    }
+
+    /// Returns up to `max_count` checksums from `first_height` on. A body that matches its entry
+    /// is one that was verified; any other must be verified against its header.
+    pub fn read_checksums(
+        &self,
+        first_height: u64,
+        max_count: usize,
+    ) -> io::Result<Vec<BodyChecksum>> {
+        self.shared.checksums.read(first_height, max_count)
+    }
+
     /// Locates and reads one unverified body into a new allocation, outside any memory budget.
     pub fn read_body(&self, block: BlockId) -> io::Result<Option<Vec<u8>>> {
         let locations = self.shared.locate_bodies(block.height, [block.hash].into_iter())?;
@@ -283,6 +300,7 @@ impl Storage for Store {
 pub(crate) struct Shared {
     pub(crate) headers: Headers,
     pub(crate) index: BodyIndex,
+    pub(crate) checksums: BodyChecksums,
     pub(crate) segments: Segments,
     pub(crate) poison: Poison,
     pub(crate) write_gate: WriteGate,

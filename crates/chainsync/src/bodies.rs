@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use chainsync_core::{Chain, Event, HeaderRecords, Reservation};
+use chainsync_store::BodyChecksum;
 
 use crate::buffer_pool::Buffer;
 use crate::{Block, BodyDecoder};
@@ -40,6 +41,11 @@ impl Bodies {
     /// Returns the [`BodyDecoder`]'s result for the block at `height`.
     pub(crate) fn get_decoded(&self, height: u64) -> Option<u64> {
         *self.decoded.get((height - self.first_height) as usize)?
+    }
+
+    pub(crate) fn compute_checksums(&self) -> Vec<BodyChecksum> {
+        let blocks = (self.first_height..=self.last_height()).map(|height| self.get_block(height));
+        blocks.map(|block| BodyChecksum::compute(&block.hash, block.body)).collect()
     }
 
     /// Returns the block at `height`, which must be one of these.

@@ -12,15 +12,11 @@ use crate::bodies::Bodies;
 const MAX_RUN_COUNT: usize = 16_384;
 /// Bounds the per-block bookkeeping that no reservation covers to 4 MiB.
 const MAX_BLOCK_COUNT: usize = 262_144;
-/// The cache holds at most the bytes that arrive in this time. More would only keep runs that slow
-/// peers deliver long before they are due.
-const ARRIVAL_WINDOW: Duration = Duration::from_secs(2);
+/// The cache holds at most the bytes that arrive in this time, which covers the wait for a commit.
+/// More would only keep runs that slow peers deliver long before they are due.
+const ARRIVAL_WINDOW: Duration = Duration::from_millis(250);
 /// The least value of that limit.
 const MIN_LIMIT_BYTES: usize = 128 << 20;
-
-/// Above that, the cache grows by one byte for this many that it had to evict. The first touch of
-/// a page can cost ten times as much as reading it back, and blocks a network thread.
-const EVICTED_BYTES_PER_GROWTH_BYTE: usize = 8;
 
 /// Runs of the selected chain by first height. They may overlap after a repair.
 #[derive(Debug, Default)]
@@ -35,8 +31,6 @@ pub(crate) struct BodyCache {
     /// Bytes offered in the previous and in the current [`ARRIVAL_WINDOW`].
     arrived_bytes: [usize; 2],
     window_end: Duration,
-    /// How far evictions have raised the limit above [`MIN_LIMIT_BYTES`].
-    growth_bytes: usize,
 }
 
 impl BodyCache {
@@ -87,19 +81,14 @@ impl BodyCache {
         first_heights.into_iter().for_each(|first_height| self.remove(first_height));
     }
 
-    /// Drops the highest runs beyond the limit, which evictions raise up to the bytes of one
-    /// [`ARRIVAL_WINDOW`]. `now` is the uptime.
+    /// Drops the highest runs beyond the bytes of one [`ARRIVAL_WINDOW`]. `now` is the uptime.
     pub(crate) fn enforce_limit(&mut self, now: Duration) {
         if now >= self.window_end {
             self.arrived_bytes = [self.arrived_bytes[1], 0];
             self.window_end = now + ARRIVAL_WINDOW;
         }
-        let max_limit = self.arrived_bytes.into_iter().fold(MIN_LIMIT_BYTES, usize::max);
-        let limit = max_limit.min(MIN_LIMIT_BYTES + self.growth_bytes);
-        let previous_bytes = self.bytes;
+        let limit = self.arrived_bytes.into_iter().fold(MIN_LIMIT_BYTES, usize::max);
         self.evict_while(|cache| cache.bytes > limit);
-        let earned_bytes = (previous_bytes - self.bytes) / EVICTED_BYTES_PER_GROWTH_BYTE;
-        self.growth_bytes = limit - MIN_LIMIT_BYTES + earned_bytes;
     }
 
     /// Drops the highest runs until `budget` has `free_bytes` available.
@@ -157,16 +146,9 @@ mod tests {
     }
 
     #[test]
-    fn cache_grows_with_evictions_and_shrinks_to_the_recent_arrivals() {
+    fn cache_shrinks_to_the_recent_arrivals() {
         let (mut cache, budget) = (BodyCache::default(), Budget::new(2 * MIN_LIMIT_BYTES));
-        let mut refill_cache = |_| {
-            cache.truncate(0);
-            fill_cache(&mut cache, &budget);
-            cache.enforce_limit(Duration::ZERO);
-            cache.runs.len()
-        };
-        let run_counts: Vec<_> = (0..13).map(&mut refill_cache).collect();
-        assert_eq!(run_counts, [2, 2, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3, 4]);
+        fill_cache(&mut cache, &budget);
         cache.enforce_limit(ARRIVAL_WINDOW);
         assert_eq!(cache.runs.len(), 4);
         cache.enforce_limit(2 * ARRIVAL_WINDOW);

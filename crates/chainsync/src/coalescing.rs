@@ -7,7 +7,9 @@ use std::time::Duration;
 /// A finished reply is replaced by a new request about one tick later. A peer's credit covers two.
 pub(crate) const COALESCING_INTERVAL: Duration = Duration::from_millis(30);
 /// Coalescing starts once delays have been harmless for this long.
-const START_DELAY: Duration = Duration::from_millis(500);
+const START_DELAY: Duration = Duration::from_secs(1);
+/// A node that serves more than this part of what it downloads is a relay, which must not delay.
+const MAX_SERVED_FRACTION: f64 = 0.15;
 /// About a quarter of what one network thread can receive and verify.
 const THREAD_BYTES_PER_SECOND: f64 = 600e6;
 /// A commit covers this many bytes, or this much time.
@@ -42,7 +44,7 @@ pub(crate) struct Workload {
     /// See [`chainsync_core::Coordinator::tolerates_delay`].
     pub(crate) tolerates_delay: bool,
     pub(crate) download_rate: f64,
-    /// Total since start. A peer that this node serves may be waiting for its next block.
+    /// Total since start.
     pub(crate) served_bytes: u64,
 }
 
@@ -50,7 +52,8 @@ pub(crate) struct Workload {
 pub(crate) struct CoalescingPolicy {
     /// The last time at which a delay could have lowered a rate.
     urgent_at: Duration,
-    served_bytes: u64,
+    /// A recent time, and the served bytes then.
+    sample: (Duration, u64),
 }
 
 impl CoalescingPolicy {
@@ -61,8 +64,13 @@ impl CoalescingPolicy {
         workload: Workload,
         mode: &Coalescing,
     ) -> Duration {
-        let previous_bytes = std::mem::replace(&mut self.served_bytes, workload.served_bytes);
-        if !workload.tolerates_delay || previous_bytes != workload.served_bytes {
+        let served_bytes = (workload.served_bytes - self.sample.1) as f64;
+        if now >= self.sample.0 + START_DELAY {
+            self.sample = (now, workload.served_bytes);
+        }
+        let max_served_bytes =
+            MAX_SERVED_FRACTION * workload.download_rate * START_DELAY.as_secs_f64();
+        if !workload.tolerates_delay || served_bytes > max_served_bytes {
             self.urgent_at = now;
         }
         if now < self.urgent_at + START_DELAY {
@@ -90,12 +98,12 @@ mod tests {
             let interval = policy.update(Duration::from_millis(milliseconds), workload, &mode);
             (mode.get_thread_count(), interval.as_millis())
         };
-        assert_eq!(update(400, true, 1e8, 0), (None, 0));
-        assert_eq!(update(500, true, 1e8, 0), (Some(1), 200));
-        assert_eq!(update(600, true, 1e9, 0), (Some(2), 48));
-        assert_eq!(update(700, true, 5e8, 0), (Some(2), 96));
-        assert_eq!(update(800, true, 1e8, 1), (None, 0));
-        assert_eq!(update(1300, true, 1e8, 1), (Some(1), 200));
-        assert_eq!(update(1400, false, 1e8, 1), (None, 0));
+        assert_eq!(update(900, true, 1e8, 0), (None, 0));
+        assert_eq!(update(1000, true, 1e8, 0), (Some(1), 200));
+        assert_eq!(update(1100, true, 1e9, 1_000_000), (Some(2), 48));
+        assert_eq!(update(1200, true, 5e8, 1_000_000), (Some(2), 96));
+        assert_eq!(update(2000, true, 1e8, 20_000_000), (None, 0));
+        assert_eq!(update(3000, true, 1e8, 20_000_000), (Some(1), 200));
+        assert_eq!(update(3100, false, 1e8, 20_000_000), (None, 0));
     }
 }

@@ -156,15 +156,45 @@ impl LoadPlan {
         round_up_capacity(self.reads.get_buffer_length()) + self.headers.as_bytes().len()
     }
 
-    /// Like [`LoadPlan::load`], with memory that the download does not need.
-    pub(crate) fn reserve_and_load(self, reader: &BlockReader) -> Result<Bodies, LoadError> {
+    /// Reserves memory that the download does not need.
+    fn reserve_spare_memory(&self, reader: &BlockReader) -> Result<Reservation, LoadError> {
         let reservation =
             reader.memory.try_reserve(MemoryClass::Auxiliary, self.compute_capacity());
-        self.load(reader, reservation.ok_or(LoadError::NoMemory)?)
+        reservation.ok_or(LoadError::NoMemory)
+    }
+
+    /// Like [`LoadPlan::load`], with spare memory.
+    pub(crate) fn reserve_and_load(self, reader: &BlockReader) -> Result<Bodies, LoadError> {
+        let reservation = self.reserve_spare_memory(reader)?;
+        self.load(reader, reservation)
+    }
+
+    /// Like [`LoadPlan::reserve_and_load`], but accepts bodies that have the checksums which were
+    /// recorded when they were verified.
+    fn load_for_client(self, reader: &BlockReader) -> Result<Bodies, LoadError> {
+        let (height, reservation) = (self.first_height, self.reserve_spare_memory(reader)?);
+        let bodies = self.read_unverified(reader, reservation)?;
+        let actual = bodies.compute_checksums();
+        let recorded = reader.store.with(|store| store.read_checksums(height, actual.len()).ok());
+        if recorded.flatten().as_ref() != Some(&actual) {
+            verify_stored_bodies(reader, &bodies)?;
+            // A failed write poisons the store, which the driver then reopens.
+            reader.store.with(|store| store.write_checksums(height, &actual).ok());
+        }
+        Ok(bodies)
     }
 
     /// Reads the bodies and verifies each against its header.
     pub(crate) fn load(
+        self,
+        reader: &BlockReader,
+        reservation: Reservation,
+    ) -> Result<Bodies, LoadError> {
+        let bodies = self.read_unverified(reader, reservation)?;
+        verify_stored_bodies(reader, &bodies).map(|()| bodies)
+    }
+
+    fn read_unverified(
         self,
         reader: &BlockReader,
         reservation: Reservation,
@@ -175,15 +205,16 @@ impl LoadPlan {
         // After an incomplete read, verification finds the first body that is affected.
         reader.read_store(|store| store.read_bodies(&reads, &mut buffer).map_err(LoadError::Io))?;
         let ranges = reads.get_body_ranges().to_vec();
-        let bodies =
-            Bodies { first_height, headers, ranges, decoded: Vec::new(), buffer, reservation };
-        for height in first_height..=bodies.last_height() {
-            let block = bodies.get_block(height);
-            let result = reader.chain.verify_body(height, block.header, block.body);
-            result.map_err(|_| LoadError::CorruptBody { height })?;
-        }
-        Ok(bodies)
+        Ok(Bodies { first_height, headers, ranges, decoded: Vec::new(), buffer, reservation })
     }
+}
+
+fn verify_stored_bodies(reader: &BlockReader, bodies: &Bodies) -> Result<(), LoadError> {
+    (bodies.first_height..=bodies.last_height()).try_for_each(|height| {
+        let block = bodies.get_block(height);
+        let result = reader.chain.verify_body(height, block.header, block.body);
+        result.map_err(|_| LoadError::CorruptBody { height })
+    })
 }
 
 /// Bodies that a peer or an API caller holds, counted against a serving quota.
@@ -210,7 +241,7 @@ impl Lease {
         }
         let plan = LoadPlan::new(reader, height, max_count, max_buffer_length)?;
         let quota = reserve_quota(plan.compute_capacity())?;
-        let bodies = plan.reserve_and_load(reader)?;
+        let bodies = plan.load_for_client(reader)?;
         Ok(Self { bodies: Arc::new(bodies), _quota: quota })
     }
 

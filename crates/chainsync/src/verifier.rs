@@ -67,6 +67,8 @@ pub(crate) struct Verifier {
     pub(crate) workers: WorkerPool,
     pub(crate) pool: BufferPool,
     pub(crate) writer: Arc<Writer>,
+    /// Whether to record checksums now. Otherwise they are recorded when a body is first served.
+    pub(crate) is_serving_archive: bool,
     pub(crate) body_decoder: Option<BodyDecoder>,
 }
 
@@ -195,7 +197,9 @@ impl Verifier {
             if let Some((_, event)) = find_unsupported_block(&*self.chain, blocks) {
                 inputs.send(event);
             }
-            self.writer.submit_write(PendingWrite { inputs, run, length, bodies });
+            let checksums =
+                if self.is_serving_archive { bodies.compute_checksums() } else { Vec::new() };
+            self.writer.submit_write(PendingWrite { inputs, run, length, bodies, checksums });
         }
     }
 }

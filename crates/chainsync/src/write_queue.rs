@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use chainsync_core::Run;
-use chainsync_store::{ALIGNMENT, RunData};
+use chainsync_store::{ALIGNMENT, BodyChecksum, RunData};
 use parking_lot::Mutex;
 
 use crate::bodies::Bodies;
@@ -28,6 +28,8 @@ pub(crate) struct PendingWrite {
     pub(crate) run: Run,
     pub(crate) length: usize,
     pub(crate) bodies: Bodies,
+    /// Empty unless the node is an archive that serves peers.
+    pub(crate) checksums: Vec<BodyChecksum>,
 }
 
 /// Writes verified runs on its own threads.
@@ -143,9 +145,15 @@ fn write_batch(writer: &Writer) {
         length: *length,
     });
     let runs: Vec<_> = runs.collect();
-    match writer.store.with(|store| store.write_runs(&runs)) {
+    let result = writer.store.with(|store| {
+        for write in &batch {
+            store.write_checksums(write.run.first_height, &write.checksums)?;
+        }
+        store.write_runs(&runs)
+    });
+    match result {
         Some(Ok(extents)) => {
-            for (PendingWrite { inputs, run, length, bodies }, extent) in
+            for (PendingWrite { inputs, run, length, bodies, .. }, extent) in
                 batch.into_iter().zip(extents)
             {
                 inputs.send(Input::Written { run, length, extent, bodies });
@@ -178,7 +186,7 @@ mod tests {
             };
             let run = Run { first_height, last: BlockId::default() };
             let inputs = inputs.bind_to_session(session);
-            queue.insert(PendingWrite { inputs, run, length, bodies });
+            queue.insert(PendingWrite { inputs, run, length, bodies, checksums: Vec::new() });
         }
         assert!(queue.has_backlog());
         let limits = [0, MAX_BATCH_BYTES, MAX_BATCH_BYTES];

@@ -90,6 +90,7 @@ impl Components {
                 executor_readers.clone(),
                 coalescing.clone(),
             )),
+            is_serving_archive: node.config.is_serving && node.config.retain_blocks.is_none(),
             body_decoder,
         };
         let network = NetworkContext {

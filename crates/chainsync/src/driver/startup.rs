@@ -39,6 +39,7 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
     node.config.serves_native_only = !node.listen_addresses.contains_key(&ProtocolKind::Chain)
         || node.protocols.chain.capabilities().answers_every_request;
     fit_connection_limits(&mut node.config)?;
+    node.store_options.body_checksums = node.config.is_serving;
     if node.config.seed == 0 {
         node.config.seed = rand::random();
     }

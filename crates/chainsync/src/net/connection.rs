@@ -22,8 +22,10 @@ use crate::input::InputSender;
 use crate::serving::{Client, Loaded};
 use crate::verifier::PayloadBuffer;
 
-/// Unsent bytes that the kernel may hold, which a request or a `Cancel` cannot overtake.
-const MAX_UNSENT_KERNEL_BYTES: u32 = 128 * 1024;
+/// Unsent bytes that the kernel may hold, which a request or a `Cancel` cannot overtake: what
+/// the connection sends in 10 ms, within these bounds. Fewer cost a wakeup for each refill.
+const MIN_UNSENT_BYTES: usize = 128 * 1024;
+const MAX_UNSENT_BYTES: usize = 2 << 20;
 /// The task yields after this much work, in bytes moved, so that no peer monopolizes a thread.
 const YIELD_BYTES: usize = 2 << 20;
 const ITERATION_COST_BYTES: usize = 32 * 1024;
@@ -41,6 +43,9 @@ pub(super) struct ConnectionTask {
     pub(super) inbox_retry_at: Option<Duration>,
     pub(super) report_at: Option<Duration>,
     outbox: Outbox,
+    /// Payload bytes sent since the last tick, and the current limit of unsent bytes.
+    sent_bytes: usize,
+    unsent_limit: usize,
     is_full_node: bool,
     hint_height: Option<u64>,
     failed_sequence: Option<u64>,
@@ -63,7 +68,7 @@ impl ConnectionTask {
             })?;
         stream.set_nodelay(true).map_err(DisconnectCause::closed)?;
         let socket = SockRef::from(&stream);
-        socket.set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES).map_err(DisconnectCause::closed)?;
+        socket.set_tcp_notsent_lowat(MIN_UNSENT_BYTES as u32).map_err(DisconnectCause::closed)?;
         let remote_ip = stream.peer_addr().map_err(DisconnectCause::closed)?.ip().to_canonical();
         let now = context.clocks.read();
         let claim = context.server.claims.lock().select_claim(service.protocol.capabilities());
@@ -80,6 +85,8 @@ impl ConnectionTask {
             inbox_retry_at: None,
             report_at: None,
             outbox: Outbox::default(),
+            sent_bytes: 0,
+            unsent_limit: MIN_UNSENT_BYTES,
             is_full_node: service.is_sidecar,
             hint_height: None,
             failed_sequence: None,
@@ -221,6 +228,7 @@ impl ConnectionTask {
         let (written, now) =
             (written.map_err(DisconnectCause::closed)?, self.context.clocks.get_uptime());
         if written.payload_length > 0 {
+            self.sent_bytes += written.payload_length;
             self.connection.record_upload(now, written.payload_length);
         }
         if let Some(length) = written.completed_length {
@@ -230,6 +238,12 @@ impl ConnectionTask {
     }
 
     fn handle_tick(&mut self, now: Duration) -> ConnectionResult {
+        let limit =
+            (std::mem::take(&mut self.sent_bytes) / 100).clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES);
+        if std::mem::replace(&mut self.unsent_limit, limit) != limit {
+            let result = SockRef::from(&self.stream).set_tcp_notsent_lowat(limit as u32);
+            result.map_err(DisconnectCause::closed)?;
+        }
         // A full node neither reads nor answers pings while it flushes its state, for minutes.
         if self.is_full_node && self.connection.is_ready() {
             return Ok(());

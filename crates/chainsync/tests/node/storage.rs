@@ -151,3 +151,22 @@ fn one_corrupt_read_starts_a_scan_that_repairs_the_rest() {
         assert!(node.read_body(height).unwrap().bytes == chain.bodies[height as usize]);
     }
 }
+
+#[test]
+fn lost_or_corrupt_checksums_are_rebuilt_from_intact_bodies_only() {
+    let (chain, directory) = create_corrupt_store();
+    let path = directory.path().join("checksums");
+    let original = fs::read(&path).unwrap();
+    assert_eq!(original.len(), 101 * 8);
+    for content in [Vec::new(), vec![0x55; original.len()]] {
+        fs::write(&path, content).unwrap();
+        let node = chain.start_node(directory.path(), &[]);
+        assert!(node.read_body(31).unwrap().bytes == chain.bodies[31]);
+        assert_eq!(node.get_status().corruption.found_blocks, 0);
+        for _ in 0..2 {
+            assert_eq!(node.read_body(30), Err(ReadError::Corrupt { height: 30 }));
+        }
+        stop_node(&node);
+        assert_eq!(fs::read(&path).unwrap()[31 * 8..][..8], original[31 * 8..][..8]);
+    }
+}
