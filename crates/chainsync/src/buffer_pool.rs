@@ -16,7 +16,7 @@ use rangemap::RangeSet;
 const HUGE_PAGE_LENGTH: usize = 2 << 20;
 /// Memory that stays unused for a whole interval is returned to the operating system. On a VM,
 /// touching it again can cost seconds per GB, so the interval outlasts the gaps between bursts.
-const TRIM_INTERVAL: Duration = Duration::from_secs(10);
+const TRIM_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Ranges are offsets in the arena.
 #[derive(Debug)]

@@ -8,8 +8,10 @@ use std::time::Duration;
 pub(crate) const COALESCING_INTERVAL: Duration = Duration::from_millis(30);
 /// Coalescing starts once delays have been harmless for this long.
 const START_DELAY: Duration = Duration::from_secs(1);
-/// A node that serves more than this part of what it downloads is a relay, which must not delay.
-const MAX_SERVED_FRACTION: f64 = 0.15;
+/// A node that serves more than this part of what it downloads needs all its threads.
+const MAX_SERVED_FRACTION: f64 = 0.75;
+/// More header bytes between two updates mean a header sync, whose requests may be in series.
+const MAX_HEADER_BYTES: u64 = 64_000;
 /// About a quarter of what one network thread can receive and verify.
 const THREAD_BYTES_PER_SECOND: f64 = 600e6;
 /// A commit covers this many bytes, or this much time.
@@ -44,7 +46,8 @@ pub(crate) struct Workload {
     /// See [`chainsync_core::Coordinator::tolerates_delay`].
     pub(crate) tolerates_delay: bool,
     pub(crate) download_rate: f64,
-    /// Total since start.
+    /// Totals since start.
+    pub(crate) header_bytes: u64,
     pub(crate) served_bytes: u64,
 }
 
@@ -54,6 +57,7 @@ pub(crate) struct CoalescingPolicy {
     urgent_at: Duration,
     /// A recent time, and the served bytes then.
     sample: (Duration, u64),
+    header_bytes: u64,
 }
 
 impl CoalescingPolicy {
@@ -70,7 +74,12 @@ impl CoalescingPolicy {
         }
         let max_served_bytes =
             MAX_SERVED_FRACTION * workload.download_rate * START_DELAY.as_secs_f64();
-        if !workload.tolerates_delay || served_bytes > max_served_bytes {
+        let header_bytes = workload.header_bytes.saturating_sub(self.header_bytes);
+        self.header_bytes = workload.header_bytes;
+        if !workload.tolerates_delay
+            || header_bytes > MAX_HEADER_BYTES
+            || served_bytes > max_served_bytes
+        {
             self.urgent_at = now;
         }
         if now < self.urgent_at + START_DELAY {
@@ -94,7 +103,8 @@ mod tests {
     fn coalescing_follows_the_rate_and_stops_for_any_urgent_work() {
         let (mut policy, mode) = (CoalescingPolicy::default(), Coalescing::default());
         let mut update = |milliseconds, tolerates_delay, download_rate, served_bytes| {
-            let workload = Workload { tolerates_delay, download_rate, served_bytes };
+            let workload =
+                Workload { tolerates_delay, download_rate, header_bytes: 0, served_bytes };
             let interval = policy.update(Duration::from_millis(milliseconds), workload, &mode);
             (mode.get_thread_count(), interval.as_millis())
         };
@@ -102,8 +112,8 @@ mod tests {
         assert_eq!(update(1000, true, 1e8, 0), (Some(1), 200));
         assert_eq!(update(1100, true, 1e9, 1_000_000), (Some(2), 48));
         assert_eq!(update(1200, true, 5e8, 1_000_000), (Some(2), 96));
-        assert_eq!(update(2000, true, 1e8, 20_000_000), (None, 0));
-        assert_eq!(update(3000, true, 1e8, 20_000_000), (Some(1), 200));
-        assert_eq!(update(3100, false, 1e8, 20_000_000), (None, 0));
+        assert_eq!(update(2000, true, 1e8, 90_000_000), (None, 0));
+        assert_eq!(update(3000, true, 1e8, 90_000_000), (Some(1), 200));
+        assert_eq!(update(3100, false, 1e8, 90_000_000), (None, 0));
     }
 }

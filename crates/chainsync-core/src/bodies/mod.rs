@@ -28,7 +28,7 @@ use crate::meter::Seconds;
 use crate::peers::link::Delivery;
 use crate::peers::{Peer, PeerTable};
 use crate::tree::{Result, Tree};
-use crate::wire::{MAX_RUN_COUNT, Message, PayloadKind};
+use crate::wire::{MAX_PIPELINED_REQUESTS, MAX_RUN_COUNT, Message, PayloadKind};
 use crate::{
     Bottleneck, Chain, Config, Counters, HeaderRecords, Memory, PeerId, Policy, RequestId, Run,
     SitesStatus, Storage,
@@ -39,6 +39,8 @@ const FILL_COUNT: u64 = MAX_RUN_COUNT as u64;
 const FILL_STEP_COUNT: usize = 16;
 /// Only the head run, and no longer queue than this, makes the congestion critical.
 const MAX_QUEUE_DELAY: Seconds = 30.0;
+/// A node that lacks fewer blocks is following the tip.
+const MIN_BULK_BLOCK_COUNT: u64 = 16;
 /// Time between two scans of all requests.
 const SCAN_INTERVAL: Seconds = 0.05;
 /// Most slots for lost bodies that no commit waits for, and for backfill.
@@ -167,6 +169,24 @@ impl Bodies {
     /// Payload bytes per second, headers included.
     pub(crate) fn get_download_rate(&self, now: Seconds) -> f64 {
         self.congestion.get_current_rate(now)
+    }
+
+    /// Whether this is a bulk download outside a fleet, which is well within the staging quota, the
+    /// memory budget and the limit of requests per peer.
+    pub(crate) fn tolerates_delay(
+        &self,
+        now: Seconds,
+        peers: &PeerTable,
+        memory: &Memory,
+        commit_limit: u64,
+    ) -> bool {
+        let (window, bytes_per_second) = (self.window(), self.get_download_rate(now));
+        commit_limit > window.get_written_height(window.consumed_height()) + MIN_BULK_BLOCK_COUNT
+            && !self.distribution.is_active()
+            && matches!(self.get_bottleneck(now), Bottleneck::Link | Bottleneck::Peers)
+            && bytes_per_second < window.quota() as f64
+            && bytes_per_second / 2.0 < memory.budget().available() as f64
+            && peers.values().all(|peer| peer.link.get_request_count() < MAX_PIPELINED_REQUESTS / 2)
     }
 
     /// What limits the download: the disk, memory, the link or the peers.

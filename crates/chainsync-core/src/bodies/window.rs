@@ -535,6 +535,10 @@ impl Window {
         bytes
     }
 
+    pub(super) fn quota(&self) -> u64 {
+        self.quota
+    }
+
     pub(super) fn set_quota(&mut self, bytes: u64) {
         self.quota = bytes;
     }

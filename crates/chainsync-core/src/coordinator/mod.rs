@@ -29,8 +29,6 @@ use crate::tree::{Result, Tree};
 use crate::wire::Message;
 use crate::{Action, Chain, Config, Counters, Event, Memory, Now, PeerId, Storage, StorageError};
 
-/// A node that lacks fewer blocks is following the tip.
-const MIN_BULK_BLOCK_COUNT: u64 = 16;
 /// Events that arrive within this time share one scheduling pass.
 const MIN_PASS_INTERVAL: Seconds = 0.005;
 /// Time between passes without events, while requests are outstanding and while none is.
@@ -203,24 +201,9 @@ impl<S: Storage> Coordinator<S> {
     /// Whether the node is downloading bodies in bulk, with no limit that a delay of its inputs by
     /// a few tens of milliseconds, or of its commits by a few hundred, would make it reach.
     pub fn tolerates_delay(&self) -> bool {
-        let (now, written_height) = (
-            self.clock.now(),
-            self.bodies.window().get_written_height(self.commit.get_consumed_height()),
-        );
-        let bytes_per_second = self.bodies.get_download_rate(now);
-        self.limit.unheld_height() > written_height + MIN_BULK_BLOCK_COUNT
-            && !self.headers.is_receiving()
-            && !self.limit.is_incomplete()
-            && matches!(
-                self.bodies.get_bottleneck(now),
-                crate::Bottleneck::Link | crate::Bottleneck::Peers
-            )
-            && bytes_per_second < self.config.staging_quota as f64
-            && bytes_per_second / 4.0 < self.memory.budget().available() as f64
-            && self
-                .peers
-                .values()
-                .all(|peer| peer.link.get_request_count() < crate::wire::MAX_PIPELINED_REQUESTS / 2)
+        let (now, limit_height) = (self.clock.now(), self.limit.unheld_height());
+        !self.limit.is_incomplete()
+            && self.bodies.tolerates_delay(now, &self.peers, &self.memory, limit_height)
     }
 
     /// Sets the least time between two commits, which is never below 20 ms.

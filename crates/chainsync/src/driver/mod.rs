@@ -124,8 +124,10 @@ impl Driver {
     fn update_coalescing(&mut self, session: &mut Session, now: Duration) {
         let (status, network) = (self.status.borrow(), &self.components.network);
         let workload = Workload {
-            tolerates_delay: session.coordinator.tolerates_delay(),
+            tolerates_delay: session.coordinator.tolerates_delay()
+                && self.components.full_node.is_none(),
             download_rate: status.sync.download_rate,
+            header_bytes: status.sync.counters.header_bytes,
             served_bytes: status.served_bytes,
         };
         let interval = self.coalescing.update(now, workload, &network.coalescing);
