@@ -37,10 +37,10 @@ pub enum StallReason {
     )]
     CheckpointMismatch { height: u64, expected: String, actual: String },
     #[error(
-        "the local clock appears to be behind: the chain of {peer_count} peer(s) continues at \
-         height {height} with a timestamp {lead_seconds} s in its future; correct the clock"
+        "the local clock appears to be behind: the header at height {height} has a timestamp \
+         {lead_seconds} s in its future; correct the clock"
     )]
-    ClockBehind { height: u64, lead_seconds: u64, peer_count: usize },
+    ClockBehind { height: u64, lead_seconds: u64 },
     #[error("no peer supplies the body at height {height} of the most-work chain")]
     BodyUnavailable { height: u64 },
     #[error(

@@ -79,7 +79,8 @@ impl<S: Storage> Coordinator<S> {
                 peer.common_height >= self.commit.durable().committed.height;
             match self.headers.get_outcome(*id) {
                 Some(Ok(())) if peer.common_height >= self.limit.unheld_height() => {
-                    summary.verified_count += 1
+                    summary.verified_count += 1;
+                    summary.at_tip_count += usize::from(peer.common_height == tip_height);
                 }
                 Some(Err(rejection)) => summary.add_rejection(&*self.chain, rejection),
                 _ => {}

@@ -86,7 +86,8 @@ impl<S: Storage> Coordinator<S> {
         let rule = WorkRule::new(&*chain, config.confirmation_depth);
         let announcer = Announcer::new(&config, (tree.get_genesis().id, tree.get_genesis().work));
         let max_tip_age = config.get_max_tip_age(&*chain);
-        let progress = Progress::new(seconds, chain.block_interval(), max_tip_age);
+        let progress =
+            Progress::new(seconds, chain.block_interval(), chain.max_future_drift(), max_tip_age);
         let mut coordinator = Self {
             bodies: Bodies::new(seconds, &config, chain.clone(), &memory, state.committed.height),
             chain,

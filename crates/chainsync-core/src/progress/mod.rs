@@ -30,6 +30,7 @@ const MIN_WORK_GROWTH: f64 = 1.2;
 #[derive(Debug)]
 pub(crate) struct Progress {
     max_tip_age: u64,
+    max_future_drift: u64,
     max_synced_lag: u64,
     updated_at: Seconds,
     state: SyncState,
@@ -59,10 +60,16 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
-    pub(crate) fn new(now: Seconds, block_interval: Duration, max_tip_age: Duration) -> Self {
+    pub(crate) fn new(
+        now: Seconds,
+        block_interval: Duration,
+        max_future_drift: Duration,
+        max_tip_age: Duration,
+    ) -> Self {
         let timeout_block_count = (SYNCED_TIMEOUT / block_interval.as_secs_f64()) as u64;
         Self {
             max_tip_age: max_tip_age.as_secs(),
+            max_future_drift: max_future_drift.as_secs(),
             max_synced_lag: MIN_SYNCED_LAG.max(timeout_block_count),
             updated_at: now,
             state: SyncState::Syncing,
@@ -157,7 +164,7 @@ impl Progress {
         let Observation { now, committer, headers, limit, .. } = observation;
         self.record_anchor_progress(observation);
         let backfill_heights = committer.find_backfill_heights();
-        let clock_fault = find_clock_fault(observation);
+        let clock_fault = self.find_clock_fault(observation);
         if backfill_heights.is_none()
             || committer.executed_height() < committer.executable_height()
                 && committer.executed_height() < committer.first_body_height()
@@ -210,6 +217,32 @@ impl Progress {
             }
             None => SyncState::Syncing,
         };
+    }
+
+    /// Blames the local clock if the stored tip is further ahead of it than any header may be, or
+    /// if a chain continues from the present into the future and no other chain ends in the present.
+    fn find_clock_fault(&self, observation: &Observation<'_>) -> Option<StallReason> {
+        let Observation { unix_seconds, headers, peers, .. } = observation;
+        let tip_lead = headers.tip_timestamp.saturating_sub(*unix_seconds);
+        if tip_lead > self.max_future_drift {
+            return Some(StallReason::ClockBehind {
+                height: headers.tip_height,
+                lead_seconds: tip_lead,
+            });
+        }
+        let (height, timestamp, parent_timestamp) = peers.future_header?;
+        let lead_seconds = timestamp.saturating_sub(*unix_seconds);
+        // Genesis may be much older than its child.
+        let is_continuous =
+            height == 1 || unix_seconds.saturating_sub(parent_timestamp) <= self.max_tip_age;
+        // Peers that share a slow clock all stop at the same header, far ahead of that clock.
+        let suspect_count =
+            if tip_lead > self.max_future_drift / 2 { peers.at_tip_count } else { 0 };
+        let witness_count = peers.verified_count - suspect_count;
+        let is_uncontested =
+            witness_count == 0 || (peers.future_count > witness_count && tip_lead > 1);
+        (lead_seconds > self.max_future_drift && is_continuous && is_uncontested)
+            .then_some(StallReason::ClockBehind { height, lead_seconds })
     }
 
     fn record_anchor_progress(&mut self, observation: &Observation<'_>) {
@@ -337,19 +370,4 @@ impl Progress {
 fn is_replaying(observation: &Observation<'_>) -> bool {
     observation.committer.executed_height() < observation.get_committed_height()
         && observation.now - observation.committer.executed_at() < STALL_TIMEOUT
-}
-
-/// A header from the future blames the local clock if no peer's chain ends without one. If some
-/// do, it takes a majority, and a tip that is itself ahead of the clock.
-fn find_clock_fault(observation: &Observation<'_>) -> Option<StallReason> {
-    let Observation { unix_seconds, headers, peers, .. } = observation;
-    let (height, timestamp) = peers.future_header?;
-    let lead_seconds = timestamp.checked_sub(*unix_seconds)?;
-    let is_corroborated =
-        peers.future_count > peers.verified_count && headers.tip_timestamp > *unix_seconds + 1;
-    (peers.verified_count == 0 || is_corroborated).then_some(StallReason::ClockBehind {
-        height,
-        lead_seconds,
-        peer_count: peers.future_count,
-    })
 }

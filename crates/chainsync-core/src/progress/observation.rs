@@ -66,10 +66,12 @@ pub(crate) struct PeerSummary {
     pub(crate) pending_claimed_at: Option<Seconds>,
     /// Peers whose whole chain is verified, and reaches the commit limit.
     pub(crate) verified_count: usize,
+    /// Those of them whose chain ends at the main tip.
+    pub(crate) at_tip_count: usize,
     /// Peers whose chain continues with a timestamp too far ahead of the local clock.
     pub(crate) future_count: usize,
-    /// The height and timestamp of the highest such header.
-    pub(crate) future_header: Option<(u64, u64)>,
+    /// The height and timestamp of the highest such header, and its parent's timestamp.
+    pub(crate) future_header: Option<(u64, u64, u64)>,
     /// The highest checkpoint that the chain of a peer contradicts.
     pub(crate) checkpoint_mismatch: Option<StallReason>,
 }
@@ -78,9 +80,10 @@ impl PeerSummary {
     /// Adds the reason for which a peer's chain was last refused.
     pub(crate) fn add_rejection(&mut self, chain: &dyn Chain, rejection: &Rejection) {
         match *rejection {
-            Rejection::FutureTimestamp { height, timestamp } => {
+            Rejection::FutureTimestamp { height, timestamp, parent_timestamp } => {
                 self.future_count += 1;
-                self.future_header = self.future_header.max(Some((height, timestamp)));
+                self.future_header =
+                    self.future_header.max(Some((height, timestamp, parent_timestamp)));
             }
             Rejection::CheckpointMismatch { height, expected, actual } => {
                 let is_highest = !matches!(

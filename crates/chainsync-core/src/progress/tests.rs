@@ -66,7 +66,12 @@ impl Fixture {
             verified_count: 1,
             ..PeerSummary::default()
         };
-        let progress = Progress::new(0.0, Duration::from_secs(1), Duration::from_secs(60));
+        let progress = Progress::new(
+            0.0,
+            Duration::from_secs(1),
+            Duration::from_secs(7200),
+            Duration::from_secs(60),
+        );
         let anchor = Anchor { min_chain_work: Work::from(1) << 90, ..Anchor::default() };
         Self { progress, committer, anchor, headers, limit_height: 100, peers, now: 0.0 }
     }
@@ -123,18 +128,28 @@ fn old_tip_ends_synced_and_then_stalls() {
 
 #[test]
 fn future_headers_blame_the_clock_only_without_better_evidence() {
-    for (future_count, verified_count, tip_lead, expected) in [
-        (1, 0, 0, ["syncing", "clock_behind"]),
-        (2, 1, 7000, ["syncing", "clock_behind"]),
-        (1, 1, 7000, ["synced"; 2]),
-        (49, 1, 0, ["synced"; 2]),
+    let (blamed, synced) = (["syncing", "clock_behind"], ["synced"; 2]);
+    for (name, [future_count, verified_count, at_tip_count], tip_lead, expected) in [
+        ("one source", [1, 0, 0], 0, blamed),
+        ("one lagging peer", [2, 1, 0], 7000, blamed),
+        ("a fleet with one clock", [2, 3, 3], 7000, blamed),
+        ("a step below the stored tip", [0, 1, 1], 200_000, blamed),
+        ("a liar that mined the tip", [1, 1, 0], 7000, synced),
+        ("many liars", [49, 1, 1], 0, synced),
+        ("a lone liar on an old tip", [1, 0, 0], -90_000, ["syncing", "stale_tip"]),
     ] {
-        let mut fixture = Fixture::new(1);
-        fixture.headers.tip_timestamp += tip_lead;
-        let future_header = Some((111, START_TIME + 8000));
-        fixture.peers =
-            PeerSummary { future_count, verified_count, future_header, ..fixture.peers };
-        assert_eq!([1.0, 8.0].map(|it| fixture.run_for(it)), expected, "{future_count} peers");
+        let (mut fixture, timestamp) =
+            (Fixture::new(1), START_TIME.saturating_add_signed(tip_lead));
+        fixture.headers.tip_timestamp = timestamp;
+        let future_header = (future_count > 0).then_some((111, START_TIME + 8000, timestamp));
+        fixture.peers = PeerSummary {
+            future_count,
+            verified_count,
+            at_tip_count,
+            future_header,
+            ..fixture.peers
+        };
+        assert_eq!([1.0, 8.0].map(|it| fixture.run_for(it)), expected, "{name}");
     }
 }
 

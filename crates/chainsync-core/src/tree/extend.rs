@@ -24,7 +24,7 @@ pub(crate) enum Rejection {
     #[error("its chain contains a block that failed execution")]
     FailedExecution,
     #[error("its chain has a timestamp in the future")]
-    FutureTimestamp { height: u64, timestamp: u64 },
+    FutureTimestamp { height: u64, timestamp: u64, parent_timestamp: u64 },
 }
 
 #[derive(Debug)]
@@ -198,8 +198,12 @@ impl<S: Storage> Tree<S> {
                 Some(Rejection::FailedExecution)
             } else {
                 let timestamp = fields.timestamp;
-                (timestamp > max_timestamp)
-                    .then_some(Rejection::FutureTimestamp { height, timestamp })
+                let parent_timestamp = ancestors.last().map_or(0, |parent| parent.timestamp);
+                (timestamp > max_timestamp).then_some(Rejection::FutureTimestamp {
+                    height,
+                    timestamp,
+                    parent_timestamp,
+                })
             };
             if rejection.is_some() {
                 return (records, rejection);
