@@ -15,7 +15,7 @@ use crate::Resolver;
 use crate::buffer_pool::BufferPool;
 use crate::coalescing::Coalescing;
 use crate::compression::Compressor;
-use crate::executor::{ExecutorContext, ExecutorLink};
+use crate::executor::ExecutorContext;
 use crate::full_node::FullNodeMonitor;
 use crate::input::InputSender;
 use crate::net::NetworkContext;
@@ -80,16 +80,17 @@ impl Components {
             Arc::new(WorkerPool::start("executor-reader", READER_COUNT, &inputs)?);
         let writers = WorkerPool::start("writer", WRITER_COUNT, &inputs)?;
         let coalescing = Arc::<Coalescing>::default();
+        let writer = Writer::new(
+            reader.store.clone(),
+            writers,
+            executor_readers.clone(),
+            coalescing.clone(),
+        );
         let verifier = Verifier {
             pool: reader.pool.clone(),
             chain: node.chain.clone(),
             workers: WorkerPool::start("verifier", count_cores().min(MAX_VERIFIER_COUNT), &inputs)?,
-            writer: Arc::new(Writer::new(
-                reader.store.clone(),
-                writers,
-                executor_readers.clone(),
-                coalescing.clone(),
-            )),
+            writer: Arc::new(writer),
             is_serving_archive: node.config.is_serving && node.config.retain_blocks.is_none(),
             body_decoder,
         };
@@ -104,13 +105,7 @@ impl Components {
             pool: reader.pool.clone(),
             verifier: Arc::new(verifier),
         };
-        let executor = ExecutorContext {
-            link: ExecutorLink::default(),
-            reader: reader.clone(),
-            workers: executor_readers,
-            executed_bytes: AtomicU64::default(),
-            read_back_bytes: AtomicU64::default(),
-        };
+        let executor = ExecutorContext::new(reader.clone(), executor_readers);
         Ok(Self {
             clocks,
             reader,

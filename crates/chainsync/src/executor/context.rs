@@ -16,3 +16,10 @@ pub(crate) struct ExecutorContext {
     pub(crate) executed_bytes: AtomicU64,
     pub(crate) read_back_bytes: AtomicU64,
 }
+
+impl ExecutorContext {
+    pub(crate) fn new(reader: Arc<BlockReader>, workers: Arc<WorkerPool>) -> Self {
+        let (link, executed_bytes, read_back_bytes) = Default::default();
+        Self { link, reader, workers, executed_bytes, read_back_bytes }
+    }
+}
