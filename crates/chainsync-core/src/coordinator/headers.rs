@@ -3,7 +3,7 @@
 use super::Coordinator;
 use crate::headers::{Context, HeaderSync, Outcome};
 use crate::hold::Challenge;
-use crate::signatures::find_rival_limit;
+use crate::signatures::find_lighter_chain_limit;
 use crate::tree::Result;
 use crate::wire::Claim;
 use crate::{Action, PeerId, Storage};
@@ -73,8 +73,12 @@ impl<S: Storage> Coordinator<S> {
             self.clock.unix_seconds(),
         );
         let signer_height = self.limit.estimate_signer_height(confirmed_height);
-        let rival_height =
-            find_rival_limit(&self.tree, &self.config, &*self.chain, self.clock.unix_seconds());
+        let rival_height = find_lighter_chain_limit(
+            &self.tree,
+            &self.config,
+            &*self.chain,
+            self.clock.unix_seconds(),
+        );
         self.signatures.expect_height(
             self.clock.now(),
             signer_height.min(rival_height),

@@ -37,7 +37,7 @@ const MIN_REFETCH_DELAY: Seconds = 2.0;
 /// Returns how far signers could have committed if they follow a lighter chain that a peer has
 /// proven, as when a liar outweighs the honest chain above the signed block. That explains missing
 /// signatures only while the signed block is as recent as the work rule requires of a commit.
-pub(crate) fn find_rival_limit(
+pub(crate) fn find_lighter_chain_limit(
     tree: &Tree<impl Storage>,
     config: &Config,
     chain: &dyn Chain,
@@ -45,7 +45,7 @@ pub(crate) fn find_rival_limit(
 ) -> u64 {
     let depth_seconds = chain.block_interval().as_secs_f64() * config.confirmation_depth as f64;
     let max_age = 2.0 * depth_seconds + config.get_max_tip_age(chain).as_secs_f64();
-    let height = tree.find_rival_height(unix_seconds.saturating_sub(max_age as u64));
+    let height = tree.find_lighter_chain_height(unix_seconds.saturating_sub(max_age as u64));
     height.map_or(u64::MAX, |height| height.saturating_sub(config.confirmation_depth))
 }
 

@@ -23,11 +23,11 @@ impl<S: Storage> Tree<S> {
 
     /// The lowest tip of a peer whose verified chain has the signed node but leaves the main log
     /// above it, provided that the signed block's timestamp is at least `min_timestamp`.
-    pub(crate) fn find_rival_height(&self, min_timestamp: u64) -> Option<u64> {
+    pub(crate) fn find_lighter_chain_height(&self, min_timestamp: u64) -> Option<u64> {
         let signed = self.pins.get(&SIGNED_PIN).filter(|node| node.log == LogId::MAIN)?;
-        let rivals =
+        let lighter_tips =
             self.pins.values().filter(|pin| pin.log != LogId::MAIN && self.has_signed_node(**pin));
-        let height = rivals.map(|pin| pin.id.height).min()?;
+        let height = lighter_tips.map(|pin| pin.id.height).min()?;
         let records = self.read_main(signed.id.height, 1).ok()?;
         (self.chain.parse_header(records.get(0).header).timestamp >= min_timestamp)
             .then_some(height)
