@@ -266,7 +266,7 @@ pub enum Event {
     ExecutorFailed { reason: String },
     /// Bodies from `height` up must not be pruned, because a consumer has yet to fetch them.
     RetainFrom { height: u64 },
-    /// Replaces [`crate::Config::staging_quota`].
+    /// Replaces [`crate::Config::staging_quota`], and caps [`crate::Config::relay_cache`].
     StagingQuota { bytes: u64 },
     /// The operator changed the peers or the anchor.
     Reload { addresses: Vec<String>, anchor: Anchor },

@@ -231,6 +231,7 @@ impl Bodies {
 
     pub(crate) fn set_staging_quota(&mut self, bytes: u64) {
         self.transfers.window.set_quota(bytes);
+        self.distribution.lower_cache_quota(bytes);
     }
 
     /// Records payload bytes of any kind.

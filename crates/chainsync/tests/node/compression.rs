@@ -60,6 +60,9 @@ fn start_compressing_peer(
     encode_frame: FrameEncoder,
 ) -> std::net::SocketAddr {
     start_mock_peer(chain, move |connection, id, payload| {
+        if !connection.may_compress {
+            return connection.send(&Message::Busy(id));
+        }
         connection.send(&Message::Compressed { id, expanded_length: payload.len() as u32 })?;
         connection.send_payload(id, PayloadKind::Bodies, &encode_frame(&payload))
     })

@@ -26,6 +26,8 @@ pub(crate) struct MockConnection {
     chain: Arc<TestChain>,
     pub(crate) stream: TcpStream,
     pub(crate) codec: Box<dyn Codec>,
+    /// Whether the node has accepted compression, which it does only with spare CPU time.
+    pub(crate) may_compress: bool,
     input: Vec<u8>,
 }
 
@@ -37,7 +39,7 @@ impl MockConnection {
         let mut output = Vec::new();
         let codec = NativeProtocol::new(&*chain.rules).create_codec(hello, &mut output);
         stream.write_all(&output)?;
-        Ok(Self { chain: chain.clone(), stream, codec, input: Vec::new() })
+        Ok(Self { chain: chain.clone(), stream, codec, may_compress: false, input: Vec::new() })
     }
 
     /// Connects as a client that has no blocks.
@@ -137,6 +139,7 @@ impl MockConnection {
                     let headers = &chain.headers[heights.start as usize..heights.end as usize];
                     self.send_payload(id, PayloadKind::Headers, &headers.concat())?;
                 }
+                Message::AcceptCompression(is_accepted) => self.may_compress = is_accepted,
                 Message::GetSkeleton { id, locator, stride } => {
                     self.send(&serve::resolve_skeleton(source, id, &locator, stride))?;
                 }

@@ -30,6 +30,10 @@ impl RelayCache {
         Self { quota, entries: VecDeque::new(), bytes: 0 }
     }
 
+    pub(super) fn lower_quota(&mut self, max_bytes: u64) {
+        self.quota = self.quota.min(max_bytes);
+    }
+
     /// Keeps the `bytes` of bodies that were just consumed, from `first_height` up.
     pub(super) fn insert(&mut self, now: Seconds, first_height: u64, bytes: u64) {
         self.bytes += bytes;

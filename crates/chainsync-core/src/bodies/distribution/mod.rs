@@ -145,6 +145,10 @@ impl Distribution {
         self.cache.evict_entries(now);
     }
 
+    pub(super) fn lower_cache_quota(&mut self, max_bytes: u64) {
+        self.cache.lower_quota(max_bytes);
+    }
+
     pub(super) fn get_relay_height(&self) -> u64 {
         self.cache.get_first_height()
     }

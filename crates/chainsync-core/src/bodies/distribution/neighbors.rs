@@ -193,7 +193,9 @@ impl Neighbors {
         (self.has_downloading_member, self.has_partner) = (false, false);
         for ((_, peer, source), neighbor) in pass.iter_peers().zip(self.neighbors.values()) {
             let is_behind = get_height(peer) < *cohort.start();
-            self.has_downloading_member |= is_downloading(pass.now(), peer);
+            // A sidecar's full node downloads too, but is no member.
+            self.has_downloading_member |=
+                peer.capabilities.answers_every_request && is_downloading(pass.now(), peer);
             // Anybody can connect and claim to be downloading.
             if neighbor.is_member(peer) && (!peer.is_inbound || source.has_delivered()) {
                 self.has_partner |= is_downloading(pass.now(), peer) && !is_behind;

@@ -9,6 +9,8 @@ use super::fixture::create_network;
 #[ignore = "needs litecoind"]
 fn killed_full_node_shows_in_status_readiness_metrics_and_log() {
     let (chain, _source, mut host) = create_network(200);
+    // The full node needs none of these slots.
+    host.sidecar.config.max_inbound_peers = Some(0);
     host.start();
     host.wait_for_chain(&chain);
     host.sidecar.wait_for_status("the sidecar is synced", |it| it.state == SyncState::Synced);
