@@ -1,20 +1,54 @@
-# Sidecar: when a block may be pruned, and which headers the full node gets
+# Sidecar: the full node as the executor
 
-## Pruning
+The first sidecar never heard from its full node. With 105 blocks that had valid proof of work and an
+excessive coinbase, it committed 5 of them. Any loopback client moved its pruning height.
 
-The sidecar must never drop a block that its full node has yet to fetch. The peer protocol has no
-acknowledgement, so the node's position has to be inferred.
+## Where it attaches
 
 | Option | Result |
 | --- | --- |
-| Prune below the highest served block, minus the node's window of 1,024 and `retain_blocks` | The first version. It passed a test with a second chainsync as the consumer, and is wrong: `litecoind` killed at height 1,500 restarts at height 0, because it writes its block index only once an hour. No fixed margin covers an hour of sync |
-| Ask the node over RPC | Needs credentials, and `getblockcount` is the height in memory, not on disk. Forcing a flush with `gettxoutsetinfo` scans the whole UTXO set. Not built |
-| Prune what was served more than a flush interval ago | Wrong when the node is down or idle in between: it writes the index only when it connects a block, and a restart resets its timer. Not built |
-| Require the interval and 17 further requests on the same connection | Chosen. The connection identifies the process, and the 17th request shows that one of the 16 in flight was processed |
+| Implement the `Executor` trait | The node would read and verify each body for the executor and again to serve it. The trait sees only blocks within the commit limit, and a rejection implies that the blocks before it were accepted. Not built |
+| Send every block with `submitblock` | Twice the bytes as hex, one call at a time. Not built |
+| A loop of its own on the executor's thread, with the same events | Chosen. The committer needed one change: a rejection may name any block and implies nothing about its ancestors, because a full node returns to its old branch |
 
-The state is one timestamp and one height in the connection, so a restart of either side resets it
-without any code, and nothing is stored. The price is disk: up to two intervals of the node's
-progress stay unpruned.
+## Finding a rejection
+
+| Option | Result |
+| --- | --- |
+| `getchaintips` | Walks the whole block index, and cannot show a block that fails a context-free check: the node does not record those. A test with `bad-txns-vout-toolarge` covers the case. Not built |
+| Ask only about the first unconnected block | It may be valid, with the invalid one above it. A test covers that too |
+| After 0.5 s without progress, `submitheader` and `submitblock` for each unconnected block in turn | Chosen. Only known consensus reasons mark a block |
+
+In the fleet demo, the `litecoind` sources disconnected every sidecar for relaying a liar's block before its
+own full node had judged it. Bitcoin peers now get only connected blocks.
+
+## Pruning
+
+| Option | Result |
+| --- | --- |
+| Prune below the highest served block, minus a margin | Wrong: `litecoind` killed at height 1,500 restarts at height 0, because it writes its block index only once an hour |
+| Wait 75 minutes and 17 further requests on one connection | Release 0.1.0. Any client counted, a reconnect restarted the wait, and the disk had to hold 150 minutes of sync |
+| Prune what is connected, and fetch it again after a crash | Up to an hour of download for each crash. Kept only as the fallback |
+| Force a flush with `gettxoutsetinfo` | Scans the whole UTXO set. Not built |
+| Force it with `scantxoutset`, and abort the scan | Chosen. It flushes first, and names the flushed block. A test kills the node four times and finds every pruned block on its disk. Regtest scans end before the abort is due, so the abort is untested |
+
+The lead is an eighth of the disk, because the store also holds one lead of unflushed blocks and up to one
+more in segments that were written out of order. It counts from the full node's tip. Counted from the
+committed height, a lead below `confirmation_depth` blocks would keep the full node from the tip.
+
+## Speed on fast peers
+
+Behind the sidecar, `litecoind` ran at 0.8 of its speed alone. It stops polling a socket whose unprocessed
+messages exceed 5 MB, and with no other peer to wake it, it resumes only at its next 50 ms timeout.
+
+| Option | `unshaped` |
+| --- | --- |
+| Release 0.1.0 | 172, 208 and 214 MB/s |
+| The same with `-maxreceivebuffer=64000` | 288 against 217 MB/s, in one shorter run on a loaded machine. That confirmed the cause, but operators would have to know it |
+| At most 4.9 MB unacknowledged, with pings as acknowledgements | Chosen: 328, 300 and 305 MB/s, against 280, 227 and 235 MB/s alone |
+
+Exempting the whole sidecar listener from bans took `hostile` from 50 to 60 s, because the flooding peer
+reconnected after each violation. Only the address that a full node connects from is exempt.
 
 ## Headers ahead of bodies
 
@@ -39,14 +73,3 @@ setup. With `is_transient = true`, it reached about 5,100.
 
 `litecoind` also needs a tip less than a day old, or it asks only one peer for headers and so
 downloads from only that one. `compare` sets the tip's timestamp.
-
-## No backpressure
-
-The sidecar downloads at its own pace. The question was whether that can lose blocks or grow memory.
-It cannot: the lead is on disk, a connection's request queue has a fixed limit, and the retained
-height starts at 0. With no full node at all, `retain_blocks = 10` and a 64 MiB budget, a sidecar
-synced 2 GB with a peak RSS of 69 MB and pruned nothing.
-
-A limit on the lead was not built. The default is an archive, which stores everything anyway. A pruned
-sidecar must also hold up to two flush intervals of the full node's progress, which no limit on the
-lead bounds.
