@@ -28,7 +28,7 @@ pub const MAX_PARTIAL_BODY_COUNT: usize = 32;
 /// Most signatures in one [`Message::Signatures`], which keeps it within 1 KiB.
 pub const MAX_SIGNATURE_COUNT: usize = 7;
 /// Most entries in one [`Message::Importers`].
-pub const MAX_IMPORTER_COUNT: usize = 16;
+pub const MAX_IMPORTER_COUNT: usize = 36;
 /// Most blocks in one body request.
 pub const MAX_RUN_COUNT: u32 = 1024;
 /// Most body bytes in a request for more than one block.
@@ -137,6 +137,8 @@ pub struct Importer {
     pub id: u64,
     /// Where it gets the bodies.
     pub access: SourceAccess,
+    /// Whether it counts itself among the importers. If not, it is a spare.
+    pub is_elected: bool,
     /// Where headers have no body length, it proposes stripes of two to this power of blocks.
     pub stripe_exponent: u8,
     /// Time since the node itself made the statement; 0 only if that node is the sender.

@@ -80,7 +80,7 @@ impl<'a> FrameWriter<'a> {
 
     fn put_importer(self, entry: &Importer) -> Self {
         self.put_u64(entry.id)
-            .put_bytes(&[entry.access as u8, entry.stripe_exponent])
+            .put_bytes(&[entry.access as u8, entry.is_elected.into(), entry.stripe_exponent])
             .put_bytes(&entry.age_milliseconds.to_le_bytes())
     }
 
@@ -250,14 +250,14 @@ impl<'a> FrameReader<'a> {
     }
 
     fn read_importer(&mut self) -> Result<Importer, WireError> {
-        let (id, [access, stripe_exponent]) = (self.read_u64()?, self.read_array()?);
+        let (id, [access, elected, stripe_exponent]) = (self.read_u64()?, self.read_array()?);
         let access = match access {
             0 => SourceAccess::InOwnSite,
             1 => SourceAccess::Remote,
             _ => SourceAccess::ThroughOtherSites,
         };
         let age_milliseconds = u16::from_le_bytes(self.read_array()?);
-        Ok(Importer { id, access, stripe_exponent, age_milliseconds })
+        Ok(Importer { id, access, is_elected: elected != 0, stripe_exponent, age_milliseconds })
     }
 
     fn read_signature(&mut self) -> Result<BlockSignature, WireError> {

@@ -69,6 +69,7 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
                 id: rng.random(),
                 access: SourceAccess::Remote,
                 stripe_exponent: rng.random(),
+                is_elected: true,
                 age_milliseconds: rng.random()
             };
             get_length(16)

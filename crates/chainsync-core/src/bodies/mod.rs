@@ -323,7 +323,9 @@ impl Bodies {
         for attempt in slot.attempts.clone() {
             transfers.cancel(peers, attempt.peer, attempt.id);
         }
-        self.hedger.add_useful_bytes(length as f64);
+        // In a fleet, each duplicate also takes an uplink that another member needs.
+        let share = if self.distribution.is_active() { 0.25 } else { 1.0 };
+        self.hedger.add_useful_bytes(share * length as f64);
         transfers.window.complete(run, length)
     }
 

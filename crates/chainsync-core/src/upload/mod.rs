@@ -29,7 +29,7 @@ const CONTENTION_PERIOD: Duration = Duration::from_secs(1);
 const PROBE_DURATION: Duration = RATE_WINDOW.saturating_mul(2);
 /// Above this part of the backlog limit, content that was requested within the following time is
 /// refused. Its first receiver will relay it, and the uplink sends something new instead.
-const REPEAT_BACKLOG_FRACTION: f64 = 0.5;
+const REPEAT_BACKLOG_FRACTION: f64 = 0.25;
 const REPEAT_SECONDS: f64 = 0.6;
 const MAX_RECENT_COUNT: usize = 512;
 
@@ -216,10 +216,10 @@ mod tests {
         let mut scheduler = UploadScheduler::default();
         let mut admit =
             |peer, pieces| scheduler.try_admit(Duration::ZERO, PeerId(peer), (UNIQUE.0, pieces));
-        // Peer 2 has the turn to exceed the limits.
+        // Peer 1 has the turn to exceed the limits.
         let actual =
             [(0, 1), (1, 1), (2, 1), (3, 3), (4, 2)].map(|(peer, pieces)| admit(peer, pieces));
-        assert_eq!(actual, [true, true, true, false, true]);
+        assert_eq!(actual, [true, true, false, false, true]);
     }
 
     #[test]

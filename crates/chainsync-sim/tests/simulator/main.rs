@@ -4,6 +4,7 @@ mod chaos;
 mod commits;
 mod discarded_headers;
 mod fixture;
+mod fleet;
 mod header_sync;
 mod late_bodies;
 mod local_faults;

@@ -22,3 +22,8 @@ fn check_workloads(workload: Workload, seed_count: u64) {
 fn random_single_nodes_keep_the_promises_and_never_beat_the_bound() {
     check_workloads(Workload::Single, 30);
 }
+
+#[test]
+fn random_fleets_keep_the_promises_and_never_beat_the_bound() {
+    check_workloads(Workload::Fleet, 4);
+}

@@ -97,6 +97,7 @@ impl FakeMember {
             id,
             access: SourceAccess::InOwnSite,
             stripe_exponent: 0,
+            is_elected: true,
             age_milliseconds: 0,
         };
         Some(Message::Importers(ids.take(MAX_IMPORTER_COUNT).map(create_entry).collect()))

@@ -16,7 +16,7 @@ use crate::peers::Peer;
 
 /// The horizon has this much download time of missing bodies, within the following counts. Members
 /// can keep each other's uplinks busy only if they hold different bodies.
-const HORIZON_TIME: Seconds = 8.0;
+const HORIZON_TIME: Seconds = 12.0;
 const MIN_STRIPE_COUNT: usize = 64;
 const MAX_STRIPE_COUNT: usize = 1024;
 /// Members that are up to this many horizons apart share their importers.

@@ -134,7 +134,7 @@ impl Imports {
         }
         let mut suppliers = collect_suppliers(pass, neighbors, |role| role != Role::LocalRelay);
         let share =
-            if is_shared { 1.0 } else { 1.0 / election.iter_importers().len().max(1) as f64 };
+            if is_shared { 1.0 } else { 1.0 / election.iter_importers().count().max(1) as f64 };
         for stripe in stripes {
             let height = stripe.last_height();
             let is_overdue = !is_shared

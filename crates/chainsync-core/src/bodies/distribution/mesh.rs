@@ -10,6 +10,7 @@ use crate::bodies::pass::Pass;
 use crate::meter::Seconds;
 use crate::peers::link::TransferState;
 use crate::tree::Result;
+use crate::wire::MAX_RUN_BYTES;
 
 /// Requests in flight: at least this many, and as many as take the link this long plus a round
 /// trip. More make each hop slower; fewer leave the downlink idle behind crowded uplinks.
@@ -18,9 +19,9 @@ const REQUEST_TIME: Seconds = 0.3;
 /// The requests to a relay below this part of the download rate are not counted.
 const MIN_RATE_FRACTION: f64 = 0.01;
 /// A stripe that one relay holds precedes a common one that is due up to this much sooner.
-const RARITY_LEAD: Seconds = 3.0;
+const RARITY_LEAD: Seconds = 10.0;
 /// A random part of that lead, which makes members fetch different stripes.
-const RARITY_JITTER: f64 = 0.3;
+const RARITY_JITTER: f64 = 0.5;
 /// A stripe is fetched earlier by this multiple of the time that it takes the link.
 const LENGTH_LEAD_FACTOR: f64 = 2.0;
 /// A pass ends after this many stripes without a free holder, which bounds its cost.
@@ -41,7 +42,9 @@ pub(super) fn request_from_relays(
     let available = horizon.iter().filter(|stripe| stripe.holders.local_count > 0);
     let mut stripes: Vec<_> = available
         .map(|stripe| {
-            let rarity = f64::from(stripe.holders.local_count).sqrt().recip();
+            // A stripe that only slow or failing relays hold is not worth an early request.
+            let rarity = f64::from(stripe.holders.is_arriving)
+                / f64::from(stripe.holders.local_count).sqrt();
             let lead = RARITY_LEAD * (rarity + RARITY_JITTER * rng.random::<f64>());
             ((stripe.distance - LENGTH_LEAD_FACTOR * stripe.length) / rate - lead, stripe)
         })
@@ -77,6 +80,7 @@ fn count_free_requests(pass: &Pass, neighbors: &Neighbors) -> f64 {
             round_trip_sum += source.requests.len() as f64 * peer.link.round_trip;
         }
     }
+    let length = pass.window().mean_length().min(pass.max_part_length.max(MAX_RUN_BYTES as f64));
     let time = REQUEST_TIME + round_trip_sum / f64::max(request_count, 1.0);
-    (time * rate / pass.window().mean_length()).max(MIN_REQUEST_COUNT) - request_count
+    (time * rate / length).max(MIN_REQUEST_COUNT) - request_count
 }

@@ -41,7 +41,9 @@ const OVERFLOW_DELAY: Seconds = 3.0;
 /// Remote sources are probed only if no site has found a source of its own within this time.
 const REMOTE_PROBE_DELAY: Seconds = 0.5;
 /// One request takes the link at most about this long.
-const PART_TIME: Seconds = 0.02;
+const PART_TIME: Seconds = 0.015;
+/// After this long below two thirds of the link's rate, a node no longer defers to better access.
+const STARVATION_TIME: Seconds = 0.5;
 /// Sooner, and a late import would make every node fetch the head run from the sources.
 const HEDGE_DELAY: Seconds = 6.0;
 /// The estimate of the link's rate is a maximum that decays with this time constant.
@@ -68,6 +70,9 @@ pub(super) struct Distribution {
     /// The rate from local relays, and when it was last adequate.
     relay_meter: Meter,
     relays_adequate_at: Seconds,
+    /// When the site last kept up with the others, and when it last had not for a while.
+    supplied_at: Seconds,
+    starved_at: Seconds,
     updated_at: Seconds,
     /// When the list was last sent, and its importers.
     gossip: (Seconds, Vec<u64>),
@@ -93,6 +98,8 @@ impl Distribution {
             link_rate: 1.0,
             relay_meter: Meter::new(1.0),
             relays_adequate_at: 0.0,
+            supplied_at: 0.0,
+            starved_at: f64::MIN,
             updated_at: f64::MIN,
             gossip: (f64::MIN, Vec::new()),
         }
@@ -127,10 +134,16 @@ impl Distribution {
             Message::NotFound(request) => neighbor.handle_reply(now, *request),
             Message::Importers(entries) => {
                 neighbor.has_sent_list = true;
+                let own_entry = entries.iter().find(|entry| entry.age_milliseconds == 0);
+                neighbor.importer_id = neighbor.importer_id.or(own_entry.map(|entry| entry.id));
                 neighbor.is_near_source =
                     entries.first().is_some_and(|it| it.access == SourceAccess::InOwnSite);
                 if neighbor.has_relevant_list {
-                    self.election.merge_list(now, entries, neighbor.is_local());
+                    self.election.merge_list(
+                        now,
+                        entries,
+                        (neighbor.importer_id, neighbor.is_local()),
+                    );
                 }
             }
             _ => {}
@@ -198,7 +211,7 @@ impl Distribution {
         let has_work = self.is_active() || pass.window().get_requestable_head().is_some();
         if !(self.neighbors.has_partner() && has_work) {
             (self.active_since, self.relays_adequate_at) = (None, now);
-            self.election.update(now, None, 0);
+            self.election.update(now, (None, 0), |_| false);
             self.horizon.clear();
             return self.send_list(pass);
         }
@@ -209,18 +222,39 @@ impl Distribution {
         {
             self.relays_adequate_at = now;
         }
-        for id in self.timers.advance(
-            elapsed,
-            (self.link_rate, pass.window().mean_length()),
-            &self.election,
-            self.horizon.iter(),
-        ) {
-            tracing::debug!(now, id, own = self.election.own_id(), "suspended an importer");
-            self.election.suspend(now, id);
-        }
+        self.suspend_importers(now, elapsed, pass.window().mean_length());
         self.update_election(pass);
         let exponent = self.election.find_stripe_exponent().unwrap_or(self.stripe_exponent);
         self.horizon.advance(pass.window(), rate, &self.election, exponent);
+    }
+
+    fn suspend_importers(&mut self, now: Seconds, elapsed: Seconds, mean_length: f64) {
+        let Self { timers, election, horizon, link_rate, .. } = self;
+        let has_source = self.access.is_some_and(|it| it != SourceAccess::ThroughOtherSites);
+        let mut ids = timers.advance(
+            elapsed,
+            (*link_rate, mean_length),
+            (election, has_source),
+            horizon.iter(),
+        );
+        let head = horizon.iter().next().filter(|it| has_source || it.holders.is_in_other_site);
+        ids.extend(timers.charge_head_wait(
+            elapsed,
+            *link_rate,
+            election.iter_importers().count(),
+            head,
+        ));
+        ids.retain(|id| *id != election.own_id());
+        for id in ids {
+            tracing::debug!(now, id, "suspended an importer");
+            election.suspend(now, id, timers.has_delivered(id));
+        }
+        if timers.poll_unproven_timeout() {
+            tracing::warn!(
+                "elected importers deliver nothing, so only direct peers may now be elected"
+            );
+            election.distrust_forwarding(now);
+        }
     }
 
     fn update_election(&mut self, pass: &mut Pass) {
@@ -230,10 +264,20 @@ impl Distribution {
         if (ideal_exponent - f64::from(self.stripe_exponent)).abs() > 1.5 {
             self.stripe_exponent = ideal_exponent.round() as u8;
         }
+        // An importer's claim to better access must not keep the site slower than other sites.
+        let is_importable =
+            self.horizon.iter().next().is_some_and(|it| it.holders.is_in_other_site);
+        if !is_importable || 1.5 * pass.congestion.get_current_rate(now) > self.link_rate {
+            self.supplied_at = now;
+        } else if now - self.supplied_at > STARVATION_TIME {
+            self.starved_at = now;
+        }
+        let is_starved = now - self.starved_at < LINK_RATE_DECAY_TIME;
         self.access = find_access(pass, &self.neighbors, &self.election);
-        self.election.update(now, self.access, self.stripe_exponent);
-        let is_elected = self.election.iter_importers().any(|id| id == self.election.own_id());
-        self.elected_at = is_elected.then(|| self.elected_at.unwrap_or(now));
+        self.election.update(now, (self.access, self.stripe_exponent), |id| {
+            !is_starved && self.timers.is_delivering(id)
+        });
+        self.elected_at = self.election.is_elected().then(|| self.elected_at.unwrap_or(now));
         self.send_list(pass);
     }
 

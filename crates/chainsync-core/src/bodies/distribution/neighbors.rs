@@ -45,6 +45,8 @@ pub(super) struct Neighbor {
     identity: (IpAddr, u64),
     /// Whether it has sent a list of volunteers.
     pub(super) has_sent_list: bool,
+    /// The first id under which it volunteered itself.
+    pub(super) importer_id: Option<u64>,
     /// Whether that list says that its site has a source.
     pub(super) is_near_source: bool,
     is_local: bool,
@@ -108,6 +110,7 @@ impl Neighbors {
             is_local,
             identity: (peer.address.ip(), node_id),
             has_sent_list: false,
+            importer_id: None,
             is_near_source: false,
             site,
             round_trip,

@@ -17,7 +17,7 @@ use crate::tree::Result;
 use crate::wire::MAX_PIPELINED_REQUESTS;
 
 /// A run waits for a holder without credit if every other would be this much later.
-const CREDIT_WAIT: Seconds = 1.0;
+const CREDIT_WAIT: Seconds = 2.0;
 /// A holder is in time if twice its estimate is at most this much later than due.
 const ARRIVAL_SLACK: Seconds = 0.5;
 /// A longer slot is requested in pieces, so holders are compared for this length.

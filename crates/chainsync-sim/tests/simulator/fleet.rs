@@ -1,0 +1,62 @@
+//! Fleets in sites: copies, takeover and the relay cache.
+
+use std::time::Duration;
+
+use chainsync_sim::scenario::{Report, run_scenario};
+use chainsync_testbed::scenario::Outcome;
+
+const ARCHIVES: &str = "{ behavior = 'honest', count = 2, bandwidth = '3MB/s', latency = '2ms' }";
+
+/// Runs `node_count` nodes, each of which needs 25 s alone.
+fn run_fleet(protocol: &str, node_count: usize, liars: &str, other_keys: &str) -> Report {
+    let text = format!(
+        "peers = [{ARCHIVES}, {liars}]
+        {other_keys}
+        [chain]
+        protocol = '{protocol}'
+        blocks = 256
+        confirmation_depth = 6
+        body_size = {{ distribution = 'lognormal', mean = '300kB' }}
+        [node]
+        count = {node_count}
+        latency = '2ms'
+        downlink = '3MB/s'
+        uplink = '3MB/s'
+        retain_blocks = 5"
+    );
+    let report = run_scenario(toml::from_str(&text).unwrap(), Duration::from_millis(10)).unwrap();
+    assert!(report.outcome == Outcome::Tip && report.violation.is_none(), "{report}");
+    report
+}
+
+#[test]
+fn each_site_imports_about_one_copy_by_config_or_by_round_trips() {
+    for (protocol, is_configured) in [("native", true), ("native", false), ("bitcoin", true)] {
+        let sites =
+            format!("sites = {{ count = 2, latency = '80ms', in_node_config = {is_configured} }}");
+        let report = run_fleet(protocol, 12, "", &sites);
+        let copies = [report.cross_site_copies, report.source_egress_ratio];
+        assert!(copies.iter().all(|it| (0.9..1.5).contains(it)), "{protocol} {sites}: {report}");
+    }
+}
+
+#[test]
+fn honest_nodes_take_over_from_false_importers() {
+    for (node_count, forged_count) in [(6, 0), (6, 16), (1, 16)] {
+        let liars = format!(
+            "{{ behavior = 'fake-member', count = 3, forged_importer_count = {forged_count}, \
+             bandwidth = '100kB/s' }}"
+        );
+        // Without a takeover, each of their stripes waits for the 6 s hedge of the head run.
+        let report = run_fleet("native", node_count, &liars, "");
+        assert!(report.efficiency > 0.4, "{node_count} nodes, {liars}: {report}");
+    }
+}
+
+#[test]
+fn late_node_catches_up_from_the_relay_caches_of_pruned_members() {
+    let events =
+        "events = [{ at = '0s', action = 'kill', target = 'node', count = 1, duration = '15s' }]";
+    let report = run_fleet("native", 6, "", events);
+    assert!(report.source_egress_ratio < 1.5 && report.tight_efficiency > 0.8, "{report}");
+}
