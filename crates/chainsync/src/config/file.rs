@@ -32,6 +32,7 @@ pub struct ConfigFile {
     #[serde(deserialize_with = "deserialize_local_address")]
     pub listen_address: Option<SocketAddr>,
     /// Where to serve the native protocol, whatever the chain.
+    #[serde(deserialize_with = "deserialize_local_address")]
     pub native_listen_address: Option<SocketAddr>,
     /// Where the HTTP API listens.
     #[serde(deserialize_with = "deserialize_local_address")]

@@ -171,6 +171,18 @@ fn check_prints_every_key_with_its_effective_value() {
 }
 
 #[test]
+fn every_local_address_accepts_localhost_and_surrounding_spaces() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("node.toml");
+    let lines = "listen_address = ' Localhost:1 '\nnative_listen_address = ' Localhost:2 '\n\
+                 api_address = ' Localhost:3 '";
+    fs::write(&path, format!("{REGTEST_KEYS}{lines}")).unwrap();
+    let file = Settings::load(&path, [], &Default::default()).unwrap().file;
+    let expected = [1, 2, 3].map(|port| Some(([127, 0, 0, 1], port).into()));
+    assert_eq!([file.listen_address, file.native_listen_address, file.api_address], expected);
+}
+
+#[test]
 fn config_errors_never_show_a_password() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("node.toml");
