@@ -43,7 +43,7 @@ way twice, and caused five wakeups of about 30 µs.
 
 The wide BLAKE3 is latency-bound code made throughput-bound. In the machine's slow phases, probably a
 busy SMT sibling, both it and the library cost about 0.21. Unrolling its rounds was slower (0.16),
-and a version whose helpers were not all inlined cost 0.53. Once bodies were hashed in the CPU cache it
+and a version whose inner functions were not all inlined cost 0.53. Once bodies were hashed in the CPU cache it
 gained nothing: in alternating runs of 60,000 blocks on an idle machine, the process used 0.61, 0.60
 and 0.55 with it, and 0.57, 0.50 and 0.52 with the `blake3` crate. It is in commit `b097842`.
 

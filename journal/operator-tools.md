@@ -33,3 +33,12 @@ normalizing them would have put Unicode tables into consensus. Two rejections di
 
 A second Ctrl-C used to abort a shutdown. A wrapper that forwards the signal delivers one Ctrl-C twice,
 so the shutdown now ignores signals and has a 20 s timeout instead.
+
+A second pass, over 90 variants of a config with the fleet and sidecar keys, an anchor with signers, a
+signing key and a scenario, found no misreading. Trying spaces around each new value found that
+`native_listen_address` refused them and `localhost`, unlike the other two local addresses.
+
+## The systemd unit
+
+It was run on Debian 12 with systemd 252: start, sync, restart after `SIGKILL`, reload with a valid and an
+invalid config, and stop. `systemd-analyze security` rates its exposure 1.2.

@@ -53,7 +53,7 @@ backlog and costs no rate. Waking every waiter after each write cost 0.28 CPU s/
 | 16 MiB segments | 2.36, 2.99, 2.60 | 0.20 | 125,000 files for 2 TB |
 | 256 MiB segments | 2.83, 3.27, 2.61 | 0.14 | A little better, but four times the least disk use of a node; 64 MiB kept |
 | Pruned, segments removed | 2.12, 2.26, 1.81 | 0.18 | |
-| Pruned, segments reused | 2.88, 3.09, 2.55 | 0.16 | Default: 37% faster, in all six pairs of two sessions |
+| Pruned, segments reused | 2.88, 3.09, 2.55 | 0.16 | Default: 37% faster, in all six pairs of two series |
 
 Preallocation was a wrong guess as a gain, because this disk needs no concurrency. With four writes in flight `fio`
 does show it (1.4-1.6 GB/s without, 1.9-2.1 with), and it moves `ENOSPC` to the start of a segment.

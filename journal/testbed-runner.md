@@ -50,3 +50,8 @@ socket, which the kernel releases on exit, and uses constant ports.
 An event at a fixed time can miss a short run on a fast machine, or hit a node that has not started on
 a slow one, and the scenario then passes without testing anything. `at_height` ties the fault to
 progress, and `min_event_count` fails a run in which it never happened.
+
+## cgroup v2
+
+`scenarios/ci/small_budget_cgroup.toml` was run on v2 in an emulated guest with Linux 6.1. Its peak was
+74 MB of 134 MB.

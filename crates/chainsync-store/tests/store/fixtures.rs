@@ -1,4 +1,4 @@
-//! A seeded chain, and helpers that move it into a store.
+//! A seeded chain, and functions that move it into a store.
 
 use std::io;
 use std::ops::{Range, RangeInclusive};
