@@ -297,7 +297,7 @@ impl Scheduler<'_> {
     }
 
     /// Asks for the next segment that nobody is fetching. Returns whether to call again.
-    fn request_lookahead<S>(
+    fn request_lookahead<S: Storage>(
         &mut self,
         context: &mut Context<'_, S>,
         session: &mut Session,
@@ -310,7 +310,8 @@ impl Scheduler<'_> {
             && link.get_request_count() < MAX_PIPELINED_REQUESTS / 2;
         // A whole segment would delay the rest of the one that this peer is linking in parts.
         let is_linking = compute_header_count(peer) < STRIDE
-            && session.jobs.values().any(|job| job.kind == JobKind::Linked);
+            && (!context.tree.is_ancestor(context.tree.get_pin(session.id), self.pass.leader)
+                || session.jobs.values().any(|job| job.kind == JobKind::Linked));
         let Strategy::Skeleton(skeleton) = &mut session.strategy else { return false };
         if !has_credit || is_linking {
             return false;
