@@ -52,7 +52,8 @@ Faults of the first version, all found by `chainsync-sim chaos --profile forks`:
 | The fork arrived after a hold had begun, and the shared grace period was over | Time in which a peer kept up with the leading chain does not count |
 | A Bitcoin poll counted as a challenge, and had its connection replaced | Polls are no claims |
 | Slow Bitcoin peers that had nothing more to prove delayed the first commit by 2.5 s | Their grace counts from the connection once their claimed height is reached: 7.7 s to 5.5 s in one workload |
+| A branch heavier than the honest chain was held for 22 s and then failed execution, which left 2 s for the honest proof | Lighter chains are fetched once a hold has lasted 4 s. A second deadline would break the 30 s |
+| A slow honest peer spent 4 s on a lookahead segment, which a reorg voided | A slow peer on a fork gets only headers that link at once |
 
-Forged commits in that profile fell from 3 in 4,000 seeds to none in seeds 0 to 8,000. Seed 12322 still
-loses: a branch heavier than the honest chain uses 22 s of the gap and then fails execution, which leaves
-2 s for the honest proof. A second deadline would break the 30 s, and that liar is far beyond the rule.
+Forged commits in that profile fell from 3 in 4,000 seeds to none in seeds 0 to 8,000; the last two rows
+came from later seeds.

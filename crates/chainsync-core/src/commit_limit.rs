@@ -149,6 +149,11 @@ impl CommitLimit {
         Ok(())
     }
 
+    /// See [`Hold::is_prolonged`].
+    pub(crate) fn is_hold_prolonged(&self, now: Seconds) -> bool {
+        self.signed_height.is_none() && self.hold.is_prolonged(now)
+    }
+
     /// Releases the blocks that none of `challenges` can displace in time.
     pub(crate) fn update_hold(
         &mut self,

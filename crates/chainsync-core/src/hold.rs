@@ -93,6 +93,11 @@ impl Hold {
         self.height
     }
 
+    /// Whether blocks have been held for longer than [`MIN_HOLD_DURATION`].
+    pub(crate) fn is_prolonged(&self, now: Seconds) -> bool {
+        self.is_holding && self.held_at.is_some_and(|held_at| now - held_at > MIN_HOLD_DURATION)
+    }
+
     /// Makes the blocks above `height` subject to the hold again.
     pub(crate) fn lower_to(&mut self, height: u64) {
         self.height = self.height.min(height);

@@ -22,6 +22,7 @@ impl<S: Storage> Coordinator<S> {
             memory: &self.memory,
             irreversible_height: self.commit.irreversible_height(),
             released: self.commit.durable().released,
+            is_hold_prolonged: self.limit.is_hold_prolonged(self.clock.now()),
             download_rate: self.bodies.get_download_rate(self.clock.now()),
         };
         let result = step(&mut self.headers, &mut context);

@@ -49,6 +49,9 @@ pub(crate) struct Context<'a, S> {
     pub(crate) released: BlockId,
     /// Recent payload bytes per second from all peers.
     pub(crate) download_rate: f64,
+    /// Whether a long hold keeps the best chain from execution. It may fail that just before the
+    /// deadline, so lighter chains are fetched meanwhile.
+    pub(crate) is_hold_prolonged: bool,
 }
 
 impl<S: Storage> Context<'_, S> {

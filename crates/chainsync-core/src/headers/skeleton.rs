@@ -227,9 +227,10 @@ impl Scheduler<'_> {
         let Pass { leader, ref low_work_peers, .. } = *self.pass;
         session.request_skeleton(context, leader)?;
         let throttle = low_work_peers.get_throttle(session.id);
-        if throttle == Some(Throttle::Paused)
-            || !context.is_worth_proving(&context.peers[&session.id].claim, leader)
-        {
+        let peer = &context.peers[&session.id];
+        let is_needed = context.is_worth_proving(&peer.claim, leader)
+            || (context.is_hold_prolonged && !peer.is_inbound);
+        if throttle == Some(Throttle::Paused) || !is_needed {
             return Ok(());
         }
         let length = self.request_linked(context, session)?;
