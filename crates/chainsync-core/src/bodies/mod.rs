@@ -41,6 +41,8 @@ const FILL_STEP_COUNT: usize = 16;
 const MAX_QUEUE_DELAY: Seconds = 30.0;
 /// A node that lacks fewer blocks is following the tip.
 const MIN_BULK_BLOCK_COUNT: u64 = 16;
+/// With more blocks above it, the commit limit is waiting for headers, and requests do not pause at it.
+const MAX_UNCONFIRMED_COUNT: u64 = 2000;
 /// Time between two scans of all requests.
 const SCAN_INTERVAL: Seconds = 0.05;
 /// Most slots for lost bodies that no commit waits for, and for backfill.
@@ -431,6 +433,8 @@ impl Bodies {
     ) -> Result<bool> {
         self.queue_repairs(&mut context, committer)?;
         let window = &mut self.transfers.window;
+        let is_limit_final =
+            max_height < context.commit_limit.saturating_add(MAX_UNCONFIRMED_COUNT);
         if self.policy.low_water_refill {
             if self.refill_height <= window.consumed_height() + LOW_WATER_MARK {
                 self.refill_height = window.consumed_height() + HIGH_WATER_MARK;
@@ -438,7 +442,7 @@ impl Bodies {
             max_height = max_height.min(self.refill_height);
         }
         for _ in 0..FILL_STEP_COUNT {
-            window.update_limit(context.commit_limit);
+            window.update_limit(if is_limit_final { context.commit_limit } else { u64::MAX });
             let end_height = window.end_height();
             if end_height >= max_height || !committer.needs_new_bodies() || !window.has_room() {
                 return Ok(false);

@@ -20,7 +20,7 @@ const REFUSAL_TOLERANCE: Seconds = 2.0;
 const MAX_REFUSAL_INTERVAL: Seconds = 0.3;
 /// A peer may have this multiple of its verified bytes in flight.
 const CREDIT_GROWTH: f64 = 8.0;
-/// A shorter reply earns as much credit as one of this length.
+/// A shorter reply, or none, earns as much credit as one of this length.
 const MIN_CREDITED_LENGTH: f64 = 16_384.0;
 
 /// A peer's failures. It outlives the connection, so that reconnecting gains a liar nothing.
@@ -94,7 +94,7 @@ impl Source {
     /// Most body bytes that it may have in flight, besides one request.
     pub(super) fn get_max_credit(&self) -> f64 {
         let is_failing = self.record.failure_count > 1 || self.get_refusal_time() > 0.0;
-        if is_failing { 0.0 } else { CREDIT_GROWTH * self.verified_bytes }
+        if is_failing { 0.0 } else { CREDIT_GROWTH * self.verified_bytes.max(MIN_CREDITED_LENGTH) }
     }
 
     pub(super) fn get_memory_class(&self) -> MemoryClass {

@@ -223,7 +223,8 @@ impl Link {
         self.active_id = id;
         // Without request ids, a header reply may really answer an earlier, withdrawn request.
         let is_headers = |pending: &&Pending| pending.kind == Some(PayloadKind::Headers);
-        let first_sent_at = self.queue.iter().find(is_headers).map(|pending| pending.sent_at);
+        let first_sent_at =
+            self.queue.iter().take(index + 1).find(is_headers).map(|pending| pending.sent_at);
         let pending = &mut self.queue[index];
         if let Some(sent_at) = first_sent_at.filter(|_| is_headers(&&*pending)) {
             pending.sent_at = sent_at;
