@@ -16,7 +16,7 @@ const MAX_SAMPLE_TIME: Seconds = 1.0;
 const MIN_SAMPLE_BYTES: f64 = 50e3;
 /// Rates that differ by less than this part count as equal.
 const RATE_TOLERANCE: f64 = 0.12;
-const INITIAL_TRANSFER_COUNT: f64 = 4.0;
+const INITIAL_TRANSFER_COUNT: f64 = 3.0;
 /// Fewer low samples are ignored: transfers of equal length end together, and the next start slowly.
 const MIN_LOW_SAMPLE_COUNT: u64 = 3;
 /// Growth of an expiring saturation point with each sample.

@@ -145,7 +145,8 @@ impl HeadMonitor {
             }
         });
         let Some(best) = progress.iter().find(|it| it.is_delivering) else { return Ok(Vec::new()) };
-        let gap = now - self.since + best.arrival;
+        let body = BodyProgress::new(pass, self.get_slot(pass).run, best);
+        let gap = now - self.since + body.arrival;
         if allowance.is_some_and(|bytes| {
             progress.iter().skip(1).map(|it| it.received_bytes).sum::<f64>() > bytes
         }) {
@@ -156,8 +157,8 @@ impl HeadMonitor {
             self.delay = gap - pass.executor_backlog;
         }
         let is_due = now - self.shed_at.max(self.since + FAN_OUT_AGE) > SHEDDING_INTERVAL;
-        Ok(if is_due && now + best.arrival > self.get_deadline() {
-            self.shed_transfers(pass, best)
+        Ok(if is_due && now + body.arrival > self.get_deadline() {
+            self.shed_transfers(pass, best, &body)
         } else {
             Vec::new()
         })
@@ -182,7 +183,7 @@ impl HeadMonitor {
 
     /// When the run must be complete. Commits may already have waited for its header.
     fn get_deadline(&self) -> Seconds {
-        self.completed_at.max(self.since - LONG_GAP) + CRITICAL_GAP
+        self.completed_at.max(self.since - LONG_GAP) + CRITICAL_GAP - MIN_SHEDDING_GAIN
     }
 
     fn get_slot<'p>(&self, pass: &'p Pass) -> &'p Slot {
@@ -308,23 +309,30 @@ impl HeadMonitor {
 
     /// Returns the connections to close so that `best` completes in time. This discards partial
     /// transfers, so it is the last resort, for a link that has become far slower.
-    fn shed_transfers(&mut self, pass: &Pass, best: &Progress) -> Vec<(PeerId, Reconnect)> {
+    fn shed_transfers(
+        &mut self,
+        pass: &Pass,
+        best: &Progress,
+        body: &BodyProgress,
+    ) -> Vec<(PeerId, Reconnect)> {
         let (now, Attempt { peer: id, id: request, .. }) = (pass.now(), best.attempt);
         let peer = pass.get_peer(id).0;
         self.shed_at = now;
         let others = pass.iter_peers().filter(|it| {
-            it.0 != id && it.1.link.has_recent_payload(now) && it.1.link.has_body_request()
+            !body.senders.contains(&it.0)
+                && it.1.link.has_recent_payload(now)
+                && it.1.link.has_body_request()
         });
         // The bytes that each other transfer takes from the link before the run is complete.
         let mut others: Vec<_> = others
             .map(|(id, peer, _)| {
-                (id, peer.link.get_backlog().min(peer.link.get_rate() * best.arrival))
+                (id, peer.link.get_backlog().min(peer.link.get_rate() * body.arrival))
             })
             .collect();
         others.sort_by(|left, right| right.1.total_cmp(&left.1));
         let rate = pass.congestion.get_current_rate(now);
         let other_bytes: f64 = others.iter().map(|(_, bytes)| bytes).sum();
-        let mut excess_bytes = other_bytes + peer.link.get_rate() * best.arrival
+        let mut excess_bytes = other_bytes + body.rate * body.arrival
             - rate * (self.get_deadline() - now).max(MIN_SHEDDING_GAIN);
         if self.delay > 0.0
             && excess_bytes > 0.0
@@ -341,6 +349,33 @@ impl HeadMonitor {
         let is_blocked =
             !peer.is_inbound && peer.link.estimate_queue_delay(request) > MIN_SHEDDING_GAIN;
         Vec::from_iter(is_blocked.then_some((id, Reconnect::HeadOfLine)))
+    }
+}
+
+/// The state of the head run with all its pieces.
+struct BodyProgress {
+    /// The best sender of each piece that is arriving, and their total rate.
+    senders: Vec<PeerId>,
+    rate: f64,
+    arrival: Seconds,
+}
+
+impl BodyProgress {
+    /// `first` is the best request for the first slot of `run`.
+    fn new(pass: &Pass, run: Run, first: &Progress) -> Self {
+        let (mut senders, mut missing_bytes) =
+            (vec![first.attempt.peer], first.length - first.received_bytes);
+        let later_parts =
+            pass.window().iter_run(run).take_while(|slot| slot.part().is_some()).skip(1);
+        for slot in later_parts {
+            let progress = collect_progress(pass.now(), pass.context.peers, slot);
+            let best = progress.iter().find(|it| it.is_delivering && it.received_bytes > 0.0);
+            missing_bytes +=
+                pass.window().estimate_length(slot) - best.map_or(0.0, |it| it.received_bytes);
+            senders.extend(best.map(|it| it.attempt.peer).filter(|id| *id != first.attempt.peer));
+        }
+        let rate: f64 = senders.iter().map(|id| pass.get_peer(*id).0.link.get_rate()).sum();
+        Self { senders, rate, arrival: first.arrival.max(missing_bytes / rate) }
     }
 }
 
@@ -366,7 +401,8 @@ impl Outlook {
         let best = progress.iter().find(|it| it.is_delivering).copied();
         let is_in_time_alone = |best: Progress| {
             congestion.has_fair_share(pass.get_peer(best.attempt.peer).0.link.get_rate())
-                && age + (best.length - best.received_bytes) / congestion.get_rate() < CRITICAL_GAP
+                && (best.length - best.received_bytes) / congestion.get_rate()
+                    < (CRITICAL_GAP - age).max(MIN_SHEDDING_GAIN)
         };
         Self {
             since,
