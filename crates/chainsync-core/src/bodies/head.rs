@@ -32,6 +32,8 @@ const RETRY_INTERVAL: Seconds = 8.0;
 /// A copy is compared with the others after this long plus the following round trips.
 const TRIAL_TIME: Seconds = 0.4;
 const TRIAL_ROUND_TRIPS: f64 = 3.0;
+/// Transfers on a full link differ by less than this factor.
+const MAX_SHED_RATE_RATIO: f64 = 4.0;
 /// Time for the rates to settle after connections were closed.
 const SHEDDING_INTERVAL: Seconds = 1.0;
 /// Closing a connection must gain more than this, which exceeds the cost of a reconnect.
@@ -232,7 +234,6 @@ impl HeadMonitor {
         let max_count = (1.0 + hedge_age / DOUBLING_INTERVAL).exp2() as usize;
         if outlook.arrival
             <= (self.since + HEDGE_SLACK + pass.executor_backlog.min(LONG_GAP) - now).max(0.0)
-            || progress.len() >= max_count.max(MAX_ATTEMPT_COUNT)
         {
             return None;
         }
@@ -244,8 +245,12 @@ impl HeadMonitor {
         let offers = pass.collect_offers().into_iter().filter(|offer| {
             let (peer, source) = pass.get_peer(offer.peer);
             let may_try = is_fanning_out || (is_probing && source.requested_at.is_none());
-            (outlook.is_faster(pass, offer, allowance)
-                || (may_try && outlook.is_worth_trying(pass, offer)))
+            let is_useful = || {
+                outlook.is_faster(pass, offer, allowance)
+                    || (may_try && outlook.is_worth_trying(pass, offer))
+            };
+            ((progress.len() < max_count.max(MAX_ATTEMPT_COUNT) && is_useful())
+                || outlook.is_proven_faster(source, offer))
                 && pass.is_available(offer.peer, slot)
                 && (now >= hedge_at || distribution.is_eligible(offer.peer))
                 && (source.get_failure_count() > 0
@@ -318,8 +323,12 @@ impl HeadMonitor {
         let (now, Attempt { peer: id, id: request, .. }) = (pass.now(), best.attempt);
         let peer = pass.get_peer(id).0;
         self.shed_at = now;
+        let attempts = &self.get_slot(pass).attempts;
         let others = pass.iter_peers().filter(|it| {
+            // A far faster transfer shows that the link is not what limits the run.
             !body.senders.contains(&it.0)
+                && it.1.link.get_rate() < MAX_SHED_RATE_RATIO * peer.link.get_rate()
+                && attempts.iter().all(|attempt| attempt.peer != it.0)
                 && it.1.link.has_recent_payload(now)
                 && it.1.link.has_body_request()
         });
@@ -386,9 +395,13 @@ struct Outlook {
     length: f64,
     /// The earliest estimate of all requests.
     arrival: Seconds,
+    /// The same among peers that have delivered a body.
+    proven_arrival: Seconds,
     /// The first to complete of those that are arriving. The estimate of any other is unconfirmed:
     /// if it counted, each new staller would postpone the next request.
     best: Option<Progress>,
+    /// Whether no request is old enough to show its rate.
+    is_unconfirmed: bool,
     /// The commit gap if `best` keeps its estimate.
     gap: Seconds,
     /// Whether further copies would only slow down one that a full link delays.
@@ -408,7 +421,12 @@ impl Outlook {
             since,
             length: best.map_or(pass.window().estimate_length(slot), |best| best.length),
             arrival: progress.first().map_or(f64::INFINITY, |first| first.arrival),
+            proven_arrival: progress
+                .iter()
+                .find(|it| pass.get_peer(it.attempt.peer).1.record.is_proven)
+                .map_or(f64::INFINITY, |first| first.arrival),
             best,
+            is_unconfirmed: !progress.iter().any(|it| it.is_delivering && has_had_trial(pass, it)),
             gap: age + best.map_or(f64::INFINITY, |best| best.arrival),
             is_link_limited: congestion.is_saturated() && best.is_some_and(is_in_time_alone),
         }
@@ -437,6 +455,22 @@ impl Outlook {
                 (waste <= allowance && !self.is_link_limited)
                     || (self.gap > LONG_GAP && self.is_due(pass.now(), pass.get_peer(offer.peer).1))
             })
+    }
+
+    /// Whether a peer that delivers would end a long gap sooner than every copy from another such peer.
+    /// Liars that look fast must not keep it waiting, or it is given a distant run meanwhile.
+    fn is_proven_faster(&self, source: &Source, offer: &Offer) -> bool {
+        let would_block = source.requests.is_empty() && self.length / offer.rate > LONG_GAP;
+        let arrival = if would_block && self.is_unconfirmed {
+            self.proven_arrival
+        } else {
+            self.best.map_or(0.0, |best| best.arrival.min(self.proven_arrival))
+        };
+        source.record.is_proven
+            && source.get_failure_count() <= 1
+            && (self.gap > LONG_GAP || (would_block && self.is_unconfirmed))
+            && !self.is_link_limited
+            && is_worth_duplicating(arrival, offer.estimate_arrival(self.length))
     }
 
     /// Whether the peer might help although its estimates do not say so.

@@ -480,6 +480,10 @@ impl Bodies {
         let is_hedging = !self.policy.timeouts_only;
         let allowance = is_hedging.then(|| self.hedger.get_allowance(self.congestion.get_rate()));
         let mut reconnects = self.head.advance(pass, &self.distribution, allowance)?;
+        // The new connection must get the head run at once.
+        for (id, _) in reconnects.iter().filter(|it| it.1 == Reconnect::HeadOfLine) {
+            pass.transfers.sources.entry(*id).and_modify(|source| source.record.tried_at = None);
+        }
         if now - self.scanned_at >= SCAN_INTERVAL {
             self.scanned_at = now;
             self.hedger.update_lengths(pass);
