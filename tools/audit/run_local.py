@@ -15,6 +15,7 @@ from pathlib import Path
 
 from behaviors import BEHAVIORS
 from record import read_events
+from signers import generate_key
 
 AUDIT_COMMAND = [sys.executable, str(Path(__file__).with_name("audit.py"))]
 
@@ -139,12 +140,7 @@ def list_member_options(
     if len(hosts) == 1:
         return [[]]
     key_paths = [key_directory / f"signer_{index}.key" for index in range(case.signer_count)]
-    public_keys = [
-        subprocess.check_output(
-            [node_binary, "anchor", "keygen", "--output", path], text=True
-        ).strip()
-        for path in key_paths
-    ]
+    public_keys = [generate_key(node_binary, path) for path in key_paths]
     common = ["--members", *(f"native://{host}:9003" for host in hosts), "--signers", *public_keys]
     return [
         [*common, f"--native-address={host}:9003"]

@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import re
 import resource
+import shutil
 import sys
 import tempfile
 import time
@@ -16,11 +17,11 @@ from pathlib import Path
 
 from behaviors import BodyAttack, Silent
 from harness import Harness, Node, ViolationError
-from native import Header
+from native import Header, derive_body
 from native_generator import BLOCK_INTERVAL_SECONDS, extend_branch, generate_chain
 from reference import CONFIRMATION_DEPTH
 from session import Session
-from signers import KEYS, encode_signatures
+from signers import KEYS, encode_signatures, generate_key
 
 BLOCK_COUNT = 3000
 COMMIT_LIMIT = BLOCK_COUNT - CONFIRMATION_DEPTH
@@ -186,6 +187,61 @@ def check_stale_anchor(harness: Harness, fork_blocks: int) -> None:
     node.wait_until_synced()
 
 
+def check_forger_with_slow_clock(harness: Harness) -> None:
+    """By the slow clock, this fork has the full work rate, so only signers can stop it."""
+    liar = harness.start_peer(mine_fork(harness, 2400, 150))
+    node = harness.create_node(peers=[liar], anchor_file=get_signed_anchor(harness))
+    node.set_clock_offset(-3 * DAY_SECONDS)
+    node.start_process()
+    node.wait_for_status(0, state="stalled")
+
+
+def check_corrupt_store(harness: Harness) -> None:
+    """Reading one corrupt body makes the node find and repair all of them."""
+    node = harness.start_node(peers=[harness.start_peer(harness.honest_chain)])
+    node.wait_until_synced()
+    node.kill_process()
+    headers = list(enumerate(harness.honest_chain[:COMMIT_LIMIT]))
+    targets = [entry for entry in headers if entry[1].body_length > 1000][::100]
+    for path in filter(Path.is_file, node.data_directory.rglob("*")):
+        content = path.read_bytes()
+        for _, header in targets:
+            content = content.replace(derive_body(header.extra_data, 32), bytes(32))
+        path.write_bytes(content)
+    if "DAMAGED" not in (output := node.run_command("verify").stdout):
+        raise ViolationError(f"expected DAMAGED, got {output}")
+    node.start_process()
+    node.wait_for_status(committed_height=COMMIT_LIMIT)
+    node.fetch_path(f"/blocks/{targets[3][0]}")
+    repaired = {"found_blocks": len(targets), "unrepaired_blocks": 0, "scan_height": None}
+    node.wait_for_status(corruption=repaired, state="synced")
+    node.check_bodies(1)
+    node.kill_process()
+    if (result := node.run_command("verify")).returncode:
+        raise ViolationError(f"expected OK, got {result.stdout}")
+
+
+def check_empty_signer_disk(harness: Harness) -> None:
+    """Two of three signers are down, and one of them returns with an empty disk."""
+    source = harness.start_peer(harness.honest_chain[:-20])
+    signers = [harness.create_node(peers=[source], signing_key_file="signer.key") for _ in range(3)]
+    keys = [generate_key(harness.node_binary, node.directory / "signer.key") for node in signers]
+    for signer in signers:
+        signer.start_process()
+    members = [signer.address for signer in signers]
+    node = harness.start_node(peers=members, **{"anchor.signers": keys})
+    node.wait_until_synced(COMMIT_LIMIT - 20)
+    for signer in signers[1:]:
+        signer.kill_process()
+    source = harness.start_peer(harness.honest_chain)
+    signers[0].reload_config(peers=[source])
+    node.wait_for_status(0, stall_code="no_signer_quorum", committed_height=COMMIT_LIMIT - 20)
+    shutil.rmtree(signers[1].data_directory)
+    signers[1].write_config(peers=[source])
+    signers[1].start_process()
+    node.wait_until_synced()
+
+
 def check_deep_fork(harness: Harness) -> None:
     honest_peer = harness.start_peer(harness.honest_chain)
     node = harness.start_node(peers=[honest_peer])
@@ -294,6 +350,9 @@ CASES: dict[str, Callable[[Harness], None]] = {
     "future_header": check_future_header,
     "stale_anchor_short_fork": partial(check_stale_anchor, fork_blocks=110),
     "stale_anchor_long_fork": partial(check_stale_anchor, fork_blocks=500),
+    "forger_slow_clock": check_forger_with_slow_clock,
+    "corrupt_store": check_corrupt_store,
+    "empty_signer_disk": check_empty_signer_disk,
     "deep_fork": check_deep_fork,
     "unsigned_fork": check_unsigned_fork,
     "old_signatures": check_old_signatures,

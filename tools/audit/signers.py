@@ -2,7 +2,9 @@
 
 import json
 import struct
+import subprocess
 from collections.abc import Sequence
+from pathlib import Path
 
 from nacl.signing import SigningKey
 
@@ -10,6 +12,12 @@ from native import Header
 from wire import FrameType, encode_frame
 
 KEYS = [SigningKey(bytes([byte]) * 32) for byte in (11, 12, 13)]
+
+
+def generate_key(node_binary: Path, key_path: Path) -> str:
+    """Write a key for a real signer to `key_path`, and return its public key."""
+    command = [str(node_binary), "anchor", "keygen", f"--output={key_path}"]
+    return subprocess.check_output(command, text=True).strip()
 
 
 def format_signers() -> str:
