@@ -235,6 +235,11 @@ impl Committer {
         self.executor = ExecutorState::Attaching(position);
     }
 
+    #[cfg(feature = "test-utils")]
+    pub(crate) fn corrupt_irreversible_height(&mut self, height: u64) {
+        self.irreversible_height = height;
+    }
+
     pub(crate) fn handle_executor_failure(&mut self, reason: String) {
         self.executor = ExecutorState::Unavailable(reason);
     }

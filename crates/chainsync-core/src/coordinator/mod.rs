@@ -250,6 +250,12 @@ impl<S: Storage> Coordinator<S> {
         self.commit.check_invariants(self.tree.get_main_tip().id.height)
     }
 
+    /// Breaks an invariant, to test a caller of [`Coordinator::check_invariants`].
+    #[cfg(feature = "test-utils")]
+    pub fn corrupt_irreversible_height(&mut self, height: u64) {
+        self.commit.corrupt_irreversible_height(height);
+    }
+
     /// Applies the disconnects and the storage error that an event or a step left.
     fn finish_step(&mut self, result: Result<()>) -> io::Result<()> {
         self.remove_closed_peers();

@@ -11,6 +11,7 @@ use std::time::Duration;
 use chainsync::units::{ByteRate, ByteSize, TimeSpan};
 use chainsync_core::Anchor;
 use chainsync_core::wire::MAX_HEADER_COUNT;
+use chainsync_core::{NATIVE_SCHEME, wire};
 use chainsync_testbed::behavior::{Behavior, Script, ScriptedPeer};
 use chainsync_testbed::chain::{
     AnchorKind, Backend, BlockTree, BodySize, ChainDescription, ChainPlan, Distribution,
@@ -24,7 +25,7 @@ use super::draw::{
     MAX_ROUND_TRIP_SECONDS, Parameters, PlannedFault, RELIABLE_PEER, TRANSFER_SECONDS,
     draw_duration, draw_item, draw_logarithmic, draw_reorgs, draw_step, is_invalid_block,
 };
-use crate::{Attachment, Fault, HostId, NodeFault, NodeSettings, Setup, create_address};
+use crate::{Attachment, Fault, HostId, NodeFault, NodeSettings, Setup};
 
 /// The ranges from which the honest peer's path and outages are drawn.
 #[derive(Debug)]
@@ -116,6 +117,9 @@ fn draw_race(
     };
     let peers: Vec<_> = peers.into_iter().enumerate().map(attach).collect();
     let (mut settings, mut attachment) = race.parameters.draw_node(rng, peers.len());
+    if peers[RELIABLE_PEER].0.script().protocol == wire::ProtocolKind::Native {
+        settings.config.addresses[RELIABLE_PEER].insert_str(0, NATIVE_SCHEME);
+    }
     attachment.downlink *= draw_logarithmic(rng, 1.0..=300.0);
     race.plan_outages(rng, peers.len());
     race.plan_lies(rng, &peers);
@@ -179,7 +183,7 @@ impl Race {
         let chaos_duration = if is_early { Duration::from_millis(500) } else { chaos_duration };
         let mut plan = draw_chain(seed, rng, chaos_duration);
         if has_signers {
-            (plan.has_signers, plan.chain.protocol) = (true, ProtocolKind::Native);
+            plan.has_signers = true;
             // Peers apply a reorg up to a step late, and must not have signed a replaced block by then.
             plan.reorgs.retain(|reorg| reorg.depth < plan.chain.confirmation_depth);
         }
@@ -221,7 +225,11 @@ impl Race {
 
     fn draw_peers(&self, rng: &mut SmallRng) -> anyhow::Result<Vec<Arc<ScriptedPeer>>> {
         let tree = &self.parameters.tree;
-        let mut peers = vec![ScriptedPeer::new(tree, Script::new(0, Behavior::Honest {}))?];
+        let mut honest = Script::new(0, Behavior::Honest {});
+        if tree.plan().has_signers {
+            honest.protocol = self.parameters.select_protocol(0);
+        }
+        let mut peers = vec![ScriptedPeer::new(tree, honest)?];
         for seed in 1..=draw_item(rng, &[1, 1, 2, 3]) {
             let mut script = Script::new(seed, self.draw_fork(rng));
             script.start_at = rng.random_bool(0.15).then(|| TimeSpan(2 * self.draw_time(rng)));
@@ -380,8 +388,8 @@ impl Race {
         if node_host > 2 && rng.random_bool(0.3) {
             let config = &mut settings.config;
             config.max_peers = rng.random_range(node_host.div_ceil(2).max(2)..node_host);
+            let addresses = config.addresses.clone();
             config.addresses.truncate(config.max_peers);
-            let addresses = (0..node_host).map(|host| create_address(host).to_string()).collect();
             let at = Duration::from_millis(100) + self.draw_time(rng) / 4;
             let fault = Fault::Node(NodeFault::SetAddresses(addresses));
             self.parameters.plan_fault(at, FaultKind::AddAddresses, node_host, fault);

@@ -62,6 +62,14 @@ fn rejection_of_an_unknown_block_breaks_no_invariant() {
 }
 
 #[test]
+fn irreversible_height_below_the_committed_one_breaks_an_invariant() {
+    let mut world = build_synced_world();
+    let State::Running(process) = &mut world.nodes_mut()[0].state else { panic!("not running") };
+    process.coordinator.corrupt_irreversible_height(29);
+    assert_fires(world.run_until(2 * SYNC_DURATION), Rule::Invariant, "out of order");
+}
+
+#[test]
 fn refusal_to_start_breaks_the_contract() {
     let mut setup = build_setup();
     let settings = &mut setup.nodes[0].0;
