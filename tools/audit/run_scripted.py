@@ -242,6 +242,38 @@ def check_empty_signer_disk(harness: Harness) -> None:
     node.wait_until_synced()
 
 
+def check_stopped_chain(harness: Harness) -> None:
+    """A checkpoint commits the blocks of a chain that stopped 100 days ago."""
+    node = harness.create_node(peers=[harness.start_peer(harness.honest_chain)], max_tip_age="200d")
+    node.set_clock_offset(100 * DAY_SECONDS)
+    node.start_process()
+    node.wait_for_status(stall_code="low_work_rate")
+    path = node.directory / "anchor.toml"
+    block_hash = harness.reference.hashes[COMMIT_LIMIT]
+    path.write_text(f'anchor.checkpoints = [{{ height = {COMMIT_LIMIT}, hash = "{block_hash}" }}]')
+    node.reload_config(anchor_file=str(path))
+    node.wait_for_status(committed_height=COMMIT_LIMIT)
+
+
+def check_lost_segments(harness: Harness) -> None:
+    """An archive that finds its segment files gone is not synced until it has the bodies."""
+    node = harness.start_node(peers=[harness.start_peer(harness.honest_chain)])
+    node.wait_until_synced()
+    node.expect_steady_status(2.5, state="synced")
+    node.kill_process()
+    for path in (node.data_directory / "segments").iterdir():
+        path.unlink()
+    node.write_config(peers=[harness.start_peer(harness.honest_chain, BodyAttack)])
+    node.start_process()
+    node.wait_until_synced()
+    node.fetch_path("/blocks/1")
+    node.wait_for_status(state="syncing")
+    node.expect_steady_status(3, state="syncing")
+    node.reload_config(peers=[harness.start_peer(harness.honest_chain)])
+    node.wait_until_synced()
+    node.check_bodies(1)
+
+
 def check_deep_fork(harness: Harness) -> None:
     honest_peer = harness.start_peer(harness.honest_chain)
     node = harness.start_node(peers=[honest_peer])
@@ -353,6 +385,8 @@ CASES: dict[str, Callable[[Harness], None]] = {
     "forger_slow_clock": check_forger_with_slow_clock,
     "corrupt_store": check_corrupt_store,
     "empty_signer_disk": check_empty_signer_disk,
+    "stopped_chain": check_stopped_chain,
+    "lost_segments": check_lost_segments,
     "deep_fork": check_deep_fork,
     "unsigned_fork": check_unsigned_fork,
     "old_signatures": check_old_signatures,

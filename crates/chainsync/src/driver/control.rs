@@ -8,7 +8,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use chainsync_core::wire::ProtocolKind;
-use chainsync_core::{BlockId, Budget, Chain, HeaderRecord, PeerStatus, Status};
+use chainsync_core::{
+    BlockId, Bottleneck, Budget, Chain, HeaderRecord, PeerStatus, Status, SyncState,
+};
 use parking_lot::Mutex;
 use tokio::sync::{broadcast, watch};
 
@@ -102,9 +104,13 @@ pub(super) fn build_status(components: &Components, mut sync: Status) -> NodeSta
     let (execution, buffered_bytes) =
         (*components.executor.link.acknowledgement.lock(), components.budget.used());
     let compressor = components.network.server.compressor.as_ref();
+    let corruption = components.reader.scrubber.get_status();
+    if corruption.unrepaired_blocks > 0 && sync.state == SyncState::Synced {
+        (sync.state, sync.bottleneck) = (SyncState::Syncing, Bottleneck::Peers);
+    }
     NodeStatus {
         captured_at: Instant::now(),
-        corruption: components.reader.scrubber.get_status(),
+        corruption,
         full_node: components.full_node.as_ref().map(|monitor| monitor.merge_status(&mut sync)),
         sync,
         execution,
