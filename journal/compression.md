@@ -38,8 +38,10 @@ a malformed frame, and a relay that forwarded one could be banned for it.
   used 0.4 to 0.8 more CPU seconds. The likely cause is that an idle node accepts compression for its first
   requests.
 - On 32 cores it gained 16% once and lost 11% twice. Both losses had a commit gap of 2.5 s, against at
-  most 0.8 s without compression. A shorter run on a loaded machine did not show the gap, and its cause is
-  not known.
+  most 0.8 s without compression. In shorter runs on a loaded machine, a gap of 3.3 to 3.7 s
+  appeared in one of three with compression and in one of three without. Both logs show commits held at
+  height 2,000 until 6 s after the start. The losses are probably that hold, but
+  runs of 7 s cannot show a cost of 1% either way.
 
 ## Preferring peers that compress
 

@@ -30,7 +30,7 @@ own full node had judged it. Bitcoin peers now get only connected blocks.
 | Wait 75 minutes and 17 further requests on one connection | Release 0.1.0. Any client counted, a reconnect restarted the wait, and the disk had to hold 150 minutes of sync |
 | Prune what is connected, and fetch it again after a crash | Up to an hour of download for each crash. Kept only as the fallback |
 | Force a flush with `gettxoutsetinfo` | Scans the whole UTXO set. Not built |
-| Force it with `scantxoutset`, and abort the scan | Chosen. It flushes first, and names the flushed block. A test kills the node four times and finds every pruned block on its disk. Regtest scans end before the abort is due, so the abort is untested |
+| Force it with `scantxoutset`, and abort the scan | Chosen. It flushes first, and names the flushed block. A test kills the node four times and finds every pruned block on its disk. Regtest scans end before the abort is due, so only a mock tests the abort |
 
 The lead is an eighth of the disk, because the store also holds one lead of unflushed blocks and up to one
 more in segments that were written out of order. It counts from the full node's tip. Counted from the

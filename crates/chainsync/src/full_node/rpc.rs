@@ -159,3 +159,43 @@ fn allow_invalid_parameter<T>(result: Result<T, RpcError>) -> Result<Option<T>, 
         result => result.map(Some),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    /// Accepts one call, whose parameters must contain `expected`.
+    fn accept_call(listener: &TcpListener, expected: &str) -> TcpStream {
+        let (stream, mut request) = (listener.accept().unwrap().0, Vec::new());
+        BufReader::new(&stream).read_until(b'}', &mut request).unwrap();
+        assert!(String::from_utf8(request).unwrap().contains(expected));
+        stream
+    }
+
+    fn send_result(mut stream: TcpStream, result: Value) {
+        write!(
+            stream,
+            "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{}",
+            json!({ "result": result })
+        )
+        .unwrap();
+    }
+
+    #[test]
+    fn flush_aborts_its_scan_until_that_ends() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let client = RpcClient::new(FullNode {
+            rpc_address: listener.local_addr().unwrap().to_string(),
+            credentials: Credentials::Password { user: "a".into(), password: String::new().into() },
+        });
+        let flush = thread::spawn(move || client.flush_state());
+        let scan = accept_call(&listener, "start");
+        (0..2).for_each(|_| send_result(accept_call(&listener, "abort"), json!(true)));
+        drop(listener);
+        send_result(scan, json!({ "success": false, "height": 7, "bestblock": "ab" }));
+        assert_eq!(flush.join().unwrap(), Ok(Some(Tip { height: 7, hash: "ab".into() })));
+    }
+}
