@@ -250,7 +250,7 @@ impl HeadMonitor {
                     || (may_try && outlook.is_worth_trying(pass, offer))
             };
             ((progress.len() < max_count.max(MAX_ATTEMPT_COUNT) && is_useful())
-                || outlook.is_proven_faster(source, offer))
+                || outlook.is_proven_faster(pass, source, offer))
                 && pass.is_available(offer.peer, slot)
                 && (now >= hedge_at || distribution.is_eligible(offer.peer))
                 && (source.get_failure_count() > 0
@@ -327,7 +327,8 @@ impl HeadMonitor {
         let others = pass.iter_peers().filter(|it| {
             // A far faster transfer shows that the link is not what limits the run.
             !body.senders.contains(&it.0)
-                && it.1.link.get_rate() < MAX_SHED_RATE_RATIO * peer.link.get_rate()
+                && (pass.congestion.is_saturated()
+                    || it.1.link.get_rate() < MAX_SHED_RATE_RATIO * peer.link.get_rate())
                 && attempts.iter().all(|attempt| attempt.peer != it.0)
                 && it.1.link.has_recent_payload(now)
                 && it.1.link.has_body_request()
@@ -459,8 +460,10 @@ impl Outlook {
 
     /// Whether a peer that delivers would end a long gap sooner than every copy from another such peer.
     /// Liars that look fast must not keep it waiting, or it is given a distant run meanwhile.
-    fn is_proven_faster(&self, source: &Source, offer: &Offer) -> bool {
-        let would_block = source.requests.is_empty() && self.length / offer.rate > LONG_GAP;
+    fn is_proven_faster(&self, pass: &Pass, source: &Source, offer: &Offer) -> bool {
+        let would_block = source.requests.is_empty()
+            && self.length / offer.rate > LONG_GAP
+            && !pass.congestion.is_saturated();
         let arrival = if would_block && self.is_unconfirmed {
             self.proven_arrival
         } else {
