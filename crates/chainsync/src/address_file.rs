@@ -12,7 +12,7 @@ pub(crate) fn load_addresses(directory: &Path) -> Vec<DiscoveredAddress> {
     let result = fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
     result.unwrap_or_else(|error| {
         if error.kind() != io::ErrorKind::NotFound {
-            tracing::warn!(?path, %error, "ignoring the saved addresses");
+            tracing::warn!(path = &*path.to_string_lossy(), %error, "ignoring the saved addresses");
         }
         Vec::new()
     })
@@ -26,6 +26,6 @@ pub(crate) fn save_addresses(directory: &Path, addresses: &[DiscoveredAddress]) 
         fs::rename(temporary_path, &path)
     };
     if let Err(error) = write_file() {
-        tracing::warn!(?path, %error, "cannot save the discovered addresses");
+        tracing::warn!(path = &*path.to_string_lossy(), %error, "cannot save the discovered addresses");
     }
 }

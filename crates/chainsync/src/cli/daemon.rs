@@ -112,7 +112,7 @@ impl Daemon {
         tracing::info!(
             version = env!("CARGO_PKG_VERSION"),
             chain = self.settings.definition.name,
-            data_directory = ?self.settings.file.data_directory,
+            data_directory = &*self.settings.file.data_directory.to_string_lossy(),
             committed_height = self.node.get_status().sync.committed.height,
             api_address = %listener.local_addr()?,
             listen_address = self.node.listen_address().map(tracing::field::display),

@@ -48,7 +48,10 @@ impl State {
             result => result?,
         };
         Ok(Self::decode(&bytes).unwrap_or_else(|| {
-            tracing::warn!(?path, "the executor state is corrupt; executing again from genesis");
+            tracing::warn!(
+                path = &*path.to_string_lossy(),
+                "the executor state is corrupt; executing again from genesis"
+            );
             Self::default()
         }))
     }

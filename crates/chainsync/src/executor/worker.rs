@@ -43,14 +43,14 @@ pub(crate) fn run_executor(context: &Arc<ExecutorContext>, mut executor: Box<dyn
         if let Err(error) = result.and_then(Attachment::run) {
             let reason = error.to_string();
             if last_failure.replace(reason.clone()).as_ref() != Some(&reason) {
-                tracing::warn!(?reason, "the executor is unavailable; starting it again");
+                tracing::warn!(reason, "the executor is unavailable; starting it again");
             }
             link.interrupt_execution(&inputs, Event::ExecutorFailed { reason });
             link.wait_for_change(Directive { grant: None, ..directive }, RESTART_DELAY);
         }
     }
     if let Err(error) = executor.stop() {
-        tracing::warn!(reason = ?error.to_string(), "the executor did not stop cleanly");
+        tracing::warn!(reason = error.to_string(), "the executor did not stop cleanly");
     }
 }
 

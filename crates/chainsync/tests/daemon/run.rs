@@ -26,7 +26,9 @@ fn node_exits_at_tip_and_resumes_with_the_same_state() {
     assert!(installation.get_path("data").is_dir());
 
     let daemon = Daemon::start(&installation);
-    assert_eq!(daemon.process.wait_for_log("started")["committed_height"], 100);
+    let line = daemon.process.wait_for_log("started");
+    assert_eq!(line["committed_height"], 100);
+    assert_eq!(line["data_directory"].as_str(), installation.get_path("data").to_str());
     let status = daemon.wait_for_status("executed", |status| status.executed_height == 100);
     let digest = (1..=100).fold(StateDigest::default(), |digest, height| {
         let body_digest = digest_body(branch.get_body(height)).unwrap();
