@@ -8,20 +8,24 @@ import random
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
+from bitcoin import run_testbed_peer
 from native import Header, hash_bytes
 from native_generator import read_branches
 from observer import ApiClient
+from race import ConnectionHandler
 from record import Event, Recorder
 from reference import Reference
-from session import PeerState, Session
+from session import CHUNK_LENGTH, PeerState, Session
 from supervisor import wait_for_handler
+from transport import parse_address
 
 PROMISED_SECONDS = 30
 SAMPLE_INTERVAL_SECONDS = 0.02
@@ -39,6 +43,13 @@ def find_faketime_library() -> Path:
     raise FileNotFoundError("libfaketimeMT.so.1 is not under /usr/lib; install libfaketime")
 
 
+async def copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    with closing(writer), suppress(OSError):
+        while data := await reader.read(CHUNK_LENGTH):
+            writer.write(data)
+            await writer.drain()
+
+
 class Node:
     """One daemon. `set_clock_offset` shifts the wall clock of this process only."""
 
@@ -53,8 +64,9 @@ class Node:
         self.environment = dict(os.environ)
         self.process: subprocess.Popen[bytes] | None = None
         self.max_height = 0
+        spec_path = harness.chain_directory / "chain.toml"
         self.settings: dict[str, object] = {
-            "chain": str(harness.chain_directory / "chain.toml"),
+            "chain": str(spec_path) if harness.is_native else "bitcoin-regtest",
             "anchor_file": str(harness.chain_directory / "anchor-checkpoint-list.toml"),
             "data_directory": str(self.data_directory),
             "listen_address": self.address,
@@ -89,6 +101,16 @@ class Node:
         command = [str(self.harness.node_binary), "run", f"--config={self.config_path}"]
         with (self.directory / "node.log").open("ab") as log:
             self.process = subprocess.Popen(command, stdout=log, stderr=log, env=self.environment)
+
+    def start_engine(self) -> subprocess.Popen[bytes]:
+        """Start an engine for `executor_socket = "engine.sock"`, with its state in engine.json."""
+        command = [sys.executable, str(Path(__file__).with_name("audit.py")), "consume"]
+        command += ["--socket=engine.sock", "--position-file=engine.json", "--record-directory=."]
+        engine = self.harness.exit_stack.enter_context(
+            subprocess.Popen(command, cwd=self.directory)
+        )
+        self.harness.exit_stack.callback(engine.kill)
+        return engine
 
     def kill_process(self) -> None:
         if self.process:
@@ -183,8 +205,10 @@ class Harness:
         self.chain_directory = chain_directory
         self.directory = directory
         self.reference = Reference.read_file(chain_directory)
-        self.branches = read_branches(chain_directory)
-        self.honest_chain = self.branches["honest"]
+        self.is_native = self.reference.protocol == "native"
+        self.branches = read_branches(chain_directory) if self.is_native else {}
+        self.honest_chain = self.branches.get("honest", [])
+        self.exit_stack = ExitStack()
         self.rng = random.Random()
         self.subnet = f"127.{self.rng.randint(1, 254)}.{self.rng.randint(1, 254)}"
         self.host_count = 0
@@ -204,7 +228,32 @@ class Harness:
         async def run_session(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             await session_class(peer, reader, writer).run()
 
-        start = asyncio.start_server(run_session, self.allocate_host(), 0)
+        return self.start_server(run_session)
+
+    def start_honest_peer(self, missing_count: int = 0) -> str:
+        """Serve all but the last `missing_count` blocks on the chain's own protocol."""
+        last_height = len(self.reference.hashes) - 1 - missing_count
+        if self.is_native:
+            return self.start_peer(self.honest_chain[: last_height + 1])
+        return self.start_testbed_peer(f'behavior = "honest", last_height = {last_height}')
+
+    def start_testbed_peer(self, script: str) -> str:
+        binary = self.node_binary.with_name("chainsync-testbed")
+        peer = run_testbed_peer(binary, self.chain_directory, (self.allocate_host(), 0), script)
+        return "{}:{}".format(*self.exit_stack.enter_context(peer))
+
+    def start_proxy(self, address: str, handshake_delay: float = 0) -> str:
+        """Return a new address for the peer at `address`."""
+
+        async def run_proxy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            await asyncio.sleep(handshake_delay)
+            peer_reader, peer_writer = await asyncio.open_connection(*parse_address(address))
+            await asyncio.gather(copy_stream(reader, peer_writer), copy_stream(peer_reader, writer))
+
+        return self.start_server(run_proxy)
+
+    def start_server(self, handler: ConnectionHandler) -> str:
+        start = asyncio.start_server(handler, self.allocate_host(), 0)
         self.servers.append(asyncio.run_coroutine_threadsafe(start, self.loop).result())
         return "{}:{}".format(*self.servers[-1].sockets[0].getsockname())
 
@@ -221,3 +270,4 @@ class Harness:
         for node in self.nodes:
             node.kill_process()
             shutil.rmtree(node.data_directory, ignore_errors=True)
+        self.exit_stack.close()

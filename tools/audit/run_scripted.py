@@ -15,6 +15,7 @@ from contextlib import closing
 from functools import partial
 from pathlib import Path
 
+import bitcoin
 from behaviors import BodyAttack, Silent
 from harness import Harness, Node, ViolationError
 from native import Header, derive_body
@@ -26,15 +27,8 @@ from signers import KEYS, encode_signatures, generate_key
 BLOCK_COUNT = 3000
 COMMIT_LIMIT = BLOCK_COUNT - CONFIRMATION_DEPTH
 CHECKPOINT_HEIGHT = BLOCK_COUNT // 2
+MEAN_BODY_LENGTH = 2000
 DAY_SECONDS = 86_400
-
-
-class SlowHandshake(Session):
-    """Honest, and barely reachable."""
-
-    async def run(self) -> None:
-        await asyncio.sleep(3.5)
-        await super().run()
 
 
 class SyncingSigners(Session):
@@ -56,6 +50,10 @@ def create_relay_class(key_count: int, height: int) -> type[Session]:
     return Relay
 
 
+def start_barely_reachable_peer(harness: Harness) -> str:
+    return harness.start_proxy(harness.start_honest_peer(), handshake_delay=3.5)
+
+
 def mine_fork(harness: Harness, fork_height: int, block_count: int) -> list[Header]:
     prefix = harness.honest_chain[: fork_height + 1]
     timestamp = prefix[-1].timestamp + BLOCK_INTERVAL_SECONDS
@@ -68,7 +66,7 @@ def get_signed_anchor(harness: Harness) -> str:
 
 def sync_to_prefix(harness: Harness, missing_count: int, **settings: object) -> Node:
     """Return a stopped node that lacks the last `missing_count` headers."""
-    peer = harness.start_peer(harness.honest_chain[:-missing_count])
+    peer = harness.start_honest_peer(missing_count)
     node = harness.start_node(peers=[peer], **settings)
     node.wait_for_status(0, committed_height=COMMIT_LIMIT - missing_count)
     node.kill_process()
@@ -78,21 +76,21 @@ def sync_to_prefix(harness: Harness, missing_count: int, **settings: object) -> 
 def check_old_disk(harness: Harness, missing_count: int) -> None:
     """A restored node is not synced before a peer has answered, however recent its tip is."""
     node = sync_to_prefix(harness, missing_count)
-    node.write_config(peers=[harness.start_peer(harness.honest_chain, SlowHandshake)])
+    node.write_config(peers=[start_barely_reachable_peer(harness)])
     node.start_process()
     node.wait_until_synced()
     node.check_bodies(1)
 
 
 def check_old_peer(harness: Harness) -> None:
-    node = harness.start_node(peers=[harness.start_peer(harness.honest_chain[:-30])])
+    node = harness.start_node(peers=[harness.start_honest_peer(30)])
     node.wait_for_status(stall_code="stale_tip")
-    node.reload_config(peers=[harness.start_peer(harness.honest_chain)])
+    node.reload_config(peers=[harness.start_honest_peer()])
     node.wait_until_synced()
 
 
 def check_removed_retention(harness: Harness) -> None:
-    node = harness.start_node(peers=[harness.start_peer(harness.honest_chain)], retain_blocks=10)
+    node = harness.start_node(peers=[harness.start_honest_peer()], retain_blocks=10)
     node.wait_until_synced()
     node.wait_for_status(first_body_height=COMMIT_LIMIT - 9)
     node.kill_process()
@@ -100,15 +98,37 @@ def check_removed_retention(harness: Harness) -> None:
     node.write_config(retain_blocks=None, peers=[staller])
     node.start_process()
     node.wait_for_status(BLOCK_COUNT, stall_code="backfill_unavailable")
-    node.reload_config(peers=[staller, harness.start_peer(harness.honest_chain)])
+    node.reload_config(peers=[staller, harness.start_honest_peer()])
     node.wait_until_synced()
     node.check_bodies(1)
+
+
+def check_empty_disks(harness: Harness) -> None:
+    """First an archive loses its store but not its engine, then a pruned node the reverse."""
+    node = harness.start_node(peers=[harness.start_honest_peer()], executor_socket="engine.sock")
+    engine = node.start_engine()
+    node.wait_until_synced()
+    node.kill_process()
+    shutil.rmtree(node.data_directory)
+    node.max_height = 0
+    node.start_process()
+    node.wait_until_synced()
+    node.check_bodies(1)
+    node.kill_process()
+    node.write_config(retain_blocks=10)
+    node.start_process()
+    node.wait_for_status(first_body_height=COMMIT_LIMIT - 9)
+    engine.kill()
+    node.wait_for_status(stall_code="executor")
+    (node.directory / "engine.json").unlink()
+    node.start_engine()
+    node.wait_for_status(state="synced", executed_height=COMMIT_LIMIT)
 
 
 def check_wrong_clock(harness: Harness, offset: int, missing_count: int | None) -> None:
     """The stall names the clock, and ends without a restart once it is corrected."""
     node = sync_to_prefix(harness, missing_count) if missing_count else harness.create_node()
-    node.write_config(peers=[harness.start_peer(harness.honest_chain) for _ in range(3)])
+    node.write_config(peers=[harness.start_honest_peer() for _ in range(3)])
     node.set_clock_offset(offset)
     node.start_process()
     node.wait_for_status(state="stalled")
@@ -133,7 +153,7 @@ def check_slow_clock_with_old_peer(harness: Harness, honest_count: int, old_coun
 
 def check_clock_before_own_tip(harness: Harness) -> None:
     """A node with a stale tip does not become synced when its clock steps back past that tip."""
-    node = harness.create_node(peers=[harness.start_peer(harness.honest_chain[:-30])])
+    node = harness.create_node(peers=[harness.start_honest_peer(30)])
     node.set_clock_offset(0)
     node.start_process()
     node.wait_for_status(stall_code="stale_tip")
@@ -143,7 +163,7 @@ def check_clock_before_own_tip(harness: Harness) -> None:
 
 def check_slow_fleet_clock(harness: Harness) -> None:
     """Four members share a wrong time source, and outnumber their two honest sources."""
-    sources = [harness.start_peer(harness.honest_chain) for _ in range(2)]
+    sources = [harness.start_honest_peer() for _ in range(2)]
     nodes = [harness.create_node() for _ in range(4)]
     for node in nodes:
         node.write_config(peers=sources + [member.address for member in nodes])
@@ -161,7 +181,7 @@ def check_lone_future_header(harness: Harness) -> None:
 
 
 def check_tiny_staging_quota(harness: Harness) -> None:
-    peers = [harness.start_peer(harness.honest_chain)]
+    peers = [harness.start_honest_peer()]
     harness.start_node(peers=peers, staging_quota="1kB", retain_blocks=0).wait_until_synced()
 
 
@@ -183,7 +203,7 @@ def check_stale_anchor(harness: Harness, fork_blocks: int) -> None:
         node.expect_steady_status(14, state="stalled")
         node.kill_process()
         node.start_process()
-    node.reload_config(peers=[*liars, harness.start_peer(harness.honest_chain, SlowHandshake)])
+    node.reload_config(peers=[*liars, start_barely_reachable_peer(harness)])
     node.wait_until_synced()
 
 
@@ -198,7 +218,7 @@ def check_forger_with_slow_clock(harness: Harness) -> None:
 
 def check_corrupt_store(harness: Harness) -> None:
     """Reading one corrupt body makes the node find and repair all of them."""
-    node = harness.start_node(peers=[harness.start_peer(harness.honest_chain)])
+    node = harness.start_node(peers=[harness.start_honest_peer()])
     node.wait_until_synced()
     node.kill_process()
     headers = list(enumerate(harness.honest_chain[:COMMIT_LIMIT]))
@@ -223,7 +243,7 @@ def check_corrupt_store(harness: Harness) -> None:
 
 def check_empty_signer_disk(harness: Harness) -> None:
     """Two of three signers are down, and one of them returns with an empty disk."""
-    source = harness.start_peer(harness.honest_chain[:-20])
+    source = harness.start_honest_peer(20)
     signers = [harness.create_node(peers=[source], signing_key_file="signer.key") for _ in range(3)]
     keys = [generate_key(harness.node_binary, node.directory / "signer.key") for node in signers]
     for signer in signers:
@@ -233,7 +253,7 @@ def check_empty_signer_disk(harness: Harness) -> None:
     node.wait_until_synced(COMMIT_LIMIT - 20)
     for signer in signers[1:]:
         signer.kill_process()
-    source = harness.start_peer(harness.honest_chain)
+    source = harness.start_honest_peer()
     signers[0].reload_config(peers=[source])
     node.wait_for_status(0, stall_code="no_signer_quorum", committed_height=COMMIT_LIMIT - 20)
     shutil.rmtree(signers[1].data_directory)
@@ -244,7 +264,7 @@ def check_empty_signer_disk(harness: Harness) -> None:
 
 def check_stopped_chain(harness: Harness) -> None:
     """A checkpoint commits the blocks of a chain that stopped 100 days ago."""
-    node = harness.create_node(peers=[harness.start_peer(harness.honest_chain)], max_tip_age="200d")
+    node = harness.create_node(peers=[harness.start_honest_peer()], max_tip_age="200d")
     node.set_clock_offset(100 * DAY_SECONDS)
     node.start_process()
     node.wait_for_status(stall_code="low_work_rate")
@@ -257,7 +277,7 @@ def check_stopped_chain(harness: Harness) -> None:
 
 def check_lost_segments(harness: Harness) -> None:
     """An archive that finds its segment files gone is not synced until it has the bodies."""
-    node = harness.start_node(peers=[harness.start_peer(harness.honest_chain)])
+    node = harness.start_node(peers=[harness.start_honest_peer()])
     node.wait_until_synced()
     node.expect_steady_status(2.5, state="synced")
     node.kill_process()
@@ -269,13 +289,13 @@ def check_lost_segments(harness: Harness) -> None:
     node.fetch_path("/blocks/1")
     node.wait_for_status(state="syncing")
     node.expect_steady_status(3, state="syncing")
-    node.reload_config(peers=[harness.start_peer(harness.honest_chain)])
+    node.reload_config(peers=[harness.start_honest_peer()])
     node.wait_until_synced()
     node.check_bodies(1)
 
 
 def check_deep_fork(harness: Harness) -> None:
-    honest_peer = harness.start_peer(harness.honest_chain)
+    honest_peer = harness.start_honest_peer()
     node = harness.start_node(peers=[honest_peer])
     node.wait_until_synced()
     anchor_path = node.directory / "anchor.toml"
@@ -351,9 +371,13 @@ def check_long_list(harness: Harness, liar_class: type[Session], is_budget_minim
     """One barely reachable honest peer is among 1,000 listed addresses."""
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
-    # A short chain keeps the handshakes of 999 liars from overloading this process.
-    peers = [harness.start_peer(harness.honest_chain[:20], liar_class) for _ in range(999)]
-    peers.append(harness.start_peer(harness.honest_chain, SlowHandshake))
+    if harness.is_native:
+        # A short chain keeps the handshakes of 999 liars from overloading this process.
+        peers = [harness.start_peer(harness.honest_chain[:20], liar_class) for _ in range(999)]
+    else:
+        liar = harness.start_testbed_peer('behavior = "silent"')
+        peers = [harness.start_proxy(liar) for _ in range(999)]
+    peers.append(start_barely_reachable_peer(harness))
     node = harness.create_node(peers=peers)
     if is_budget_minimal:
         node.write_config(memory_budget="1MB")
@@ -367,6 +391,7 @@ CASES: dict[str, Callable[[Harness], None]] = {
     "old_disk": partial(check_old_disk, missing_count=60),
     "recent_disk": partial(check_old_disk, missing_count=15),
     "old_peer": check_old_peer,
+    "empty_disks": check_empty_disks,
     "removed_retention": check_removed_retention,
     "slow_clock": partial(check_wrong_clock, offset=-3 * DAY_SECONDS, missing_count=None),
     "slow_clock_restart": partial(check_wrong_clock, offset=-3 * DAY_SECONDS, missing_count=60),
@@ -397,10 +422,17 @@ CASES: dict[str, Callable[[Harness], None]] = {
     "long_list_min_budget": partial(check_long_list, liar_class=Silent, is_budget_minimal=True),
 }
 
+BITCOIN_CASE_NAMES = (
+    "old_disk recent_disk old_peer empty_disks slow_clock slow_clock_restart slow_clock_anchor "
+    "fast_clock clock_before_own_tip slow_fleet_clock stopped_chain long_list_silent"
+)
+CASES |= {f"bitcoin_{name}": CASES[name] for name in BITCOIN_CASE_NAMES.split()}
+
 
 def run_case(node_binary: Path, directory: Path, name: str) -> bool:
     start_time = time.monotonic()
-    with closing(Harness(node_binary, directory / "chain", directory / name)) as harness:
+    protocol = "bitcoin" if name.startswith("bitcoin_") else "native"
+    with closing(Harness(node_binary, directory / protocol, directory / name)) as harness:
         try:
             CASES[name](harness)
         except ViolationError as error:
@@ -424,8 +456,11 @@ def main() -> int:
     node_binary = (arguments.binary_directory / "chainsync").resolve()
     with tempfile.TemporaryDirectory() as temporary_directory:
         directory = Path(arguments.record_directory or temporary_directory).resolve()
-        (directory / "chain").mkdir(parents=True)
-        generate_chain(directory / "chain", BLOCK_COUNT, 2000, arguments.seed)
+        parameters = (BLOCK_COUNT, MEAN_BODY_LENGTH, arguments.seed)
+        (directory / "native").mkdir(parents=True)
+        generate_chain(directory / "native", *parameters)
+        testbed_binary = node_binary.with_name("chainsync-testbed")
+        bitcoin.generate_chain(directory / "bitcoin", *parameters, testbed_binary, "bitcoin")
         # A case's peers end with its process.
         with ProcessPoolExecutor(arguments.jobs, max_tasks_per_child=1) as pool:
             names = arguments.case or CASES
