@@ -1,0 +1,56 @@
+# The independent check of the work rule, signers, fleets and the sidecar
+
+A model that wrote none of the node read every state, warning and caveat in the docs, turned each suspect into a case
+on real processes, and extended the outside audit to fleets and sidecars. [docs/audit.md](../docs/audit.md) has the
+cases and the current results.
+
+The audit's 29 existing cases passed on 0d42a39 at the first attempt. Every finding came from a new case, and nearly
+all had one shape: a rule that was right for the situation that it was written for, and wrong when a second one came on top.
+
+## Findings
+
+| Case | Seen | Cause | Fix |
+| --- | --- | --- | --- |
+| `bitcoin_signed_fleet`, `sidecar_signed_fleet`; then `syncing_signers` | Four of five followers were `synced` at heights from 254 to 2,132 of 2,900 | A quorum was missing only if the *next* block lacked one. While signers catch up, it has one | A late quorum makes the limit not final |
+| `lost_segments` | An archive with 1,024 bodies known to be missing stayed `synced` and ready | The state ignored the scan's count | `syncing` while `unrepaired_blocks` is above 0 |
+| `long_list_min_budget` | No commit in 30 s in one of four runs: 29 MiB, 1,000 addresses | The docs assumed 32 MiB more, which the design does not | The minimum budget grows with the list |
+| `slow_fleet_clock` | Four members, all 3 days behind, were `synced` at 2,480 | Their chains end at the same header, and outvoted the two sources | The vote on the clock was reworked |
+| `clock_before_own_tip` | A `stale_tip` node became `synced` when its clock stepped back | The tip's age saturated at 0 | The same change |
+| `lone_future_header` | A correct clock was blamed when one liar was the only peer | No other peer contradicted it | The same change |
+| `unsigned_fork` | `deep_fork` after a restart, against liars with one key | Signatures are not stored | An irreversible block counts as signed |
+| `unsigned_tip` | A liar without keys made a signed node unready | The expected signed height followed the heaviest chain. The simulator's checker had an exemption for it | It follows a lighter proven chain while the signed block is recent |
+| `stopped_chain` | Raising `max_tip_age`, the documented remedy, left the node stalled | The rate check fails above any checkpoint | The docs. Calling it synced would let 100 cheap blocks above an old checkpoint make a node ready |
+
+## What remains
+
+- **A slow clock weakens the work rule.** With the clock 3 days behind, no signers and only a forger reachable, a node
+  committed 50 forged blocks. The fork had 150 blocks from height 2,400 of 3,000: a quarter of the true rate, but 89% by
+  the node's clock. Its inputs equal those of a node that runs 3 days earlier, so no rule on them can refuse it. The design
+  names the clock as an input, the guarantees now state the effect, and `forger_slow_clock` shows that signers stop it.
+- A node learns of lost or corrupt bodies only when it reads one. Until then it is ready.
+- A heavier unsigned chain with an old tip makes a node with signers report `stale_tip` until the next signature.
+  The simulator's checker still accepts that.
+- Not run: a sector that returns `EIO` is reported but not fetched again, according to the store's docs.
+
+## Wrong guesses
+
+- That a node restored from a recent snapshot would be `synced` before a slow peer answered. It waits for its first dials.
+- That settings would be ignored in combination. Of 23 doubtful configs, each was refused, warned about or harmless.
+- That the sidecar would stay ready after `invalidateblock`, a pause or a wipe of its full node. It did not.
+- `fast_clock` first failed by the case's own fault. It expected a stall within 30 s of the start, but the hold released
+  more blocks at 24 s. The wait now restarts at each commit, as promise 4 does.
+- `lost_segments` first expected the loss to be noticed at start, which a recovery that scans nothing cannot do.
+
+## Second reading of replaced tests
+
+| Test | Verdict | Action |
+| --- | --- | --- |
+| `decoded_values_belong_to_their_blocks` | Weaker: the replacement passes if no body is ever decoded | Restored beside it |
+| `verification_takes_a_third_of_the_time` | Weaker: any fraction passes | Restored, on an injected clock |
+| `irreversible_height_above_the_main_tip_breaks_an_invariant` | Weaker: nothing made the simulator's `Invariant` rule fire | No event can corrupt that state now, so a hook behind `test-utils` does |
+| `engine_attaches_at_its_height_to_an_empty_store` | Stricter: it had asserted the fault | |
+| The simulator's `check_body_request` | Equal on the two pairs of chain and protocol that existed | |
+| Fork races with outages, now with signers | Follows the design, which protects cheap work only by signers. The hold is no longer tested across outages. These seeds had also lost the Bitcoin chain | Bitcoin is back: 1,500 seeds pass, 594 of them on it |
+| The simulator's safety rules; existing scenario files | Stricter; unchanged | |
+| Liveness clauses for an unconnected peer and for an aged tip | The first is the design's wording; the second accepts a true state | |
+| The testbed reports a stall's longest code, not its last | Equal: one code is compared either way | |
