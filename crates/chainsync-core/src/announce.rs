@@ -12,6 +12,8 @@ use crate::{BlockId, Config, PeerId, Run, Work};
 
 /// New bodies are announced in batches. Each hop of a block through a fleet waits for one.
 const HAVE_INTERVAL: Seconds = 0.04;
+/// Most batches per second over all peers, because each is a packet on a full link.
+const MAX_BATCH_RATE: f64 = 1200.0;
 /// A claim that changes only its body range can wait, since `Have` covers the new bodies.
 const CLAIM_INTERVAL: Seconds = 0.5;
 
@@ -34,7 +36,7 @@ pub(crate) struct Announcer {
     serves_native_only: bool,
     claims: LocalClaims,
     claimed_at: Seconds,
-    announced_at: Seconds,
+    announce_at: Seconds,
     /// Written heights beyond the claimed body range, and those of them not yet announced.
     written: RangeInclusiveSet<u64>,
     unannounced: RangeInclusiveSet<u64>,
@@ -85,7 +87,7 @@ impl Announcer {
             serves_native_only,
             claims: LocalClaims { header_tip, body_tip },
             claimed_at: Seconds::NEG_INFINITY,
-            announced_at: Seconds::NEG_INFINITY,
+            announce_at: Seconds::NEG_INFINITY,
             written: RangeInclusiveSet::new(),
             unannounced: RangeInclusiveSet::new(),
             pieces: BTreeMap::new(),
@@ -133,7 +135,7 @@ impl Announcer {
 
     /// Whether to call [`Announcer::announce_inventory`].
     pub(crate) fn is_due(&self, now: Seconds) -> bool {
-        self.is_serving && now - self.announced_at >= HAVE_INTERVAL
+        self.is_serving && now >= self.announce_at
     }
 
     pub(crate) fn announce_inventory(
@@ -142,7 +144,7 @@ impl Announcer {
         inventory: Inventory,
         peers: &mut PeerTable,
     ) {
-        self.announced_at = now;
+        self.announce_at = now + HAVE_INTERVAL.max(peers.len() as f64 / MAX_BATCH_RATE);
         let changes = [self.claims, self.update_claims(now, inventory)];
         if changes[0] != changes[1] {
             peers.broadcast(|peer| {

@@ -369,6 +369,10 @@ impl Bodies {
         self.distribution.get_relay_height()
     }
 
+    pub(crate) fn is_fed_by_relays(&self, now: Seconds) -> bool {
+        self.distribution.is_fed_by_relays(now)
+    }
+
     pub(crate) fn get_sites_status(&self) -> SitesStatus {
         self.distribution.get_sites_status()
     }

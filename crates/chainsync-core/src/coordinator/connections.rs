@@ -144,6 +144,7 @@ impl<S: Storage> Coordinator<S> {
             Demand::Behind {
                 commit_wait,
                 is_peer_limited: self.find_bottleneck() == Bottleneck::Peers,
+                is_fed_by_relays: self.bodies.is_fed_by_relays(self.clock.now()),
             }
         };
         let head = self.bodies.window().get_head(self.commit.get_consumed_height());

@@ -73,6 +73,9 @@ pub(crate) enum Demand {
         /// Time for which the next commit has been waiting for peers.
         commit_wait: Seconds,
         is_peer_limited: bool,
+        /// Whether members of the site fill the link. They deliver out of order, so a short wait
+        /// for a commit is no reason to try other peers.
+        is_fed_by_relays: bool,
     },
 }
 
@@ -86,7 +89,8 @@ impl Demand {
     }
 
     pub(super) fn is_starved(self) -> bool {
-        self.get_wait() > TRIAL_WAIT
+        let is_fed = matches!(self, Self::Behind { is_fed_by_relays: true, .. });
+        self.get_wait() > if is_fed { SEARCH_WAIT } else { TRIAL_WAIT }
     }
 }
 
@@ -175,8 +179,9 @@ impl OutboundSlots {
 
     /// Returns the number of connections and dials that the node may have now.
     pub(super) fn update_slot_count(&mut self, now: Seconds, demand: Demand) -> usize {
-        let is_trial_due = matches!(demand, Demand::Behind { is_peer_limited: true, .. })
-            && now - self.trial_ends_at > TRIAL_INTERVAL;
+        let is_trial_due =
+            matches!(demand, Demand::Behind { is_peer_limited: true, is_fed_by_relays: false, .. })
+                && now - self.trial_ends_at > TRIAL_INTERVAL;
         if demand.is_starved() || is_trial_due {
             self.trial_ends_at = now + TRIAL_DURATION;
         }
@@ -230,7 +235,10 @@ mod tests {
         slots.set_listed_count(1000);
         let counts = [(1.0, 1.0), (3.0, 3.0), (5.0, 5.0), (9.0, 0.0), (11.0, 0.0)].map(
             |(now, commit_wait)| {
-                slots.update_slot_count(now, Demand::Behind { commit_wait, is_peer_limited: false })
+                slots.update_slot_count(
+                    now,
+                    Demand::Behind { commit_wait, is_peer_limited: false, is_fed_by_relays: false },
+                )
             },
         );
         assert_eq!(counts, [50, 100, 1024, 1024, 50]);

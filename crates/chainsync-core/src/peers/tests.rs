@@ -6,7 +6,8 @@ use std::net::SocketAddr;
 use super::*;
 use crate::{Action, Anchor, Config, DisconnectCause, PeerId, PeerState};
 
-const BEHIND: Demand = Demand::Behind { commit_wait: 60.0, is_peer_limited: true };
+const BEHIND: Demand =
+    Demand::Behind { commit_wait: 60.0, is_peer_limited: true, is_fed_by_relays: false };
 
 fn create_address(index: u16) -> SocketAddr {
     let [first, second] = (index + (11 << 8)).to_be_bytes();

@@ -171,6 +171,11 @@ impl Distribution {
         self.active_since.is_some()
     }
 
+    /// Whether the relays of this site supply over half of the link's rate.
+    pub(super) fn is_fed_by_relays(&self, now: Seconds) -> bool {
+        self.is_active() && 2.0 * self.relay_meter.get_rate(now) > self.link_rate
+    }
+
     /// Whether ordinary assignment and hedging may ask `peer`.
     pub(super) fn is_eligible(&self, peer: PeerId) -> bool {
         self.neighbors.get(peer).is_some_and(|neighbor| match self.is_active() {
@@ -217,9 +222,7 @@ impl Distribution {
         }
         self.active_since.get_or_insert(now);
         let backlog_count = self.horizon.iter().filter(|it| it.holders.is_arriving).count();
-        if 2 * backlog_count <= self.horizon.iter().len()
-            || 2.0 * self.relay_meter.get_rate(now) > self.link_rate
-        {
+        if 2 * backlog_count <= self.horizon.iter().len() || self.is_fed_by_relays(now) {
             self.relays_adequate_at = now;
         }
         self.suspend_importers(now, elapsed, pass.window().mean_length());

@@ -12,6 +12,9 @@ use crate::{Action, BlockId, PeerId, RequestId, SiteId, SiteMap, SitesStatus};
 
 /// A member counts as downloading for this long after it last showed that it is.
 const RELAY_TIMEOUT: Seconds = 20.0;
+/// A relay with more consecutive failures is not asked for this long for each of them.
+const MAX_FAILURE_COUNT: u32 = 1;
+const FAILURE_BACKOFF: Seconds = 5.0;
 /// Without configured sites, a peer is local up to this multiple of the nearest member's round
 /// trip, plus a constant that absorbs scheduling delays.
 const LOCAL_ROUND_TRIP_FACTOR: f64 = 1.5;
@@ -33,9 +36,9 @@ pub(super) enum Role {
     OriginRelay,
     /// Any other peer: the same, if no site has a source.
     RemoteSource,
-    /// The inbound one of two connections to a member: nothing, because it carries the uploads to
-    /// that member, and a request would wait behind them.
-    Duplicate,
+    /// Nothing. Either a relay that keeps failing, or the inbound one of two connections to a
+    /// member, on which a request would wait behind the uploads to that member.
+    Unused,
 }
 
 #[derive(Debug)]
@@ -208,12 +211,17 @@ impl Neighbors {
             }
         }
         let head_height = pass.window().consumed_height() + 1;
-        for ((_, peer, _), neighbor) in pass.iter_peers().zip(self.neighbors.values_mut()) {
+        for ((_, peer, source), neighbor) in pass.iter_peers().zip(self.neighbors.values_mut()) {
             // A few members that are far ahead are as scarce as archives.
             let is_relay =
                 !is_ahead(peer) || (neighbor.is_member(peer) && ahead_count > cohort_count);
+            let is_failing = source.get_failure_count() > MAX_FAILURE_COUNT
+                && source.requested_at.is_some_and(|at| {
+                    pass.now() - at < FAILURE_BACKOFF * f64::from(source.get_failure_count())
+                });
             neighbor.role = match neighbor.is_local {
-                _ if peer.is_inbound && dialed.contains(&neighbor.identity) => Role::Duplicate,
+                _ if peer.is_inbound && dialed.contains(&neighbor.identity) => Role::Unused,
+                true if is_relay && is_failing => Role::Unused,
                 true if is_relay => Role::LocalRelay,
                 true => Role::LocalSource,
                 false if peer.relayed_at.is_some() && neighbor.is_near_source => Role::OriginRelay,
