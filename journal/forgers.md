@@ -45,6 +45,21 @@ height on the fork's first 32 headers and ended. The fork is now shown whole.
 | An empty payload waited for the next frame on its connection | 3 of 1,500 `mixed` seeds | Simulator. It was first blamed on the scheduler |
 | Scripted peers sent each signature once, though the protocol repeats them | 5 of 4,000 race seeds | Test peers |
 
+The fake member first announced and withheld bodies but never volunteered as an importer, so it owned no stripe. Once it did, 30 simulated
+nodes in three sites fell from efficiency 0.94 to 0.17 with three such liars per site, and to 0.18 with one that invents 16 ids (`227f9fd`).
+
+The sweep of `dfb2e45` in [the simulator's figures](../docs/simulator.md#figures) left these open:
+
+| Failure | Seeds |
+| --- | --- |
+| The hold ends while a connected honest peer is still proving its chain | `forks` 1002761, 1004266, 1015167, 1029078, 1031747 |
+| With a small spool quota, the signed chain is fetched and discarded repeatedly | `signers` 1001359, 1001908 |
+| A node that has committed every signed block reports a missing header of an unsigned fork | `signers` 1007199 |
+| False importers slow a lone node to under 1% of its honest peer's rate | `mixed` 1007643 |
+| The only honest peer is closed for the head block, and the gap exceeds 30 s | `quarter-rate` 1099623 |
+
+Of 200 audit races at that commit, none committed a fork. One `native_race_restarts` run had a commit gap above 30 s, outages included.
+
 ## Seed replays
 
 36 tests replayed the seed number of an earlier failure. None asserted that it reached its case, and a new scheduler gives each seed another
