@@ -329,7 +329,10 @@ impl HeadMonitor {
             !body.senders.contains(&it.0)
                 && (pass.congestion.is_saturated()
                     || it.1.link.get_rate() < MAX_SHED_RATE_RATIO * peer.link.get_rate())
-                && attempts.iter().all(|attempt| attempt.peer != it.0)
+                && attempts.iter().all(|attempt| {
+                    attempt.peer != it.0
+                        || it.1.link.estimate_queue_delay(attempt.id) > MIN_SHEDDING_GAIN
+                })
                 && it.1.link.has_recent_payload(now)
                 && it.1.link.has_body_request()
         });
