@@ -1,5 +1,7 @@
 # Scheduling of body requests
 
+This entry and [assignment.md](assignment.md) describe the scheduler up to `168a85a`. [congestion.md](congestion.md) replaced its limits.
+
 ## Measurements
 
 `tools/benchmark.py --filter 'policy_(main|hold|small)' --policy timeouts_only low_water_refill --seeds 21 22 23` at
