@@ -47,6 +47,7 @@ height on the fork's first 32 headers and ended. The fork is now shown whole.
 
 The fake member first announced and withheld bodies but never volunteered as an importer, so it owned no stripe. Once it did, 30 simulated
 nodes in three sites fell from efficiency 0.94 to 0.17 with three such liars per site, and to 0.18 with one that invents 16 ids (`227f9fd`).
+At `c9d3aaa` the first case has recovered to 0.73, and `mixed` 1007643 below passes.
 
 The sweep of `dfb2e45` in [the simulator's figures](../docs/simulator.md#figures) left these open:
 
