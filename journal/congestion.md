@@ -74,6 +74,8 @@ The initial point stays at 3 for the progress promise on very slow links. That a
 - That draining is free on a full link. Transfers of equal length end together, their successors are in slow start, and the rate dips.
 - That pieces always help a small budget. For 13 MB bodies they took 0.44 to 0.92. For 2.6 MB bodies they took 0.75 to 0.49, because
   each body waits for its slowest piece.
+- That the delay at which the round trip is measured again could simply double with the credit. An estimate near zero then never
+  recovered on a 100 ms path, and seed 20228 timed out with three requests in flight.
 - That deliveries should forgive lateness. It let `hold-head` peers regain their rank: 0.977 against 0.987 on three seeds.
 - That a slow peer should be measured again with an optimistic rate. Dozens of hopeless peers then held the last blocks of the chain.
 

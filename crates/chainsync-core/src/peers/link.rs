@@ -254,7 +254,8 @@ impl Link {
     /// was matched to a repeated request; the rate and the credit then shrink to one request.
     fn add_delay_sample(&mut self, now: Seconds, sent_at: Seconds) {
         let delay = now - sent_at;
-        if delay <= 2.0 * self.get_credit_time() {
+        // Body requests have up to one more round trip of credit, and the rest is for rate errors.
+        if delay <= self.get_credit_time() + 1.25 * self.round_trip {
             self.long_delays = None;
             return;
         }
@@ -514,6 +515,17 @@ mod tests {
         }
         assert!((0.19..=0.25).contains(&link.round_trip), "{}", link.round_trip);
         assert!(link.get_credit() > 2000.0, "{}", link.get_credit());
+    }
+
+    #[test]
+    fn round_trip_estimate_of_zero_recovers_on_a_path_of_100_ms() {
+        let mut link = Link::new(0.0, 0.0);
+        for index in 0..10 {
+            let start = 0.1 * f64::from(index);
+            let id = link.push(start, BODIES, 1000);
+            link.handle_progress(start + 0.099, id, 1000, 1000);
+        }
+        assert!(link.get_credit_time() > 0.1, "{}", link.round_trip);
     }
 
     #[test]
