@@ -19,6 +19,7 @@ all had one shape: a rule that was right for the situation that it was written f
 | `lone_future_header` | A correct clock was blamed when one liar was the only peer | No other peer contradicted it | The same change |
 | `unsigned_fork` | `deep_fork` after a restart, against liars with one key | Signatures are not stored | An irreversible block counts as signed |
 | `unsigned_tip` | A liar without keys made a signed node unready | The expected signed height followed the heaviest chain. The simulator's checker had an exemption for it | It follows a lighter proven chain while the signed block is recent |
+| `native_signed_fleet`, after that fix; then `stale_block` | A follower was `synced` at 2,850. One peer on a stale block hid a lost quorum | That fix took the lowest side branch, however short | Only a branch with `confirmation_depth` blocks above the signed one counts |
 | `stopped_chain` | Raising `max_tip_age`, the documented remedy, left the node stalled | The rate check fails above any checkpoint | The docs. Calling it synced would let 100 cheap blocks above an old checkpoint make a node ready |
 
 ## What remains

@@ -347,6 +347,14 @@ def check_old_signatures(harness: Harness) -> None:
     node.wait_for_status(stall_code="no_signer_quorum", committed_height=2000)
 
 
+def check_stale_block(harness: Harness) -> None:
+    """A peer stuck on a stale block does not hide that the signers stopped 50 blocks ago."""
+    relay = harness.start_peer(harness.honest_chain, create_relay_class(2, COMMIT_LIMIT - 50))
+    peers = [relay, harness.start_peer(mine_fork(harness, COMMIT_LIMIT, 1))]
+    node = harness.start_node(peers=peers, anchor_file=get_signed_anchor(harness))
+    node.wait_for_status(stall_code="no_signer_quorum")
+
+
 def check_syncing_signers(harness: Harness) -> None:
     """A node that keeps pace with signers far below the tip is not synced."""
     peers = [harness.start_peer(harness.honest_chain, SyncingSigners)]
@@ -415,6 +423,7 @@ CASES: dict[str, Callable[[Harness], None]] = {
     "deep_fork": check_deep_fork,
     "unsigned_fork": check_unsigned_fork,
     "old_signatures": check_old_signatures,
+    "stale_block": check_stale_block,
     "syncing_signers": check_syncing_signers,
     "signer_conflict": check_signer_conflict,
     "long_list_empty": partial(check_long_list, liar_class=Session, is_budget_minimal=False),

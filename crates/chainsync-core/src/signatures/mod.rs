@@ -45,7 +45,8 @@ pub(crate) fn find_lighter_chain_limit(
 ) -> u64 {
     let depth_seconds = chain.block_interval().as_secs_f64() * config.confirmation_depth as f64;
     let max_age = 2.0 * depth_seconds + config.get_max_tip_age(chain).as_secs_f64();
-    let height = tree.find_lighter_chain_height(unix_seconds.saturating_sub(max_age as u64));
+    let min_timestamp = unix_seconds.saturating_sub(max_age as u64);
+    let height = tree.find_lighter_chain_height(config.confirmation_depth, min_timestamp);
     height.map_or(u64::MAX, |height| height.saturating_sub(config.confirmation_depth))
 }
 

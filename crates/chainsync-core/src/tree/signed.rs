@@ -22,12 +22,19 @@ impl<S: Storage> Tree<S> {
     }
 
     /// The lowest tip of a peer whose verified chain has the signed node but leaves the main log
-    /// above it, provided that the signed block's timestamp is at least `min_timestamp`.
-    pub(crate) fn find_lighter_chain_height(&self, min_timestamp: u64) -> Option<u64> {
+    /// above it, provided that the signed block's timestamp is at least `min_timestamp`. A tip
+    /// less than `min_depth` above that block does not count, since signers cannot be following it.
+    pub(crate) fn find_lighter_chain_height(
+        &self,
+        min_depth: u64,
+        min_timestamp: u64,
+    ) -> Option<u64> {
         let signed = self.pins.get(&SIGNED_PIN).filter(|node| node.log == LogId::MAIN)?;
         let lighter_tips =
             self.pins.values().filter(|pin| pin.log != LogId::MAIN && self.has_signed_node(**pin));
-        let height = lighter_tips.map(|pin| pin.id.height).min()?;
+        let heights = lighter_tips.map(|pin| pin.id.height);
+        let height =
+            heights.filter(|height| height.saturating_sub(signed.id.height) >= min_depth).min()?;
         let records = self.read_main(signed.id.height, 1).ok()?;
         (self.chain.parse_header(records.get(0).header).timestamp >= min_timestamp)
             .then_some(height)
