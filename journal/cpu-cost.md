@@ -133,3 +133,56 @@ The first figure of each pair is from before the changes above. Both phases ran 
 1,700,000 headers/s, then 1,050,000 blocks/s. The coordinator's thread was busy 85% of the time, half of
 it in the kernel. The 28 s probably came from first touches of 6 GB of page cache, as in
 [store-headers.md](store-headers.md); I could not confirm that. Nothing was changed.
+
+## At 1 Gbit/s the cost is wakeups
+
+Targets: 1.0 CPU s per GB at 1 Gbit/s, and 0.5 at 10 Gbit/s. **Both are missed.** At 1 Gbit/s the node
+made about 15,000 context switches per GB, each of which also starts with cold caches. During a bulk download
+all threads now share a 30 ms tick (`coalescing.rs`):
+
+- A payload in progress is polled on the tick, unless 512 KiB arrive first.
+- Connections move to as few network threads as the rate needs.
+- Writes wait for 6 MiB or two ticks, and commits for 48 MB or 200 ms.
+
+It is off in a fleet, for a sidecar, during header sync, near the tip, and near any limit of memory, quota
+or pipelining. One run each of `link_1gbit` with 3,600 blocks on a loaded VM, from 8 to 26 s. The parts
+were not measured one by one, but each shows in its own thread:
+
+| CPU s per GB (switches per GB) | Off | On |
+| --- | --- | --- |
+| Network | 1.23 (6,690) | 0.77 (1,410) |
+| Coordinator | 0.52 (3,783) | 0.17 (389) |
+| Writers | 0.24 (2,330) | 0.06 (563) |
+| Committer | 0.11 (1,788) | 0.03 (396) |
+| Process | 2.21 | 1.12 |
+
+Efficiency was 0.975 off, and 0.966 and 0.981 on. Whole runs on an idle VM, one each:
+
+| Workload | Off | On |
+| --- | --- | --- |
+| 1 Gbit/s, 3.5 GB | Not run | 1.60; 1.33 after the first 8 s |
+| 10 Gbit/s, 24 GB | 0.94, efficiency 0.961 | 0.87, efficiency 0.959 |
+
+What is left at 10 Gbit/s is mostly per byte: BLAKE3 0.28, the socket read 0.20 and the digest 0.06, which
+together exceed the target. At 1 Gbit/s there are also first touches of memory, which a short run does not
+amortize; a copy and a second hash of bodies that arrive in pieces; an archive's checksums (0.05); and
+the testbed's status requests (0.06).
+
+Two of my conditions let liars switch coalescing off: "serves anything", by a flooding peer's requests, and
+"a claim is being verified", by fake tips. Both now count bytes. I did not build a sleep before each park of
+a network thread, because it limits a connection to one socket buffer per tick.
+
+## The disk: four more settings, no gain
+
+`unshaped` with 45,000 blocks on an idle VM, one run each. The target of 0.85 of the disk is **missed**.
+
+| Setting | Share of the disk | GB/s |
+| --- | --- | --- |
+| Defaults; the same without coalescing | 0.63; 0.65 | 3.47; 3.70 |
+| 120 ms between commits, a cache of 400 ms | 0.51 | 2.76 |
+| The same with 8 writers | 0.34 | 1.83 |
+| 60 ms, 8 writers, 256 MiB segments, 24 MiB in flight during a commit | 0.39 | 2.09 |
+| Writes of 32 MiB, 256 MiB segments | 0.57 | 2.98 |
+
+As in [store-writes.md](store-writes.md), whatever delays a commit overflows the cache, and the reads then
+take the disk from the writes.

@@ -49,7 +49,9 @@ def run_process(
             process.terminate()
 
 
-def write_config(directory: Path, chain_directory: Path, peer_address: str, keys: str) -> Path:
+def write_config(
+    directory: Path, chain_directory: Path, peer_address: str, keys: str
+) -> Path:
     """Writes the config of a node in `directory`, with the additional top-level `keys`."""
     directory.mkdir()
     path = directory / "chainsync.toml"
@@ -66,24 +68,32 @@ def take_sample(process_id: int, api_address: str) -> Sample:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with opener.open(f"http://{api_address}/metrics") as response:
         lines = response.read().decode().splitlines()
-    served = next(line for line in lines if line.startswith("chainsync_served_bytes_total "))
+    served = next(
+        line for line in lines if line.startswith("chainsync_served_bytes_total ")
+    )
     fields = Path(f"/proc/{process_id}/stat").read_text().rsplit(")", 1)[1].split()
     cpu_seconds = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
     return Sample(time.monotonic(), cpu_seconds, float(served.split()[1]))
 
 
-def collect_samples(arguments: argparse.Namespace, stack: contextlib.ExitStack) -> list[Sample]:
+def collect_samples(
+    arguments: argparse.Namespace, stack: contextlib.ExitStack
+) -> list[Sample]:
     """Fills an archive, restarts it on its own cores, and samples it while the clients sync."""
     archive_root, client_root = (
         Path(stack.enter_context(tempfile.TemporaryDirectory(dir=parent))).resolve()
         for parent in (arguments.archive_directory, arguments.client_directory)
     )
-    node, testbed = (arguments.binary_directory / it for it in ("chainsync", "chainsync-testbed"))
+    node, testbed = (
+        arguments.binary_directory / it for it in ("chainsync", "chainsync-testbed")
+    )
     cores = sorted(os.sched_getaffinity(0))
     archive_cores, other_cores = cores[: arguments.cores], cores[arguments.cores :]
     chain_directory = archive_root / "chain"
     peer_address, listen_address, api_address = (allocate_address() for _ in range(3))
-    options = f"--blocks {arguments.blocks} --anchor-height {arguments.blocks} --tip-time now"
+    options = (
+        f"--blocks {arguments.blocks} --anchor-height {arguments.blocks} --tip-time now"
+    )
     subprocess.run(
         [testbed, "generate", "--output", chain_directory, "--mean", arguments.mean]
         + options.split(),
@@ -94,7 +104,9 @@ def collect_samples(arguments: argparse.Namespace, stack: contextlib.ExitStack) 
     config = write_config(archive_root / "archive", chain_directory, peer_address, keys)
     archive_command = [arguments.archive_binary or node, "run", "--config", config]
     plan = chain_directory / "plan.toml"
-    with run_process([testbed, "peer", "--plan", plan, "--listen", peer_address], other_cores):
+    with run_process(
+        [testbed, "peer", "--plan", plan, "--listen", peer_address], other_cores
+    ):
         subprocess.run(
             [*archive_command, "--exit-at-tip"],
             check=True,
@@ -106,7 +118,9 @@ def collect_samples(arguments: argparse.Namespace, stack: contextlib.ExitStack) 
     clients = []
     for index in range(arguments.clients):
         keys = 'api_address = "127.0.0.1:0"\nretain_blocks = 1\n'
-        config = write_config(client_root / str(index), chain_directory, listen_address, keys)
+        config = write_config(
+            client_root / str(index), chain_directory, listen_address, keys
+        )
         command = [node, "run", "--config", config, "--exit-at-tip"]
         clients.append(stack.enter_context(run_process(command, other_cores)))
     samples = [take_sample(archive.pid, api_address)]
@@ -124,7 +138,9 @@ def main() -> None:
     """Prints the rate and the CPU cost from 15% to 85% of the served bytes."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary-directory", type=Path, default=Path("target/release"))
-    parser.add_argument("--archive-binary", type=Path, help="another chainsync for the archive")
+    parser.add_argument(
+        "--archive-binary", type=Path, help="another chainsync for the archive"
+    )
     parser.add_argument("--archive-directory", type=Path, default=Path("target"))
     parser.add_argument("--client-directory", type=Path, default=Path("/dev/shm"))
     parser.add_argument("--blocks", type=int, default=10_000)
@@ -134,7 +150,11 @@ def main() -> None:
     with contextlib.ExitStack() as stack:
         samples = collect_samples(parser.parse_args(), stack)
     first, last = (
-        next(it for it in samples if it.served_bytes >= fraction * samples[-1].served_bytes)
+        next(
+            it
+            for it in samples
+            if it.served_bytes >= fraction * samples[-1].served_bytes
+        )
         for fraction in (0.15, 0.85)
     )
     gigabytes = (last.served_bytes - first.served_bytes) / 1e9
