@@ -230,6 +230,10 @@ impl Progress {
                 lead_seconds: tip_lead,
             });
         }
+        // A slow clock makes a chain look faster, so it does not explain one that is too slow.
+        if matches!(observation.limit.cause, Some(LimitCause::LowWorkRate { .. })) {
+            return None;
+        }
         let (height, timestamp, parent_timestamp) = peers.future_header?;
         let lead_seconds = timestamp.saturating_sub(*unix_seconds);
         // Genesis may be much older than its child.

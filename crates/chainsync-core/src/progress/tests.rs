@@ -42,6 +42,7 @@ struct Fixture {
     anchor: Anchor,
     headers: HeaderSummary,
     limit_height: u64,
+    limit_cause: Option<LimitCause>,
     peers: PeerSummary,
     now: Seconds,
 }
@@ -73,7 +74,16 @@ impl Fixture {
             Duration::from_secs(60),
         );
         let anchor = Anchor { min_chain_work: Work::from(1) << 90, ..Anchor::default() };
-        Self { progress, committer, anchor, headers, limit_height: 100, peers, now: 0.0 }
+        Self {
+            progress,
+            committer,
+            anchor,
+            headers,
+            limit_height: 100,
+            limit_cause: None,
+            peers,
+            now: 0.0,
+        }
     }
 
     /// Returns the stall code, or else the name of the state.
@@ -94,7 +104,8 @@ impl Fixture {
                 limit: LimitSummary {
                     height,
                     unheld_height: height,
-                    is_final: true,
+                    is_final: self.limit_cause.is_none(),
+                    cause: self.limit_cause,
                     ..<_>::default()
                 },
                 peers: self.peers.clone(),
@@ -185,4 +196,14 @@ fn unsupported_block_stalls_once_it_is_next_and_until_it_is_replaced() {
     }
     fixture.progress.handle_reorg(100);
     assert_eq!(fixture.run_for(STEP), "synced");
+}
+
+#[test]
+fn chain_below_the_work_rate_does_not_blame_the_clock() {
+    let mut fixture = Fixture::new(1);
+    fixture.limit_cause = Some(LimitCause::LowWorkRate { percent: 30 });
+    let future_header = Some((111, START_TIME + 8000, START_TIME));
+    fixture.peers =
+        PeerSummary { future_count: 1, verified_count: 0, future_header, ..fixture.peers };
+    assert_eq!(fixture.run_for(9.0), "low_work_rate");
 }
