@@ -31,3 +31,13 @@ The first runs of `small_budget` reached an efficiency of only 0.65 to 0.76 whil
 body, and I suspected the cache. It was not the cause: with the same policy and the same read-back,
 a later commit reached 0.97 to 0.98. At 64 MiB, the memory is better spent on requests in
 flight, so no share is set aside for the cache. A fixed share was not built or measured.
+
+## A limit that does not ratchet
+
+The limit grew with every eviction, up to two seconds of arrivals, so RSS rose through half of a long sync. It
+is now 250 ms of arrivals and at least 128 MiB. Idle pool memory is kept for 60 s instead of 10, because
+touching it again took up to 14% of the CPU time at 1 Gbit/s.
+
+In one run of 320,000 blocks at 10 Gbit/s on a loaded VM (`e108bb6`, efficiency 0.995), the peak RSS of each
+tenth was 609, 609, 609, 609, 635, 674, 675, 675, 675 and 675 MB. That is one step of 11%, probably the pool's
+high-water mark after a burst. The run of 2,000,000 blocks was not repeated with this change.
