@@ -599,7 +599,7 @@ impl Window {
         let (bytes, consumed_height) = (compute_disk_bytes(length), self.queue.consumed_height);
         if slot.length.is_none()
             && run.first_height > consumed_height + 1
-            && self.written_bytes + bytes > self.quota
+            && self.written_bytes + bytes + self.compute_gap_reserve(run) > self.quota
         {
             self.insert(Slot { is_verified: false, ..slot });
             return false;
@@ -608,6 +608,15 @@ impl Window {
             self.insert_written(run.first_height, run.last.height, bytes);
         }
         true
+    }
+
+    /// Quota that `run` must leave for the missing bodies below it. Without that, distant bodies that
+    /// are far longer than estimated would fill it, and the gap would be fetched one body at a time.
+    fn compute_gap_reserve(&self, run: Run) -> u64 {
+        let gap_count = run
+            .first_height
+            .saturating_sub(self.get_written_height(self.queue.consumed_height) + 1);
+        (gap_count * self.max_unknown_length.unwrap_or(0)).min(self.quota / 4)
     }
 
     fn insert_written(&mut self, mut first_height: u64, last_height: u64, mut bytes: u64) {

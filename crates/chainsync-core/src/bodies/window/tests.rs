@@ -58,9 +58,9 @@ fn blocks_above_the_commit_limit_wait_for_those_below_it() {
 
 #[test]
 fn unknown_lengths_are_requested_by_their_mean_and_kept_only_within_the_quota() {
-    let mut window = create_window(1000, None, 10_000_000);
+    let mut window = create_window(1000, None, 13_000_000);
     assert!(write_run(&mut window, 1, 8192));
-    assert_eq!(list_queued_heights(&mut window, 1000).len(), 609);
+    assert_eq!(list_queued_heights(&mut window, 1000).len(), 792);
     let results = [3, 4, 5].map(|height| write_run(&mut window, height, 4_000_000));
     assert_eq!(results, [true, true, false]);
     window.set_consumed_height(1);
