@@ -107,6 +107,9 @@ impl Source {
 
     pub(super) fn add_delivery(&mut self, length: f64) {
         self.verified_bytes += length.max(MIN_CREDITED_LENGTH);
+        if self.record.failure_count > 0 {
+            self.record.resume_at = 0.0;
+        }
         (self.record.failure_count, self.record.refusals) = (0, None);
         self.record.is_proven = true;
     }
@@ -170,11 +173,13 @@ mod tests {
     }
 
     #[test]
-    fn reconnecting_keeps_the_backoff() {
+    fn backoff_survives_a_reconnect_and_ends_with_a_delivery() {
         let mut source = Source::default();
         [1.0, 2.0, 3.0].into_iter().for_each(|now| source.add_failure(now, Failure::Timeout));
-        let source = Source::new(source.record);
+        let mut source = Source::new(source.record);
         assert!(source.is_backing_off(3.5));
         assert_eq!(source.get_memory_class(), MemoryClass::SuspectBody);
+        source.add_delivery(1.0);
+        assert!(!source.is_backing_off(3.5));
     }
 }
