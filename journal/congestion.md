@@ -42,6 +42,7 @@ and 104 workloads below 0.90. The worst had causes outside the controller:
 | 2193 | After one failure and a reconnect, a peer was confined to a share of memory smaller than one request | 0.59 | 0.93 |
 | 2070, 1242 | A body of unknown length reserved twice the mean; now 1.1 times while memory is short | 0.41, 0.49 | 0.72, 0.70 |
 | 28 | 240 single-block requests for each peer; now 944 | 0.81 | 0.95 |
+| 20075 | After a step in body size, distant bodies filled the staging quota, and the gap was fetched one body at a time. A quarter now stays free for it | 0.48 | 0.91 |
 | 3322 | A drain began again after each recovery, so the link stayed just below full | 0.89 | 0.97 |
 
 The search also drew chains far shorter than its bound when all peers were slow. It now draws those seeds again.
@@ -60,6 +61,9 @@ Mean tight efficiency of 58 workloads below 400 Mbit/s with at least 10 peers, o
 
 The initial point stays at 3 for the progress promise on very slow links. That and the rules below lowered this mean to 0.932.
 
+The budget does matter on real TCP, whose unequal shares look like slow peers. Under kernel shaping at 60 Mbit/s, 2.5% gave 0.935 to 0.956
+of plain TCP in six runs, and 1% gave 0.954 to 0.970 in four, with gaps no longer.
+
 ## The progress promise
 
 | Case | Failure | Rule now |
@@ -67,6 +71,8 @@ The initial point stays at 3 for the progress promise on very slow links. That a
 | 20 fast peers, 150 kB/s, 1 MB bodies | The head run fanned out on a full link. Closed peers reconnected, looked fast and got it again | A full link is remembered, and a peer's last trial survives its connection |
 | The same with pieces: 5 of 16 seeds over 30 s | The first piece was in time while the body was not | The gap is estimated from all pieces |
 | One honest peer of 30 kB/s among 999 liars: 3 of 6 seeds | Shedding closed the fastest transfers first, which was the honest one. Or it got a distant run while liars used up the fan-out | Shedding spares arriving copies of the head run and far faster peers. A proven peer is exempt from the fan-out limit |
+| `quarter-rate` 1099623 | A delivery cleared the honest peer's failures but not its backoff of 51 s | It clears both |
+| `signers` 1013376 | Bodies above the commit limit took half of a slow peer's rate from the headers that would raise it | They fill only the round trips between headers |
 | Tarpits | They look fastest, so the honest copy was cancelled | The best copy from a peer that has ever delivered stays |
 
 ## Wrong guesses
