@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit `6890e25`, the first that does the whole job. Both nodes ran under the current testbed, on
+The baseline is commit `6890e25`, the first that does the whole job. Both nodes ran under the current testbed, on
 an idle 32-core EPYC VM, with `tools/benchmark.py --seeds 101 102 103 --filter link_ --baseline-binary FILE`. Apart from
 their assertions, `link_1gbit` and `link_10gbit` equal `main_1gbit` and `main_10gbit`. No run had a violation.
 
