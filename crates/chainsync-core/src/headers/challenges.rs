@@ -142,6 +142,12 @@ impl Session {
         {
             self.excused_until = now;
         }
+        // Without a skeleton, the reply that locates a fork may consist mostly of known headers.
+        let was_locating = self.challenge.is_some_and(|it| !it.has_forked && it.progress >= 1.0);
+        if was_locating && !self.has_skeleton() {
+            cov_mark::hit!(locator_reply_is_excused);
+            self.excused_until = now;
+        }
         let grace_period = REPLY_TIMEOUT + 2.0 * peer.link.round_trip;
         let is_active = is_open && now - self.active_at < grace_period;
         self.challenge = is_active.then(|| {

@@ -191,6 +191,11 @@ impl HeaderSync {
             session.active_at = now;
             if *job_id == request {
                 job.received_length = received_length;
+            } else {
+                // This node's own earlier request delays the reply, as known headers would.
+                cov_mark::hit!(earlier_reply_delays_a_proof);
+                let count = (received_length / session.stride) as u64;
+                session.known_count = session.known_count.max(count);
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use chainsync_sim::chaos::{Profile, run_profile_seed};
 use chainsync_sim::{Fault, NodeFault, create_address};
 
 use crate::fixture::{Fixture, describe_chain};
@@ -157,4 +158,18 @@ fn locator_has_genesis_while_its_record_is_corrupt() {
         fixture.apply_node_fault(NodeFault::CorruptHeader { height: 0 });
         fixture.run_to_height(1);
     }
+}
+
+#[test]
+fn withdrawn_reply_ahead_of_a_proof_keeps_the_hold() {
+    for seed in [1_002_761, 1_004_266, 1_015_167, 1_031_747] {
+        cov_mark::check!(earlier_reply_delays_a_proof);
+        run_profile_seed(Profile::Forks, seed).unwrap();
+    }
+}
+
+#[test]
+fn fork_at_the_end_of_the_first_bitcoin_reply_keeps_the_hold() {
+    cov_mark::check!(locator_reply_is_excused);
+    run_profile_seed(Profile::Forks, 1_029_078).unwrap();
 }
