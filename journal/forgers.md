@@ -53,15 +53,17 @@ The sweep of `dfb2e45` in [the simulator's figures](../docs/simulator.md#figures
 
 | Failure | Seeds |
 | --- | --- |
+| With a spool quota of 0, headers sent twice miss the deadline of the hold, and the fork is committed | `forks` 2007050 |
+| A node at the tip reports `header_unavailable` | `forks` 2005446 |
 | With a small spool quota, the signed chain is fetched and discarded repeatedly | `signers` 1001359, 1001908 |
 | A node that has committed every signed block reports a missing header of an unsigned fork | `signers` 1007199 |
 | False importers slow a lone node to under 1% of its honest peer's rate | `mixed` 1007643 |
-| The only honest peer is closed for the head block, and the gap exceeds 30 s | `quarter-rate` 1099623 |
 
 In five more `forks` seeds the hold ended while a connected honest peer was sending at its full rate. The pace counted only new headers, and the
 node itself had asked for other bytes: in four, a request that it then withdrew, and on Bitcoin, a first reply of which 98% was known. Withdrawn bytes now
 count like known headers, up to one stride, and a Bitcoin proof's clock starts when its fork is located. All five pass, and six simulated main jobs
-are unchanged. Counting every byte of a challenger was not tried: by the pace formula, each `low-work` liar would then hold the main job for 13 s.
+are unchanged. The first form restarted that clock in every pass before the fork was located, which let bare claims hold for 24 s; 23 of
+15,000 fresh seeds showed it. Counting every byte of a challenger was not tried: by the pace formula, each `low-work` liar would then hold the main job for 13 s.
 
 Of 200 audit races at that commit, none committed a fork. One `native_race_restarts` run had a commit gap above 30 s, outages included.
 

@@ -144,7 +144,8 @@ impl Session {
         }
         // Without a skeleton, the reply that locates a fork may consist mostly of known headers.
         let was_locating = self.challenge.is_some_and(|it| !it.has_forked && it.progress >= 1.0);
-        if was_locating && !self.has_skeleton() {
+        if was_locating && !self.has_skeleton() && best.is_some_and(|it| !tree.is_ancestor(pin, it))
+        {
             cov_mark::hit!(locator_reply_is_excused);
             self.excused_until = now;
         }
@@ -180,7 +181,8 @@ impl Session {
         let excused_until = if is_reached { Seconds::NEG_INFINITY } else { self.excused_until };
         Challenge {
             common_height,
-            has_forked,
+            // Discarded headers may equal those of the best chain.
+            has_forked: has_forked && tree.is_stored(pin),
             progress,
             excused_until,
             ..Challenge::new(self.started_at)
