@@ -3,11 +3,9 @@
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::election::compute_weight;
-use super::horizon::{Horizon, Stripe};
+use super::horizon::Horizon;
 use super::neighbors::{Neighbors, Role};
 use super::supplier::{choose_supplier, collect_suppliers};
-use crate::PeerId;
 use crate::bodies::pass::Pass;
 use crate::meter::Seconds;
 use crate::peers::link::TransferState;
@@ -28,25 +26,11 @@ const RARITY_JITTER: f64 = 0.5;
 const LENGTH_LEAD_FACTOR: f64 = 2.0;
 /// A pass ends after this many stripes without a free holder, which bounds its cost.
 const MAX_MISS_COUNT: usize = 48;
-/// Children of each member in the tree of a stripe.
-const FANOUT: usize = 2;
-/// A stripe that is due sooner is requested from any holder.
-const REPAIR_TIME: Seconds = 1.0;
-
-/// Returns this node's parent in the tree of `stripe`, whose root is the importer.
-fn find_parent(members: &[(u64, Option<PeerId>)], own_id: u64, stripe: &Stripe) -> Option<PeerId> {
-    let mut order = [members, &[(own_id, None)]].concat();
-    order.sort_by_key(|(id, _)| {
-        (Some(*id) != stripe.importer, compute_weight(*id, stripe.last_height()))
-    });
-    let index = order.iter().position(|(_, peer)| peer.is_none())?;
-    order[index.checked_sub(1)? / FANOUT].1
-}
 
 pub(super) fn request_from_relays(
     pass: &mut Pass,
     rng: &mut SmallRng,
-    (neighbors, own_id): (&Neighbors, u64),
+    neighbors: &Neighbors,
     horizon: &Horizon,
 ) -> Result<()> {
     let mut free_count = count_free_requests(pass, neighbors);
@@ -55,9 +39,6 @@ pub(super) fn request_from_relays(
     }
     let rate = pass.congestion.get_rate();
     let mut relays = collect_suppliers(pass, neighbors, |role| role == Role::LocalRelay);
-    let peers = relays.iter().map(|relay| relay.offer.peer);
-    let members: Vec<_> =
-        peers.filter_map(|peer| Some((neighbors.get(peer)?.importer_id?, Some(peer)))).collect();
     let available = horizon.iter().filter(|stripe| stripe.holders.local_count > 0);
     let mut stripes: Vec<_> = available
         .map(|stripe| {
@@ -72,14 +53,9 @@ pub(super) fn request_from_relays(
     let mut miss_count = 0;
     for (_, stripe) in stripes {
         let due = stripe.distance / rate;
-        let parent = find_parent(&members, own_id, stripe).filter(|_| due >= REPAIR_TIME);
-        let relays = match relays.iter().position(|relay| Some(relay.offer.peer) == parent) {
-            Some(index) => &mut relays[index..=index],
-            None => &mut relays[..],
-        };
         while free_count > 0.0 && miss_count < MAX_MISS_COUNT {
             let choice = stripe.iter_queued(pass.window()).find_map(|slot| {
-                let choice = choose_supplier(pass, rng, (relays, Role::LocalRelay), (slot, due));
+                let choice = choose_supplier(pass, rng, (&relays, Role::LocalRelay), (slot, due));
                 miss_count += usize::from(choice.is_none());
                 choice
             });

@@ -310,7 +310,7 @@ impl Distribution {
             let stripes = own.filter(|stripe| !stripe.holders.is_in_site).collect();
             imports.request_stripes(pass, rng, (neighbors, election), (stripes, false))?;
         }
-        mesh::request_from_relays(pass, rng, (neighbors, election.own_id()), horizon)?;
+        mesh::request_from_relays(pass, rng, neighbors, horizon)?;
         if now - self.relays_adequate_at > OVERFLOW_DELAY {
             imports.request_stripes(
                 pass,
