@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use super::election::Election;
+use super::mesh::is_underused;
 use super::neighbors::{Neighbors, Role};
 use crate::bodies::pass::Pass;
 use crate::bodies::source::Source;
@@ -157,6 +158,8 @@ impl Horizon {
             .iter()
             .filter(|(_, role, is_trusted)| *role == Role::LocalRelay && *is_trusted)
             .count();
+        // Slow relays that announce everything must not keep the importers idle.
+        let min_thirds = if is_underused(pass, neighbors) { 2 } else { 1 };
         self.stripes.retain(|_, stripe| {
             if stripe.counted_at.is_some_and(|at| now - at < RECOUNT_INTERVAL) {
                 return true;
@@ -179,7 +182,7 @@ impl Horizon {
                     stripe.holders.is_in_other_site |= *is_trusted && peer.has_run(run);
                 }
             }
-            stripe.holders.is_in_site = 3 * full_count > trusted_count;
+            stripe.holders.is_in_site = 3 * full_count > min_thirds * trusted_count;
             true
         });
     }

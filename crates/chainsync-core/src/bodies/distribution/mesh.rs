@@ -33,7 +33,8 @@ pub(super) fn request_from_relays(
     neighbors: &Neighbors,
     horizon: &Horizon,
 ) -> Result<()> {
-    let mut free_count = count_free_requests(pass, neighbors);
+    let (request_count, target_count) = count_requests(pass, neighbors);
+    let mut free_count = target_count - request_count;
     if free_count <= 0.0 {
         return Ok(());
     }
@@ -67,7 +68,13 @@ pub(super) fn request_from_relays(
     Ok(())
 }
 
-fn count_free_requests(pass: &Pass, neighbors: &Neighbors) -> f64 {
+/// Whether the relays accept so few requests that their announcements do not show a supply.
+pub(super) fn is_underused(pass: &Pass, neighbors: &Neighbors) -> bool {
+    count_requests(pass, neighbors).0 < MIN_REQUEST_COUNT / 2.0
+}
+
+/// Returns the number of requests in flight, and the target for that number.
+fn count_requests(pass: &Pass, neighbors: &Neighbors) -> (f64, f64) {
     let rate = pass.congestion.get_rate();
     let (mut request_count, mut round_trip_sum) = (0.0, 0.0);
     for ((_, peer, source), role) in pass.iter_peers().zip(neighbors.iter_roles()) {
@@ -82,5 +89,5 @@ fn count_free_requests(pass: &Pass, neighbors: &Neighbors) -> f64 {
     }
     let length = pass.window().mean_length().min(pass.max_part_length.max(MAX_RUN_BYTES as f64));
     let time = REQUEST_TIME + round_trip_sum / f64::max(request_count, 1.0);
-    (time * rate / length).max(MIN_REQUEST_COUNT) - request_count
+    (request_count, (time * rate / length).max(MIN_REQUEST_COUNT))
 }

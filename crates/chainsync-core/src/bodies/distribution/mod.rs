@@ -240,7 +240,8 @@ impl Distribution {
             (election, has_source),
             horizon.iter(),
         );
-        let head = horizon.iter().next().filter(|it| has_source || it.holders.is_in_other_site);
+        let has_origin = has_source || election.has_remote_origin();
+        let head = horizon.iter().next().filter(|it| has_origin || it.holders.is_in_other_site);
         ids.extend(timers.charge_head_wait(
             elapsed,
             *link_rate,

@@ -93,6 +93,9 @@ impl ImportTimers {
         (election, has_source): (&Election, bool),
         stripes: impl Iterator<Item = &'s Stripe>,
     ) -> Vec<u64> {
+        let mut stripes = stripes.peekable();
+        let head =
+            stripes.peek().copied().filter(|it| it.distance <= 0.0 && !it.holders.is_in_site);
         let mut backlogs = BTreeMap::<_, (Backlog, bool)>::new();
         for stripe in stripes.filter(|stripe| !stripe.holders.is_arriving) {
             let Some(id) = stripe.importer else { continue };
@@ -122,11 +125,11 @@ impl ImportTimers {
         self.deliveries = election.iter_importers().map(count_delivery).collect();
         let are_all_silent =
             has_source && self.deliveries.values().all(|(_, silence)| *silence > MIN_LEAD);
-        let is_waiting = backlogs.iter().any(|(id, (backlog, is_in_other_site))| {
-            backlog.distance <= 0.0
-                && (has_source || *is_in_other_site)
-                && *id != election.own_id()
-                && !self.has_delivered(*id)
+        let is_waiting = head.is_some_and(|head| {
+            (has_source || head.holders.is_in_other_site || election.has_remote_origin())
+                && head
+                    .importer
+                    .is_some_and(|id| id != election.own_id() && !self.has_delivered(id))
         });
         self.unproven_wait = (self.unproven_wait
             + elapsed * if is_waiting { 1.0 } else { -WAIT_DECAY_RATE })
