@@ -54,6 +54,14 @@ fn honest_nodes_take_over_from_false_importers() {
 }
 
 #[test]
+fn site_without_a_source_takes_over_from_false_importers() {
+    let liars = "{ behavior = 'fake-member', count = 2, in_all_sites = true, \
+                 forged_importer_count = 16, announces_ahead = true, bandwidth = '300kB/s' }";
+    let report = run_fleet("native", 8, liars, "sites = { count = 2, latency = '80ms' }");
+    assert!(report.efficiency > 0.55, "{report}");
+}
+
+#[test]
 fn late_node_catches_up_from_the_relay_caches_of_pruned_members() {
     let events =
         "events = [{ at = '0s', action = 'kill', target = 'node', count = 1, duration = '15s' }]";
