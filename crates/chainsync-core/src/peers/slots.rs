@@ -17,6 +17,9 @@ const TRIAL_WAIT: Seconds = 2.0;
 /// A wait this long dials every listed address. With 4 s for the handshake and 20 s for the
 /// transfer, it must stay within the 30 s of the progress promise.
 const SEARCH_WAIT: Seconds = 4.0;
+/// The same while relays fill the link, at the most that the promise allows. The members of a site
+/// wait for the same block, so all of them would dial each other at once.
+const FED_SEARCH_WAIT: Seconds = 6.0;
 /// Extra slots outlast their cause by this long, and each connection gets this long to deliver.
 pub(super) const TRIAL_DURATION: Seconds = 5.0;
 /// Time between trials while peers limit the rate.
@@ -90,7 +93,7 @@ impl Demand {
 
     pub(super) fn is_starved(self) -> bool {
         let is_fed = matches!(self, Self::Behind { is_fed_by_relays: true, .. });
-        self.get_wait() > if is_fed { SEARCH_WAIT } else { TRIAL_WAIT }
+        self.get_wait() > if is_fed { FED_SEARCH_WAIT } else { TRIAL_WAIT }
     }
 }
 
@@ -185,7 +188,7 @@ impl OutboundSlots {
         if demand.is_starved() || is_trial_due {
             self.trial_ends_at = now + TRIAL_DURATION;
         }
-        if demand.get_wait() > SEARCH_WAIT {
+        if demand.is_starved() && demand.get_wait() > SEARCH_WAIT {
             self.search_ends_at = now + TRIAL_DURATION;
         }
         if now < self.search_ends_at {

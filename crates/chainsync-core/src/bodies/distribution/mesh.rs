@@ -47,7 +47,9 @@ pub(super) fn request_from_relays(
             let rarity = f64::from(stripe.holders.is_arriving)
                 / f64::from(stripe.holders.local_count).sqrt();
             let lead = RARITY_LEAD * (rarity + RARITY_JITTER * rng.random::<f64>());
-            ((stripe.distance - LENGTH_LEAD_FACTOR * stripe.length) / rate - lead, stripe)
+            let order = (stripe.distance - LENGTH_LEAD_FACTOR * stripe.length) / rate - lead;
+            // Commits wait for the head stripe, however common it is.
+            (if stripe.distance <= 0.0 { f64::MIN } else { order }, stripe)
         })
         .collect();
     stripes.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
