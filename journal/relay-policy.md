@@ -1,5 +1,7 @@
 # Relay policy: rare blocks from few relays, unrelayed blocks from sources
 
+[Fleet distribution](fleet-distribution.md) has replaced this policy.
+
 ## Problem
 
 When every uplink equals every downlink, a fleet's upload capacity is exactly its demand. A node can
