@@ -53,3 +53,5 @@ Simulator, measured one at a time during development, so the rows have different
   a random offset.
 - **A commit gap means bad peers.** A site waits for the same block, so after 4 s all its members dialed
   all 300 addresses. One node opened 2,200 connections in its first minute.
+  A member that relays feed now waits 6 s, and fetches the next block first. The 95th percentile on 300
+  machines went from 203 s to 197 s, or 192 s from each node's own start, in one run each.
