@@ -202,8 +202,20 @@ impl LoadPlan {
         let Self { first_height, headers, reads } = self;
         let buffer = reader.pool.allocate(reads.get_buffer_length());
         let mut buffer = buffer.map_err(|_| LoadError::NoMemory)?;
-        // After an incomplete read, verification finds the first body that is affected.
-        reader.read_store(|store| store.read_bodies(&reads, &mut buffer).map_err(LoadError::Io))?;
+        let mut read_bodies = |plan: &ReadPlan| {
+            reader.read_store(|store| store.read_bodies(plan, &mut buffer).map_err(LoadError::Io))
+        };
+        // Verification is not enough: the buffer's old content may equal a body that is lost.
+        if !read_bodies(&reads)? {
+            for height in (first_height..).take(headers.len()) {
+                let plan = Self::new(reader, height, 1, 0)?.reads;
+                if plan.get_buffer_length() <= reads.get_buffer_length() && !read_bodies(&plan)? {
+                    return Err(LoadError::CorruptBody { height });
+                }
+            }
+            // A repair has moved the body. Verification reports what the old plan cannot read.
+            read_bodies(&reads)?;
+        }
         let ranges = reads.get_body_ranges().to_vec();
         Ok(Bodies { first_height, headers, ranges, decoded: Vec::new(), buffer, reservation })
     }
