@@ -22,8 +22,18 @@ all had one shape: a rule that was right for the situation that it was written f
 | `native_signed_fleet`, after that fix; then `stale_block` | A follower was `synced` at 2,850. One peer on a stale block hid a lost quorum | That fix took the lowest side branch, however short | Only a branch with `confirmation_depth` blocks above the signed one counts |
 | `stopped_chain` | Raising `max_tip_age`, the documented remedy, left the node stalled | The rate check fails above any checkpoint | The docs. Calling it synced would let 100 cheap blocks above an old checkpoint make a node ready |
 
+The repeat on 54b2efe found four more faults. One is fixed: the scan missed 4 of 2,638 lost bodies, because an incomplete
+read was left to verification, and the buffer's old content can equal a body of one byte. The others come first below.
+
 ## What remains
 
+- **Restarts renew the hold.** One dripping challenger on a lighter fork holds commits for 11.6 s after every start, so
+  with a restart every 3 s a node committed nothing for 30 s of uptime and more. The builds just before passed the same case
+  with gaps of 11 s. Removing either part of 54b2efe, the only change to the hold, did not help: that guess was wrong.
+- In one of two runs of `bitcoin_slow_fleet_clock`, two members were `synced` from 0.5 s on, until the case ended at 8 s.
+  The cause was not traced.
+- After the power cuts, two pruned members of the native fleet held 871 and 874 MB, against a limit of 856 MB. The
+  checker's limit has no term for `relay_cache`, which is the likely cause. The limit was not changed.
 - **A slow clock weakens the work rule.** With the clock 3 days behind, no signers and only a forger reachable, a node
   committed 50 forged blocks. The fork had 150 blocks from height 2,400 of 3,000: a quarter of the true rate, but 89% by
   the node's clock. Its inputs equal those of a node that runs 3 days earlier, so no rule on them can refuse it. The design
