@@ -65,6 +65,11 @@ count like known headers, up to one stride, and a Bitcoin proof's clock starts w
 are unchanged. The first form restarted that clock in every pass before the fork was located, which let bare claims hold for 24 s; 23 of
 15,000 fresh seeds showed it. Counting every byte of a challenger was not tried: by the pace formula, each `low-work` liar would then hold the main job for 13 s.
 
+The audit then found a liar that sends two headers a second and held commits for 11.6 s after every start: it was credited with 128 headers of
+its branch that another peer had delivered. A node that restarted every few seconds never committed. A challenger now earns only its own share, and
+the longest gap in eight such runs is 13.5 s. Storing the deadline across restarts was rejected: a restart also drops the honest peer's partial proof,
+so the fork would win. A crash loop faster than the hold therefore still commits nothing.
+
 Of 200 audit races at that commit, none committed a fork. One `native_race_restarts` run had a commit gap above 30 s, outages included.
 
 ## Seed replays

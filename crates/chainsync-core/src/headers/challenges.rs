@@ -1,5 +1,7 @@
 //! Describes the claims that are being proven, for the hold and for body scheduling.
 
+use std::collections::BTreeMap;
+
 use super::requests::JobKind;
 use super::session::Session;
 use super::skeleton::STRIDE;
@@ -36,8 +38,13 @@ impl HeaderSync {
             true => context.tree.get_download_tip(),
             false => context.tree.get_main_tip(),
         };
+        let mut challenger_counts = BTreeMap::new();
+        for session in self.sessions.values().filter(|session| session.challenge.is_some()) {
+            *challenger_counts.entry(context.tree.get_pin(session.id).log).or_insert(0) += 1;
+        }
         for session in self.sessions.values_mut() {
-            session.update_challenge(context, leader, best, growth);
+            let count = challenger_counts.get(&context.tree.get_pin(session.id).log);
+            session.update_challenge(context, leader, best, growth, count.copied().unwrap_or(1));
             let challenge = session.challenge.filter(|_| best.is_some());
             challenges.extend(challenge);
             let pin = context.tree.get_pin(session.id);
@@ -119,6 +126,7 @@ impl Session {
         leader: HeaderNode,
         best: Option<HeaderNode>,
         growth: Option<u64>,
+        challenger_count: u64,
     ) {
         let (now, tree) = (context.now, &*context.tree);
         let (peer, pin) = (&context.peers[&self.id], tree.get_pin(self.id));
@@ -152,7 +160,8 @@ impl Session {
         let grace_period = REPLY_TIMEOUT + 2.0 * peer.link.round_trip;
         let is_active = is_open && now - self.active_at < grace_period;
         self.challenge = is_active.then(|| {
-            let measured = best.map(|best| self.measure_challenge(tree, peer, best));
+            let measured =
+                best.map(|best| self.measure_challenge(tree, peer, best, challenger_count));
             Challenge { grace_period, ..measured.unwrap_or(Challenge::new(now)) }
         });
     }
@@ -162,6 +171,7 @@ impl Session {
         tree: &Tree<S>,
         peer: &Peer,
         best: HeaderNode,
+        challenger_count: u64,
     ) -> Challenge {
         let pin = tree.get_pin(self.id);
         let common = tree.find_common_ancestor(pin, best);
@@ -174,7 +184,11 @@ impl Session {
             // Only a complete reply shows where its chain forks, which a longer one is given time for.
             f64::from(peer.claim.height > best.id.height && peer.link.received_bytes > 0)
         } else {
-            f64::from(pin.work - common.work) / f64::from(best.work - common.work).max(1.0)
+            // The challengers on a branch share its headers. Those from other peers show no pace.
+            let branch_count = (pin.id.height - common_height).max(1);
+            let share = (self.delivered_count * challenger_count) as f64 / branch_count as f64;
+            share.min(1.0) * f64::from(pin.work - common.work)
+                / f64::from(best.work - common.work).max(1.0)
                 + received_count as f64 / (best.id.height - common_height).max(1) as f64
         };
         let is_reached = !self.has_skeleton() && !has_forked && peer.claim.height <= best.id.height;

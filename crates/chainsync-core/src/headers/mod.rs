@@ -152,6 +152,7 @@ impl HeaderSync {
             && let Some(challenge) = previous.get_challenge(context.now)
         {
             context.tree.set_pin(id, context.tree.get_pin(previous.id));
+            session.delivered_count = context.tree.get_pin(id).id.height;
             (session.started_at, session.excused_until) =
                 (challenge.started_at, challenge.excused_until);
         }

@@ -196,6 +196,7 @@ impl HeaderSync {
             return Ok(None);
         };
         (peer.link.timeout_count, session.has_refused) = (0, false);
+        session.delivered_count += linked_count as u64;
         session.known_count += linked_count as u64 - extension.new_count;
         if extension.new_count > 0 {
             let is_leading = last.work > leader.work;

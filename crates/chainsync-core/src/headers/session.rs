@@ -58,6 +58,8 @@ pub(super) struct Session {
     pub(super) excused_until: Seconds,
     /// Headers that it has sent for this claim although the tree had them.
     pub(super) known_count: u64,
+    /// Headers that this peer delivered itself, and those of the proof that it resumed.
+    pub(super) delivered_count: u64,
     /// When it last sent bytes toward a header reply, or owed none.
     pub(super) active_at: Seconds,
     pub(super) challenge: Option<Challenge>,
@@ -90,6 +92,7 @@ impl Session {
             started_at: now,
             excused_until: Seconds::NEG_INFINITY,
             known_count: 0,
+            delivered_count: 0,
             active_at: now,
             challenge: None,
         }
