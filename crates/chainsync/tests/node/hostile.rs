@@ -116,6 +116,19 @@ fn missing_handshake_times_out() {
 
 #[test]
 fn late_reply_to_a_cancelled_request_costs_nothing() {
+    assert_eq!(send_late_reply(std::time::Duration::from_millis(1200)), None);
+}
+
+/// A reply that seems to be in transfer may be stopped by a reconnect instead of being drained.
+#[test]
+fn reply_that_is_cancelled_in_transfer_costs_at_most_a_reconnect() {
+    let error = send_late_reply(std::time::Duration::ZERO);
+    assert!(matches!(error.as_deref(), None | Some("closed to cancel its requests")), "{error:?}");
+}
+
+/// A peer pauses in mid-reply, another is added after `silence`, and the first then sends the rest.
+/// Returns why a connection was closed, if one was.
+fn send_late_reply(silence: std::time::Duration) -> Option<String> {
     let (chain, directory) = (TestChain::generate(20, |_| 300_000), create_directory());
     let (requested, request_receiver) = crossbeam_channel::unbounded();
     let (release, release_receiver) = crossbeam_channel::bounded::<()>(0);
@@ -129,14 +142,17 @@ fn late_reply_to_a_cancelled_request_costs_nothing() {
     });
     let node = chain.start_node(directory.path(), &[slow_address]);
     let late_length = request_receiver.recv().unwrap();
+    std::thread::sleep(silence);
     let addresses = [slow_address, start_honest_peer(&chain)].map(|address| address.to_string());
     node.reload(addresses.into(), chain.anchor.clone()).unwrap();
     let body_bytes = chain.wait_for_tip(&node).sync.counters.body_bytes;
     // Only the connections' buffers stay reserved, although a payload is incomplete.
     assert!(wait_until(|| node.get_status().buffered_bytes < 150 * 32 * 1024 + 100_000));
     drop(release);
-    assert!(wait_until(|| node.get_status().sync.counters.body_bytes >= body_bytes + late_length));
-    let is_healthy =
-        |peer: &&PeerStatus| peer.state == PeerState::Connected && peer.last_error.is_none();
-    assert!(wait_until(|| node.get_peers().iter().filter(is_healthy).count() == 2));
+    let find_error = || node.get_peers().into_iter().find_map(|peer| peer.last_error);
+    let is_drained = || node.get_status().sync.counters.body_bytes >= body_bytes + late_length;
+    assert!(wait_until(|| is_drained() || find_error().is_some()));
+    let is_connected = |peer: &&PeerStatus| peer.state == PeerState::Connected;
+    assert!(wait_until(|| node.get_peers().iter().filter(is_connected).count() == 2));
+    find_error()
 }
