@@ -78,3 +78,16 @@ Of 200 audit races at that commit, none committed a fork. One `native_race_resta
 run. Those about leases, dial rounds, slot trials and the slow-link mode went with their mechanisms. The others are directed scenarios that
 assert their precondition, or small random races that check a coverage mark. The precondition showed at once that one of the four existing
 hold races had ended before its interruption.
+
+## The sweep at `401cfbd`
+
+At `dfb2e45`, `third-rate` forged 1 of 100,000 seeds, `forks` 9 of 38,750, and `signers` had 38 other failures. The same counts are now 0, 4 of
+40,000, and 154. All 1,200 process trials pass. These seeds fail and have not been traced:
+
+| Failure | Seeds |
+| --- | --- |
+| The hold loses to a lighter fork | `forks` 3004470, 3011587, 3031129, 3031506 |
+| A commit gap above 30 s | `quarter-rate` 3035714; `mixed` 3013145; `signers` 3004769, 3022692, 3048654 |
+
+Two ways to lose the hold are known from reading the code. An honest peer that shared a branch loses its pace when the main supplier leaves.
+A heavier Bitcoin chain that is not longer gets no time to locate its fork. The pace test has more special cases than one mechanism should.

@@ -154,5 +154,8 @@ fn send_late_reply(silence: std::time::Duration) -> Option<String> {
     assert!(wait_until(|| is_drained() || find_error().is_some()));
     let is_connected = |peer: &&PeerStatus| peer.state == PeerState::Connected;
     assert!(wait_until(|| node.get_peers().iter().filter(is_connected).count() == 2));
+    let is_intact =
+        |peer: &PeerStatus| peer.address == slow_address.to_string() || peer.last_error.is_none();
+    assert!(node.get_peers().iter().all(is_intact));
     find_error()
 }
