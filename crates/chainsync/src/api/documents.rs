@@ -10,6 +10,8 @@ use crate::{CorruptionStatus, FullNodeStatus, NodeStatus, StoredHeader};
 /// The reply to `GET /status`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StatusDocument {
+    /// The node's release. Absent before 0.3.0.
+    pub version: Option<String>,
     /// The overall state.
     pub state: SyncState,
     /// The cause of a stall and the blocking height, as a sentence.
@@ -135,6 +137,7 @@ impl StatusDocument {
         let sync = &status.sync;
         let invalid_blocks = sync.invalid_blocks.iter();
         Self {
+            version: Some(env!("CARGO_PKG_VERSION").into()),
             state: sync.state,
             stall_reason: sync.stall_reason.as_ref().map(ToString::to_string),
             stall_code: sync.stall_reason.as_ref().map(|reason| reason.code().to_owned()),

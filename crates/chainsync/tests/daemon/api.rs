@@ -49,6 +49,18 @@ fn only_the_unconfirmed_endpoints_serve_uncommitted_blocks() {
 }
 
 #[test]
+fn status_metrics_and_changelog_name_the_same_release() {
+    let version = env!("CARGO_PKG_VERSION");
+    let installation = Installation::new(&Branch::mine(1), &[]);
+    let daemon = Daemon::start(&installation);
+    assert_eq!(daemon.get_json::<serde_json::Value>("/status")["version"], version);
+    let metrics = daemon.get_response("/metrics").body_mut().read_to_string().unwrap();
+    assert_contains(&metrics, &[&format!("chainsync_build_info{{version=\"{version}\"}} 1")]);
+    let changelog = include_str!("../../../../CHANGELOG.md");
+    assert_eq!(changelog.lines().find_map(|line| line.strip_prefix("## ")), Some(version));
+}
+
+#[test]
 fn reorg_notice_precedes_the_new_tip() {
     let trunk = Branch::mine(45);
     let (old_branch, new_branch) = (trunk.clone().extend(5, 1), trunk.extend(8, 2));
