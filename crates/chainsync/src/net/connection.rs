@@ -43,6 +43,9 @@ pub(super) struct ConnectionTask {
     pub(super) inbox_retry_at: Option<Duration>,
     pub(super) report_at: Option<Duration>,
     outbox: Outbox,
+    /// Loads finish on other threads, also while the task moves between two calls of `run`.
+    load_sender: UnboundedSender<Loaded>,
+    load_receiver: UnboundedReceiver<Loaded>,
     /// Payload bytes sent since the last tick, and the current limit of unsent bytes.
     sent_bytes: usize,
     unsent_limit: usize,
@@ -75,6 +78,7 @@ impl ConnectionTask {
         let hello =
             Hello { nonce: context.nonce, is_outbound, unix_seconds: now.unix_seconds, claim };
         let (shared, protocol) = (context.connections.clone(), &*service.protocol);
+        let (load_sender, load_receiver) = mpsc::unbounded_channel();
         Ok(Self {
             connection: Connection::new(shared, (peer, remote_ip), protocol, hello, now.monotonic),
             context,
@@ -85,6 +89,8 @@ impl ConnectionTask {
             inbox_retry_at: None,
             report_at: None,
             outbox: Outbox::default(),
+            load_sender,
+            load_receiver,
             sent_bytes: 0,
             unsent_limit: MIN_UNSENT_BYTES,
             is_full_node: service.is_sidecar,
@@ -114,7 +120,6 @@ impl ConnectionTask {
         should_move: impl Fn() -> bool,
     ) -> ConnectionResult {
         let (clocks, uplink) = (self.context.clocks, self.context.connections.uplink.clone());
-        let (results, mut loaded_replies) = mpsc::unbounded_channel();
         let mut tick_at = clocks.get_uptime() + TICK_INTERVAL;
         let mut timer = std::pin::pin!(tokio::time::sleep(TICK_INTERVAL));
         let mut work_bytes = 0;
@@ -132,7 +137,7 @@ impl ConnectionTask {
                 self.decode_input()?;
             }
             self.report_progress(now)?;
-            self.start_loads(now, &results);
+            self.start_loads(now);
             self.connection.check_backlog()?;
             let write_at = self.outbox.schedule_write(&uplink, self.connection.output_mut(), now);
             let can_write = write_at.is_some_and(|write_at| write_at <= now);
@@ -156,7 +161,7 @@ impl ConnectionTask {
                         self.handle_command(command);
                     }
                 }
-                Some(loaded) = loaded_replies.recv() => self.finish_load(loaded)?,
+                Some(loaded) = self.load_receiver.recv() => self.finish_load(loaded)?,
                 _ = self.stream.writable(), if can_write => work_bytes += self.write()?,
                 _ = self.stream.readable(), if !self.is_input_paused() => {
                     work_bytes += self.read(false)?;
@@ -197,7 +202,7 @@ impl ConnectionTask {
         Ok(())
     }
 
-    fn start_loads(&mut self, now: Duration, results: &UnboundedSender<Loaded>) {
+    fn start_loads(&mut self, now: Duration) {
         if self.outbox.has_released_payload() && self.outbox.release_at().is_some() {
             return;
         }
@@ -205,7 +210,7 @@ impl ConnectionTask {
             let Self { is_full_node, hint_height, failed_sequence, .. } = *self;
             let capabilities = self.connection.capabilities();
             let client = Client { capabilities, is_full_node, hint_height, failed_sequence };
-            self.context.server.submit_load(load, client, results.clone());
+            self.context.server.submit_load(load, client, self.load_sender.clone());
         }
     }
 

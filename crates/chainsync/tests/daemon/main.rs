@@ -14,3 +14,4 @@ mod run;
 mod signers;
 mod status;
 mod store_format;
+mod thread_moves;
