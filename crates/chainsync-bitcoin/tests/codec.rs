@@ -11,7 +11,7 @@ use chainsync_core::codec_harness::{Endpoint, Received, fuzz_stream};
 use chainsync_core::wire::{
     BlockReference, Claim, Decoded, Hello, Message, PayloadKind, WireError,
 };
-use chainsync_core::{BlockHash, RequestId};
+use chainsync_core::{BlockHash, FleetKeys, RequestId};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -25,7 +25,13 @@ fn create_protocol() -> BitcoinProtocol {
 fn create_endpoint(is_outbound: bool) -> Endpoint {
     Endpoint::new(
         &create_protocol(),
-        Hello { nonce: 3, is_outbound, unix_seconds: 9, claim: ARCHIVE },
+        Hello {
+            nonce: 3,
+            is_outbound,
+            unix_seconds: 9,
+            claim: ARCHIVE,
+            fleet_keys: FleetKeys::default(),
+        },
     )
 }
 
@@ -106,7 +112,13 @@ fn local_claim_sets_the_service_bits_and_height() {
         let claim = Claim { first_body_height, last_body_height: Some(900), ..ARCHIVE };
         let mut endpoint = Endpoint::new(
             &protocol,
-            Hello { nonce: 3, is_outbound: false, unix_seconds: 9, claim },
+            Hello {
+                nonce: 3,
+                is_outbound: false,
+                unix_seconds: 9,
+                claim,
+                fleet_keys: FleetKeys::default(),
+            },
         );
         assert!(endpoint.output.is_empty());
         receive_messages(&mut endpoint, build_handshake(70016, 0));
@@ -368,7 +380,13 @@ fn getblocks_lists_500_hashes_and_the_last_block_announces_the_tip() {
 
 #[test]
 fn sidecar_paces_blocks_only_for_a_full_node_that_answers_pings() {
-    let hello = Hello { nonce: 3, is_outbound: false, unix_seconds: 9, claim: ARCHIVE };
+    let hello = Hello {
+        nonce: 3,
+        is_outbound: false,
+        unix_seconds: 9,
+        claim: ARCHIVE,
+        fleet_keys: FleetKeys::default(),
+    };
     let mut endpoint = Endpoint::new(&create_protocol().for_sidecar(), hello);
     receive_messages(&mut endpoint, build_handshake(70016, 0));
     // Returns how many of 20 blocks are admitted, and the pong for the last ping.

@@ -12,7 +12,7 @@ use chainsync_bitcoin::{
 use chainsync_core::codec_harness::{Endpoint, Received};
 use chainsync_core::serve::{resolve_bodies, resolve_headers};
 use chainsync_core::wire::{BlockReference, Claim, Decoded, Hello, Message, PayloadKind};
-use chainsync_core::{BlockHash, Chain, RequestId};
+use chainsync_core::{BlockHash, Chain, FleetKeys, RequestId};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
@@ -196,7 +196,13 @@ fn litecoind_syncs_from_a_growing_server_and_serves_the_chain_back() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let _litecoind = Litecoind::start(listener.local_addr().unwrap());
     let claim = Claim { first_body_height: 1, ..Claim::default() };
-    let hello = Hello { nonce: 1, is_outbound: false, unix_seconds: get_unix_seconds(), claim };
+    let hello = Hello {
+        nonce: 1,
+        is_outbound: false,
+        unix_seconds: get_unix_seconds(),
+        claim,
+        fleet_keys: FleetKeys::default(),
+    };
     let endpoint = Endpoint::new(&BitcoinProtocol::new(&chain), hello);
     let socket = accept_connection(&listener);
     let mut server =

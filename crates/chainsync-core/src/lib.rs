@@ -19,6 +19,7 @@ pub mod connection;
 mod coordinator;
 mod deep_fork;
 mod event;
+mod fleet_key;
 mod headers;
 mod headers_batch;
 mod height_set;
@@ -51,6 +52,7 @@ pub use event::{
     Action, BodyRequest, CommitState, ConnectionInfo, DisconnectCause, Event, HeaderRequest,
     Recovered, Run,
 };
+pub use fleet_key::{FleetKey, FleetKeyError, FleetKeys};
 pub use headers_batch::HeaderBatch;
 pub use memory::{Memory, MemoryClass};
 pub use peers::{AddressSource, DiscoveredAddress, NATIVE_SCHEME, split_scheme};

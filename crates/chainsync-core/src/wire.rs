@@ -11,7 +11,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::pieces::PieceRange;
-use crate::{BlockHash, BlockId, BlockSignature, RequestId, Work};
+use crate::{BlockHash, BlockId, BlockSignature, FleetKeys, RequestId, Work};
 
 /// A codec never needs more contiguous input than this. It streams or skips longer messages.
 pub const MAX_CONTROL_LENGTH: usize = 20 * 1024;
@@ -62,6 +62,9 @@ bitflags::bitflags! {
         const PIECES = 1 << 1;
         /// [`Message::Importers`].
         const IMPORTERS = 1 << 4;
+        /// Listed by a node that has a fleet key. A connection has it once both ends have proved
+        /// the same key.
+        const MEMBERSHIP = 1 << 6;
     }
 }
 
@@ -82,6 +85,11 @@ pub struct Capabilities {
 }
 
 impl Capabilities {
+    /// Whether the peer has proved a fleet key of this node on this connection.
+    pub fn is_member(&self) -> bool {
+        self.features.contains(Features::MEMBERSHIP)
+    }
+
     /// Most unanswered requests. Small blocks need more of them in a protocol without runs.
     pub fn get_max_request_count(&self) -> usize {
         if self.body_runs { MAX_PIPELINED_REQUESTS } else { MAX_SINGLE_BLOCK_REQUESTS }
@@ -316,6 +324,8 @@ pub struct Hello {
     pub unix_seconds: u64,
     /// The local chain.
     pub claim: Claim,
+    /// The keys to prove, if the protocol can.
+    pub fleet_keys: FleetKeys,
 }
 
 /// The encoding state of one connection. Does no I/O: bytes to send are appended to `output`.
@@ -353,6 +363,11 @@ pub trait Codec: Debug + Send {
     /// [`Decoded::Ready`].
     fn restrict_capabilities(&self, capabilities: Capabilities) -> Capabilities {
         capabilities
+    }
+
+    /// Whether the peer's membership may differ now that this node holds `fleet_keys`.
+    fn needs_new_handshake(&self, _fleet_keys: FleetKeys) -> bool {
+        false
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chainsync_core::wire::{Capabilities, Claim, Hello, Protocol, ProtocolKind};
-use chainsync_core::{Chain, Now};
+use chainsync_core::{Chain, FleetKeys, Now};
 
 use crate::network::HostId;
 use crate::oracle::Oracle;
@@ -50,7 +50,13 @@ impl Environment {
         claim: Claim,
     ) -> Hello {
         let unix_seconds = self.read_clocks(now).unix_seconds;
-        Hello { nonce: host as u64 + 1, is_outbound, unix_seconds, claim }
+        Hello {
+            nonce: host as u64 + 1,
+            is_outbound,
+            unix_seconds,
+            claim,
+            fleet_keys: FleetKeys::default(),
+        }
     }
 }
 

@@ -55,7 +55,7 @@ impl Protocol for NativeProtocol {
             skeletons: true,
             body_runs: true,
             answers_every_request: true,
-            features: Features::all(),
+            features: Features::all() - Features::MEMBERSHIP,
         }
     }
 

@@ -6,7 +6,7 @@ use chainsync_core::wire::{
     BlockReference, Claim, Decoded, Features, Hello, Importer, Message, PayloadKind, Protocol,
     SourceAccess, WireError,
 };
-use chainsync_core::{BlockHash, BlockId, RequestId, SigningKey, Work};
+use chainsync_core::{BlockHash, BlockId, FleetKeys, RequestId, SigningKey, Work};
 use chainsync_native::{ChainSpec, HEADER_LENGTH, NativeChain};
 use chainsync_wire::NativeProtocol;
 use rand::rngs::StdRng;
@@ -15,7 +15,13 @@ use rand::{Rng, SeedableRng};
 const ID: RequestId = RequestId(5);
 
 fn create_endpoint(spec: ChainSpec) -> Endpoint {
-    let hello = Hello { nonce: 3, is_outbound: false, unix_seconds: 0, claim: Claim::default() };
+    let hello = Hello {
+        nonce: 3,
+        is_outbound: false,
+        unix_seconds: 0,
+        claim: Claim::default(),
+        fleet_keys: FleetKeys::default(),
+    };
     Endpoint::new(&NativeProtocol::new(&NativeChain::new(spec).unwrap()), hello)
 }
 
@@ -191,7 +197,13 @@ fn connection_has_the_features_that_both_sides_list() {
 #[test]
 fn other_network_with_the_same_genesis_is_incompatible() {
     let chain = BitcoinChain::new(Preset::find_by_name("bitcoin").unwrap());
-    let hello = Hello { nonce: 3, is_outbound: false, unix_seconds: 0, claim: Claim::default() };
+    let hello = Hello {
+        nonce: 3,
+        is_outbound: false,
+        unix_seconds: 0,
+        claim: Claim::default(),
+        fleet_keys: FleetKeys::default(),
+    };
     let mut endpoint = Endpoint::new(&NativeProtocol::new(&chain), hello);
     let mut stream = endpoint.take_output();
     *stream.last_mut().unwrap() = b'\n';

@@ -13,8 +13,8 @@ use chainsync_core::wire::{
     Claim, Decoded, Hello, MAX_RUN_BYTES, Message, PayloadKind, Protocol, ProtocolKind,
 };
 use chainsync_core::{
-    BlockHash, BlockId, BodyRequest, Budget, DisconnectCause, HeaderRecord, HeaderRecords, PeerId,
-    RequestId, Run, Work,
+    BlockHash, BlockId, BodyRequest, Budget, DisconnectCause, FleetKeys, HeaderRecord,
+    HeaderRecords, PeerId, RequestId, Run, Work,
 };
 use chainsync_wire::NativeProtocol;
 use rand::rngs::StdRng;
@@ -46,7 +46,13 @@ impl Pair {
             ProtocolKind::Native => Box::new(NativeProtocol::new(&chain)),
         };
         let context = Arc::new(Context::new(Arc::new(chain), budget.clone(), None));
-        let hello = Hello { nonce: 1, is_outbound: true, unix_seconds: 0, claim: Claim::default() };
+        let hello = Hello {
+            nonce: 1,
+            is_outbound: true,
+            unix_seconds: 0,
+            claim: Claim::default(),
+            fleet_keys: FleetKeys::default(),
+        };
         let connection =
             Connection::new(context, (PeerId(0), [127, 0, 0, 1].into()), &*protocol, hello, NOW);
         let peer = Endpoint::new(&*protocol, Hello { nonce: 2, is_outbound: false, ..hello });

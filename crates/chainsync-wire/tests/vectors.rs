@@ -2,7 +2,7 @@
 
 use chainsync_core::codec_harness::Endpoint;
 use chainsync_core::wire::{Claim, Features, Hello, Message, PayloadKind};
-use chainsync_core::{BlockId, Chain, RequestId};
+use chainsync_core::{BlockId, Chain, FleetKeys, RequestId};
 use chainsync_native::{
     ChainSpec, Header, Miner, NativeChain, StateDigest, compute_body_root, digest_body,
 };
@@ -39,7 +39,13 @@ fn frames_match_the_vectors() {
     let (chain, miner, _, body) = mine_first_block();
     let (hash, work) = (Some(miner.tip().hash), Some(miner.total_work()));
     let claim = Claim { height: 1, hash, work, first_body_height: 1, last_body_height: None };
-    let hello = Hello { nonce: 7, is_outbound: true, unix_seconds: 0, claim };
+    let hello = Hello {
+        nonce: 7,
+        is_outbound: true,
+        unix_seconds: 0,
+        claim,
+        fleet_keys: FleetKeys::default(),
+    };
     let mut endpoint = Endpoint::new(&NativeProtocol::new(&chain), hello);
     let assert_output = |endpoint: &mut Endpoint, expected: String| {
         assert_eq!(hex::encode(endpoint.take_output()), expected.replace(' ', ""));

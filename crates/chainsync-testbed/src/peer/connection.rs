@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use bytes::{Buf, Bytes, BytesMut};
+use chainsync_core::FleetKeys;
 use chainsync_core::wire::{Codec, Decoded, Hello};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -75,6 +76,7 @@ pub(super) async fn serve_connection(link: &Link, stream: TcpStream, is_outbound
         is_outbound,
         unix_seconds: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
         claim: session.get_claim(),
+        fleet_keys: FleetKeys::default(),
     };
     let mut codec_output = Vec::new();
     let mut connection = Connection {

@@ -12,8 +12,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use chainsync::units::{ByteSize, TimeSpan};
-use chainsync_core::RequestId;
 use chainsync_core::wire::{Claim, Codec, Decoded, Hello, Message};
+use chainsync_core::{FleetKeys, RequestId};
 use chainsync_testbed::chain::{
     Backend, BlockTree, BodySize, Branch, Cache, ChainDescription, ChainPlan, Distribution,
     ProtocolKind,
@@ -179,7 +179,13 @@ impl Client {
         stream.set_nodelay(true).unwrap();
         stream.set_read_timeout(Some(TIMEOUT)).unwrap();
         let (claim, mut output) = (Claim::default(), Vec::new());
-        let hello = Hello { nonce: 1, is_outbound, unix_seconds: 0, claim };
+        let hello = Hello {
+            nonce: 1,
+            is_outbound,
+            unix_seconds: 0,
+            claim,
+            fleet_keys: FleetKeys::default(),
+        };
         let codec = branch.rules().protocol.create_codec(hello, &mut output);
         stream.write_all(&output).unwrap();
         let (branch, reader) = (Arc::clone(branch), BufReader::with_capacity(256, stream));

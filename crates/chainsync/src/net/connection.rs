@@ -75,8 +75,13 @@ impl ConnectionTask {
         let remote_ip = stream.peer_addr().map_err(DisconnectCause::closed)?.ip().to_canonical();
         let now = context.clocks.read();
         let claim = context.server.claims.lock().select_claim(service.protocol.capabilities());
-        let hello =
-            Hello { nonce: context.nonce, is_outbound, unix_seconds: now.unix_seconds, claim };
+        let hello = Hello {
+            nonce: context.nonce,
+            is_outbound,
+            unix_seconds: now.unix_seconds,
+            claim,
+            fleet_keys: Default::default(),
+        };
         let (shared, protocol) = (context.connections.clone(), &*service.protocol);
         let (load_sender, load_receiver) = mpsc::unbounded_channel();
         Ok(Self {

@@ -32,7 +32,13 @@ impl Client {
         let mut stream = TcpStream::connect(address).unwrap();
         stream.set_nodelay(true).unwrap();
         stream.set_read_timeout(Some(TIMEOUT)).unwrap();
-        let hello = Hello { nonce, is_outbound: true, unix_seconds: 0, claim: Claim::default() };
+        let hello = Hello {
+            nonce,
+            is_outbound: true,
+            unix_seconds: 0,
+            claim: Claim::default(),
+            fleet_keys: Default::default(),
+        };
         let mut output = Vec::new();
         let codec = NativeProtocol::new(&*branch.chain).create_codec(hello, &mut output);
         stream.write_all(&output).unwrap();

@@ -10,7 +10,7 @@ use chainsync::wire::{
     BlockReference, Claim, Codec, Decoded, Hello, Message, PayloadKind, Protocol,
 };
 use chainsync_core::pieces::{Outline, PieceLayout, PieceRange};
-use chainsync_core::{RequestId, serve};
+use chainsync_core::{FleetKeys, RequestId, serve};
 use chainsync_wire::NativeProtocol;
 
 use crate::fixture::TestChain;
@@ -35,7 +35,13 @@ impl MockConnection {
     fn start(chain: &Arc<TestChain>, mut stream: TcpStream, claim: Claim) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(Duration::from_secs(60)))?;
-        let hello = Hello { nonce: 1, is_outbound: false, unix_seconds: 0, claim };
+        let hello = Hello {
+            nonce: 1,
+            is_outbound: false,
+            unix_seconds: 0,
+            claim,
+            fleet_keys: FleetKeys::default(),
+        };
         let mut output = Vec::new();
         let codec = NativeProtocol::new(&*chain.rules).create_codec(hello, &mut output);
         stream.write_all(&output)?;
