@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use crate::PeerId;
-use crate::meter::{Meter, Seconds};
+use crate::meter::{DecayingMaximum, Meter, Seconds};
 
 /// A sample spans several progress reports of each transfer, and on a slow link several packets.
 const MIN_SAMPLE_TIME: Seconds = 0.2;
@@ -88,7 +88,7 @@ pub(super) struct Load {
 #[derive(Debug)]
 pub(super) struct CongestionController {
     meter: Meter,
-    peak_rate: f64,
+    peak_rate: DecayingMaximum,
     updated_at: Seconds,
     /// The open sample: its start, all payload bytes, and each peer's body bytes and busy time.
     sampled_at: Seconds,
@@ -122,7 +122,7 @@ impl CongestionController {
     pub(super) fn new(now: Seconds) -> Self {
         Self {
             meter: Meter::new(0.4),
-            peak_rate: 0.0,
+            peak_rate: DecayingMaximum::new(RATE_DECAY_TIME),
             updated_at: now,
             sampled_at: now,
             sample_bytes: 0.0,
@@ -158,8 +158,7 @@ impl CongestionController {
 
     /// `delay` is the time for which concurrent transfers may keep a commit waiting.
     pub(super) fn update(&mut self, now: Seconds, delay: Seconds) {
-        let decay = ((self.updated_at - now) / RATE_DECAY_TIME).exp();
-        self.peak_rate = self.meter.get_rate(now).max(self.peak_rate * decay);
+        self.peak_rate.add(now, self.meter.get_rate(now));
         self.updated_at = now;
         let duration = now - self.sampled_at;
         let is_long = self.sample_bytes < MIN_SAMPLE_BYTES && !self.transfers.is_empty();
@@ -217,7 +216,8 @@ impl CongestionController {
     fn apply_sample(&mut self, now: Seconds, sample: Sample) {
         tracing::trace!(now, ?sample, ?self.saturation, ?self.mode, "rate sample");
         let (previous_rate, was_saturated) = (self.get_transfer_rate(), self.is_saturated());
-        (self.latest, self.peak_rate) = (sample, self.peak_rate.max(sample.rate));
+        self.latest = sample;
+        self.peak_rate.add(now, sample.rate);
         self.is_accelerating = self.get_transfer_rate() > (1.0 + RATE_TOLERANCE) * previous_rate;
         let count = sample.transfer_count.max(self.admitted.0 / self.admitted.1).max(1.0);
         self.latest_count = count;
@@ -286,7 +286,7 @@ impl CongestionController {
     /// Whether a request may be sent that brings the total to `load`. `round_trip` is the mean of
     /// the sending peers.
     pub(super) fn allows(&self, load: Load, round_trip: Seconds) -> bool {
-        let window = self.peak_rate * (Mode::Probe.get_gain() * round_trip + TARGET_DELAY);
+        let window = self.get_rate() * (Mode::Probe.get_gain() * round_trip + TARGET_DELAY);
         // Growing back step by step after a drain finds a saturation point that the drain skipped.
         let is_recovering = !self.is_draining()
             && self.drained_at.is_some_and(|at| self.updated_at - at < RECOVERY_TIME);
@@ -313,7 +313,7 @@ impl CongestionController {
 
     /// The total rate to plan with.
     pub(super) fn get_rate(&self) -> f64 {
-        self.peak_rate.max(1.0)
+        self.peak_rate.latest_value().max(1.0)
     }
 
     /// The rate of a typical transfer in the last sample.
