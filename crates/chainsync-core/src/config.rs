@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use crate::peers::MAX_LISTED_COUNT;
-use crate::{Anchor, Chain, DiscoveredAddress, SigningKey, SiteMap, round_up_capacity};
+use crate::{
+    Anchor, Chain, DiscoveredAddress, NATIVE_SCHEME, SigningKey, SiteMap, round_up_capacity,
+};
 
 /// Settings of the coordinator. The memory budget is passed separately.
 #[derive(Clone, Debug)]
@@ -24,7 +26,7 @@ pub struct Config {
     /// `host:port` names that lead into a public network.
     pub dns_seeds: Vec<String>,
     /// Whether to dial what `dns_seeds` and the peers found through them name. `None`: only while
-    /// `addresses` is empty.
+    /// every item of `addresses` is `native://`.
     pub discovery: Option<bool>,
     /// The last [`crate::Action::SaveAddresses`].
     pub saved_addresses: Vec<DiscoveredAddress>,
@@ -81,6 +83,13 @@ impl Config {
             seed: 0,
             policy: Policy::default(),
         }
+    }
+
+    /// Whether the node looks for peers on a public network. Members do not turn that off, since
+    /// they alone would have no source of blocks.
+    pub fn is_discovery_enabled(&self) -> bool {
+        let lists_only_members = self.addresses.iter().all(|it| it.starts_with(NATIVE_SCHEME));
+        self.discovery.unwrap_or(lists_only_members) && !self.dns_seeds.is_empty()
     }
 
     /// Returns the outbound connections for which memory must exist: the progress promise needs one

@@ -42,9 +42,8 @@ pub(super) struct Discovery {
 impl Discovery {
     /// Returns `None` unless `config` asks for discovery.
     pub(super) fn new(now: Seconds, config: &Config) -> Option<Self> {
-        let is_enabled = config.discovery.unwrap_or(config.addresses.is_empty());
         let delay = if config.saved_addresses.is_empty() { 0.0 } else { SAVED_ADDRESS_TIMEOUT };
-        (is_enabled && !config.dns_seeds.is_empty()).then(|| Self {
+        config.is_discovery_enabled().then(|| Self {
             seeds: config.dns_seeds.iter().map(|seed| (seed.clone(), false)).collect(),
             seed_interval: SEED_INTERVAL.0,
             seeds_due_at: now + delay,

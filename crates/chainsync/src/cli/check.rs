@@ -105,7 +105,7 @@ fn summarize_key(settings: &Settings, key: &str, minimum_budget: usize) -> Optio
 }
 
 /// Returns the settings that are valid but rarely intended.
-pub(super) fn list_warnings(settings: &Settings) -> impl Iterator<Item = &'static str> {
+pub(super) fn list_warnings(settings: &Settings) -> impl Iterator<Item = String> {
     let file = &settings.file;
     let signers = &settings.anchor.signers;
     let signing_key = settings.read_signing_key().ok().flatten();
@@ -145,5 +145,8 @@ pub(super) fn list_warnings(settings: &Settings) -> impl Iterator<Item = &'stati
         ),
     ]
     .into_iter()
-    .filter_map(|(is_present, warning)| is_present.then_some(warning))
+    .filter_map(|(is_present, warning)| is_present.then_some(warning.into()))
+    .chain(settings.exposed_keys.iter().map(|key| {
+        format!("every user can access the secret of {key}; run `chmod o-rw` on its file")
+    }))
 }

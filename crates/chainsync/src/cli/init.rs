@@ -2,13 +2,13 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{self, Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, bail};
-use chainsync::PublicKey;
 use chainsync::config::{
-    AnchorTable, ChainDefinition, ConfigFile, FullNodeTable, Settings, SitesTable, normalize_peer,
+    AnchorTable, ConfigFile, FullNodeTable, Settings, SitesTable, normalize_peer,
 };
 
 use super::ConfigArgument;
@@ -33,7 +33,8 @@ pub(super) struct Arguments {
     anchor_file: Option<PathBuf>,
     /// A public key from `chainsync anchor keygen`; repeat it or separate keys by commas
     #[arg(long = "signer", value_name = "PUBLIC_KEY", value_delimiter = ',')]
-    signers: Vec<PublicKey>,
+    // Parsed with the config, since an error of clap would quote a secret key.
+    signers: Vec<String>,
     /// Makes this node a signer, with a file written by `chainsync anchor keygen`
     #[arg(long, value_name = "FILE")]
     signing_key_file: Option<PathBuf>,
@@ -63,7 +64,7 @@ enum Role {
 
 impl Arguments {
     fn format_signers(&self) -> Option<Vec<String>> {
-        (!self.signers.is_empty()).then(|| self.signers.iter().map(ToString::to_string).collect())
+        (!self.signers.is_empty()).then(|| self.signers.clone())
     }
 
     fn build_sites_table(&self) -> SitesTable {
@@ -125,8 +126,11 @@ pub(super) fn write_config(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let settings = Settings::from_file(file, &arguments.config.chains)?;
     settings.read_signing_key()?;
     let path = &arguments.config.path;
-    let text = render_config(arguments, &settings.definition)?;
-    match File::create_new(path).and_then(|mut file| file.write_all(text.as_bytes())) {
+    let text = render_config(arguments)?;
+    // The [full_node] table may be given a password.
+    let mode = if arguments.full_node.is_some() { 0o640 } else { 0o666 };
+    let file = File::options().write(true).create_new(true).mode(mode).open(path);
+    match file.and_then(|mut file| file.write_all(text.as_bytes())) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {
             bail!("{} exists; remove it or pass another --config", path.display())
         }
@@ -152,7 +156,7 @@ pub(super) fn write_config(arguments: &Arguments) -> anyhow::Result<ExitCode> {
 }
 
 /// Every key of the template is a comment. Those that have a value replace their line.
-fn render_config(arguments: &Arguments, definition: &ChainDefinition) -> anyhow::Result<String> {
+fn render_config(arguments: &Arguments) -> anyhow::Result<String> {
     let config_path = path::absolute(&arguments.config.path)?;
     let convert_path = |path: &Path| {
         let path = path::absolute(path)?;
@@ -166,10 +170,6 @@ fn render_config(arguments: &Arguments, definition: &ChainDefinition) -> anyhow:
     };
     let data_directory = arguments.data_directory.as_deref().map(convert_path).transpose()?;
     let is_archive = arguments.role == Role::Archive;
-    // A list of peers turns discovery off, but members alone would have no source of blocks.
-    let needs_discovery = !definition.dns_seeds.is_empty()
-        && !arguments.peers.is_empty()
-        && arguments.peers.iter().all(|peer| is_member(peer));
     let sites = toml::to_string(&arguments.build_sites_table())?;
     let values: [(&str, Option<toml::Value>); _] = [
         ("chain", Some(chain)),
@@ -177,7 +177,6 @@ fn render_config(arguments: &Arguments, definition: &ChainDefinition) -> anyhow:
         ("peers", Some(arguments.peers.clone().into())),
         ("listen_address", arguments.find_listen_address().map(Into::into)),
         ("native_listen_address", arguments.find_native_listen_address().map(Into::into)),
-        ("discovery", needs_discovery.then(|| true.into())),
         ("sidecar", arguments.full_node.is_some().then(|| true.into())),
         ("rpc_address", arguments.full_node.clone().map(Into::into)),
         ("cookie_file", arguments.cookie_file.as_deref().map(convert_path).transpose()?),

@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::num::NonZeroUsize;
 
-use chainsync_core::{Anchor, Chain, KeyError, PublicKey, Work};
+use chainsync_core::{Anchor, Chain, KeyError, PublicKey, SigningKey, Work};
 use serde::{Deserialize, Serialize};
+
+use super::secret_file::contains_secret;
 
 /// Every node verifies and relays each signer's signatures, about five a second.
 const MAX_SIGNER_COUNT: usize = 16;
@@ -59,6 +61,11 @@ pub enum AnchorError {
     Conflict { height: u64 },
     #[error("anchor.signers: key {number} is invalid: {cause}; use what `anchor keygen` printed")]
     Signer { number: usize, cause: KeyError },
+    #[error(
+        "anchor.signers has a secret key; list the public key that `anchor keygen` printed, and \
+         replace the secret if others have seen it"
+    )]
+    SecretSigner,
     #[error("anchor.signers lists {key} twice; each signer needs its own key")]
     RepeatedSigner { key: PublicKey },
     #[error("anchor.signers has {count} keys, expected at most {MAX_SIGNER_COUNT}")]
@@ -119,6 +126,9 @@ impl AnchorTable {
     fn add_signers_to(&self, anchor: &mut Anchor) -> Result<(), AnchorError> {
         let mut signers = BTreeSet::new();
         for (text, number) in self.signers.iter().zip(1..) {
+            if contains_secret(text) {
+                return Err(AnchorError::SecretSigner);
+            }
             let key = text.parse().map_err(|cause| AnchorError::Signer { number, cause })?;
             if !signers.insert(key) {
                 return Err(AnchorError::RepeatedSigner { key });
@@ -144,7 +154,14 @@ pub(super) fn check_signers(anchor: &Anchor) -> Result<(), AnchorError> {
     if quorum > count {
         return Err(AnchorError::Quorum { quorum, count });
     }
-    Ok(())
+    anchor.signers.iter().try_for_each(|key| check_secret_is_unlisted(anchor, *key))
+}
+
+/// Refuses a list of signers that has the secret of `key`: without its label, one secret in 16 is
+/// also a valid public key.
+pub(super) fn check_secret_is_unlisted(anchor: &Anchor, key: PublicKey) -> Result<(), AnchorError> {
+    let is_secret = |signer: &PublicKey| SigningKey::from_secret(&signer.0).public_key() == key;
+    if anchor.signers.iter().any(is_secret) { Err(AnchorError::SecretSigner) } else { Ok(()) }
 }
 
 fn strip_hex_prefix(text: &str) -> Option<&str> {

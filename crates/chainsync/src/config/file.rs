@@ -26,7 +26,8 @@ pub struct ConfigFile {
     pub memory_budget: Option<ByteSize>,
     /// Addresses to dial, each `host:port` or `native://host:port`.
     pub peers: Vec<String>,
-    /// Whether to find peers on a preset's public network. If absent, only without `peers`.
+    /// Whether to find peers on a preset's public network. If absent, only while every item of
+    /// `peers` is `native://`.
     pub discovery: Option<bool>,
     /// Where to serve other nodes. If absent, the node accepts no connections.
     #[serde(deserialize_with = "deserialize_local_address")]

@@ -9,6 +9,7 @@ mod key_file;
 mod keys;
 #[cfg(feature = "presets")]
 mod presets;
+mod secret_file;
 mod settings;
 mod sites;
 

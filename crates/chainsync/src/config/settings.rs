@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::ffi::OsString;
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,7 +10,8 @@ use std::sync::Arc;
 use chainsync_core::wire::Protocol;
 use chainsync_core::{Anchor, Config, NATIVE_SCHEME, SigningKey};
 
-use super::anchor::check_signers;
+use super::anchor::{check_secret_is_unlisted, check_signers};
+use super::secret_file::{contains_secret, is_world_accessible};
 use super::{
     AnchorDocument, AnchorTable, ChainCatalog, ChainDefinition, ConfigError, ConfigFile,
     DEFAULT_API_ADDRESS, read_key_file,
@@ -29,6 +31,8 @@ pub struct Settings {
     pub sidecar: Option<(Arc<dyn Protocol>, FullNode)>,
     /// The environment variables that replaced a key.
     pub override_names: Vec<String>,
+    /// The keys whose secret is in a file that every user can access.
+    pub exposed_keys: Vec<&'static str>,
 }
 
 impl Settings {
@@ -40,8 +44,13 @@ impl Settings {
     ) -> Result<Self, ConfigError> {
         let mut file: ConfigFile = read_toml_file(path)?;
         resolve_paths(&mut file, path.parent().unwrap_or(Path::new("")), chains);
+        let has_password = file.full_node.as_ref().is_some_and(|it| it.rpc_password.is_some());
         let override_names = file.apply_environment(variables)?;
-        Ok(Self { override_names, ..Self::from_file(file, chains)? })
+        let mut settings = Self { override_names, ..Self::from_file(file, chains)? };
+        if has_password && is_world_accessible(path) {
+            settings.exposed_keys.push("full_node.rpc_password");
+        }
+        Ok(settings)
     }
 
     /// Checks `file`, whose paths are relative to the working directory.
@@ -66,7 +75,9 @@ impl Settings {
             }
             None => None,
         };
-        Ok(Self { file, definition, anchor, sidecar, override_names: Vec::new() })
+        let is_key_exposed = file.signing_key_file.as_deref().is_some_and(is_world_accessible);
+        let exposed_keys = Vec::from_iter(is_key_exposed.then_some("signing_key_file"));
+        Ok(Self { file, definition, anchor, sidecar, override_names: Vec::new(), exposed_keys })
     }
 
     /// Where the HTTP API listens.
@@ -82,7 +93,7 @@ impl Settings {
 
     /// The DNS seeds to resolve, which are none without discovery.
     pub fn dns_seeds(&self) -> &[String] {
-        let is_enabled = self.file.discovery.unwrap_or(self.file.peers.is_empty());
+        let is_enabled = self.build_config(self.file.peers.clone()).is_discovery_enabled();
         if is_enabled { &self.definition.dns_seeds } else { &[] }
     }
 
@@ -110,11 +121,15 @@ impl Settings {
     /// Reads `signing_key_file`. Only a running node needs it, so loading a config does not.
     pub fn read_signing_key(&self) -> Result<Option<SigningKey>, ConfigError> {
         let Some(path) = &self.file.signing_key_file else { return Ok(None) };
-        read_key_file(path).map(Some).map_err(|error| {
-            let cause =
-                format!("{}: {error}; `chainsync anchor keygen` writes a key", path.display());
-            ConfigError::invalid_value("signing_key_file", cause)
-        })
+        let key = read_key_file(path).map_err(|error| {
+            let cause = match error.kind() {
+                ErrorKind::NotFound => "it is missing; `chainsync anchor keygen` writes one".into(),
+                _ => error.to_string(),
+            };
+            ConfigError::invalid_value("signing_key_file", format!("{}: {cause}", path.display()))
+        })?;
+        check_secret_is_unlisted(&self.anchor, key.public_key())?;
+        Ok(Some(key))
     }
 
     /// Describes the node that dials `addresses`, and validates it.
@@ -165,6 +180,11 @@ fn check_values(file: &ConfigFile) -> Result<(), ConfigError> {
     check_ports(file)?;
     let faults = [
         ("data_directory", file.data_directory.starts_with("~"), "~ is not expanded; spell it out"),
+        (
+            "signing_key_file",
+            file.signing_key_file.as_ref().is_some_and(|it| contains_secret(&it.to_string_lossy())),
+            "it is a secret key, expected the path of the file that holds it",
+        ),
         ("max_peers", file.max_peers == Some(0), "0 allows no peer; set it to at least 1"),
         (
             "max_tip_age",

@@ -51,6 +51,17 @@ fn public_preset_ships_an_anchor_and_seeds() {
 }
 
 #[test]
+fn members_that_are_added_to_a_config_leave_discovery_on() {
+    let has_seeds = |lines: &str| {
+        let file = toml::from_str(&format!("chain = 'bitcoin'\ndata_directory = 'd'\n{lines}"));
+        !Settings::from_file(file.unwrap(), &Default::default()).unwrap().dns_seeds().is_empty()
+    };
+    assert!(has_seeds("peers = ['native://a.example:9335', ' NATIVE://b.example:9335']"));
+    assert!(!has_seeds("peers = ['native://a.example:9335', 'b.example:8333']"));
+    assert!(!has_seeds("peers = ['native://a.example:9335']\ndiscovery = false"));
+}
+
+#[test]
 fn invalid_config_names_the_key_and_the_fix() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("node.toml");

@@ -11,6 +11,7 @@ mod process;
 mod python_engine;
 mod recovery;
 mod run;
+mod secrets;
 mod signers;
 mod status;
 mod store_format;

@@ -1,0 +1,55 @@
+//! Files that hold secret keys. Each line is `chainsync-secret-KIND-key:` and 64 hex digits, so that
+//! a secret is mistaken neither for a public key nor for a secret of another kind.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+
+use hex::FromHex;
+use rand::TryRngCore;
+use rand::rngs::OsRng;
+
+use crate::toml_file::read_text;
+
+const PREFIX: &str = "chainsync-secret-";
+
+/// Whether `text` has a line of a secret file, which no message may quote.
+pub(super) fn contains_secret(text: &str) -> bool {
+    text.to_lowercase().contains(PREFIX)
+}
+
+/// Whether users other than the owner and the group may read or write the file at `path`.
+pub(super) fn is_world_accessible(path: &Path) -> bool {
+    fs::metadata(path).is_ok_and(|metadata| metadata.permissions().mode() & 0o006 != 0)
+}
+
+/// Durably writes a random secret of `kind` that only the file's owner can read, and returns it.
+/// Never replaces a file.
+pub(super) fn create_secret_file(path: &Path, kind: &str) -> io::Result<[u8; 32]> {
+    let mut secret = [0; 32];
+    OsRng.try_fill_bytes(&mut secret).map_err(io::Error::other)?;
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+    file.write_all(format!("{PREFIX}{kind}-key:{}\n", hex::encode(secret)).as_bytes())?;
+    file.sync_all()?;
+    File::open(path.with_file_name("."))?.sync_all()?;
+    Ok(secret)
+}
+
+/// Returns the secrets of `kind` in the file at `path`, in order; there is at least one. Refuses a
+/// file that every user can access.
+pub(super) fn read_secret_file(path: &Path, kind: &str) -> io::Result<Vec<[u8; 32]>> {
+    let (text, label) = (read_text(path)?.to_lowercase(), format!("{PREFIX}{kind}-key:"));
+    let parse_line = |line: &str| FromHex::from_hex(line.strip_prefix(&label)?.trim()).ok();
+    let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
+    let secrets: Option<Vec<_>> = lines.map(parse_line).collect();
+    let Some(secrets) = secrets.filter(|secrets| !secrets.is_empty()) else {
+        return Err(io::Error::other(format!(
+            "expected 64 hex digits after the label of a {kind} key"
+        )));
+    };
+    if is_world_accessible(path) {
+        return Err(io::Error::other("every user can access this secret; run `chmod o-rw` on it"));
+    }
+    Ok(secrets)
+}
