@@ -19,6 +19,7 @@ pub mod connection;
 mod coordinator;
 mod deep_fork;
 mod event;
+mod fan_out;
 mod fleet_key;
 mod headers;
 mod headers_batch;

@@ -10,6 +10,7 @@ use super::low_work_branches::Throttle;
 use super::requests::{Job, JobKind, build_locator};
 use super::session::{Session, Strategy};
 use super::{Context, Pass};
+use crate::fan_out::FanOut;
 use crate::meter::Seconds;
 use crate::peers::link::Link;
 use crate::tree::{Result, ignore_corruption};
@@ -26,8 +27,8 @@ const MIN_FAN_OUT_INTERVAL: Seconds = 0.25;
 const MAX_FAN_OUT_INTERVAL: Seconds = 0.75;
 /// Round trips that TCP's slow start needs for the first batch on a connection.
 const FIRST_BATCH_ROUND_TRIPS: f64 = 4.0;
-/// The same for the number of replies in transfer, which may be slowing each other down.
-const TRANSFER_FAN_OUT_INTERVAL: Seconds = 1.0;
+/// The replies in transfer for the front, which may be slowing each other down.
+const TRANSFER_FAN_OUT: FanOut = FanOut::new(2, 1.0);
 /// Duplicates of the front that measure nearer peers: at first, and at most. Each fourth batch
 /// earns one more.
 const INITIAL_TRIAL_COUNT: u64 = 8;
@@ -102,10 +103,10 @@ impl Locator {
 /// The requests in flight for the headers above the leading tip.
 #[derive(Clone, Copy, Debug)]
 struct Front {
-    request_count: u32,
-    transfer_count: u32,
+    request_count: usize,
+    transfer_count: usize,
     /// Batches that the link is known to carry within [`TRANSFER_DURATION`].
-    carried_count: u32,
+    carried_count: usize,
     /// Time until the first reply from a measured peer.
     arrival: Seconds,
 }
@@ -116,7 +117,7 @@ impl Front {
 
     fn add_request(&mut self, batch_time: Option<Seconds>, age: Seconds, is_in_transfer: bool) {
         self.request_count += 1;
-        self.transfer_count += u32::from(is_in_transfer);
+        self.transfer_count += usize::from(is_in_transfer);
         // A late reply is expected to be twice as late again.
         let arrival = batch_time.map(|time| (time - age).max(2.0 * (age - time)));
         self.arrival = self.arrival.min(arrival.unwrap_or(Seconds::INFINITY));
@@ -124,13 +125,10 @@ impl Front {
 
     /// Whether to ask a peer that needs `arrival` for a batch, and has deferred for `wait_time`.
     fn needs_request(&self, arrival: Seconds, wait_time: Seconds, interval: Seconds) -> bool {
-        let is_below_limit = |count: u32, interval: Seconds| {
-            f64::from(count) < (1.0 + wait_time / interval).exp2().floor()
-        };
         self.arrival > 1.5 * arrival + 0.01
-            && is_below_limit(self.request_count, interval)
+            && FanOut::new(2, interval).allows_attempt(self.request_count, wait_time)
             && (self.transfer_count < self.carried_count
-                || is_below_limit(self.transfer_count, TRANSFER_FAN_OUT_INTERVAL))
+                || TRANSFER_FAN_OUT.allows_attempt(self.transfer_count, wait_time))
     }
 }
 
@@ -177,7 +175,7 @@ impl LocatorScheduler {
         let mut front = self.measure_front(now, sessions, pass.leader.id);
         let stride = sessions.values().find(|it| is_idle(it)).map_or(1, |session| session.stride);
         let batch_rate = context.download_rate / (BATCH_COUNT as f64 * stride as f64);
-        front.carried_count = (batch_rate * TRANSFER_DURATION) as u32;
+        front.carried_count = (batch_rate * TRANSFER_DURATION) as usize;
         let mut gaps =
             find_gaps(context, sessions, pass, 2 + (batch_rate * LOOKAHEAD_DURATION) as usize);
         let mut order = Vec::new();

@@ -3,6 +3,7 @@
 use super::requests::JobKind;
 use super::session::Session;
 use super::{Context, HeaderSync, Outcome};
+use crate::fan_out::FanOut;
 use crate::meter::Seconds;
 use crate::tree::{HeaderNode, Result, Tree};
 use crate::wire::MAX_HEADER_COUNT;
@@ -10,8 +11,9 @@ use crate::{
     BlockId, HeaderBatch, HeaderRecord, HeaderRecords, LogId, PeerId, Storage, StorageError,
 };
 
-/// The number of peers asked doubles at this interval.
+/// Time between two rounds of requests, and the number of peers that a round asks.
 pub(super) const ROUND_INTERVAL: Seconds = 0.5;
+const FAN_OUT: FanOut = FanOut::new(1, ROUND_INTERVAL);
 /// A peer gets no body request until this long after a repair. The next corrupt record is found
 /// only then, and its repair would wait behind the body.
 const BODY_DELAY: Seconds = 0.5;
@@ -137,8 +139,8 @@ impl HeaderSync {
     ) -> Result<()> {
         let now = context.now;
         let Some(repair) = &mut self.repair else { return Ok(()) };
-        for (peer, session) in context.peers.values_mut().zip(self.sessions.values()) {
-            if has_repair_job(session) {
+        for (id, _) in self.sessions.iter().filter(|(_, session)| has_repair_job(session)) {
+            if let Some(peer) = context.peers.get_mut(id) {
                 peer.resume_at = peer.resume_at.max(now + BODY_DELAY);
             }
         }
@@ -156,7 +158,8 @@ impl HeaderSync {
         // Every peer gets its turn, and the last one that answered goes first.
         let mut available: Vec<_> = available.collect();
         available.sort_by(|left, right| left.repair_asked_at.total_cmp(&right.repair_asked_at));
-        for session in available.into_iter().take(1 << repair.round_count) {
+        let peer_count = FAN_OUT.compute_limit(f64::from(repair.round_count) * ROUND_INTERVAL);
+        for session in available.into_iter().take(peer_count) {
             if let Some(buffer) =
                 session.reserve_reply(context, JobKind::Repair, repair.count_headers())
             {

@@ -9,6 +9,7 @@ use super::low_work_branches::Throttle;
 use super::requests::{Job, JobKind, REQUEST_ROUND_TRIPS, build_locator};
 use super::session::{RETRY_DELAY, Session, Strategy};
 use super::{Context, Pass};
+use crate::fan_out::FanOut;
 use crate::meter::Seconds;
 use crate::peers::Peer;
 use crate::tree::{HeaderNode, Result, Tree};
@@ -25,6 +26,8 @@ const MIN_HEADER_COUNT: u64 = 8;
 const REQUEST_DURATION: Seconds = 0.5;
 /// A skeleton is extended when it gets this short, which bounds it to 30 KiB.
 const MIN_ENTRY_COUNT: usize = 256;
+/// The peers asked for the segment that follows the tree.
+const FAN_OUT: FanOut = FanOut::new(2, 0.25);
 
 /// The unverified entries above a peer's pin.
 #[derive(Debug, Default)]
@@ -153,7 +156,7 @@ impl Session {
 /// The requests in flight toward one entry.
 #[derive(Clone, Copy, Debug)]
 struct Coverage {
-    request_count: u32,
+    request_count: usize,
     arrival: Seconds,
 }
 
@@ -293,7 +296,7 @@ impl Scheduler<'_> {
             && (end.height <= leader.id.height
                 || !tree.is_ancestor(tree.get_pin(session.id), leader));
         let is_faster = coverage.arrival > 1.5 * arrival + 0.05
-            && f64::from(coverage.request_count) < (1.0 + wait_time * 4.0).exp2();
+            && FAN_OUT.allows_attempt(coverage.request_count, wait_time);
         !is_faster && wait_time < if is_challenge { 0.2 } else { 1.5 }
     }
 
