@@ -477,6 +477,7 @@ impl Codec for BitcoinCodec {
             | Message::Have(_)
             | Message::Importers(_)
             | Message::Signatures(_)
+            | Message::Heartbeats(_)
             | Message::HavePieces(_)
             | Message::GetPieces { .. }
             | Message::GetSkeleton { .. }

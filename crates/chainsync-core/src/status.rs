@@ -181,6 +181,8 @@ pub struct SignersStatus {
     pub signing_key: Option<String>,
     /// The highest block that a quorum covers, if this node's commits need one.
     pub signed_height: Option<u64>,
+    /// On a follower, the highest block that the fresh tips of a synced quorum share, if any.
+    pub quorum_tip_height: Option<u64>,
     /// Each key in the anchor.
     pub signers: Vec<SignerStatus>,
 }
@@ -206,6 +208,9 @@ pub struct Status {
     pub header_height: u64,
     /// Tip of the main log, which holds only an anchored chain.
     pub main_tip: BlockId,
+    /// The highest block of the main log that the full node and the API may get. On a follower it
+    /// is the quorum tip, and falls to the commit limit without one; otherwise it is `main_tip`.
+    pub offered_tip: BlockId,
     /// Seconds from the timestamp of `main_tip` to the local clock.
     pub tip_age_seconds: u64,
     /// The age above which the node is not synced.

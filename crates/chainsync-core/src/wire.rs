@@ -11,6 +11,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::pieces::PieceRange;
+pub use crate::signatures::{Heartbeat, HeartbeatTime, SignerState};
 use crate::{BlockHash, BlockId, BlockSignature, FleetKeys, RequestId, Work};
 
 /// A codec never needs more contiguous input than this. It streams or skips longer messages.
@@ -27,6 +28,8 @@ pub const MAX_HAVE_RANGES: usize = 1024;
 pub const MAX_PARTIAL_BODY_COUNT: usize = 32;
 /// Most signatures in one [`Message::Signatures`], which keeps it within 1 KiB.
 pub const MAX_SIGNATURE_COUNT: usize = 7;
+/// The same for [`Message::Heartbeats`].
+pub const MAX_HEARTBEAT_COUNT: usize = 5;
 /// Most entries in one [`Message::Importers`].
 pub const MAX_IMPORTER_COUNT: usize = 36;
 /// Most blocks in one body request.
@@ -60,6 +63,8 @@ bitflags::bitflags! {
         const BODY_LENGTHS = 1;
         /// [`Message::GetPieces`] and [`Message::HavePieces`].
         const PIECES = 1 << 1;
+        /// [`Message::Heartbeats`], and header requests for the blocks that signers name.
+        const HEARTBEATS = 1 << 2;
         /// [`Message::Importers`].
         const IMPORTERS = 1 << 4;
         /// Listed by a node that has a fleet key. A connection has it once both ends have proved
@@ -182,6 +187,8 @@ pub enum Message {
     Importers(Vec<Importer>),
     /// Signatures that the sender has made or verified. An invalid one is a violation.
     Signatures(Vec<BlockSignature>),
+    /// The same for heartbeats.
+    Heartbeats(Vec<Heartbeat>),
     /// Asks for the headers after the first `locator` entry that is on the server's chain.
     /// Answered by a header payload, which is empty if nothing follows.
     GetHeaders {

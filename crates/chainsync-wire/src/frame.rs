@@ -2,9 +2,10 @@
 
 use chainsync_core::pieces::{MAX_PIECE_COUNT, PieceRange};
 use chainsync_core::wire::{
-    BlockReference, Claim, Importer, MAX_HAVE_RANGES, MAX_HEADER_COUNT, MAX_IMPORTER_COUNT,
-    MAX_LOCATOR_LENGTH, MAX_PARTIAL_BODY_COUNT, MAX_RUN_COUNT, MAX_SIGNATURE_COUNT,
-    MAX_SKELETON_LENGTH, Message, SourceAccess, WireError,
+    BlockReference, Claim, Heartbeat, HeartbeatTime, Importer, MAX_HAVE_RANGES, MAX_HEADER_COUNT,
+    MAX_HEARTBEAT_COUNT, MAX_IMPORTER_COUNT, MAX_LOCATOR_LENGTH, MAX_PARTIAL_BODY_COUNT,
+    MAX_RUN_COUNT, MAX_SIGNATURE_COUNT, MAX_SKELETON_LENGTH, Message, SignerState, SourceAccess,
+    WireError,
 };
 use chainsync_core::{BlockHash, BlockId, BlockSignature, PublicKey, RequestId, Work};
 
@@ -36,6 +37,7 @@ pub(crate) mod frame_type {
     pub(crate) const COMPRESSED: u8 = 31;
     pub(crate) const GET_PIECES: u8 = 15;
     pub(crate) const HAVE_PIECES: u8 = 16;
+    pub(crate) const HEARTBEATS: u8 = 17;
     pub(crate) const IMPORTERS: u8 = 24;
     pub(crate) const BODY_LENGTHS: u8 = 32;
 }
@@ -90,6 +92,16 @@ impl<'a> FrameWriter<'a> {
             .put_bytes(&entry.signature)
     }
 
+    fn put_heartbeat(self, Heartbeat { signer, time, state, signature }: &Heartbeat) -> Self {
+        self.put_bytes(&signer.0)
+            .put_u64(time.unix_seconds)
+            .put_u32(time.sequence)
+            .put_reference(&state.committed.into())
+            .put_reference(&state.tip.into())
+            .put_bytes(&[state.is_synced.into()])
+            .put_bytes(signature)
+    }
+
     pub(crate) fn put_claim(self, claim: &Claim) -> Self {
         self.put_u64(claim.height)
             .put_bytes(&claim.hash.unwrap_or_default().0)
@@ -115,6 +127,8 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
             .put_list(entries, FrameWriter::put_importer),
         Message::Signatures(signatures) => FrameWriter::new(output, frame_type::SIGNATURES)
             .put_list(signatures, FrameWriter::put_signature),
+        Message::Heartbeats(heartbeats) => FrameWriter::new(output, frame_type::HEARTBEATS)
+            .put_list(heartbeats, FrameWriter::put_heartbeat),
         Message::GetHeaders { id, locator, stop, max_count } => {
             FrameWriter::new(output, frame_type::GET_HEADERS)
                 .put_u64(id.0)
@@ -260,10 +274,30 @@ impl<'a> FrameReader<'a> {
         Ok(Importer { id, access, is_elected: elected != 0, stripe_exponent, age_milliseconds })
     }
 
+    fn read_block(&mut self) -> Result<BlockId, WireError> {
+        Ok(BlockId { height: self.read_u64()?, hash: self.read_hash()? })
+    }
+
+    fn read_heartbeat(&mut self) -> Result<Heartbeat, WireError> {
+        Ok(Heartbeat {
+            signer: PublicKey(self.read_array()?),
+            time: HeartbeatTime {
+                unix_seconds: self.read_u64()?,
+                sequence: u32::from_le_bytes(self.read_array()?),
+            },
+            state: SignerState {
+                committed: self.read_block()?,
+                tip: self.read_block()?,
+                is_synced: self.read_array()? != [0],
+            },
+            signature: self.read_array()?,
+        })
+    }
+
     fn read_signature(&mut self) -> Result<BlockSignature, WireError> {
         Ok(BlockSignature {
             signer: PublicKey(self.read_array()?),
-            block: BlockId { height: self.read_u64()?, hash: self.read_hash()? },
+            block: self.read_block()?,
             signature: self.read_array()?,
         })
     }
@@ -297,6 +331,11 @@ impl<'a> FrameReader<'a> {
                 let count = self.read_count("signature count", 0, MAX_SIGNATURE_COUNT as u32)?;
                 let signatures = (0..count).map(|_| self.read_signature());
                 Message::Signatures(signatures.collect::<Result<_, _>>()?)
+            }
+            frame_type::HEARTBEATS => {
+                let count = self.read_count("heartbeat count", 0, MAX_HEARTBEAT_COUNT as u32)?;
+                let heartbeats = (0..count).map(|_| self.read_heartbeat());
+                Message::Heartbeats(heartbeats.collect::<Result<_, _>>()?)
             }
             frame_type::GET_HEADERS => Message::GetHeaders {
                 id: self.read_id()?,

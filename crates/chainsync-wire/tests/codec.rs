@@ -3,8 +3,8 @@
 use chainsync_bitcoin::{BitcoinChain, Preset};
 use chainsync_core::codec_harness::{Endpoint, Received, fuzz_stream};
 use chainsync_core::wire::{
-    BlockReference, Claim, Decoded, Features, Hello, Importer, Message, PayloadKind, Protocol,
-    SourceAccess, WireError,
+    BlockReference, Claim, Decoded, Features, HeartbeatTime, Hello, Importer, Message, PayloadKind,
+    Protocol, SignerState, SourceAccess, WireError,
 };
 use chainsync_core::{BlockHash, BlockId, FleetKeys, RequestId, SigningKey, Work};
 use chainsync_native::{ChainSpec, HEADER_LENGTH, NativeChain};
@@ -45,7 +45,11 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
     let (id, locator) = (RequestId(rng.random()), vec![last; get_length(101)]);
     let stop = rng.random::<bool>().then_some(last.hash);
     let block = BlockId { height: rng.random(), hash: last.hash };
-    let signature = SigningKey::from_secret(&rng.random()).sign_block(last.hash, block);
+    let key = SigningKey::from_secret(&rng.random());
+    let signature = key.sign_block(last.hash, block);
+    let time = HeartbeatTime { unix_seconds: rng.random(), sequence: rng.random() };
+    let tip = BlockId { height: rng.random(), hash: BlockHash(rng.random()) };
+    let state = SignerState { committed: block, tip, is_synced: rng.random() };
     vec![
         Message::Claim(Claim {
             height: rng.random(),
@@ -67,6 +71,7 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
         Message::GetPieces { id, block: last, pieces: 0..get_length(128) as u8 },
         Message::HavePieces(vec![rng.random(); get_length(32)]),
         Message::Signatures(vec![signature; get_length(7)]),
+        Message::Heartbeats(vec![key.sign_heartbeat(last.hash, time, state); get_length(5)]),
         Message::BodyLengths { id, lengths: vec![rng.random(); get_length(1024).max(2)] },
         Message::AcceptCompression(rng.random()),
         Message::Compressed { id, expanded_length: rng.random() },

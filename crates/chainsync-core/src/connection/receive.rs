@@ -248,6 +248,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             | Message::Have(_)
             | Message::HavePieces(_)
             | Message::Importers(_)
+            | Message::Heartbeats(_)
             | Message::Signatures(_) => {
                 self.limiter.charge(length);
                 self.forward_message(message);
@@ -293,6 +294,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             Message::Have(ranges) => size_of_val(&ranges[..]),
             Message::HavePieces(bodies) => size_of_val(&bodies[..]),
             Message::Importers(entries) => size_of_val(&entries[..]),
+            Message::Heartbeats(heartbeats) => size_of_val(&heartbeats[..]),
             Message::Signatures(signatures) => size_of_val(&signatures[..]),
             Message::Skeleton { hashes, .. } => size_of_val(&hashes[..]),
             _ => 0,

@@ -151,6 +151,7 @@ impl<S: Storage> Coordinator<S> {
             | Message::GetBodies { .. }
             | Message::GetPieces { .. }
             | Message::Importers(_)
+            | Message::Heartbeats(_)
             | Message::BodyLengths { .. }
             | Message::AcceptCompression(_)
             | Message::Compressed { .. }

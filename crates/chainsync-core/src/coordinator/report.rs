@@ -77,7 +77,7 @@ impl<S: Storage> Coordinator<S> {
         for (id, peer) in self.peers.iter() {
             summary.has_committed_block |=
                 peer.common_height >= self.commit.durable().committed.height;
-            match self.headers.get_outcome(*id) {
+            match self.headers.get_outcome(*id).filter(|_| peer.is_source) {
                 Some(Ok(())) if peer.common_height >= self.limit.unheld_height() => {
                     summary.verified_count += 1;
                     summary.at_tip_count += usize::from(peer.common_height == tip_height);
@@ -155,6 +155,7 @@ impl<S: Storage> Coordinator<S> {
                 .id
                 .height,
             main_tip: main_tip.id,
+            offered_tip: main_tip.id,
             tip_age_seconds: self.get_tip_age(),
             max_tip_age_seconds: self.config.get_max_tip_age(&*self.chain).as_secs(),
             main_work: main_tip.work,

@@ -20,6 +20,9 @@ pub(crate) struct Peer {
     pub(crate) is_inbound: bool,
     /// Whether a seed or a peer named the address, rather than the operator.
     pub(crate) is_discovered: bool,
+    /// Whether its chain may be chosen for its work. On a signer that holds only for its sources,
+    /// and on a follower for no peer.
+    pub(crate) is_source: bool,
     pub(crate) capabilities: Capabilities,
     pub(crate) connected_at: Seconds,
     pub(crate) link: Link,
@@ -57,6 +60,7 @@ impl Peer {
             address: remote.address,
             is_inbound: remote.is_inbound,
             is_discovered: remote.is_discovered,
+            is_source: true,
             capabilities,
             connected_at: now,
             link,

@@ -30,6 +30,14 @@ fn decode_key(text: &str) -> Result<[u8; 32], KeyError> {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PublicKey(pub [u8; 32]);
 
+impl PublicKey {
+    pub(super) fn verify(&self, statement: &[u8], signature: &[u8; 64]) -> bool {
+        VerifyingKey::from_bytes(&self.0)
+            .and_then(|key| key.verify_strict(statement, &Signature::from_bytes(signature)))
+            .is_ok()
+    }
+}
+
 impl FromStr for PublicKey {
     type Err = KeyError;
 
@@ -72,8 +80,12 @@ impl SigningKey {
 
     /// States that `block` is committed on the chain that starts at `genesis_hash`.
     pub fn sign_block(&self, genesis_hash: BlockHash, block: BlockId) -> BlockSignature {
-        let signature = self.0.sign(&encode_statement(genesis_hash, block)).to_bytes();
+        let signature = self.sign(&encode_statement(genesis_hash, block));
         BlockSignature { signer: self.public_key(), block, signature }
+    }
+
+    pub(super) fn sign(&self, statement: &[u8]) -> [u8; 64] {
+        self.0.sign(statement).to_bytes()
     }
 }
 
@@ -99,10 +111,7 @@ pub struct BlockSignature {
 impl BlockSignature {
     /// Whether `signer` signed `block` for the chain that starts at `genesis_hash`.
     pub fn is_valid(&self, genesis_hash: BlockHash) -> bool {
-        let statement = encode_statement(genesis_hash, self.block);
-        VerifyingKey::from_bytes(&self.signer.0)
-            .and_then(|key| key.verify_strict(&statement, &Signature::from_bytes(&self.signature)))
-            .is_ok()
+        self.signer.verify(&encode_statement(genesis_hash, self.block), &self.signature)
     }
 }
 

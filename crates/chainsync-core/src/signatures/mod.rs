@@ -1,6 +1,7 @@
 //! Signed anchors: trusted nodes sign what they commit, and any peer relays the signatures.
 //! See `journal/signed-anchors.md`.
 
+mod heartbeat;
 mod inbox;
 mod key;
 mod quorum;
@@ -8,6 +9,7 @@ mod unlisted;
 
 use std::collections::BTreeSet;
 
+pub use heartbeat::{Heartbeat, HeartbeatTime, SignerState};
 use inbox::Inbox;
 pub use key::{BlockSignature, KeyError, PublicKey, SigningKey};
 use quorum::{Conflict, Quorum, Vote};
@@ -330,6 +332,7 @@ impl Signatures {
         SignersStatus {
             signing_key: self.signing_key.as_ref().map(|key| key.public_key().to_string()),
             signed_height: self.get_signed_height(tree),
+            quorum_tip_height: None,
             signers: tree.anchor.signers.iter().map(describe_signer).collect(),
         }
     }

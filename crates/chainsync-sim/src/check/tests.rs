@@ -323,6 +323,7 @@ fn state_must_be_true() {
             downloaded_height: 40,
             header_height: 40,
             main_tip: honest.get_id(40),
+            offered_tip: honest.get_id(40),
             main_work,
             tip_age_seconds: 0,
             max_tip_age_seconds: 0,
