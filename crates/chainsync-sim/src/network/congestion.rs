@@ -1,4 +1,4 @@
-//! TCP slow start, at the start of a connection and after an idle period.
+//! The TCP window: its limit, and slow start on a new connection and after an idle period.
 
 use std::f64::consts::LN_2;
 use std::time::Duration;
@@ -15,6 +15,8 @@ const MAX_ROUNDS_PER_STEP: f64 = 24.0;
 #[derive(Debug)]
 pub(super) struct CongestionWindow {
     length: f64,
+    /// What the socket buffers and packet loss allow.
+    max_length: f64,
     /// Bytes that are not yet acknowledged at `sent_at`.
     in_flight: f64,
     sent_at: Duration,
@@ -23,19 +25,18 @@ pub(super) struct CongestionWindow {
     steady_allowance: f64,
 }
 
-impl Default for CongestionWindow {
-    fn default() -> Self {
+impl CongestionWindow {
+    pub(super) fn new(max_length: f64) -> Self {
         Self {
-            length: INITIAL_WINDOW,
+            length: INITIAL_WINDOW.min(max_length),
+            max_length,
             in_flight: 0.0,
             sent_at: Duration::ZERO,
             allowance: 0.0,
             steady_allowance: 0.0,
         }
     }
-}
 
-impl CongestionWindow {
     /// Returns the bytes that may be sent in the step that ends at `now`.
     pub(super) fn open_step(&mut self, now: Duration, step: Duration, round_trip: Duration) -> f64 {
         let round_trip = round_trip.as_secs_f64().max(step.as_secs_f64() / MAX_ROUNDS_PER_STEP);
@@ -45,10 +46,13 @@ impl CongestionWindow {
             self.in_flight = (self.in_flight - self.length * idle_seconds / round_trip).max(0.0);
             self.length = (self.length / timeout_count.exp2()).max(INITIAL_WINDOW);
         }
+        self.length = self.length.min(self.max_length);
+        self.in_flight = self.in_flight.min(self.length);
         self.sent_at = now;
         let (round_count, room) = (step.as_secs_f64() / round_trip, self.length - self.in_flight);
         self.steady_allowance = room + self.length * round_count;
-        self.allowance = room + self.length * (round_count.exp2() - 1.0) / LN_2;
+        let growing_allowance = self.length * (round_count.exp2() - 1.0) / LN_2;
+        self.allowance = room + growing_allowance.min(self.max_length * round_count);
         self.allowance
     }
 

@@ -64,6 +64,7 @@ impl Flow {
         (source, target): (HostId, HostId),
         latency: Duration,
         established_at: Duration,
+        max_window: f64,
     ) -> Self {
         Self {
             connection,
@@ -74,7 +75,7 @@ impl Flow {
             is_target_reading: true,
             is_active: false,
             site_link: None,
-            window: CongestionWindow::default(),
+            window: CongestionWindow::new(max_window),
             sent: 0.0,
             forwarded: 0.0,
             queued: 0.0,

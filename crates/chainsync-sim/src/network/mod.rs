@@ -61,6 +61,8 @@ pub struct Attachment {
     pub round_trip: Duration,
     /// Added to the round trip between two hosts that both have a value.
     pub mesh_round_trip: Option<Duration>,
+    /// Most bytes that each of its connections carries per round trip, in each direction.
+    pub max_window: f64,
     /// Where it is.
     pub site: Site,
 }
@@ -73,6 +75,7 @@ impl Attachment {
             downlink: bytes_per_second,
             round_trip,
             mesh_round_trip: None,
+            max_window: f64::INFINITY,
             site: Site::ONLY,
         }
     }
@@ -253,10 +256,12 @@ impl Network {
         let is_cross_site = dialer.site.index != listener.site.index;
         let path = if is_cross_site { dialer.site.round_trip } else { mesh.unwrap_or_default() };
         let round_trip = dialer.round_trip + listener.round_trip + path;
+        let max_window = dialer.max_window.min(listener.max_window);
         let flows = [(from, to), (to, from)].map(|(source, target)| {
             let [source_site, target_site] =
                 [source, target].map(|host| self.interfaces[host].attachment.site.index);
-            let mut flow = Flow::new(id, (source, target), round_trip / 2, now + round_trip);
+            let mut flow =
+                Flow::new(id, (source, target), round_trip / 2, now + round_trip, max_window);
             flow.site_link =
                 is_cross_site.then_some(source_site * self.imported_bytes.len() + target_site);
             self.flows.insert(flow)

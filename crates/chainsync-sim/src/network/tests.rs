@@ -155,3 +155,17 @@ fn flows_between_two_sites_share_one_link() {
     }
     assert_eq!(fixture.network.find_max_imported_bytes().round(), 4e6);
 }
+
+#[test]
+fn window_limits_each_connection_separately() {
+    let source = Attachment::new(1e9, Duration::from_millis(100));
+    let target = Attachment { max_window: 1e6, ..Attachment::new(1e9, Duration::ZERO) };
+    let mut fixture = Fixture::with_hosts(vec![source, target]);
+    let _sockets = [50, 100].map(|length| fixture.send_payload(0, 1, length * MEGABYTE));
+    fixture.run_for(12);
+    let times: Vec<f64> = fixture.take_frames(1).iter().map(|(time, _)| *time).collect();
+    assert!(
+        (5.0..6.0).contains(&times[0]) && (times[1] - times[0] - 5.0).abs() < 0.02,
+        "{times:?}"
+    );
+}

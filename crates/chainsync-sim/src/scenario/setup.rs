@@ -103,6 +103,7 @@ fn create_node(
         site: create_site(plan, planned.site),
         round_trip: Duration::ZERO,
         mesh_round_trip: Some(node.latency.0),
+        max_window: scenario.tcp.compute_max_window().map_or(f64::INFINITY, |length| length as f64),
     };
     (settings, attachment)
 }

@@ -100,6 +100,7 @@ pub(super) async fn serve_connection(link: &Link, stream: TcpStream, is_outbound
         drip_bucket: Bucket::new(None),
         drip_meter: Meter::default(),
     };
+    connection.flow.limit_window(link.latency, 1);
     // Every connection ends with an error, such as the end of its stream. None is the peer's own.
     let Err(_) = connection.exchange_frames(now + compensate_timer(link.latency)).await;
     connection.session.handle_close(link.endpoint.compute_elapsed(read_clock()));

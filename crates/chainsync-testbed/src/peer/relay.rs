@@ -130,8 +130,10 @@ async fn relay_connection(route: Arc<Route>, client: TcpStream) -> io::Result<()
     tokio::time::sleep(delay).await;
     let mut upstream = Flow::new(client_endpoint.clone(), server_endpoint.clone(), read_clock())
         .with_site_link(site_links[0].clone());
-    let downstream = Flow::new(server_endpoint.clone(), client_endpoint.clone(), read_clock())
+    let mut downstream = Flow::new(server_endpoint.clone(), client_endpoint.clone(), read_clock())
         .with_site_link(site_links[1].clone());
+    upstream.limit_window(spec.latency.0, 1);
+    downstream.limit_window(spec.latency.0, 1);
     upstream.wait_until_reachable().await;
     let server = limit_buffers(bind_source(spec.client_ip)?)?.connect(spec.server_address).await?;
     // One direction has the whole delay, since half of 2 ms is below the timer's resolution.

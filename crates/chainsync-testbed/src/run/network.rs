@@ -96,6 +96,7 @@ impl<'a> Network<'a> {
                     layout.get_final_branch().tip_height() as usize + 1,
                 )?;
                 endpoint.uplink().set_rate(layout.plan.nodes[index].uplink);
+                endpoint.set_max_window(layout.plan.scenario.tcp.compute_max_window());
                 self.endpoints.push(endpoint);
                 let spec = layout.create_relay_spec(index);
                 if spec.routes.is_empty() {

@@ -8,6 +8,7 @@ use chainsync_core::wire;
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
+use super::TcpSettings;
 use crate::behavior::{Behavior, Script};
 use crate::chain::{AnchorKind, ChainDescription, ChainPlan, Reorg};
 use crate::report::Assertions;
@@ -55,6 +56,9 @@ pub struct Scenario {
     /// How the hosts are split over sites.
     #[serde(default)]
     pub sites: SiteSettings,
+    /// The limits of each TCP connection.
+    #[serde(default)]
+    pub tcp: TcpSettings,
     /// The scripted peers.
     #[serde(default)]
     pub peers: Vec<PeerGroup>,

@@ -5,6 +5,7 @@ mod format;
 mod limit;
 mod plan;
 mod protocol;
+mod tcp;
 #[cfg(test)]
 pub(crate) mod tests;
 mod timeline;
@@ -16,5 +17,6 @@ pub use format::{
     format_site_name,
 };
 pub use plan::{Host, Plan, PlannedNode, PlannedPeer};
+pub use tcp::TcpSettings;
 pub use timeline::{Step, Timeline};
 pub use validation::MAX_HOST_COUNT;

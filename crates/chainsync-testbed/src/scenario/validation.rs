@@ -40,6 +40,7 @@ impl Scenario {
         let is_in_range = !self.timeout.0.is_zero() && self.timeout.0 <= MAX_TIMEOUT;
         ensure!(is_in_range, "timeout is {}; set it above 0s and to at most 7d", self.timeout);
         self.chain.validate()?;
+        self.tcp.validate()?;
         self.validate_node()?;
         self.validate_fleet()?;
         let peer_count = self.peers.iter().fold(0, |sum, group| group.count.saturating_add(sum));

@@ -23,6 +23,8 @@ pub fn read_clock() -> Duration {
 struct Control {
     uplink: Bucket,
     downlink: Bucket,
+    /// 0 if unlimited.
+    max_window: AtomicU64,
     is_partitioned: AtomicU64,
     start_nanoseconds: AtomicU64,
     reorg_count: AtomicU64,
@@ -150,6 +152,15 @@ impl Endpoint {
     /// What the endpoint receives: a node's downlink.
     pub fn downlink(&self) -> &Bucket {
         &self.control().downlink
+    }
+
+    /// Limits each later connection of the endpoint to `length` bytes per round trip.
+    pub fn set_max_window(&self, length: Option<u64>) {
+        self.control().max_window.store(length.unwrap_or(0), Relaxed);
+    }
+
+    pub(super) fn get_max_window(&self) -> Option<u64> {
+        Some(self.control().max_window.load(Relaxed)).filter(|length| *length > 0)
     }
 
     /// Stops or resumes all traffic to and from the endpoint. Connections stay open.

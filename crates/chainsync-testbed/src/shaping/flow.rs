@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::bucket::{Allowance, BLOCKED_POLL_INTERVAL, Meter};
+use super::bucket::{Allowance, BLOCKED_POLL_INTERVAL, Bucket, Meter};
 use super::endpoint::{Endpoint, read_clock};
 
 /// Paces the bytes from one endpoint to another. Times are [`read_clock`] values.
@@ -15,6 +15,9 @@ pub struct Flow {
     downlink_meter: Meter,
     /// The uplink of this endpoint is the link between the two sites.
     site_link: Option<(Endpoint, Meter)>,
+    /// Limits the flow to one TCP window per round trip.
+    window_bucket: Bucket,
+    window_meter: Meter,
 }
 
 impl Flow {
@@ -24,7 +27,24 @@ impl Flow {
         receiver.downlink().flow_count.fetch_add(1, Relaxed);
         let mut meter = Meter::default();
         meter.mark_idle_until(now);
-        Self { sender, receiver, uplink_meter: meter, downlink_meter: meter, site_link: None }
+        Self {
+            sender,
+            receiver,
+            uplink_meter: meter,
+            downlink_meter: meter,
+            site_link: None,
+            window_bucket: Bucket::new(None),
+            window_meter: meter,
+        }
+    }
+
+    /// Limits the flow to `connection_count` windows per `round_trip`, if an endpoint has a
+    /// maximum window.
+    pub fn limit_window(&mut self, round_trip: Duration, connection_count: usize) {
+        let windows = [&self.sender, &self.receiver].map(Endpoint::get_max_window);
+        let window = windows.into_iter().flatten().min().filter(|_| !round_trip.is_zero());
+        let round_trip_rate = connection_count as f64 / round_trip.as_secs_f64();
+        self.window_bucket.set_rate(window.map(|length| (length as f64 * round_trip_rate) as u64));
     }
 
     /// Also passes the flow through the uplink of `site_link`, if there is one.
@@ -51,6 +71,7 @@ impl Flow {
     pub fn mark_idle_until(&mut self, now: Duration) {
         self.uplink_meter.mark_idle_until(now);
         self.downlink_meter.mark_idle_until(now);
+        self.window_meter.mark_idle_until(now);
         self.site_link.iter_mut().for_each(|(_, meter)| meter.mark_idle_until(now));
     }
 
@@ -60,13 +81,15 @@ impl Flow {
         let downlink = self.downlink_meter.get_allowance(self.receiver.downlink(), now);
         let site =
             self.site_link.iter().map(|(link, meter)| meter.get_allowance(link.uplink(), now));
-        site.fold(uplink.intersect(downlink), Allowance::intersect)
+        let window = self.window_meter.get_allowance(&self.window_bucket, now);
+        site.fold(uplink.intersect(downlink).intersect(window), Allowance::intersect)
     }
 
     /// Records `length` sent bytes on all links.
     pub fn record_sent(&mut self, length: usize, now: Duration) {
         self.uplink_meter.record_sent(self.sender.uplink(), length, now);
         self.downlink_meter.record_sent(self.receiver.downlink(), length, now);
+        self.window_meter.record_sent(&self.window_bucket, length, now);
         if let Some((link, meter)) = &mut self.site_link {
             meter.record_sent(link.uplink(), length, now);
         }

@@ -67,6 +67,21 @@ fn late_timers_cost_no_throughput() {
 }
 
 #[test]
+fn window_limits_each_connection_separately() {
+    let (peer, node) = (create_endpoint(None), create_endpoint(Some(500_000_000)));
+    node.set_max_window(Some(3_000_000));
+    let mut senders = [(100, 1), (50, 1), (100, 4)].map(|(milliseconds, connection_count)| {
+        let mut sender = create_sender(&peer, &node, SECOND);
+        sender.flow.limit_window(Duration::from_millis(milliseconds), connection_count);
+        sender
+    });
+    let expected = [30_000_000, 60_000_000, 120_000_000];
+    for (actual, expected) in run_until(&mut senders, 11 * SECOND).into_iter().zip(expected) {
+        assert_near(actual, 10 * expected, 0.01);
+    }
+}
+
+#[test]
 fn downlink_is_shared_max_min_fairly() {
     let node = create_endpoint(Some(125_000_000));
     let peers = [Some(100_000), Some(4_900_000), Some(60_000_000), None, None].map(create_endpoint);
