@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use crate::peers::MAX_LISTED_COUNT;
 use crate::{
-    Anchor, Chain, DiscoveredAddress, NATIVE_SCHEME, SigningKey, SiteMap, round_up_capacity,
+    Anchor, Chain, DiscoveredAddress, NATIVE_SCHEME, SigningKey, SiteMap, StartError,
+    round_up_capacity,
 };
 
 /// Settings of the coordinator. The memory budget is passed separately.
@@ -12,8 +13,8 @@ use crate::{
 pub struct Config {
     /// Must not be empty.
     pub anchor: Anchor,
-    /// Makes the node sign what it commits. It then commits by the work rule even if `anchor` has
-    /// signers.
+    /// Makes the node a signer: it commits the chain of its sources by the work rule, and signs
+    /// what a quorum of the anchor's signers has committed.
     pub signing_key: Option<SigningKey>,
     /// Verified headers that must be on top of a block above the last checkpoint.
     pub confirmation_depth: u64,
@@ -23,10 +24,12 @@ pub struct Config {
     /// Peers to dial, each `host:port` or `native://host:port`. A host name stands for all of its
     /// addresses.
     pub addresses: Vec<String>,
+    /// More peers to dial. A signer takes its chain only from these and from discovered peers.
+    pub sources: Vec<String>,
     /// `host:port` names that lead into a public network.
     pub dns_seeds: Vec<String>,
     /// Whether to dial what `dns_seeds` and the peers found through them name. `None`: only while
-    /// every item of `addresses` is `native://`.
+    /// `sources` is empty and every item of `addresses` is `native://`.
     pub discovery: Option<bool>,
     /// The last [`crate::Action::SaveAddresses`].
     pub saved_addresses: Vec<DiscoveredAddress>,
@@ -67,6 +70,7 @@ impl Config {
             confirmation_depth: 100,
             max_tip_age: None,
             addresses,
+            sources: Vec::new(),
             dns_seeds: Vec::new(),
             discovery: None,
             saved_addresses: Vec::new(),
@@ -89,19 +93,36 @@ impl Config {
     /// they alone would have no source of blocks.
     pub fn is_discovery_enabled(&self) -> bool {
         let lists_only_members = self.addresses.iter().all(|it| it.starts_with(NATIVE_SCHEME));
-        self.discovery.unwrap_or(lists_only_members) && !self.dns_seeds.is_empty()
+        self.discovery.unwrap_or(lists_only_members && self.sources.is_empty())
+            && !self.dns_seeds.is_empty()
+    }
+
+    /// Checks that a node with `signing_key` can choose a chain and reach an agreement.
+    pub fn check_signer(&self) -> Result<(), StartError> {
+        match self.signing_key {
+            Some(_) if self.anchor.signers.is_empty() => Err(StartError::NoSigners),
+            Some(_) if self.sources.is_empty() && !self.is_discovery_enabled() => {
+                Err(StartError::NoSources)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the number of items in `addresses` and `sources`.
+    pub fn count_listed_peers(&self) -> usize {
+        self.addresses.len() + self.sources.len()
     }
 
     /// Returns the outbound connections for which memory must exist: the progress promise needs one
     /// to every listed address at once.
     pub fn count_reserved_slots(&self) -> usize {
-        self.max_peers.max(self.addresses.len().min(MAX_LISTED_COUNT))
+        self.max_peers.max(self.count_listed_peers().min(MAX_LISTED_COUNT))
     }
 
     /// The most outbound connections, including those of a search.
     pub(crate) fn count_trial_slots(&self) -> usize {
         self.max_outbound_connections
-            .min(self.addresses.len().max(self.max_peers.saturating_mul(2)))
+            .min(self.count_listed_peers().max(self.max_peers.saturating_mul(2)))
     }
 
     /// Returns `max_tip_age`, by default 24 block intervals and at least 30 s. A gap that long has

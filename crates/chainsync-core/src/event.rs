@@ -270,6 +270,8 @@ pub enum Event {
     StagingQuota { bytes: u64 },
     /// The operator changed the peers or the anchor.
     Reload { addresses: Vec<String>, anchor: Anchor },
+    /// The operator changed [`crate::Config::sources`].
+    SetSources(Vec<String>),
     /// The operator set, replaced or removed this node's signing key.
     SetSigningKey(Option<SigningKey>),
     /// The operator cleared the marks of blocks that failed execution.

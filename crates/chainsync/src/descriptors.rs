@@ -34,7 +34,8 @@ pub(crate) fn fit_connection_limits(config: &mut Config) -> Result<(), NodeError
     let requested_inbound_count = if config.is_serving { config.max_inbound_peers } else { 0 };
     let inbound_count = requested_inbound_count.min(available_count / 3 / COUNT_PER_INBOUND);
     let outbound_count = (available_count - inbound_count * COUNT_PER_INBOUND) / COUNT_PER_OUTBOUND;
-    let requested_outbound_count = config.addresses.len().max(config.max_peers.saturating_mul(2));
+    let requested_outbound_count =
+        config.count_listed_peers().max(config.max_peers.saturating_mul(2));
     if inbound_count < requested_inbound_count || outbound_count < requested_outbound_count {
         tracing::warn!(
             limit,

@@ -120,6 +120,11 @@ impl NodeHandle {
         Ok(())
     }
 
+    /// Replaces [`crate::Config::sources`].
+    pub fn set_sources(&self, sources: Vec<String>) {
+        self.control().inputs().send(Event::SetSources(sources));
+    }
+
     /// Replaces [`crate::Config::signing_key`].
     pub fn set_signing_key(&self, key: Option<SigningKey>) {
         self.control().inputs().send(Event::SetSigningKey(key));

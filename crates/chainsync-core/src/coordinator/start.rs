@@ -29,6 +29,18 @@ pub enum StartError {
          prints both from a node that you trust"
     )]
     EmptyAnchor,
+    /// A signer cannot tell what a quorum has committed.
+    #[error(
+        "signing_key_file is set, but anchor.signers is empty; a signer signs only what a quorum \
+         has committed, so it needs the public keys of all signers, its own included"
+    )]
+    NoSigners,
+    /// A signer has no peer to take its chain from.
+    #[error(
+        "signing_key_file is set, but sources is empty and discovery is off; a signer takes its \
+         chain from no other peer, so sources must list its peers outside the fleet"
+    )]
+    NoSources,
     /// The budget cannot hold the chain's largest bodies.
     #[error("memory_budget leaves {actual} bytes for blocks; this chain needs at least {minimum}")]
     BudgetTooSmall {

@@ -81,6 +81,7 @@ fn summarize_key(settings: &Settings, key: &str, minimum_budget: usize) -> Optio
             0 => file.peers.len().to_string(),
             seed_count => format!("{}, and more from {seed_count} DNS seeds", file.peers.len()),
         },
+        "sources" if !file.sources.is_empty() => file.sources.len().to_string(),
         "sidecar" => file.sidecar.to_string(),
         "sites" if !file.sites.is_empty() => format!("{:?}", file.sites.0.keys()),
         "retain_blocks" if file.retain_blocks.is_none() => "all".into(),
@@ -111,8 +112,12 @@ pub(super) fn list_warnings(settings: &Settings) -> impl Iterator<Item = String>
     let signing_key = settings.read_signing_key().ok().flatten();
     [
         (
-            file.peers.is_empty() && settings.dns_seeds().is_empty(),
+            file.peers.is_empty() && file.sources.is_empty() && settings.dns_seeds().is_empty(),
             "peers is empty, so the node dials nobody",
+        ),
+        (
+            settings.is_isolated_from_signers(),
+            "no signature can reach this node; add native:// addresses of the fleet to peers",
         ),
         (
             !settings.api_address().ip().is_loopback(),
@@ -121,8 +126,8 @@ pub(super) fn list_warnings(settings: &Settings) -> impl Iterator<Item = String>
         (
             signing_key
                 .is_some_and(|key| !signers.is_empty() && !signers.contains(&key.public_key())),
-            "signing_key_file is not one of anchor.signers, yet it exempts this node from their \
-             quorum",
+            "signing_key_file is not one of anchor.signers, so its signatures do not count, yet it \
+             commits by the work rule",
         ),
         (
             settings.anchor.get_quorum() <= signers.len() / 2,

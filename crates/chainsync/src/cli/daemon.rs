@@ -131,6 +131,8 @@ impl Daemon {
         );
         let (node, anchor) = (self.node.clone(), loaded.anchor.clone());
         tokio::task::spawn_blocking(move || check_committed_checkpoints(&node, &anchor)).await??;
+        self.node.set_sources(loaded.file.sources.clone());
+        self.settings.file.sources.clone_from(&loaded.file.sources);
         self.node.set_signing_key(loaded.read_signing_key()?);
         self.settings.file.signing_key_file.clone_from(&loaded.file.signing_key_file);
         list_warnings(&loaded).for_each(|warning| tracing::warn!("{warning}"));

@@ -7,9 +7,11 @@ use std::path::{self, Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, bail};
+use chainsync::Config;
 use chainsync::config::{
     AnchorTable, ConfigFile, FullNodeTable, Settings, SitesTable, normalize_peer,
 };
+use chainsync_core::StartError;
 
 use super::ConfigArgument;
 
@@ -28,6 +30,10 @@ pub(super) struct Arguments {
     #[arg(long = "peer", value_name = "ADDRESS", value_delimiter = ',')]
     #[arg(value_parser = normalize_peer)]
     peers: Vec<String>,
+    /// On a signer, the address of a peer to take the chain from; repeat it or separate addresses by commas
+    #[arg(long = "source", value_name = "ADDRESS", value_delimiter = ',')]
+    #[arg(value_parser = normalize_peer)]
+    sources: Vec<String>,
     /// A file written by `chainsync anchor export`
     #[arg(long, value_name = "FILE")]
     anchor_file: Option<PathBuf>,
@@ -104,6 +110,7 @@ pub(super) fn write_config(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         chain: arguments.chain.clone(),
         data_directory: "data".into(),
         peers: arguments.peers.clone(),
+        sources: arguments.sources.clone(),
         anchor_file: arguments.anchor_file.clone(),
         anchor: arguments
             .format_signers()
@@ -124,7 +131,19 @@ pub(super) fn write_config(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         ..Default::default()
     };
     let settings = Settings::from_file(file, &arguments.config.chains)?;
-    settings.read_signing_key()?;
+    let signing_key = settings.read_signing_key()?;
+    if signing_key.is_none() && settings.is_isolated_from_signers() {
+        bail!(
+            "no signature can reach this node, so it would commit nothing above the last \
+             checkpoint; add --peer native://HOST:PORT for the signers or for other members"
+        );
+    }
+    match (Config { signing_key, ..settings.build_config(arguments.peers.clone()) }).check_signer()
+    {
+        Err(error @ StartError::NoSources) => bail!("{error}; pass them with --source"),
+        Err(error) => bail!("{error}; pass them with --signer"),
+        Ok(()) => {}
+    }
     let path = &arguments.config.path;
     let text = render_config(arguments)?;
     // The [full_node] table may be given a password.
@@ -138,7 +157,8 @@ pub(super) fn write_config(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     }
     let mut output = io::stdout();
     writeln!(output, "wrote {}; next:", path.display())?;
-    if settings.file.peers.is_empty() && settings.dns_seeds().is_empty() {
+    if arguments.peers.is_empty() && arguments.sources.is_empty() && settings.dns_seeds().is_empty()
+    {
         writeln!(output, "  add addresses to peers")?;
     }
     if settings.anchor.is_empty() {
@@ -146,7 +166,7 @@ pub(super) fn write_config(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     }
     if settings.anchor.signers.is_empty() && arguments.signing_key_file.is_none() {
         writeln!(output, "  for a fleet, run `chainsync anchor keygen` on three nodes; set their")?;
-        writeln!(output, "    signing_key_file, and anchor.signers on every node")?;
+        writeln!(output, "    signing_key_file and sources, and anchor.signers on every node")?;
     }
     if arguments.full_node.is_some() {
         writeln!(output, "  start the full node with -connect={SIDECAR_LISTEN_ADDRESS}")?;
@@ -175,6 +195,7 @@ fn render_config(arguments: &Arguments) -> anyhow::Result<String> {
         ("chain", Some(chain)),
         ("data_directory", Some(data_directory.unwrap_or("data".into()))),
         ("peers", Some(arguments.peers.clone().into())),
+        ("sources", (!arguments.sources.is_empty()).then(|| arguments.sources.clone().into())),
         ("listen_address", arguments.find_listen_address().map(Into::into)),
         ("native_listen_address", arguments.find_native_listen_address().map(Into::into)),
         ("sidecar", arguments.full_node.is_some().then(|| true.into())),
@@ -201,7 +222,7 @@ fn render_config(arguments: &Arguments) -> anyhow::Result<String> {
 #[cfg(test)]
 mod tests {
     use chainsync::config::DEFAULT_API_ADDRESS;
-    use chainsync::{Anchor, Config, Node};
+    use chainsync::{Anchor, Node};
 
     use super::*;
 

@@ -26,6 +26,8 @@ pub struct ConfigFile {
     pub memory_budget: Option<ByteSize>,
     /// Addresses to dial, each `host:port` or `native://host:port`.
     pub peers: Vec<String>,
+    /// On a signer, the peers that it takes its chain from, besides discovered ones.
+    pub sources: Vec<String>,
     /// Whether to find peers on a preset's public network. If absent, only while every item of
     /// `peers` is `native://`.
     pub discovery: Option<bool>,

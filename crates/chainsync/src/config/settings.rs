@@ -57,7 +57,8 @@ impl Settings {
     pub fn from_file(mut file: ConfigFile, chains: &ChainCatalog) -> Result<Self, ConfigError> {
         check_values(&file)?;
         file.sites.validate()?;
-        file.peers = normalize_peers(&file.peers)?;
+        file.peers = normalize_peers("peers", &file.peers)?;
+        file.sources = normalize_peers("sources", &file.sources)?;
         let definition = chains.load_chain(&file.chain)?;
         if file.discovery == Some(true) && definition.dns_seeds.is_empty() {
             let cause = "this chain has no public network; remove the key, and list peers";
@@ -97,6 +98,17 @@ impl Settings {
         if is_enabled { &self.definition.dns_seeds } else { &[] }
     }
 
+    /// Whether the node lists signers, but neither dials nor accepts a peer that can relay them.
+    pub fn is_isolated_from_signers(&self) -> bool {
+        let file = &self.file;
+        let is_native_chain = self.definition.protocol.capabilities().skeletons;
+        let mut listed = file.peers.iter().chain(&file.sources);
+        !self.anchor.signers.is_empty()
+            && !listed.any(|address| is_native_chain || address.starts_with(NATIVE_SCHEME))
+            && file.native_listen_address.is_none()
+            && file.listen_address.is_none_or(|_| !is_native_chain)
+    }
+
     /// Returns the settings of a coordinator that dials `addresses`, with the defaults applied.
     pub fn build_config(&self, addresses: Vec<String>) -> Config {
         let file = &self.file;
@@ -106,6 +118,7 @@ impl Settings {
                 .confirmation_depth
                 .unwrap_or(self.definition.chain.default_confirmation_depth()),
             max_tip_age: file.max_tip_age.map(|span| span.0),
+            sources: file.sources.clone(),
             dns_seeds: self.definition.dns_seeds.clone(),
             discovery: file.discovery,
             max_peers: file.max_peers.unwrap_or(defaults.max_peers),
@@ -263,9 +276,9 @@ pub fn normalize_peer(text: &str) -> Result<String, String> {
 }
 
 /// Drops repeated addresses.
-fn normalize_peers(peers: &[String]) -> Result<Vec<String>, ConfigError> {
+fn normalize_peers(key: &'static str, peers: &[String]) -> Result<Vec<String>, ConfigError> {
     let addresses: Result<Vec<_>, _> = peers.iter().map(|text| normalize_peer(text)).collect();
-    let mut addresses = addresses.map_err(|cause| ConfigError::invalid_value("peers", cause))?;
+    let mut addresses = addresses.map_err(|cause| ConfigError::invalid_value(key, cause))?;
     let mut seen = HashSet::new();
     addresses.retain(|address| seen.insert(address.clone()));
     Ok(addresses)

@@ -59,9 +59,9 @@ fn unlabeled_secret_of_a_known_key_is_refused_as_a_signer() {
 #[test]
 fn key_that_every_user_can_read_is_refused_unless_an_earlier_release_wrote_it() {
     let directory = tempfile::tempdir().unwrap();
-    expect_success(&mut build_command(&directory, "anchor keygen --output signer.key"));
-    let line = "init --chain bitcoin --signing-key-file signer.key";
-    expect_success(&mut build_command(&directory, line));
+    let key = expect_success(&mut build_command(&directory, "anchor keygen --output signer.key"));
+    let line = format!("init --chain bitcoin --signing-key-file signer.key --signer {key}");
+    expect_success(&mut build_command(&directory, &line));
     set_mode(&directory, "signer.key", 0o640);
     assert!(!read_warnings(&directory).contains("chmod"));
     set_mode(&directory, "signer.key", 0o644);
