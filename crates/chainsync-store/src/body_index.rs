@@ -19,7 +19,7 @@ use crate::segments::{DATA_OFFSET, Extent, Segment};
 pub(crate) const INDEX_FILE: &str = "index";
 /// Divides the sector size, so that no entry spans two sectors.
 pub(crate) const ENTRY_LENGTH: usize = 32;
-/// Entries in one read of a search by segment.
+/// Entries in one read of a search.
 const SEARCH_ENTRY_COUNT: usize = 2048;
 
 /// Where one body is stored.
@@ -151,25 +151,30 @@ impl BodyIndex {
         Ok(locations.collect())
     }
 
-    /// Searches the file from `first_height` for entries that name `segment`, and returns the
-    /// highest one in the first read that has any. So only a search without a result is long.
-    pub(crate) fn find_height_in_segment(
+    /// Calls `visit` for each entry from `first_height` up, in any order. An entry that is replaced
+    /// only in memory is visited as well as its replacement.
+    pub(crate) fn visit_entries(
         &self,
-        segment: u32,
         first_height: u64,
-    ) -> io::Result<Option<u64>> {
+        mut visit: impl FnMut(u64, BodyLocation),
+    ) -> io::Result<()> {
+        // Memory is read before the file, because a flush moves entries in that direction.
+        let batches = self.batches.lock();
+        let entries = [&*batches.flushing, &batches.pending].map(|it| it.entries.clone());
+        drop(batches);
+        for (height, entry) in entries.iter().flat_map(|it| it.range(first_height..)) {
+            visit(*height, entry.location);
+        }
         let mut buffer = vec![0; SEARCH_ENTRY_COUNT * ENTRY_LENGTH];
         for start in (first_height..self.get_file_end_height()).step_by(SEARCH_ENTRY_COUNT) {
             let length = self.file.read_at(start * ENTRY_LENGTH as u64, &mut buffer)?;
-            let heights =
-                (start..).zip(buffer[..length].as_chunks().0).filter_map(|(height, bytes)| {
-                    (Entry::decode(height, bytes)?.location.segment == segment).then_some(height)
-                });
-            if let Some(height) = heights.max() {
-                return Ok(Some(height));
+            for (height, bytes) in (start..).zip(buffer[..length].as_chunks().0) {
+                if let Some(entry) = Entry::decode(height, bytes) {
+                    visit(height, entry.location);
+                }
             }
         }
-        Ok(None)
+        Ok(())
     }
 
     /// Removes the file's entries from `end_height` up. After a crash they may be back, which costs

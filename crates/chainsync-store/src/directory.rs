@@ -2,6 +2,7 @@
 //! whole store, so that no failed write or sync is followed by one that appears to succeed.
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
@@ -171,6 +172,10 @@ impl Handle {
 
     pub(crate) fn preallocate(&self, length: u64) -> io::Result<()> {
         self.poison.run_mutation("allocate", &self.path, || self.file.preallocate(length))
+    }
+
+    pub(crate) fn punch_hole(&self, offsets: Range<u64>) -> io::Result<()> {
+        self.poison.run_mutation("punch a hole in", &self.path, || self.file.punch_hole(offsets))
     }
 
     /// Truncates the file if it is longer than `length`.

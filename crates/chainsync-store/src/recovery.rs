@@ -65,6 +65,8 @@ pub(crate) fn open_store(
             BodyChecksums::default()
         },
         segments: Segments::new(&root, options, &record.segments),
+        pruner: Mutex::default(),
+        staging_quota: u64::MAX.into(),
         poison: root.poison.clone(),
         write_gate: WriteGate::default(),
         commit_file: Mutex::new(commit_file),

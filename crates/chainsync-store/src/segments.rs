@@ -3,6 +3,8 @@
 //! The first page of a segment is its seal: a bound on the heights in it, written once it is full.
 //! Only pruning reads a seal, and it searches the index if one is missing, so seals need no sync.
 
+mod pruning;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::ops::Range;
@@ -10,8 +12,10 @@ use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
 use chainsync_core::Run;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 
+use self::pruning::SealedSegments;
+pub(crate) use self::pruning::{Pass, Pruner};
 use crate::checksum::{verify_checksum, write_checksum};
 use crate::directory::{Directory, Handle};
 use crate::error::allow_missing;
@@ -116,34 +120,22 @@ struct Tail {
     is_reused: bool,
 }
 
-/// The sealed segments that a backfill may have filled.
-#[derive(Debug, Default)]
-struct BackfillSegments {
-    /// The end height and the number of each.
-    seals: BTreeSet<(u64, u32)>,
-    /// No seal has been read from this number up.
-    end_number: u32,
-}
-
 #[derive(Debug)]
 pub(crate) struct Segments {
     directory: Directory,
     direct_io: bool,
     segment_length: u32,
     max_spare_count: usize,
-    /// Pruned segments that are kept to be renamed and overwritten, in ascending order.
-    spares: Mutex<VecDeque<u32>>,
+    /// Pruned segments that are kept to be renamed and overwritten.
+    spares: Mutex<BTreeSet<u32>>,
     /// Segments that were open for writing. One that is still referenced cannot be a spare.
     written: Mutex<Vec<Weak<Segment>>>,
-    /// The lowest segment that is not pruned.
-    first_number: AtomicU32,
+    /// Locked after `spares` and `cache`.
+    sealed: Mutex<SealedSegments>,
     next_number: AtomicU32,
     tail: Mutex<Option<Tail>>,
     /// Open segments, most recently used last.
     cache: Mutex<VecDeque<Arc<Segment>>>,
-    /// Nothing can be pruned while the first body height is lower. The lock serializes pruning.
-    next_prune_height: Mutex<u64>,
-    backfill: Mutex<BackfillSegments>,
 }
 
 impl Segments {
@@ -155,12 +147,10 @@ impl Segments {
             max_spare_count: options.max_spare_segments,
             spares: Mutex::default(),
             written: Mutex::default(),
-            first_number: numbers.start.into(),
+            sealed: Mutex::new(SealedSegments::new(numbers.start)),
             next_number: numbers.end.into(),
             tail: Mutex::default(),
             cache: Mutex::default(),
-            next_prune_height: Mutex::default(),
-            backfill: Mutex::default(),
         }
     }
 
@@ -177,7 +167,8 @@ impl Segments {
     /// Returns a range that contains the number of every segment file, spares included.
     pub(crate) fn get_numbers(&self) -> Range<u32> {
         let spares = self.spares.lock();
-        let start = spares.front().copied().unwrap_or(self.first_number.load(SeqCst));
+        let first_number = self.sealed.lock().get_first_number();
+        let start = spares.first().map_or(first_number, |spare| first_number.min(*spare));
         start..self.next_number.load(SeqCst)
     }
 
@@ -198,8 +189,9 @@ impl Segments {
     /// Fills `buffer`, or returns `false` if the segment is pruned, missing or too short.
     pub(crate) fn read(&self, number: u32, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
         let Some(segment) = self.get(number)? else { return Ok(false) };
-        // A segment that is pruned during the read may already hold other bodies.
-        Ok(segment.read(offset, buffer)? && number >= self.first_number.load(SeqCst))
+        let offsets = offset..offset + buffer.len() as u64;
+        // Pages that are pruned during the read may already hold zeros or other bodies.
+        Ok(segment.read(offset, buffer)? && !self.sealed.lock().is_pruned(number, offsets))
     }
 
     /// Returns a segment for reading, or `None` if it does not exist.
@@ -210,7 +202,7 @@ impl Segments {
         let mut cache = self.cache.lock();
         cache.retain(|segment| segment.number != number);
         // A handle to a pruned segment would keep its disk space allocated.
-        if number >= self.first_number.load(SeqCst) {
+        if !self.sealed.lock().is_pruned(number, 0..DATA_OFFSET.into()) {
             cache.push_back(segment.clone());
         }
         if cache.len() > MAX_CACHED_SEGMENTS {
@@ -283,9 +275,9 @@ impl Segments {
     /// Gives `number` to the lowest spare. Returns `false` if there is none.
     fn rename_spare(&self, number: u32) -> io::Result<bool> {
         let mut spares = self.spares.lock();
-        let Some(spare) = spares.front() else { return Ok(false) };
+        let Some(spare) = spares.first() else { return Ok(false) };
         self.directory.rename_file(&format_name(*spare), &format_name(number))?;
-        spares.pop_front();
+        spares.pop_first();
         Ok(true)
     }
 
@@ -293,13 +285,13 @@ impl Segments {
     pub(crate) fn trim_spares(&self, max_count: usize) -> io::Result<()> {
         loop {
             let mut spares = self.spares.lock();
-            let Some(&number) = spares.back().filter(|_| spares.len() > max_count) else {
+            let Some(&number) = spares.last().filter(|_| spares.len() > max_count) else {
                 return Ok(());
             };
             // The handle outlives the lock, because the last close of a removed file is slow.
             let _segment = allow_missing(self.open(number, OpenMode::Read))?;
             self.directory.remove_file(&format_name(number))?;
-            spares.pop_back();
+            spares.pop_last();
             drop(spares);
         }
     }
@@ -309,81 +301,9 @@ impl Segments {
         self.tail.lock().take().map_or(Ok(()), Tail::close)
     }
 
-    /// Retires segments from the first up to `end_number`, exclusive, for as long as all their
-    /// bodies are below `first_body_height`. None of them may be the tail.
-    ///
-    /// `find_retained_height` replaces a missing seal. Given a segment number, it returns a height
-    /// of at least `first_body_height` whose durable index entry names that segment, if any.
-    pub(crate) fn prune(
-        &self,
-        first_body_height: u64,
-        end_number: u32,
-        find_retained_height: impl Fn(u32) -> io::Result<Option<u64>>,
-    ) -> io::Result<()> {
-        let mut next_prune_height = self.next_prune_height.lock();
-        if first_body_height < *next_prune_height {
-            return Ok(());
-        }
-        for number in self.first_number.load(SeqCst)..end_number {
-            let segment = self.get(number)?;
-            let is_referenced = self.is_referenced(number);
-            if let Some(segment) = &segment {
-                *next_prune_height = match segment.read_seal()? {
-                    Some(end_height) => end_height,
-                    // The index file may still lack entries of this segment.
-                    None if is_referenced => break,
-                    None => find_retained_height(number)?.map_or(0, |height| height + 1),
-                };
-                if first_body_height < *next_prune_height {
-                    break;
-                }
-            }
-            self.retire_segment(number, segment.is_some() && !is_referenced)?;
-            // `segment` outlives the lock, because the last close of a removed file is slow.
-            self.cache.lock().retain(|segment| segment.number != number);
-        }
-        Ok(())
-    }
-
-    /// Removes segments whose bodies are all below `lowest_height`, though earlier ones must stay:
-    /// a backfill puts low heights behind high ones. Considers the segments below `end_number`, and
-    /// those of earlier calls. A segment without a seal is left to [`Segments::prune`].
-    pub(crate) fn prune_backfill(&self, lowest_height: u64, end_number: u32) -> io::Result<()> {
-        // The lock keeps `first_number` constant, so that no spare is removed.
-        let (_prune_lock, mut backfill) = (self.next_prune_height.lock(), self.backfill.lock());
-        let first_number = self.first_number.load(SeqCst);
-        let numbers = backfill.end_number.max(first_number)..end_number;
-        for number in numbers.take_while(|number| !self.is_referenced(*number)) {
-            let seal = self.get(number)?.map_or(Ok(None), |segment| segment.read_seal())?;
-            backfill.seals.extend(seal.map(|end_height| (end_height, number)));
-            backfill.end_number = number + 1;
-        }
-        for (_, number) in backfill.seals.extract_if(..=(lowest_height, u32::MAX), |_| true) {
-            if number >= first_number {
-                // The handle outlives the lock, because the last close of a removed file is slow.
-                let _segment = self.get(number)?;
-                self.directory.remove_file(&format_name(number))?;
-                self.cache.lock().retain(|segment| segment.number != number);
-            }
-        }
-        Ok(())
-    }
-
     /// Whether a write, an unpublished run or an index entry in memory refers to the segment.
     fn is_referenced(&self, number: u32) -> bool {
         self.written.lock().iter().filter_map(Weak::upgrade).any(|other| other.number == number)
-    }
-
-    /// Keeps the first segment as a spare if one is needed, and removes it otherwise.
-    fn retire_segment(&self, number: u32, is_reusable: bool) -> io::Result<()> {
-        let mut spares = self.spares.lock();
-        if is_reusable && spares.len() < self.max_spare_count {
-            spares.push_back(number);
-        } else {
-            MutexGuard::unlocked(&mut spares, || self.directory.remove_file(&format_name(number)))?;
-        }
-        self.first_number.store(number + 1, SeqCst);
-        Ok(())
     }
 }
 

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use chainsync_core::{
     BlockHash, BlockId, CommitState, HeaderRecords, LogId, Recovered, Run, Storage, StorageError,
@@ -18,7 +19,7 @@ use crate::error::build_input_error;
 use crate::fs::DirectoryLock;
 use crate::headers::Headers;
 use crate::maintenance::{MAX_PENDING_ENTRIES, Maintenance};
-use crate::segments::{MAX_RUN_LENGTH, RunData, Segments};
+use crate::segments::{DATA_OFFSET, MAX_RUN_LENGTH, Pass, Pruner, RunData, Segments};
 use crate::write_gate::WriteGate;
 use crate::{
     ALIGNMENT, AlignedBuffer, BodyChecksum, BodyLocation, Extent, Genesis, OpenError, Options,
@@ -138,7 +139,9 @@ impl Store {
         }
         let hashes = headers.iter().map(|record| record.hash);
         self.shared.index.publish(&extent, hashes.zip(lengths.iter().copied()));
-        if self.shared.index.get_pending_count() >= MAX_PENDING_ENTRIES {
+        // Disk use grows with each new segment, also while there is no commit.
+        let is_new_segment = extent.offset == DATA_OFFSET;
+        if is_new_segment || self.shared.index.get_pending_count() >= MAX_PENDING_ENTRIES {
             self.wake_maintenance();
         }
         Ok(())
@@ -239,8 +242,14 @@ impl Store {
         Ok(self.get_commit_state())
     }
 
-    /// Removes the segments that hold only bodies below the durable record's lowest, and
-    /// frees deleted spools. Needed only without [`Options::background_maintenance`].
+    /// Sets the space that the segments of a pruned store may take beyond its committed bodies.
+    /// Staged bodies are always kept, so the caller must keep those within it. Initially unlimited.
+    pub fn set_staging_quota(&self, bytes: u64) {
+        self.shared.staging_quota.store(bytes, Relaxed);
+    }
+
+    /// Frees the space of the bodies below the durable record's lowest, and of deleted spools.
+    /// Needed only without [`Options::background_maintenance`].
     pub fn prune(&self) -> io::Result<()> {
         self.shared.prune()
     }
@@ -302,6 +311,8 @@ pub(crate) struct Shared {
     pub(crate) index: BodyIndex,
     pub(crate) checksums: BodyChecksums,
     pub(crate) segments: Segments,
+    pub(crate) pruner: Mutex<Pruner>,
+    pub(crate) staging_quota: AtomicU64,
     pub(crate) poison: Poison,
     pub(crate) write_gate: WriteGate,
     /// Locked for the whole of a commit or a truncation of the main log, and to wait for either.
@@ -412,20 +423,15 @@ impl Shared {
     pub(crate) fn prune(&self) -> io::Result<()> {
         self.headers.close_deleted_spools();
         self.poison.check()?;
-        let CommitRecord { state, segments, .. } = self.get_record();
-        let lowest_height = state.get_lowest_body_height();
-        let find_retained_height = |number| {
-            let height = self.index.find_height_in_segment(number, lowest_height)?;
-            // The search may have seen the entries of a commit in progress, which must be durable
-            // before the bodies that they replace are removed.
+        let mut pruner = self.pruner.lock();
+        let CommitRecord { state, segments: numbers, .. } = &self.get_record();
+        let wait_for_commit = &|| {
             drop(self.commit_file.lock());
-            self.poison.check().map(|()| height)
+            self.poison.check()
         };
+        let pass = Pass { segments: &self.segments, index: &self.index, state, wait_for_commit };
         // The record's last segment may be the tail.
-        let end_number = segments.end.saturating_sub(1);
-        self.segments.prune(lowest_height, end_number, find_retained_height)?;
-        let has_backfill = state.backfill.is_some() && lowest_height > 1;
-        self.segments.prune_backfill(lowest_height, if has_backfill { end_number } else { 0 })
+        pruner.prune(&pass, numbers.end.saturating_sub(1), self.staging_quota.load(Relaxed))
     }
 }
 

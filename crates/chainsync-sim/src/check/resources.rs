@@ -5,8 +5,11 @@ use chainsync_core::wire::{Capabilities, MAX_RUN_COUNT};
 use chainsync_core::{BodyRequest, Budget, Chain, Config, round_up_capacity, serve};
 
 use super::{Verdict, require};
-use crate::node::MemoryStore;
+use crate::node::{ExecutorPosition, MemoryStore};
 use crate::oracle::Oracle;
+
+/// What `docs/operations.md` allows a pruned node beyond its retained bodies and its quotas.
+const PRUNING_ALLOWANCE_BYTES: u64 = 400_000_000;
 
 /// Checks that a body request is well-formed, and that its reservation covers its reply.
 pub(crate) fn check_body_request(
@@ -74,20 +77,30 @@ pub(crate) fn check_memory(budget: &Budget, buffered_bytes: usize, is_quiescent:
     Ok(())
 }
 
-/// Checks the bodies of the main chain above `executed_height`, and the spools. `spool_allowance`
-/// is the size of the headers of the chains that may win, which no quota limits.
+/// Checks the bodies of the main chain above the executor, the disk bound of a pruned node, and the
+/// spools. `spool_allowance` is the size of the headers of the chains that may win, which no quota
+/// limits.
 pub(crate) fn check_disk_usage(
     config: &Config,
     store: &MemoryStore,
-    executed_height: u64,
+    executor: &ExecutorPosition,
     (staging_allowance, spool_allowance): (u64, u64),
 ) -> Verdict {
+    let executed_height = executor.max_executed_height;
     let (staged, quota) = (store.count_body_bytes_above(executed_height), config.staging_quota);
     require!(
         staged <= quota + staging_allowance,
         DiskQuota,
         "{staged} bytes are staged above height {executed_height}, with a quota of {quota}"
     );
+    if let Some(retained_count) = config.retain_blocks {
+        let pruned_height = store.commit_state().committed.height.saturating_sub(retained_count);
+        let needed = pruned_height.min(executor.durable.height) + 1..=executed_height;
+        let relay_bytes = if config.is_serving { config.relay_cache } else { 0 };
+        let limit = quota + relay_bytes + staging_allowance + PRUNING_ALLOWANCE_BYTES;
+        let bytes = store.count_body_bytes_outside(&needed);
+        require!(bytes <= limit, DiskQuota, "{bytes} bytes are outside {needed:?}, above {limit}");
+    }
     let (spooled, quota) = (store.count_spool_bytes(), config.header_spool_quota);
     require!(
         spooled <= 2 * quota + spool_allowance,

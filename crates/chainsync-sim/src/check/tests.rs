@@ -269,14 +269,34 @@ fn ledger_must_match_the_buffers() {
     assert_fires(check_memory(&budget, 50, true), Rule::ReservationLeak);
 }
 
+fn create_position(height: u64) -> ExecutorPosition {
+    let durable = BlockId { height, ..BlockId::default() };
+    ExecutorPosition { durable, max_executed_height: height, ..ExecutorPosition::default() }
+}
+
+#[test]
+fn pruned_node_that_keeps_old_bodies_exceeds_its_disk_bound() {
+    let Fixture { mut config, mut store, .. } = Fixture::with_honest_blocks(40);
+    (config.staging_quota, config.retain_blocks) = (100_000_000, Some(10));
+    let get_block = |height| BlockId { height, hash: store.find_main_hash(height).unwrap() };
+    let (blocks, tip) = ((1..=40).map(get_block).collect::<Vec<_>>(), get_block(40));
+    blocks.into_iter().for_each(|block| store.insert_body(block, 100_000_000));
+    for (first_body_height, is_valid) in [(25, false), (26, true)] {
+        store.begin_commit(CommitState { first_body_height, ..CommitState::at_genesis(tip) });
+        store.finish_commit();
+        let verdict = check_disk_usage(&config, &store, &create_position(40), (0, 0));
+        assert_eq!(verdict.err().map(|it| it.rule), (!is_valid).then_some(Rule::DiskQuota));
+    }
+}
+
 #[test]
 fn staged_bodies_and_spools_have_quotas() {
     let Fixture { mut config, mut store, fork, .. } = Fixture::with_honest_blocks(40);
     (config.staging_quota, config.header_spool_quota) = (10 * u64::from(BODY_LENGTH), 1000);
-    check_disk_usage(&config, &store, 30, (0, 0)).unwrap();
-    assert_fires(check_disk_usage(&config, &store, 29, (0, 0)), Rule::DiskQuota);
+    check_disk_usage(&config, &store, &create_position(30), (0, 0)).unwrap();
+    assert_fires(check_disk_usage(&config, &store, &create_position(29), (0, 0)), Rule::DiskQuota);
     store.append_headers(LogId(1), &build_records(&fork, 26..=35)).unwrap();
-    assert_fires(check_disk_usage(&config, &store, 30, (0, 0)), Rule::DiskQuota);
+    assert_fires(check_disk_usage(&config, &store, &create_position(30), (0, 0)), Rule::DiskQuota);
 }
 
 #[test]

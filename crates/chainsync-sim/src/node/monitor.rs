@@ -203,7 +203,6 @@ impl Monitor {
         // The next run is exempt from the quota.
         let staging_allowance = environment.chain.max_body_length().max(MAX_RUN_BYTES) as u64;
         let allowances = (staging_allowance, environment.spool_allowance);
-        let executed_height = machine.position.max_executed_height;
-        check_disk_usage(&machine.settings.config, store, executed_height, allowances)
+        check_disk_usage(&machine.settings.config, store, &machine.position, allowances)
     }
 }

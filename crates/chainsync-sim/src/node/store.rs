@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::RangeInclusive;
 
 use chainsync_core::{
     BlockHash, BlockId, Chain, CommitState, Event, HeaderRecord, HeaderRecords, LogId, Recovered,
@@ -168,6 +169,12 @@ impl MemoryStore {
         let on_main =
             bodies.filter(|(height, body)| self.find_main_hash(**height) == Some(body.hash));
         on_main.map(|(_, body)| u64::from(body.length)).sum()
+    }
+
+    /// Bytes of the bodies that are not pruned, of any branch, outside `heights`.
+    pub(crate) fn count_body_bytes_outside(&self, heights: &RangeInclusive<u64>) -> u64 {
+        let bodies = self.bodies.iter().filter(|(height, _)| !heights.contains(height));
+        bodies.map(|(_, body)| u64::from(body.length)).sum()
     }
 
     /// Indexes a body. A repair of a corrupt body is no less durable than what it replaces.

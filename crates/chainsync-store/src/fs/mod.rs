@@ -2,6 +2,7 @@
 
 use std::fmt::Debug;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 
 #[cfg(feature = "test-utils")]
@@ -89,6 +90,10 @@ pub trait File: Debug + Send + Sync {
 
     /// Allocates disk space for the first `length` bytes, if the filesystem supports it.
     fn preallocate(&self, length: u64) -> io::Result<()>;
+
+    /// Frees the disk space at `offsets`, which then read as zeros, if the filesystem supports it.
+    /// The length stays.
+    fn punch_hole(&self, offsets: Range<u64>) -> io::Result<()>;
 
     /// Starts writeback of the dirty pages in a range without waiting for it, and drops the clean
     /// ones. A `length` of 0 extends to the end of the file.

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::num::NonZeroU64;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -91,6 +92,17 @@ struct OsFile {
     is_direct: bool,
 }
 
+impl OsFile {
+    fn change_allocation(&self, flags: FallocateFlags, offsets: Range<u64>) -> io::Result<()> {
+        let length = offsets.end - offsets.start;
+        let allocate = || rustix::fs::fallocate(&self.file, flags, offsets.start, length);
+        match rustix::io::retry_on_intr(allocate) {
+            Err(Errno::OPNOTSUPP) => Ok(()),
+            result => Ok(result?),
+        }
+    }
+}
+
 impl File for OsFile {
     fn is_direct(&self) -> bool {
         self.is_direct
@@ -143,11 +155,11 @@ impl File for OsFile {
     }
 
     fn preallocate(&self, length: u64) -> io::Result<()> {
-        let allocate = || rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, length);
-        match rustix::io::retry_on_intr(allocate) {
-            Err(Errno::OPNOTSUPP) => Ok(()),
-            result => Ok(result?),
-        }
+        self.change_allocation(FallocateFlags::empty(), 0..length)
+    }
+
+    fn punch_hole(&self, offsets: Range<u64>) -> io::Result<()> {
+        self.change_allocation(FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offsets)
     }
 
     fn evict_cache(&self, offset: u64, length: u64) -> io::Result<()> {

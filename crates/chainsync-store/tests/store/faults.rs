@@ -65,6 +65,7 @@ impl Trial {
             return Ok(None);
         }
         let (store, recovered) = result?;
+        store.set_staging_quota(0);
         self.workload.check_recovery(&store, &recovered)?;
         ensure!(is_fault_expected || self.disk.list("spools").is_empty(), "spools survived");
         Ok(Some(store))
@@ -223,6 +224,12 @@ fn workload_reaches_every_kind_of_mutation() {
     {
         assert!(trial.disk.file_system.get_operation_count(operation) > 0, "no {operation:?}");
     }
+    let count_holes = |seed| {
+        let mut trial = Trial::new(seed, Omission::default());
+        trial.run_process(STEP_COUNT, u64::MAX, KILL).unwrap();
+        trial.disk.file_system.get_operation_count(PunchHole)
+    };
+    assert!((0..12).map(count_holes).sum::<u64>() > 0, "no hole was punched");
     let rename_count = trial.disk.file_system.get_operation_count(Rename);
     assert!(rename_count > 1, "no segment was reused");
     assert_ne!(trial.disk.list("segments")[0], "0000000000", "no segment was pruned");

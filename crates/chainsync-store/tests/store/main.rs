@@ -8,4 +8,5 @@ mod fixtures;
 mod full_disk;
 mod headers;
 mod opening;
+mod pruning;
 mod workload;

@@ -114,6 +114,7 @@ impl Session {
         match event {
             Event::Disconnected { peer, .. } => drop(self.connections.remove(&peer)),
             Event::Committed => self.has_committed = true,
+            Event::StagingQuota { bytes } => self.coordinator.storage().set_staging_quota(bytes),
             _ => {}
         }
         self.coordinator.handle_event(now, event)

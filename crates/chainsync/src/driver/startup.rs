@@ -164,6 +164,7 @@ pub(super) fn open_coordinator(
         OpenError::Locked { .. } => Interruption::Fault(io::Error::other(error)),
         error => Interruption::Exit(Err(describe_store_error(node, error))),
     })?;
+    store.set_staging_quota(node.config.staging_quota);
     let (mut config, chain, budget) =
         (node.config.clone(), node.chain.clone(), components.budget.clone());
     config.saved_addresses = load_addresses(&node.data_directory);

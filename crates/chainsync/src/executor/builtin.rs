@@ -14,6 +14,8 @@ use super::{Acknowledgement, Block, BodyDecoder, Executor, ExecutorError};
 
 const STATE_FILE_NAME: &str = "executor.state";
 const PERSIST_INTERVAL: Duration = Duration::from_secs(1);
+/// A body is pruned only once its state is saved, so after this many bytes the interval is a tenth.
+const MAX_UNSAVED_BYTES: usize = 100_000_000;
 /// Longest time in one call of `execute`, which bounds the delay of a rate change or shutdown.
 const TIME_SLICE: Duration = Duration::from_millis(10);
 /// Unused rate that is carried over, so that scheduling delays do not lower the mean rate.
@@ -93,6 +95,7 @@ pub struct BuiltinExecutor {
     /// Saves on its own thread, because a sync behind the store's writes can take 100 ms.
     pending_save: Option<JoinHandle<io::Result<u64>>>,
     saved_at: Instant,
+    unsaved_bytes: usize,
     rate: ExecutionRate,
     /// In body bytes, with time counted from `created_at`.
     credit: TokenBucket,
@@ -132,6 +135,7 @@ impl BuiltinExecutor {
             durable_height: 0,
             pending_save: None,
             saved_at: Instant::now(),
+            unsaved_bytes: 0,
             rate: ExecutionRate(Arc::new(u64::MAX.into())),
             credit: TokenBucket::new(0.0, 0.0),
             created_at: Instant::now(),
@@ -176,6 +180,7 @@ impl BuiltinExecutor {
             let digest = (self.transition)(&self.state.digest, block, value)
                 .map_err(|reason| ExecutorError::InvalidBlock { block: block.id(), reason })?;
             self.state = State { block: block.id(), digest };
+            self.unsaved_bytes += block.body.len();
             if Instant::now() >= deadline {
                 break;
             }
@@ -221,11 +226,13 @@ impl BuiltinExecutor {
         }
         self.join_save()?;
         let (state, height) = (self.state, self.state.block.height);
-        if height != self.durable_height && self.saved_at.elapsed() >= PERSIST_INTERVAL {
+        let interval =
+            PERSIST_INTERVAL / if self.unsaved_bytes < MAX_UNSAVED_BYTES { 1 } else { 10 };
+        if height != self.durable_height && self.saved_at.elapsed() >= interval {
             let path = self.path.clone();
             let builder = thread::Builder::new().name("executor-save".into());
             self.pending_save = Some(builder.spawn(move || state.save(&path).map(|()| height))?);
-            self.saved_at = Instant::now();
+            (self.saved_at, self.unsaved_bytes) = (Instant::now(), 0);
         }
         Ok(())
     }

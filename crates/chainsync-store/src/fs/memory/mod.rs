@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -61,6 +62,7 @@ pub enum Operation {
     Create,
     Write,
     Preallocate,
+    PunchHole,
     SetLength,
     SyncData,
     SyncDirectory,
@@ -376,6 +378,16 @@ impl File for MemoryFile {
         self.start_mutation(&mut state, Operation::Preallocate, length)?;
         let file = state.get_file(self.inode)?;
         file.set_length(file.cached.len().max(length as usize));
+        Ok(())
+    }
+
+    fn punch_hole(&self, offsets: Range<u64>) -> io::Result<()> {
+        let mut state = self.state.lock();
+        self.start_mutation(&mut state, Operation::PunchHole, 0)?;
+        let file = state.get_file(self.inode)?;
+        let [start, end] =
+            [offsets.start, offsets.end].map(|it| file.cached.len().min(it as usize));
+        file.write(start, &vec![0; end - start]);
         Ok(())
     }
 

@@ -1,0 +1,256 @@
+//! Frees the space of pruned bodies.
+//!
+//! Bodies are written in order of arrival, so one distant body can keep any segment for long. Each
+//! segment is therefore retired by its own seal, whatever its number. If the segments that remain
+//! exceed the retained bodies plus the staging quota, holes replace their unused pages.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::Ordering::SeqCst;
+
+use chainsync_core::CommitState;
+use parking_lot::MutexGuard;
+use rangemap::RangeSet;
+
+use super::{DATA_OFFSET, Segments, format_name};
+use crate::ALIGNMENT;
+use crate::body_index::BodyIndex;
+use crate::error::allow_missing;
+use crate::fs::OpenMode;
+
+/// Segments beyond the limit that are tolerated: the tail, and those that are partly pruned even
+/// when bodies arrive in order.
+const SLACK_SEGMENT_COUNT: u64 = 3;
+
+#[derive(Debug)]
+struct SealedSegment {
+    /// Every body in the segment is below this height.
+    end_height: u64,
+    length: u64,
+    holes: RangeSet<u64>,
+}
+
+impl SealedSegment {
+    fn count_allocated_bytes(&self) -> u64 {
+        self.length - count_bytes(self.holes.iter())
+    }
+
+    /// Returns the allocated ranges that are neither the seal nor in `used`.
+    fn list_unused_ranges(&self, used: Option<&RangeSet<u64>>) -> Vec<Range<u64>> {
+        let mut excluded = self.holes.clone();
+        excluded.extend(used.into_iter().flat_map(RangeSet::iter).cloned());
+        excluded.gaps(&(DATA_OFFSET.into()..self.length)).collect()
+    }
+}
+
+fn count_bytes<'a>(ranges: impl IntoIterator<Item = &'a Range<u64>>) -> u64 {
+    ranges.into_iter().map(|range| range.end - range.start).sum()
+}
+
+/// The segments whose seals have been read, and that are not retired. An archive reads none.
+#[derive(Debug)]
+pub(super) struct SealedSegments {
+    segments: BTreeMap<u32, SealedSegment>,
+    /// No seal has been read from this number up.
+    end_number: u32,
+}
+
+impl SealedSegments {
+    pub(super) fn new(first_number: u32) -> Self {
+        Self { segments: BTreeMap::new(), end_number: first_number }
+    }
+
+    /// Returns the lowest segment that is not retired.
+    pub(super) fn get_first_number(&self) -> u32 {
+        self.segments.keys().next().copied().unwrap_or(self.end_number)
+    }
+
+    /// Whether the segment is retired, or has a hole at any of `offsets`.
+    pub(super) fn is_pruned(&self, number: u32, offsets: Range<u64>) -> bool {
+        number < self.end_number
+            && self.segments.get(&number).is_none_or(|segment| segment.holes.overlaps(&offsets))
+    }
+}
+
+/// The state between two passes. Its lock serializes them.
+#[derive(Debug, Default)]
+pub(crate) struct Pruner {
+    /// The size of the committed bodies that were not pruned at the last search of the index.
+    retained_bytes: u64,
+    /// The next segment's number at that search. Disk use grows only with it.
+    searched_number: u32,
+}
+
+/// What one pass reads.
+pub(crate) struct Pass<'a> {
+    pub(crate) segments: &'a Segments,
+    pub(crate) index: &'a BodyIndex,
+    /// From the durable record.
+    pub(crate) state: &'a CommitState,
+    /// Returns once the commit in progress is durable. A search of the index may have seen its
+    /// entries, which must be durable before the bodies that they replace are removed.
+    pub(crate) wait_for_commit: &'a dyn Fn() -> io::Result<()>,
+}
+
+impl Pruner {
+    /// Prunes the segments below `end_number`, none of which may be the tail.
+    pub(crate) fn prune(
+        &mut self,
+        pass: &Pass<'_>,
+        end_number: u32,
+        staging_quota: u64,
+    ) -> io::Result<()> {
+        if pass.state.get_lowest_body_height() <= 1 {
+            return Ok(());
+        }
+        pass.retire_segments()?;
+        pass.read_seals(end_number)?;
+        let next_number = pass.segments.next_number.load(SeqCst);
+        let allocated_bytes = pass.count_allocated_bytes(next_number);
+        let slack_bytes = SLACK_SEGMENT_COUNT * u64::from(pass.segments.segment_length);
+        let count_excess_bytes = |retained_bytes: u64| {
+            allocated_bytes
+                .saturating_sub(staging_quota.saturating_add(retained_bytes + slack_bytes))
+        };
+        if count_excess_bytes(self.retained_bytes) == 0 || self.searched_number == next_number {
+            return Ok(());
+        }
+        // Only these segments can get no further index entry.
+        let mut numbers: Vec<_> = pass.segments.sealed.lock().segments.keys().copied().collect();
+        numbers.retain(|number| !pass.segments.is_referenced(*number));
+        let usage = pass.find_used_pages()?;
+        (self.retained_bytes, self.searched_number) = (usage.committed_bytes, next_number);
+        pass.punch_holes(&numbers, &usage, count_excess_bytes(self.retained_bytes))
+    }
+}
+
+/// The pages that hold bodies which are not pruned.
+#[derive(Debug, Default)]
+struct Usage {
+    offsets_by_segment: BTreeMap<u32, RangeSet<u64>>,
+    /// The part that holds committed bodies.
+    committed_bytes: u64,
+}
+
+impl Pass<'_> {
+    fn retire_segments(&self) -> io::Result<()> {
+        let lowest_height = self.state.get_lowest_body_height();
+        let sealed = self.segments.sealed.lock();
+        let pruned = sealed.segments.iter().filter(|(_, it)| it.end_height <= lowest_height);
+        let pruned: Vec<_> = pruned.map(|(number, it)| (*number, it.holes.is_empty())).collect();
+        drop(sealed);
+        pruned.into_iter().try_for_each(|(number, is_whole)| self.retire_segment(number, is_whole))
+    }
+
+    /// Keeps the segment as a spare if one is needed, and removes it otherwise.
+    fn retire_segment(&self, number: u32, is_whole: bool) -> io::Result<()> {
+        let segments = self.segments;
+        // The handle outlives the locks, because the last close of a removed file is slow.
+        let segment = segments.get(number)?;
+        let is_reusable = is_whole && segment.is_some() && !segments.is_referenced(number);
+        let mut spares = segments.spares.lock();
+        if is_reusable && spares.len() < segments.max_spare_count {
+            spares.insert(number);
+        } else {
+            let name = format_name(number);
+            MutexGuard::unlocked(&mut spares, || segments.directory.remove_file(&name))?;
+        }
+        let mut sealed = segments.sealed.lock();
+        sealed.segments.remove(&number);
+        sealed.end_number = sealed.end_number.max(number + 1);
+        drop((sealed, spares));
+        segments.cache.lock().retain(|segment| segment.number != number);
+        Ok(())
+    }
+
+    /// Lists or retires each new segment below `end_number`.
+    fn read_seals(&self, end_number: u32) -> io::Result<()> {
+        let lowest_height = self.state.get_lowest_body_height();
+        let first_number = self.segments.sealed.lock().end_number;
+        for number in first_number..end_number {
+            let Some(segment) = allow_missing(self.segments.open(number, OpenMode::Read))? else {
+                self.segments.sealed.lock().end_number = number + 1;
+                continue;
+            };
+            let is_referenced = self.segments.is_referenced(number);
+            let end_height = match segment.read_seal()? {
+                Some(end_height) => end_height,
+                // It may still get index entries.
+                None if is_referenced => break,
+                None => self.find_end_height(number)?,
+            };
+            if end_height <= lowest_height {
+                self.retire_segment(number, true)?;
+                continue;
+            }
+            let (length, holes) = (segment.file.get_length()?, RangeSet::new());
+            let mut sealed = self.segments.sealed.lock();
+            sealed.segments.insert(number, SealedSegment { end_height, length, holes });
+            sealed.end_number = number + 1;
+        }
+        Ok(())
+    }
+
+    /// Replaces a missing seal. Returns 0 if the segment has only pruned bodies.
+    fn find_end_height(&self, number: u32) -> io::Result<u64> {
+        let mut end_height = 0;
+        self.index.visit_entries(self.state.get_lowest_body_height(), |height, location| {
+            if location.segment == number {
+                end_height = end_height.max(height + 1);
+            }
+        })?;
+        (self.wait_for_commit)().map(|()| end_height)
+    }
+
+    /// Leaves out the spares, which are used before a new file and so never raise the peak.
+    fn count_allocated_bytes(&self, next_number: u32) -> u64 {
+        let sealed = self.segments.sealed.lock();
+        let sealed_bytes = sealed.segments.values().map(SealedSegment::count_allocated_bytes);
+        let unsealed_count = u64::from(next_number - sealed.end_number);
+        sealed_bytes.sum::<u64>() + unsealed_count * u64::from(self.segments.segment_length)
+    }
+
+    fn find_used_pages(&self) -> io::Result<Usage> {
+        let (mut usage, mut committed) = (Usage::default(), BTreeMap::<_, RangeSet<u64>>::new());
+        self.index.visit_entries(self.state.get_lowest_body_height(), |height, location| {
+            let (offset, page_length) = (u64::from(location.offset), ALIGNMENT as u64);
+            let end = (offset + u64::from(location.length)).next_multiple_of(page_length);
+            let pages = offset - offset % page_length..end;
+            if pages.is_empty() {
+                return;
+            }
+            if height <= self.state.committed.height && self.state.holds_body(height) {
+                committed.entry(location.segment).or_default().insert(pages.clone());
+            }
+            usage.offsets_by_segment.entry(location.segment).or_default().insert(pages);
+        })?;
+        usage.committed_bytes = committed.values().map(|pages| count_bytes(pages.iter())).sum();
+        (self.wait_for_commit)().map(|()| usage)
+    }
+
+    /// Frees `excess_bytes` in the fewest of the segments `numbers`, or as much as is unused.
+    fn punch_holes(&self, numbers: &[u32], usage: &Usage, mut excess_bytes: u64) -> io::Result<()> {
+        let list_unused_ranges = |number: &u32| {
+            let used = usage.offsets_by_segment.get(number);
+            (*number, self.segments.sealed.lock().segments[number].list_unused_ranges(used))
+        };
+        let mut candidates: Vec<_> = numbers.iter().map(list_unused_ranges).collect();
+        candidates.sort_by_cached_key(|(_, ranges)| Reverse(count_bytes(ranges)));
+        for (number, ranges) in candidates {
+            if excess_bytes == 0 || ranges.is_empty() {
+                break;
+            }
+            // A read that overlaps a hole must fail, so the holes are listed before they exist.
+            let mut sealed = self.segments.sealed.lock();
+            sealed.segments.entry(number).and_modify(|it| it.holes.extend(ranges.clone()));
+            drop(sealed);
+            if let Some(segment) = allow_missing(self.segments.open(number, OpenMode::Write))? {
+                ranges.iter().try_for_each(|offsets| segment.file.punch_hole(offsets.clone()))?;
+            }
+            excess_bytes = excess_bytes.saturating_sub(count_bytes(&ranges));
+        }
+        Ok(())
+    }
+}

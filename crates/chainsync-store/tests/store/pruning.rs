@@ -1,0 +1,129 @@
+//! The disk use of a pruned store whose bodies arrive out of order.
+
+use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use chainsync_core::{LogId, Storage};
+use chainsync_store::fs::memory::Operation;
+use chainsync_store::{AlignedBuffer, Options, ReadPlan, Store};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::fixtures::{Disk, TestChain, build_genesis, derive_body};
+
+const SEGMENT_LENGTH: u64 = 32 * 4096;
+
+#[test]
+fn distant_body_keeps_only_its_own_segment() {
+    let (disk, chain) = (Disk::new(0), TestChain::generate(0, 1000));
+    let mut store = disk.open();
+    store.append_headers(LogId::MAIN, &chain.get_records(1..1001)).unwrap();
+    chain.store_run(&store, 1000..=1000);
+    for height in 1..1000 {
+        chain.store_run(&store, height..=height);
+        store.commit(&chain.build_state(height, height)).unwrap();
+        store.prune().unwrap();
+        assert!(disk.list("segments").len() <= 4, "{:?} at {height}", disk.list("segments"));
+        if height == 500 {
+            drop(store);
+            store = disk.open();
+        }
+    }
+    assert!(chain.has_intact_body(&store, 1000));
+    assert_eq!(disk.file_system.get_operation_count(Operation::PunchHole), 0);
+}
+
+#[test]
+fn read_that_overlaps_a_hole_reports_loss() {
+    let (disk, chain) = (Disk::new(0), TestChain::generate(0, 200));
+    let mut store = disk.open();
+    store.append_headers(LogId::MAIN, &chain.get_records(1..201)).unwrap();
+    for height in (1..=100).flat_map(|height| [height, height + 100]) {
+        chain.store_run(&store, height..=height);
+    }
+    let locations = store.locate_bodies(1, &chain.get_records(1..101)).unwrap();
+    store.set_staging_quota(0);
+    store.commit(&chain.build_state(101, 101)).unwrap();
+    store.prune().unwrap();
+    let mut buffer = AlignedBuffer::new(8192);
+    let mut loss_count = 0;
+    for (height, location) in (1..).zip(locations) {
+        let plan = ReadPlan::new(location, 0);
+        if store.read_bodies(&plan, &mut buffer).unwrap() {
+            let expected = derive_body(&chain.get_block(height).hash);
+            assert_eq!(buffer[plan.get_body_ranges()[0].clone()], expected, "{height}");
+        } else {
+            loss_count += 1;
+        }
+    }
+    assert!(loss_count > 50, "{loss_count}");
+    assert!((101..=200).all(|height| chain.has_intact_body(&store, height)));
+}
+
+fn count_allocated_bytes(directory: &Path) -> u64 {
+    let entries = directory.join("segments").read_dir().unwrap();
+    entries.map(|entry| entry.unwrap().metadata().unwrap().blocks() * 512).sum()
+}
+
+/// Slow peers scatter distant bodies over every segment. Now and then the executor pauses until the
+/// staging quota is full, a body is written twice, or the process restarts.
+#[test]
+fn disk_use_stays_within_the_retained_bodies_and_the_staging_quota() {
+    const TIP_HEIGHT: u64 = 4000;
+    const RETAINED_COUNT: u64 = 50;
+    const STAGING_QUOTA: u64 = 20 * SEGMENT_LENGTH;
+    for seed in 0..3 {
+        let (chain, mut rng) = (TestChain::generate(seed, TIP_HEIGHT), StdRng::seed_from_u64(seed));
+        let get_size = |height: u64| {
+            derive_body(&chain.get_block(height).hash).len().next_multiple_of(4096) as u64
+        };
+        let directory = tempfile::tempdir().unwrap();
+        let options = Options {
+            segment_length: SEGMENT_LENGTH as u32,
+            background_maintenance: false,
+            ..Options::default()
+        };
+        let open_store = || {
+            let store = Store::open(directory.path(), &build_genesis(), &options).unwrap().0;
+            store.set_staging_quota(STAGING_QUOTA);
+            store
+        };
+        let mut store = open_store();
+        store.append_headers(LogId::MAIN, &chain.get_records(1..TIP_HEIGHT + 1)).unwrap();
+        let mut missing: BTreeSet<u64> = (1..=TIP_HEIGHT).collect();
+        let (mut committed_height, mut staged_bytes, mut max_retained_bytes) = (0, 0, 0);
+        for step in 1.. {
+            let Some(&head_height) = missing.first() else { break };
+            let distance = if rng.random_bool(0.1) { rng.random_range(0..2500) } else { 0 };
+            let height = *missing.range(head_height + distance..).next().unwrap_or(&head_height);
+            chain.store_run(&store, height..=height);
+            if rng.random_bool(0.95) {
+                missing.remove(&height);
+                staged_bytes += get_size(height);
+            }
+            if step % 32 != 0 {
+                continue;
+            }
+            if step % 2000 < 1000 || staged_bytes > STAGING_QUOTA - SEGMENT_LENGTH {
+                let height = missing.first().map_or(TIP_HEIGHT, |height| height - 1);
+                staged_bytes -= (committed_height + 1..=height).map(get_size).sum::<u64>();
+                committed_height = height;
+            }
+            let first_height = committed_height.saturating_sub(RETAINED_COUNT) + 1;
+            store.commit(&chain.build_state(committed_height, first_height)).unwrap();
+            store.prune().unwrap();
+            let retained_bytes = (first_height..=committed_height).map(get_size).sum();
+            max_retained_bytes = max_retained_bytes.max(retained_bytes);
+            let limit = max_retained_bytes + STAGING_QUOTA + 6 * SEGMENT_LENGTH;
+            let bytes = count_allocated_bytes(directory.path());
+            assert!(bytes <= limit, "seed {seed}, step {step}: {bytes} bytes, limit {limit}");
+            if rng.random_bool(0.05) {
+                drop(store);
+                store = open_store();
+                let mut heights = (first_height..=TIP_HEIGHT).filter(|it| !missing.contains(it));
+                assert!(heights.all(|height| chain.has_intact_body(&store, height)));
+            }
+        }
+    }
+}
