@@ -53,7 +53,7 @@ pub use event::{
     Action, BodyRequest, CommitState, ConnectionInfo, DisconnectCause, Event, HeaderRequest,
     Recovered, Run,
 };
-pub use fleet_key::{FleetKey, FleetKeyError, FleetKeys};
+pub use fleet_key::{FleetKey, FleetKeys};
 pub use headers_batch::HeaderBatch;
 pub use memory::{Memory, MemoryClass};
 pub use peers::{AddressSource, DiscoveredAddress, NATIVE_SCHEME, split_scheme};

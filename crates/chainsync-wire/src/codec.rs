@@ -7,12 +7,13 @@ use chainsync_core::wire::{
     Capabilities, Codec, Decoded, Features, Hello, MAX_CONTROL_LENGTH, MAX_HEADER_COUNT,
     MAX_RUN_BYTES, Message, PayloadKind, Protocol, WireError,
 };
-use chainsync_core::{BlockHash, Chain, RequestId};
+use chainsync_core::{BlockHash, Chain, FleetKeys, RequestId};
 
 use crate::PROTOCOL_VERSION;
 use crate::frame::{
     FRAME_HEADER_LENGTH, FrameReader, FrameWriter, MAGIC, encode_message, frame_type,
 };
+use crate::membership::{Cipher, KeyExchange, Step};
 
 /// Longest content of a frame that is not a payload.
 const MAX_CONTENT_LENGTH: usize = MAX_CONTROL_LENGTH - MAGIC.len() - FRAME_HEADER_LENGTH;
@@ -60,27 +61,55 @@ impl Protocol for NativeProtocol {
     }
 
     fn create_codec(&self, hello: Hello, output: &mut Vec<u8>) -> Box<dyn Codec> {
+        let mut features = self.capabilities().features;
+        features.set(Features::MEMBERSHIP, !hello.fleet_keys.is_empty());
         output.extend_from_slice(&MAGIC);
+        let content_start = output.len() + FRAME_HEADER_LENGTH;
         FrameWriter::new(output, frame_type::HELLO)
             .put_bytes(&PROTOCOL_VERSION.to_le_bytes())
             .put_bytes(&PROTOCOL_VERSION.to_le_bytes())
             .put_bytes(&self.genesis_hash.0)
             .put_u64(hello.nonce)
             .put_claim(&hello.claim)
-            .put_u64(self.capabilities().features.bits())
+            .put_u64(features.bits())
             .put_text(&self.network_name)
             .finish(0);
-        let (protocol, peer_features) = (self.clone(), Features::empty());
-        Box::new(NativeCodec { protocol, peer_features, is_ready: false, ping_count: 0 })
+        let exchange = features.contains(Features::MEMBERSHIP).then(|| {
+            let local_hello = blake3::hash(&output[content_start..]);
+            KeyExchange::start(hello.fleet_keys, hello.is_outbound, local_hello, output)
+        });
+        Box::new(NativeCodec {
+            protocol: self.clone(),
+            fleet_keys: hello.fleet_keys,
+            peer_features: Features::empty(),
+            state: State::AwaitingHello(exchange),
+            ping_count: 0,
+        })
     }
 }
 
 #[derive(Debug)]
 struct NativeCodec {
     protocol: NativeProtocol,
+    fleet_keys: FleetKeys,
     peer_features: Features,
-    is_ready: bool,
+    state: State,
     ping_count: u64,
+}
+
+#[derive(Debug)]
+enum State {
+    /// With a key exchange if this node has a fleet key.
+    AwaitingHello(Option<KeyExchange>),
+    /// `ready` is what the peer's Hello said, and `peer_hello` the hash of its content.
+    ExchangingKeys {
+        exchange: KeyExchange,
+        peer_hello: blake3::Hash,
+        ready: Decoded,
+    },
+    Plain,
+    /// The peer is a member, and every frame travels inside a Sealed frame.
+    Sealed(Cipher),
 }
 
 /// Splits `input` into the frame type, the content length and the bytes after them.
@@ -99,8 +128,15 @@ fn check_control_length(frame_type: u8, length: usize) -> Result<(), WireError> 
     Ok(())
 }
 
+/// Returns the type and the content of the frame at the start of `input`, once it is complete.
+fn split_control_frame(input: &[u8]) -> Result<Option<(u8, &[u8])>, WireError> {
+    let Some((frame_type, length, rest)) = split_frame_header(input) else { return Ok(None) };
+    check_control_length(frame_type, length)?;
+    Ok(rest.get(..length).map(|content| (frame_type, content)))
+}
+
 impl NativeCodec {
-    fn decode_handshake(&mut self, input: &[u8]) -> DecodeResult {
+    fn decode_hello(&mut self, input: &[u8]) -> DecodeResult {
         let Some((magic, input)) = input.split_first_chunk() else { return Ok(None) };
         if *magic != MAGIC {
             return Err(WireError::Incompatible(format!(
@@ -142,8 +178,81 @@ impl NativeCodec {
                 "network is \"{actual}\", expected {expected:?}"
             )));
         }
-        (self.is_ready, self.peer_features) = (true, Features::from_bits_truncate(feature_bits));
-        Ok(Some((MAGIC.len() + FRAME_HEADER_LENGTH + length, ready)))
+        self.peer_features = Features::from_bits_truncate(feature_bits);
+        let decoded = match std::mem::replace(&mut self.state, State::Plain) {
+            State::AwaitingHello(Some(exchange))
+                if self.peer_features.contains(Features::MEMBERSHIP) =>
+            {
+                let peer_hello = blake3::hash(content);
+                self.state = State::ExchangingKeys { exchange, peer_hello, ready };
+                Decoded::Skip { length: 0 }
+            }
+            _ => ready,
+        };
+        Ok(Some((MAGIC.len() + FRAME_HEADER_LENGTH + length, decoded)))
+    }
+
+    fn decode_key_exchange(&mut self, input: &[u8], output: &mut Vec<u8>) -> DecodeResult {
+        let Some(frame) = split_control_frame(input)? else { return Ok(None) };
+        let State::ExchangingKeys { exchange, peer_hello, ready } =
+            std::mem::replace(&mut self.state, State::Plain)
+        else {
+            unreachable!("`decode` has matched the state");
+        };
+        let (state, decoded) = match exchange.handle_frame(frame, &peer_hello, output)? {
+            Step::Pending(exchange) => {
+                (State::ExchangingKeys { exchange, peer_hello, ready }, Decoded::Skip { length: 0 })
+            }
+            Step::Finished(cipher) => (cipher.map_or(State::Plain, State::Sealed), ready),
+        };
+        self.state = state;
+        Ok(Some((FRAME_HEADER_LENGTH + frame.1.len(), decoded)))
+    }
+
+    /// Decodes what a Sealed frame holds: one whole control frame, or a payload's prefix.
+    fn decode_opened_frame(
+        &mut self,
+        frame: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<Decoded, WireError> {
+        match self.decode_frame(frame, output)? {
+            Some((length, decoded)) if length == frame.len() => Ok(decoded),
+            _ => Err(WireError::Violation(format!(
+                "the {} bytes in a sealed frame are not one frame",
+                frame.len()
+            ))),
+        }
+    }
+
+    fn decode_frame(&mut self, input: &[u8], output: &mut Vec<u8>) -> DecodeResult {
+        let Some((frame_type, length, rest)) = split_frame_header(input) else { return Ok(None) };
+        match frame_type {
+            frame_type::HEADERS => return self.decode_payload(PayloadKind::Headers, length, rest),
+            frame_type::BODIES => return self.decode_payload(PayloadKind::Bodies, length, rest),
+            frame_type::HELLO => return Err(WireError::Violation("second hello frame".into())),
+            _ => {}
+        }
+        let Some((_, content)) = split_control_frame(input)? else { return Ok(None) };
+        let mut reader = FrameReader { frame_type, content };
+        if frame_type == frame_type::PING {
+            let token = reader.read_u64()?;
+            self.send_frame(output, |output| {
+                FrameWriter::new(output, frame_type::PONG).put_u64(token).finish(0)
+            });
+        }
+        let decoded = reader.read_message()?.map_or(Decoded::Skip { length: 0 }, Decoded::Message);
+        Ok(Some((FRAME_HEADER_LENGTH + length, decoded)))
+    }
+
+    /// Appends the frame that `write` appends, if any, and seals it for a member.
+    fn send_frame(&mut self, output: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+        let start = output.len();
+        write(output);
+        if let State::Sealed(cipher) = &mut self.state
+            && output.len() > start
+        {
+            cipher.seal_frame(output, start);
+        }
     }
 
     fn decode_payload(
@@ -174,28 +283,21 @@ impl NativeCodec {
 
 impl Codec for NativeCodec {
     fn decode(&mut self, input: &[u8], output: &mut Vec<u8>) -> DecodeResult {
-        if !self.is_ready {
-            return self.decode_handshake(input);
+        match &mut self.state {
+            State::AwaitingHello(_) => self.decode_hello(input),
+            State::ExchangingKeys { .. } => self.decode_key_exchange(input, output),
+            State::Plain => self.decode_frame(input, output),
+            State::Sealed(cipher) => {
+                let Some(sealed) = split_control_frame(input)? else { return Ok(None) };
+                let frame = cipher.open_frame(sealed)?;
+                let decoded = self.decode_opened_frame(&frame, output)?;
+                Ok(Some((FRAME_HEADER_LENGTH + sealed.1.len(), decoded)))
+            }
         }
-        let Some((frame_type, length, rest)) = split_frame_header(input) else { return Ok(None) };
-        match frame_type {
-            frame_type::HEADERS => return self.decode_payload(PayloadKind::Headers, length, rest),
-            frame_type::BODIES => return self.decode_payload(PayloadKind::Bodies, length, rest),
-            frame_type::HELLO => return Err(WireError::Violation("second hello frame".into())),
-            _ => check_control_length(frame_type, length)?,
-        }
-        let Some(content) = rest.get(..length) else { return Ok(None) };
-        let mut reader = FrameReader { frame_type, content };
-        if frame_type == frame_type::PING {
-            let token = reader.read_u64()?;
-            FrameWriter::new(output, frame_type::PONG).put_u64(token).finish(0);
-        }
-        let decoded = reader.read_message()?.map_or(Decoded::Skip { length: 0 }, Decoded::Message);
-        Ok(Some((FRAME_HEADER_LENGTH + length, decoded)))
     }
 
     fn encode(&mut self, message: &Message, output: &mut Vec<u8>) {
-        encode_message(message, output);
+        self.send_frame(output, |output| encode_message(message, output));
     }
 
     fn encode_payload_prefix(
@@ -209,17 +311,33 @@ impl Codec for NativeCodec {
             PayloadKind::Headers => frame_type::HEADERS,
             PayloadKind::Bodies => frame_type::BODIES,
         };
-        FrameWriter::new(output, frame_type).put_u64(id.0).finish(payload.len());
+        self.send_frame(output, |output| {
+            FrameWriter::new(output, frame_type).put_u64(id.0).finish(payload.len())
+        });
     }
 
     fn encode_ping(&mut self, output: &mut Vec<u8>) {
         self.ping_count += 1;
-        FrameWriter::new(output, frame_type::PING).put_u64(self.ping_count).finish(0);
+        let token = self.ping_count;
+        self.send_frame(output, |output| {
+            FrameWriter::new(output, frame_type::PING).put_u64(token).finish(0)
+        });
     }
 
     fn restrict_capabilities(&self, capabilities: Capabilities) -> Capabilities {
-        let features = capabilities.features & self.peer_features;
+        let mut features = capabilities.features & self.peer_features;
+        features.set(Features::MEMBERSHIP, matches!(self.state, State::Sealed(_)));
         let body_runs = self.protocol.has_body_lengths || features.contains(Features::BODY_LENGTHS);
         Capabilities { features, body_runs, ..capabilities }
+    }
+
+    fn needs_new_handshake(&self, fleet_keys: FleetKeys) -> bool {
+        match &self.state {
+            State::Sealed(cipher) => !fleet_keys.contains(cipher.fleet_key()),
+            _ => {
+                self.peer_features.contains(Features::MEMBERSHIP)
+                    && fleet_keys.iter().any(|key| !self.fleet_keys.contains(key))
+            }
+        }
     }
 }

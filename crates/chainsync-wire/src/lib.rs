@@ -3,6 +3,7 @@
 
 mod codec;
 mod frame;
+mod membership;
 
 pub use codec::NativeProtocol;
 pub use frame::PROTOCOL_VERSION;
