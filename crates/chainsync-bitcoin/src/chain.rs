@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bitcoin::Target;
+use chainsync_core::wire::TransactionId;
 use chainsync_core::{Ancestor, BlockHash, BodyError, Chain, HeaderError, HeaderFields, Work};
 use rayon::prelude::*;
 
@@ -11,6 +12,7 @@ use crate::difficulty::{RETARGET_INTERVAL, compute_next_bits, compute_work, deco
 use crate::hash::hash_parts;
 use crate::preset::{Preset, ProofOfWork};
 use crate::scrypt_cache::{ScryptCache, compute_scrypt};
+use crate::transaction::compute_transaction_id;
 
 /// Length of a header.
 pub const HEADER_LENGTH: usize = 80;
@@ -193,6 +195,10 @@ impl Chain for BitcoinChain {
     fn find_unsupported_feature(&self, body: &[u8]) -> Option<&'static str> {
         let is_litecoin = self.preset.proof_of_work == ProofOfWork::Scrypt;
         (is_litecoin && has_extension_block(body)).then_some("an MWEB extension block")
+    }
+
+    fn compute_transaction_id(&self, bytes: &[u8]) -> Option<TransactionId> {
+        compute_transaction_id(bytes)
     }
 
     fn reverses_hash_bytes(&self) -> bool {

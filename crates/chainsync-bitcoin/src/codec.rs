@@ -7,8 +7,9 @@ use bitcoin::p2p::message::NetworkMessage;
 use bitcoin::p2p::message_blockdata::{GetHeadersMessage, Inventory};
 use bitcoin::p2p::{Magic, ServiceFlags};
 use chainsync_core::wire::{
-    BlockReference, Capabilities, Claim, Codec, Decoded, Hello, MAX_CONTROL_LENGTH,
-    MAX_HEADER_COUNT, MAX_PIPELINED_REQUESTS, Message, PayloadKind, Protocol, WireError,
+    BlockReference, Capabilities, Claim, Codec, Decoded, Features, Hello, MAX_CONTROL_LENGTH,
+    MAX_HEADER_COUNT, MAX_PIPELINED_REQUESTS, Message, PayloadKind, Protocol, TransactionMessage,
+    WireError,
 };
 use chainsync_core::{BlockHash, RequestId};
 
@@ -41,6 +42,9 @@ const MAX_PENDING_LOCATORS: usize = 8;
 const INVENTORY_ENTRY_LENGTH: usize = 36;
 const INVENTORY_BLOCK: u32 = 2;
 const INVENTORY_WITNESS_BLOCK: u32 = INVENTORY_BLOCK | 1 << 30;
+const INVENTORY_WITNESS_TRANSACTION: u32 = 1 | 1 << 30;
+/// A full node in initial sync ignores transactions, and sends a fee filter of at least this rate.
+const CLOSED_FEE_RATE: i64 = 9_000_000;
 const NOTHING: Decoded = Decoded::Skip { length: 0 };
 
 /// `None` if more input is needed.
@@ -192,6 +196,10 @@ impl BitcoinCodec {
         self.send_message(build_version(&self.hello, services), output);
     }
 
+    fn accepts_transactions(&self) -> bool {
+        self.peer.is_some_and(|peer| peer.accepts_transactions)
+    }
+
     fn assign_request_id(&mut self) -> RequestId {
         self.received_request_count += 1;
         RequestId(self.received_request_count)
@@ -219,7 +227,13 @@ impl BitcoinCodec {
         }
         let is_control = matches!(
             frame.command,
-            b"version" | b"verack" | b"ping" | b"pong" | b"getheaders" | b"getblocks"
+            b"version"
+                | b"verack"
+                | b"ping"
+                | b"pong"
+                | b"getheaders"
+                | b"getblocks"
+                | b"feefilter"
         );
         let max_length =
             if is_control { MAX_CONTROL_LENGTH - FRAME_HEADER_LENGTH } else { MAX_MESSAGE_LENGTH };
@@ -291,6 +305,11 @@ impl BitcoinCodec {
                 if let (Some(window), Ok(nonce)) = (&mut self.send_window, content.read_array()) {
                     window.handle_pong(u64::from_le_bytes(nonce));
                 }
+            }
+            (b"feefilter", Some(PeerVersion { accepts_transactions: true, .. }), true) => {
+                let is_open = i64::from_le_bytes(content.read_array()?) < CLOSED_FEE_RATE;
+                let route = TransactionMessage::Route(is_open.then_some(0));
+                return Ok(Decoded::Message(Message::Transaction(route)));
             }
             (b"getheaders", _, true) => {
                 let (locator, stop) = read_get_headers(&mut content)?;
@@ -395,6 +414,10 @@ impl BitcoinCodec {
                 let tip = tip.filter(|_| stream.remaining_count == 0);
                 tip.map(|tip| Message::Claim(self.build_peer_claim(Some(tip))))
             }
+            InventoryKind::GetData if entry_type == INVENTORY_WITNESS_TRANSACTION => {
+                let request = Message::Transaction(TransactionMessage::Request(hash.0));
+                self.accepts_transactions().then_some(request)
+            }
             _ if !is_block => None,
             InventoryKind::GetData if entry_type == INVENTORY_BLOCK => {
                 // The reply would be a block without its witnesses, which the store does not hold.
@@ -473,7 +496,16 @@ impl Codec for BitcoinCodec {
                 self.address_allowance = MAX_ENTRIES_PER_CONNECTION;
                 Some(NetworkMessage::GetAddr)
             }
+            Message::Transaction(TransactionMessage::Announce(ids)) => {
+                let convert = |id: &_| Inventory::Transaction(bitcoin::Txid::from_byte_array(*id));
+                Some(NetworkMessage::Inv(ids.iter().map(convert).collect()))
+            }
+            Message::Transaction(TransactionMessage::Part { bytes, .. }) => {
+                encode_frame_prefix(self.protocol.magic, "tx", bytes, &[], output);
+                None
+            }
             Message::Addresses(_)
+            | Message::Transaction(_)
             | Message::Have(_)
             | Message::Importers(_)
             | Message::Signatures(_)
@@ -532,5 +564,10 @@ impl Codec for BitcoinCodec {
     fn encode_ping(&mut self, output: &mut Vec<u8>) {
         self.ping_count += 1;
         self.send_message(NetworkMessage::Ping(self.ping_count), output);
+    }
+
+    fn restrict_capabilities(&self, mut capabilities: Capabilities) -> Capabilities {
+        capabilities.features.set(Features::TRANSACTIONS, self.accepts_transactions());
+        capabilities
     }
 }

@@ -93,6 +93,8 @@ pub(crate) struct PeerVersion {
     pub(crate) services: ServiceFlags,
     pub(crate) nonce: u64,
     pub(crate) height: u64,
+    /// A full node that does not, as with `-blocksonly`, disconnects a peer that announces one.
+    pub(crate) accepts_transactions: bool,
 }
 
 impl PeerVersion {
@@ -100,12 +102,14 @@ impl PeerVersion {
     /// flag, as Bitcoin Core does.
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, ParseError> {
         let version = i32::from_le_bytes(reader.read_array()?);
-        let services = u64::from_le_bytes(reader.read_array()?).into();
+        let services = ServiceFlags::from(u64::from_le_bytes(reader.read_array()?));
         let _time_and_addresses = reader.read_bytes(8 + 2 * 26)?;
         let nonce = u64::from_le_bytes(reader.read_array()?);
         let _user_agent = reader.read_sized_bytes()?;
         let height = i32::from_le_bytes(reader.read_array()?).max(0) as u64;
-        Ok(Self { version, services, nonce, height })
+        let accepts_transactions =
+            reader.0.first() != Some(&0) && services.has(ServiceFlags::WITNESS);
+        Ok(Self { version, services, nonce, height, accepts_transactions })
     }
 }
 

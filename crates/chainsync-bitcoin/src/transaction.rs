@@ -105,6 +105,13 @@ impl<'a> Transaction<'a> {
     }
 }
 
+/// Returns the txid of `bytes` if they are exactly one transaction.
+pub(crate) fn compute_transaction_id(bytes: &[u8]) -> Option<Hash> {
+    let mut reader = Reader(bytes);
+    let transaction = Transaction::read(&mut reader).ok()?;
+    reader.0.is_empty().then(|| transaction.compute_txid())
+}
+
 /// Calls `visit` with the index of each transaction of `block` and the transaction.
 #[inline]
 pub(crate) fn walk_transactions<'a, E: From<ParseError>>(

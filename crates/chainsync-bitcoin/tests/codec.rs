@@ -9,7 +9,8 @@ use bitcoin::p2p::{Address, Magic, ServiceFlags};
 use chainsync_bitcoin::{BitcoinChain, BitcoinProtocol, Preset, build_regtest_header};
 use chainsync_core::codec_harness::{Endpoint, Received, fuzz_stream};
 use chainsync_core::wire::{
-    BlockReference, Claim, Decoded, Hello, Message, PayloadKind, WireError,
+    BlockReference, Claim, Decoded, Features, Hello, Message, PayloadKind, TransactionMessage,
+    WireError,
 };
 use chainsync_core::{BlockHash, FleetKeys, RequestId};
 use rand::SeedableRng;
@@ -424,4 +425,55 @@ fn addresses_are_decoded_only_after_getaddr_and_up_to_a_limit() {
     endpoint.codec.encode(&Message::GetAddresses, &mut endpoint.output);
     assert_eq!(take_messages(&mut endpoint), [NetworkMessage::GetAddr]);
     assert_eq!([(); 3].map(|()| count_addresses(&mut endpoint)), [1000, 100, 0]);
+}
+
+fn connect_relaying_peer(relay: bool) -> Endpoint {
+    let (mut endpoint, mut handshake) = (create_endpoint(true), build_handshake(70016, 9));
+    let NetworkMessage::Version(version) = &mut handshake[0] else { unreachable!() };
+    version.relay = relay;
+    receive_messages(&mut endpoint, handshake);
+    endpoint.output.clear();
+    endpoint
+}
+
+#[test]
+fn only_a_relaying_peer_takes_part_in_passing_on_transactions() {
+    let txid = bitcoin::Txid::from_byte_array([7; 32]);
+    let messages = [
+        // What Bitcoin Core sends during its initial sync, and after it.
+        NetworkMessage::FeeFilter(9_170_997),
+        NetworkMessage::FeeFilter(1000),
+        NetworkMessage::Inv(vec![Inventory::Transaction(txid)]),
+        NetworkMessage::GetData(vec![Inventory::WitnessTransaction(txid)]),
+    ];
+    let expected = [
+        TransactionMessage::Route(None),
+        TransactionMessage::Route(Some(0)),
+        TransactionMessage::Request([7; 32]),
+    ]
+    .map(|message| (Decoded::Message(Message::Transaction(message)), Vec::new()));
+    for (relay, expected) in [(true, &expected[..]), (false, &[])] {
+        let mut endpoint = connect_relaying_peer(relay);
+        let capabilities = endpoint.codec.restrict_capabilities(Default::default());
+        assert_eq!(capabilities.features.contains(Features::TRANSACTIONS), relay);
+        assert_eq!(receive_messages(&mut endpoint, messages.clone()), expected);
+    }
+    let stream = encode_messages(messages);
+    let rng = &mut StdRng::seed_from_u64(1);
+    assert!(fuzz_stream(|| connect_relaying_peer(true), &stream, 3000, rng) > 100);
+}
+
+#[test]
+fn transaction_is_announced_by_txid_and_sent_whole() {
+    let transaction = bitcoin::constants::genesis_block(bitcoin::Network::Bitcoin).txdata.remove(0);
+    let (mut endpoint, txid) = (connect_relaying_peer(true), transaction.compute_txid());
+    for message in [
+        TransactionMessage::Route(Some(1)),
+        TransactionMessage::Announce(vec![txid.to_byte_array()]),
+        TransactionMessage::Part { bytes: serialize(&transaction), is_last: true },
+    ] {
+        endpoint.send_message(&Message::Transaction(message));
+    }
+    let announcement = NetworkMessage::Inv(vec![Inventory::Transaction(txid)]);
+    assert_eq!(take_messages(&mut endpoint), [announcement, NetworkMessage::Tx(transaction)]);
 }

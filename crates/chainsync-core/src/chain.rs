@@ -120,6 +120,12 @@ pub trait Chain: Debug + Send + Sync + 'static {
         None
     }
 
+    /// Returns the id of a serialized transaction, or `None` if it is malformed. By default the
+    /// chain's transactions are not relayed.
+    fn compute_transaction_id(&self, _bytes: &[u8]) -> Option<crate::wire::TransactionId> {
+        None
+    }
+
     /// Returns the BLAKE3 hash of the body, if `header` commits to it and to the body length. Each
     /// [piece](crate::pieces) of the body can then be verified and relayed by itself.
     fn find_body_blake3(&self, _header: &[u8]) -> Option<[u8; 32]> {

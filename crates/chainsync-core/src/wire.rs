@@ -32,6 +32,10 @@ pub const MAX_SIGNATURE_COUNT: usize = 7;
 pub const MAX_HEARTBEAT_COUNT: usize = 5;
 /// Most entries in one [`Message::Importers`].
 pub const MAX_IMPORTER_COUNT: usize = 36;
+/// Most ids in one [`TransactionMessage::Announce`], which keeps it within 1 KiB.
+pub const MAX_ANNOUNCED_TRANSACTION_COUNT: usize = 32;
+/// Most bytes in one [`TransactionMessage::Part`] between members.
+pub const MAX_TRANSACTION_PART_LENGTH: usize = 1024;
 /// Most blocks in one body request.
 pub const MAX_RUN_COUNT: u32 = 1024;
 /// Most body bytes in a request for more than one block.
@@ -65,6 +69,8 @@ bitflags::bitflags! {
         const PIECES = 1 << 1;
         /// [`Message::Heartbeats`], and header requests for the blocks that signers name.
         const HEARTBEATS = 1 << 2;
+        /// [`Message::Transaction`]. A Bitcoin connection has it if the peer accepts transactions.
+        const TRANSACTIONS = 1 << 3;
         /// [`Message::Importers`].
         const IMPORTERS = 1 << 4;
         /// Listed by a node that has a fleet key. A connection has it once both ends have proved
@@ -173,6 +179,28 @@ impl From<BlockId> for BlockReference {
     }
 }
 
+/// The hash by which the chain's own protocol names a transaction, in wire order.
+pub type TransactionId = [u8; 32];
+
+/// Passes unconfirmed transactions toward the chain's network. The coordinator takes no part.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TransactionMessage {
+    /// Connections from the sender to a node that accepts transactions: 0 if it is one itself, and
+    /// `None` if it has no route.
+    Route(Option<u8>),
+    /// The sender holds these transactions.
+    Announce(Vec<TransactionId>),
+    /// Asks for an announced transaction. One that is no longer held gets no reply.
+    Request(TransactionId),
+    /// The next bytes of a requested transaction. The Bitcoin protocol needs all of it in one part.
+    Part {
+        /// Not empty.
+        bytes: Vec<u8>,
+        /// Whether the transaction ends here.
+        is_last: bool,
+    },
+}
+
 /// Everything on a connection except payloads and pings. For a protocol without request ids, the
 /// codec assigns ids to received requests, and matches received replies to the ids that it sent.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -189,6 +217,8 @@ pub enum Message {
     Signatures(Vec<BlockSignature>),
     /// The same for heartbeats.
     Heartbeats(Vec<Heartbeat>),
+    /// A step in passing on a transaction.
+    Transaction(TransactionMessage),
     /// Asks for the headers after the first `locator` entry that is on the server's chain.
     /// Answered by a header payload, which is empty if nothing follows.
     GetHeaders {

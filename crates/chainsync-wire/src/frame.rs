@@ -2,10 +2,10 @@
 
 use chainsync_core::pieces::{MAX_PIECE_COUNT, PieceRange};
 use chainsync_core::wire::{
-    BlockReference, Claim, Heartbeat, HeartbeatTime, Importer, MAX_HAVE_RANGES, MAX_HEADER_COUNT,
-    MAX_HEARTBEAT_COUNT, MAX_IMPORTER_COUNT, MAX_LOCATOR_LENGTH, MAX_PARTIAL_BODY_COUNT,
-    MAX_RUN_COUNT, MAX_SIGNATURE_COUNT, MAX_SKELETON_LENGTH, Message, SignerState, SourceAccess,
-    WireError,
+    BlockReference, Claim, Heartbeat, HeartbeatTime, Importer, MAX_ANNOUNCED_TRANSACTION_COUNT,
+    MAX_HAVE_RANGES, MAX_HEADER_COUNT, MAX_HEARTBEAT_COUNT, MAX_IMPORTER_COUNT, MAX_LOCATOR_LENGTH,
+    MAX_PARTIAL_BODY_COUNT, MAX_RUN_COUNT, MAX_SIGNATURE_COUNT, MAX_SKELETON_LENGTH,
+    MAX_TRANSACTION_PART_LENGTH, Message, SignerState, SourceAccess, TransactionMessage, WireError,
 };
 use chainsync_core::{BlockHash, BlockId, BlockSignature, PublicKey, RequestId, Work};
 
@@ -38,6 +38,10 @@ pub(crate) mod frame_type {
     pub(crate) const GET_PIECES: u8 = 15;
     pub(crate) const HAVE_PIECES: u8 = 16;
     pub(crate) const HEARTBEATS: u8 = 17;
+    pub(crate) const TRANSACTION_ROUTE: u8 = 20;
+    pub(crate) const HAVE_TRANSACTIONS: u8 = 21;
+    pub(crate) const GET_TRANSACTION: u8 = 22;
+    pub(crate) const TRANSACTION_PART: u8 = 23;
     pub(crate) const IMPORTERS: u8 = 24;
     pub(crate) const BODY_LENGTHS: u8 = 32;
 }
@@ -117,6 +121,31 @@ impl<'a> FrameWriter<'a> {
     }
 }
 
+fn start_transaction_frame<'a>(
+    message: &TransactionMessage,
+    output: &'a mut Vec<u8>,
+) -> FrameWriter<'a> {
+    match message {
+        TransactionMessage::Route(hop_count) => {
+            FrameWriter::new(output, frame_type::TRANSACTION_ROUTE)
+                .put_bytes(&[hop_count.unwrap_or(u8::MAX)])
+        }
+        TransactionMessage::Announce(ids) => {
+            FrameWriter::new(output, frame_type::HAVE_TRANSACTIONS)
+                .put_list(ids, |writer, id| writer.put_bytes(id))
+        }
+        TransactionMessage::Request(id) => {
+            FrameWriter::new(output, frame_type::GET_TRANSACTION).put_bytes(id)
+        }
+        TransactionMessage::Part { bytes, is_last } => {
+            FrameWriter::new(output, frame_type::TRANSACTION_PART)
+                .put_bytes(&[u8::from(*is_last)])
+                .put_u32(bytes.len() as u32)
+                .put_bytes(bytes)
+        }
+    }
+}
+
 pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
     let writer = match message {
         Message::GetAddresses | Message::Addresses(_) => return,
@@ -172,6 +201,7 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
             .put_list(bodies, |writer, (height, mask)| {
                 writer.put_u64(*height).put_bytes(&mask.to_le_bytes())
             }),
+        Message::Transaction(message) => start_transaction_frame(message, output),
         Message::Cancel(id) => FrameWriter::new(output, frame_type::CANCEL).put_u64(id.0),
         Message::NotFound(id) => FrameWriter::new(output, frame_type::NOT_FOUND).put_u64(id.0),
         Message::Busy(id) => FrameWriter::new(output, frame_type::BUSY).put_u64(id.0),
@@ -313,6 +343,33 @@ impl<'a> FrameReader<'a> {
         })
     }
 
+    fn read_transaction_message(&mut self) -> Result<TransactionMessage, WireError> {
+        Ok(match self.frame_type {
+            frame_type::TRANSACTION_ROUTE => {
+                let [hop_count] = self.read_array()?;
+                TransactionMessage::Route((hop_count != u8::MAX).then_some(hop_count))
+            }
+            frame_type::HAVE_TRANSACTIONS => {
+                let count =
+                    self.read_count("id count", 0, MAX_ANNOUNCED_TRANSACTION_COUNT as u32)?;
+                let ids = (0..count).map(|_| self.read_array());
+                TransactionMessage::Announce(ids.collect::<Result<_, _>>()?)
+            }
+            frame_type::GET_TRANSACTION => TransactionMessage::Request(self.read_array()?),
+            _ => match (self.read_array::<1>()?[0] & 1 == 1, self.read_text()?) {
+                (is_last, bytes) if (1..=MAX_TRANSACTION_PART_LENGTH).contains(&bytes.len()) => {
+                    TransactionMessage::Part { bytes: bytes.to_vec(), is_last }
+                }
+                (_, bytes) => {
+                    return self.reject(format_args!(
+                        "part has {} bytes, expected 1 to {MAX_TRANSACTION_PART_LENGTH}",
+                        bytes.len()
+                    ));
+                }
+            },
+        })
+    }
+
     /// Returns `None` if the frame type is not that of a [`Message`].
     pub(crate) fn read_message(&mut self) -> Result<Option<Message>, WireError> {
         Ok(Some(match self.frame_type {
@@ -378,6 +435,9 @@ impl<'a> FrameReader<'a> {
                 pieces: self.read_pieces()?,
             },
             frame_type::HAVE_PIECES => Message::HavePieces(self.read_partial_bodies()?),
+            frame_type::TRANSACTION_ROUTE..=frame_type::TRANSACTION_PART => {
+                Message::Transaction(self.read_transaction_message()?)
+            }
             frame_type::CANCEL => Message::Cancel(self.read_id()?),
             frame_type::NOT_FOUND => Message::NotFound(self.read_id()?),
             frame_type::BUSY => Message::Busy(self.read_id()?),

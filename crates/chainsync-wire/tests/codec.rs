@@ -4,7 +4,7 @@ use chainsync_bitcoin::{BitcoinChain, Preset};
 use chainsync_core::codec_harness::{Endpoint, Received, fuzz_stream};
 use chainsync_core::wire::{
     BlockReference, Claim, Decoded, Features, HeartbeatTime, Hello, Importer, Message, PayloadKind,
-    Protocol, SignerState, SourceAccess, WireError,
+    Protocol, SignerState, SourceAccess, TransactionMessage, WireError,
 };
 use chainsync_core::{BlockHash, BlockId, FleetKeys, RequestId, SigningKey, Work};
 use chainsync_native::{ChainSpec, HEADER_LENGTH, NativeChain};
@@ -85,6 +85,13 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
             };
             get_length(16)
         ]),
+        Message::Transaction(TransactionMessage::Route(rng.random::<bool>().then_some(3))),
+        Message::Transaction(TransactionMessage::Announce(vec![rng.random(); get_length(32)])),
+        Message::Transaction(TransactionMessage::Request(rng.random())),
+        Message::Transaction(TransactionMessage::Part {
+            bytes: vec![rng.random(); get_length(1024)],
+            is_last: rng.random(),
+        }),
         Message::Cancel(id),
         Message::NotFound(id),
         Message::Busy(id),

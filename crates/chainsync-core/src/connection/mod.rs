@@ -7,6 +7,7 @@ mod incoming;
 mod receive;
 mod requests;
 mod serve_queue;
+mod transactions;
 mod uplink;
 
 use std::collections::VecDeque;
@@ -19,6 +20,8 @@ pub use self::incoming::{Incoming, Target};
 pub use self::requests::Request;
 use self::requests::{ExpectedReply, Pending, Requests};
 pub use self::serve_queue::{Encoding, Load, ServeQueue};
+pub use self::transactions::SharedTransaction;
+use self::transactions::TransactionQueue;
 pub use self::uplink::{LoadKind, Uplink};
 use crate::pieces::{AssemblyIndex, BodyPart, BodyScope};
 use crate::serve::Reply;
@@ -79,9 +82,18 @@ impl Context {
 #[allow(missing_docs, reason = "the actions of the same names document them")]
 pub enum Command {
     Send(Message),
-    RequestHeaders { id: RequestId, message: Message, request: HeaderRequest },
-    RequestBodies { id: RequestId, request: BodyRequest },
+    RequestHeaders {
+        id: RequestId,
+        message: Message,
+        request: HeaderRequest,
+    },
+    RequestBodies {
+        id: RequestId,
+        request: BodyRequest,
+    },
     Cancel(RequestId),
+    /// Sends a requested transaction after the earlier ones.
+    SendTransaction(SharedTransaction),
 }
 
 /// One connection, without I/O. `B` is the driver's buffer for a payload that it receives, and `P`
@@ -114,6 +126,7 @@ pub struct Connection<B, P> {
     /// Whether the handshake offered bodies. If not, every request gets an empty reply.
     is_serving: bool,
     server: ServeQueue<P>,
+    transactions: TransactionQueue,
     /// A request that waits for room in `server`. Decoding is paused meanwhile.
     blocked_request: Option<(RequestId, Message)>,
     limiter: FloodLimiter,
@@ -150,6 +163,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             accepts_compression: None,
             is_serving: hello.claim.first_body_height != u64::MAX,
             blocked_request: None,
+            transactions: TransactionQueue::default(),
             limiter: FloodLimiter::new(),
             resume_at: None,
             silent_seconds: 0,
@@ -204,6 +218,9 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
                 self.encode(&message);
             }
             Command::RequestBodies { id, request } => self.request_bodies(id, request),
+            Command::SendTransaction(transaction) => {
+                self.transactions.pending.push_back(transaction)
+            }
             Command::Cancel(id) => {
                 if self.requests.cancel(id) {
                     self.encode(&Message::Cancel(id));
@@ -255,6 +272,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
     /// driver calls this only while it holds no payload. After [`ServeQueue::release_replies`], it
     /// gets the released payload again, with no second prefix.
     pub fn poll_upload(&mut self, now: Duration) -> ConnectionResult<Option<P>> {
+        self.encode_next_transaction();
         while self.admit_next_reply()
             && let Some((reply, is_started)) = self.server.pop_reply()
         {
@@ -325,7 +343,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
 
     /// Fails if the unsent output exceeds its limit.
     pub fn check_backlog(&self) -> ConnectionResult {
-        match self.output.len() {
+        match self.output.len().saturating_sub(self.transactions.count_encoded_bytes()) {
             ..=MAX_CONTROL_BACKLOG => Ok(()),
             _ => Err(DisconnectCause::closed("the peer does not read its input")),
         }

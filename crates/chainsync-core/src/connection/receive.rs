@@ -248,6 +248,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             | Message::Have(_)
             | Message::HavePieces(_)
             | Message::Importers(_)
+            | Message::Transaction(_)
             | Message::Heartbeats(_)
             | Message::Signatures(_) => {
                 self.limiter.charge(length);

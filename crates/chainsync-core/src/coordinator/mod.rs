@@ -156,6 +156,7 @@ impl<S: Storage> Coordinator<S> {
             | Message::GetPieces { .. }
             | Message::Importers(_)
             | Message::Heartbeats(_)
+            | Message::Transaction(_)
             | Message::BodyLengths { .. }
             | Message::AcceptCompression(_)
             | Message::Compressed { .. }
