@@ -54,7 +54,7 @@ fn frames_match_the_vectors() {
         "4353594e 00 90000000 0100 0100 {GENESIS_HASH} 0700000000000000 0100000000000000 \
          {BLOCK_HASH} 21{} 0100000000000000 ffffffffffffffff {} 00000000",
         "00".repeat(31),
-        hex::encode(Features::all().bits().to_le_bytes())
+        hex::encode((Features::all() - Features::MEMBERSHIP).bits().to_le_bytes())
     );
     assert_output(&mut endpoint, expected);
 
