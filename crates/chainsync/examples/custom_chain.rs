@@ -10,9 +10,9 @@ use std::time::{Duration, UNIX_EPOCH};
 use chainsync::config::{ChainCatalog, ChainDefinition};
 use chainsync::offline::import_blocks;
 use chainsync::{
-    Anchor, BlockHash, BuiltinExecutor, Chain, Config, Executor, NativeProtocol, Node, Work,
+    Ancestor, Anchor, BlockHash, BodyError, BuiltinExecutor, Chain, Config, Executor, HeaderError,
+    HeaderFields, NativeProtocol, Node, Work,
 };
-use chainsync_core::{Ancestor, BodyError, HeaderError, HeaderFields};
 
 /// Parent hash (32 bytes), body hash (32), timestamp (8), body length (4) and nonce (4).
 const HEADER_LENGTH: usize = 80;

@@ -9,12 +9,12 @@ use std::time::UNIX_EPOCH;
 use chainsync::config::AnchorTable;
 use chainsync::offline::import_blocks;
 use chainsync::{
-    Acknowledgement, Anchor, Block, BlockId, Config, Executor, ExecutorError, Node, SyncState,
+    Acknowledgement, Anchor, Block, BlockId, Config, Executor, ExecutorError, NativeProtocol, Node,
+    SyncState,
 };
 use chainsync_native::{
     ChainSpec, Miner, NativeChain, TRANSACTION_LENGTH, compute_body_root, decode_transactions,
 };
-use chainsync_wire::NativeProtocol;
 
 const BLOCK_COUNT: u64 = 200;
 /// Every byte of the example's bodies is 1, so this is the amount of each transaction.

@@ -21,6 +21,12 @@ pub enum NodeError {
     )]
     BudgetTooSmall { budget: usize, minimum: usize },
     #[error(
+        "memory_budget is {budget} bytes, but the process needs up to 64 MiB more and its cgroup \
+         allows {limit} bytes; remove the key, set it to at most {}MiB, or raise the cgroup's limit",
+        maximum >> 20
+    )]
+    BudgetAboveLimit { budget: usize, maximum: usize, limit: u64 },
+    #[error(
         "the limit on open files (RLIMIT_NOFILE) is {limit}, below the minimum of {minimum}; raise \
          it to 4096 or more with `ulimit -n` or LimitNOFILE"
     )]

@@ -20,6 +20,7 @@ mod coalescing;
 mod compression;
 #[cfg(feature = "config")]
 pub mod config;
+mod corruption;
 mod descriptors;
 mod driver;
 mod error;
@@ -29,6 +30,7 @@ mod full_node;
 mod handle;
 mod inline_quota;
 mod input;
+mod memory_limit;
 mod net;
 mod node;
 pub mod offline;
@@ -49,11 +51,13 @@ mod worker_pool;
 mod write_queue;
 
 pub use chainsync_core::{
-    Anchor, BlockHash, BlockId, Chain, Config, PeerState, PeerStatus, PublicKey, SigningKey,
-    SiteMap, StallReason, Status, SyncState, Work, wire,
+    Ancestor, Anchor, BlockHash, BlockId, BlockSignature, BodyError, Bottleneck, Chain, Config,
+    Counters, FleetKeys, HeaderError, HeaderFields, PeerState, PeerStatus, Policy, PublicKey,
+    RequestId, SigningKey, SiteMap, StallReason, Status, SyncState, Work, pieces::PieceRange, wire,
 };
 pub use chainsync_wire::NativeProtocol;
 pub use compression::COMPRESSION_LEVEL;
+pub use corruption::CorruptionStatus;
 pub use error::{NodeError, ReadError};
 use executor::BodyDecoder;
 pub use executor::{
@@ -61,9 +65,9 @@ pub use executor::{
 };
 pub use full_node::{Credentials, FullNode, FullNodeState, FullNodeStatus, Password, Rejection};
 pub use handle::{NodeHandle, StoredBody, StoredHeader};
+pub use memory_limit::MemoryCgroup;
 pub use node::Node;
 pub use resolver::Resolver;
-pub use scrubber::CorruptionStatus;
 pub use socket_executor::SocketExecutor;
 pub use status::NodeStatus;
 #[cfg(feature = "config")]

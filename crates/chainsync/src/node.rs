@@ -13,6 +13,7 @@ use chainsync_store::fs::FileSystem;
 use chainsync_wire::NativeProtocol;
 
 use crate::driver::{Engine, start};
+use crate::memory_limit::MemoryLimit;
 use crate::net::Protocols;
 use crate::resolver::{Resolver, SystemResolver};
 use crate::{Executor, NodeError, NodeHandle};
@@ -34,8 +35,14 @@ pub struct Node {
 }
 
 impl Node {
-    /// The default of [`Node::memory_budget`].
+    /// The default of [`Node::memory_budget`] where the process may use at least twice as much.
     pub const DEFAULT_MEMORY_BUDGET: usize = 2_000_000_000;
+
+    /// Returns [`Node::DEFAULT_MEMORY_BUDGET`], or half of the memory of the process's cgroup or of
+    /// the machine if that is less.
+    pub fn compute_default_budget() -> usize {
+        MemoryLimit::read().fit_default_budget(Self::DEFAULT_MEMORY_BUDGET)
+    }
 
     /// Describes a node that syncs `chain` into `data_directory`, which is created if it is
     /// missing. The node sets [`Config::is_serving`] and [`Config::serves_native_only`] by itself,
@@ -52,7 +59,7 @@ impl Node {
             protocols: Protocols { chain: protocol, native, sidecar: None },
             data_directory: data_directory.into(),
             config,
-            memory_budget: Self::DEFAULT_MEMORY_BUDGET,
+            memory_budget: Self::compute_default_budget(),
             listen_addresses: BTreeMap::new(),
             upload_limit: None,
             uses_compression: true,
@@ -144,7 +151,7 @@ impl Node {
             .saturating_mul(CONNECTION_BYTES)
     }
 
-    /// Checks the settings without touching the disk or the network.
+    /// Checks the settings without touching the store or the network.
     pub fn validate(&self) -> Result<(), NodeError> {
         if self.config.anchor.is_empty() {
             return Err(NodeError::EmptyAnchor);
@@ -155,6 +162,11 @@ impl Node {
         let (budget, minimum) = (self.memory_budget, self.compute_minimum_budget());
         if budget < minimum {
             return Err(NodeError::BudgetTooSmall { budget, minimum });
+        }
+        let limit = MemoryLimit::read();
+        let maximum = limit.compute_max_budget();
+        if budget > maximum {
+            return Err(NodeError::BudgetAboveLimit { budget, maximum, limit: limit.cgroup_bytes });
         }
         Ok(())
     }

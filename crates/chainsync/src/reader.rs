@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use crate::bodies::Bodies;
 use crate::buffer_pool::BufferPool;
 use crate::cache::BodyCache;
+use crate::corruption::CorruptionLog;
 use crate::input::{Input, InputSender};
-use crate::scrubber::Scrubber;
 use crate::store_slot::StoreSlot;
 
 /// Why stored data was not loaded.
@@ -58,7 +58,7 @@ pub(crate) struct BlockReader {
     pub(crate) assemblies: Arc<AssemblyIndex>,
     pub(crate) outlines: Mutex<OutlineCache>,
     pub(crate) store: StoreSlot,
-    pub(crate) scrubber: Scrubber,
+    pub(crate) corruption: CorruptionLog,
     /// Reaches whichever session is current.
     pub(crate) inputs: InputSender,
 }
@@ -94,7 +94,7 @@ impl BlockReader {
             LoadError::CorruptHeader { height } => (height, "a stored header is corrupt"),
             LoadError::NoMemory | LoadError::Closed | LoadError::Io(_) => return,
         };
-        self.scrubber.record_corruption(height, cause);
+        self.corruption.record_corruption(height, cause);
     }
 
     /// Runs `operation` on the open store.

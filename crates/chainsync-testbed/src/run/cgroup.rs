@@ -2,10 +2,11 @@
 
 use std::ffi::OsStr;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use chainsync::MemoryCgroup;
 
 const PRIVILEGE_HINT: &str = "node.cgroup_memory_limit needs root or a delegated memory cgroup";
 
@@ -13,30 +14,17 @@ const PRIVILEGE_HINT: &str = "node.cgroup_memory_limit needs root or a delegated
 #[derive(Debug)]
 pub(super) struct Hierarchy {
     parent: PathBuf,
-    is_version_2: bool,
+    own: MemoryCgroup,
 }
 
 impl Hierarchy {
     /// Finds the hierarchy that has the memory controller.
     pub(super) fn find() -> Result<Self> {
-        let process = procfs::process::Process::myself()?;
-        let (memberships, mounts) = (process.cgroups()?.0, process.mountinfo()?.0);
-        let has_memory = |controllers: &[String]| controllers.iter().any(|name| name == "memory");
-        let version_1 = memberships.iter().find(|entry| has_memory(&entry.controllers));
-        let is_version_2 = version_1.is_none();
-        let membership = version_1.or(memberships.iter().find(|entry| entry.hierarchy == 0));
-        let mount = mounts.iter().find(|mount| match mount.fs_type.as_str() {
-            "cgroup" => mount.super_options.contains_key("memory"),
-            "cgroup2" => is_version_2,
-            _ => false,
-        });
-        let (membership, mount) = membership
-            .zip(mount)
+        let own = MemoryCgroup::find()
             .context("node.cgroup_memory_limit is set, but no memory cgroup is mounted")?;
-        let own = Path::new(&membership.pathname).strip_prefix(&mount.root).unwrap_or("".as_ref());
         // Version 2 gives no controller to the children of a cgroup that has processes.
-        let parent = own.parent().filter(|_| is_version_2).unwrap_or(own);
-        Ok(Self { parent: mount.mount_point.join(parent), is_version_2 })
+        let parent = own.path.parent().filter(|_| own.is_version_2).unwrap_or(&own.path);
+        Ok(Self { parent: own.mount_point.join(parent), own })
     }
 
     pub(super) fn get_path(&self, run_name: &str, node_index: usize) -> PathBuf {
@@ -45,15 +33,14 @@ impl Hierarchy {
 
     /// Creates a cgroup of `limit` bytes, without swap. The sandbox removes it.
     pub(super) fn create_cgroup(&self, path: PathBuf, limit: u64) -> Result<Cgroup> {
-        let (limit_file, swap_file, swap_limit, peak_file) = if self.is_version_2 {
-            ("memory.max", "memory.swap.max", 0, "memory.peak")
+        let (swap_file, swap_limit, peak_file) = if self.own.is_version_2 {
+            ("memory.swap.max", 0, "memory.peak")
         } else {
-            let peak_file = "memory.max_usage_in_bytes";
-            ("memory.limit_in_bytes", "memory.memsw.limit_in_bytes", limit, peak_file)
+            ("memory.memsw.limit_in_bytes", limit, "memory.max_usage_in_bytes")
         };
         let create = || {
             fs::create_dir(&path)?;
-            fs::write(path.join(limit_file), limit.to_string())?;
+            fs::write(path.join(self.own.limit_file_name()), limit.to_string())?;
             // The file is absent if the kernel does not account for swap.
             if path.join(swap_file).exists() {
                 fs::write(path.join(swap_file), swap_limit.to_string())?;

@@ -156,6 +156,22 @@ fn node_above_its_cgroup_limit_is_killed() {
 }
 
 #[test]
+#[ignore = "needs root, to create a cgroup"]
+fn default_budget_fits_the_cgroup_and_a_larger_one_is_refused() {
+    let keys = "node.memory_budget = '448MiB'\nnode.cgroup_memory_limit = true";
+    let binary = Path::new(env!("CARGO_BIN_EXE_chainsync-testbed")).with_file_name("chainsync");
+    let prologue = format!(
+        r#"sed -i /^memory_budget/d "$3"
+        check_config() {{ {binary:?} config check --config "$1" 2>&1; }}
+        if [ "$1" = run ]; then
+            check_config "$3" | grep -q '^memory_budget  *256MiB' || exit 3
+            CHAINSYNC_MEMORY_BUDGET=449MiB check_config "$3" | grep -q 'at most 448MiB' || exit 4
+        fi"#
+    );
+    Fixture::with_faulty_node(keys, &prologue).run_scenario(0);
+}
+
+#[test]
 fn signal_to_the_runner_leaves_no_process_and_no_file() {
     for signal in [Signal::INT, Signal::KILL] {
         // A stopped process cannot notice that its parent is gone.

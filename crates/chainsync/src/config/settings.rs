@@ -89,7 +89,7 @@ impl Settings {
     /// The limit on buffered bytes.
     pub fn memory_budget(&self) -> usize {
         let to_usize = |bytes| usize::try_from(bytes).unwrap_or(usize::MAX);
-        self.file.memory_budget.map_or(Node::DEFAULT_MEMORY_BUDGET, |size| to_usize(size.0))
+        self.file.memory_budget.map_or_else(Node::compute_default_budget, |size| to_usize(size.0))
     }
 
     /// The DNS seeds to resolve, which are none without discovery.

@@ -73,7 +73,7 @@ impl Components {
             assemblies: context.assemblies.clone(),
             outlines: Default::default(),
             store: StoreSlot::default(),
-            scrubber: Default::default(),
+            corruption: Default::default(),
             inputs: inputs.clone(),
         });
         let executor_readers =

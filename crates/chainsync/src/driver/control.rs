@@ -104,7 +104,7 @@ pub(super) fn build_status(components: &Components, mut sync: Status) -> NodeSta
     let (execution, buffered_bytes) =
         (*components.executor.link.acknowledgement.lock(), components.budget.used());
     let compressor = components.network.server.compressor.as_ref();
-    let corruption = components.reader.scrubber.get_status();
+    let corruption = components.reader.corruption.get_status();
     if corruption.unrepaired_blocks > 0 && sync.state == SyncState::Synced {
         (sync.state, sync.bottleneck) = (SyncState::Syncing, Bottleneck::Peers);
     }

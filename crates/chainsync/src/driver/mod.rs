@@ -177,7 +177,7 @@ impl Driver {
         }
         // The coordinator repairs the headers that it reads itself without a report.
         if status.counters.repairs > 0 {
-            self.components.reader.scrubber.start_first_scan();
+            self.components.reader.corruption.start_first_scan();
         }
         if let Some(fault) = &self.fault {
             status.state = SyncState::Stalled;
@@ -270,7 +270,7 @@ impl Driver {
     fn finish(self, result: Result<(), NodeError>) {
         let Self { components, control, receiver, network, executor_exit, status, .. } = self;
         components.executor.link.stop();
-        components.reader.scrubber.stop();
+        components.reader.corruption.stop();
         network.shut_down(STATUS_INTERVAL);
         drop(receiver);
         if executor_exit.recv_timeout(SHUTDOWN_TIMEOUT).is_err_and(|error| error.is_timeout()) {
