@@ -26,6 +26,8 @@ struct Connection {
     is_ready: bool,
     is_reading: bool,
     is_rate_limited: bool,
+    /// Whether it has stopped in the middle of a payload, and so can send nothing else.
+    is_stalled: bool,
 }
 
 /// A host with a scripted behavior.
@@ -149,8 +151,9 @@ impl PeerHost {
             &**environment.get_protocol(self.peer.script().protocol),
             hello,
         );
-        let (is_ready, is_reading, is_rate_limited) = (false, true, false);
-        let connection = Connection { endpoint, session, is_ready, is_reading, is_rate_limited };
+        let (is_ready, is_reading, is_rate_limited, is_stalled) = (false, true, false, false);
+        let connection =
+            Connection { endpoint, session, is_ready, is_reading, is_rate_limited, is_stalled };
         self.connections.insert(id, connection);
     }
 
@@ -169,7 +172,7 @@ impl PeerHost {
             port.set_reading(id, false);
         }
         for _ in 0..MAX_OUTPUTS_PER_STEP {
-            if !connection.endpoint.socket.is_writable() {
+            if connection.is_stalled || !connection.endpoint.socket.is_writable() {
                 return;
             }
             let Some(output) = connection.session.poll_output(now) else {
@@ -198,6 +201,7 @@ impl Connection {
         is_busy: bool,
     ) -> bool {
         let bytes = match input {
+            _ if self.is_stalled => return true,
             Input::Frame(Frame::Bytes(bytes) | Frame::Prefix(bytes)) => bytes,
             Input::Writable { limit } => {
                 self.endpoint.socket.set_limit(limit);
@@ -276,6 +280,7 @@ impl Connection {
             .map_or(content, |sent_length| Content::Truncated { sent_length });
         let header = branch.get_header(height);
         self.endpoint.send_bodies(port, payload.id, header, length, content);
-        payload.truncated_length.is_none()
+        self.is_stalled = payload.truncated_length.is_some() && payload.stays_open;
+        payload.truncated_length.is_none() || payload.stays_open
     }
 }

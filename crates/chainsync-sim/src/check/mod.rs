@@ -41,6 +41,8 @@ pub enum Rule {
     RequestLimits,
     /// With one honest, adequately fast peer, the committed height advances within 30 s.
     Progress,
+    /// The link is not idle while honest peers have missing blocks. Checked in scenarios only.
+    IdleLink,
     /// No honest peer is banned.
     HonestBan,
     /// The reported state is true: a stall is named, and `synced` needs the tip.

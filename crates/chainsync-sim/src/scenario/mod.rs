@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use chainsync_core::SyncState;
 use chainsync_testbed::chain::BlockTree;
+use chainsync_testbed::check::{LinkSample, find_idle_link};
 use chainsync_testbed::report::Percentiles;
 use chainsync_testbed::scenario::{
     Action, Conditions, Host, Outcome, Plan, Scenario, Step, Timeline,
@@ -16,7 +17,7 @@ use chainsync_testbed::scenario::{
 pub use self::report::Report;
 pub use self::setup::create_setup;
 use self::setup::{convert_execution_rate, convert_link_rate};
-use crate::check::Verdict;
+use crate::check::{Rule, Verdict};
 use crate::{Fault, Node, NodeFault, NodeMetrics, NodeSettings, Violation, World};
 
 /// Resolution of events that wait for a height, and of the periods in which a commit is due.
@@ -45,8 +46,9 @@ pub fn run_scenario(scenario: Scenario, step: Duration) -> anyhow::Result<Report
         conditions: Conditions::new(&plan),
         steps: Vec::new(),
         finish_times: vec![None; plan.peer_lists.len()],
+        link_samples: vec![Vec::new(); plan.peer_lists.len()],
     };
-    let result = run.run_to_outcome();
+    let result = run.run_to_outcome().and_then(|outcome| run.check_links().map(|()| outcome));
     Ok(run.build_report(result))
 }
 
@@ -66,6 +68,8 @@ struct Run<'a> {
     conditions: Conditions<'a>,
     steps: Vec<Step>,
     finish_times: Vec<Option<Duration>>,
+    /// For each node.
+    link_samples: Vec<Vec<LinkSample>>,
 }
 
 impl Run<'_> {
@@ -102,11 +106,37 @@ impl Run<'_> {
             if now >= logged_at + PROGRESS_LOG_INTERVAL {
                 logged_at = now;
                 self.log_progress();
+                self.sample_links();
             }
             let step_time = timeline.get_next_time().unwrap_or(Duration::MAX);
             self.world.run_until(step_time.min(now + POLL_INTERVAL))?;
         }
         Ok(if self.finish_times.contains(&None) { Outcome::Timeout } else { Outcome::Tip })
+    }
+
+    fn sample_links(&mut self) {
+        let (branch, seconds) = (&self.tree.honest_branches()[0], self.world.now().as_secs_f64());
+        let target_height = self.compute_target_height(0, Duration::ZERO);
+        let sum_bytes = |height: u64| branch.get_total_body_bytes(height.min(target_height));
+        for (node, samples) in self.world.nodes().iter().zip(&mut self.link_samples) {
+            samples.extend(node.status().map(|status| LinkSample {
+                seconds,
+                received_bytes: status.counters.header_bytes + status.counters.body_bytes,
+                height_sum: status.header_height + status.downloaded_height,
+                missing_bytes: sum_bytes(target_height) - sum_bytes(status.downloaded_height),
+            }));
+        }
+    }
+
+    fn check_links(&self) -> Verdict {
+        for (node, samples) in self.link_samples.iter().enumerate() {
+            let supply = self.plan.list_supply_rates(node, &self.steps);
+            if let Some(evidence) = find_idle_link(samples, &supply) {
+                let evidence = format!("node {node}: {evidence}");
+                return Err(Violation { rule: Rule::IdleLink, evidence });
+            }
+        }
+        Ok(())
     }
 
     fn log_progress(&self) {
@@ -196,10 +226,15 @@ impl Run<'_> {
     /// Returns each node's time and bounds, for `bytes` of headers and bodies.
     fn list_finishes(&self, bytes: u64) -> Vec<Finish> {
         let (plan, disk_rate) = (self.plan, Some(NodeSettings::DEFAULT_DISK_RATE as u64));
+        let disk_seconds = bytes as f64 / NodeSettings::DEFAULT_DISK_RATE;
         let describe = |(node, time): (usize, &Option<Duration>)| Finish {
             seconds: time.unwrap_or(self.world.now()).as_secs_f64(),
-            limit: plan.compute_limit_seconds(node, bytes, &self.steps, disk_rate),
-            tight_limit: plan.compute_tight_limit_seconds(node, bytes, &self.steps, disk_rate),
+            limit: plan
+                .compute_limit_seconds(node, bytes, &self.steps, disk_rate)
+                .max(disk_seconds),
+            tight_limit: plan
+                .compute_tight_limit_seconds(node, bytes, &self.steps, disk_rate)
+                .max(disk_seconds),
         };
         self.finish_times.iter().enumerate().map(describe).collect()
     }

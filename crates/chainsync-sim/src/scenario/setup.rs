@@ -85,7 +85,7 @@ fn create_node(
         policy: file.policy.scheduling,
         retain_blocks: planned.retain_blocks,
         sites: create_site_map(plan, Host::Node(index)),
-        is_serving: true,
+        is_serving: node.listens,
         seed: scenario.seed.rotate_left(32) ^ index as u64,
         ..defaults
     };

@@ -1,4 +1,4 @@
-//! The random choices and scenario tables that both kinds of workload use.
+//! The random choices and scenario tables that all workloads use.
 
 use std::ops::RangeInclusive;
 
@@ -31,6 +31,7 @@ pub(super) struct Chain {
     pub protocol: &'static str,
     pub distribution: &'static str,
     pub block_count: f64,
+    pub confirmation_depth: f64,
     pub mean_length: f64,
     pub max_length: f64,
 }
@@ -91,7 +92,8 @@ impl Draw {
         };
         let block_count = (bytes / mean_length).min(max_count).ceil() + CONFIRMATION_DEPTH;
         let max_length = (factor * mean_length).min(limit).floor();
-        Chain { protocol, distribution, block_count, mean_length, max_length }
+        let confirmation_depth = CONFIRMATION_DEPTH;
+        Chain { protocol, distribution, block_count, confirmation_depth, mean_length, max_length }
     }
 
     /// Returns the keys of `[node]` that set the anchor.
@@ -104,10 +106,17 @@ impl Draw {
 
 impl Chain {
     pub(super) fn format_table(&self) -> String {
-        let Self { protocol, distribution, block_count, mean_length, max_length } = self;
+        let Self {
+            protocol,
+            distribution,
+            block_count,
+            confirmation_depth,
+            mean_length,
+            max_length,
+        } = self;
         format!(
             "\n[chain]\nprotocol = \"{protocol}\"\nblocks = {block_count}\n\
-             confirmation_depth = {CONFIRMATION_DEPTH}\nbody_size = {{ distribution = \
+             confirmation_depth = {confirmation_depth}\nbody_size = {{ distribution = \
              \"{distribution}\", mean = \"{mean_length}B\", max = \"{max_length}B\" }}\n"
         )
     }

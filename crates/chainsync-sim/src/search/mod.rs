@@ -2,6 +2,7 @@
 
 mod draw;
 mod fleet;
+mod operator;
 mod single;
 mod summary;
 
@@ -12,7 +13,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use chainsync::units::TimeSpan;
+use chainsync::units::{ByteRate, TimeSpan};
 use chainsync_testbed::scenario::Scenario;
 use rayon::prelude::*;
 
@@ -30,6 +31,9 @@ pub enum Workload {
     Hostile,
     /// 4 to 60 nodes in 1 to 4 sites, with archives, liars and faults.
     Fleet,
+    /// One node with its defaults and an exported anchor, 3 to 50 honest peers that can fill its
+    /// link, and half as many liars.
+    Operator,
 }
 
 /// The parameters of one search.
@@ -44,6 +48,9 @@ pub struct Search {
     /// Each chain is sized so that its sync takes about this long at the physical limit.
     #[arg(long, value_name = "DURATION", default_value = "65s")]
     pub bound: TimeSpan,
+    /// The fastest link of the operator workload. Lower it for a machine that runs --processes.
+    #[arg(long, value_name = "RATE", default_value = "25Gbit/s")]
+    pub max_downlink: ByteRate,
     /// Run on real processes with the chainsync-testbed beside this program. --threads sets how
     /// many run at once.
     #[arg(long)]
@@ -74,6 +81,11 @@ impl Search {
     pub fn run(&self) -> Result<Summary> {
         let range = Duration::from_secs(1)..=Duration::from_secs(3600);
         ensure!(range.contains(&self.bound.0), "--bound is {}; set it in {range:?}", self.bound);
+        ensure!(
+            self.max_downlink.0 as f64 >= operator::MIN_DOWNLINK,
+            "--max-downlink is {}; set it to at least 100Mbit/s",
+            self.max_downlink
+        );
         let directory = &self.output_directory;
         fs::create_dir_all(directory)
             .with_context(|| format!("cannot create --output {}", directory.display()))?;
@@ -90,6 +102,9 @@ impl Search {
             Workload::Single => ("single", single::draw_workload(&mut draw, false)),
             Workload::Hostile => ("hostile", single::draw_workload(&mut draw, true)),
             Workload::Fleet => ("fleet", fleet::draw_workload(&mut draw)),
+            Workload::Operator => {
+                ("operator", operator::draw_workload(&mut draw, self.max_downlink.0 as f64))
+            }
         };
         let timeout = TimeSpan(5 * self.bound.0 + Duration::from_secs(60));
         let path = self.output_directory.join(format!("{name}_{seed}.toml"));

@@ -39,12 +39,12 @@ impl From<Report> for Figures {
 
 impl Figures {
     const NAMES: [&str; 6] =
-        ["tight", "efficiency", "gap (s)", "redundant", "source", "cross-site"];
+        ["efficiency", "tight", "gap (s)", "redundant", "source", "cross-site"];
 
     fn list_values(&self) -> [f64; 6] {
         [
-            self.tight_efficiency,
             self.efficiency,
+            self.tight_efficiency,
             self.max_commit_gap_seconds,
             self.redundant_ratio,
             self.source_egress_ratio,
@@ -68,7 +68,7 @@ pub(super) struct Trial {
 /// The result of a search.
 #[derive(Debug)]
 pub struct Summary {
-    /// Failures first, then by ascending tight efficiency.
+    /// Failures first, then by ascending efficiency.
     trials: Vec<Trial>,
     listed_count: usize,
 }
@@ -77,7 +77,7 @@ impl Summary {
     pub(super) fn new(mut trials: Vec<Trial>, worst_count: usize) -> Self {
         // The bits of a non-negative float have its order.
         trials.sort_by_cached_key(|Trial { figures, path, .. }| {
-            (figures.has_passed(), figures.tight_efficiency.to_bits(), path.clone())
+            (figures.has_passed(), figures.efficiency.to_bits(), path.clone())
         });
         let failure_count = trials.partition_point(|trial| !trial.figures.has_passed());
         Self { listed_count: trials.len().min(failure_count.saturating_add(worst_count)), trials }

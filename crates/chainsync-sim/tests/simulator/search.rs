@@ -1,7 +1,9 @@
 //! The short form of the search for the worst workload.
 
 use std::path::Path;
+use std::time::Duration;
 
+use chainsync_sim::scenario::run_scenario;
 use chainsync_sim::search::{Search, Workload};
 
 fn check_workloads(workload: Workload, seed_count: u64) {
@@ -9,6 +11,7 @@ fn check_workloads(workload: Workload, seed_count: u64) {
         seeds: 0..seed_count,
         workload,
         bound: "5s".parse().unwrap(),
+        max_downlink: "1Gbit/s".parse().unwrap(),
         processes: false,
         worst: 0,
         output_directory: Path::new(env!("CARGO_TARGET_TMPDIR")).join("search"),
@@ -24,6 +27,21 @@ fn random_single_nodes_keep_the_promises_and_never_beat_the_bound() {
 }
 
 #[test]
+fn random_operator_nodes_keep_the_promises_and_never_beat_the_bound() {
+    check_workloads(Workload::Operator, 30);
+}
+
+#[test]
 fn random_fleets_keep_the_promises_and_never_beat_the_bound() {
     check_workloads(Workload::Fleet, 4);
+}
+
+#[test]
+fn node_that_uses_one_of_thirty_equal_peers_fails_for_its_idle_link() {
+    let scenario = "timeout = '40s'
+        chain = { blocks = 2000, body_size = { distribution = 'fixed', mean = '100kB' } }
+        node = { downlink = '30Mbit/s', config.max_peers = 1 }
+        peers = [{ count = 30, behavior = 'honest', bandwidth = '1Mbit/s' }]";
+    let report = run_scenario(toml::from_str(scenario).unwrap(), Duration::from_millis(2)).unwrap();
+    assert!(report.violation.as_ref().is_some_and(|it| it.starts_with("IdleLink")), "{report}");
 }

@@ -1,7 +1,9 @@
-//! The output of the `flood` and `spam` behaviors.
+//! The output of the `flood`, `spam` and `announce` behaviors.
 //!
 //! A node closes a connection at the first malformed byte, so one mixed stream would test little.
 //! Successive connections therefore use different attacks.
+
+use std::time::Duration;
 
 use chainsync_core::RequestId;
 use chainsync_core::wire::{
@@ -13,6 +15,11 @@ use super::view::View;
 use crate::chain::random::derive_seed;
 
 const PING_BATCH_LENGTH: usize = 1024;
+/// The length of a ping in the Bitcoin protocol, and of one range of a `Have` message.
+const BITCOIN_PING_LENGTH: u64 = 32;
+const HAVE_RANGE_LENGTH: u64 = 16;
+/// An `announce` peer sends at least ten messages a second, which keeps its rate steady.
+const ANNOUNCEMENTS_PER_SECOND: u64 = 10;
 const RANDOM_BYTES_LENGTH: usize = 64 * 1024;
 /// Well-formed outputs that [`Attack::Mixed`] sends before it turns to malformed ones.
 const MIXED_OUTPUT_COUNT: u64 = 4096;
@@ -48,12 +55,13 @@ pub(super) struct Flood {
     attack: Attack,
     seed: u64,
     output_count: u64,
+    announce_at: Duration,
 }
 
 impl Flood {
     pub(super) fn new(seed: u64, session_index: u64) -> Self {
         let attack = ATTACKS[(session_index % ATTACKS.len() as u64) as usize];
-        Self { attack, seed, output_count: 0 }
+        Self { attack, seed, output_count: 0, announce_at: Duration::ZERO }
     }
 
     /// Returns the index of the next output, and a height for it.
@@ -63,6 +71,33 @@ impl Flood {
         // Squaring favors the low heights that a syncing node already holds.
         let fraction = (derive_seed(self.seed, index) % 1024) as f64 / 1024.0;
         (index, (1 + (fraction.powi(2) * view.tip_height as f64) as u64).min(view.tip_height))
+    }
+
+    /// Returns the time of the next output of [`Flood::poll_announcement`].
+    pub(super) fn get_deadline(&self) -> Duration {
+        self.announce_at
+    }
+
+    /// Sends `Have` messages at `bytes_per_second`, or pings in a protocol without them.
+    pub(super) fn poll_announcement(
+        &mut self,
+        now: Duration,
+        view: &View<'_>,
+        bytes_per_second: u64,
+        has_have_message: bool,
+    ) -> Option<Output> {
+        if now < self.announce_at {
+            return None;
+        }
+        let item_length = if has_have_message { HAVE_RANGE_LENGTH } else { BITCOIN_PING_LENGTH };
+        let count = (bytes_per_second / ANNOUNCEMENTS_PER_SECOND / item_length)
+            .clamp(1, MAX_HAVE_RANGES as u64);
+        let interval = Duration::from_secs(count * item_length).div_f64(bytes_per_second as f64);
+        self.announce_at = self.announce_at.max(now.saturating_sub(interval)) + interval;
+        Some(match has_have_message {
+            true => Output::Message(create_announcement(self.draw_output(view).1, count as usize)),
+            false => Output::Pings(count as usize),
+        })
     }
 
     /// Creates an output that breaks no rule of the protocol, given the unanswered requests.
@@ -77,7 +112,7 @@ impl Flood {
                 create_request(view, RequestId(index / 4), height)
             }
             1 => Message::Claim(view.create_claim()),
-            2 => create_announcement(height),
+            2 => create_announcement(height, MAX_HAVE_RANGES),
             _ => return Output::Pings(PING_BATCH_LENGTH),
         })
     }
@@ -105,15 +140,15 @@ impl Flood {
             }
             (Attack::Mixed, 1) => Output::Message(create_request(view, id, height)),
             (Attack::Mixed, 2) => Output::Message(Message::Claim(view.create_claim())),
-            (Attack::Mixed, 3) => Output::Message(create_announcement(height)),
+            (Attack::Mixed, 3) => Output::Message(create_announcement(height, MAX_HAVE_RANGES)),
             (Attack::Mixed, 4) => create_payload(Content::Headers(headers)),
             (Attack::Mixed | Attack::Bodies, _) => create_payload(Content::Bodies(height..=height)),
         }
     }
 }
 
-fn create_announcement(first_height: u64) -> Message {
-    let heights = (first_height..).step_by(2).take(MAX_HAVE_RANGES);
+fn create_announcement(first_height: u64, range_count: usize) -> Message {
+    let heights = (first_height..).step_by(2).take(range_count);
     Message::Have(heights.map(|height| height..=height).collect())
 }
 

@@ -3,6 +3,7 @@
 mod fake_member;
 mod flood;
 mod hold_head;
+mod late_reply;
 mod output;
 mod own_branch;
 mod script;

@@ -56,6 +56,8 @@ pub struct Payload {
     pub corrupt_height: Option<u64>,
     /// The peer disconnects after this many bytes of the payload.
     pub truncated_length: Option<usize>,
+    /// After `truncated_length`, the peer sends nothing more and stays connected.
+    pub stays_open: bool,
     /// The payload is sent at no more than this many bytes per second.
     pub max_rate: Option<u64>,
 }
@@ -72,6 +74,7 @@ impl Payload {
             header_stride,
             corrupt_height: None,
             truncated_length: None,
+            stays_open: false,
             max_rate: None,
         }
     }

@@ -108,6 +108,20 @@ pub enum Behavior {
     Spam {},
     /// Sends all but the last byte of each body, as slowly as the node tolerates, then disconnects.
     Tarpit {},
+    /// Serves the honest chain, and sends announcements at a steady rate.
+    Announce {
+        /// Rate of each connection.
+        #[serde(default = "get_default_announce_rate")]
+        announce_rate: ByteRate,
+    },
+    /// Delivers every other body reply, and disconnects before the last byte of the rest.
+    BreakOff {
+        /// Whether it goes silent instead of disconnecting.
+        #[serde(default)]
+        stalls: bool,
+    },
+    /// Delivers every other body reply, and sends the rest once the node has given them up.
+    LateReply {},
     /// Poses as a syncing fleet member, and serves only the bodies that a node has announced.
     FakeMember {
         /// Whether it also announces the next bodies that no node has.
@@ -121,6 +135,10 @@ pub enum Behavior {
 
 fn get_default_drip_rate() -> ByteRate {
     ByteRate(20_000)
+}
+
+fn get_default_announce_rate() -> ByteRate {
+    ByteRate(1_900_000)
 }
 
 fn get_default_probability() -> f64 {
@@ -153,6 +171,9 @@ impl Behavior {
             Self::Drip { drip_rate } => {
                 ensure!(drip_rate.0 > 0, "drip_rate is {drip_rate}; set it to a positive rate");
                 Ok(())
+            }
+            Self::Announce { announce_rate } => {
+                check_range("announce_rate", announce_rate.0, 1, u32::MAX.into())
             }
             Self::Withhold { probability }
             | Self::NotFound { probability }

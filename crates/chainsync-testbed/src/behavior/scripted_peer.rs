@@ -29,6 +29,7 @@ pub struct ScriptedPeer {
     own_branch: Option<OwnBranch>,
     reorg_count: AtomicUsize,
     session_count: AtomicU64,
+    reply_count: AtomicU64,
     pub(super) timeout_estimate: Mutex<TimeoutEstimate>,
     pub(super) tarpit: Mutex<Tarpit>,
     /// The bodies that nodes have announced to a `fake-member` peer.
@@ -45,6 +46,7 @@ impl ScriptedPeer {
             own_branch: OwnBranch::build(tree, &script)?,
             reorg_count: AtomicUsize::new(0),
             session_count: AtomicU64::new(0),
+            reply_count: AtomicU64::new(0),
             timeout_estimate: Mutex::default(),
             tarpit: Mutex::default(),
             fleet_heights: Mutex::default(),
@@ -106,6 +108,11 @@ impl ScriptedPeer {
 
     pub(super) fn allocate_session_index(&self) -> u64 {
         self.session_count.fetch_add(1, Relaxed)
+    }
+
+    /// Counts a body reply on any connection. Returns `true` for every second one.
+    pub(super) fn count_alternate_reply(&self) -> bool {
+        self.reply_count.fetch_add(1, Relaxed) % 2 == 1
     }
 
     pub(super) fn get_view(&self, now: Duration) -> View<'_> {

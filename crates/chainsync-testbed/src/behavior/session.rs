@@ -13,6 +13,7 @@ use chainsync_core::{BlockHash, RequestId};
 use super::fake_member::{FakeMember, list_announced_heights};
 use super::flood::Flood;
 use super::hold_head::HoldState;
+use super::late_reply::LateReplies;
 use super::output::{Content, Output, Payload};
 use super::script::Behavior;
 use super::scripted_peer::ScriptedPeer;
@@ -54,6 +55,7 @@ pub struct Session {
     flood: Flood,
     fake_member: FakeMember,
     slow_reply: Option<SlowReply>,
+    late_replies: LateReplies,
     /// Requests that the peer has sent and that have no reply yet.
     unanswered_count: usize,
     /// When to send signatures next, if the run has signers.
@@ -77,6 +79,7 @@ impl Session {
             flood: Flood::new(seed, session_index),
             fake_member: FakeMember::default(),
             slow_reply: None,
+            late_replies: LateReplies::default(),
             unanswered_count: 0,
             signatures_at: peer.tree().plan().has_signers.then_some(Duration::ZERO),
         }
@@ -129,6 +132,7 @@ impl Session {
             self.peer.tarpit.lock().finish_reply(now, reply);
         }
         self.hold_state.handle_cancel(&mut self.peer.timeout_estimate.lock(), now, id);
+        self.late_replies.handle_cancel(id);
         let ignores_cancels =
             matches!(self.peer.get_behavior(now), Behavior::Silent {} | Behavior::Stall {});
         if let Some(index) = self.requests.iter().position(|request| request.id == id)
@@ -149,9 +153,13 @@ impl Session {
 
     /// Returns the next time at which output may appear without a new message.
     pub fn next_deadline(&self, now: Duration) -> Option<Duration> {
-        let is_member = matches!(self.peer.get_behavior(now), Behavior::FakeMember { .. });
-        let announce_at = is_member.then(|| self.fake_member.get_deadline());
+        let announce_at = match self.peer.get_behavior(now) {
+            Behavior::FakeMember { .. } => Some(self.fake_member.get_deadline()),
+            Behavior::Announce { .. } => Some(self.flood.get_deadline()),
+            _ => None,
+        };
         [
+            self.late_replies.get_deadline(),
             self.hold_state.get_deadline(),
             self.peer.find_next_change(now),
             announce_at,
@@ -190,6 +198,16 @@ impl Session {
             self.signatures_at = Some(now + SIGNATURE_INTERVAL);
             return Some(Output::Message(Message::Signatures(self.peer.create_signatures(now))));
         }
+        if let Behavior::Announce { announce_rate } = behavior
+            && let Some(output) = self.flood.poll_announcement(
+                now,
+                &self.peer.get_view(now),
+                announce_rate.0,
+                self.capabilities.answers_every_request,
+            )
+        {
+            return Some(output);
+        }
         let output =
             self.poll_reply(now, behavior).or_else(|| self.poll_unsolicited(now, behavior))?;
         if let Output::Message(Message::GetBodies { .. } | Message::GetHeaders { .. }) = output {
@@ -219,6 +237,9 @@ impl Session {
     fn poll_reply(&mut self, now: Duration, behavior: Behavior) -> Option<Output> {
         if let Some(id) = self.cancelled_ids.pop_front() {
             return Some(Output::Message(Message::NotFound(id)));
+        }
+        if let Some(payload) = self.late_replies.poll_reply(now) {
+            return Some(Output::Payload(payload));
         }
         loop {
             if behavior == (Behavior::HoldHead {}) && self.is_front_held(now) {
@@ -364,6 +385,14 @@ impl Session {
                     derive_fraction(seed, *height) < probability
                         && branch.get_body_length(*height) > 0
                 });
+            }
+            Behavior::BreakOff { stalls } if self.peer.count_alternate_reply() => {
+                payload.truncated_length = payload.compute_length().checked_sub(1);
+                payload.stays_open = stalls;
+            }
+            Behavior::LateReply {} if self.peer.count_alternate_reply() => {
+                self.late_replies.withhold_reply(now, payload);
+                return None;
             }
             Behavior::Truncate { probability } => {
                 let length = payload.compute_length();

@@ -488,3 +488,43 @@ fn fake_member_serves_only_what_the_fleet_has() {
     assert!(matches!(client.poll_message(), Message::Importers(list) if list.len() == 3));
     assert_eq!(client.select_heights(|_, output| output.is_some()), [3, 4, 9]);
 }
+
+#[test]
+fn break_off_omits_the_last_byte_of_every_second_reply_across_connections() {
+    for (keys, expected_stays_open) in [("", false), (", stalls = true", true)] {
+        let mut client =
+            Client::new(ProtocolKind::Native, &format!("behavior = 'break-off'{keys}"));
+        assert_eq!(get_payload(client.request_body(1)).truncated_length, None);
+        client.session = Session::new(&client.peer, client.now);
+        let payload = get_payload(client.request_body(2));
+        assert_eq!(payload.truncated_length, Some(payload.compute_length() - 1));
+        assert_eq!(payload.stays_open, expected_stays_open);
+    }
+}
+
+#[test]
+fn late_reply_sends_every_second_reply_after_a_cancel_or_a_delay() {
+    let mut client = Client::new(ProtocolKind::Native, "behavior = 'late-reply'");
+    (1..=4).for_each(|height| client.send_body_request(height));
+    assert_eq!(client.drain_payloads(), [1, 3]);
+    client.session.handle_message(client.now, Message::Cancel(RequestId(4)));
+    assert_eq!(client.drain_payloads(), [4]);
+    client.now = client.session.next_deadline(client.now).unwrap();
+    assert_eq!((client.now, client.drain_payloads()), (Duration::from_secs(3), vec![2]));
+}
+
+#[test]
+fn announce_keeps_its_rate_on_both_protocols() {
+    for protocol in PROTOCOLS {
+        let mut client = Client::new(protocol, "behavior = 'announce', announce_rate = '320kB/s'");
+        let mut bytes = 0;
+        while client.now < Duration::from_secs(10) {
+            match client.poll_output() {
+                Some(Output::Message(Message::Have(ranges))) => bytes += 16 * ranges.len(),
+                Some(Output::Pings(count)) => bytes += 32 * count,
+                _ => client.now = client.session.next_deadline(client.now).unwrap(),
+            }
+        }
+        assert!(bytes.abs_diff(3_200_000) < 40_000, "{protocol:?}: {bytes}");
+    }
+}

@@ -42,6 +42,8 @@ pub enum Distribution {
     Ramp,
     /// A run of empty bodies, then only bodies of `max` bytes; the split gives `mean`.
     Step,
+    /// Like Bitcoin's: near-empty for a tenth of the chain, then growing to 3 times `mean`.
+    Mainnet,
 }
 
 /// The lengths of bodies.
@@ -52,7 +54,8 @@ pub struct BodySize {
     pub distribution: Distribution,
     /// Mean length.
     pub mean: ByteSize,
-    /// The chain's limit. Default: `mean` for `fixed`, twice that for `ramp`, otherwise 8 times.
+    /// The chain's limit. Default: `mean` for `fixed`, twice that for `ramp`, 3 times for
+    /// `mainnet`, otherwise 8 times.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max: Option<ByteSize>,
 }
@@ -121,6 +124,7 @@ impl ChainDescription {
         let factor = match self.body_size.distribution {
             Distribution::Fixed => 1,
             Distribution::Ramp => 2,
+            Distribution::Mainnet => 3,
             Distribution::Lognormal | Distribution::Step => 8,
         };
         let default = self.body_size.mean.0.saturating_mul(factor);
@@ -191,6 +195,11 @@ impl ChainDescription {
             self.body_size.distribution != Distribution::Ramp || mean.0 * 2 <= max.0,
             "chain.body_size.mean is {mean}, and a ramp rises to twice that, above max = {max}; \
              lower mean or raise max"
+        );
+        ensure!(
+            self.body_size.distribution != Distribution::Mainnet || mean.0 * 3 <= max.0,
+            "chain.body_size.mean is {mean}, and mainnet rises to three times that, above max = \
+             {max}; lower mean or raise max"
         );
         Ok(())
     }

@@ -8,6 +8,11 @@ use super::random::derive_fraction;
 /// Least length of a drawn body: enough random bytes to make all bodies distinct.
 pub(super) const NEAR_EMPTY_LENGTH: u64 = 16;
 
+/// Points on a curve like that of Bitcoin's block sizes: the fraction of the chain's height, and
+/// the length as a multiple of the mean. Growth between two points is exponential.
+const MAINNET_POINTS: [(f64, f64); 5] =
+    [(0.0, 0.0003), (0.11, 0.001), (0.22, 0.14), (0.45, 1.12), (1.0, 2.24)];
+
 /// A distribution with its parameters solved.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum BodyLengths {
@@ -15,6 +20,7 @@ pub(super) enum BodyLengths {
     Lognormal { median: f64, max: u64 },
     Ramp { max: u64, last_height: u64 },
     Step { max: u64, last_empty_height: u64 },
+    Mainnet { mean: u64, last_height: u64 },
 }
 
 impl BodyLengths {
@@ -26,6 +32,7 @@ impl BodyLengths {
             _ if mean == max => Self::Fixed(mean),
             Distribution::Lognormal => Self::Lognormal { median: solve_median(mean, max), max },
             Distribution::Ramp => Self::Ramp { max: 2 * mean, last_height: blocks },
+            Distribution::Mainnet => Self::Mainnet { mean, last_height: blocks },
             Distribution::Step => {
                 Self::Step { max, last_empty_height: blocks - (blocks * mean).div_ceil(max) }
             }
@@ -47,6 +54,14 @@ impl BodyLengths {
             }
             Self::Step { last_empty_height, .. } if height <= last_empty_height => 0,
             Self::Step { max, .. } => max,
+            Self::Mainnet { mean, last_height } => {
+                let position = (height as f64 / last_height as f64).min(1.0);
+                let index = MAINNET_POINTS.partition_point(|point| point.0 < position).max(1);
+                let [(start, low), (end, high)] = [index - 1, index].map(|it| MAINNET_POINTS[it]);
+                let factor = low * (high / low).powf((position - start) / (end - start));
+                let jitter = 0.6 + 0.8 * derive_fraction(!seed, height);
+                ((mean as f64 * factor * jitter) as u64).max(NEAR_EMPTY_LENGTH).min(3 * mean)
+            }
         }
     }
 }

@@ -90,6 +90,7 @@ fn each_distribution_has_the_stated_mean_and_max() {
         (Distribution::Lognormal, 1_200_000),
         (Distribution::Ramp, 2_000_000),
         (Distribution::Step, 8_000_000),
+        (Distribution::Mainnet, 3_000_000),
     ];
     for (distribution, max) in cases {
         let body_size =

@@ -1,6 +1,7 @@
 //! The promise checker: a pure function from what was observed to the promises that were broken.
 
 mod block_tree;
+mod idle_link;
 mod outcome;
 mod record;
 #[cfg(test)]
@@ -10,6 +11,7 @@ mod timing;
 use rayon::prelude::*;
 use serde::Serialize;
 
+pub use idle_link::{LinkSample, find_idle_link};
 pub use outcome::{find_tip_time, is_stalled};
 pub use record::{
     BodyObservation, HeaderObservation, HonestChain, NodeCounters, NodeRecord, NodeStatus, Sample,
@@ -44,6 +46,8 @@ pub enum Rule {
     LateFirstCommit,
     /// A later gap exceeded [`MAX_COMMIT_GAP_SECONDS`].
     CommitGap,
+    /// The link was idle while honest peers had missing blocks; see [`find_idle_link`].
+    IdleLink,
     /// An honest peer was banned or no longer dialed.
     HonestPeerBanned,
     /// The node exited by itself, or did not stop cleanly on SIGTERM.
@@ -82,6 +86,27 @@ pub fn check_node(node: usize, record: &NodeRecord, chain: &dyn HonestChain) -> 
         Some(Violation { node, rule, evidence: evidence? })
     };
     results.into_iter().filter_map(build).collect()
+}
+
+/// Applies [`Rule::IdleLink`] to a node that must commit `target_height`, given the `supply` of
+/// [`find_idle_link`].
+pub fn check_link(
+    node: usize,
+    record: &NodeRecord,
+    chain: &dyn HonestChain,
+    target_height: u64,
+    supply: &[(f64, f64)],
+) -> Option<Violation> {
+    let sum_bytes = |height: u64| chain.sum_body_bytes(0, height.min(target_height)).unwrap_or(0);
+    let convert = |Sample { seconds, status, .. }: &Sample| LinkSample {
+        seconds: *seconds,
+        received_bytes: status.counters.header_bytes + status.counters.body_bytes,
+        height_sum: status.header_height + status.downloaded_height,
+        missing_bytes: sum_bytes(target_height).saturating_sub(sum_bytes(status.downloaded_height)),
+    };
+    let samples: Vec<_> = record.samples.iter().map(convert).collect();
+    let evidence = find_idle_link(&samples, supply)?;
+    Some(Violation { node, rule: Rule::IdleLink, evidence })
 }
 
 fn find_height_regression(record: &NodeRecord) -> Option<String> {

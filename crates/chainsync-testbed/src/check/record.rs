@@ -29,6 +29,10 @@ pub struct NodeStatus {
 /// The node's own totals since its latest start.
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
 pub struct NodeCounters {
+    /// Header payload bytes received.
+    pub header_bytes: u64,
+    /// Body payload bytes received.
+    pub body_bytes: u64,
     /// Stored headers and bodies that were found corrupt and fetched again.
     pub repairs: u64,
 }

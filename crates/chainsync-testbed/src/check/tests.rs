@@ -255,3 +255,14 @@ fn stall_needs_a_reason_for_ten_seconds_on_end() {
     samples[1].status.stall_reason = None;
     assert!(!is_stalled(&samples));
 }
+
+#[test]
+fn steady_commits_on_an_idle_link_are_a_violation() {
+    let mut record = build_record(&[(0.0, 0), (10.0, 1), (20.0, 2), (30.0, 3), (40.0, 4)]);
+    for sample in &mut record.samples {
+        sample.status.counters.body_bytes = 1000 * sample.status.committed_height;
+    }
+    let find_rule =
+        |rate| check_link(0, &record, &FakeChain, 100, &[(0.0, rate)]).map(|it| it.rule);
+    assert_eq!([900.0, 1100.0].map(find_rule), [None, Some(Rule::IdleLink)]);
+}

@@ -193,8 +193,13 @@ impl Connection<'_> {
     /// Starts the next frame unless one is unfinished. Returns whether there are bytes to send.
     fn fill_outbox(&mut self, elapsed: Duration) -> io::Result<bool> {
         while self.outbox.is_empty() {
-            if self.outbox.payload().is_some_and(|payload| payload.truncated_length.is_some()) {
-                return Err(io::ErrorKind::ConnectionAborted.into());
+            if let Some(payload) = self.outbox.payload().filter(|it| it.truncated_length.is_some())
+            {
+                return if payload.stays_open {
+                    Ok(false)
+                } else {
+                    Err(io::ErrorKind::ConnectionAborted.into())
+                };
             } else if !self.codec_output.is_empty() {
                 self.outbox.load_bytes(&mut self.codec_output);
             } else if self.is_ready

@@ -12,7 +12,9 @@ use serde::Serialize;
 pub use assertions::Assertions;
 pub use figures::Figures;
 
-use crate::check::{HonestChain, NodeRecord, Sample, Violation, check_node, compute_percentile};
+use crate::check::{
+    HonestChain, NodeRecord, Sample, Violation, check_link, check_node, compute_percentile,
+};
 use crate::scenario::{Action, Host, Outcome, Plan, Step};
 
 /// No node can beat the bound; the margin is for the burst of a token bucket.
@@ -148,7 +150,13 @@ impl Report {
         let summarize = |select: fn(&Figures) -> f64| {
             Percentiles::compute(nodes.iter().map(|node| select(&node.figures)))
         };
-        let checks = records().enumerate().map(|(index, record)| check_node(index, record, chain));
+        let description = &plan.scenario.chain;
+        let target_height = description.blocks.saturating_sub(description.confirmation_depth);
+        let checks = records().enumerate().map(|(index, record)| {
+            let supply = plan.list_supply_rates(index, steps);
+            let idle_link = check_link(index, record, chain, target_height, &supply);
+            check_node(index, record, chain).into_iter().chain(idle_link)
+        });
         let mut report = Self {
             seed: plan.scenario.seed,
             expect: plan.scenario.expect,

@@ -219,11 +219,12 @@ impl Layout<'_> {
                     self.plan.format_peer_address(*host, self.get_link_address(node, *host))
                 })
                 .collect(),
-            listen_address: Some(self.get_address(Host::Node(node), NODE_PORT)),
+            listen_address: Some(self.get_address(Host::Node(node), NODE_PORT))
+                .filter(|_| scenario.node.listens),
             native_listen_address: self
                 .plan
                 .list_hosts()
-                .filter(|host| *host != Host::Node(node))
+                .filter(|host| scenario.node.listens && *host != Host::Node(node))
                 .map(|host| self.get_listen_address(node, host))
                 .find(|address| address.port() == NATIVE_PORT),
             api_address: Some(self.get_api_address(node)),

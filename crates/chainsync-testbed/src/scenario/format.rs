@@ -92,6 +92,8 @@ pub struct NodeSettings {
     pub peer_count: Option<usize>,
     /// If false, the peer list has the order of the scenario.
     pub shuffle_peers: bool,
+    /// If false, the node has no listener, and so serves nobody.
+    pub listens: bool,
     /// What nodes speak to each other.
     pub protocol: wire::ProtocolKind,
     /// Round trip between nodes.
@@ -136,6 +138,7 @@ impl Default for NodeSettings {
             count: 1,
             peer_count: None,
             shuffle_peers: true,
+            listens: true,
             protocol: wire::ProtocolKind::Native,
             latency: TimeSpan::default(),
             memory_budget: ByteSize(2_000_000_000),

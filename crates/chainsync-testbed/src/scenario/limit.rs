@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use chainsync_core::wire::MAX_HEADER_COUNT;
+use chainsync_core::wire::{self, MAX_HEADER_COUNT};
 
 use super::{Action, Conditions, Host, PeerGroup, Plan, Step};
 use crate::behavior::Behavior;
@@ -56,7 +56,9 @@ impl Plan {
         disk_rate: Option<u64>,
     ) -> f64 {
         let round_trip_count = HANDSHAKE_ROUND_TRIP_COUNT + self.count_serial_header_requests();
-        let header_seconds = (self.find_min_round_trip() * round_trip_count).as_secs_f64();
+        // A peer that serves no valid body may still serve headers.
+        let round_trip = self.peers.iter().map(|peer| peer.latency).min().unwrap_or_default();
+        let header_seconds = (round_trip * round_trip_count).as_secs_f64();
         self.integrate_rates(Model::Tight, node, bytes as f64, steps, disk_rate).max(header_seconds)
     }
 
@@ -70,13 +72,27 @@ impl Plan {
     /// Without skeletons, a request needs the last hash of the reply before it, or a checkpoint.
     fn count_serial_header_requests(&self) -> u32 {
         let (scenario, anchor_height) = (&self.scenario, self.scenario.get_anchor_height());
+        let has_skeletons = scenario.chain.protocol == ProtocolKind::Native
+            || scenario.peers.iter().any(|group| group.protocol == wire::ProtocolKind::Native);
         let header_count = match scenario.node.anchor {
-            _ if scenario.chain.protocol == ProtocolKind::Native => 0,
+            _ if has_skeletons => 0,
             AnchorKind::MinWork => scenario.chain.blocks,
             AnchorKind::Checkpoint => anchor_height.max(scenario.chain.blocks - anchor_height),
             _ => scenario.chain.blocks - anchor_height,
         };
         header_count.div_ceil(MAX_HEADER_COUNT.into()) as u32
+    }
+
+    /// Returns the times at which a rate may change, in ascending order from zero.
+    pub(super) fn list_change_times(&self, steps: &[Step]) -> Vec<Duration> {
+        let groups = self.scenario.peers.iter();
+        let changes = groups.flat_map(|group| [group.honest_until, group.start_at]).flatten();
+        let mut times: Vec<Duration> = changes.map(|time| time.0).collect();
+        times.extend(steps.iter().map(|step| step.time));
+        times.extend([Duration::ZERO, self.find_min_round_trip() * HANDSHAKE_ROUND_TRIP_COUNT]);
+        times.sort();
+        times.dedup();
+        times
     }
 
     fn integrate_rates(
@@ -87,14 +103,7 @@ impl Plan {
         steps: &[Step],
         disk_rate: Option<u64>,
     ) -> f64 {
-        let groups = self.scenario.peers.iter();
-        let changes = groups.flat_map(|group| [group.honest_until, group.start_at]).flatten();
-        let mut times: Vec<Duration> = changes.map(|time| time.0).collect();
-        times.extend(steps.iter().map(|step| step.time));
-        times.extend([Duration::ZERO, self.find_min_round_trip() * HANDSHAKE_ROUND_TRIP_COUNT]);
-        times.sort();
-        times.dedup();
-
+        let times = self.list_change_times(steps);
         let mut conditions = Conditions::new(self);
         let (mut undownloaded, mut unexecuted) = (bytes, bytes);
         for (index, start) in times.iter().enumerate() {

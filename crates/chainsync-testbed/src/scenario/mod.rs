@@ -5,6 +5,7 @@ mod format;
 mod limit;
 mod plan;
 mod protocol;
+mod supply;
 mod tcp;
 #[cfg(test)]
 pub(crate) mod tests;

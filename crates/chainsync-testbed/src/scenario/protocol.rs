@@ -34,6 +34,7 @@ impl Scenario {
         match size.distribution {
             _ if max == requested_max => {}
             Distribution::Ramp | Distribution::Step => size.mean.0 = size.mean.0.min(max / 2),
+            Distribution::Mainnet => size.mean.0 = size.mean.0.min(max / 3),
             _ if size.mean.0 < max => {}
             _ => (size.distribution, size.mean.0) = (Distribution::Fixed, max),
         }

@@ -262,6 +262,32 @@ fn tight_limit_adds_outages_round_trips_and_the_budget() {
 }
 
 #[test]
+fn tight_limit_has_no_serial_headers_with_a_native_peer_and_takes_the_nearest_header_source() {
+    let distant = "{ behavior = 'honest', bandwidth = '100B/s', latency = '1s' }";
+    let native =
+        "{ behavior = 'honest', bandwidth = '100B/s', latency = '1s', protocol = 'native' }";
+    let with_stall = format!("{distant}, {{ behavior = 'stall', latency = '500ms' }}");
+    for (peers, expected) in [(native, 13.0), (&with_stall, 26.5)] {
+        let mut plan = build_plan(peers, "");
+        plan.scenario.chain.protocol = ProtocolKind::Bitcoin;
+        plan.scenario.chain.blocks = 100_000;
+        assert_eq!(plan.compute_tight_limit_seconds(0, 1000, &[], None), expected, "{peers}");
+    }
+}
+
+#[test]
+fn supply_counts_only_online_honest_peers_with_every_block() {
+    let peers = format!(
+        "{HONEST}, {{ behavior = 'withhold' }}, {{ behavior = 'honest', last_height = 5 }}"
+    );
+    let keys = "node.downlink = '80B/s'
+        events = [{ at = '2s', action = 'kill', target = 'honest', count = 1, duration = '3s' }]";
+    let plan = build_plan(&peers, keys);
+    let rates = plan.list_supply_rates(0, &list_steps(&plan, 300));
+    assert_eq!(rates, [(0.0, 80.0), (2.0, 50.0), (5.0, 80.0)]);
+}
+
+#[test]
 fn site_partition_suspends_the_progress_promise_only_in_that_site() {
     let keys = "node.count = 6\nsites.count = 3
         events = [{ at = '1s', action = 'partition', target = 'site-1' }]";

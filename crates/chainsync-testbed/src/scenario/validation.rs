@@ -76,6 +76,10 @@ impl Scenario {
             "node.old_count is {}; set it to at most node.count",
             node.old_count
         );
+        ensure!(
+            node.listens || (node.count == 1 && self.peers.iter().all(|group| !group.inbound)),
+            "node.listens is false; a fleet and inbound peers need it to be true"
+        );
         ensure!(node.cores != Some(0), "node.cores is 0; set it to at least 1");
         let (height, blocks) = (self.get_anchor_height(), self.chain.blocks);
         ensure!(
