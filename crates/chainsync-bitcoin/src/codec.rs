@@ -516,6 +516,7 @@ impl Codec for BitcoinCodec {
             | Message::GetBodies { .. }
             | Message::BodyLengths { .. }
             | Message::AcceptCompression(_)
+            | Message::Subflow(_)
             | Message::Compressed { .. }
             | Message::Cancel(_) => None,
         };

@@ -40,6 +40,8 @@ pub struct Config {
     pub max_outbound_connections: usize,
     /// Most inbound connections.
     pub max_inbound_peers: usize,
+    /// Most subflows that the node opens to all its peers, and most that it accepts.
+    pub max_subflows: usize,
     /// Most body bytes on disk above the executed height, besides the next run.
     pub staging_quota: u64,
     /// Bytes of unproven headers on disk that peers share. Each peer may also use an equal part
@@ -77,6 +79,7 @@ impl Config {
             max_peers: 50,
             max_outbound_connections: usize::MAX,
             max_inbound_peers: 100,
+            max_subflows: 512,
             staging_quota: 4_000_000_000,
             header_spool_quota: 6_000_000_000,
             retain_blocks: None,

@@ -36,6 +36,8 @@ pub const MAX_IMPORTER_COUNT: usize = 36;
 pub const MAX_ANNOUNCED_TRANSACTION_COUNT: usize = 32;
 /// Most bytes in one [`TransactionMessage::Part`] between members.
 pub const MAX_TRANSACTION_PART_LENGTH: usize = 1024;
+/// Most subflows of one connection.
+pub const MAX_SUBFLOW_COUNT: usize = 32;
 /// Most blocks in one body request.
 pub const MAX_RUN_COUNT: u32 = 1024;
 /// Most body bytes in a request for more than one block.
@@ -76,7 +78,30 @@ bitflags::bitflags! {
         /// Listed by a node that has a fleet key. A connection has it once both ends have proved
         /// the same key.
         const MEMBERSHIP = 1 << 6;
+        /// [`Message::Subflow`].
+        const SUBFLOWS = 1 << 7;
     }
+}
+
+/// A random value that lets one TCP connection join as a subflow.
+pub type SubflowToken = [u8; 16];
+
+/// A step in opening or closing subflows. They carry payloads from the listener to the dialer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SubflowMessage {
+    /// The dialer asks for this many subflows in all.
+    Request(u8),
+    /// The listener allows one more subflow.
+    Offer {
+        /// Names the subflow in mappings.
+        id: u32,
+        /// What the dialer sends on the new TCP connection.
+        token: SubflowToken,
+    },
+    /// The dialer has joined the subflow with this id, so the listener may send on it.
+    Confirm(u32),
+    /// Whether the bytes of the listener's later payloads are on subflows.
+    MapPayloads(bool),
 }
 
 /// What a protocol can express.
@@ -275,6 +300,8 @@ pub enum Message {
     Addresses(Vec<SocketAddr>),
     /// Whether the replies to the sender's later body requests may be compressed. Initially not.
     AcceptCompression(bool),
+    /// Manages the further TCP connections that carry payload bytes.
+    Subflow(SubflowMessage),
     /// The next payload is a Zstandard frame.
     Compressed {
         /// Id of the request.

@@ -5,7 +5,8 @@ use chainsync_core::wire::{
     BlockReference, Claim, Heartbeat, HeartbeatTime, Importer, MAX_ANNOUNCED_TRANSACTION_COUNT,
     MAX_HAVE_RANGES, MAX_HEADER_COUNT, MAX_HEARTBEAT_COUNT, MAX_IMPORTER_COUNT, MAX_LOCATOR_LENGTH,
     MAX_PARTIAL_BODY_COUNT, MAX_RUN_COUNT, MAX_SIGNATURE_COUNT, MAX_SKELETON_LENGTH,
-    MAX_TRANSACTION_PART_LENGTH, Message, SignerState, SourceAccess, TransactionMessage, WireError,
+    MAX_TRANSACTION_PART_LENGTH, Message, SignerState, SourceAccess, SubflowMessage,
+    TransactionMessage, WireError,
 };
 use chainsync_core::{BlockHash, BlockId, BlockSignature, PublicKey, RequestId, Work};
 
@@ -44,6 +45,10 @@ pub(crate) mod frame_type {
     pub(crate) const TRANSACTION_PART: u8 = 23;
     pub(crate) const IMPORTERS: u8 = 24;
     pub(crate) const BODY_LENGTHS: u8 = 32;
+    pub(crate) const REQUEST_SUBFLOWS: u8 = 36;
+    pub(crate) const OFFER_SUBFLOW: u8 = 37;
+    pub(crate) const CONFIRM_SUBFLOW: u8 = 38;
+    pub(crate) const MAP_PAYLOADS: u8 = 39;
 }
 
 /// Appends one frame to a buffer.
@@ -146,6 +151,23 @@ fn start_transaction_frame<'a>(
     }
 }
 
+fn start_subflow_frame(message: SubflowMessage, output: &mut Vec<u8>) -> FrameWriter<'_> {
+    match message {
+        SubflowMessage::Request(count) => {
+            FrameWriter::new(output, frame_type::REQUEST_SUBFLOWS).put_bytes(&[count])
+        }
+        SubflowMessage::Offer { id, token } => {
+            FrameWriter::new(output, frame_type::OFFER_SUBFLOW).put_u32(id).put_bytes(&token)
+        }
+        SubflowMessage::Confirm(id) => {
+            FrameWriter::new(output, frame_type::CONFIRM_SUBFLOW).put_u32(id)
+        }
+        SubflowMessage::MapPayloads(is_mapped) => {
+            FrameWriter::new(output, frame_type::MAP_PAYLOADS).put_bytes(&[u8::from(is_mapped)])
+        }
+    }
+}
+
 pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
     let writer = match message {
         Message::GetAddresses | Message::Addresses(_) => return,
@@ -202,6 +224,7 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
                 writer.put_u64(*height).put_bytes(&mask.to_le_bytes())
             }),
         Message::Transaction(message) => start_transaction_frame(message, output),
+        Message::Subflow(message) => start_subflow_frame(*message, output),
         Message::Cancel(id) => FrameWriter::new(output, frame_type::CANCEL).put_u64(id.0),
         Message::NotFound(id) => FrameWriter::new(output, frame_type::NOT_FOUND).put_u64(id.0),
         Message::Busy(id) => FrameWriter::new(output, frame_type::BUSY).put_u64(id.0),
@@ -370,6 +393,21 @@ impl<'a> FrameReader<'a> {
         })
     }
 
+    fn read_subflow_message(&mut self) -> Result<Option<SubflowMessage>, WireError> {
+        Ok(Some(match self.frame_type {
+            frame_type::REQUEST_SUBFLOWS => SubflowMessage::Request(self.read_array::<1>()?[0]),
+            frame_type::OFFER_SUBFLOW => SubflowMessage::Offer {
+                id: u32::from_le_bytes(self.read_array()?),
+                token: self.read_array()?,
+            },
+            frame_type::CONFIRM_SUBFLOW => {
+                SubflowMessage::Confirm(u32::from_le_bytes(self.read_array()?))
+            }
+            frame_type::MAP_PAYLOADS => SubflowMessage::MapPayloads(self.read_array::<1>()? != [0]),
+            _ => return Ok(None),
+        }))
+    }
+
     /// Returns `None` if the frame type is not that of a [`Message`].
     pub(crate) fn read_message(&mut self) -> Result<Option<Message>, WireError> {
         Ok(Some(match self.frame_type {
@@ -441,7 +479,7 @@ impl<'a> FrameReader<'a> {
             frame_type::CANCEL => Message::Cancel(self.read_id()?),
             frame_type::NOT_FOUND => Message::NotFound(self.read_id()?),
             frame_type::BUSY => Message::Busy(self.read_id()?),
-            _ => return Ok(None),
+            _ => return Ok(self.read_subflow_message()?.map(Message::Subflow)),
         }))
     }
 }

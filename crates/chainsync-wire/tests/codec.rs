@@ -4,7 +4,7 @@ use chainsync_bitcoin::{BitcoinChain, Preset};
 use chainsync_core::codec_harness::{Endpoint, Received, fuzz_stream};
 use chainsync_core::wire::{
     BlockReference, Claim, Decoded, Features, HeartbeatTime, Hello, Importer, Message, PayloadKind,
-    Protocol, SignerState, SourceAccess, TransactionMessage, WireError,
+    Protocol, SignerState, SourceAccess, SubflowMessage, TransactionMessage, WireError,
 };
 use chainsync_core::{BlockHash, BlockId, FleetKeys, RequestId, SigningKey, Work};
 use chainsync_native::{ChainSpec, HEADER_LENGTH, NativeChain};
@@ -74,6 +74,10 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
         Message::Heartbeats(vec![key.sign_heartbeat(last.hash, time, state); get_length(5)]),
         Message::BodyLengths { id, lengths: vec![rng.random(); get_length(1024).max(2)] },
         Message::AcceptCompression(rng.random()),
+        Message::Subflow(SubflowMessage::Request(rng.random())),
+        Message::Subflow(SubflowMessage::Offer { id: rng.random(), token: rng.random() }),
+        Message::Subflow(SubflowMessage::Confirm(rng.random())),
+        Message::Subflow(SubflowMessage::MapPayloads(rng.random())),
         Message::Compressed { id, expanded_length: rng.random() },
         Message::Importers(vec![
             Importer {

@@ -23,6 +23,8 @@ pub struct Incoming<B> {
     pub expanded_length: usize,
     /// The driver advances this, up to `length`.
     pub received: usize,
+    /// Whether the stream has mappings in place of the bytes, which are on subflows.
+    pub is_mapped: bool,
     /// `None` if the bytes are discarded.
     pub target: Option<Target<B>>,
     /// The value of `received` in the last [`Event::Progress`].
@@ -32,7 +34,15 @@ pub struct Incoming<B> {
 impl<B> Incoming<B> {
     pub(super) fn new(id: Option<RequestId>, length: usize, request: Option<Request>) -> Self {
         let target = request.map(|request| Target { buffer: None, request });
-        Self { id, length, expanded_length: length, received: 0, target, reported: 0 }
+        Self {
+            id,
+            length,
+            expanded_length: length,
+            received: 0,
+            is_mapped: false,
+            target,
+            reported: 0,
+        }
     }
 
     /// Returns the number of bytes that have yet to arrive.

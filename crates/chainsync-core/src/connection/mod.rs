@@ -25,7 +25,9 @@ use self::transactions::TransactionQueue;
 pub use self::uplink::{LoadKind, Uplink};
 use crate::pieces::{AssemblyIndex, BodyPart, BodyScope};
 use crate::serve::Reply;
-use crate::wire::{Capabilities, Codec, Hello, MAX_RUN_BYTES, Message, PayloadKind, Protocol};
+use crate::wire::{
+    Capabilities, Codec, Hello, MAX_RUN_BYTES, Message, PayloadKind, Protocol, SubflowMessage,
+};
 use crate::{
     BodyRequest, Budget, Chain, DisconnectCause, Event, HeaderRequest, Memory, PeerId, RequestId,
     Reservation,
@@ -123,6 +125,9 @@ pub struct Connection<B, P> {
     expansion: Option<(RequestId, u32)>,
     /// The last [`Message::AcceptCompression`] that was sent. The first is always `true`.
     accepts_compression: Option<bool>,
+    /// The last [`SubflowMessage::MapPayloads`].
+    is_input_mapped: bool,
+    subflow_message: Option<SubflowMessage>,
     /// Whether the handshake offered bodies. If not, every request gets an empty reply.
     is_serving: bool,
     server: ServeQueue<P>,
@@ -161,6 +166,8 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             length_table: None,
             expansion: None,
             accepts_compression: None,
+            is_input_mapped: false,
+            subflow_message: None,
             is_serving: hello.claim.first_body_height != u64::MAX,
             blocked_request: None,
             transactions: TransactionQueue::default(),

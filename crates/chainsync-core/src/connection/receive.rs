@@ -6,7 +6,9 @@ use super::requests::{ExpectedReply, Pending, UnknownId};
 use super::serve_queue::Refusal;
 use super::{Connection, ConnectionResult, Encoding, Incoming, Request};
 use crate::serve::Reply;
-use crate::wire::{Claim, Decoded, MAX_CONTROL_LENGTH, MAX_RUN_BYTES, Message, PayloadKind};
+use crate::wire::{
+    Claim, Decoded, MAX_CONTROL_LENGTH, MAX_RUN_BYTES, Message, PayloadKind, SubflowMessage,
+};
 use crate::{BodyRequest, ConnectionInfo, DisconnectCause, Event, RequestId};
 
 /// A longer message needs a reservation of its own while it waits for the coordinator.
@@ -79,7 +81,10 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         match decoded {
             Decoded::Ready { nonce, claim } => self.finish_handshake(now, nonce, claim)?,
             Decoded::Message(message) => self.handle_message(now, message, consumed_length)?,
-            Decoded::Payload { id, kind, length } => self.start_payload(id, kind, length)?,
+            Decoded::Payload { id, kind, length } => {
+                self.start_payload(id, kind, length)?;
+                self.incoming.iter_mut().for_each(|it| it.is_mapped = self.is_input_mapped);
+            }
             Decoded::Skip { length } => self.skip_input(consumed_length, length),
         }
         Ok(Some(consumed_length))
@@ -89,6 +94,18 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
     pub fn skip_input(&mut self, consumed_length: usize, remaining_length: usize) {
         self.limiter.charge(consumed_length + remaining_length);
         self.incoming = (remaining_length > 0).then(|| Incoming::new(None, remaining_length, None));
+    }
+
+    /// Returns the message of the last [`Connection::decode`] if it concerns the driver's subflows.
+    pub fn take_subflow_message(&mut self) -> Option<SubflowMessage> {
+        self.subflow_message.take()
+    }
+
+    /// Charges for a mapping of `consumed_length` bytes, unless its `mapped_length` pays for it.
+    pub fn record_mapping(&mut self, consumed_length: usize, mapped_length: usize) {
+        if mapped_length < MAX_SMALL_MESSAGE_BYTES {
+            self.limiter.charge(consumed_length);
+        }
     }
 
     /// Queues an [`Event::Progress`] for the reply that is arriving.
@@ -234,6 +251,13 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
                 if self.accepts_compression.is_none() || previous.is_some() {
                     let reason = "compression notice is repeated or was never accepted";
                     return Err(DisconnectCause::Violation(reason.into()));
+                }
+            }
+            Message::Subflow(message) => {
+                self.limiter.charge(length);
+                match message {
+                    SubflowMessage::MapPayloads(is_mapped) => self.is_input_mapped = is_mapped,
+                    message => self.subflow_message = Some(message),
                 }
             }
             Message::Cancel(id) => {

@@ -159,6 +159,7 @@ impl<S: Storage> Coordinator<S> {
             | Message::Transaction(_)
             | Message::BodyLengths { .. }
             | Message::AcceptCompression(_)
+            | Message::Subflow(_)
             | Message::Compressed { .. }
             | Message::Cancel(_) => {}
         }
