@@ -3,7 +3,7 @@
 //! Checkpoints, signatures and the work rule set it, none of which sees a peer. The hold can only
 //! delay it.
 
-use crate::hold::{Challenge, Hold, HoldInput};
+use crate::hold::{Hold, HoldInput};
 use crate::meter::Seconds;
 use crate::tree::{HeaderNode, Result, Tree};
 use crate::{BlockId, LimitCause, Storage, WorkRule};
@@ -154,22 +154,23 @@ impl CommitLimit {
         self.signed_height.is_none() && self.hold.is_prolonged(now)
     }
 
-    /// Releases the blocks that none of `challenges` can displace in time.
+    /// Releases the blocks up to `challenge_height`. Returns whether the deadline released others.
     pub(crate) fn update_hold(
         &mut self,
         now: Seconds,
         committed_height: u64,
         is_receiving_headers: bool,
-        challenges: &[Challenge],
-    ) {
+        challenge_height: Option<u64>,
+    ) -> bool {
         let (height, full_rate_height) = (self.passed_height, self.full_rate_height);
         let input = HoldInput {
             base_height: self.base_height,
             height,
             full_rate_height,
+            challenge_height,
             committed_height,
             is_receiving_headers,
         };
-        self.hold.update(now, input, challenges);
+        self.hold.update(now, input)
     }
 }

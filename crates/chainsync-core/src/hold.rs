@@ -4,53 +4,10 @@
 //! lowers the commit limit, and all that it delays within one commit gap shares one deadline.
 
 use crate::meter::Seconds;
+use crate::timeouts::{HOLD_DURATION, MIN_HOLD_DURATION};
 
-/// Time from the start of a commit gap to the deadline: the 20 s of an adequately fast peer and its
-/// handshake. It must leave time for a body within the 30 s of the progress promise.
-pub(crate) const HOLD_DURATION: Seconds = 24.0;
-/// Least time from the first held block to the deadline, for a gap that header sync has used up.
-const MIN_HOLD_DURATION: Seconds = 4.0;
 /// A gap has not begun while the node has had nothing to fetch or commit for this long.
 const IDLE_TIMEOUT: Seconds = 3.0;
-/// A peer has this long, beyond two round trips, to show its next headers.
-pub(crate) const REPLY_TIMEOUT: Seconds = 2.5;
-
-/// An attempt to prove a chain that is heavier than the best one.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Challenge {
-    /// The blocks up to this height are on both chains.
-    pub(crate) common_height: u64,
-    /// Whether the next block is known to differ.
-    pub(crate) has_forked: bool,
-    /// The work that has arrived, as a fraction of the best chain's work above `common_height`.
-    pub(crate) progress: f64,
-    pub(crate) started_at: Seconds,
-    /// The time up to here does not count, because it had no headers of its own to send.
-    pub(crate) excused_until: Seconds,
-    /// It needs no progress for this long.
-    pub(crate) grace_period: Seconds,
-}
-
-impl Challenge {
-    /// Returns a challenge that may concern any block, and has shown nothing since `started_at`.
-    pub(crate) fn new(started_at: Seconds) -> Self {
-        Self {
-            common_height: 0,
-            has_forked: false,
-            progress: 0.0,
-            started_at,
-            excused_until: Seconds::NEG_INFINITY,
-            grace_period: REPLY_TIMEOUT,
-        }
-    }
-
-    /// Whether it can still be complete within [`HOLD_DURATION`]. The required progress is
-    /// quadratic in time, which leaves slack for slow start, whole batches and rising difficulty.
-    pub(crate) fn is_on_pace(&self, now: Seconds) -> bool {
-        let elapsed = (now - self.started_at.max(self.excused_until) - self.grace_period).max(0.0);
-        self.progress.min(1.0) >= (elapsed / (HOLD_DURATION - self.grace_period)).powi(2)
-    }
-}
 
 /// The state of the node that the hold reads.
 #[derive(Clone, Copy, Debug, Default)]
@@ -61,6 +18,8 @@ pub(crate) struct HoldInput {
     pub(crate) height: u64,
     /// Above this height the chain has a low work rate, and waits even without a challenge.
     pub(crate) full_rate_height: u64,
+    /// The lowest height that the best chain shares with a peer whose heavier claim is open.
+    pub(crate) challenge_height: Option<u64>,
     pub(crate) committed_height: u64,
     pub(crate) is_receiving_headers: bool,
 }
@@ -103,31 +62,24 @@ impl Hold {
         self.height = self.height.min(height);
     }
 
-    /// Releases the blocks that need not wait any longer.
-    pub(crate) fn update(&mut self, now: Seconds, input: HoldInput, challenges: &[Challenge]) {
+    /// Releases the blocks that need not wait any longer. Returns whether the deadline did.
+    pub(crate) fn update(&mut self, now: Seconds, input: HoldInput) -> bool {
         self.track_gap(now, input);
         let held_at = self.held_at.unwrap_or(now);
         let deadline = (self.gap_started_at + HOLD_DURATION).max(held_at + MIN_HOLD_DURATION);
-        let mut height = input.height;
-        if now < deadline {
-            // A later start earns no time, or liars would take turns with bare claims.
-            let is_on_pace = |challenge: &&Challenge| {
-                let started_at = challenge.started_at.min(held_at);
-                Challenge { started_at, ..**challenge }.is_on_pace(now)
-            };
-            let open =
-                challenges.iter().filter(|it| !it.has_forked || it.common_height >= self.height);
-            let heights = open.filter(is_on_pace).map(|it| it.common_height);
-            height = heights.fold(input.full_rate_height, u64::min);
+        let unchallenged_height =
+            input.full_rate_height.min(input.challenge_height.unwrap_or(u64::MAX));
+        self.height = self.height.max(unchallenged_height).max(input.base_height);
+        let has_expired = self.height < input.height && now >= deadline;
+        if has_expired {
+            tracing::debug!(now, ?input, "the deadline releases the held blocks");
+            self.height = input.height;
         }
-        if self.is_holding && height > self.height {
-            tracing::debug!(height, now, deadline, ?challenges, "releasing held blocks");
-        }
-        self.height = self.height.max(height).max(input.base_height);
         self.is_holding = self.height < input.height;
         if self.is_holding {
             self.held_at = Some(held_at);
         }
+        has_expired
     }
 
     fn track_gap(&mut self, now: Seconds, input: HoldInput) {
@@ -150,59 +102,48 @@ mod tests {
         base_height: 0,
         height: 100,
         full_rate_height: 100,
+        challenge_height: None,
         committed_height: 0,
         is_receiving_headers: false,
     };
     const LOW_RATE: HoldInput = HoldInput { full_rate_height: 0, ..FULL_RATE };
 
     /// Returns the first second from `start` on at which all of `input` is released.
-    fn find_release_time(
-        hold: &mut Hold,
-        start: u32,
-        input: HoldInput,
-        create_challenge: impl Fn(Seconds) -> Option<Challenge>,
-    ) -> u32 {
+    fn find_release_time(hold: &mut Hold, start: u32, input: HoldInput) -> u32 {
         let is_released = |second: &u32| {
-            let now = f64::from(*second);
-            hold.update(now, input, create_challenge(now).as_slice());
+            hold.update(f64::from(*second), input);
             hold.height() == input.height
         };
         (start..1000).find(is_released).unwrap()
     }
 
     #[test]
-    fn full_rate_chain_waits_only_for_a_challenge_on_pace() {
-        let find_time = |progress_per_second: f64| {
-            find_release_time(&mut Hold::new(0.0, 0), 0, FULL_RATE, |now| {
-                Some(Challenge { progress: now * progress_per_second, ..Challenge::new(0.0) })
-            })
-        };
-        assert_eq!([0.0, 0.001, 0.05].map(find_time), [3, 4, 24]);
-        assert_eq!(find_release_time(&mut Hold::new(0.0, 0), 0, FULL_RATE, |_| None), 0);
+    fn full_rate_chain_waits_only_for_a_challenge_below_its_limit() {
+        let times = [None, Some(100), Some(99)].map(|challenge_height| {
+            let input = HoldInput { challenge_height, ..FULL_RATE };
+            find_release_time(&mut Hold::new(0.0, 0), 0, input)
+        });
+        assert_eq!(times, [0, 0, 24]);
     }
 
     #[test]
-    fn challenge_holds_only_the_blocks_above_its_fork() {
+    fn challenge_holds_the_blocks_above_its_fork_and_the_deadline_releases_all() {
         let mut hold = Hold::new(0.0, 0);
-        hold.update(0.0, FULL_RATE, &[Challenge { common_height: 40, ..Challenge::new(0.0) }]);
-        hold.update(0.1, FULL_RATE, &[Challenge::new(0.0)]);
-        assert_eq!(hold.height(), 40);
-    }
-
-    #[test]
-    fn new_bare_claims_share_one_grace_period() {
-        let create_challenge = |now| Some(Challenge::new(now));
-        assert_eq!(find_release_time(&mut Hold::new(0.0, 0), 0, FULL_RATE, create_challenge), 3);
+        let results = [(0.0, 40), (1.0, 0), (24.0, 0), (25.0, 0)].map(|(now, height)| {
+            let input = HoldInput { challenge_height: Some(height), ..FULL_RATE };
+            (hold.update(now, HoldInput { is_receiving_headers: true, ..input }), hold.height())
+        });
+        assert_eq!(results, [(false, 40), (false, 40), (true, 100), (false, 100)]);
     }
 
     #[test]
     fn only_a_commit_renews_the_deadline() {
         let mut hold = Hold::new(0.0, 0);
-        assert_eq!(find_release_time(&mut hold, 0, LOW_RATE, |_| None), 24);
+        assert_eq!(find_release_time(&mut hold, 0, LOW_RATE), 24);
         hold.lower_to(0);
-        assert_eq!(find_release_time(&mut hold, 25, LOW_RATE, |_| None), 25);
+        assert_eq!(find_release_time(&mut hold, 25, LOW_RATE), 25);
         let input = HoldInput { height: 200, committed_height: 100, ..LOW_RATE };
-        assert_eq!(find_release_time(&mut hold, 26, input, |_| None), 50);
+        assert_eq!(find_release_time(&mut hold, 26, input), 50);
     }
 
     #[test]
@@ -212,8 +153,8 @@ mod tests {
         {
             let mut hold = Hold::new(0.0, 0);
             let input = HoldInput { is_receiving_headers, ..HoldInput::default() };
-            (0..seconds).for_each(|second| hold.update(second.into(), input, &[]));
-            assert_eq!(find_release_time(&mut hold, seconds, LOW_RATE, |_| None), expected);
+            (0..seconds).for_each(|second| _ = hold.update(second.into(), input));
+            assert_eq!(find_release_time(&mut hold, seconds, LOW_RATE), expected);
         }
     }
 }

@@ -37,6 +37,7 @@ mod signatures;
 mod sites;
 mod status;
 mod storage;
+mod timeouts;
 mod token_bucket;
 mod tree;
 mod upload;

@@ -121,6 +121,8 @@ impl<S: Storage> Coordinator<S> {
         }
         if self.connector.is_due(self.clock.now()) {
             self.headers.reconnect_delayed_peers(&mut self.peers);
+            let addresses = self.headers.list_interrupted_challengers();
+            self.connector.redial(self.clock.now(), &addresses, &mut self.peers);
             let position = self.get_sync_position();
             self.connector.maintain_connections(
                 self.clock.now(),

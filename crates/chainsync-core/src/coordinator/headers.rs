@@ -2,7 +2,6 @@
 
 use super::Coordinator;
 use crate::headers::{Context, HeaderSync, Outcome};
-use crate::hold::Challenge;
 use crate::signatures::find_lighter_chain_limit;
 use crate::tree::Result;
 use crate::wire::Claim;
@@ -55,11 +54,6 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
-    pub(super) fn find_dial_challenge(&self) -> Option<Challenge> {
-        let challenge = self.headers.find_dial_challenge(self.clock.now(), &self.peers);
-        challenge.filter(|_| self.connector.is_dialing())
-    }
-
     pub(super) fn update_commit_limit(&mut self) -> Result<()> {
         let confirmed_height = self.tree.find_best().map_or(0, |best| {
             let confirmed_height = best.id.height.saturating_sub(self.config.confirmation_depth);
@@ -86,15 +80,21 @@ impl<S: Storage> Coordinator<S> {
             &self.tree,
         );
         self.has_pending_work |= self.limit.is_incomplete();
-        let mut challenges = self.run_header_step(HeaderSync::collect_challenges);
-        challenges.extend(self.find_dial_challenge());
-        let committed_height = self.commit.durable().committed.height;
-        self.limit.update_hold(
-            self.clock.now(),
-            committed_height,
-            self.headers.is_receiving(),
-            &challenges,
-        );
+        self.update_hold();
         result
+    }
+
+    fn update_hold(&mut self) {
+        let (now, held_heights) =
+            (self.clock.now(), self.limit.height()..self.limit.unheld_height());
+        let height =
+            self.run_header_step(|it, context| it.update_challenges(context, held_heights));
+        // An address that has not connected yet may have any chain.
+        let height =
+            if self.connector.is_awaiting_dials(now, &self.peers) { Some(0) } else { height };
+        let committed_height = self.commit.durable().committed.height;
+        if self.limit.update_hold(now, committed_height, self.headers.is_receiving(), height) {
+            self.headers.handle_hold_deadline();
+        }
     }
 }

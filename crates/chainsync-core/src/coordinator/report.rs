@@ -69,9 +69,13 @@ impl<S: Storage> Coordinator<S> {
     fn summarize_peers(&self) -> PeerSummary {
         let tip_height = self.tree.get_main_tip().id.height;
         let mut summary = PeerSummary {
-            pending_claimed_at: self.headers.find_pending_claim_time(&self.peers, tip_height),
+            pending_claimed_at: self.headers.find_pending_claim_time(
+                self.clock.now(),
+                &self.peers,
+                tip_height,
+            ),
             count: self.peers.len(),
-            is_dialing: self.find_dial_challenge().is_some(),
+            is_dialing: self.connector.is_dialing(self.clock.now(), &self.peers),
             ..PeerSummary::default()
         };
         for (id, peer) in self.peers.iter() {

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Context;
+use super::challengers::Challengers;
 use super::session::Session;
 use crate::meter::Seconds;
 use crate::tree::HeaderNode;
@@ -45,6 +46,7 @@ impl LowWorkPeers {
     pub(super) fn find<S: Storage>(
         context: &Context<'_, S>,
         sessions: &BTreeMap<PeerId, Session>,
+        challengers: &Challengers,
         leader: HeaderNode,
     ) -> Self {
         let (now, tree) = (context.now, &*context.tree);
@@ -59,11 +61,11 @@ impl LowWorkPeers {
             let growing = pins.clone().filter(|(it, _)| now - it.advanced_at < TURN_DURATION);
             growing.filter_map(|(_, pin)| tree.compute_density(pin)).fold(0.0, f64::max)
         };
-        // A dense fork must not slow down a sparse chain that is on pace to overtake it.
-        let is_exempt = |id, pin| tree.is_ancestor(pin, leader) || context.peers[&id].is_proving;
         let low_work = pins.filter(|(session, pin)| {
             tree.compute_density(*pin).is_some_and(|it| DENSITY_RATIO * it < reference_density)
-                && !(is_anchored && is_exempt(session.id, *pin))
+                && !(is_anchored && tree.is_ancestor(*pin, leader))
+                // A dense fork must not slow down the proof of a sparse chain that is heavier.
+                && !challengers.is_protected(context.peers[&session.id].address)
         });
         let (mut ids, logs): (BTreeSet<_>, BTreeSet<_>) =
             low_work.map(|(session, pin)| (session.id, pin.log)).unzip();

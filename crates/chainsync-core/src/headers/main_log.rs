@@ -55,7 +55,6 @@ impl HeaderSync {
         invalid_blocks.push(block);
         invalid_blocks
             .drain(..invalid_blocks.len().saturating_sub(CommitState::MAX_INVALID_BLOCKS));
-        self.sessions.values_mut().for_each(|session| session.excused_until = context.now);
         Ok(())
     }
 

@@ -3,11 +3,13 @@
 //! A connection whose protocol has skeletons is scheduled by [`skeleton`], any other by
 //! [`locator`]. Both fetch the headers that follow the tree, and [`lookahead`] segments above them.
 
+mod challengers;
 mod challenges;
 mod locator;
 mod lookahead;
 mod low_work_branches;
 mod main_log;
+mod peer_updates;
 mod prefetch;
 mod repair;
 mod replies;
@@ -19,13 +21,13 @@ use std::collections::{BTreeMap, VecDeque};
 
 pub(crate) use main_log::recover_main_tip;
 
+use self::challengers::Challengers;
 use self::locator::LocatorScheduler;
 use self::lookahead::Lookahead;
 use self::low_work_branches::LowWorkPeers;
 use self::prefetch::Prefetch;
 use self::repair::Repair;
 use self::session::Session;
-use crate::hold::Challenge;
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
 use crate::tree::{HeaderNode, Rejection, Result, Tree};
@@ -88,35 +90,20 @@ pub(crate) enum Outcome {
     Repaired,
 }
 
-/// What remains of a closed connection.
-#[derive(Clone, Copy, Debug)]
-struct ClosedSession {
-    id: PeerId,
-    closed_at: Seconds,
-    challenge: Option<Challenge>,
-}
-
-impl ClosedSession {
-    /// Returns its challenge for as long as that awaits a reconnect.
-    fn get_challenge(&self, now: Seconds) -> Option<Challenge> {
-        self.challenge.filter(|challenge| now - self.closed_at < challenge.grace_period)
-    }
-}
-
 #[derive(Debug)]
 pub(crate) struct HeaderSync {
     /// One for each peer in the table.
     sessions: BTreeMap<PeerId, Session>,
-    closed_sessions: VecDeque<ClosedSession>,
+    /// The closed connections whose pins are kept, each with the time of its close.
+    closed_pins: VecDeque<(PeerId, Seconds)>,
+    challengers: Challengers,
     lookahead: Lookahead,
     locators: LocatorScheduler,
     prefetch: Prefetch,
     repair: Option<Repair>,
     outcomes: VecDeque<Outcome>,
     confirmation_depth: u64,
-    started_at: Seconds,
-    /// The leading tip when the challenges were last collected.
-    leader: Option<HeaderNode>,
+    has_anchored_chain: bool,
     is_selection_complete: bool,
     garbage_collected_at: Seconds,
 }
@@ -125,15 +112,15 @@ impl HeaderSync {
     pub(crate) fn new(now: Seconds, config: &Config) -> Self {
         Self {
             sessions: BTreeMap::new(),
-            closed_sessions: VecDeque::new(),
+            closed_pins: VecDeque::new(),
+            challengers: Challengers::default(),
             lookahead: Lookahead::default(),
             locators: LocatorScheduler::default(),
             prefetch: Prefetch::default(),
             repair: None,
             outcomes: VecDeque::new(),
             confirmation_depth: config.confirmation_depth,
-            started_at: now,
-            leader: None,
+            has_anchored_chain: false,
             is_selection_complete: false,
             garbage_collected_at: now,
         }
@@ -147,24 +134,26 @@ impl HeaderSync {
         id: PeerId,
         previous_id: Option<PeerId>,
     ) {
-        let mut session = Session::new(context, id);
-        if let Some(previous) = self.closed_sessions.iter().find(|it| Some(it.id) == previous_id)
-            && let Some(challenge) = previous.get_challenge(context.now)
+        if let Some(previous_id) =
+            previous_id.filter(|it| self.challengers.contains_connection(*it))
         {
-            context.tree.set_pin(id, context.tree.get_pin(previous.id));
-            session.delivered_count = context.tree.get_pin(id).id.height;
-            (session.started_at, session.excused_until) =
-                (challenge.started_at, challenge.excused_until);
+            context.tree.set_pin(id, context.tree.get_pin(previous_id));
+            // The slots are checked before the next update of the challenges.
+            if let Some(peer) = context.peers.get_mut(&id) {
+                peer.is_challenging = true;
+            }
         }
-        self.sessions.insert(id, session);
+        self.sessions.insert(id, Session::new(context, id));
     }
 
     pub(crate) fn remove_peer(&mut self, now: Seconds, id: PeerId, cause: &DisconnectCause) {
-        if let Some(session) = self.sessions.remove(&id) {
-            let challenge =
-                session.challenge.filter(|_| matches!(cause, DisconnectCause::Closed(_)));
-            self.closed_sessions.push_back(ClosedSession { id, closed_at: now, challenge });
+        let Some(session) = self.sessions.remove(&id) else { return };
+        if session.get_challenge_end().is_some() {
+            let may_reconnect = matches!(cause, DisconnectCause::Closed(_));
+            let timeout = if may_reconnect { session.silence_timeout } else { 0.0 };
+            self.challengers.handle_disconnect(id, now + timeout);
         }
+        self.closed_pins.push_back((id, now));
     }
 
     /// Replaces the peer's claim in the table.
@@ -193,10 +182,7 @@ impl HeaderSync {
             if *job_id == request {
                 job.received_length = received_length;
             } else {
-                // This node's own earlier request delays the reply, as known headers would.
                 cov_mark::hit!(earlier_reply_delays_a_proof);
-                let count = (received_length / session.stride) as u64;
-                session.known_count = session.known_count.max(count);
             }
         }
     }
@@ -221,13 +207,16 @@ impl HeaderSync {
 
     /// Links lookahead segments, and moves each pin over the headers that others have delivered.
     pub(crate) fn advance_pins<S: Storage>(&mut self, context: &mut Context<'_, S>) -> Result<()> {
-        while let Some(&closed) = self.closed_sessions.front()
-            && (context.now - closed.closed_at > CLOSED_PIN_DURATION
-                || self.closed_sessions.len() > MAX_CLOSED_PIN_COUNT)
-        {
-            self.closed_sessions.pop_front();
-            context.tree.remove_pin(closed.id);
-        }
+        let mut excess_count = self.closed_pins.len().saturating_sub(MAX_CLOSED_PIN_COUNT);
+        self.closed_pins.retain(|&(id, closed_at)| {
+            let is_removed = (excess_count > 0 || context.now - closed_at > CLOSED_PIN_DURATION)
+                && !self.challengers.contains_connection(id);
+            if is_removed {
+                excess_count = excess_count.saturating_sub(1);
+                context.tree.remove_pin(id);
+            }
+            !is_removed
+        });
         for id in std::mem::take(&mut context.tree.reset_peers) {
             if let Some(session) = self.sessions.get_mut(&id) {
                 session.restart_claim(context);
@@ -253,7 +242,7 @@ impl HeaderSync {
         if !self.sessions.values().any(|session| session.is_due(now)) {
             return Ok(());
         }
-        let low_work_peers = LowWorkPeers::find(context, &self.sessions, leader);
+        let low_work_peers = LowWorkPeers::find(context, &self.sessions, &self.challengers, leader);
         let pass = Pass { leader, lookahead: &self.lookahead, low_work_peers };
         skeleton::request_headers(context, &mut self.sessions, &pass)?;
         self.locators.request_headers(context, &mut self.sessions, &pass)

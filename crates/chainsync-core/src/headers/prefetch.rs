@@ -82,7 +82,7 @@ impl HeaderSync {
         self.check_prefetch(context);
         let (tree, leader) = (&*context.tree, context.tree.find_leader());
         // The headers of another chain may be the honest ones, and must not be slowed.
-        let mut proving = self.sessions.values().filter(|session| session.challenge.is_some());
+        let mut proving = self.sessions.values().filter(|it| it.get_challenge_end().is_some());
         self.prefetch.is_active = self.prefetch.is_allowed(context.now)
             && proving.all(|session| tree.is_ancestor(tree.get_pin(session.id), leader));
         if !self.prefetch.is_active || tree.find_best().is_some() {

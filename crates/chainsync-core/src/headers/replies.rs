@@ -196,12 +196,10 @@ impl HeaderSync {
             return Ok(None);
         };
         (peer.link.timeout_count, session.has_refused) = (0, false);
-        session.delivered_count += linked_count as u64;
-        session.known_count += linked_count as u64 - extension.new_count;
         if extension.new_count > 0 {
             let is_leading = last.work > leader.work;
             // Endless headers of a hopeless fork must not keep an outbound slot.
-            if is_leading || peer.is_proving || tree.find_best().is_none() {
+            if is_leading || peer.is_challenging || tree.find_best().is_none() {
                 (peer.useful_at, session.failure_count) = (context.now, 0);
             }
             if is_leading {

@@ -2,9 +2,9 @@
 
 use super::Context;
 use super::session::Session;
-use crate::hold::HOLD_DURATION;
 use crate::meter::Seconds;
 use crate::peers::Peer;
+use crate::timeouts::HOLD_DURATION;
 use crate::tree::{HeaderNode, Result, Tree, ignore_corruption};
 use crate::wire::{MAX_HEADER_COUNT, Message, PayloadKind};
 use crate::{
@@ -114,8 +114,8 @@ impl Session {
             // that answers may exceed it by one reply.
             _ => get_header_share(memory, peer).try_reserve(capacity, 0).or_else(|| {
                 let class =
-                    if peer.is_proving { MemoryClass::Auxiliary } else { MemoryClass::Body };
-                let is_allowed = peer.is_proving || !(peer.is_inbound || self.has_refused);
+                    if self.is_holding { MemoryClass::Auxiliary } else { MemoryClass::Body };
+                let is_allowed = self.is_holding || !(peer.is_inbound || self.has_refused);
                 is_allowed.then(|| memory.try_reserve(class, capacity)).flatten()
             }),
         };
@@ -169,7 +169,7 @@ impl Session {
             (&context.peers[&self.id], context.memory.get_share(MemoryClass::Headers));
         // Without skeletons a reply cannot be made shorter, so a slow peer needs all its time.
         let needs_time = !self.has_skeleton() && !peer.is_inbound && self.failure_count <= 1;
-        let timeout = if share.available() < share.limit() / 8 && !peer.is_proving && !needs_time {
+        let timeout = if share.available() < share.limit() / 8 && !self.is_holding && !needs_time {
             SHORT_TIMEOUT + (REQUEST_ROUND_TRIPS * peer.link.round_trip).min(SHORT_TIMEOUT)
         } else {
             HOLD_DURATION

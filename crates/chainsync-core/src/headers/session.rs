@@ -6,8 +6,8 @@ use super::Context;
 use super::locator::Locator;
 use super::requests::{Job, JobKind, get_header_share};
 use super::skeleton::Skeleton;
-use crate::hold::Challenge;
 use crate::meter::Seconds;
+use crate::timeouts::SILENCE_TIMEOUT;
 use crate::tree::{HeaderNode, Rejection, Result};
 use crate::wire::Claim;
 use crate::{BlockId, Budget, PeerId, RequestId, Storage};
@@ -17,6 +17,8 @@ const MAX_RETRY_DELAY: Seconds = 8.0;
 pub(super) const RETRY_DELAY: Seconds = 0.25;
 /// A Bitcoin node announces nothing while it syncs, so it is asked again at this interval.
 const POLL_INTERVAL: Seconds = 10.0;
+/// Round trips from a dial to the first header: TCP, the handshake, a skeleton and a request.
+const RECONNECT_ROUND_TRIPS: f64 = 4.0;
 
 /// How headers are requested on a connection.
 #[derive(Debug)]
@@ -52,17 +54,14 @@ pub(super) struct Session {
     pub(super) failure_count: u32,
     /// Whether a request has failed since the last reply that was linked.
     pub(super) has_refused: bool,
-    /// Since when it has had a claim to prove.
-    pub(super) started_at: Seconds,
-    /// When it last kept up with the leading chain, or this node dropped its headers.
-    pub(super) excused_until: Seconds,
-    /// Headers that it has sent for this claim although the tree had them.
-    pub(super) known_count: u64,
-    /// Headers that this peer delivered itself, and those of the proof that it resumed.
-    pub(super) delivered_count: u64,
     /// When it last sent bytes toward a header reply, or owed none.
     pub(super) active_at: Seconds,
-    pub(super) challenge: Option<Challenge>,
+    /// The time without such bytes after which it has gone silent.
+    pub(super) silence_timeout: Seconds,
+    /// Whether blocks are held for its claim, so that its replies may use the memory of bodies.
+    pub(super) is_holding: bool,
+    /// When it goes silent, if it is an outbound peer with an open claim of a heavier chain.
+    challenge_end: Option<Seconds>,
 }
 
 impl Session {
@@ -89,12 +88,10 @@ impl Session {
             repair_asked_at: now,
             failure_count: 0,
             has_refused: false,
-            started_at: now,
-            excused_until: Seconds::NEG_INFINITY,
-            known_count: 0,
-            delivered_count: 0,
             active_at: now,
-            challenge: None,
+            silence_timeout: SILENCE_TIMEOUT,
+            is_holding: false,
+            challenge_end: None,
         }
     }
 
@@ -105,6 +102,31 @@ impl Session {
     /// Whether it may get a request.
     pub(super) fn is_due(&self, now: Seconds) -> bool {
         !self.is_resolved && self.retry_at <= now
+    }
+
+    pub(super) fn get_challenge_end(&self) -> Option<Seconds> {
+        self.challenge_end
+    }
+
+    pub(super) fn update_challenge<S: Storage>(
+        &mut self,
+        context: &Context<'_, S>,
+        leader: HeaderNode,
+    ) {
+        let peer = &context.peers[&self.id];
+        // A poll is no claim until its reply brings headers.
+        let is_claimed = !self.is_polled || self.jobs.values().any(|job| job.received_length > 0);
+        let is_open = !peer.is_inbound
+            && !self.is_resolved
+            && is_claimed
+            && context.is_worth_proving(&peer.claim, leader);
+        // It has nothing to prove, or this node has left its headers to other peers.
+        if !is_open || (self.jobs.is_empty() && !self.has_refused) {
+            self.active_at = context.now;
+        }
+        self.silence_timeout = SILENCE_TIMEOUT + RECONNECT_ROUND_TRIPS * peer.link.round_trip;
+        let end = self.active_at + self.silence_timeout;
+        self.challenge_end = (is_open && context.now < end).then_some(end);
     }
 
     pub(super) fn replace_claim<S: Storage>(&mut self, context: &mut Context<'_, S>, claim: Claim) {
@@ -161,7 +183,7 @@ impl Session {
     pub(super) fn restart_claim<S>(&mut self, context: &mut Context<'_, S>) {
         self.cancel_plan(context);
         let now = context.now;
-        (self.retry_at, self.excused_until, self.active_at) = (now, now, now);
+        (self.retry_at, self.active_at) = (now, now);
         // The reply to an earlier request says nothing about the chain that the node has now.
         (self.claimed_at, self.is_polled) = (now.next_up(), false);
     }

@@ -105,7 +105,6 @@ impl Session {
             // Each skeleton request reads a locator from the disk, so repeating them takes time.
             if !tree.is_ancestor(tree.get_pin(self.id), node) {
                 self.retry_at = self.retry_at.max(context.now + RETRY_DELAY);
-                self.excused_until = Seconds::NEG_INFINITY;
             }
             tree.set_pin(self.id, node);
             (*skeleton, self.advanced_at) = (Skeleton::default(), context.now);

@@ -11,12 +11,10 @@ use super::slots::Demand;
 use super::subnet::{identify_subnet, is_public};
 use crate::bodies::DeliveryRecord;
 use crate::meter::Seconds;
+use crate::timeouts::{MAX_URGENT_BACKOFF, REDIAL_INTERVAL};
 use crate::wire::ProtocolKind;
 use crate::{DisconnectCause, PeerId, PeerState};
 
-/// Backoff of a listed address while the node needs blocks. It is part of the 30 s of the progress
-/// promise.
-const MAX_URGENT_BACKOFF: Seconds = 2.0;
 /// First and longest backoff of a listed address, and of a discovered one.
 const LISTED_BACKOFF: (Seconds, Seconds) = (0.1, 15.0);
 const DISCOVERED_BACKOFF: (Seconds, Seconds) = (120.0, 4.0 * 3600.0);
@@ -94,6 +92,8 @@ pub(super) struct Entry {
     /// The end of the backoff, and the same while the node needs blocks.
     retry_at: Seconds,
     urgent_retry_at: Seconds,
+    /// The same while commits wait for this address; infinite unless an outage is the likely cause.
+    redial_at: Seconds,
     failure_count: u32,
 }
 
@@ -109,6 +109,7 @@ impl Entry {
             round_trip: None,
             retry_at: 0.0,
             urgent_retry_at: 0.0,
+            redial_at: Seconds::INFINITY,
             failure_count: 0,
         }
     }
@@ -126,6 +127,16 @@ impl Entry {
             || (demand != Demand::FreshTip && self.state != PeerState::OwnAddress);
         let retry_at = if is_urgent { self.urgent_retry_at } else { self.retry_at };
         !self.is_active() && retry_at <= now && self.origin != Origin::Removed
+    }
+
+    /// Whether its last dial or connection ended in a way that a short outage would explain.
+    pub(super) fn is_interrupted(&self) -> bool {
+        !self.is_active() && self.redial_at.is_finite() && self.origin != Origin::Removed
+    }
+
+    /// Whether it may be dialed again, if commits wait for it.
+    pub(super) fn is_redial_due(&self, now: Seconds) -> bool {
+        self.is_interrupted() && self.redial_at <= now
     }
 
     fn is_banned(&self, now: Seconds) -> bool {
@@ -301,6 +312,7 @@ impl AddressBook {
         entry.retry_at = now + min_delay.max(jitter * backoff);
         let min_delay = if state == PeerState::OwnAddress { MAX_URGENT_BACKOFF } else { min_delay };
         entry.urgent_retry_at = now + min_delay.max(jitter * urgent_backoff);
+        entry.redial_at = if min_delay == 0.0 { now + REDIAL_INTERVAL } else { Seconds::INFINITY };
         (entry.state, entry.closed_at) = (state, now);
         entry.last_error = Some(error.chars().take(MAX_ERROR_LENGTH).collect());
     }

@@ -14,12 +14,11 @@ use super::names::{Name, Names, split_scheme};
 use super::slots::{Candidate, Demand, Group, GroupCounts, OutboundSlots, Rank, TRIAL_DURATION};
 use super::subnet::identify_subnet;
 use crate::meter::Seconds;
+use crate::timeouts::{HANDSHAKE_DURATION, PROOF_DURATION};
 use crate::wire::ProtocolKind;
 use crate::{Action, Config, DisconnectCause, PeerId, PeerState, PeerStatus};
 
 const POLL_INTERVAL: Seconds = 0.1;
-/// Receiving a reply counts as activity for this long, which an adequately fast peer may need.
-const MAX_REPLY_DURATION: Seconds = 20.0;
 /// Closed connections whose address is remembered, because verification may end after the close.
 const MAX_CLOSED_COUNT: usize = 2048;
 /// Connections to discovered addresses of one subnet.
@@ -58,6 +57,7 @@ pub(crate) struct Connector {
     outbound: BTreeMap<PeerId, (SocketAddr, Seconds)>,
     closed: VecDeque<(PeerId, Remote)>,
     last_id: u64,
+    started_at: Seconds,
     poll_at: Seconds,
     /// Whether `names` has changed since it was copied to the book.
     has_new_names: bool,
@@ -76,6 +76,7 @@ impl Connector {
             outbound: BTreeMap::new(),
             closed: VecDeque::new(),
             last_id: 0,
+            started_at: now,
             poll_at: now,
             has_new_names: false,
             rng: SmallRng::seed_from_u64(config.seed),
@@ -179,12 +180,37 @@ impl Connector {
         }
     }
 
-    /// Whether a listed name or an address has yet to give its first result.
-    pub(crate) fn is_dialing(&self) -> bool {
-        self.last_id == 0
-            || self.has_new_names
-            || self.outbound.values().any(|(address, _)| !is_connected(&self.book, address))
-            || self.names.iter().any(|(_, name)| name.is_pending && name.addresses.is_empty())
+    /// Whether a handshake may still complete that began at the start, or with the oldest
+    /// outbound connection. The latter follows an outage of this node's own network.
+    fn is_first_round(&self, now: Seconds, peers: &PeerTable) -> bool {
+        let outbound = peers.values().filter(|peer| !peer.is_inbound);
+        let connected_at = outbound.map(|peer| peer.connected_at).reduce(f64::min);
+        now < connected_at.unwrap_or(self.started_at) + HANDSHAKE_DURATION
+    }
+
+    /// Whether a listed name or an address has yet to give its result in the first round of dials.
+    pub(crate) fn is_dialing(&self, now: Seconds, peers: &PeerTable) -> bool {
+        self.is_first_round(now, peers)
+            && (self.last_id == 0
+                || self.has_new_names
+                || self.outbound.values().any(|(address, _)| !is_connected(&self.book, address))
+                || self.names.iter().any(|(_, name)| name.is_pending && name.addresses.is_empty()))
+    }
+
+    /// The same, or a listed address has failed in that round and may be back before its end.
+    pub(crate) fn is_awaiting_dials(&self, now: Seconds, peers: &PeerTable) -> bool {
+        self.is_dialing(now, peers)
+            || (self.is_first_round(now, peers)
+                && self.book.iter().any(|(_, it)| it.is_interrupted() && !it.is_discovered()))
+    }
+
+    /// Dials `addresses`, for which commits wait, whatever their backoff and the free slots.
+    pub(crate) fn redial(&mut self, now: Seconds, addresses: &[SocketAddr], peers: &mut PeerTable) {
+        for &address in addresses {
+            if let Some(entry) = self.book.get(&address).filter(|it| it.is_redial_due(now)) {
+                self.dial(now, address, entry.protocol, peers);
+            }
+        }
     }
 
     /// Records the end of a connection, and returns the address if that bans it. A violation also
@@ -240,8 +266,10 @@ impl Connector {
         let slot_count = self.slots.update_slot_count(now, demand);
         let free_count = slot_count.saturating_sub(self.outbound.len());
         let needs_addresses = free_count > 0 || demand.is_starved();
-        let addresses =
-            if needs_addresses { self.order_addresses(now, config, demand) } else { Vec::new() };
+        let addresses = match needs_addresses {
+            true => self.order_addresses(now, config, demand, self.is_first_round(now, peers)),
+            false => Vec::new(),
+        };
         for &(address, protocol) in addresses.iter().take(free_count) {
             self.dial(now, address, protocol, peers);
         }
@@ -296,11 +324,13 @@ impl Connector {
         now: Seconds,
         config: &Config,
         demand: Demand,
+        is_first_round: bool,
     ) -> Vec<(SocketAddr, ProtocolKind)> {
         let mut token_count =
             self.discovery.as_mut().map_or(0, |it| it.refill_dial_tokens(now, demand));
-        let is_dialable = |(_, entry): &(_, &Entry)| {
-            entry.is_dialable(now, demand) && (token_count > 0 || !entry.is_discovered())
+        let is_dialable = |(_, entry): &(_, &Entry)| match entry.is_discovered() {
+            true => token_count > 0 && entry.is_dialable(now, demand),
+            false => entry.is_dialable(now, demand) || (is_first_round && entry.is_redial_due(now)),
         };
         let mut dialable: Vec<_> = self.book.iter().filter(is_dialable).collect();
         if dialable.is_empty() {
@@ -367,11 +397,11 @@ impl Connector {
             };
             let (idle_time, has_sent) = (now - peer.useful_at, peer.link.received_bytes > 0);
             let rank = Rank {
-                is_proving: peer.is_proving,
+                is_challenging: peer.is_challenging,
                 is_active: (peer.useful_at > peer.connected_at && idle_time < 2.0 * TRIAL_DURATION)
                     || (has_sent
                         && peer.link.has_recent_payload(now)
-                        && idle_time < MAX_REPLY_DURATION),
+                        && idle_time < PROOF_DURATION),
                 is_head_sender: position.head_sender == Some(id),
                 has_tip: position.demand == Demand::FreshTip
                     && peer.common_height >= position.tip_height,

@@ -29,8 +29,8 @@ pub(crate) struct Peer {
     pub(crate) claim: Claim,
     /// Whether a body request could delay headers that the node expects from it.
     pub(crate) owes_headers: bool,
-    /// Whether it is on pace to prove a heavier chain, so that scheduling must not close it.
-    pub(crate) is_proving: bool,
+    /// Whether the hold waits for its headers, or soon may, so that scheduling must not close it.
+    pub(crate) is_challenging: bool,
     /// Highest height of the download chain that is verified to be on the peer's chain.
     pub(crate) common_height: u64,
     /// Bodies that it announced beyond its contiguous range.
@@ -66,7 +66,7 @@ impl Peer {
             link,
             claim,
             owes_headers: true,
-            is_proving: false,
+            is_challenging: false,
             common_height: 0,
             announced: HeightSet::default(),
             disputed_height: None,

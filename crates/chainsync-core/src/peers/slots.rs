@@ -9,17 +9,12 @@ use std::collections::BTreeMap;
 
 use crate::connection::CONNECTION_BYTES;
 use crate::meter::Seconds;
+use crate::timeouts::{FED_SEARCH_WAIT, SEARCH_WAIT};
 use crate::wire::ProtocolKind;
 use crate::{BlockId, Config, PeerId};
 
 /// A wait this long for a commit doubles the slots.
 const TRIAL_WAIT: Seconds = 2.0;
-/// A wait this long dials every listed address. With 4 s for the handshake and 20 s for the
-/// transfer, it must stay within the 30 s of the progress promise.
-const SEARCH_WAIT: Seconds = 4.0;
-/// The same while relays fill the link, at the most that the promise allows. The members of a site
-/// wait for the same block, so all of them would dial each other at once.
-const FED_SEARCH_WAIT: Seconds = 6.0;
 /// Extra slots outlast their cause by this long, and each connection gets this long to deliver.
 pub(super) const TRIAL_DURATION: Seconds = 5.0;
 /// Time between trials while peers limit the rate.
@@ -121,7 +116,7 @@ impl GroupCounts {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
     /// Commits wait for its headers.
-    pub(super) is_proving: bool,
+    pub(super) is_challenging: bool,
     /// It is sending a reply, or has just delivered one.
     pub(super) is_active: bool,
     /// It is the fastest sender of the next block.
@@ -218,7 +213,7 @@ impl OutboundSlots {
             it.age > TRIAL_DURATION && (*index >= self.max_peers || !it.rank.is_active)
         });
         let replaced = replaceable.take(waiting_count).map(|(_, entry)| entry);
-        let evicted = excess.iter().chain(replaced).filter(|(_, it)| !it.rank.is_proving);
+        let evicted = excess.iter().chain(replaced).filter(|(_, it)| !it.rank.is_challenging);
         evicted.map(|(_, it)| it.id).collect()
     }
 }

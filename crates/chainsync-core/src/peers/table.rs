@@ -111,7 +111,7 @@ impl PeerTable {
 
     /// Closes a connection for a scheduling `reason`, unless commits wait for its headers.
     pub(crate) fn reconnect(&mut self, id: PeerId, reason: &str) {
-        if self.peers.get(&id).is_some_and(|peer| !peer.is_proving) {
+        if self.peers.get(&id).is_some_and(|peer| !peer.is_challenging) {
             self.close(id, DisconnectCause::closed(reason));
         }
     }

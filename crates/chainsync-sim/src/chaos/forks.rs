@@ -1,8 +1,8 @@
 //! Draws the seeds of the `forks` and `outages` profiles: fast liars with anchored forks race one
 //! slow honest peer.
 //!
-//! The forks pass the work rule. While the honest peer stays connected, the hold must stop them, since
-//! its proof takes less than 20 s. A seed that cuts it off runs with signers.
+//! The forks pass the work rule, and the node has no signers. The hold must stop them, since the honest
+//! proof takes less than 20 s and no outage is longer than 2.5 s.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -11,7 +11,6 @@ use std::time::Duration;
 use chainsync::units::{ByteRate, ByteSize, TimeSpan};
 use chainsync_core::Anchor;
 use chainsync_core::wire::MAX_HEADER_COUNT;
-use chainsync_core::{NATIVE_SCHEME, wire};
 use chainsync_testbed::behavior::{Behavior, Script, ScriptedPeer};
 use chainsync_testbed::chain::{
     AnchorKind, Backend, BlockTree, BodySize, ChainDescription, ChainPlan, Distribution,
@@ -22,8 +21,8 @@ use rand::rngs::SmallRng;
 
 use super::FaultKind;
 use super::draw::{
-    MAX_ROUND_TRIP_SECONDS, Parameters, PlannedFault, RELIABLE_PEER, TRANSFER_SECONDS,
-    draw_duration, draw_item, draw_logarithmic, draw_reorgs, draw_step, is_invalid_block,
+    MAX_ROUND_TRIP_SECONDS, Parameters, RELIABLE_PEER, TRANSFER_SECONDS, draw_duration, draw_item,
+    draw_logarithmic, draw_reorgs, draw_step, is_invalid_block,
 };
 use crate::{Attachment, Fault, HostId, NodeFault, NodeSettings, Setup};
 
@@ -48,20 +47,11 @@ pub(super) const DISTANT_PEER: HonestPeerRanges = HonestPeerRanges {
 pub(super) const NEAR_PEER: HonestPeerRanges = HonestPeerRanges {
     round_trip_seconds: 0.001..=0.03,
     outage_counts: &[1, 1, 2],
-    outage_seconds: 1.7..=2.0,
+    outage_seconds: 1.7..=2.5,
     first_outage_seconds: 0.2,
 };
 /// The least time between two outages, so that they do not form a longer one.
 const OUTAGE_INTERVAL_SECONDS: f64 = 4.0;
-/// The planned faults that interrupt the honest peer.
-const OUTAGE_KINDS: [FaultKind; 6] = [
-    FaultKind::KillPeer,
-    FaultKind::PausePeer,
-    FaultKind::PartitionPeer,
-    FaultKind::BusyPeer,
-    FaultKind::PartitionNode,
-    FaultKind::ResetConnections,
-];
 /// The faults after which a new process may not connect to the honest peer.
 const RESTART_KINDS: [FaultKind; 5] = [
     FaultKind::KillNode,
@@ -88,25 +78,8 @@ pub(super) fn draw_seed(
     seed: u64,
     rng: &mut SmallRng,
     ranges: &'static HonestPeerRanges,
-    allows_signers: bool,
 ) -> anyhow::Result<(Parameters, Setup)> {
-    let initial_rng = rng.clone();
-    let (parameters, setup) = draw_race(seed, rng, ranges, false)?;
-    let is_outage = |fault: &PlannedFault| OUTAGE_KINDS.contains(&fault.kind);
-    if !allows_signers || !parameters.planned_faults.iter().any(is_outage) {
-        return Ok((parameters, setup));
-    }
-    *rng = initial_rng;
-    draw_race(seed, rng, ranges, true)
-}
-
-fn draw_race(
-    seed: u64,
-    rng: &mut SmallRng,
-    ranges: &'static HonestPeerRanges,
-    has_signers: bool,
-) -> anyhow::Result<(Parameters, Setup)> {
-    let mut race = Race::draw(seed, rng, ranges, has_signers)?;
+    let mut race = Race::draw(seed, rng, ranges)?;
     let peers = race.draw_peers(rng)?;
     race.parameters.rate = race.parameters.draw_rate(rng, &peers);
     let proof_rate = race.compute_proof_rate(&peers);
@@ -117,9 +90,6 @@ fn draw_race(
     };
     let peers: Vec<_> = peers.into_iter().enumerate().map(attach).collect();
     let (mut settings, mut attachment) = race.parameters.draw_node(rng, peers.len());
-    if peers[RELIABLE_PEER].0.script().protocol == wire::ProtocolKind::Native {
-        settings.config.addresses[RELIABLE_PEER].insert_str(0, NATIVE_SCHEME);
-    }
     attachment.downlink *= draw_logarithmic(rng, 1.0..=300.0);
     race.plan_outages(rng, peers.len());
     race.plan_lies(rng, &peers);
@@ -171,7 +141,6 @@ impl Race {
         seed: u64,
         rng: &mut SmallRng,
         ranges: &'static HonestPeerRanges,
-        has_signers: bool,
     ) -> anyhow::Result<Self> {
         let outage_count = draw_item(rng, ranges.outage_counts);
         let max_seconds = TRANSFER_SECONDS - 2.0 * outage_count as f64;
@@ -181,12 +150,7 @@ impl Race {
         // An early liveness phase puts the whole race under the progress promise.
         let is_early = outage_count == 0 && seed.is_multiple_of(4);
         let chaos_duration = if is_early { Duration::from_millis(500) } else { chaos_duration };
-        let mut plan = draw_chain(seed, rng, chaos_duration);
-        if has_signers {
-            plan.has_signers = true;
-            // Peers apply a reorg up to a step late, and must not have signed a replaced block by then.
-            plan.reorgs.retain(|reorg| reorg.depth < plan.chain.confirmation_depth);
-        }
+        let plan = draw_chain(seed, rng, chaos_duration);
         let stable_height = plan.chain.blocks - plan.chain.confirmation_depth;
         let tree = Arc::new(BlockTree::open(plan, Backend::MemoryWithoutBodies)?);
         let anchor_height = rng.random_range(1..=stable_height * 9 / 10);
@@ -197,9 +161,6 @@ impl Race {
             let heights = (0..=rng.random_range(0..=anchor_height / 2)).step_by(stride).skip(1);
             anchor.checkpoints.extend(heights.map(|height| (height, branch.get_hash(height))));
         }
-        if has_signers {
-            anchor.signers = branch.create_anchor(AnchorKind::Signed, 1).signers;
-        }
         let parameters = Parameters {
             tree,
             chaos_duration,
@@ -207,11 +168,7 @@ impl Race {
             rate: 0.0,
             anchor,
             planned_faults: Vec::new(),
-            excluded_kinds: if outage_count > 0 && !has_signers {
-                RESTART_KINDS.into()
-            } else {
-                Vec::new()
-            },
+            excluded_kinds: Vec::new(),
             stable_height,
             has_small_spool: rng.random_bool(0.25),
             node_count: 1,
@@ -225,11 +182,7 @@ impl Race {
 
     fn draw_peers(&self, rng: &mut SmallRng) -> anyhow::Result<Vec<Arc<ScriptedPeer>>> {
         let tree = &self.parameters.tree;
-        let mut honest = Script::new(0, Behavior::Honest {});
-        if tree.plan().has_signers {
-            honest.protocol = self.parameters.select_protocol(0);
-        }
-        let mut peers = vec![ScriptedPeer::new(tree, honest)?];
+        let mut peers = vec![ScriptedPeer::new(tree, Script::new(0, Behavior::Honest {}))?];
         for seed in 1..=draw_item(rng, &[1, 1, 2, 3]) {
             let mut script = Script::new(seed, self.draw_fork(rng));
             script.start_at = rng.random_bool(0.15).then(|| TimeSpan(2 * self.draw_time(rng)));

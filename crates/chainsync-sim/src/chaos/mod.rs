@@ -44,7 +44,7 @@ pub enum Profile {
     Mixed,
     /// Fast liars with anchored forks race one slow honest peer.
     Forks,
-    /// The same race, with signers and a near honest peer that has outages.
+    /// The same race, with a near honest peer that has outages.
     Outages,
     /// Liars mine with a quarter of the honest work rate, and any fault may hide the honest chain.
     QuarterRate,
@@ -132,10 +132,8 @@ impl Run {
         let mut rng = SmallRng::seed_from_u64(seed);
         let draw = match profile {
             Profile::Mixed => draw::draw_seed(seed, &mut rng),
-            Profile::Forks => {
-                forks::draw_seed(seed, &mut rng, &forks::DISTANT_PEER, allows_signers)
-            }
-            Profile::Outages => forks::draw_seed(seed, &mut rng, &forks::NEAR_PEER, allows_signers),
+            Profile::Forks => forks::draw_seed(seed, &mut rng, &forks::DISTANT_PEER),
+            Profile::Outages => forks::draw_seed(seed, &mut rng, &forks::NEAR_PEER),
             Profile::QuarterRate => forgers::draw_seed(seed, &mut rng, Defense::WorkRule(0.25)),
             Profile::ThirdRate => forgers::draw_seed(seed, &mut rng, Defense::WorkRule(1.0 / 3.0)),
             Profile::HalfRate => forgers::draw_seed(seed, &mut rng, Defense::WorkRule(0.5)),
@@ -326,12 +324,6 @@ impl Run {
                                 && it.main_work >= honest_work
                                 && !honest.contains_block(it.main_tip)
                                 && matches!(code, Some("stale_tip" | "clock_behind"))
-                    });
-                    // A chain that runs in real time stops growing, and its tip may age first.
-                    is_synced[index] |= status.is_some_and(|it| {
-                        it.main_work == honest_work
-                            && node.metrics().tip_age.as_secs() > it.max_tip_age_seconds
-                            && matches!(it.stall_reason, Some(StallReason::StaleTip { .. }))
                     });
                     let backfill_count = status.map_or(0, |it| it.count_backfill_blocks());
                     if backfill_count

@@ -86,13 +86,20 @@ fn corrupt_record_in_mid_proof_is_repaired_and_keeps_the_hold() {
 }
 
 #[test]
+fn reconnect_within_the_longest_outage_keeps_the_hold() {
+    for seconds in [1.7, 1.99, 2.5] {
+        check_races(90, 0, |fixture| stop_honest_peer(fixture, seconds));
+    }
+}
+
+#[test]
 fn fork_with_a_low_work_rate_waits_out_an_outage() {
     check_races(65, 0, |fixture| stop_honest_peer(fixture, 10.0));
 }
 
 #[test]
 fn spare_address_does_not_take_the_slot_of_an_interrupted_proof() {
-    check_races(65, 4, |fixture| {
+    check_races(90, 4, |fixture| {
         let addresses = (0..6).map(|host| create_address(host).to_string()).collect();
         fixture.apply_node_fault(NodeFault::SetAddresses(addresses));
         stop_honest_peer(fixture, 0.5);
@@ -109,17 +116,19 @@ fn pause_of_the_node_does_not_count_as_an_outage() {
     });
 }
 
-/// A near peer gets no slack from its round trip, and an early outage leaves no pace.
+/// A near peer gets no slack from its round trip.
 #[test]
-fn outage_of_two_seconds_of_a_near_peer_keeps_the_hold() {
-    let outages: [fn(bool) -> Fault; 3] =
-        [Fault::SetPaused, Fault::SetBusy, |is_cut| Fault::SetPartition(is_cut.into())];
+fn longest_outage_of_a_near_peer_keeps_the_hold() {
+    let outages: [fn(bool) -> Fault; 4] =
+        [Fault::SetDown, Fault::SetPaused, Fault::SetBusy, |is_cut| {
+            Fault::SetPartition(is_cut.into())
+        }];
     for (protocol, bandwidth) in [("native", "40kB/s"), ("bitcoin", "13kB/s")] {
         let honest = format!("behavior = 'honest', bandwidth = '{bandwidth}'");
         let groups = [&honest, "behavior = 'fork', fork_height = 1, fork_blocks = 2390"];
         let chain = describe_chain(protocol, 2400, "200B");
         for create_fault in outages {
-            for seconds in [0.05, 0.2, 0.7, 3.0] {
+            for seconds in [0.0, 0.05, 0.2, 0.7, 3.0] {
                 println!("{protocol}: {:?} at {seconds} s", create_fault(true));
                 let mut fixture =
                     Fixture::with_setup(&chain, "anchor_height = 2000", &groups, |it| {
@@ -129,7 +138,7 @@ fn outage_of_two_seconds_of_a_near_peer_keeps_the_hold() {
                     });
                 fixture.run_for(seconds);
                 fixture.apply_fault(HONEST_HOST, create_fault(true));
-                fixture.run_for(2.0);
+                fixture.run_for(2.5);
                 fixture.apply_fault(HONEST_HOST, create_fault(false));
                 fixture.run_to_height(2);
             }
@@ -170,6 +179,5 @@ fn withdrawn_reply_ahead_of_a_proof_keeps_the_hold() {
 
 #[test]
 fn fork_at_the_end_of_the_first_bitcoin_reply_keeps_the_hold() {
-    cov_mark::check!(locator_reply_is_excused);
     run_profile_seed(Profile::Forks, 1_029_078).unwrap();
 }

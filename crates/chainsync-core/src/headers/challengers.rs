@@ -1,0 +1,197 @@
+//! The outbound peers that claim a heavier chain. They are kept by address, so that a reconnect
+//! neither ends a hold nor earns another.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use crate::PeerId;
+use crate::meter::Seconds;
+use crate::timeouts::{HOLD_DURATION, PROOF_DURATION};
+
+/// Records that are kept, which is more than the address book has addresses.
+const MAX_RECORD_COUNT: usize = 8192;
+
+/// How the verified part of a peer's chain relates to the best chain.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Divergence {
+    /// The blocks up to this height are on both chains.
+    pub(super) common_height: u64,
+    /// Whether the next block is known to differ.
+    pub(super) has_forked: bool,
+}
+
+/// What an address has done since it last proved a claim.
+#[derive(Clone, Copy, Debug)]
+struct Record {
+    /// Its latest connection, which may be closed.
+    id: PeerId,
+    /// Its challenge ends at this time, unless it sends more headers.
+    expires_at: Seconds,
+    /// Time for which it has had a challenge.
+    used_time: Seconds,
+    /// Whether it has used up a full hold.
+    is_exhausted: bool,
+    /// Present while its challenge may displace a block that is not released.
+    common_height: Option<u64>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Challengers {
+    records: BTreeMap<SocketAddr, Record>,
+    /// The blocks above the start of this range, up to its end, are held.
+    held_heights: Range<u64>,
+    updated_at: Seconds,
+}
+
+impl Challengers {
+    /// Starts or continues the challenge of `address`, whose connection is `id`.
+    pub(super) fn renew(&mut self, address: SocketAddr, id: PeerId, expires_at: Seconds) {
+        let new =
+            Record { id, expires_at, used_time: 0.0, is_exhausted: false, common_height: None };
+        let record = self.records.entry(address).or_insert(new);
+        (record.id, record.expires_at) = (id, expires_at);
+        if self.records.len() > MAX_RECORD_COUNT {
+            let oldest = self.records.iter().min_by_key(|(_, it)| (it.common_height, it.id));
+            let address = oldest.map_or(address, |(address, _)| *address);
+            self.records.remove(&address);
+        }
+    }
+
+    /// Ends the challenge of `address` without a proof.
+    pub(super) fn withdraw(&mut self, address: SocketAddr) {
+        self.records.entry(address).and_modify(|it| it.expires_at = Seconds::NEG_INFINITY);
+    }
+
+    /// Sets the time until which the challenge of the closed connection `id` awaits a reconnect.
+    pub(super) fn handle_disconnect(&mut self, id: PeerId, expires_at: Seconds) {
+        let record = self.records.values_mut().find(|record| record.id == id);
+        record.into_iter().for_each(|record| record.expires_at = expires_at);
+    }
+
+    /// Whether `id` is the latest connection of a challenger.
+    pub(super) fn contains_connection(&self, id: PeerId) -> bool {
+        self.records.values().any(|record| record.id == id && record.common_height.is_some())
+    }
+
+    /// Ends the challenge of `address`, which has proven its claim and may hold commits again.
+    pub(super) fn accept_proof(&mut self, address: SocketAddr) {
+        self.records.remove(&address);
+    }
+
+    /// Returns the lowest height that the best chain shares with a challenger.
+    pub(super) fn update(
+        &mut self,
+        now: Seconds,
+        held_heights: Range<u64>,
+        find_divergence: impl Fn(PeerId) -> Divergence,
+    ) -> Option<u64> {
+        let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+        for record in self.records.values_mut() {
+            record.used_time += record.common_height.map_or(0.0, |_| elapsed);
+            record.common_height = (now < record.expires_at && !record.is_exhausted)
+                .then(|| find_divergence(record.id))
+                .filter(|it| !it.has_forked || it.common_height >= held_heights.start)
+                .map(|it| it.common_height);
+        }
+        self.held_heights = held_heights;
+        self.records.values().filter_map(|record| record.common_height).min()
+    }
+
+    /// Denies further holds to the challengers that had the time for a proof before the deadline.
+    pub(super) fn handle_deadline(&mut self) {
+        for record in self.records.values_mut() {
+            record.is_exhausted |=
+                record.is_holding(&self.held_heights) && record.used_time >= PROOF_DURATION;
+        }
+    }
+
+    /// Returns for how long `address` has been a challenger, if it is one now.
+    pub(super) fn get_used_time(&self, address: SocketAddr) -> Option<Seconds> {
+        let record = self.records.get(&address)?;
+        record.common_height.map(|_| record.used_time)
+    }
+
+    /// Whether blocks are held for the claim of `address`.
+    pub(super) fn is_holding(&self, address: SocketAddr) -> bool {
+        self.records.get(&address).is_some_and(|record| record.is_holding(&self.held_heights))
+    }
+
+    /// Whether blocks are held for the claim of `address`, or it still has time to prove that claim
+    /// before they are. This node must then neither slow it down nor disconnect it.
+    pub(super) fn is_protected(&self, address: SocketAddr) -> bool {
+        self.get_used_time(address).is_some_and(|time| time < HOLD_DURATION)
+            || self.is_holding(address)
+    }
+
+    /// Iterates over the protected addresses and their latest connections.
+    pub(super) fn iter_protected(&self) -> impl Iterator<Item = (SocketAddr, PeerId)> {
+        let records = self.records.iter().map(|(address, record)| (*address, record.id));
+        records.filter(|(address, _)| self.is_protected(*address))
+    }
+}
+
+impl Record {
+    fn is_holding(&self, held_heights: &Range<u64>) -> bool {
+        !held_heights.is_empty() && self.common_height.is_some_and(|it| it < held_heights.end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HELD_HEIGHTS: Range<u64> = 10..100;
+
+    fn create_address(port: u16) -> SocketAddr {
+        SocketAddr::from(([192, 0, 2, 1], port))
+    }
+
+    /// Each peer has left the best chain at the height that equals its id.
+    fn update(challengers: &mut Challengers, now: Seconds) -> Option<u64> {
+        challengers
+            .update(now, HELD_HEIGHTS, |id| Divergence { common_height: id.0, has_forked: true })
+    }
+
+    #[test]
+    fn limit_is_the_lowest_fork_of_a_peer_that_is_not_silent() {
+        let mut challengers = Challengers::default();
+        for (height, expires_at) in [(5, 9.0), (20, 3.0), (30, 6.0)] {
+            challengers.renew(create_address(height), PeerId(height.into()), expires_at);
+        }
+        let heights = [0.0, 3.0, 6.0].map(|now| update(&mut challengers, now));
+        assert_eq!(heights, [Some(20), Some(30), None]);
+        assert_eq!(challengers.update(7.0, HELD_HEIGHTS, |_| Divergence::default()), Some(0));
+    }
+
+    #[test]
+    fn full_hold_is_the_last_until_a_proof_even_after_a_reconnect() {
+        let (mut challengers, address) = (Challengers::default(), create_address(1));
+        challengers.renew(address, PeerId(20), 1000.0);
+        update(&mut challengers, 0.0);
+        assert_eq!(update(&mut challengers, HOLD_DURATION), Some(20));
+        challengers.handle_deadline();
+        challengers.withdraw(address);
+        challengers.renew(address, PeerId(21), 1000.0);
+        assert_eq!(update(&mut challengers, 100.0), None);
+        assert!(!challengers.is_protected(address));
+        challengers.accept_proof(address);
+        challengers.renew(address, PeerId(21), 1000.0);
+        assert_eq!(update(&mut challengers, 101.0), Some(21));
+    }
+
+    #[test]
+    fn deadline_spares_a_late_challenger_and_one_that_held_nothing() {
+        let mut challengers = Challengers::default();
+        challengers.renew(create_address(1), PeerId(HELD_HEIGHTS.end), 1000.0);
+        update(&mut challengers, 0.0);
+        challengers.renew(create_address(2), PeerId(20), 1000.0);
+        update(&mut challengers, 10.0);
+        update(&mut challengers, HOLD_DURATION);
+        challengers.handle_deadline();
+        update(&mut challengers, 25.0);
+        let times = [1, 2].map(|port| challengers.get_used_time(create_address(port)));
+        assert_eq!(times, [Some(25.0), Some(15.0)]);
+        assert_eq!(Vec::from_iter(challengers.iter_protected()), [(create_address(2), PeerId(20))]);
+    }
+}
