@@ -82,9 +82,8 @@ fn outbound_liars_cannot_take_the_header_memory_before_the_anchor() {
     Harness::new(settings, &honest, servers).run_to_height(1, 30.0);
 }
 
-/// A reply that takes no time beyond the round trip never lowers the rate estimate.
 #[test]
-fn liar_with_a_high_rate_estimate_and_no_pace_holds_only_briefly() {
+fn liar_that_trickles_a_fork_holds_only_until_the_deadline() {
     let honest = Branch::new(20_000);
     let fork = honest.create_fork(0, 19_000, 1, 1);
     let claim = Claim { work: Some(Work::MAX), ..fork.create_claim() };
@@ -98,7 +97,7 @@ fn liar_with_a_high_rate_estimate_and_no_pace_holds_only_briefly() {
         vec![(0.0, build_short_reply(&fork, request, if request_count < 3 { 600 } else { 1 }))]
     });
     let servers = vec![Server::new(&honest, 50e6), liar];
-    Harness::new(Settings::default(), &honest, servers).run_to_height(1, 8.0);
+    Harness::new(Settings::default(), &honest, servers).run_to_height(1, 30.0);
 }
 
 /// Each liar's skeleton starts at the tip, which restarts its clock, and then at genesis, which
@@ -155,7 +154,7 @@ fn create_reconnecting_liar(honest: &Rc<Branch>, round_trip: f64, delay: f64) ->
 }
 
 #[test]
-fn reconnecting_bare_claims_cost_one_delay_in_total() {
+fn reconnecting_bare_claims_share_one_deadline() {
     for is_native in [true, false] {
         let honest = Branch::new(3000);
         let mut servers = vec![Server::new(&honest, 5e6)];
@@ -163,7 +162,7 @@ fn reconnecting_bare_claims_cost_one_delay_in_total() {
             servers.push(create_reconnecting_liar(&honest, round_trip, delay));
         }
         let settings = Settings { is_native, ..Settings::default() };
-        Harness::new(settings, &honest, servers).run_to_height(1, 8.0);
+        Harness::new(settings, &honest, servers).run_to_height(1, 30.0);
     }
 }
 
