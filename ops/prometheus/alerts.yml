@@ -44,6 +44,34 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} commits blocks, but is not catching up with the network"
 
+      # It says that it is synced, but lacks what another node committed five minutes ago.
+      - alert: ChainsyncBehindFleet
+        expr: >-
+          chainsync_sample_height{interval="1"}
+          < on (genesis) group_left max by (genesis) (chainsync_sample_height offset 5m)
+          and on (instance) chainsync_state{state="synced"} == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} reports that it is synced, but is behind the fleet"
+
+      # count_values turns each height into a label. The median is the majority's fingerprint, and
+      # in a tie it is nobody's. The range keeps the alert while the nodes are at different heights.
+      - alert: ChainsyncDiverged
+        expr: >-
+          count by (instance) (count_over_time((
+            chainsync_sample_fingerprint * on (instance, interval) group_left (height)
+              count_values by (instance, interval) ("height", chainsync_sample_height)
+            != on (genesis, interval, height) group_left quantile by (genesis, interval, height) (
+              0.5,
+              chainsync_sample_fingerprint * on (instance, interval) group_left (height)
+                count_values by (instance, interval) ("height", chainsync_sample_height)
+            )
+          )[15m:1m]))
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has committed another block than the fleet at one height"
+
       # The range spans the downtime of a disk replacement.
       - alert: ChainsyncHeightDecreased
         expr: >-

@@ -174,3 +174,51 @@ tests:
             exp_annotations: { summary: "bad commits blocks, but is not catching up with the network" }
           - exp_labels: { instance: slow, severity: warning }
             exp_annotations: { summary: "slow commits blocks, but is not catching up with the network" }
+
+  # "low" is at another height and "test" on another chain. The two "tied" nodes have no majority.
+  - interval: 1m
+    input_series:
+      - { series: 'chainsync_sample_height{instance="bad", genesis="main", interval="100"}', values: 200 200 200 200 }
+      - { series: 'chainsync_sample_fingerprint{instance="bad", genesis="main", interval="100"}', values: 9 9 9 9 }
+      - { series: 'chainsync_sample_height{instance="good", genesis="main", interval="100"}', values: 200 200 300 300 }
+      - { series: 'chainsync_sample_fingerprint{instance="good", genesis="main", interval="100"}', values: 7 7 8 8 }
+      - { series: 'chainsync_sample_height{instance="good-2", genesis="main", interval="100"}', values: 200 200 300 300 }
+      - { series: 'chainsync_sample_fingerprint{instance="good-2", genesis="main", interval="100"}', values: 7 7 8 8 }
+      - { series: 'chainsync_sample_height{instance="low", genesis="main", interval="100"}', values: 100x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="low", genesis="main", interval="100"}', values: 5x3 }
+      - { series: 'chainsync_sample_height{instance="test", genesis="test", interval="100"}', values: 200x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="test", genesis="test", interval="100"}', values: 3x3 }
+      - { series: 'chainsync_sample_height{instance="tied-1", genesis="third", interval="100"}', values: 0x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="tied-1", genesis="third", interval="100"}', values: 1x3 }
+      - { series: 'chainsync_sample_height{instance="tied-2", genesis="third", interval="100"}', values: 0x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="tied-2", genesis="third", interval="100"}', values: 2x3 }
+    alert_rule_test:
+      - alertname: ChainsyncDiverged
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: critical }
+            exp_annotations: { summary: bad has committed another block than the fleet at one height }
+          - exp_labels: { instance: tied-1, severity: critical }
+            exp_annotations: { summary: tied-1 has committed another block than the fleet at one height }
+          - exp_labels: { instance: tied-2, severity: critical }
+            exp_annotations: { summary: tied-2 has committed another block than the fleet at one height }
+
+  # "good" is scraped a little earlier than "first", and "new" is in its first sync.
+  - interval: 1m
+    input_series:
+      - { series: 'chainsync_sample_height{instance="first", genesis="main", interval="1"}', values: 1000+10x20 }
+      - { series: 'chainsync_state{instance="first", state="synced"}', values: 1x20 }
+      - { series: 'chainsync_sample_height{instance="good", genesis="main", interval="1"}', values: 998+10x20 }
+      - { series: 'chainsync_state{instance="good", state="synced"}', values: 1x20 }
+      - { series: 'chainsync_sample_height{instance="bad", genesis="main", interval="1"}', values: 1000x20 }
+      - { series: 'chainsync_state{instance="bad", state="synced"}', values: 1x20 }
+      - { series: 'chainsync_sample_height{instance="new", genesis="main", interval="1"}', values: 0+40x20 }
+      - { series: 'chainsync_state{instance="new", state="synced"}', values: 0x20 }
+      - { series: 'chainsync_sample_height{instance="test", genesis="test", interval="1"}', values: 7x20 }
+      - { series: 'chainsync_state{instance="test", state="synced"}', values: 1x20 }
+    alert_rule_test:
+      - alertname: ChainsyncBehindFleet
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { instance: bad, genesis: main, interval: "1", severity: warning }
+            exp_annotations: { summary: "bad reports that it is synced, but is behind the fleet" }

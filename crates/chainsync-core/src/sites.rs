@@ -29,14 +29,20 @@ pub struct SiteMap {
 }
 
 impl SiteMap {
-    /// Adds `range` to the site `name`, which is created if it is new.
-    pub fn insert_range(&mut self, name: &str, range: IpNet) -> SiteId {
-        let index = self.names.iter().position(|other| other == name).unwrap_or_else(|| {
+    /// Returns the site `name`, which is created if it is new. Two maps in which the same sites are
+    /// created in the same order give them the same identifiers.
+    pub fn insert_site(&mut self, name: &str) -> SiteId {
+        SiteId(self.names.iter().position(|other| other == name).unwrap_or_else(|| {
             self.names.push(name.to_owned());
             self.names.len() - 1
-        });
-        self.ranges.push((range, SiteId(index)));
-        SiteId(index)
+        }))
+    }
+
+    /// Adds `range` to the site `name`, which is created if it is new.
+    pub fn insert_range(&mut self, name: &str, range: IpNet) -> SiteId {
+        let site = self.insert_site(name);
+        self.ranges.push((range, site));
+        site
     }
 
     /// Sets the site of this node.

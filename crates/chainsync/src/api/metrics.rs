@@ -1,29 +1,50 @@
 //! `GET /metrics`. Every value is taken from one snapshot, and no label holds peer input.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use chainsync_core::{Bottleneck, PeerState, PeerStatus, SyncState};
+use chainsync_core::{BlockId, Bottleneck, PeerState, PeerStatus, SyncState};
 use prometheus::{GaugeVec, IntCounter, IntCounterVec, Opts, Registry, TextEncoder};
 use serde::Serialize;
 
 use super::Api;
 use super::routes::ApiError;
-use crate::{FullNodeState, FullNodeStatus, NodeStatus};
+use crate::{FullNodeState, FullNodeStatus, NodeHandle, NodeStatus};
 
 type Result<T, E = prometheus::Error> = std::result::Result<T, E>;
 
+/// Nodes are scraped at different heights, so each also reports its last commit at a multiple of
+/// these intervals, which it then has in common with the others.
+const SAMPLE_INTERVALS: [u64; 2] = [100, 10_000];
+/// A disk that hangs costs the samples, and not the whole scrape.
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Returns committed blocks by their interval.
+async fn read_samples(node: NodeHandle, committed: BlockId) -> Vec<(u64, BlockId)> {
+    let read_sample = move |interval: u64| {
+        let header = node.read_header(committed.height - committed.height % interval).ok()?;
+        Some((interval, header.id))
+    };
+    let task = tokio::task::spawn_blocking(move || SAMPLE_INTERVALS.map(read_sample));
+    let samples = tokio::time::timeout(SAMPLE_TIMEOUT, task).await.ok().and_then(Result::ok);
+    samples.into_iter().flatten().flatten().chain([(1, committed)]).collect()
+}
+
 pub(super) async fn get_metrics(State(api): State<Api>) -> Result<impl IntoResponse, ApiError> {
-    let text = render_metrics(&api)
+    let status = api.node.get_status();
+    let samples = read_samples(api.node.clone(), status.sync.committed).await;
+    let text = render_metrics(&api, status, &samples)
         .map_err(|error| ApiError(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?;
     Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text))
 }
 
-fn render_metrics(api: &Api) -> Result<String> {
+fn render_metrics(api: &Api, status: NodeStatus, samples: &[(u64, BlockId)]) -> Result<String> {
     let metrics = Metrics(Registry::new_custom(Some("chainsync".into()), None)?);
-    let status = api.node.get_status();
+    let chain = api.node.chain();
+    metrics.add_samples(&chain.format_hash(&chain.hash_header(chain.genesis_header())), samples)?;
     metrics.add_states(&status)?;
     metrics.add_heights(&status)?;
     metrics.add_signers(&status)?;
@@ -71,6 +92,21 @@ impl Metrics {
             family.with_label_values(&[label.as_str().unwrap_or_default()]).set(value);
         }
         self.0.register(Box::new(family))
+    }
+
+    /// A hash is a value and not a label, since every block would start a new series.
+    fn add_samples(&self, genesis_hash: &str, samples: &[(u64, BlockId)]) -> Result<()> {
+        let create_family =
+            |name, help| GaugeVec::new(Opts::new(name, help), &["genesis", "interval"]);
+        let heights = create_family("sample_height", "Last commit at a multiple of interval.")?;
+        let hashes = create_family("sample_fingerprint", "32 bits of the hash at sample_height.")?;
+        for (interval, block) in samples {
+            let labels = [genesis_hash, &interval.to_string()];
+            heights.with_label_values(&labels).set(block.height as f64);
+            hashes.with_label_values(&labels).set(crc32fast::hash(&block.hash.0).into());
+        }
+        self.0.register(Box::new(heights))?;
+        self.0.register(Box::new(hashes))
     }
 
     fn add_states(&self, NodeStatus { sync, .. }: &NodeStatus) -> Result<()> {

@@ -1,10 +1,12 @@
 //! The commands of the `chainsync` binary, which a program for another chain can reuse.
 
+mod agreement;
 mod anchor;
 mod check;
 mod client;
 mod console;
 mod daemon;
+mod fleet_status;
 mod format;
 mod init;
 mod invalid_blocks;
@@ -38,7 +40,8 @@ enum Command {
     Init(Box<init::Arguments>),
     /// Sync, follow the tip and serve other nodes
     Run(run::Arguments),
-    /// Print the status and peers of a running node, or one table for several nodes
+    /// Print the status and peers of a running node, or one table for several nodes. Exits with 1
+    /// if a node is stalled, unreachable or on another chain than the rest
     Status(status::Arguments),
     /// Re-check a stopped node's store from disk
     Verify(ConfigArgument),

@@ -1,7 +1,6 @@
 //! `chainsync status`.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
@@ -10,15 +9,12 @@ use chainsync::api::StatusDocument;
 use chainsync::config::DEFAULT_API_ADDRESS;
 use chainsync::units::TimeSpan;
 use chainsync::{PeerState, PeerStatus, SyncState};
-use rayon::prelude::*;
 use serde::Serialize;
 use ureq::http::Method;
 
 use super::client::{Client, describe_failure, parse_api_address};
+use super::fleet_status::{FleetRow, fetch_fleet, format_fleet};
 use super::format::{format_eta, format_rate, format_size, format_table, format_variant};
-
-/// Nodes that do not answer cost one timeout for every this many.
-const MAX_CONCURRENT_REQUESTS: usize = 320;
 
 #[derive(Debug, clap::Args)]
 pub(super) struct Arguments {
@@ -42,26 +38,19 @@ struct NodeReport {
     peers: Vec<PeerStatus>,
 }
 
-/// Has exactly one of `status` and `error`.
-#[derive(Debug, Serialize)]
-struct FleetRow {
-    api_address: String,
-    status: Option<StatusDocument>,
-    error: Option<String>,
-}
-
 pub(super) fn print_status(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let client = Client::new(arguments.timeout.0);
-    let (text, is_complete) = if let [address] = &arguments.addresses[..] {
+    let (text, is_healthy) = if let [address] = &arguments.addresses[..] {
         let report = fetch_node(&client, address).with_context(|| describe_failure(address))?;
-        (if arguments.json { format_json(&report)? } else { format_node(&report) }, true)
+        let is_healthy = report.status.state != SyncState::Stalled;
+        (if arguments.json { format_json(&report)? } else { format_node(&report) }, is_healthy)
     } else {
         let rows = fetch_fleet(&client, &arguments.addresses)?;
-        let is_complete = rows.iter().all(|row| row.status.is_some());
-        (if arguments.json { format_json(&rows)? } else { format_fleet(&rows) }, is_complete)
+        let is_healthy = rows.iter().all(FleetRow::is_healthy);
+        (if arguments.json { format_json(&rows)? } else { format_fleet(&rows) }, is_healthy)
     };
     io::stdout().write_all(text.as_bytes())?;
-    Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if is_healthy { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn format_json(value: &impl Serialize) -> serde_json::Result<String> {
@@ -73,84 +62,6 @@ fn fetch_node(client: &Client, address: &str) -> anyhow::Result<NodeReport> {
     let mut peers: Vec<PeerStatus> = client.request_json(Method::GET, address, "/peers")?;
     peers.sort_by_key(|peer| (peer.state != PeerState::Connected, Reverse(peer.received_bytes)));
     Ok(NodeReport { status, peers })
-}
-
-/// Returns stalled nodes first, then unreachable, syncing and synced ones, each lowest first.
-fn fetch_fleet(client: &Client, addresses: &[String]) -> anyhow::Result<Vec<FleetRow>> {
-    let fetch_row = |address: &String| {
-        let result = client.request_json(Method::GET, address, "/status");
-        let error = result.as_ref().err().map(|error| format!("{error:#}"));
-        FleetRow { api_address: address.clone(), status: result.ok(), error }
-    };
-    let thread_count = addresses.len().min(MAX_CONCURRENT_REQUESTS);
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
-    let mut rows: Vec<_> =
-        pool.install(|| addresses.par_iter().with_max_len(1).map(fetch_row).collect());
-    rows.sort_by_key(|row| {
-        let height = row.status.as_ref().map(|status| status.committed_height);
-        (STATE_ORDER.iter().position(|state| *state == row.get_state()), height)
-    });
-    Ok(rows)
-}
-
-/// `None` is an unreachable node.
-const STATE_ORDER: [Option<SyncState>; 4] =
-    [Some(SyncState::Stalled), None, Some(SyncState::Syncing), Some(SyncState::Synced)];
-
-fn format_state(state: Option<SyncState>) -> String {
-    state.map_or("unreachable".into(), format_variant)
-}
-
-impl FleetRow {
-    fn get_state(&self) -> Option<SyncState> {
-        self.status.as_ref().map(|status| status.state)
-    }
-
-    fn format_cells(&self) -> [String; 9] {
-        let format_cell =
-            |format: fn(&StatusDocument) -> String| self.status.as_ref().map_or("-".into(), format);
-        let stall_reason = self.status.as_ref().and_then(|status| status.stall_reason.as_ref());
-        [
-            self.api_address.clone(),
-            format_state(self.get_state()),
-            format_cell(|status| status.committed_height.to_string()),
-            format_cell(|status| status.header_height.to_string()),
-            format_cell(|status| format_rate(status.download_bytes_per_second)),
-            format_cell(|status| format_eta(status.eta_seconds)),
-            format_cell(|status| status.peer_count.to_string()),
-            format_cell(|status| format_variant(status.bottleneck)),
-            stall_reason.or(self.error.as_ref()).cloned().unwrap_or_default(),
-        ]
-    }
-}
-
-fn format_fleet(rows: &[FleetRow]) -> String {
-    let titles =
-        ["NODE", "STATE", "COMMITTED", "HEADERS", "RATE", "ETA", "PEERS", "BOTTLENECK", "REASON"];
-    let cells = rows.iter().map(FleetRow::format_cells);
-    let table = format_table([titles.map(String::from)].into_iter().chain(cells));
-    let counts = STATE_ORDER.map(|state| {
-        let count = rows.iter().filter(|row| row.get_state() == state).count();
-        format!("{count} {}", format_state(state))
-    });
-    format!("{table}\n{} nodes: {}\n", rows.len(), counts.join(", ")) + &format_site_traffic(rows)
-}
-
-/// Returns a table of the body bytes that the nodes of each site received from each site, if any.
-fn format_site_traffic(rows: &[FleetRow]) -> String {
-    let mut totals = BTreeMap::<_, u64>::new();
-    for sites in rows.iter().filter_map(|row| Some(&row.status.as_ref()?.sites)) {
-        for (source, bytes) in &sites.site_bytes {
-            let total = totals.entry((sites.site.as_deref().unwrap_or("-"), source)).or_default();
-            *total = total.saturating_add(*bytes);
-        }
-    }
-    let cells = totals
-        .iter()
-        .map(|((site, source), bytes)| [site.to_string(), source.to_string(), format_size(*bytes)]);
-    let table =
-        format_table([["SITE", "FROM", "RECEIVED"].map(String::from)].into_iter().chain(cells));
-    if totals.is_empty() { String::new() } else { format!("\n{table}") }
 }
 
 fn format_node(NodeReport { status, peers }: &NodeReport) -> String {
@@ -174,6 +85,14 @@ fn format_node(NodeReport { status, peers }: &NodeReport) -> String {
         ("memory", format!("{buffered} of {budget}, peak {peak}")),
         ("peers", format!("{} connected", status.peer_count)),
     ]);
+    let labels = [
+        ("version", &status.version),
+        ("site", &status.sites.site),
+        ("signing key", &status.signers.signing_key),
+    ];
+    rows.extend(labels.into_iter().filter_map(|(name, value)| Some((name, value.clone()?))));
+    let signers = status.signers.signers.iter();
+    rows.extend(signers.map(|it| ("signer", format!("{} at {}", it.public_key, it.signed_height))));
     if status.backfill_blocks > 0 {
         let StatusDocument { backfill_blocks, first_body_height, .. } = status;
         let text = format!("{backfill_blocks} bodies below height {first_body_height} to fetch");

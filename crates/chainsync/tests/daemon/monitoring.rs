@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 
 use crate::fixture::{Archive, Branch, Installation};
 use crate::process::{Daemon, Process, create_agent, expect_success, wait_for_value, wait_until};
+use crate::status::start_synced_node;
 
 fn get_ops_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../ops").join(name)
@@ -97,6 +98,23 @@ fn prometheus_sees_the_bottleneck_and_every_query_has_data() {
         .unwrap();
     let metrics_file = fs::File::open(metrics_path).unwrap();
     expect_success(Command::new("promtool").args(["check", "metrics"]).stdin(metrics_file));
+}
+
+#[test]
+#[ignore = "needs prometheus"]
+fn divergence_alert_names_the_forked_node() {
+    let trunk = Branch::mine(20);
+    let (honest, forked) = (trunk.clone().extend(100, 1), trunk.extend(102, 2));
+    let fleet = [(honest.clone(), 110), (honest.extend(5, 1), 115), (forked, 112)];
+    let fleet = fleet.map(|(branch, height)| start_synced_node(&branch, height));
+    let targets = fleet.each_ref().map(|(daemon, ..)| &*daemon.api_address);
+    let prometheus = Prometheus::start(&fleet[0].1, &targets);
+    let rules = fs::read_to_string(get_ops_path("prometheus/alerts.yml")).unwrap();
+    let (_, rule) = rules.split_once("alert: ChainsyncDiverged\n        expr: >-").unwrap();
+    prometheus.query_series("count(chainsync_committed_height offset 2s) == 3");
+    let expression = rule.split_once("labels:").unwrap().0.replace("[15m:1m]", "[1s:200ms]");
+    let series = prometheus.query_series(&expression);
+    assert_eq!(Vec::from_iter(series.iter().map(|it| &it["metric"]["instance"])), [targets[2]]);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use serde_json::Value;
 
 use crate::fixture::{Archive, Branch, Installation};
 use crate::process::{Daemon, assert_contains, create_command, expect_failure, expect_success};
+use crate::signers::install_key;
 
 #[test]
 fn status_shows_one_node_or_a_fleet_with_stalled_nodes_first() {
@@ -34,6 +35,56 @@ fn status_shows_one_node_or_a_fleet_with_stalled_nodes_first() {
     assert_contains(lines[2], &[&silent_address, "unreachable", "timeout"]);
     assert_contains(lines[3], &[&synced.api_address, "synced", " 40 "]);
     assert_eq!(lines[5], "3 nodes: 1 stalled, 1 unreachable, 0 syncing, 1 synced");
+}
+
+pub(crate) fn start_synced_node(branch: &Branch, height: u64) -> (Daemon, Installation, Archive) {
+    let archive = Archive::start(branch);
+    let mut installation = Installation::new(branch, &[&archive]);
+    installation.config.sites.0.insert("east".into(), vec!["127.0.0.0/8".into()]);
+    let daemon = Daemon::start(&installation);
+    daemon.wait_until_synced(height);
+    (daemon, installation, archive)
+}
+
+#[test]
+fn fleet_table_shows_divergence_lag_version_and_site() {
+    let trunk = Branch::mine(20);
+    let short = trunk.clone().extend(25, 1);
+    let fleet = [(short.clone().extend(5, 1), 40), (short, 35), (trunk.extend(28, 2), 38)];
+    let fleet = fleet.map(|(branch, height)| start_synced_node(&branch, height));
+    let [first, lagging, forked] = fleet.each_ref().map(|(daemon, ..)| &*daemon.api_address);
+    expect_success(&mut create_command(&["status", "--api", first, lagging]));
+    let output = expect_failure(&mut create_command(&["status", "--api", first, lagging, forked]));
+    let lines: Vec<_> = output.lines().collect();
+    let get_cells = |index: usize| Vec::from_iter(lines[index].split_whitespace().take(4));
+    assert_contains(lines[0], &["LAG", "VERSION", "SITE", "SIGNER", "FULL NODE"]);
+    assert_eq!(get_cells(1), [forked, "diverged", "38", "-"]);
+    assert_contains(lines[1], &[&format!("{first} from height 21 on")]);
+    assert_eq!(get_cells(2), [lagging, "synced", "35", "5"]);
+    assert_eq!(get_cells(3), [first, "synced", "40", "0"]);
+    assert_contains(lines[3], &[env!("CARGO_PKG_VERSION"), "east"]);
+    assert_eq!(lines[5], "3 nodes: 1 diverged, 0 stalled, 0 unreachable, 0 syncing, 2 synced");
+
+    let arguments = ["status", "--json", "--api", first, lagging, forked];
+    let rows: Value =
+        serde_json::from_str(&expect_failure(&mut create_command(&arguments))).unwrap();
+    assert_eq!((&rows[0]["divergence"]["height"], &rows[1]["lag_blocks"]), (&21.into(), &5.into()));
+}
+
+#[test]
+fn stalled_node_fails_the_command_and_shows_its_key_and_full_node() {
+    let mut installation = Installation::new(&Branch::mine(1), &[]);
+    let keys = "chain = 'bitcoin-regtest'\ndata_directory = 'data'\nsidecar = true\nlog_format = 'json'\n\
+        api_address = '127.0.0.1:0'\nlisten_address = '127.0.0.1:0'\nanchor.min_chain_work = '0x10'\n\
+        full_node = { rpc_address = '127.0.0.1:1', cookie_file = 'missing' }\nsources = ['127.0.0.1:1']";
+    installation.config = toml::from_str(keys).unwrap();
+    let key = install_key(&mut installation, "signer.key");
+    let daemon = Daemon::start(&installation);
+    daemon.wait_until_stalled("executor");
+    let address = &*daemon.api_address;
+    assert_contains(&expect_failure(&mut create_command(&["status", "--api", address])), &[&key]);
+    let output = expect_failure(&mut create_command(&["status", "--api", address, address]));
+    assert_contains(&output, &[&format!("{}  down", &key[..8]), "2 stalled, 0 unreachable"]);
 }
 
 #[test]
