@@ -43,6 +43,27 @@ fn verify_mainnet_block(bencher: Bencher<'_, '_>, height: u64) {
     measure_verification(bencher, height, &read_mainnet_block(height));
 }
 
+/// Real blocks of many years, whose file names start with their height.
+#[divan::bench(ignore)]
+fn verify_stale_blocks(bencher: Bencher<'_, '_>) {
+    let directory =
+        std::env::var("CHAINSYNC_BITCOIN_DATA").expect("CHAINSYNC_BITCOIN_DATA must be set");
+    let read_block = |entry: std::io::Result<std::fs::DirEntry>| {
+        let entry = entry.unwrap();
+        let height = entry.file_name().to_str().unwrap().split('-').next().unwrap().parse();
+        (height.unwrap(), std::fs::read(entry.path()).unwrap())
+    };
+    let entries = std::fs::read_dir(format!("{directory}/stale_blocks")).unwrap();
+    let blocks: Vec<(u64, _)> = entries.map(read_block).collect();
+    let chain = BitcoinChain::new(&Preset::BITCOIN);
+    let length: usize = blocks.iter().map(|(_, block)| block.len()).sum();
+    bencher.counter(BytesCount::new(length)).bench(|| {
+        for (height, block) in &blocks {
+            chain.verify_body(*height, &block[..HEADER_LENGTH], black_box(block)).unwrap();
+        }
+    });
+}
+
 /// The alternative to hashing in place.
 #[divan::bench(args = MAINNET_HEIGHTS, ignore)]
 fn decode_and_verify_mainnet_block(bencher: Bencher<'_, '_>, height: u64) {

@@ -1,10 +1,10 @@
 //! Checks that every byte of a serialized block is committed to by its header.
 
 use crate::chain::MERKLE_ROOT_OFFSET;
-use crate::hash::{Hash, hash_parts};
+use crate::hash::{Hash, create_message, hash_messages, hash_parts};
 use crate::merkle::MerkleTree;
 use crate::reader::ParseError;
-use crate::transaction::{Transaction, walk_transactions};
+use crate::transaction::{Transaction, walk_batches, walk_transactions};
 
 /// Limit on a block's weight, and therefore on its length.
 pub(crate) const MAX_BLOCK_WEIGHT: usize = bitcoin::Weight::MAX_BLOCK.to_wu() as usize;
@@ -52,7 +52,15 @@ fn find_commitment<'a>(
     }
 }
 
-/// Verifies `block` against `header` in one pass, without allocation.
+fn compute_wtxids(batch: &[Transaction<'_>], txids: &[Hash]) -> Vec<Hash> {
+    let indices: Vec<_> = (0..batch.len()).filter(|index| batch[*index].has_witness()).collect();
+    let hashes = hash_messages(indices.iter().map(|index| create_message(batch[*index].bytes)));
+    let mut wtxids = txids.to_vec();
+    indices.into_iter().zip(hashes).for_each(|(index, hash)| wtxids[index] = hash);
+    wtxids
+}
+
+/// Verifies `block` against `header` in one pass, with memory that does not grow with its length.
 pub(crate) fn verify_block(
     header: &[u8],
     block: &[u8],
@@ -63,23 +71,26 @@ pub(crate) fn verify_block(
     }
     let (mut txids, mut wtxids) = (MerkleTree::new(), MerkleTree::new());
     let (mut has_coinbase, mut commitment, mut witness_length) = (false, None, 0);
-    walk_transactions(block, |index, transaction| {
-        if index == 0 {
-            has_coinbase = transaction.is_coinbase();
+    let mut first_index = 0;
+    walk_batches(block, |batch, batch_txids| {
+        if let (0, Some(first)) = (first_index, batch.first()) {
+            has_coinbase = first.is_coinbase();
             if has_coinbase && is_segwit_active {
-                commitment = find_commitment(&transaction)?;
+                commitment = find_commitment(first)?;
             }
         }
-        let txid = transaction.compute_txid();
-        txids.push_leaf(txid);
-        witness_length += transaction.get_witness_length();
-        match (&commitment, transaction.has_witness()) {
-            (Some(_), _) if index == 0 => wtxids.push_leaf([0; 32]),
-            (Some(_), true) => wtxids.push_leaf(hash_parts(&[transaction.bytes])),
-            (Some(_), false) => wtxids.push_leaf(txid),
-            (None, true) => return Err(BlockError::UnexpectedWitness(index)),
-            (None, false) => {}
+        if commitment.is_some() {
+            let mut leaves = compute_wtxids(batch, &batch_txids);
+            if first_index == 0 {
+                leaves[0] = [0; 32];
+            }
+            wtxids.push_leaves(leaves);
+        } else if let Some(index) = batch.iter().position(Transaction::has_witness) {
+            return Err(BlockError::UnexpectedWitness(first_index + index));
         }
+        txids.push_leaves(batch_txids);
+        witness_length += batch.iter().map(Transaction::get_witness_length).sum::<usize>();
+        first_index += batch.len();
         Ok(())
     })?;
     if !header[MERKLE_ROOT_OFFSET..].starts_with(&txids.compute_root()) {

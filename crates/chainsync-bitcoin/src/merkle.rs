@@ -1,6 +1,6 @@
-//! A streaming merkle root that needs no allocation.
+//! A streaming merkle root whose memory does not grow with the number of leaves.
 
-use crate::hash::{Hash, hash_parts};
+use crate::hash::{Hash, create_message, hash_messages, hash_parts};
 
 /// Accumulates fewer than 2^32 leaves.
 pub(crate) struct MerkleTree {
@@ -15,15 +15,22 @@ impl MerkleTree {
         Self { subtrees: [[0; 32]; 32], leaf_count: 0, has_equal_siblings: false }
     }
 
-    pub(crate) fn push_leaf(&mut self, leaf: Hash) {
-        let level = self.leaf_count.trailing_ones() as usize;
-        let mut hash = leaf;
-        for sibling in &self.subtrees[..level] {
-            self.has_equal_siblings |= *sibling == hash;
-            hash = hash_parts(&[sibling, &hash]);
+    /// Appends `leaves`, and hashes all nodes that they complete in each level at once.
+    pub(crate) fn push_leaves(&mut self, leaves: Vec<Hash>) {
+        let (previous_count, mut nodes, mut level) = (self.leaf_count, leaves, 0);
+        self.leaf_count += nodes.len() as u32;
+        while !nodes.is_empty() {
+            if previous_count >> level & 1 == 1 {
+                nodes.insert(0, self.subtrees[level]);
+            }
+            let (pairs, rest) = nodes.as_chunks::<2>();
+            if let [last] = rest {
+                self.subtrees[level] = *last;
+            }
+            self.has_equal_siblings |= pairs.iter().any(|[left, right]| left == right);
+            nodes = hash_messages(pairs.iter().map(|pair| create_message(pair.as_flattened())));
+            level += 1;
         }
-        self.subtrees[level] = hash;
-        self.leaf_count += 1;
     }
 
     /// Whether two complete sibling subtrees are equal. Because a level of odd length repeats its

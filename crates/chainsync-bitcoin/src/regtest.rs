@@ -13,7 +13,7 @@ use crate::chain::{NONCE_OFFSET, read_field};
 use crate::merkle::MerkleTree;
 use crate::preset::{BIP9_BASE_VERSION, Preset};
 use crate::reader::ParseError;
-use crate::transaction::{NULL_OUTPOINT, walk_transactions};
+use crate::transaction::{NULL_OUTPOINT, walk_batches};
 use crate::{BitcoinChain, HEADER_LENGTH};
 
 /// Least length of a generated block.
@@ -90,8 +90,8 @@ fn write_coinbase(block: &mut [u8], height: u64, value: i64) {
 /// Computes the merkle root of the transactions of `block`. Ignores the header's content.
 pub fn compute_merkle_root(block: &[u8]) -> Result<[u8; 32], ParseError> {
     let mut tree = MerkleTree::new();
-    walk_transactions(block, |_, transaction| {
-        tree.push_leaf(transaction.compute_txid());
+    walk_batches(block, |_, txids| {
+        tree.push_leaves(txids);
         Ok::<_, ParseError>(())
     })?;
     Ok(tree.compute_root())

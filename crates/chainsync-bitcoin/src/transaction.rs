@@ -4,8 +4,11 @@
 //! length bounds them all. Stricter limits have halted other nodes on valid blocks.
 
 use crate::HEADER_LENGTH;
-use crate::hash::{Hash, hash_parts};
+use crate::hash::{Hash, Message, create_message, hash_messages, hash_parts};
 use crate::reader::{ParseError, Reader};
+
+/// Transactions that are hashed together. Their lists and hashes take about 300 kB.
+const BATCH_LENGTH: usize = 1024;
 
 /// The previous output that a coinbase names.
 pub(crate) const NULL_OUTPOINT: [u8; 36] = {
@@ -95,13 +98,13 @@ impl<'a> Transaction<'a> {
         (0..self.output_count).map_while(move |_| read_output(&mut reader).ok())
     }
 
+    /// Returns the bytes that the txid covers.
     #[inline]
-    pub(crate) fn compute_txid(&self) -> Hash {
+    pub(crate) fn strip_witnesses(&self) -> Message<'a> {
         if !self.has_witness() {
-            return hash_parts(&[self.bytes]);
+            return create_message(self.bytes);
         }
-        let lock_time = &self.bytes[self.bytes.len() - 4..];
-        hash_parts(&[&self.bytes[..4], self.inputs_and_outputs, lock_time])
+        [&self.bytes[..4], self.inputs_and_outputs, &self.bytes[self.bytes.len() - 4..]]
     }
 }
 
@@ -109,7 +112,7 @@ impl<'a> Transaction<'a> {
 pub(crate) fn compute_transaction_id(bytes: &[u8]) -> Option<Hash> {
     let mut reader = Reader(bytes);
     let transaction = Transaction::read(&mut reader).ok()?;
-    reader.0.is_empty().then(|| transaction.compute_txid())
+    reader.0.is_empty().then(|| hash_parts(&transaction.strip_witnesses()))
 }
 
 /// Calls `visit` with the index of each transaction of `block` and the transaction.
@@ -127,4 +130,22 @@ pub(crate) fn walk_transactions<'a, E: From<ParseError>>(
         0 => Ok(()),
         length => Err(ParseError::TrailingBytes(length).into()),
     }
+}
+
+/// Calls `visit` with consecutive transactions of `block` and their txids.
+pub(crate) fn walk_batches<'a, E: From<ParseError>>(
+    block: &'a [u8],
+    mut visit: impl FnMut(&[Transaction<'a>], Vec<Hash>) -> Result<(), E>,
+) -> Result<(), E> {
+    let mut flush = |batch: &mut Vec<Transaction<'a>>| {
+        let result = visit(batch, hash_messages(batch.iter().map(Transaction::strip_witnesses)));
+        batch.clear();
+        result
+    };
+    let mut batch = Vec::new();
+    walk_transactions(block, |_, transaction| {
+        batch.push(transaction);
+        if batch.len() == BATCH_LENGTH { flush(&mut batch) } else { Ok(()) }
+    })?;
+    flush(&mut batch)
 }
