@@ -48,15 +48,10 @@ impl Environment {
         host: HostId,
         is_outbound: bool,
         claim: Claim,
+        fleet_keys: FleetKeys,
     ) -> Hello {
         let unix_seconds = self.read_clocks(now).unix_seconds;
-        Hello {
-            nonce: host as u64 + 1,
-            is_outbound,
-            unix_seconds,
-            claim,
-            fleet_keys: FleetKeys::default(),
-        }
+        Hello { nonce: host as u64 + 1, is_outbound, unix_seconds, claim, fleet_keys }
     }
 }
 

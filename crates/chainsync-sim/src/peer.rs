@@ -144,7 +144,8 @@ impl PeerHost {
         is_outbound: bool,
     ) {
         let (id, session) = (socket.id, Session::new(&self.peer, now));
-        let hello = environment.create_hello(now, port.host(), is_outbound, session.get_claim());
+        let (claim, keys) = (session.get_claim(), self.peer.script().get_fleet_keys());
+        let hello = environment.create_hello(now, port.host(), is_outbound, claim, keys);
         let endpoint = Endpoint::new(
             port,
             socket,

@@ -10,3 +10,6 @@ pub mod report;
 pub mod run;
 pub mod scenario;
 pub mod shaping;
+
+/// The fleet key of every test fleet.
+pub const FLEET_KEY: chainsync_core::FleetKey = chainsync_core::FleetKey([0x5a; 32]);

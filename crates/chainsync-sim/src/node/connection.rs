@@ -72,7 +72,8 @@ impl Driver<'_> {
         let (id, environment) = (socket.id, self.environment);
         let protocol = DescriptorProtocol(environment.get_protocol(protocol).clone());
         let claim = self.process.coordinator.get_claims().select_claim(protocol.capabilities());
-        let hello = environment.create_hello(self.now, self.port.host(), is_outbound, claim);
+        let keys = self.machine.settings.fleet_keys;
+        let hello = environment.create_hello(self.now, self.port.host(), is_outbound, claim, keys);
         let context = self.process.context.clone();
         let connection = Connection {
             state: connection::Connection::new(

@@ -3,13 +3,16 @@
 use std::time::Duration;
 
 use chainsync_core::connection::CONNECTION_BYTES;
-use chainsync_core::{BlockId, Chain, Config};
+use chainsync_core::{BlockId, Chain, Config, FleetKeys};
+use chainsync_testbed::FLEET_KEY;
 
 /// A node's config and hardware.
 #[derive(Clone, Debug)]
 pub struct NodeSettings {
     /// The coordinator's settings. Each process derives its own `seed` from this one.
     pub config: Config,
+    /// The keys that it proves to other members.
+    pub fleet_keys: FleetKeys,
     /// Includes the connection buffers.
     pub memory_budget: usize,
     /// Body bytes per second; 0 blocks the executor.
@@ -36,6 +39,7 @@ impl NodeSettings {
     pub fn new(config: Config) -> Self {
         Self {
             config,
+            fleet_keys: FLEET_KEY.into(),
             memory_budget: 2_000_000_000,
             execution_rate: Self::DEFAULT_EXECUTION_RATE,
             persist_interval: Duration::from_millis(100),

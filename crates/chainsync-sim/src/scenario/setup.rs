@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::Context;
 use chainsync::config::ConfigFile;
 use chainsync::units::ByteRate;
-use chainsync_core::{Config, SiteMap};
+use chainsync_core::{Config, FleetKeys, SiteMap};
+use chainsync_testbed::FLEET_KEY;
 use chainsync_testbed::behavior::ScriptedPeer;
 use chainsync_testbed::chain::{Backend, BlockTree};
 use chainsync_testbed::scenario::{Host, Plan, format_site_name};
@@ -91,6 +92,7 @@ fn create_node(
     };
     let unwrap_rate = |rate: Option<ByteRate>| rate.map(|rate| rate.0);
     let settings = NodeSettings {
+        fleet_keys: if node.has_fleet_key { FLEET_KEY.into() } else { FleetKeys::default() },
         memory_budget: node.memory_budget.0 as usize,
         execution_rate: convert_execution_rate(unwrap_rate(node.execution_rate)),
         ..NodeSettings::new(config)

@@ -2,9 +2,10 @@
 
 use anyhow::ensure;
 use chainsync::units::{ByteRate, TimeSpan};
-use chainsync_core::wire;
+use chainsync_core::{FleetKeys, wire};
 use serde::{Deserialize, Serialize};
 
+use crate::FLEET_KEY;
 use crate::chain::{ChainDescription, HeaderFault, MAX_BLOCK_COUNT, Strategy};
 
 /// The highest `work_rate`, which bounds the time to generate a branch.
@@ -240,6 +241,9 @@ pub struct Script {
     /// What the peer speaks.
     #[serde(default)]
     pub protocol: wire::ProtocolKind,
+    /// Whether the peer proves [`FLEET_KEY`], as a member that was taken over would.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_fleet_key: bool,
 }
 
 impl Script {
@@ -254,7 +258,13 @@ impl Script {
             start_at: None,
             inbound: false,
             protocol: wire::ProtocolKind::Chain,
+            has_fleet_key: false,
         }
+    }
+
+    /// Returns the keys that the peer proves.
+    pub fn get_fleet_keys(&self) -> FleetKeys {
+        if self.has_fleet_key { FLEET_KEY.into() } else { FleetKeys::default() }
     }
 
     /// Whether the peer opens connections to the nodes.

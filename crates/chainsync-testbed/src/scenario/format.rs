@@ -94,6 +94,8 @@ pub struct NodeSettings {
     pub shuffle_peers: bool,
     /// If false, the node has no listener, and so serves nobody.
     pub listens: bool,
+    /// If false, the nodes have no fleet key, and so no members.
+    pub has_fleet_key: bool,
     /// What nodes speak to each other.
     pub protocol: wire::ProtocolKind,
     /// Round trip between nodes.
@@ -139,6 +141,7 @@ impl Default for NodeSettings {
             peer_count: None,
             shuffle_peers: true,
             listens: true,
+            has_fleet_key: true,
             protocol: wire::ProtocolKind::Native,
             latency: TimeSpan::default(),
             memory_budget: ByteSize(2_000_000_000),
@@ -232,6 +235,9 @@ pub struct PeerGroup {
     /// Each peer is a real chainsync archive behind a shaped link.
     #[serde(default)]
     pub archive: bool,
+    /// The peers are members, such as ones that were taken over. Archives always are.
+    #[serde(default)]
+    pub has_fleet_key: bool,
 }
 
 impl PeerGroup {
@@ -253,6 +259,7 @@ impl PeerGroup {
             start_at,
             inbound,
             protocol,
+            has_fleet_key: self.has_fleet_key || self.archive,
         }
     }
 }
