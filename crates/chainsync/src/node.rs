@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use chainsync_core::connection::CONNECTION_BYTES;
 use chainsync_core::wire::{Protocol, ProtocolKind};
-use chainsync_core::{Chain, Config, SiteMap};
+use chainsync_core::{Chain, Config, FleetKeys, SiteMap};
 use chainsync_store::Options;
 use chainsync_store::fs::FileSystem;
 use chainsync_wire::NativeProtocol;
@@ -27,6 +27,7 @@ pub struct Node {
     pub(crate) config: Config,
     pub(crate) memory_budget: usize,
     pub(crate) listen_addresses: BTreeMap<ProtocolKind, SocketAddr>,
+    pub(crate) fleet_keys: FleetKeys,
     pub(crate) upload_limit: Option<u64>,
     pub(crate) uses_compression: bool,
     pub(crate) retain_from: Option<u64>,
@@ -61,6 +62,7 @@ impl Node {
             config,
             memory_budget: Self::compute_default_budget(),
             listen_addresses: BTreeMap::new(),
+            fleet_keys: FleetKeys::default(),
             upload_limit: None,
             uses_compression: true,
             retain_from: None,
@@ -96,6 +98,12 @@ impl Node {
     /// Replaces [`Config::sites`].
     pub fn sites(mut self, sites: SiteMap) -> Self {
         self.config.sites = sites;
+        self
+    }
+
+    /// Makes the node a member of the fleet whose nodes hold one of `keys`.
+    pub fn fleet_keys(mut self, keys: FleetKeys) -> Self {
+        self.fleet_keys = keys;
         self
     }
 

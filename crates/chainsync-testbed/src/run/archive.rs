@@ -93,6 +93,7 @@ fn spawn_archive(
     let path = write_toml_file(layout.get_path(host, "archive.toml"), &config)?;
     let mut command = Command::new(&layout.node_binary);
     command.env_clear().arg("run").args(options).arg("--config").arg(path);
+    layout.add_fleet_key(&mut command, &layout.node_binary);
     layout.sandbox.spawn_process(command, &get_log_path(layout, host)).map(Process)
 }
 

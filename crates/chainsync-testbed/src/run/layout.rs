@@ -1,8 +1,11 @@
 //! The addresses and files of a run, and the spec or config that each process gets.
 
 use std::fs;
+use std::io::Write;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Context, Result};
 use chainsync::config::{AnchorTable, ConfigFile, SitesTable};
@@ -11,6 +14,7 @@ use chainsync_core::wire::ProtocolKind;
 use serde::Serialize;
 
 use super::sandbox::Sandbox;
+use crate::FLEET_KEY;
 use crate::chain::{BlockTree, Branch, ChainSelector};
 use crate::peer::{ListenerSpec, PeerSpec, RelaySpec, RouteSpec, SiteLinkSpec};
 use crate::scenario::{Host, Plan, format_site_name};
@@ -199,6 +203,25 @@ impl Layout<'_> {
                 path.to_str().context("--work-dir must be valid UTF-8")?.into()
             }
         })
+    }
+
+    /// Gives `command` the fleet key, unless `binary` is from a release that has none.
+    pub(super) fn add_fleet_key(&self, command: &mut Command, binary: &Path) {
+        let probe = Command::new(binary).args(["fleet", "--help"]).output();
+        if probe.is_ok_and(|output| output.status.success()) {
+            command.env("CHAINSYNC_FLEET_KEY_FILE", self.get_fleet_key_path());
+        }
+    }
+
+    fn get_fleet_key_path(&self) -> PathBuf {
+        self.sandbox.get_directory().join("fleet.key")
+    }
+
+    pub(super) fn write_fleet_key(&self) -> Result<()> {
+        let mut options = fs::File::options();
+        let mut file =
+            options.write(true).create_new(true).mode(0o600).open(self.get_fleet_key_path())?;
+        Ok(writeln!(file, "chainsync-secret-fleet-key:{}", hex::encode(FLEET_KEY.0))?)
     }
 
     /// Writes the node's config, and the chain spec that it names.

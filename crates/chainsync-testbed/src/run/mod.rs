@@ -111,6 +111,7 @@ fn run_in_sandbox<T>(
         cache_directory,
         log_directory: log_directory.into(),
     };
+    layout.write_fleet_key()?;
     observe(&layout, hierarchy.as_ref())
 }
 

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use chainsync::config::{ConfigFile, Settings};
 use chainsync::units::{ByteSize, TimeSpan};
+use chainsync_core::NATIVE_SCHEME;
 use serde_json::Value;
 
 use super::ConfigArgument;
@@ -105,6 +106,12 @@ fn summarize_key(settings: &Settings, key: &str, minimum_budget: usize) -> Optio
     })
 }
 
+/// Whether `file` describes a fleet, with sites or native members, and has no key for it.
+pub(super) fn lacks_fleet_key(file: &ConfigFile) -> bool {
+    let has_members = file.peers.iter().any(|peer| peer.starts_with(NATIVE_SCHEME));
+    file.fleet_key_file.is_none() && (has_members || !file.sites.is_empty())
+}
+
 /// Returns the settings that are valid but rarely intended.
 pub(super) fn list_warnings(settings: &Settings) -> impl Iterator<Item = String> {
     let file = &settings.file;
@@ -139,6 +146,11 @@ pub(super) fn list_warnings(settings: &Settings) -> impl Iterator<Item = String>
                 && (signers.is_empty() || file.signing_key_file.is_some()),
             "the anchor has no checkpoint, so whoever mines min_chain_work from genesis can forge \
              a chain; add the output of `chainsync anchor export`",
+        ),
+        (
+            lacks_fleet_key(file),
+            "fleet_key_file is not set, so no peer counts as a member and a block may enter a site \
+             many times; run `chainsync fleet keygen` once, and give every node that file",
         ),
         (
             file.confirmation_depth == Some(0),

@@ -14,6 +14,7 @@ use chainsync::config::{
 use chainsync_core::StartError;
 
 use super::ConfigArgument;
+use super::check::lacks_fleet_key;
 
 const TEMPLATE: &str = include_str!("config_template.toml");
 const VALIDATOR_RETAIN_BLOCKS: i64 = 10_000;
@@ -44,6 +45,9 @@ pub(super) struct Arguments {
     /// Makes this node a signer, with a file written by `chainsync anchor keygen`
     #[arg(long, value_name = "FILE")]
     signing_key_file: Option<PathBuf>,
+    /// Makes this node a fleet member, with the file written once by `chainsync fleet keygen`
+    #[arg(long, value_name = "FILE")]
+    fleet_key_file: Option<PathBuf>,
     /// A site and its hosts or ranges, such as east=10.1.0.0/16,archive-1.example; repeat it
     #[arg(long = "site", value_name = "NAME=HOSTS", value_parser = parse_site)]
     sites: Vec<(String, Vec<String>)>,
@@ -116,6 +120,7 @@ pub(super) fn write_config(arguments: &Arguments) -> anyhow::Result<ExitCode> {
             .format_signers()
             .map(|signers| AnchorTable { signers, ..Default::default() }),
         signing_key_file: arguments.signing_key_file.clone(),
+        fleet_key_file: arguments.fleet_key_file.clone(),
         listen_address: arguments.find_listen_address().map(str::parse).transpose()?,
         native_listen_address: arguments
             .find_native_listen_address()
@@ -131,6 +136,7 @@ pub(super) fn write_config(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         ..Default::default()
     };
     let settings = Settings::from_file(file, &arguments.config.chains)?;
+    settings.read_fleet_keys()?;
     let signing_key = settings.read_signing_key()?;
     if signing_key.is_none() && settings.is_isolated_from_signers() {
         bail!(
@@ -155,6 +161,12 @@ pub(super) fn write_config(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         }
         result => result.with_context(|| format!("cannot write {}", path.display()))?,
     }
+    print_next_steps(arguments, &settings)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print_next_steps(arguments: &Arguments, settings: &Settings) -> io::Result<()> {
+    let path = &arguments.config.path;
     let mut output = io::stdout();
     writeln!(output, "wrote {}; next:", path.display())?;
     if arguments.peers.is_empty() && arguments.sources.is_empty() && settings.dns_seeds().is_empty()
@@ -168,11 +180,16 @@ pub(super) fn write_config(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         writeln!(output, "  for a fleet, run `chainsync anchor keygen` on three nodes; set their")?;
         writeln!(output, "    signing_key_file and sources, and anchor.signers on every node")?;
     }
+    if lacks_fleet_key(&settings.file) {
+        writeln!(
+            output,
+            "  run `chainsync fleet keygen` once, and set fleet_key_file on every node"
+        )?;
+    }
     if arguments.full_node.is_some() {
         writeln!(output, "  start the full node with -connect={SIDECAR_LISTEN_ADDRESS}")?;
     }
-    writeln!(output, "  chainsync run --config {}", path.display())?;
-    Ok(ExitCode::SUCCESS)
+    writeln!(output, "  chainsync run --config {}", path.display())
 }
 
 /// Every key of the template is a comment. Those that have a value replace their line.
@@ -203,6 +220,7 @@ fn render_config(arguments: &Arguments) -> anyhow::Result<String> {
         ("cookie_file", arguments.cookie_file.as_deref().map(convert_path).transpose()?),
         ("retain_blocks", (!is_archive).then(|| VALIDATOR_RETAIN_BLOCKS.into())),
         ("signing_key_file", arguments.signing_key_file.as_deref().map(convert_path).transpose()?),
+        ("fleet_key_file", arguments.fleet_key_file.as_deref().map(convert_path).transpose()?),
         ("signers", arguments.format_signers().map(Into::into)),
         ("anchor_file", arguments.anchor_file.as_deref().map(convert_path).transpose()?),
     ];

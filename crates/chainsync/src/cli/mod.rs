@@ -6,6 +6,7 @@ mod check;
 mod client;
 mod console;
 mod daemon;
+mod fleet;
 mod fleet_status;
 mod format;
 mod init;
@@ -50,6 +51,9 @@ enum Command {
     /// Work with trust anchors
     #[command(subcommand)]
     Anchor(AnchorCommand),
+    /// Work with the fleet key
+    #[command(subcommand)]
+    Fleet(FleetCommand),
     /// Work with config files
     #[command(subcommand)]
     Config(ConfigCommand),
@@ -64,6 +68,12 @@ enum AnchorCommand {
     Export(anchor::Arguments),
     /// Write a new signing key to a file, and print its public key
     Keygen(anchor::KeygenArguments),
+}
+
+#[derive(Debug, Subcommand)]
+enum FleetCommand {
+    /// Write a new fleet key to a file
+    Keygen(fleet::KeygenArguments),
 }
 
 #[derive(Debug, Subcommand)]
@@ -134,6 +144,7 @@ impl Arguments {
             | Command::Config(ConfigCommand::Check(config)) => Some(config),
             Command::Status(_)
             | Command::Anchor(AnchorCommand::Keygen(_))
+            | Command::Fleet(_)
             | Command::InvalidBlocks(_) => None,
         }
     }
@@ -146,6 +157,7 @@ impl Arguments {
             Command::Verify(config) => verify::verify_store(&config),
             Command::Anchor(AnchorCommand::Export(arguments)) => anchor::print_anchor(&arguments),
             Command::Anchor(AnchorCommand::Keygen(arguments)) => anchor::generate_key(&arguments),
+            Command::Fleet(FleetCommand::Keygen(arguments)) => fleet::generate_key(&arguments),
             Command::Rewind(arguments) => rewind::rewind_node(&arguments),
             Command::Config(ConfigCommand::Check(config)) => check::check_config(&config),
             Command::InvalidBlocks(InvalidBlocksCommand::Clear(arguments)) => {

@@ -69,6 +69,8 @@ pub struct ConfigFile {
     pub log_format: Option<LogFormat>,
     /// A key from `chainsync anchor keygen`, with which the node signs what it commits.
     pub signing_key_file: Option<PathBuf>,
+    /// A key from `chainsync fleet keygen`, which the members of a fleet prove to each other.
+    pub fleet_key_file: Option<PathBuf>,
     /// A file that holds the `[anchor]` table, as `chainsync anchor export` prints it.
     pub anchor_file: Option<PathBuf>,
     /// The trust anchor.

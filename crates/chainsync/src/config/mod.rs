@@ -17,7 +17,7 @@ pub use anchor::{AnchorDocument, AnchorError, AnchorTable, Checkpoint};
 pub use chain::{ChainCatalog, ChainDefinition};
 pub use file::{ConfigFile, DEFAULT_API_ADDRESS, LogFormat, PolicyTable};
 pub use full_node::FullNodeTable;
-pub use key_file::{create_key_file, read_key_file};
+pub use key_file::{create_fleet_key_file, create_key_file, read_fleet_key_file, read_key_file};
 pub use settings::{Settings, normalize_address, normalize_peer};
 pub use sites::SitesTable;
 

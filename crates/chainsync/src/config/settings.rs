@@ -2,19 +2,19 @@
 
 use std::collections::HashSet;
 use std::ffi::OsString;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use chainsync_core::wire::Protocol;
-use chainsync_core::{Anchor, Config, NATIVE_SCHEME, SigningKey};
+use chainsync_core::{Anchor, Config, FleetKeys, NATIVE_SCHEME, SigningKey};
 
 use super::anchor::{check_secret_is_unlisted, check_signers};
 use super::secret_file::{contains_secret, is_world_accessible};
 use super::{
     AnchorDocument, AnchorTable, ChainCatalog, ChainDefinition, ConfigError, ConfigFile,
-    DEFAULT_API_ADDRESS, read_key_file,
+    DEFAULT_API_ADDRESS, read_fleet_key_file, read_key_file,
 };
 use crate::{FullNode, Node, read_toml_file};
 
@@ -134,15 +134,17 @@ impl Settings {
     /// Reads `signing_key_file`. Only a running node needs it, so loading a config does not.
     pub fn read_signing_key(&self) -> Result<Option<SigningKey>, ConfigError> {
         let Some(path) = &self.file.signing_key_file else { return Ok(None) };
-        let key = read_key_file(path).map_err(|error| {
-            let cause = match error.kind() {
-                ErrorKind::NotFound => "it is missing; `chainsync anchor keygen` writes one".into(),
-                _ => error.to_string(),
-            };
-            ConfigError::invalid_value("signing_key_file", format!("{}: {cause}", path.display()))
-        })?;
+        let key = read_key_file(path)
+            .map_err(|error| describe_key_error(("signing_key_file", "anchor"), path, &error))?;
         check_secret_is_unlisted(&self.anchor, key.public_key())?;
         Ok(Some(key))
+    }
+
+    /// Reads `fleet_key_file`, likewise.
+    pub fn read_fleet_keys(&self) -> Result<FleetKeys, ConfigError> {
+        let Some(path) = &self.file.fleet_key_file else { return Ok(FleetKeys::default()) };
+        read_fleet_key_file(path)
+            .map_err(|error| describe_key_error(("fleet_key_file", "fleet"), path, &error))
     }
 
     /// Describes the node that dials `addresses`, and validates it.
@@ -155,6 +157,7 @@ impl Settings {
             .memory_budget(self.memory_budget())
             .listen_address(file.listen_address)
             .native_listen_address(file.native_listen_address)
+            .fleet_keys(self.read_fleet_keys()?)
             .upload_limit(file.upload_rate.map(|rate| rate.0))
             .compression(file.compression.unwrap_or(true))
             .buffered_writes(file.policy.buffered_writes);
@@ -163,11 +166,25 @@ impl Settings {
     }
 }
 
+/// `key` names the file in the config, and `command` has the `keygen` that writes it.
+fn describe_key_error(
+    (key, command): (&'static str, &str),
+    path: &Path,
+    error: &io::Error,
+) -> ConfigError {
+    let cause = match error.kind() {
+        ErrorKind::NotFound => format!("it is missing; `chainsync {command} keygen` writes one"),
+        _ => error.to_string(),
+    };
+    ConfigError::invalid_value(key, format!("{}: {cause}", path.display()))
+}
+
 fn resolve_paths(file: &mut ConfigFile, directory: &Path, chains: &ChainCatalog) {
     let paths = [
         Some(&mut file.data_directory),
         file.anchor_file.as_mut(),
         file.signing_key_file.as_mut(),
+        file.fleet_key_file.as_mut(),
         file.executor_socket.as_mut(),
         file.full_node.as_mut().and_then(|table| table.cookie_file.as_mut()),
     ];
