@@ -1,6 +1,7 @@
 //! The promise checker: a pure function from what was observed to the promises that were broken.
 
 mod block_tree;
+mod disk;
 mod idle_link;
 mod outcome;
 mod record;
@@ -11,6 +12,7 @@ mod timing;
 use rayon::prelude::*;
 use serde::Serialize;
 
+pub use disk::DiskSettings;
 pub use idle_link::{LinkSample, find_idle_link};
 pub use outcome::{find_tip_time, is_stalled};
 pub use record::{
@@ -42,6 +44,8 @@ pub enum Rule {
     BufferedBytesAboveBudget,
     /// RSS exceeded the budget by more than [`MEMORY_ALLOWANCE_BYTES`].
     RssAboveLimit,
+    /// A pruned node's store exceeded its documented bound.
+    DiskAboveLimit,
     /// The wait for the first commit exceeded [`MAX_COMMIT_GAP_SECONDS`].
     LateFirstCommit,
     /// A later gap exceeded [`MAX_COMMIT_GAP_SECONDS`].
@@ -77,6 +81,7 @@ pub fn check_node(node: usize, record: &NodeRecord, chain: &dyn HonestChain) -> 
         (Rule::DamagedStore, record.store_errors.first().cloned()),
         (Rule::BufferedBytesAboveBudget, find_excess_buffering(record)),
         (Rule::RssAboveLimit, find_excess_rss(record)),
+        (Rule::DiskAboveLimit, disk::find_excess_disk_use(record, chain)),
         (Rule::LateFirstCommit, find_long_gap(&gaps[..1])),
         (Rule::CommitGap, find_long_gap(&gaps[1..])),
         (Rule::HonestPeerBanned, banned_peer.map(|(name, cause)| format!("{name}: {cause}"))),

@@ -105,6 +105,10 @@ pub struct NodeRecord {
     pub peak_cgroup_bytes: Option<u64>,
     /// Most space that the data directory took.
     pub peak_disk_bytes: u64,
+    /// The same without unproven headers, which have their own quota.
+    pub peak_store_bytes: u64,
+    /// Present if the node prunes.
+    pub disk_settings: Option<super::DiskSettings>,
     /// CPU time of all the node's processes up to the outcome.
     pub cpu_seconds: f64,
     /// Body bytes that honest scripted peers sent to this node.

@@ -1,6 +1,6 @@
 //! The two threads that observe a running node.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::{IpAddr, SocketAddr};
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::AtomicBool;
@@ -13,6 +13,7 @@ use walkdir::WalkDir;
 use super::api::ApiClient;
 use super::node::Node;
 use super::wait_until;
+use crate::check::DiskSettings;
 use crate::scenario::Host;
 
 /// Sampling more nodes than this at the full rate would take CPU time from them.
@@ -98,10 +99,26 @@ impl Monitor<'_> {
     }
 }
 
-/// Raises the node's `peak_disk_bytes` to the space that its files take now.
+/// Raises the node's peaks of disk use to the space that its files take now, and records its bound.
 pub(super) fn record_disk_use(node: &Node<'_>) {
-    let entries = WalkDir::new(node.layout.get_data_directory(node.index)).into_iter().flatten();
-    let bytes = entries.filter_map(|entry| entry.metadata().ok()).map(|it| it.blocks() * 512).sum();
+    let (directory, nodes) = (node.layout.get_data_directory(node.index), &node.layout.plan.nodes);
+    // A reused segment is renamed, so one pass may find a file twice.
+    let (mut inodes, mut bytes, mut store_bytes) = (HashSet::new(), 0, 0);
+    for entry in WalkDir::new(&directory).into_iter().flatten() {
+        let Some(file) = entry.metadata().ok().filter(|it| inodes.insert(it.ino())) else {
+            continue;
+        };
+        bytes += file.blocks() * 512;
+        if !entry.path().starts_with(directory.join("spools")) {
+            store_bytes += file.blocks() * 512;
+        }
+    }
     let record = &mut node.lock_state().record;
     record.peak_disk_bytes = record.peak_disk_bytes.max(bytes);
+    record.peak_store_bytes = record.peak_store_bytes.max(store_bytes);
+    record.disk_settings = nodes[node.index].retain_blocks.map(|retain_blocks| DiskSettings {
+        retain_blocks,
+        is_member: nodes.len() > 1,
+        header_length: node.layout.tree.rules().chain.header_length() as u64,
+    });
 }
