@@ -11,6 +11,8 @@ const RESERVED_COUNT: usize = 88;
 /// An outbound connection may have a socket, a header spool and a lookup; an inbound one no lookup.
 const COUNT_PER_OUTBOUND: usize = 3;
 const COUNT_PER_INBOUND: usize = 2;
+/// Each of `max_subflows` may be dialed, be accepted, and be an accepted socket of unknown kind.
+const COUNT_PER_SUBFLOW: usize = 3;
 /// Leaves four connections each way.
 const MIN_LIMIT: usize = 128;
 
@@ -46,6 +48,11 @@ pub(crate) fn fit_connection_limits(config: &mut Config) -> Result<(), NodeError
         );
     }
     config.max_inbound_peers = inbound_count;
+    // Subflows get half of what the peers leave. The rest is for peers that a reload adds.
+    let spare_count = outbound_count.saturating_sub(requested_outbound_count) * COUNT_PER_OUTBOUND;
+    config.max_subflows = config.max_subflows.min(spare_count / 2 / COUNT_PER_SUBFLOW);
+    let outbound_count =
+        outbound_count - (config.max_subflows * COUNT_PER_SUBFLOW).div_ceil(COUNT_PER_OUTBOUND);
     config.max_outbound_connections = config.max_outbound_connections.min(outbound_count);
     Ok(())
 }

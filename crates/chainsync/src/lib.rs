@@ -66,6 +66,8 @@ pub use executor::{
 pub use full_node::{Credentials, FullNode, FullNodeState, FullNodeStatus, Password, Rejection};
 pub use handle::{NodeHandle, StoredBody, StoredHeader};
 pub use memory_limit::MemoryCgroup;
+#[doc(hidden)]
+pub use net::{SubflowListener, SubflowSender};
 pub use node::Node;
 pub use resolver::Resolver;
 pub use socket_executor::SocketExecutor;

@@ -6,7 +6,7 @@ use super::Coordinator;
 use crate::bodies::{Bodies, Context};
 use crate::commit::Committer;
 use crate::tree::Result;
-use crate::{BodyError, DisconnectCause, Now, PeerId, RequestId, Run, Storage};
+use crate::{BodyError, Bottleneck, DisconnectCause, Now, PeerId, RequestId, Run, Storage};
 
 impl<S: Storage> Coordinator<S> {
     fn borrow_bodies(&mut self) -> (&mut Bodies, Context<'_>, &mut Committer) {
@@ -33,6 +33,15 @@ impl<S: Storage> Coordinator<S> {
         let (bodies, context, _) = self.borrow_bodies();
         for (id, reconnect) in bodies.schedule_requests(context)? {
             self.peers.reconnect(id, reconnect.get_reason());
+        }
+        Ok(())
+    }
+
+    pub(super) fn update_subflows(&mut self) -> Result<()> {
+        let now = self.clock.now();
+        if self.subflows.is_due(now) {
+            let is_peer_limited = self.find_bottleneck() == Bottleneck::Peers;
+            self.subflows.update(now, &mut self.peers, self.counters.stored_bytes, is_peer_limited);
         }
         Ok(())
     }

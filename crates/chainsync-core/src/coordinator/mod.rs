@@ -22,7 +22,7 @@ use crate::commit::Committer;
 use crate::commit_limit::CommitLimit;
 use crate::headers::HeaderSync;
 use crate::meter::Seconds;
-use crate::peers::{Connector, PeerTable, TipTimer};
+use crate::peers::{Connector, PeerTable, SubflowController, TipTimer};
 use crate::progress::Progress;
 use crate::signatures::Signatures;
 use crate::tree::{Result, Tree};
@@ -53,6 +53,7 @@ pub struct Coordinator<S> {
     counters: Counters,
     connector: Connector,
     peers: PeerTable,
+    subflows: SubflowController,
     tip_timer: TipTimer,
     tree: Tree<S>,
     signatures: Signatures,
@@ -185,6 +186,7 @@ impl<S: Storage> Coordinator<S> {
             Self::synchronize_executor,
             Self::fill_window,
             Self::request_bodies,
+            Self::update_subflows,
             Self::request_commit,
             Self::announce,
         ];

@@ -10,7 +10,7 @@ use crate::clock::Clock;
 use crate::commit::Committer;
 use crate::commit_limit::CommitLimit;
 use crate::headers::{HeaderSync, recover_main_tip};
-use crate::peers::{Connector, count_search_slots};
+use crate::peers::{Connector, SubflowController, count_search_slots};
 use crate::progress::Progress;
 use crate::signatures::Signatures;
 use crate::tree::{Result, Tree};
@@ -111,6 +111,7 @@ impl<S: Storage> Coordinator<S> {
             counters: Counters::default(),
             connector: Connector::new(seconds, &config),
             peers: Default::default(),
+            subflows: SubflowController::new(config.max_subflows),
             tip_timer: Default::default(),
             tree,
             signatures: Signatures::new(config.signing_key.clone()),

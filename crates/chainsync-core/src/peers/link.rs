@@ -34,6 +34,8 @@ const PROGRESS_INTERVAL: Seconds = 0.05;
 /// TCP delivers nothing for a round trip while it retransmits a lost segment, so that much more
 /// silence is normal too. Capped, because a peer controls its round trip.
 const MAX_RETRANSMISSION_TIME: Seconds = 0.2;
+/// A sender queues up to this much time on each subflow, and the receiver polls them.
+const SUBFLOW_QUEUE_TIME: Seconds = 0.08;
 /// Silence after which all requests are withdrawn. Doubles with each consecutive timeout, so that
 /// a peer behind a slow path can succeed.
 const BASE_TIMEOUT: Seconds = 2.0;
@@ -145,6 +147,8 @@ pub(crate) struct Link {
     /// The request whose payload arrived last.
     active_id: RequestId,
     pub(crate) round_trip: Seconds,
+    /// The number of subflows that the peer was last asked for.
+    subflow_count: usize,
     long_delays: Option<LongDelays>,
     average: Average,
     recent_average: Average,
@@ -163,6 +167,7 @@ impl Link {
             next_id: 1,
             active_id: RequestId(0),
             round_trip: round_trip.min(MAX_ROUND_TRIP),
+            subflow_count: 0,
             long_delays: None,
             average: Average::new(INITIAL_RATE, 0.0),
             recent_average: Average::new(INITIAL_RATE, 0.0),
@@ -404,7 +409,21 @@ impl Link {
     }
 
     fn get_credit_time(&self) -> Seconds {
-        1.25 * self.round_trip + 0.06
+        1.25 * self.round_trip + 0.06 + self.get_reordering_delay()
+    }
+
+    /// Further time that a credit must last, because bytes that have arrived on subflows wait for
+    /// earlier ones: a retransmission, and the unsent bytes of the slowest subflow.
+    pub(crate) fn get_reordering_delay(&self) -> Seconds {
+        match self.subflow_count {
+            0 => 0.0,
+            _ => self.round_trip.min(MAX_RETRANSMISSION_TIME) + SUBFLOW_QUEUE_TIME,
+        }
+    }
+
+    /// Returns whether `count` differs from the last one.
+    pub(crate) fn set_subflow_count(&mut self, count: usize) -> bool {
+        std::mem::replace(&mut self.subflow_count, count) != count
     }
 
     /// Bytes requested and not yet received.

@@ -8,6 +8,7 @@ pub(crate) mod link;
 mod names;
 mod peer;
 mod slots;
+mod subflows;
 mod subnet;
 mod table;
 #[cfg(test)]
@@ -19,4 +20,5 @@ pub(crate) use connector::{Connector, Remote, SyncPosition};
 pub use names::{NATIVE_SCHEME, split_scheme};
 pub(crate) use peer::{MAX_FOLLOWER_LAG, Peer};
 pub(crate) use slots::{Demand, MAX_LISTED_COUNT, TipTimer, count_search_slots};
+pub(crate) use subflows::SubflowController;
 pub(crate) use table::PeerTable;

@@ -15,8 +15,11 @@ const MAX_ROUNDS_PER_STEP: f64 = 24.0;
 #[derive(Debug)]
 pub(super) struct CongestionWindow {
     length: f64,
-    /// What the socket buffers and packet loss allow.
+    /// What the socket buffers and packet loss allow for one connection.
     max_length: f64,
+    /// Subflows are modeled as one larger window.
+    connection_count: f64,
+    next_connection_count: Option<(f64, Duration)>,
     /// Bytes that are not yet acknowledged at `sent_at`.
     in_flight: f64,
     sent_at: Duration,
@@ -30,11 +33,17 @@ impl CongestionWindow {
         Self {
             length: INITIAL_WINDOW.min(max_length),
             max_length,
+            connection_count: 1.0,
+            next_connection_count: None,
             in_flight: 0.0,
             sent_at: Duration::ZERO,
             allowance: 0.0,
             steady_allowance: 0.0,
         }
+    }
+
+    pub(super) fn set_connection_count(&mut self, count: f64, ready_at: Duration) {
+        self.next_connection_count = Some((count, ready_at));
     }
 
     /// Returns the bytes that may be sent in the step that ends at `now`.
@@ -46,13 +55,17 @@ impl CongestionWindow {
             self.in_flight = (self.in_flight - self.length * idle_seconds / round_trip).max(0.0);
             self.length = (self.length / timeout_count.exp2()).max(INITIAL_WINDOW);
         }
-        self.length = self.length.min(self.max_length);
+        if let Some((count, _)) = self.next_connection_count.take_if(|(_, time)| *time <= now) {
+            self.connection_count = count;
+        }
+        let max_length = self.max_length * self.connection_count;
+        self.length = self.length.min(max_length);
         self.in_flight = self.in_flight.min(self.length);
         self.sent_at = now;
         let (round_count, room) = (step.as_secs_f64() / round_trip, self.length - self.in_flight);
         self.steady_allowance = room + self.length * round_count;
         let growing_allowance = self.length * (round_count.exp2() - 1.0) / LN_2;
-        self.allowance = room + growing_allowance.min(self.max_length * round_count);
+        self.allowance = room + growing_allowance.min(max_length * round_count);
         self.allowance
     }
 

@@ -33,6 +33,8 @@ const DEAD_CONNECTION_TIMEOUT: Duration = Duration::from_secs(15);
 const TIMEOUT_SCAN_INTERVAL: Duration = Duration::from_millis(500);
 /// The queue in front of a downlink holds this much of its time.
 const QUEUE_TIME: Duration = Duration::from_millis(50);
+/// One-way trips: the request, the offer, the TCP handshake, the join and the confirmation.
+const SUBFLOW_HANDSHAKE_TRIP_COUNT: u32 = 7;
 
 /// A host's site, and the link from it to each other site.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -238,6 +240,11 @@ impl Network {
                 self.flows[incoming].is_target_reading = is_reading;
                 self.is_idle &= !is_reading;
                 self.next_timeout_scan = self.next_timeout_scan.min(now + TIMEOUT_SCAN_INTERVAL);
+            }
+            Output::SetSubflowCount(count) => {
+                let flow = &mut self.flows[incoming];
+                let ready_at = now + SUBFLOW_HANDSHAKE_TRIP_COUNT * flow.latency;
+                flow.window.set_connection_count(count.max(1).into(), ready_at);
             }
             Output::Reset => {
                 connection.is_reset = true;

@@ -30,6 +30,7 @@ pub(super) enum Output {
     Send(Frame),
     LimitRate { bytes_per_second: f64 },
     SetReading(bool),
+    SetSubflowCount(u8),
     Reset,
 }
 
@@ -68,6 +69,11 @@ impl Port {
     /// Caps the rate at which this host sends on a connection.
     pub(crate) fn limit_rate(&mut self, id: ConnectionId, bytes_per_second: f64) {
         self.outputs.push((id, Output::LimitRate { bytes_per_second }));
+    }
+
+    /// Lets the other end of a connection send `count` TCP windows per round trip, or else one.
+    pub(crate) fn set_subflow_count(&mut self, id: ConnectionId, count: u8) {
+        self.outputs.push((id, Output::SetSubflowCount(count)));
     }
 
     /// Stops or resumes reading from a connection. While stopped, the other end's send buffer fills.

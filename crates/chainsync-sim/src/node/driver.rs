@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chainsync_core::connection::{Command, Context, TICK_INTERVAL};
-use chainsync_core::wire::{BlockReference, Message, ProtocolKind};
+use chainsync_core::wire::{BlockReference, Message, ProtocolKind, SubflowMessage};
 use chainsync_core::{
     Action, BodyRequest, Budget, CommitState, Config, Coordinator, DisconnectCause, Event, Now,
     PeerId, RequestId, Reservation, round_up_capacity,
@@ -299,6 +299,10 @@ impl Driver<'_> {
 
     fn send_command(&mut self, peer: PeerId, command: Command) -> Outcome {
         let Some(&id) = self.process.connection_ids.get(&peer) else { return Ok(()) };
+        if let Command::Send(Message::Subflow(SubflowMessage::Request(count))) = command {
+            self.port.set_subflow_count(id, count);
+            return Ok(());
+        }
         let Environment { chain, oracle, .. } = self.environment;
         let run_command = |Connection { state, .. }: &mut Connection| -> Outcome {
             require!(state.is_ready(), Contract, "{command:?} precedes the handshake of {peer:?}");

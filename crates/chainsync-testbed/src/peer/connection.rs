@@ -9,8 +9,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use bytes::{Buf, Bytes, BytesMut};
+use chainsync::{SubflowListener, SubflowSender};
 use chainsync_core::FleetKeys;
-use chainsync_core::wire::{Codec, Decoded, Hello};
+use chainsync_core::connection::TICK_INTERVAL;
+use chainsync_core::wire::{Codec, Decoded, Hello, Message};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 
@@ -36,6 +38,7 @@ pub(super) struct Link {
     pub(super) latency: Duration,
     /// Changes when the run starts and on each reorg.
     pub(super) run_state: watch::Receiver<(bool, usize)>,
+    pub(super) subflows: Arc<SubflowListener>,
 }
 
 /// Why a connection sends nothing more for now.
@@ -43,6 +46,7 @@ pub(super) struct Link {
 enum Pause {
     NoOutput,
     SocketFull,
+    SubflowsFull,
     /// Until this time; a past time only lets other connections run.
     Paced(Duration),
 }
@@ -60,6 +64,11 @@ struct Connection<'a> {
     /// What the codec wants to send by itself, such as the handshake.
     codec_output: Vec<u8>,
     outbox: Outbox,
+    subflows: SubflowSender,
+    /// Those of the payload bytes last written. They precede all other output.
+    mappings: Vec<u8>,
+    /// Present once the node has asked for subflows.
+    tick_at: Option<Duration>,
     flow: Flow,
     drip_bucket: Bucket,
     drip_meter: Meter,
@@ -69,6 +78,7 @@ struct Connection<'a> {
 pub(super) async fn serve_connection(link: &Link, stream: TcpStream, is_outbound: bool) {
     // One round trip is the TCP handshake, which loopback has completed at once.
     tokio::time::sleep(compensate_timer(link.latency)).await;
+    let Ok(remote_address) = stream.peer_addr() else { return };
     let now = read_clock();
     let session = Session::new(&link.peer, link.endpoint.compute_elapsed(now));
     let hello = Hello {
@@ -95,12 +105,14 @@ pub(super) async fn serve_connection(link: &Link, stream: TcpStream, is_outbound
         skip_length: 0,
         codec_output,
         outbox: Outbox::new(link.peer.script().protocol),
+        subflows: SubflowSender::new(link.subflows.clone(), remote_address.ip()),
+        mappings: Vec::new(),
+        tick_at: None,
         flow: Flow::new(link.endpoint.clone(), link.node_endpoint.clone(), now)
             .with_site_link(link.site_link.clone()),
         drip_bucket: Bucket::new(None),
         drip_meter: Meter::default(),
     };
-    connection.flow.limit_window(link.latency, 1);
     // Every connection ends with an error, such as the end of its stream. None is the peer's own.
     let Err(_) = connection.exchange_frames(now + compensate_timer(link.latency)).await;
     connection.session.handle_close(link.endpoint.compute_elapsed(read_clock()));
@@ -122,6 +134,10 @@ impl Connection<'_> {
                 self.read_socket(now)?;
             }
             self.decode_input(now, elapsed)?;
+            if self.tick_at.is_some_and(|tick_at| tick_at <= now) {
+                self.tick_at = Some(now + TICK_INTERVAL);
+                self.subflows.handle_tick(None)?;
+            }
             if pause == Pause::NoOutput {
                 self.flow.mark_idle_until(now);
                 self.drip_meter.mark_idle_until(now);
@@ -133,16 +149,17 @@ impl Connection<'_> {
                 match pause {
                     Pause::NoOutput => (self.session.next_deadline(elapsed))
                         .map(|deadline| now + deadline.saturating_sub(elapsed)),
-                    Pause::SocketFull => None,
+                    Pause::SocketFull | Pause::SubflowsFull => None,
                     Pause::Paced(time) => Some(time),
                 }
             };
-            let deadline = send_deadline.into_iter().chain(self.delay_line.next_deadline()).min();
+            let deadlines = [send_deadline, self.delay_line.next_deadline(), self.tick_at];
             tokio::select! {
                 result = self.stream.readable(), if self.is_reading(elapsed) => result?,
                 result = self.stream.writable(), if pause == Pause::SocketFull => result?,
+                () = self.subflows.wait_until_writable(), if pause == Pause::SubflowsFull => {}
                 Ok(()) = run_state.changed(), if pause == Pause::NoOutput => {}
-                () = sleep_until(deadline) => {}
+                () = sleep_until(deadlines.into_iter().flatten().min()) => {}
             }
         }
     }
@@ -181,6 +198,10 @@ impl Connection<'_> {
             self.input.advance(length);
             match decoded {
                 Decoded::Ready { .. } => self.is_ready = true,
+                Decoded::Message(Message::Subflow(message)) => {
+                    self.tick_at.get_or_insert(now + TICK_INTERVAL);
+                    self.subflows.handle_message(message)?;
+                }
                 Decoded::Message(message) => self.session.handle_message(elapsed, message),
                 Decoded::Payload { length, .. } | Decoded::Skip { length } => {
                     self.session.handle_reply();
@@ -200,6 +221,8 @@ impl Connection<'_> {
                 } else {
                     Err(io::ErrorKind::ConnectionAborted.into())
                 };
+            } else if let Some(message) = self.subflows.poll_message() {
+                self.codec.encode(&Message::Subflow(message), &mut self.codec_output);
             } else if !self.codec_output.is_empty() {
                 self.outbox.load_bytes(&mut self.codec_output);
             } else if self.is_ready
@@ -222,6 +245,14 @@ impl Connection<'_> {
 
     /// Makes at most one write, so that connections take turns and cancels are seen promptly.
     fn write_socket(&mut self, now: Duration, elapsed: Duration) -> io::Result<Pause> {
+        if !self.mappings.is_empty() {
+            let length = ignore_would_block(self.stream.try_write(&self.mappings))?;
+            self.mappings.drain(..length.unwrap_or(0));
+            if !self.mappings.is_empty() {
+                return Ok(Pause::SocketFull);
+            }
+        }
+        self.flow.limit_window(self.link.latency, self.subflows.count_active().max(1));
         if !self.fill_outbox(elapsed)? {
             return Ok(Pause::NoOutput);
         }
@@ -230,9 +261,17 @@ impl Connection<'_> {
             Allowance::WaitUntil(time) => return Ok(Pause::Paced(time)),
         };
         let slices = self.outbox.get_slices(max_length);
-        let Some(length) = ignore_would_block(self.stream.try_write_vectored(&slices))? else {
-            return Ok(Pause::SocketFull);
+        let (length, pause) = match (self.subflows.is_mapping(), slices) {
+            (true, [prefix, part]) if prefix.is_empty() => {
+                let length = self.subflows.write(&part, &mut self.mappings)?;
+                ((length > 0).then_some(length), Pause::SubflowsFull)
+            }
+            (is_mapping, slices) => {
+                let slices = &slices[..if is_mapping { 1 } else { 2 }];
+                (ignore_would_block(self.stream.try_write_vectored(slices))?, Pause::SocketFull)
+            }
         };
+        let Some(length) = length else { return Ok(pause) };
         self.flow.record_sent(length, now);
         self.drip_meter.record_sent(&self.drip_bucket, length, now);
         self.count_sent_bytes(length);

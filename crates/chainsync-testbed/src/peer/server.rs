@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use tokio::net::TcpSocket;
+use chainsync::SubflowListener;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -22,6 +23,8 @@ use crate::shaping::{Endpoint, read_clock};
 
 /// Concurrent connections that a `flood` peer opens to each node.
 const FLOOD_DIALER_COUNT: usize = 6;
+/// Of each listener; the default of a node.
+const MAX_SUBFLOW_COUNT: usize = 512;
 const REDIAL_DELAY: Duration = Duration::from_millis(250);
 
 /// One address of a peer, and the node behind it.
@@ -127,6 +130,7 @@ impl PeerServer {
                 site_link,
                 latency: latency + site_latency.unwrap_or_default(),
                 run_state: run_state.subscribe(),
+                subflows: SubflowListener::new(MAX_SUBFLOW_COUNT),
             });
             let listener =
                 start_listening(socket).with_context(|| format!("cannot listen on {address}"))?;
@@ -169,6 +173,7 @@ async fn accept_connections(link: Arc<Link>, listener: tokio::net::TcpListener) 
         while connections.try_join_next().is_some() {}
         let link = Arc::clone(&link);
         connections.spawn(async move {
+            let Some(stream) = intercept_subflow(&link, stream).await else { return };
             let counters = &link.endpoint.counters()[link.listener_index];
             counters.accept_count.fetch_add(1, Relaxed);
             counters.open_connection_count.fetch_add(1, Relaxed);
@@ -176,6 +181,19 @@ async fn accept_connections(link: Arc<Link>, listener: tokio::net::TcpListener) 
             serve_connection(&link, stream, false).await;
             counters.open_connection_count.fetch_sub(1, Relaxed);
         });
+    }
+}
+
+/// Returns `stream` unless it is a subflow.
+async fn intercept_subflow(link: &Link, stream: TcpStream) -> Option<TcpStream> {
+    let remote_ip = stream.peer_addr().ok()?.ip();
+    match link.subflows.intercept_stream(stream, remote_ip) {
+        Err(stream) => Some(stream),
+        Ok(interception) => {
+            // The TCP handshake and the join each take a round trip.
+            tokio::time::sleep(2 * link.latency).await;
+            interception.await
+        }
     }
 }
 

@@ -18,7 +18,7 @@ use crate::compression::Compressor;
 use crate::executor::ExecutorContext;
 use crate::full_node::FullNodeMonitor;
 use crate::input::InputSender;
-use crate::net::NetworkContext;
+use crate::net::{NetworkContext, SubflowListener};
 use crate::reader::BlockReader;
 use crate::serving::Server;
 use crate::store_slot::StoreSlot;
@@ -101,6 +101,7 @@ impl Components {
             protocols: node.protocols.clone(),
             coalescing,
             nonce: rand::random(),
+            subflows: SubflowListener::new(node.config.max_subflows),
             connection_budget: Budget::new(connection_bytes),
             pool: reader.pool.clone(),
             verifier: Arc::new(verifier),

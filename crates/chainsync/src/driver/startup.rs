@@ -20,7 +20,9 @@ use crate::executor::run_executor;
 #[cfg(feature = "full-node")]
 use crate::full_node::{FullNode, FullNodeExecutor};
 use crate::input::InputSender;
-use crate::net::{NetworkHandle, NetworkThreads, accept_connections, bind_listener};
+use crate::net::{
+    NetworkHandle, NetworkThreads, SubflowListener, accept_connections, bind_listener,
+};
 use crate::scrubber::run_scrubber;
 use crate::worker_pool::spawn_thread;
 use crate::{Executor, Node, NodeError, NodeHandle};
@@ -70,7 +72,8 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
         reorgs: broadcast::Sender::new(REORG_QUEUE_LENGTH),
         outcome: OnceLock::new(),
     });
-    let network = start_network(listeners, &inputs).map_err(internal)?;
+    let network = start_network(listeners, &control.components.network.subflows, &inputs)
+        .map_err(internal)?;
     let session = create_session(coordinator, &control, network.create_handle(), 0);
     let (exit_sender, executor_exit) = crossbeam_channel::bounded(0);
     let handle = NodeHandle::new(control.clone());
@@ -137,13 +140,19 @@ fn bind_listeners(node: &Node) -> Result<Vec<(ProtocolKind, TcpListener)>, NodeE
 
 fn start_network(
     listeners: Vec<(ProtocolKind, TcpListener)>,
+    subflows: &Arc<SubflowListener>,
     inputs: &InputSender,
 ) -> io::Result<NetworkThreads> {
     let threads = NetworkThreads::start(!listeners.is_empty())?;
     for (protocol, listener) in listeners {
         let runtime = threads.create_handle().get_runtime(PeerId(0), None).clone();
         let _context = runtime.enter();
-        runtime.spawn(accept_connections(listener.try_into()?, protocol, inputs.clone()));
+        runtime.spawn(accept_connections(
+            listener.try_into()?,
+            protocol,
+            subflows.clone(),
+            inputs.clone(),
+        ));
     }
     Ok(threads)
 }

@@ -8,7 +8,7 @@ use chainsync_core::connection::{
     CONNECTION_BYTES, Command, Connection, ConnectionResult, TICK_INTERVAL,
 };
 use chainsync_core::serve::Reply;
-use chainsync_core::wire::{Hello, Message};
+use chainsync_core::wire::{Hello, Message, SubflowMessage};
 use chainsync_core::{Budget, DisconnectCause, MemoryClass, PeerId, Reservation};
 use socket2::SockRef;
 use tokio::net::TcpStream;
@@ -17,6 +17,7 @@ use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use super::context::{NetworkContext, Service};
 use super::outbox::Outbox;
 use super::socket_reader::SocketReader;
+use super::subflows::{SubflowReceiver, SubflowSender};
 use crate::coalescing::{COALESCING_INTERVAL, find_next_tick};
 use crate::input::InputSender;
 use crate::serving::{Client, Loaded};
@@ -37,6 +38,9 @@ pub(super) struct ConnectionTask {
     pub(super) stream: TcpStream,
     pub(super) connection: Connection<PayloadBuffer, Bytes>,
     pub(super) input: SocketReader,
+    pub(super) is_outbound: bool,
+    pub(super) subflow_receiver: SubflowReceiver,
+    pub(super) subflow_sender: SubflowSender,
     /// Counts the events that the coordinator has yet to handle.
     pub(super) inbox: Budget,
     /// Reading and decoding are paused until then, because `inbox` is full.
@@ -86,6 +90,9 @@ impl ConnectionTask {
         let (load_sender, load_receiver) = mpsc::unbounded_channel();
         Ok(Self {
             connection: Connection::new(shared, (peer, remote_ip), protocol, hello, now.monotonic),
+            subflow_sender: SubflowSender::new(context.subflows.clone(), remote_ip),
+            subflow_receiver: SubflowReceiver::default(),
+            is_outbound,
             context,
             inputs,
             stream,
@@ -114,7 +121,7 @@ impl ConnectionTask {
         let result = self.run_loop(commands, should_move).await;
         if result == Err(DisconnectCause::OwnAddress) {
             // The dialing end needs this end's handshake to reach the same conclusion.
-            self.outbox.write(&self.stream, self.connection.output_mut()).ok();
+            self.write().ok();
         }
         result
     }
@@ -146,6 +153,7 @@ impl ConnectionTask {
             self.connection.check_backlog()?;
             let write_at = self.outbox.schedule_write(&uplink, self.connection.output_mut(), now);
             let can_write = write_at.is_some_and(|write_at| write_at <= now);
+            let can_read = !self.is_input_paused() && !self.subflow_receiver.has_mapping();
             let deadlines = [
                 self.inbox_retry_at.or(self.connection.resume_at()),
                 self.report_at,
@@ -167,9 +175,12 @@ impl ConnectionTask {
                     }
                 }
                 Some(loaded) = self.load_receiver.recv() => self.finish_load(loaded)?,
-                _ = self.stream.writable(), if can_write => work_bytes += self.write()?,
-                _ = self.stream.readable(), if !self.is_input_paused() => {
-                    work_bytes += self.read(false)?;
+                () = self.outbox.wait_until_writable(&self.stream, &self.subflow_sender), if can_write => {
+                    work_bytes += self.write()?;
+                }
+                _ = self.stream.readable(), if can_read => work_bytes += self.read(false)?,
+                Some(id) = self.subflow_receiver.wait_for_join() => {
+                    self.send_subflow_message(SubflowMessage::Confirm(id));
                 }
                 () = &mut timer => {}
             }
@@ -187,11 +198,23 @@ impl ConnectionTask {
         {
             self.connection.accept_compression(compressor.can_accept_frames());
         }
+        if let Command::Send(Message::Subflow(SubflowMessage::Request(count))) = command {
+            self.subflow_receiver.set_requested_count(count.into());
+        }
         self.connection.handle_command(command);
+    }
+
+    fn send_subflow_message(&mut self, message: SubflowMessage) {
+        self.connection.handle_command(Command::Send(Message::Subflow(message)));
     }
 
     /// Starts, restores or releases the payload in transfer.
     fn advance_upload(&mut self, now: Duration) -> ConnectionResult {
+        while self.outbox.is_between_payloads()
+            && let Some(message) = self.subflow_sender.poll_message()
+        {
+            self.send_subflow_message(message);
+        }
         if !self.outbox.has_loaded_payload()
             && let Some(payload) = self.connection.poll_upload(now)?
         {
@@ -234,7 +257,8 @@ impl ConnectionTask {
 
     /// Returns the number of payload bytes written.
     fn write(&mut self) -> ConnectionResult<usize> {
-        let written = self.outbox.write(&self.stream, self.connection.output_mut());
+        let written =
+            self.outbox.write(&self.stream, &mut self.subflow_sender, self.connection.output_mut());
         let (written, now) =
             (written.map_err(DisconnectCause::closed)?, self.context.clocks.get_uptime());
         if written.payload_length > 0 {
@@ -248,6 +272,9 @@ impl ConnectionTask {
     }
 
     fn handle_tick(&mut self, now: Duration) -> ConnectionResult {
+        self.subflow_receiver.handle_tick();
+        let backlogged_rate = self.outbox.release_at().map(|_| self.sent_bytes);
+        self.subflow_sender.handle_tick(backlogged_rate).map_err(DisconnectCause::closed)?;
         let limit =
             (std::mem::take(&mut self.sent_bytes) / 100).clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES);
         if std::mem::replace(&mut self.unsent_limit, limit) != limit {

@@ -6,6 +6,7 @@ use chainsync_core::Budget;
 use chainsync_core::connection::Context;
 use chainsync_core::wire::{Protocol, ProtocolKind};
 
+use super::SubflowListener;
 use crate::buffer_pool::BufferPool;
 use crate::coalescing::Coalescing;
 use crate::serving::Server;
@@ -26,6 +27,7 @@ pub(crate) struct NetworkContext {
     pub(crate) pool: BufferPool,
     pub(crate) verifier: Arc<Verifier>,
     pub(crate) server: Arc<Server>,
+    pub(crate) subflows: Arc<SubflowListener>,
 }
 
 /// The properties that a connection takes from its listener, or from the address that it dials.

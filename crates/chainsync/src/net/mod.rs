@@ -4,7 +4,9 @@ mod connection;
 mod context;
 mod outbox;
 mod receive;
+mod socket_options;
 mod socket_reader;
+mod subflows;
 mod threads;
 
 use std::convert::Infallible;
@@ -26,6 +28,7 @@ use tokio::time::{sleep, timeout};
 use crate::input::{Input, InputSender};
 use connection::ConnectionTask;
 pub(crate) use context::{NetworkContext, Protocols, Service};
+pub use subflows::{SubflowListener, SubflowSender};
 pub(crate) use threads::{NetworkHandle, NetworkThreads};
 
 /// Allows two retransmissions of the SYN, which follow after 1 and 3 seconds.
@@ -112,6 +115,7 @@ async fn supervise_task(
         let run = async move {
             let stream = task.stream.into_std().and_then(TcpStream::from_std);
             task.stream = stream.map_err(DisconnectCause::closed)?;
+            task.subflow_sender.move_to_current_thread().map_err(DisconnectCause::closed)?;
             task.run(&mut commands, || select_runtime().id() != Handle::current().id()).await?;
             Ok::<_, DisconnectCause>((task, commands))
         };
@@ -141,18 +145,29 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<std::net::TcpList
     Ok(socket.into())
 }
 
-/// Passes every accepted socket to the driver.
+/// Passes every accepted socket to the driver, except subflows, which need no inbound slot.
 pub(crate) async fn accept_connections(
     listener: TcpListener,
     protocol: ProtocolKind,
+    subflows: Arc<SubflowListener>,
     inputs: InputSender,
 ) {
     let permits = Arc::new(Semaphore::new(MAX_PENDING_INBOUND_COUNT));
     while let Ok(permit) = permits.clone().acquire_owned().await {
         match listener.accept().await {
-            Ok((stream, address)) => {
-                inputs.send(Input::Inbound { stream, address, protocol, permit })
-            }
+            Ok((stream, address)) => match subflows.intercept_stream(stream, address.ip()) {
+                Err(stream) => inputs.send(Input::Inbound { stream, address, protocol, permit }),
+                Ok(interception) => {
+                    let (inputs, permits) = (inputs.clone(), permits.clone());
+                    tokio::spawn(async move {
+                        if let Some(stream) = interception.await
+                            && let Ok(permit) = permits.try_acquire_owned()
+                        {
+                            inputs.send(Input::Inbound { stream, address, protocol, permit });
+                        }
+                    });
+                }
+            },
             Err(error) => {
                 tracing::debug!(%error, "cannot accept a connection");
                 sleep(ACCEPT_RETRY_DELAY).await;

@@ -7,6 +7,8 @@ use bytes::Bytes;
 use chainsync_core::connection::Uplink;
 use tokio::net::TcpStream;
 
+use super::SubflowSender;
+
 /// Capacity that the control buffer keeps while it is empty.
 const IDLE_CAPACITY: usize = 2048;
 /// Seconds that the socket may accept nothing.
@@ -34,7 +36,7 @@ enum Content {
 #[derive(Debug)]
 struct Transfer {
     length: usize,
-    /// Bytes at the start of the control buffer that precede the payload in the stream.
+    /// Bytes at the start of the control buffer that precede the unsent payload in the stream.
     prefix_length: usize,
     content: Content,
     /// A loaded payload is not released before this time.
@@ -63,6 +65,10 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
+    pub(super) fn is_between_payloads(&self) -> bool {
+        self.transfer.is_none()
+    }
+
     pub(super) fn has_loaded_payload(&self) -> bool {
         matches!(self.transfer, Some(Transfer { content: Content::Loaded(_), .. }))
     }
@@ -142,46 +148,73 @@ impl Outbox {
         Some(transfer.turn.1)
     }
 
+    /// Waits until a socket that [`Outbox::write`] needs is writable, or has failed.
+    pub(super) async fn wait_until_writable(&self, stream: &TcpStream, subflows: &SubflowSender) {
+        let mapped = self.transfer.as_ref().filter(|_| subflows.is_mapping());
+        tokio::select! {
+            _ = stream.writable(), if mapped.is_none_or(|it| it.prefix_length > 0) => {}
+            () = subflows.wait_until_writable(), if mapped.is_some() => {}
+        }
+    }
+
     pub(super) fn write(
         &mut self,
         stream: &TcpStream,
+        subflows: &mut SubflowSender,
         control: &mut Vec<u8>,
     ) -> io::Result<Written> {
-        let (prefix, payload) = match &self.transfer {
+        let (mut prefix_length, mut payload) = match &self.transfer {
             Some(Transfer {
                 content: Content::Loaded(payload),
                 prefix_length,
                 sent_length,
                 turn,
                 ..
-            }) => (&control[..*prefix_length], &payload[*sent_length..][..turn.0]),
+            }) => (*prefix_length, &payload[*sent_length..][..turn.0]),
             Some(_) => {
                 self.release_at = None;
                 return Ok(Written::default());
             }
-            None => (&control[..], &[][..]),
+            None => (control.len(), &[][..]),
         };
-        let length = match stream.try_write_vectored(&[prefix, payload].map(IoSlice::new)) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                let held_until = self.transfer.as_ref().map(|transfer| transfer.held_until);
-                self.release_at = self.release_at.or(held_until);
-                return Ok(Written::default());
-            }
-            result => result?,
+        let (mut mapped_length, mut is_blocked) = (0, false);
+        if subflows.is_mapping() {
+            let mut mappings = Vec::new();
+            mapped_length = subflows.write(payload, &mut mappings)?;
+            control.splice(prefix_length..prefix_length, mappings.iter().copied());
+            prefix_length += mappings.len();
+            (is_blocked, payload) = (mapped_length < payload.len(), &[]);
+        }
+        let length = match [&control[..prefix_length], payload] {
+            [[], []] => 0,
+            slices => match stream.try_write_vectored(&slices.map(IoSlice::new)) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    is_blocked = true;
+                    0
+                }
+                result => result?,
+            },
         };
-        (self.stalled_seconds, self.release_at) = (0, None);
-        let control_length = length.min(prefix.len());
+        if length + mapped_length > 0 {
+            (self.stalled_seconds, self.release_at) = (0, None);
+        }
+        let control_length = length.min(prefix_length);
         control.drain(..control_length);
         if control.is_empty() {
             control.shrink_to(IDLE_CAPACITY);
         }
-        let payload_length = length - control_length;
+        let payload_length = mapped_length + length - control_length;
         let finished = self.transfer.take_if(|transfer| {
-            transfer.prefix_length -= control_length;
+            transfer.prefix_length = prefix_length - control_length;
             transfer.turn.0 -= payload_length;
             transfer.sent_length += payload_length;
-            transfer.prefix_length == 0 && transfer.sent_length == transfer.length
+            // Whatever remains of the prefix is sent as ordinary control bytes.
+            transfer.sent_length == transfer.length
         });
+        if is_blocked {
+            let held_until = self.transfer.as_ref().map(|transfer| transfer.held_until);
+            self.release_at = self.release_at.or(held_until);
+        }
         Ok(Written { payload_length, completed_length: finished.map(|transfer| transfer.length) })
     }
 

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use chainsync_core::connection::{ConnectionResult, Incoming, Target};
+use chainsync_core::wire::SubflowMessage;
 use chainsync_core::{DisconnectCause, Event, Reservation};
 
 use super::connection::ConnectionTask;
-use super::socket_reader::MAX_LOW_WATER_MARK;
+use super::socket_reader::{MAX_LOW_WATER_MARK, read_subflow};
 use crate::coalescing::{COALESCING_INTERVAL, find_next_tick};
 use crate::input::Input;
 use crate::verifier::{Payload, PayloadBuffer};
@@ -24,8 +25,12 @@ impl ConnectionTask {
     /// Reads once and decodes. `is_forced` also takes bytes below the low-water mark. Returns the
     /// number of bytes read.
     pub(super) fn read(&mut self, is_forced: bool) -> ConnectionResult<usize> {
-        let result = self.input.read(&self.stream, self.connection.incoming_mut(), is_forced);
-        let length = result.map_err(DisconnectCause::closed)?;
+        let mut length = 0;
+        if !self.subflow_receiver.has_mapping() {
+            let payload = self.connection.incoming_mut().filter(|incoming| !incoming.is_mapped);
+            let result = self.input.read(&self.stream, payload, is_forced);
+            length = result.map_err(DisconnectCause::closed)?;
+        }
         if length > 0 {
             self.connection.record_activity();
         }
@@ -34,8 +39,10 @@ impl ConnectionTask {
         let awaited = self.connection.incoming_mut().filter(|_| length > 0 || !is_forced);
         let awaited_length = match awaited {
             // The next report finds the end of the payload.
+            _ if self.subflow_receiver.has_mapping() => usize::MAX,
             Some(_) if self.context.coalescing.is_active() => usize::MAX,
-            awaited => awaited.map_or(0, |incoming| incoming.count_remaining()),
+            Some(incoming) if !incoming.is_mapped => incoming.count_remaining(),
+            _ => 0,
         };
         let result = self.input.set_awaited_length(&self.stream, awaited_length);
         result.map(|()| length).map_err(DisconnectCause::closed)
@@ -52,9 +59,51 @@ impl ConnectionTask {
             }
             let Some(length) = self.connection.decode(now, self.input.unread())? else { break };
             self.input.consume(length);
+            self.handle_subflow_message()?;
             self.forward_events();
         }
         Ok(())
+    }
+
+    fn handle_subflow_message(&mut self) -> ConnectionResult {
+        let result = match self.connection.take_subflow_message() {
+            Some(SubflowMessage::Offer { id, token }) => (self.stream.peer_addr())
+                .map(|address| self.subflow_receiver.handle_offer(address, id, token)),
+            Some(message) if !self.is_outbound => self.subflow_sender.handle_message(message),
+            _ => Ok(()),
+        };
+        result.map_err(DisconnectCause::closed)
+    }
+
+    /// Follows the buffered mappings until the payload is complete, or a subflow has no more bytes.
+    fn read_mapped_bytes(&mut self) -> ConnectionResult {
+        while let Some(incoming) = self.connection.incoming_mut() {
+            if self.subflow_receiver.has_mapping() {
+                let result = read_subflow(&mut self.subflow_receiver, incoming);
+                let (length, is_blocked) = result.map_err(DisconnectCause::closed)?;
+                if length > 0 {
+                    self.connection.record_activity();
+                }
+                if is_blocked {
+                    break;
+                }
+            } else if let remaining_length @ 1.. = incoming.count_remaining()
+                && let Some((consumed_length, mapped_length)) = (self.subflow_receiver)
+                    .decode_mapping(self.input.unread(), remaining_length)
+                    .map_err(DisconnectCause::Violation)?
+            {
+                self.input.consume(consumed_length);
+                self.connection.record_mapping(consumed_length, mapped_length);
+            } else {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether bytes may arrive without a wakeup.
+    fn is_polling(&self) -> bool {
+        self.input.is_batching() || self.subflow_receiver.has_mapping()
     }
 
     /// Moves buffered input into the arriving payload. Returns whether no payload is incomplete.
@@ -64,7 +113,11 @@ impl ConnectionTask {
             let result = PayloadBuffer::allocate(&self.context.pool, request, incoming.length);
             *buffer = Some(result.map_err(DisconnectCause::closed)?);
         }
-        self.input.copy_into(incoming);
+        if incoming.is_mapped {
+            self.read_mapped_bytes()?;
+        } else {
+            self.input.copy_into(incoming);
+        }
         let Some(Incoming { id, length, expanded_length, target, .. }) =
             self.connection.finish_payload()
         else {
@@ -85,10 +138,12 @@ impl ConnectionTask {
         if self.report_at.take_if(|report_at| *report_at <= now).is_some() {
             let mut length = 0;
             // A longer backlog reaches the low-water mark, and so causes its own wakeup.
-            while self.input.is_batching() && !self.is_input_paused() && length < MAX_LOW_WATER_MARK
-            {
+            while self.is_polling() && !self.is_input_paused() && length < MAX_LOW_WATER_MARK {
+                let reads_stream = !self.subflow_receiver.has_mapping();
                 length += self.read(true)?;
-                if self.input.was_read_short() {
+                if self.subflow_receiver.has_mapping()
+                    || reads_stream && self.input.was_read_short()
+                {
                     break;
                 }
             }
@@ -97,7 +152,7 @@ impl ConnectionTask {
                 self.forward_events();
             }
         }
-        if self.report_at.is_none() && (self.input.is_batching() || self.has_unreported_bytes()) {
+        if self.report_at.is_none() && (self.is_polling() || self.has_unreported_bytes()) {
             // All connections report at the same instants, and so share one wakeup.
             let is_coalescing = self.context.coalescing.is_active();
             let interval = if is_coalescing { COALESCING_INTERVAL } else { PROGRESS_INTERVAL };

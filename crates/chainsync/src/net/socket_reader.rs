@@ -2,13 +2,14 @@
 
 use std::cell::RefCell;
 use std::io::{self, IoSliceMut};
-use std::os::fd::AsRawFd;
 
 use chainsync_core::connection::Incoming;
 use chainsync_core::wire::MAX_CONTROL_LENGTH;
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 
+use super::socket_options::set_receive_low_water_mark;
+use super::subflows::SubflowReceiver;
 use crate::verifier::PayloadBuffer;
 
 /// Most bytes that gather in the kernel before a wakeup. They are outside the memory budget.
@@ -137,18 +138,22 @@ impl SocketReader {
     }
 }
 
+/// Reads the current mapping of `subflows` into `payload`. Returns the number of bytes read, and
+/// whether the rest of the mapping has yet to arrive.
+pub(super) fn read_subflow(
+    subflows: &mut SubflowReceiver,
+    payload: &mut Incoming<PayloadBuffer>,
+) -> io::Result<(usize, bool)> {
+    let (length, is_blocked) = match get_destination(payload) {
+        Some(destination) => subflows.read(destination),
+        None => DISCARD_BUFFER.with_borrow_mut(|buffer| subflows.read(buffer)),
+    }?;
+    payload.received += length;
+    Ok((length, is_blocked))
+}
+
 /// Returns the memory for the remaining bytes of `payload`, unless they are discarded.
 fn get_destination(payload: &mut Incoming<PayloadBuffer>) -> Option<&mut [u8]> {
     let buffer = payload.target.as_mut()?.buffer.as_mut()?;
     Some(&mut buffer.as_mut_slice()[payload.received..payload.length])
-}
-
-#[expect(unsafe_code, reason = "neither socket2 nor rustix has SO_RCVLOWAT")]
-fn set_receive_low_water_mark(stream: &TcpStream, mark: libc::c_int) -> io::Result<()> {
-    let (value, length) = ((&raw const mark).cast(), size_of_val(&mark) as libc::socklen_t);
-    // SAFETY: the descriptor is open, and `value` points to `length` bytes that outlive the call.
-    let result = unsafe {
-        libc::setsockopt(stream.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, length)
-    };
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }

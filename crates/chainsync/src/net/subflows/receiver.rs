@@ -1,0 +1,125 @@
+//! The downloading end: dials the offered subflows, and reads payload bytes from them.
+
+use std::io::{self, Read};
+use std::net::{SocketAddr, TcpStream};
+
+use chainsync_core::wire::SubflowToken;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use super::{MAGIC, MAPPING_LENGTH, Mapping};
+use crate::net::{CONNECT_TIMEOUT, dial};
+
+/// Ticks after which subflows beyond the requested number are closed, if the sender has not
+/// closed them. It finishes its current payload first.
+const MAX_EXCESS_TICK_COUNT: u32 = 20;
+
+/// The subflows on which one connection receives. They are polled and not awaited, because every
+/// packet would otherwise wake the thread, although only one subflow has the next byte.
+#[derive(Debug, Default)]
+pub(crate) struct SubflowReceiver {
+    requested_count: usize,
+    /// Offers that may still be dialed, so that a sender cannot cause dials at will.
+    dial_credit: usize,
+    dials: JoinSet<io::Result<(u32, TcpStream)>>,
+    /// In the order of their confirmations, which is the sender's order too.
+    subflows: Vec<(u32, TcpStream)>,
+    excess_tick_count: u32,
+    /// The unread part of the last mapping.
+    mapping: Mapping,
+}
+
+impl SubflowReceiver {
+    /// Records that `count` subflows in all were requested.
+    pub(crate) fn set_requested_count(&mut self, count: usize) {
+        self.remove_closed_subflows();
+        self.requested_count = count;
+        self.dial_credit = count.saturating_sub(self.subflows.len() + self.dials.len());
+    }
+
+    /// Dials `address`, the other end of the primary connection, if the offer was requested.
+    pub(crate) fn handle_offer(&mut self, address: SocketAddr, id: u32, token: SubflowToken) {
+        if let Some(credit) = self.dial_credit.checked_sub(1) {
+            self.dial_credit = credit;
+            self.dials.spawn(async move { Ok((id, join_subflow(address, token).await?)) });
+        }
+    }
+
+    /// Returns the id of the next subflow to confirm, or `None` if no dial remains.
+    pub(crate) async fn wait_for_join(&mut self) -> Option<u32> {
+        loop {
+            match self.dials.join_next().await? {
+                Ok(Ok(subflow)) => return Some(self.subflows.push_mut(subflow).0),
+                result => tracing::debug!(?result, "cannot open a subflow"),
+            }
+        }
+    }
+
+    /// Whether the next bytes of the payload are on a subflow, rather than a mapping.
+    pub(crate) fn has_mapping(&self) -> bool {
+        self.mapping.length > 0
+    }
+
+    /// Takes the mapping that `input` starts with, for a payload that lacks `remaining_length`
+    /// bytes. Returns the consumed and the mapped length, or `None` if more input is needed.
+    pub(crate) fn decode_mapping(
+        &mut self,
+        input: &[u8],
+        remaining_length: usize,
+    ) -> Result<Option<(usize, usize)>, String> {
+        let Some(bytes) = input.first_chunk() else { return Ok(None) };
+        self.mapping = Mapping::decode(*bytes);
+        match self.mapping.length as usize {
+            length if (1..=remaining_length).contains(&length) => {
+                Ok(Some((MAPPING_LENGTH, length)))
+            }
+            length => Err(format!("mapping has length {length}, expected 1 to {remaining_length}")),
+        }
+    }
+
+    /// Reads mapped bytes into `destination`, which is not empty. Returns their number, and
+    /// whether the subflow has no more for now although its mapping is incomplete.
+    pub(crate) fn read(&mut self, destination: &mut [u8]) -> io::Result<(usize, bool)> {
+        let Mapping { id, length } = self.mapping;
+        let Some((_, stream)) = self.subflows.iter_mut().find(|(other, _)| *other == id) else {
+            return Err(io::Error::other(format!("mapping names subflow {id}, which is not open")));
+        };
+        let max_length = destination.len().min(length as usize);
+        let length = match stream.read(&mut destination[..max_length]) {
+            Ok(0) => return Err(io::Error::other(format!("subflow {id} was closed by the peer"))),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
+            result => result?,
+        };
+        self.mapping.length -= length as u32;
+        Ok((length, length < max_length))
+    }
+
+    /// Counts one second, and closes the subflows that have ended.
+    pub(crate) fn handle_tick(&mut self) {
+        self.remove_closed_subflows();
+        let has_excess = self.subflows.len() > self.requested_count;
+        self.excess_tick_count = if has_excess { self.excess_tick_count + 1 } else { 0 };
+        if self.excess_tick_count > MAX_EXCESS_TICK_COUNT {
+            self.subflows.truncate(self.requested_count);
+        }
+    }
+
+    /// No later mapping can name a subflow that was read to its end.
+    fn remove_closed_subflows(&mut self) {
+        self.subflows.retain(|(_, stream)| match stream.peek(&mut [0]) {
+            Ok(length) => length > 0,
+            Err(error) => error.kind() == io::ErrorKind::WouldBlock,
+        });
+    }
+}
+
+async fn join_subflow(address: SocketAddr, token: SubflowToken) -> io::Result<TcpStream> {
+    let (mut stream, mut reply) = (dial(address).await?, [0; MAGIC.len()]);
+    stream.write_all(&[&MAGIC[..], &token].concat()).await?;
+    timeout(CONNECT_TIMEOUT, stream.read_exact(&mut reply)).await??;
+    if reply != MAGIC {
+        return Err(io::Error::other(format!("reply is {reply:02x?}, expected {MAGIC:02x?}")));
+    }
+    stream.into_std()
+}
