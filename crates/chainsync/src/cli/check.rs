@@ -137,6 +137,10 @@ pub(super) fn list_warnings(settings: &Settings) -> impl Iterator<Item = String>
              commits by the work rule",
         ),
         (
+            settings.overrides_signers,
+            "anchor_file has other signers or another quorum than [anchor], whose values apply",
+        ),
+        (
             settings.anchor.get_quorum() <= signers.len() / 2,
             "signer_quorum is not a majority, so two groups of signers can approve different \
              chains",

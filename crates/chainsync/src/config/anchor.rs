@@ -72,8 +72,6 @@ pub enum AnchorError {
     SignerCount { count: usize },
     #[error("anchor.signer_quorum is {quorum}, but anchor.signers has only {count} keys")]
     Quorum { quorum: usize, count: usize },
-    #[error("anchor.{key} differs between [anchor] and anchor_file; set it in only one of them")]
-    Ambiguous { key: &'static str },
 }
 
 impl AnchorTable {
@@ -103,8 +101,13 @@ impl AnchorTable {
         Ok(anchor)
     }
 
-    /// Adds this table's constraints to `anchor`.
-    pub(super) fn add_to(&self, anchor: &mut Anchor, chain: &dyn Chain) -> Result<(), AnchorError> {
+    /// Adds this table's constraints to `anchor`. Returns whether the signers or the quorum that
+    /// `anchor` already has override this table's.
+    pub(super) fn add_to(
+        &self,
+        anchor: &mut Anchor,
+        chain: &dyn Chain,
+    ) -> Result<bool, AnchorError> {
         if let Some(value) = &self.min_chain_work {
             let work =
                 parse_work(value).ok_or_else(|| AnchorError::Work { value: value.clone() })?;
@@ -123,7 +126,7 @@ impl AnchorTable {
     }
 
     /// A union of two lists would keep a key that the operator has removed from one of them.
-    fn add_signers_to(&self, anchor: &mut Anchor) -> Result<(), AnchorError> {
+    fn add_signers_to(&self, anchor: &mut Anchor) -> Result<bool, AnchorError> {
         let mut signers = BTreeSet::new();
         for (text, number) in self.signers.iter().zip(1..) {
             if contains_secret(text) {
@@ -137,12 +140,9 @@ impl AnchorTable {
         if anchor.signers.is_empty() {
             anchor.signers = signers;
         } else if !signers.is_empty() && signers != anchor.signers {
-            return Err(AnchorError::Ambiguous { key: "signers" });
+            return Ok(true);
         }
-        if self.signer_quorum.is_some_and(|it| *anchor.signer_quorum.get_or_insert(it) != it) {
-            return Err(AnchorError::Ambiguous { key: "signer_quorum" });
-        }
-        Ok(())
+        Ok(self.signer_quorum.is_some_and(|it| *anchor.signer_quorum.get_or_insert(it) != it))
     }
 }
 

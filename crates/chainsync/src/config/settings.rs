@@ -27,6 +27,8 @@ pub struct Settings {
     pub definition: ChainDefinition,
     /// The union of `[anchor]` and `anchor_file`, or without both, the shipped anchor.
     pub anchor: Anchor,
+    /// Whether the signers or the quorum of `[anchor]` replace different ones of `anchor_file`.
+    pub overrides_signers: bool,
     /// For a sidecar, the arguments of [`Node::start_sidecar`].
     pub sidecar: Option<(Arc<dyn Protocol>, FullNode)>,
     /// The environment variables that replaced a key.
@@ -64,7 +66,7 @@ impl Settings {
             let cause = "this chain has no public network; remove the key, and list peers";
             return Err(ConfigError::invalid_value("discovery", cause));
         }
-        let anchor = load_anchor(&file, &definition)?;
+        let (anchor, overrides_signers) = load_anchor(&file, &definition)?;
         let sidecar = match file.resolve_full_node()? {
             Some(full_node) => {
                 let cause = "it applies only to Bitcoin-family presets; remove it";
@@ -78,7 +80,15 @@ impl Settings {
         };
         let is_key_exposed = file.signing_key_file.as_deref().is_some_and(is_world_accessible);
         let exposed_keys = Vec::from_iter(is_key_exposed.then_some("signing_key_file"));
-        Ok(Self { file, definition, anchor, sidecar, override_names: Vec::new(), exposed_keys })
+        Ok(Self {
+            file,
+            definition,
+            anchor,
+            overrides_signers,
+            sidecar,
+            override_names: Vec::new(),
+            exposed_keys,
+        })
     }
 
     /// Where the HTTP API listens.
@@ -301,18 +311,22 @@ fn normalize_peers(key: &'static str, peers: &[String]) -> Result<Vec<String>, C
     Ok(addresses)
 }
 
-fn load_anchor(file: &ConfigFile, definition: &ChainDefinition) -> Result<Anchor, ConfigError> {
+/// Also returns [`Settings::overrides_signers`].
+fn load_anchor(
+    file: &ConfigFile,
+    definition: &ChainDefinition,
+) -> Result<(Anchor, bool), ConfigError> {
     let chain = &*definition.chain;
     let document = file.anchor_file.as_deref().map(read_toml_file::<AnchorDocument>).transpose();
     let document = document.map_err(|error| ConfigError::invalid_value("anchor_file", error))?;
     let tables: Vec<&AnchorTable> =
         file.anchor.iter().chain(document.as_ref().map(|document| &document.anchor)).collect();
     if tables.is_empty() {
-        return Ok(definition.shipped_anchor.clone());
+        return Ok((definition.shipped_anchor.clone(), false));
     }
-    let mut anchor = Anchor::default();
+    let (mut anchor, mut overrides_signers) = (Anchor::default(), false);
     for table in tables {
-        table.add_to(&mut anchor, chain)?;
+        overrides_signers |= table.add_to(&mut anchor, chain)?;
     }
     check_signers(&anchor)?;
     if anchor.is_empty() && !anchor.signers.is_empty() {
@@ -325,5 +339,5 @@ fn load_anchor(file: &ConfigFile, definition: &ChainDefinition) -> Result<Anchor
         let cause = format!("the hash at height 0 must be {expected}; is it another chain's?");
         return Err(ConfigError::invalid_value("anchor.checkpoints", cause));
     }
-    Ok(anchor)
+    Ok((anchor, overrides_signers))
 }

@@ -225,3 +225,25 @@ fn import_refuses_invalid_blocks_and_a_used_store() {
     assert_eq!(import(branch.blocks.clone()).unwrap().height, 5);
     assert!(matches!(import(Vec::new()), Err(OfflineError::NotEmpty { height: 5 })));
 }
+
+#[test]
+fn signers_of_the_config_replace_those_of_a_refreshed_anchor_file() {
+    let [old_key, new_key] =
+        [1, 2].map(|byte| chainsync::SigningKey::from_secret(&[byte; 32]).public_key().to_string());
+    let mut installation = create_store(&Branch::mine(20), |_| {});
+    installation.config.anchor.as_mut().unwrap().signers = vec![old_key.clone()];
+    let mut export =
+        create_command(&["anchor", "export", "--config", &installation.write_config()]);
+    fs::write(installation.get_path("anchor.toml"), expect_success(&mut export)).unwrap();
+    installation.config.anchor_file = Some("anchor.toml".into());
+    let daemon = Daemon::start(&installation);
+    // A node that gets only the exported file must not lose its signers.
+    for (signers, expected) in [(vec![new_key.clone()], &new_key), (Vec::new(), &old_key)] {
+        installation.config.anchor.as_mut().unwrap().signers = signers;
+        daemon.reload(&installation);
+        daemon.wait_for_status("the signers are replaced", |status| {
+            status.signers.signers.iter().map(|signer| &signer.public_key).eq([expected])
+        });
+    }
+    daemon.process.wait_for_log("anchor_file has other signers");
+}
