@@ -74,6 +74,10 @@ impl ScriptedPeer {
         self.reorg_count.store(reorg_count.min(self.tree.plan().reorgs.len()), Relaxed);
     }
 
+    pub(super) fn get_reorg_count(&self) -> usize {
+        self.reorg_count.load(Relaxed)
+    }
+
     /// Returns the behavior at `now`, which is honest before `honest_until`.
     pub fn get_behavior(&self, now: Duration) -> Behavior {
         let is_hostile = self.script.honest_until.is_none_or(|time| now >= time.0);
@@ -118,7 +122,7 @@ impl ScriptedPeer {
     pub(super) fn get_view(&self, now: Duration) -> View<'_> {
         let (branch, tip_height) = match (self.get_behavior(now), &self.own_branch) {
             (Behavior::Honest {} | Behavior::BadHeader { .. }, _) | (_, None) => {
-                let reorg_count = self.reorg_count.load(Relaxed);
+                let reorg_count = self.get_reorg_count();
                 let branch = &self.tree.honest_branches()[reorg_count];
                 (branch, self.tree.compute_tip_height(reorg_count, now))
             }

@@ -17,6 +17,7 @@ use super::late_reply::LateReplies;
 use super::output::{Content, Output, Payload};
 use super::script::Behavior;
 use super::scripted_peer::ScriptedPeer;
+use super::signatures::HEARTBEAT_SECONDS;
 use super::tarpit::SlowReply;
 use crate::chain::random::{derive_fraction, derive_seed};
 
@@ -60,6 +61,9 @@ pub struct Session {
     unanswered_count: usize,
     /// When to send signatures next, if the run has signers.
     signatures_at: Option<Duration>,
+    heartbeats_at: Option<Duration>,
+    /// The wall clock at the start of the run.
+    unix_origin: Duration,
 }
 
 impl Session {
@@ -82,7 +86,14 @@ impl Session {
             late_replies: LateReplies::default(),
             unanswered_count: 0,
             signatures_at: peer.tree().plan().has_signers.then_some(Duration::ZERO),
+            heartbeats_at: None,
+            unix_origin: Duration::from_secs(peer.tree().get_tip_time()),
         }
+    }
+
+    /// Sets the wall clock at the start of the run. By default it is the time of the initial tip.
+    pub fn set_unix_origin(&mut self, unix_origin: Duration) {
+        self.unix_origin = unix_origin;
     }
 
     /// Returns the claim that the other side was last told; at first, the one for the handshake.
@@ -164,6 +175,7 @@ impl Session {
             self.peer.find_next_change(now),
             announce_at,
             self.signatures_at,
+            self.heartbeats_at,
         ]
         .into_iter()
         .flatten()
@@ -195,8 +207,13 @@ impl Session {
             return Some(Output::Message(Message::Claim(claim)));
         }
         if self.signatures_at.is_some_and(|time| now >= time) {
-            self.signatures_at = Some(now + SIGNATURE_INTERVAL);
+            (self.signatures_at, self.heartbeats_at) = (Some(now + SIGNATURE_INTERVAL), Some(now));
             return Some(Output::Message(Message::Signatures(self.peer.create_signatures(now))));
+        }
+        if self.heartbeats_at.is_some_and(|time| now >= time) {
+            self.heartbeats_at = Some(now + Duration::from_secs(HEARTBEAT_SECONDS));
+            let heartbeats = self.peer.create_heartbeats(now, self.unix_origin);
+            return Some(Output::Message(Message::Heartbeats(heartbeats)));
         }
         if let Behavior::Announce { announce_rate } = behavior
             && let Some(output) = self.flood.poll_announcement(

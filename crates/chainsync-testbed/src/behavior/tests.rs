@@ -443,6 +443,23 @@ fn only_the_honest_chain_has_a_quorum_of_signatures() {
 }
 
 #[test]
+fn only_the_honest_chain_has_a_quorum_of_heartbeats() {
+    let list_tips = |keys: &str| {
+        let plan = ChainPlan { has_signers: true, ..create_plan(ProtocolKind::Native, BLOCKS) };
+        let mut client = Client::from_plan(plan, keys);
+        client.poll_message();
+        let Message::Heartbeats(heartbeats) = client.poll_message() else {
+            panic!("no heartbeats")
+        };
+        assert!(heartbeats.iter().all(|it| it.is_valid(client.honest.get_hash(0))));
+        Vec::from_iter(heartbeats.iter().map(|it| client.honest.contains_block(it.state.tip)))
+    };
+    assert_eq!(list_tips("behavior = 'honest'"), [true; 3]);
+    let keys = "behavior = 'fork', fork_height = 50, fork_blocks = 200";
+    assert_eq!(list_tips(keys), [true, true, false]);
+}
+
+#[test]
 fn tarpit_completes_no_body_and_adapts_its_rate() {
     let mut client = Client::new(ProtocolKind::Native, "behavior = 'tarpit'");
     let length = client.honest.get_body_length(5);

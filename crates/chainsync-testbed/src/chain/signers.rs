@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 
+use chainsync_core::wire::{Heartbeat, HeartbeatTime, SignerState};
 use chainsync_core::{BlockSignature, SigningKey};
 
 use super::branch::Branch;
@@ -17,6 +18,20 @@ pub(super) static KEYS: LazyLock<[SigningKey; KEY_COUNT]> =
     LazyLock::new(|| std::array::from_fn(|index| SigningKey::from_secret(&[index as u8 + 1; 32])));
 
 impl Branch {
+    /// Signs the heartbeat of a synced signer at `tip_height`, which has committed all but `depth`.
+    pub(crate) fn sign_heartbeat(
+        &self,
+        key_index: usize,
+        time: HeartbeatTime,
+        tip_height: u64,
+        depth: u64,
+    ) -> Heartbeat {
+        let (committed, tip) =
+            (self.get_id(tip_height.saturating_sub(depth)), self.get_id(tip_height));
+        let state = SignerState { committed, tip, is_synced: true };
+        KEYS[key_index].sign_heartbeat(self.get_hash(0), time, state)
+    }
+
     /// Signs the block at `height` with the key at `key_index`.
     pub(crate) fn sign_block(&self, key_index: usize, height: u64) -> BlockSignature {
         let sign_block = || KEYS[key_index].sign_block(self.get_hash(0), self.get_id(height));

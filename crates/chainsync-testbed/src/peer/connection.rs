@@ -80,11 +80,14 @@ pub(super) async fn serve_connection(link: &Link, stream: TcpStream, is_outbound
     tokio::time::sleep(compensate_timer(link.latency)).await;
     let Ok(remote_address) = stream.peer_addr() else { return };
     let now = read_clock();
-    let session = Session::new(&link.peer, link.endpoint.compute_elapsed(now));
+    let elapsed = link.endpoint.compute_elapsed(now);
+    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let mut session = Session::new(&link.peer, elapsed);
+    session.set_unix_origin(unix_time.saturating_sub(elapsed));
     let hello = Hello {
         nonce: derive_seed(link.peer.script().seed, std::process::id().into()),
         is_outbound,
-        unix_seconds: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+        unix_seconds: unix_time.as_secs(),
         claim: session.get_claim(),
         fleet_keys: FleetKeys::default(),
     };
