@@ -117,7 +117,7 @@ def run_archive(arguments: argparse.Namespace) -> int:
 
 
 def measure_tcp(arguments: argparse.Namespace) -> int:
-    """Prints the goodput of one iperf3 stream from each peer that counts in the lower bound."""
+    """Prints the goodput of iperf3 from each peer that counts in the lower bound."""
     commands = []
     for peer in read_deployment(arguments.directory).peers:
         command = [
@@ -128,8 +128,10 @@ def measure_tcp(arguments: argparse.Namespace) -> int:
             str(peer.port + IPERF_PORT_OFFSET),
         ]
         command += ["--reverse", "--json", "--time", str(arguments.seconds)]
+        command += ["--parallel", str(arguments.streams)]
         if peer.bytes_per_second and not arguments.unpaced:
-            command += ["--bitrate", str(8 * peer.bytes_per_second)]
+            bits_per_second = 8 * peer.bytes_per_second // arguments.streams
+            command += ["--bitrate", str(bits_per_second)]
         if peer.is_counted_in_limit:
             commands.append(command)
     with run_processes(commands, subprocess.PIPE) as clients:
@@ -142,7 +144,8 @@ def measure_tcp(arguments: argparse.Namespace) -> int:
     retransmit_count = sum(
         result["end"]["sum_sent"]["retransmits"] for result in results
     )
-    figures = {"stream_count": len(results), "retransmit_count": retransmit_count}
+    stream_count = len(results) * arguments.streams
+    figures = {"stream_count": stream_count, "retransmit_count": retransmit_count}
     print(json.dumps({"bytes_per_second": rate, **figures}))
     return 0
 
@@ -227,6 +230,7 @@ def build_parser() -> argparse.ArgumentParser:
     serve.add_argument("--iperf", action="store_true", help="also serve `measure-tcp`")
     measure = add_step("measure-tcp", measure_tcp)
     measure.add_argument("--seconds", type=int, default=30)
+    measure.add_argument("--streams", type=int, default=1, help="from each peer")
     for step in (serve, measure):
         step.add_argument(
             "--unpaced", action="store_true", help="the network limits each peer"

@@ -3,6 +3,7 @@
 import csv
 import json
 import math
+import os
 import subprocess
 import time
 import urllib.request
@@ -42,6 +43,12 @@ def read_peak_rss_bytes(process_id: int) -> int:
     )
 
 
+def read_cpu_seconds(process_id: int) -> float:
+    """Returns the user and system time of a process."""
+    fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 def write_record(trace: TextIO, kind: str, **fields: Any) -> None:
     """Appends one line to trace."""
     print(
@@ -62,9 +69,9 @@ def record_node(
         status = fetch_json("/status")
         if status and (status["committed_height"] != height or now >= status_due):
             height, status_due = status["committed_height"], now + IDLE_INTERVAL_SECONDS
-            write_record(
-                trace, "status", **status, peak_rss_bytes=read_peak_rss_bytes(node.pid)
-            )
+            status["peak_rss_bytes"] = read_peak_rss_bytes(node.pid)
+            status["cpu_seconds"] = read_cpu_seconds(node.pid)
+            write_record(trace, "status", **status)
             is_finished = height >= deployment.target_height
             if is_finished or now >= peers_due:
                 peers_due = now + PEER_INTERVAL_SECONDS
@@ -116,6 +123,7 @@ class NodeSummary:
     first_commit_seconds: float | None = None
     max_commit_gap_seconds: float = 0.0
     peak_rss_bytes: int = 0
+    cpu_seconds: float = 0.0
     redundant_ratio: float = 0.0
     restart_count: int = 0
     hostile_peers_banned: int = 0
@@ -213,6 +221,7 @@ class TraceChecker:
     ) -> None:
         """Adds one sample, taken elapsed seconds after the first start, to summary."""
         summary.peak_rss_bytes = max(summary.peak_rss_bytes, status["peak_rss_bytes"])
+        summary.cpu_seconds = status.get("cpu_seconds", 0.0)
         if stored_bytes := status["counters"]["stored_bytes"]:
             summary.redundant_ratio = (
                 status["counters"]["body_bytes"] / stored_bytes - 1

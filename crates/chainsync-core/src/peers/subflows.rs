@@ -207,6 +207,12 @@ impl SubflowController {
     fn finish_trial(&mut self, now: Seconds, trial: &Trial) {
         let rate = self.history.compute_mean();
         let has_gain = rate >= MIN_GAIN * trial.node_rate;
+        tracing::debug!(
+            rate,
+            trial.node_rate,
+            peer_count = trial.baselines.len(),
+            "tried subflows"
+        );
         for (id, baseline) in &trial.baselines {
             if let Some(path) = self.paths.get_mut(id)
                 && !(has_gain && path.history.compute_mean() >= MIN_GAIN * baseline.rate)

@@ -9,6 +9,8 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::{MAGIC, MAPPING_LENGTH, Mapping};
+use crate::net::socket_options::set_receive_low_water_mark;
+use crate::net::socket_reader::MAX_LOW_WATER_MARK;
 use crate::net::{CONNECT_TIMEOUT, dial};
 
 /// Ticks after which subflows beyond the requested number are closed, if the sender has not
@@ -121,5 +123,7 @@ async fn join_subflow(address: SocketAddr, token: SubflowToken) -> io::Result<Tc
     if reply != MAGIC {
         return Err(io::Error::other(format!("reply is {reply:02x?}, expected {MAGIC:02x?}")));
     }
+    // Below this mark the kernel acknowledges unread bytes at once, and its buffer has room for it.
+    set_receive_low_water_mark(&stream, MAX_LOW_WATER_MARK as libc::c_int)?;
     stream.into_std()
 }
