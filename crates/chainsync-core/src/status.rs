@@ -269,6 +269,9 @@ pub struct PeerStatus {
     pub resolved_address: Option<SocketAddr>,
     /// Whether the peer dialed this node.
     pub inbound: bool,
+    /// Whether it is connected, and has proved the fleet key.
+    #[serde(default)]
+    pub member: bool,
     /// The connection state.
     pub state: PeerState,
     /// Why the last connection ended or the peer was banned. May quote peer input.
@@ -299,6 +302,7 @@ impl PeerStatus {
             address,
             resolved_address,
             inbound: false,
+            member: false,
             state,
             last_error,
             claimed_height: 0,

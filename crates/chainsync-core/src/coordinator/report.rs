@@ -182,6 +182,7 @@ impl<S: Storage> Coordinator<S> {
             };
             PeerStatus {
                 resolved_address: Some(peer.address),
+                member: peer.capabilities.is_member(),
                 state: PeerState::Connected,
                 claimed_height: peer.claim.height,
                 verified_height: self.tree.get_pin(*id).id.height,

@@ -311,6 +311,7 @@ fn gap_counts_only_while_a_commit_is_due() {
 #[test]
 fn only_hostile_peers_may_be_banned() {
     let peers = [PeerStatus {
+        member: false,
         resolved_address: None,
         address: "peer".into(),
         inbound: false,
