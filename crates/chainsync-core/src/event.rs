@@ -220,6 +220,17 @@ pub struct ConnectionInfo {
     pub node_id: u64,
 }
 
+/// What a peer wastes, other than the replies that [`Event::Progress`] reports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WasteKind {
+    /// Announcements, ignored messages, and requests that got no payload.
+    Unrequested,
+    /// Requests whose replies were too short to pay for them.
+    Requests,
+    /// CPU time for a needlessly expensive encoding, as the bytes that it could have handled.
+    Decoding,
+}
+
 /// An input. Events for a peer or request that the coordinator has forgotten are harmless.
 #[derive(Debug)]
 #[allow(missing_docs, reason = "each variant's description covers its fields")]
@@ -236,6 +247,8 @@ pub enum Event {
     /// Sent in stream order: about every 20 ms during a payload, and always at its end, before
     /// the result of verification.
     Progress { peer: PeerId, request: RequestId, received: usize, length: usize },
+    /// A connection has wasted `bytes` more. It may not have finished its handshake.
+    Waste { peer: PeerId, kind: WasteKind, bytes: usize },
     /// The result of [`HeaderBatch::verify`].
     HeadersVerified { peer: PeerId, request: RequestId, result: Result<HeaderBatch, HeaderError> },
     /// The result of [`BodyRequest::verify`]. After success the driver writes the bodies and
@@ -299,6 +312,8 @@ pub enum Action {
     /// Drops a request's reservation and buffer now, even in mid-payload, and sends
     /// [`Message::Cancel`] if its reply has not started. A late reply is drained without penalty.
     Cancel { peer: PeerId, id: RequestId },
+    /// Stops or resumes loading the replies to the peer's requests.
+    PauseServing { peer: PeerId, is_paused: bool },
     /// Syncs everything written and indexed so far, then the record, then prunes. Ends in
     /// [`Event::Committed`]. One at a time.
     Commit(CommitState),

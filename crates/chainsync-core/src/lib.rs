@@ -52,7 +52,7 @@ pub use coordinator::{Coordinator, StartError};
 pub use deep_fork::DeepFork;
 pub use event::{
     Action, BodyRequest, CommitState, ConnectionInfo, DisconnectCause, Event, HeaderRequest,
-    Recovered, Run,
+    Recovered, Run, WasteKind,
 };
 pub use fleet_key::{FleetKey, FleetKeys};
 pub use headers_batch::HeaderBatch;

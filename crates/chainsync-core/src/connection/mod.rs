@@ -1,21 +1,20 @@
-//! The rules of one connection: handshake, reply matching, flood limits, timeouts and serving.
+//! The rules of one connection: handshake, reply matching, waste reports, timeouts and serving.
 //!
 //! The daemon and the simulator both run this state machine, and add only sockets and storage.
 
-mod flood;
 mod incoming;
 mod receive;
 mod requests;
 mod serve_queue;
 mod transactions;
 mod uplink;
+mod waste;
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use self::flood::FloodLimiter;
 pub use self::incoming::{Incoming, Target};
 pub use self::requests::Request;
 use self::requests::{ExpectedReply, Pending, Requests};
@@ -23,6 +22,7 @@ pub use self::serve_queue::{Encoding, Load, ServeQueue};
 pub use self::transactions::SharedTransaction;
 use self::transactions::TransactionQueue;
 pub use self::uplink::{LoadKind, Uplink};
+use self::waste::WasteCounter;
 use crate::pieces::{AssemblyIndex, BodyPart, BodyScope};
 use crate::serve::Reply;
 use crate::wire::{
@@ -94,6 +94,7 @@ pub enum Command {
         request: BodyRequest,
     },
     Cancel(RequestId),
+    PauseServing(bool),
     /// Sends a requested transaction after the earlier ones.
     SendTransaction(SharedTransaction),
 }
@@ -134,9 +135,7 @@ pub struct Connection<B, P> {
     transactions: TransactionQueue,
     /// A request that waits for room in `server`. Decoding is paused meanwhile.
     blocked_request: Option<(RequestId, Message)>,
-    limiter: FloodLimiter,
-    /// Decoding is paused until then.
-    resume_at: Option<Duration>,
+    waste: WasteCounter,
     silent_seconds: u32,
 }
 
@@ -171,8 +170,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             is_serving: hello.claim.first_body_height != u64::MAX,
             blocked_request: None,
             transactions: TransactionQueue::default(),
-            limiter: FloodLimiter::new(),
-            resume_at: None,
+            waste: WasteCounter::default(),
             silent_seconds: 0,
         }
     }
@@ -204,7 +202,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
 
     /// Returns the next event, with the memory that it holds until the coordinator has handled it.
     pub fn poll_event(&mut self) -> Option<(Event, Option<Reservation>)> {
-        self.events.pop_front()
+        self.events.pop_front().or_else(|| Some((self.waste.poll_report(self.peer)?, None)))
     }
 
     /// Carries out an action of the coordinator.
@@ -228,6 +226,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             Command::SendTransaction(transaction) => {
                 self.transactions.pending.push_back(transaction)
             }
+            Command::PauseServing(is_paused) => self.server.is_paused = is_paused,
             Command::Cancel(id) => {
                 if self.requests.cancel(id) {
                     self.encode(&Message::Cancel(id));
@@ -305,8 +304,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         length.is_none_or(|length| self.codec.admit_bodies(length, &mut self.output))
     }
 
-    /// Returns the payload that follows what is encoded. A request that gets none counts against
-    /// the flood limit, since it costs the peer no bandwidth.
+    /// Returns the payload that follows what is encoded.
     fn encode_reply(&mut self, reply: Reply<P>) -> Option<P> {
         match reply {
             Reply::Payload { id, kind, payload, body_lengths, expanded_length } => {
@@ -324,7 +322,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             }
             Reply::Message(message) => self.encode(&message),
         }
-        self.limiter.charge(0);
+        self.waste.finish_request(None);
         None
     }
 
@@ -337,7 +335,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
 
     /// Records that the payload from [`Connection::poll_upload`], of `length` bytes, is sent.
     pub fn finish_upload(&mut self, now: Duration, length: usize) {
-        self.limiter.credit_transfer();
+        self.waste.finish_request(Some(length));
         self.server.finish_reply(now, Some(length));
     }
 

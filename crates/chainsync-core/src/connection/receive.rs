@@ -39,15 +39,10 @@ fn apply_length_table(
 }
 
 impl<B, P: AsRef<[u8]>> Connection<B, P> {
-    /// Whether the driver must not read. It calls [`Connection::decode`] again at
-    /// [`Connection::resume_at`], and after [`Connection::poll_upload`].
+    /// Whether the driver must not read. It calls [`Connection::decode`] again after
+    /// [`Connection::poll_upload`].
     pub fn is_input_paused(&self) -> bool {
-        self.resume_at.is_some() || self.blocked_request.is_some()
-    }
-
-    /// The end of the pause that the flood limit imposes.
-    pub fn resume_at(&self) -> Option<Duration> {
-        self.resume_at
+        self.blocked_request.is_some()
     }
 
     /// The payload that is arriving, if any.
@@ -61,12 +56,6 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         if let Some((id, request)) = self.blocked_request.take() {
             self.handle_request(now, id, request);
         }
-        if self.resume_at.is_none_or(|resume_at| resume_at <= now) {
-            let pause = self.limiter.take_pause(now);
-            let pause =
-                pause.map_err(|_| DisconnectCause::closed("the peer floods the connection"));
-            self.resume_at = pause?.map(|pause| now + pause);
-        }
         if self.is_input_paused() {
             return Ok(None);
         }
@@ -78,6 +67,9 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
                 _ => Ok(None),
             };
         };
+        if let Decoded::Ready { .. } = decoded {
+            self.waste.add_item(consumed_length);
+        }
         match decoded {
             Decoded::Ready { nonce, claim } => self.finish_handshake(now, nonce, claim)?,
             Decoded::Message(message) => self.handle_message(now, message, consumed_length)?,
@@ -92,7 +84,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
 
     /// Charges for an ignored item, of which `remaining_length` bytes have yet to be consumed.
     pub fn skip_input(&mut self, consumed_length: usize, remaining_length: usize) {
-        self.limiter.charge(consumed_length + remaining_length);
+        self.waste.add_item(consumed_length + remaining_length);
         self.incoming = (remaining_length > 0).then(|| Incoming::new(None, remaining_length, None));
     }
 
@@ -104,7 +96,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
     /// Charges for a mapping of `consumed_length` bytes, unless its `mapped_length` pays for it.
     pub fn record_mapping(&mut self, consumed_length: usize, mapped_length: usize) {
         if mapped_length < MAX_SMALL_MESSAGE_BYTES {
-            self.limiter.charge(consumed_length);
+            self.waste.add_item(consumed_length);
         }
     }
 
@@ -119,7 +111,6 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         let mut incoming = self.incoming.take_if(|incoming| incoming.count_remaining() == 0)?;
         if let Some(event) = incoming.take_progress(self.peer) {
             self.events.push_back((event, None));
-            self.limiter.credit_transfer();
         }
         if incoming.target.is_some() {
             self.context.uplink.scheduler.lock().record_received(self.peer, incoming.length);
@@ -235,15 +226,18 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             Message::GetHeaders { id, .. }
             | Message::GetSkeleton { id, .. }
             | Message::GetBodies { id, .. }
-            | Message::GetPieces { id, .. } => self.handle_request(now, id, message),
+            | Message::GetPieces { id, .. } => {
+                self.waste.add_request(length);
+                self.handle_request(now, id, message);
+            }
             Message::BodyLengths { id, lengths } => {
                 // Its payload pays for one table.
                 if self.length_table.replace((id, lengths)).is_some() {
-                    self.limiter.charge(length);
+                    self.waste.add_item(length);
                 }
             }
             Message::AcceptCompression(is_accepted) => {
-                self.limiter.charge(length);
+                self.waste.add_item(length);
                 self.server.encoding = if is_accepted { Encoding::Any } else { Encoding::Raw };
             }
             Message::Compressed { id, expanded_length } => {
@@ -254,16 +248,16 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
                 }
             }
             Message::Subflow(message) => {
-                self.limiter.charge(length);
+                self.waste.add_item(length);
                 match message {
                     SubflowMessage::MapPayloads(is_mapped) => self.is_input_mapped = is_mapped,
                     message => self.subflow_message = Some(message),
                 }
             }
             Message::Cancel(id) => {
-                self.limiter.charge(length);
+                self.waste.add_item(length);
                 if self.server.cancel(now, id) {
-                    self.encode(&Message::NotFound(id));
+                    self.encode_reply(Reply::Message(Message::NotFound(id)));
                 }
             }
             Message::GetAddresses
@@ -275,13 +269,13 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             | Message::Transaction(_)
             | Message::Heartbeats(_)
             | Message::Signatures(_) => {
-                self.limiter.charge(length);
+                self.waste.add_item(length);
                 self.forward_message(message);
             }
             Message::NotFound(id) | Message::Busy(id) | Message::Skeleton { id, .. } => {
                 let is_refusal = !matches!(message, Message::Skeleton { .. });
                 match self.take_request(id, is_refusal)?.map(|pending| pending.expected) {
-                    None => self.limiter.charge(length),
+                    None => self.waste.add_item(length),
                     Some(expected) if is_refusal || expected == ExpectedReply::Skeleton => {
                         self.forward_message(message);
                     }

@@ -89,6 +89,8 @@ struct Entry<P> {
 pub struct ServeQueue<P> {
     /// Applies to the requests that are queued from now on.
     pub(super) encoding: Encoding,
+    /// While this is set, only a reply that is partly sent is loaded.
+    pub(super) is_paused: bool,
     uplink: Arc<Uplink>,
     peer: PeerId,
     has_busy_reply: bool,
@@ -107,6 +109,7 @@ impl<P> ServeQueue<P> {
         let share = uplink.queue_budget.create_share(MAX_QUEUE_BYTES);
         Self {
             encoding: Encoding::Raw,
+            is_paused: false,
             uplink,
             peer,
             has_busy_reply,
@@ -188,7 +191,9 @@ impl<P> ServeQueue<P> {
         // Read-ahead that found no memory is retried only when its turn comes.
         let mut entries = self.entries.iter_mut().take(READ_AHEAD_COUNT).enumerate();
         let (index, entry) = entries.find(|(index, entry)| {
-            matches!(entry.stage, Stage::Waiting) && (*index == 0 || entry.attempt_count == 0)
+            matches!(entry.stage, Stage::Waiting)
+                && (*index == 0 || entry.attempt_count == 0)
+                && (entry.is_started || !self.is_paused)
         })?;
         entry.stage = Stage::Loading;
         entry.attempt_count = entry.attempt_count.saturating_add(1);

@@ -39,6 +39,7 @@ impl<S: Storage> Coordinator<S> {
             return;
         };
         self.peers.add_peer(self.clock.now(), id, remote, (info, round_trip), claim);
+        self.connector.apply_account(id, &mut self.peers);
         let deliveries = remote.history.map(|it| it.deliveries).unwrap_or_default();
         self.bodies.add_peer(id, &self.peers[&id], info.node_id, deliveries);
         let previous_id = remote.history.map(|history| history.peer);
@@ -55,6 +56,10 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn remove_peer(&mut self, id: PeerId, cause: &DisconnectCause) {
         let mut was_useful = false;
+        if let Some(peer) = self.peers.get_mut(&id) {
+            peer.link.handle_close();
+            self.connector.apply_account(id, &mut self.peers);
+        }
         if let Some(peer) = self.peers.remove(&id) {
             was_useful = peer.useful_at > peer.connected_at;
             let deliveries = self.bodies.remove_peer(self.clock.now(), id);
@@ -156,6 +161,7 @@ impl<S: Storage> Coordinator<S> {
             demand,
             committed_height: self.commit.durable().committed.height,
             tip_height: tip.height,
+            download_rate: self.bodies.get_download_rate(self.clock.now()),
             head_sender: senders.max_by_key(|id| self.peers[id].link.get_rate() as u64),
         }
     }

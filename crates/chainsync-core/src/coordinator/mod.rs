@@ -89,6 +89,9 @@ impl<S: Storage> Coordinator<S> {
             Event::Progress { peer, request, received, length } => {
                 self.handle_progress(peer, request, received, length);
             }
+            Event::Waste { peer, kind, bytes } => {
+                self.connector.handle_waste(self.clock.now(), peer, (kind, bytes), &mut self.peers);
+            }
             Event::HeadersVerified { peer, request, result } => {
                 return self.run_header_step(|headers, context| {
                     headers.handle_headers(context, peer, request, result)

@@ -13,10 +13,11 @@ use super::inbound::{Admission, InboundSlots};
 use super::names::{Name, Names, split_scheme};
 use super::slots::{Candidate, Demand, Group, GroupCounts, OutboundSlots, Rank, TRIAL_DURATION};
 use super::subnet::identify_subnet;
+use super::waste::{Owner, WasteLedger};
 use crate::meter::Seconds;
 use crate::timeouts::{HANDSHAKE_DURATION, PROOF_DURATION};
 use crate::wire::ProtocolKind;
-use crate::{Action, Config, DisconnectCause, PeerId, PeerState, PeerStatus};
+use crate::{Action, Config, DisconnectCause, PeerId, PeerState, PeerStatus, WasteKind};
 
 const POLL_INTERVAL: Seconds = 0.1;
 /// Closed connections whose address is remembered, because verification may end after the close.
@@ -42,6 +43,8 @@ pub(crate) struct SyncPosition {
     pub(crate) demand: Demand,
     pub(crate) committed_height: u64,
     pub(crate) tip_height: u64,
+    /// Payload bytes per second.
+    pub(crate) download_rate: f64,
     /// The peer that is sending the next block fastest.
     pub(crate) head_sender: Option<PeerId>,
 }
@@ -53,6 +56,7 @@ pub(crate) struct Connector {
     discovery: Option<Discovery>,
     slots: OutboundSlots,
     inbound: InboundSlots,
+    waste: WasteLedger,
     /// Dials and outbound connections, with the time of the dial.
     outbound: BTreeMap<PeerId, (SocketAddr, Seconds)>,
     closed: VecDeque<(PeerId, Remote)>,
@@ -73,6 +77,7 @@ impl Connector {
             discovery: None,
             slots: OutboundSlots::new(now, config.max_peers, max_connections),
             inbound: InboundSlots::new(config.max_inbound_peers),
+            waste: WasteLedger::new(now),
             outbound: BTreeMap::new(),
             closed: VecDeque::new(),
             last_id: 0,
@@ -141,9 +146,11 @@ impl Connector {
     ) -> Option<PeerId> {
         self.last_id += 1;
         let id = PeerId(self.last_id);
+        let owner = Owner::identify_inbound(id, address.ip());
         let get_idle_time = |id| peers.get(&id).map_or(0.0, |peer| now - peer.useful_at);
         let admission = match is_sidecar {
             true => self.inbound.admit_sidecar(id, address),
+            false if !self.waste.allows_connection(now, owner, false) => Admission::Refused,
             false => self.inbound.admit(now, id, address, get_idle_time),
         };
         let Admission::Admitted { evicted } = admission else {
@@ -152,7 +159,26 @@ impl Connector {
         if let Some(evicted) = evicted {
             peers.close(evicted, DisconnectCause::Closed("evicted by another peer".into()));
         }
+        if !is_sidecar {
+            self.waste.add_connection(id, owner);
+        }
         Some(id)
+    }
+
+    /// Charges `waste` to the connection `id`, which may close it.
+    pub(crate) fn handle_waste(
+        &mut self,
+        now: Seconds,
+        id: PeerId,
+        (kind, bytes): (WasteKind, usize),
+        peers: &mut PeerTable,
+    ) {
+        self.waste.charge_waste(now, id, (kind, bytes as f64), peers);
+    }
+
+    /// Updates a peer and its account from each other, after its handshake and before its removal.
+    pub(crate) fn apply_account(&mut self, id: PeerId, peers: &mut PeerTable) {
+        self.waste.update_peer(id, peers);
     }
 
     fn find_remote(&self, id: PeerId) -> Option<Remote> {
@@ -229,6 +255,7 @@ impl Connector {
             self.closed.remove(index).map(|(_, remote)| remote)
         })?;
         self.inbound.remove(id);
+        self.waste.remove_connection(id);
         self.outbound.remove(&id);
         if !remote.is_inbound {
             self.book.handle_disconnect(now, remote.address, cause, was_useful, &mut self.rng);
@@ -261,6 +288,7 @@ impl Connector {
     ) {
         self.poll_at = now + POLL_INTERVAL;
         let demand = position.demand;
+        self.waste.update_accounts(now, position.download_rate, position.head_sender, peers);
         self.update_book(now, demand, peers);
         self.start_lookups(now, config, demand, peers);
         let slot_count = self.slots.update_slot_count(now, demand);
@@ -332,7 +360,11 @@ impl Connector {
             true => token_count > 0 && entry.is_dialable(now, demand),
             false => entry.is_dialable(now, demand) || (is_first_round && entry.is_redial_due(now)),
         };
-        let mut dialable: Vec<_> = self.book.iter().filter(is_dialable).collect();
+        let is_allowed = |(address, _): &(&SocketAddr, _)| {
+            self.waste.allows_connection(now, Owner::Outbound(**address), demand.is_starved())
+        };
+        let mut dialable: Vec<_> =
+            self.book.iter().filter(is_dialable).filter(is_allowed).collect();
         if dialable.is_empty() {
             return Vec::new();
         }
@@ -374,6 +406,7 @@ impl Connector {
         }
         self.last_id += 1;
         self.book.handle_dial(address);
+        self.waste.add_connection(PeerId(self.last_id), Owner::Outbound(address));
         self.outbound.insert(PeerId(self.last_id), (address, now));
         peers.push_action(Action::Dial { peer: PeerId(self.last_id), address, protocol });
     }

@@ -1,11 +1,12 @@
 //! Paces what the node asks of a public network: seed lookups, address messages and dials.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use super::address_book::{AddressSource, DiscoveredAddress};
 use super::slots::Demand;
-use crate::Config;
 use crate::meter::Seconds;
+use crate::{Config, TokenBucket};
 
 /// Dials of discovered addresses that may happen at once.
 const DIAL_BURST: f64 = 100.0;
@@ -31,8 +32,7 @@ pub(super) struct Discovery {
     seeds: Vec<(String, bool)>,
     seed_interval: Seconds,
     seeds_due_at: Seconds,
-    dial_tokens: f64,
-    refilled_at: Seconds,
+    dial_tokens: TokenBucket,
     queue: Vec<DiscoveredAddress>,
     insert_at: Seconds,
     save_interval: Seconds,
@@ -47,8 +47,7 @@ impl Discovery {
             seeds: config.dns_seeds.iter().map(|seed| (seed.clone(), false)).collect(),
             seed_interval: SEED_INTERVAL.0,
             seeds_due_at: now + delay,
-            dial_tokens: DIAL_BURST,
-            refilled_at: now,
+            dial_tokens: TokenBucket::new(0.0, DIAL_BURST),
             queue: config.saved_addresses.clone(),
             insert_at: now,
             save_interval: SAVE_INTERVAL.0,
@@ -116,12 +115,11 @@ impl Discovery {
             Demand::OverdueTip => DIAL_INTERVALS[1],
             Demand::Behind { .. } => DIAL_INTERVALS[2],
         };
-        self.dial_tokens = (self.dial_tokens + (now - self.refilled_at) / interval).min(DIAL_BURST);
-        self.refilled_at = now;
-        self.dial_tokens as usize
+        self.dial_tokens.set_limit(interval.recip(), DIAL_BURST);
+        self.dial_tokens.refill(Duration::from_secs_f64(now)) as usize
     }
 
     pub(super) fn charge_dial(&mut self) {
-        self.dial_tokens -= 1.0;
+        self.dial_tokens.charge(1.0);
     }
 }

@@ -1,9 +1,9 @@
 //! Admission of inbound connections, and eviction when every inbound slot is taken.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 
-use super::subnet::identify_host;
+use super::subnet::{identify_host, is_localhost};
 use crate::PeerId;
 use crate::meter::Seconds;
 
@@ -65,8 +65,7 @@ impl InboundSlots {
         for other in self.connections.values() {
             *host_counts.entry(identify_host(other.ip())).or_insert(0) += 1;
         }
-        // Unrelated local programs share these addresses, so they identify nobody.
-        let is_local = host == Ipv4Addr::LOCALHOST || address.ip() == Ipv6Addr::LOCALHOST;
+        let is_local = is_localhost(address.ip());
         if !is_local && (host_counts[&host] > MAX_COUNT_PER_HOST || self.bans.contains_key(&host)) {
             return Admission::Refused;
         }
@@ -110,6 +109,8 @@ impl InboundSlots {
 
 #[cfg(test)]
 mod tests {
+    use std::net::Ipv6Addr;
+
     use super::*;
 
     #[test]

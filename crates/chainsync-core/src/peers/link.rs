@@ -49,6 +49,8 @@ const DRAIN_INTERVAL: Seconds = 5.0;
 const MAX_SENDING_SILENCE: Seconds = 0.5;
 /// A reply that has not started this long after a retransmission is not expected any more.
 const MAX_START_DELAY: Seconds = 0.3;
+/// A reply has been broken off once its rate falls to this fraction of its mean.
+const BROKEN_RATE_RATIO: f64 = 0.2;
 /// Payload bytes count as recent for this long.
 const RECENT_PAYLOAD_AGE: Seconds = 1.0;
 
@@ -115,6 +117,15 @@ impl Average {
     }
 }
 
+/// What a peer's account is credited and charged with.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Usage {
+    /// Bytes of complete body replies that were still needed.
+    pub(super) delivered_bytes: usize,
+    /// Bytes of replies that the peer broke off, or sent after it had failed to.
+    pub(super) wasted_bytes: usize,
+}
+
 /// The result of a progress report.
 #[derive(Debug)]
 pub(crate) struct Delivery {
@@ -153,6 +164,13 @@ pub(crate) struct Link {
     average: Average,
     recent_average: Average,
     withdrawn_headers: VecDeque<RequestId>,
+    /// When the latest reply started to arrive.
+    reply_started_at: Seconds,
+    /// Whether the first reply is withheld or broken off, so that a cancel is the peer's fault.
+    is_late: bool,
+    /// The last request that was given up through the peer's fault.
+    last_failed_id: RequestId,
+    usage: Usage,
     pub(crate) active_at: Seconds,
     slow_start_until: Seconds,
     /// Consecutive timeouts.
@@ -172,6 +190,10 @@ impl Link {
             average: Average::new(INITIAL_RATE, 0.0),
             recent_average: Average::new(INITIAL_RATE, 0.0),
             withdrawn_headers: VecDeque::new(),
+            reply_started_at: now,
+            is_late: false,
+            last_failed_id: RequestId(0),
+            usage: Usage::default(),
             active_at: now,
             slow_start_until: now,
             timeout_count: 0,
@@ -240,6 +262,12 @@ impl Link {
         let Pending { kind, sent_at, is_cancelled, .. } = *pending;
         if is_first_report {
             self.add_delay_sample(now, sent_at);
+            self.reply_started_at = now;
+        }
+        if is_cancelled && id <= self.last_failed_id {
+            self.usage.wasted_bytes += new_bytes;
+        } else if !is_cancelled && received >= length && kind == Some(PayloadKind::Bodies) {
+            self.usage.delivered_bytes += length;
         }
         let is_sample = new_bytes > 0 || received >= length;
         let busy_time = if is_sample { self.add_sample(now, sent_at, new_bytes) } else { 0.0 };
@@ -247,6 +275,7 @@ impl Link {
         self.queue.retain(|pending| {
             let is_skipped = pending.id < id && pending.kind == kind;
             if is_skipped {
+                self.last_failed_id = self.last_failed_id.max(pending.id);
                 skipped.push(pending.id);
             }
             !is_skipped && (pending.id != id || received < length)
@@ -315,13 +344,54 @@ impl Link {
     /// Records a cancel. The reply still occupies the link if it has started or not `is_revocable`.
     pub(crate) fn cancel(&mut self, id: RequestId, is_revocable: bool) {
         let Some(index) = self.queue.iter().position(|pending| pending.id == id) else { return };
-        self.queue[index].is_cancelled = true;
+        self.mark_cancelled(index);
         if is_revocable && self.queue[index].received == 0 {
             self.withdraw(index);
         }
     }
 
+    /// Records that the node closes the connection, which is like a cancel.
+    pub(super) fn cancel_first_reply(&mut self) {
+        self.mark_cancelled(0);
+    }
+
+    /// Charges for the reply that the end of the connection breaks off. Its whole length counts,
+    /// because its last bytes are never reported.
+    pub(crate) fn handle_close(&mut self) {
+        let is_broken = |pending: &&Pending| {
+            !pending.is_cancelled
+                && (pending.received > 0 || pending.kind == Some(PayloadKind::Bodies))
+        };
+        self.usage.wasted_bytes += self.queue.front().filter(is_broken).map_or(0, |it| it.length);
+    }
+
+    /// Decides whose fault the cancels until the next call are.
+    pub(super) fn update_lateness(&mut self, now: Seconds) {
+        let (received, age) =
+            (self.queue.front().map_or(0, |it| it.received), now - self.reply_started_at);
+        let has_slowed = age > MAX_START_DELAY
+            && self.get_recent_rate() < BROKEN_RATE_RATIO * received as f64 / age;
+        self.is_late = has_slowed || self.get_silence(now) > self.get_max_start_delay();
+    }
+
+    pub(super) fn take_usage(&mut self) -> Usage {
+        std::mem::take(&mut self.usage)
+    }
+
+    fn mark_cancelled(&mut self, index: usize) {
+        let Some(pending) = self.queue.get_mut(index) else { return };
+        if !std::mem::replace(&mut pending.is_cancelled, true) && self.is_late {
+            self.last_failed_id = self.last_failed_id.max(pending.id);
+            self.usage.wasted_bytes += pending.received;
+        }
+    }
+
+    fn get_max_start_delay(&self) -> Seconds {
+        MAX_START_DELAY + self.round_trip.min(MAX_RETRANSMISSION_TIME)
+    }
+
     fn withdraw(&mut self, index: usize) -> Option<RequestId> {
+        self.mark_cancelled(index);
         let pending = self.queue.remove(index)?;
         if pending.kind == Some(PayloadKind::Headers) {
             self.withdrawn_headers.truncate(MAX_WITHDRAWN_COUNT - 1);
@@ -450,7 +520,7 @@ impl Link {
     /// The outstanding replies in order. One is withheld if it is [`MAX_START_DELAY`] late, and not
     /// because of earlier replies.
     pub(crate) fn iter_replies(&self, now: Seconds) -> impl Iterator<Item = Reply> {
-        let max_delay = MAX_START_DELAY + self.round_trip.min(MAX_RETRANSMISSION_TIME);
+        let max_delay = self.get_max_start_delay();
         let is_silent = self.get_silence(now) > max_delay;
         self.queue.iter().zip(self.iter_arrivals(now)).map(move |(pending, arrival)| {
             let is_withheld = (is_silent || self.is_overtaken(pending.id))

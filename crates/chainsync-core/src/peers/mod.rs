@@ -13,6 +13,7 @@ mod subnet;
 mod table;
 #[cfg(test)]
 mod tests;
+mod waste;
 
 pub(crate) use address_book::History;
 pub use address_book::{AddressSource, DiscoveredAddress};

@@ -46,6 +46,7 @@ pub(crate) struct Peer {
     pub(crate) useful_at: Seconds,
     /// It gets no ordinary body request before this time.
     pub(crate) resume_at: Seconds,
+    is_in_debt: bool,
 }
 
 impl Peer {
@@ -74,7 +75,18 @@ impl Peer {
             relayed_at: None,
             useful_at: now,
             resume_at: now,
+            is_in_debt: false,
         }
+    }
+
+    /// Whether it has wasted more replies than its share, and so may be asked only for the head run.
+    #[allow(dead_code, reason = "the body scheduler does not read it yet")]
+    pub(crate) fn is_in_debt(&self) -> bool {
+        self.is_in_debt
+    }
+
+    pub(super) fn set_in_debt(&mut self, is_in_debt: bool) {
+        self.is_in_debt = is_in_debt;
     }
 
     /// Whether the peer says that it holds every body of `run`.

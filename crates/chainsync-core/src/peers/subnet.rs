@@ -1,41 +1,24 @@
 //! Groups IP addresses by who controls them.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::sync::LazyLock;
 
-/// Special-purpose ranges from the IANA registries, as network and prefix length.
-const PRIVATE_IPV4_RANGES: [(Ipv4Addr, u32); 13] = [
-    (Ipv4Addr::new(0, 0, 0, 0), 8),
-    (Ipv4Addr::new(10, 0, 0, 0), 8),
-    (Ipv4Addr::new(100, 64, 0, 0), 10),
-    (Ipv4Addr::new(127, 0, 0, 0), 8),
-    (Ipv4Addr::new(169, 254, 0, 0), 16),
-    (Ipv4Addr::new(172, 16, 0, 0), 12),
-    (Ipv4Addr::new(192, 0, 0, 0), 24),
-    (Ipv4Addr::new(192, 0, 2, 0), 24),
-    (Ipv4Addr::new(192, 168, 0, 0), 16),
-    (Ipv4Addr::new(198, 18, 0, 0), 15),
-    (Ipv4Addr::new(198, 51, 100, 0), 24),
-    (Ipv4Addr::new(203, 0, 113, 0), 24),
-    (Ipv4Addr::new(224, 0, 0, 0), 3),
-];
-const GLOBAL_IPV6_RANGE: (Ipv6Addr, u32) = (Ipv6Addr::new(0x2000, 0, 0, 0, 0, 0, 0, 0), 3);
-/// Tunnels, which can lead to any IPv4 address, and documentation ranges.
-const PRIVATE_IPV6_RANGES: [(Ipv6Addr, u32); 4] = [
-    (Ipv6Addr::new(0x2001, 0, 0, 0, 0, 0, 0, 0), 23),
-    (Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 0), 32),
-    (Ipv6Addr::new(0x2002, 0, 0, 0, 0, 0, 0, 0), 16),
-    (Ipv6Addr::new(0x3fff, 0, 0, 0, 0, 0, 0, 0), 20),
-];
+use ipnet::IpNet;
 
-fn truncate_address(ip: IpAddr, ipv4_length: u32, ipv6_length: u32) -> IpAddr {
-    match ip.to_canonical() {
-        IpAddr::V4(ip) => (ip & Ipv4Addr::from_bits(!u32::MAX.unbounded_shr(ipv4_length))).into(),
-        IpAddr::V6(ip) => (ip & Ipv6Addr::from_bits(!u128::MAX.unbounded_shr(ipv6_length))).into(),
-    }
-}
+/// Special-purpose ranges from the IANA registries. Of IPv6, only 2000::/3 is public, without its
+/// documentation ranges and the tunnels that can lead to any IPv4 address.
+static PRIVATE_RANGES: LazyLock<Vec<IpNet>> = LazyLock::new(|| {
+    "0.0.0.0/8 10.0.0.0/8 100.64.0.0/10 127.0.0.0/8 169.254.0.0/16 172.16.0.0/12 192.0.0.0/24 \
+     192.0.2.0/24 192.168.0.0/16 198.18.0.0/15 198.51.100.0/24 203.0.113.0/24 224.0.0.0/3 \
+     ::/3 4000::/2 8000::/1 2001::/23 2001:db8::/32 2002::/16 3fff::/20"
+        .split_whitespace()
+        .map(|range| range.parse().expect("each range is valid"))
+        .collect()
+});
 
-fn is_in_range(ip: IpAddr, (network, length): (impl Into<IpAddr>, u32)) -> bool {
-    truncate_address(ip, length, length) == network.into()
+fn truncate_address(ip: IpAddr, ipv4_length: u8, ipv6_length: u8) -> IpAddr {
+    let ip = ip.to_canonical();
+    IpNet::new_assert(ip, if ip.is_ipv4() { ipv4_length } else { ipv6_length }).network()
 }
 
 /// One IPv6 host controls a whole /64 prefix, so limits and bans apply to the prefix.
@@ -48,15 +31,14 @@ pub(super) fn identify_subnet(ip: IpAddr) -> IpAddr {
     truncate_address(ip, 16, 32)
 }
 
+/// Whether unrelated local programs share `ip`, so that it identifies nobody.
+pub(super) fn is_localhost(ip: IpAddr) -> bool {
+    ip.to_canonical() == Ipv4Addr::LOCALHOST || ip == Ipv6Addr::LOCALHOST
+}
+
 /// Whether `ip` is a unicast address of the public internet.
 pub(super) fn is_public(ip: IpAddr) -> bool {
-    match ip.to_canonical() {
-        IpAddr::V4(_) => !PRIVATE_IPV4_RANGES.into_iter().any(|range| is_in_range(ip, range)),
-        IpAddr::V6(_) => {
-            is_in_range(ip, GLOBAL_IPV6_RANGE)
-                && !PRIVATE_IPV6_RANGES.into_iter().any(|range| is_in_range(ip, range))
-        }
-    }
+    !PRIVATE_RANGES.iter().any(|range| range.contains(&ip.to_canonical()))
 }
 
 #[cfg(test)]

@@ -130,6 +130,7 @@ impl PeerTable {
         let mut timeouts = Vec::new();
         self.has_requests = false;
         for (&id, peer) in self.peers.iter_mut().filter(|(_, it)| it.link.get_request_count() > 0) {
+            peer.link.update_lateness(now);
             if peer.link.get_silence(now) >= get_min_silence(id) {
                 timeouts.extend(peer.link.poll_timeout(now).into_iter().map(|it| (id, it)));
             }
@@ -141,6 +142,7 @@ impl PeerTable {
     /// Returns the next connection that every component must forget.
     pub(crate) fn poll_close(&mut self) -> Option<(PeerId, DisconnectCause)> {
         let (peer, cause) = self.closes.pop_front()?;
+        self.peers.entry(peer).and_modify(|it| it.link.cancel_first_reply());
         self.actions.push_back(Action::Disconnect { peer });
         Some((peer, cause))
     }

@@ -75,8 +75,13 @@ impl Network {
     fn run_for(&mut self, seconds: u32, demand: Demand) {
         for _ in 0..seconds {
             self.now += 1.0;
-            let position =
-                SyncPosition { demand, committed_height: 0, tip_height: 0, head_sender: None };
+            let position = SyncPosition {
+                demand,
+                committed_height: 0,
+                tip_height: 0,
+                download_rate: 0.0,
+                head_sender: None,
+            };
             self.connector.maintain_connections(self.now, &self.config, position, &mut self.peers);
             while let Some((id, cause)) = self.peers.poll_close() {
                 self.disconnect(id, &cause);

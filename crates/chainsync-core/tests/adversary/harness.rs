@@ -270,6 +270,7 @@ impl Harness {
             Action::Resolve { .. }
             | Action::SaveAddresses(_)
             | Action::Send { .. }
+            | Action::PauseServing { .. }
             | Action::Reorg { .. } => {}
         }
     }

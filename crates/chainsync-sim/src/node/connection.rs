@@ -161,12 +161,12 @@ impl Driver<'_> {
             self.receive_input(connection, input)?;
         }
         self.serve_requests(connection)?;
+        self.forward_events(connection)?;
         let Connection { state, socket, is_reading, wake_at, .. } = connection;
         if std::mem::replace(is_reading, !state.is_input_paused()) != *is_reading {
             self.port.set_reading(socket.id, *is_reading);
         }
-        let deadlines = [state.resume_at(), state.serve_queue_mut().retry_at()];
-        if let Some(deadline) = deadlines.into_iter().flatten().filter(|it| *it > self.now).min()
+        if let Some(deadline) = state.serve_queue_mut().retry_at().filter(|it| *it > self.now)
             && wake_at.replace(deadline) != Some(deadline)
         {
             self.process.jobs.push(deadline, Job::WakeConnection(socket.id));
@@ -202,7 +202,6 @@ impl Driver<'_> {
                 for _ in 0..length.div_ceil(PING_LENGTH) {
                     connection.state.skip_input(PING_LENGTH, 0);
                 }
-                connection.state.decode(self.now, &[])?;
             }
             Input::Frame(Frame::Open { .. } | Frame::Close) | Input::Writable { .. } => {}
         }

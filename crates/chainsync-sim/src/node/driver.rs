@@ -279,6 +279,9 @@ impl Driver<'_> {
                     self.send_command(peer, Command::RequestBodies { id, request })?;
                 }
                 Action::Cancel { peer, id } => self.send_command(peer, Command::Cancel(id))?,
+                Action::PauseServing { peer, is_paused } => {
+                    self.send_command(peer, Command::PauseServing(is_paused))?
+                }
                 Action::Commit(state) => self.begin_commit(state)?,
                 Action::Execute { height, epoch } => self.process.executor.grant(height, epoch),
                 Action::Reorg { height } => self.process.cache.truncate(height),

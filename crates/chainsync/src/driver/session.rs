@@ -161,6 +161,9 @@ impl Session {
                     self.send(peer, Command::RequestBodies { id, request });
                 }
                 Action::Cancel { peer, id } => self.send(peer, Command::Cancel(id)),
+                Action::PauseServing { peer, is_paused } => {
+                    self.send(peer, Command::PauseServing(is_paused))
+                }
                 Action::Commit(state) => self.commit(state),
                 Action::Execute { height, epoch } => {
                     self.components.executor.link.grant_height(height, epoch)

@@ -155,7 +155,7 @@ impl ConnectionTask {
             let can_write = write_at.is_some_and(|write_at| write_at <= now);
             let can_read = !self.is_input_paused() && !self.subflow_receiver.has_mapping();
             let deadlines = [
-                self.inbox_retry_at.or(self.connection.resume_at()),
+                self.inbox_retry_at,
                 self.report_at,
                 write_at.filter(|_| !can_write),
                 self.connection.serve_queue_mut().retry_at().filter(|retry_at| *retry_at > now),
