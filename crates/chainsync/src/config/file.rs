@@ -27,6 +27,7 @@ pub struct ConfigFile {
     /// Addresses to dial, each `host:port` or `native://host:port`.
     pub peers: Vec<String>,
     /// On a signer, the peers that it takes its chain from, besides discovered ones.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub sources: Vec<String>,
     /// Whether to find peers on a preset's public network. If absent, only while every item of
     /// `peers` is `native://`.
