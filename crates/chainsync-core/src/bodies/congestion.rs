@@ -326,6 +326,17 @@ impl CongestionController {
         rate > MIN_FAIR_SHARE * self.get_transfer_rate()
     }
 
+    /// Whether a transfer at `rate` has its share of a full link, so that no other would be faster.
+    pub(super) fn is_link_limited(&self, rate: f64) -> bool {
+        self.is_saturated() && self.has_fair_share(rate)
+    }
+
+    /// Whether a transfer at `rate` may take the link from one at `other_rate`. A far faster transfer
+    /// shows that the link is not what limits the other.
+    pub(super) fn may_share_link(&self, rate: f64, other_rate: f64) -> bool {
+        self.is_saturated() || rate < 4.0 * other_rate
+    }
+
     /// Whether a transfer at `rate` is so much faster than the others that it should never wait.
     pub(super) fn is_dominant(&self, rate: f64) -> bool {
         self.mode != Mode::Critical

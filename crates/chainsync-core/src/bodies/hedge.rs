@@ -1,219 +1,198 @@
-//! Queues late runs again, within a budget for duplicate bytes, and ends useless transfers.
+//! The rule for duplicate requests, and its application to the runs above the head run.
+//!
+//! Bodies are staged on disk, so a late run costs no time to tip until the link or the executor has
+//! nothing else to do. A duplicate is sent only if the delay that it saves outweighs the link time
+//! that it wastes. See `journal/duplicates.md`.
 
 use std::collections::BTreeMap;
 
-use super::Reconnect;
-use super::pass::{Pass, Transfers};
+use super::distribution::Distribution;
+use super::head::HeadMonitor;
+use super::pass::{Offer, Pass};
+use super::trim::compute_drain_time;
 use super::window::SlotKey;
-use crate::PeerId;
 use crate::meter::Seconds;
-use crate::peers::link::{Link, TransferState};
+use crate::peers::Peer;
+use crate::peers::link::Reply;
+use crate::tree::Result;
 
-/// How much later than due a run may be expected before it is duplicated. Lower values shorten
-/// the longest commit gap and raise the redundant bytes.
-pub(super) const HEDGE_SLACK: Seconds = 1.0;
-/// A late run is duplicated only once it is due within this time plus twice a typical transfer.
+/// The link time that one second of commit gap is worth, up to [`MAX_SHORT_GAP`] and beyond it. The
+/// first admits only duplicates that waste next to nothing, as of a silent or trickling reply.
+const SHORT_GAP_WEIGHT: f64 = 0.002;
+const LONG_GAP_WEIGHT: f64 = 0.1;
+const MAX_SHORT_GAP: Seconds = 3.0;
+/// A duplicate is assumed to take this multiple of its estimate, plus the following delay.
+pub(super) const DUPLICATE_MARGIN: f64 = 1.5;
+const DUPLICATE_DELAY: Seconds = 0.05;
+/// Estimates err by this much, so a run is late only if it is expected this long after it is due.
+const MIN_LATENESS: Seconds = 0.5;
+/// A late run may recover, so it is duplicated only once it is due within this time plus twice a
+/// typical transfer, and only by a peer that can start within this time.
 const HEDGE_HORIZON: Seconds = 1.5;
 /// Most requests in flight for a run that is not the head.
 pub(super) const MAX_ATTEMPT_COUNT: usize = 3;
-/// Part of the delivered bytes that duplicates may waste.
-const DUPLICATE_FRACTION: f64 = 0.025;
-/// The balance of duplicate bytes, as time at the current rate: what may be borrowed, and the
-/// bound on both savings and debt.
-const OVERDRAFT_TIME: Seconds = 0.25;
-const MAX_BALANCE_TIME: Seconds = 2.0;
-/// Requests whose replies would start later than this are cancelled. That happens when bodies turn
-/// out far longer, or a peer far slower, than when they were requested.
-const MAX_QUEUE_TIME: Seconds = 8.0;
-/// A connection is replaced if cancelled replies would occupy it for longer than this plus the
-/// following round trips, which is the cost of a handshake and slow start.
-const MAX_DRAIN_TIME: Seconds = 0.5;
-const RECONNECT_ROUND_TRIPS: f64 = 8.0;
+/// Only this many peers with the lowest latency are considered, which bounds the cost of a late run.
+const MAX_CANDIDATE_COUNT: usize = 64;
 
-/// Whether a request that completes after `arrival` is worth sending for a run that is otherwise
-/// complete after `current_arrival`.
-pub(super) fn is_worth_duplicating(current_arrival: Seconds, arrival: Seconds) -> bool {
-    1.5 * arrival + 0.05 < current_arrival
-}
-
-/// The requests for one run that are expected to take longer than [`HEDGE_SLACK`].
+/// One request for a run.
 #[derive(Clone, Copy, Debug)]
-struct SlowAttempts {
-    count: usize,
-    arrival: Seconds,
-    length: f64,
-    received_bytes: f64,
+pub(super) struct Transfer {
+    /// Time until it is complete.
+    pub(super) arrival: Seconds,
+    pub(super) length: f64,
+    pub(super) received_bytes: f64,
+    rate: f64,
+    /// Time for which it would continue after a cancel, and whether that also holds before it starts.
+    drain_time: Seconds,
+    is_revocable: bool,
 }
 
-#[derive(Debug, Default)]
-pub(super) struct Hedger {
-    /// Duplicate bytes that may still be received. Silent peers use none.
-    balance: f64,
-    /// The slots that the last scan queued again.
-    late_keys: Vec<SlotKey>,
-    /// The mean length that the links' queues were last updated with.
-    mean_length: f64,
-}
-
-impl Hedger {
-    pub(super) fn add_useful_bytes(&mut self, bytes: f64) {
-        self.balance += DUPLICATE_FRACTION * bytes;
-    }
-
-    pub(super) fn add_wasted_bytes(&mut self, bytes: f64) {
-        self.balance -= bytes;
-    }
-
-    /// Bytes that new duplicates may waste at the total rate `rate`; negative while in debt.
-    pub(super) fn get_allowance(&self, rate: f64) -> f64 {
-        self.balance + OVERDRAFT_TIME * rate
-    }
-
-    /// Updates the links' expected reply lengths once the mean length has changed severalfold.
-    pub(super) fn update_lengths(&mut self, pass: &mut Pass) {
-        let Transfers { window, sources } = &*pass.transfers;
-        if (1.0 / 3.0..3.0).contains(&(self.mean_length / window.mean_length())) {
-            return;
-        }
-        self.mean_length = window.mean_length();
-        for (peer, source) in pass.context.peers.values_mut().zip(sources.values()) {
-            let find_slot = |request| window.slots().get(source.requests.get(&request)?);
-            peer.link.update_lengths(|id| Some(window.estimate_length(find_slot(id)?) as usize));
+impl Transfer {
+    /// Stands for a run of `length` bytes that nothing is received of.
+    pub(super) fn absent(length: f64, arrival: Seconds) -> Self {
+        Self {
+            arrival,
+            length,
+            received_bytes: 0.0,
+            rate: 0.0,
+            drain_time: 0.0,
+            is_revocable: true,
         }
     }
 
-    /// Cancels requests that are queued too deep. Returns the connections that cancelled replies
-    /// would occupy for long, unless draining them is cheap: only closing a connection stops a
-    /// reply that has started, or any reply in a protocol without a cancel message.
-    pub(super) fn trim_queues(&self, pass: &mut Pass) -> Vec<(PeerId, Reconnect)> {
-        let (now, mut cancels, mut reconnects) = (pass.now(), Vec::new(), Vec::new());
-        let mut cancelled_rate = 0.0;
-        for (id, peer, _) in pass.iter_peers() {
-            let link = &peer.link;
-            if link.get_state(now) != TransferState::Active
-                || !link.has_recent_payload(now)
-                || link.is_in_slow_start(now)
-            {
-                continue;
-            }
-            let drain_time = link.estimate_cancelled_time();
-            if drain_time > compute_drain_time(link) {
-                reconnects.push((id, Reconnect::CancelledReplies));
-                cancelled_rate += link.get_recent_rate();
-            }
-            let replies = link.iter_replies(now).filter(|reply| reply.arrival.is_finite());
-            let deep = replies.skip_while(|reply| reply.arrival < MAX_QUEUE_TIME).skip(2);
-            cancels.extend(deep.map(|reply| (id, reply.id)));
+    pub(super) fn new(peer: &Peer, reply: Reply) -> Self {
+        Self {
+            arrival: reply.arrival,
+            length: reply.length as f64,
+            received_bytes: reply.received as f64,
+            rate: if reply.arrival.is_finite() { peer.link.get_recent_rate() } else { 0.0 },
+            drain_time: compute_drain_time(&peer.link),
+            is_revocable: peer.capabilities.answers_every_request,
         }
-        cancels.into_iter().for_each(|(id, request)| pass.cancel(id, request));
-        let is_cheap = !pass.congestion.is_saturated()
-            && self.balance > 0.0
-            && cancelled_rate < DUPLICATE_FRACTION * pass.congestion.get_rate();
-        if is_cheap || pass.window().slots().is_empty() { Vec::new() } else { reconnects }
     }
 
-    /// Marks the runs whose requests are all late, so that assignment gives them to a faster peer.
-    pub(super) fn queue_late_runs(&mut self, pass: &mut Pass) {
-        let rate = pass.congestion.get_rate();
-        self.balance = self.balance.clamp(-MAX_BALANCE_TIME * rate, MAX_BALANCE_TIME * rate);
-        for key in self.late_keys.drain(..) {
-            pass.transfers.window.modify(key, |slot| slot.late_arrival = None);
-        }
-        let queued_bytes = pass.window().estimate_queued_bytes();
-        // Peers that have nothing else to send lose no time by sending duplicates.
-        let is_free = !pass.congestion.is_saturated() && queued_bytes < rate * HEDGE_SLACK;
-        let mut allowance = self.get_allowance(rate);
-        for (key, slow) in collect_slow_attempts(pass) {
-            let (window, slot) = (pass.window(), &pass.window().slots()[&key]);
-            // Assignment compares by the estimated length, which the reply may have shown to be wrong.
-            let (length, scale) =
-                (slow.length, window.estimate_length(slot) / slow.length.max(1.0));
-            let transfer_time = length / pass.congestion.get_transfer_rate().max(1.0);
-            let is_background = slot.run.first_height <= window.consumed_height();
-            let backlog = if is_background { 0.0 } else { pass.executor_backlog };
-            let due = backlog + window.estimate_distance(slot).clamp(0.0, queued_bytes) / rate;
-            let waste = estimate_waste(
-                length,
-                slow.received_bytes,
-                slow.arrival,
-                transfer_time + MAX_DRAIN_TIME,
-            );
-            if slow.count < slot.attempts.len() {
-                allowance -= waste;
-            } else if slow.count < MAX_ATTEMPT_COUNT
-                && slow.arrival > due + HEDGE_SLACK.max(2.0 * transfer_time)
-                && due < HEDGE_HORIZON + 2.0 * transfer_time
-                && (waste <= allowance || (is_free && waste < length / 2.0))
-            {
-                allowance -= waste;
-                pass.transfers.window.modify(key, |slot| {
-                    slot.late_arrival = Some(slow.arrival * scale.clamp(0.01, 1.0))
-                });
-                self.late_keys.push(key);
-            }
-        }
+    /// Bytes that are received in vain if a duplicate completes after `duplicate_arrival`.
+    fn estimate_waste(&self, duplicate_arrival: Seconds) -> f64 {
+        let start = self.arrival - (self.length - self.received_bytes) / self.rate;
+        let is_queued = self.received_bytes == 0.0 && start > duplicate_arrival;
+        let duration = match is_queued {
+            true if self.is_revocable => 0.0,
+            true => self.drain_time,
+            false => duplicate_arrival + self.drain_time,
+        };
+        self.length.min(self.received_bytes + self.rate * duration)
     }
 }
 
-/// Time for which cancelled replies are received rather than the connection replaced.
-pub(super) fn compute_drain_time(link: &Link) -> Seconds {
-    MAX_DRAIN_TIME + RECONNECT_ROUND_TRIPS * link.round_trip
+/// What a delay of a run costs. Times are relative to now.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Deadline {
+    /// When commits start to wait for the run.
+    pub(super) gap_start: Seconds,
+    /// When waiting starts to cost time to tip.
+    pub(super) idle_start: Seconds,
+    /// Bytes that the duplicates of other runs waste, which the same delay calls for.
+    pub(super) other_waste: f64,
+    /// The bytes per second by which waste converts to time.
+    pub(super) total_rate: f64,
 }
 
-/// Bytes of a reply of `length` bytes, complete after `arrival`, that are received in vain if a
-/// duplicate completes after `duplicate_arrival`.
-pub(super) fn estimate_waste(
-    length: f64,
-    received_bytes: f64,
-    arrival: Seconds,
-    duplicate_arrival: Seconds,
-) -> f64 {
-    received_bytes + (length - received_bytes).max(0.0) * (duplicate_arrival / arrival).min(1.0)
+impl Deadline {
+    /// Time within which an arrival costs nothing.
+    pub(super) fn get_free_time(&self) -> Seconds {
+        self.idle_start.min(self.gap_start + MIN_LATENESS).max(DUPLICATE_DELAY)
+    }
+
+    /// Whether a request to the peer of `offer` pays for itself, if `best` is the run's earliest.
+    pub(super) fn is_worth_duplicating(&self, best: &Transfer, offer: &Offer) -> bool {
+        let arrival = offer.estimate_arrival(best.length);
+        let latest_arrival = DUPLICATE_MARGIN * arrival + DUPLICATE_DELAY;
+        let compute_saving = |start: Seconds| (best.arrival - latest_arrival.max(start)).max(0.0);
+        let gain = compute_saving(self.idle_start)
+            + LONG_GAP_WEIGHT * compute_saving(self.gap_start + MAX_SHORT_GAP)
+            + SHORT_GAP_WEIGHT * compute_saving(self.gap_start + MIN_LATENESS);
+        gain > (self.other_waste + best.estimate_waste(arrival)) / self.total_rate.max(offer.rate)
+    }
 }
 
-fn collect_slow_attempts(pass: &Pass) -> BTreeMap<SlotKey, SlowAttempts> {
-    let mut runs = BTreeMap::new();
-    for (_, peer, source) in pass.iter_peers() {
-        let link = &peer.link;
-        // A duplicate would get the same part of a full link.
-        let is_link_limited = pass.congestion.is_saturated()
-            && pass.congestion.has_fair_share(link.get_recent_rate())
-            && link.get_state(pass.now()) == TransferState::Active;
-        for reply in link
-            .iter_replies(pass.now())
-            .filter(|it| !is_link_limited || it.arrival.is_infinite())
-            .filter(|it| it.arrival > HEDGE_SLACK)
+/// Duplicates the late runs other than the head run, lowest first.
+pub(super) fn duplicate_late_runs(
+    pass: &mut Pass,
+    distribution: &Distribution,
+    head: &HeadMonitor,
+) -> Result<()> {
+    let (total_rate, mut offers) = (pass.congestion.get_rate(), None);
+    let queued_bytes = pass.window().estimate_queued_bytes();
+    // When the lower runs will be complete. A gap lasts only from then.
+    let mut previous_arrival: Seconds = 0.0;
+    let mut other_waste = 0.0;
+    for (key, (count, best)) in collect_late_runs(pass) {
+        let (window, slot) = (pass.window(), &pass.window().slots()[&key]);
+        let is_background = slot.run.first_height <= window.consumed_height();
+        let backlog = if is_background { 0.0 } else { pass.executor_backlog };
+        let due = backlog + window.estimate_distance(slot).clamp(0.0, queued_bytes) / total_rate;
+        let transfer_time = best.length / pass.congestion.get_transfer_rate().max(1.0);
+        if count < slot.attempts.len() {
+            other_waste += best.estimate_waste(transfer_time);
+            continue;
+        }
+        if due > HEDGE_HORIZON + 2.0 * transfer_time {
+            continue;
+        }
+        let deadline = Deadline {
+            gap_start: due.max(previous_arrival),
+            idle_start: due.max(backlog + pass.idle_start),
+            other_waste,
+            total_rate,
+        };
+        previous_arrival = previous_arrival.max(best.arrival.min(2.0 * transfer_time));
+        if count >= MAX_ATTEMPT_COUNT || head.is_target(key) {
+            continue;
+        }
+        let offers = offers.get_or_insert_with(|| collect_candidates(pass));
+        let compute_arrival = |offer: &Offer| offer.estimate_arrival(best.length);
+        let useful = offers.iter_mut().filter(|offer| {
+            deadline.is_worth_duplicating(&best, offer)
+                && pass.get_peer(offer.peer).0.link.estimate_start(pass.now()) < HEDGE_HORIZON
+                && pass.is_available(offer.peer, slot)
+                && distribution.is_eligible(offer.peer)
+        });
+        if let Some(offer) = useful.min_by(|a, b| compute_arrival(a).total_cmp(&compute_arrival(b)))
         {
+            tracing::debug!(now = pass.now(), ?key, ?best, ?deadline, ?offer, "duplicate");
+            pass.request(offer.peer, key, pass.get_peer(offer.peer).1.get_memory_class())?;
+            other_waste += best.estimate_waste(compute_arrival(offer));
+            let (peer, source) = pass.get_peer(offer.peer);
+            *offer = pass.create_offer(offer.peer, peer, source);
+        }
+    }
+    Ok(())
+}
+
+fn collect_candidates(pass: &Pass) -> Vec<Offer> {
+    let offers = pass.collect_offers().into_iter();
+    offers.filter(|offer| pass.is_ready(offer.peer)).take(MAX_CANDIDATE_COUNT).collect()
+}
+
+/// Returns, for each slot with requests that may be late, their number and the earliest one.
+fn collect_late_runs(pass: &Pass) -> BTreeMap<SlotKey, (usize, Transfer)> {
+    let min_arrival = MIN_LATENESS.min(pass.executor_backlog + pass.idle_start);
+    let mut runs = BTreeMap::new();
+    for (_, peer, source) in pass.iter_peers().filter(|it| !it.2.requests.is_empty()) {
+        for reply in peer.link.iter_replies(pass.now()).filter(|it| it.arrival > min_arrival) {
             let Some(key) = source.requests.get(&reply.id) else { continue };
-            let first =
-                SlowAttempts { count: 0, arrival: f64::INFINITY, length: 0.0, received_bytes: 0.0 };
-            let slow = runs.entry(*key).or_insert(first);
-            slow.count += 1;
-            slow.length = slow.length.max(reply.length as f64);
-            slow.arrival = slow.arrival.min(reply.arrival);
-            slow.received_bytes += reply.received as f64;
+            let transfer = Transfer::new(peer, reply);
+            let (count, best) = runs.entry(*key).or_insert((0, transfer));
+            *count += 1;
+            if transfer.arrival < best.arrival {
+                *best = transfer;
+            }
         }
     }
     runs
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn duplicating_a_withheld_reply_is_free_and_a_progressing_one_is_not() {
-        assert_eq!(estimate_waste(1e6, 0.0, f64::INFINITY, 1.0), 0.0);
-        assert_eq!(estimate_waste(1e6, 200e3, 4.0, 1.0), 400e3);
-    }
-
-    #[test]
-    fn useful_bytes_repay_wasted_ones() {
-        let mut hedger = Hedger::default();
-        hedger.add_wasted_bytes(1e6);
-        hedger.add_useful_bytes(20e6);
-        assert!(hedger.get_allowance(1e6) < 0.0);
-        hedger.add_useful_bytes(20e6);
-        assert!(hedger.get_allowance(1e6) > 0.0);
-    }
+/// Whether a request that completes after `arrival` beats one that does after `current_arrival`.
+pub(super) fn is_worth_duplicating(current_arrival: Seconds, arrival: Seconds) -> bool {
+    DUPLICATE_MARGIN * arrival + DUPLICATE_DELAY < current_arrival
 }

@@ -8,6 +8,7 @@ mod hedge;
 mod pass;
 mod pieces;
 mod source;
+mod trim;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,10 +18,11 @@ use self::assignment::Assigner;
 use self::congestion::CongestionController;
 use self::distribution::Distribution;
 use self::head::{HeadMonitor, collect_progress};
-use self::hedge::Hedger;
+use self::hedge::duplicate_late_runs;
 use self::pass::{Pass, Transfers, describe_blocks, read_blocks};
 pub(crate) use self::source::DeliveryRecord;
 use self::source::Source;
+use self::trim::Trimmer;
 pub(crate) use self::window::Window;
 use self::window::{MAX_SLOT_COUNT, Slot, SlotKey};
 use crate::commit::Committer;
@@ -47,6 +49,10 @@ const MAX_UNCONFIRMED_COUNT: u64 = 2000;
 const SCAN_INTERVAL: Seconds = 0.05;
 /// Most slots for lost bodies that no commit waits for, and for backfill.
 const MAX_REPAIR_COUNT: usize = 2048;
+/// An executor with a longer backlog is slower than the link.
+const MAX_FAST_EXECUTOR_BACKLOG: Seconds = 0.5;
+/// A peer that loses a race is blamed if it would have been this much later than its estimate.
+const MAX_BLAMELESS_LATENESS: Seconds = 0.5;
 /// Block counts of [`Policy::low_water_refill`].
 const LOW_WATER_MARK: u64 = 2000;
 const HIGH_WATER_MARK: u64 = 4000;
@@ -124,7 +130,7 @@ pub(crate) struct Bodies {
     transfers: Transfers,
     congestion: CongestionController,
     assigner: Assigner,
-    hedger: Hedger,
+    trimmer: Trimmer,
     head: HeadMonitor,
     distribution: Distribution,
     /// Heights that were reported lost and are not yet back in the window.
@@ -155,7 +161,7 @@ impl Bodies {
             transfers: Transfers { window, sources: BTreeMap::new() },
             congestion: CongestionController::new(now),
             assigner: Assigner::default(),
-            hedger: Hedger::default(),
+            trimmer: Trimmer::default(),
             head: HeadMonitor::default(),
             distribution: Distribution::new(config),
             lost_heights: BTreeSet::new(),
@@ -201,7 +207,7 @@ impl Bodies {
     /// Time until `slot` is complete; infinite if no copy is arriving.
     pub(crate) fn estimate_arrival(now: Seconds, peers: &PeerTable, slot: &Slot) -> Seconds {
         let best = collect_progress(now, peers, slot).into_iter().find(|it| it.is_delivering);
-        best.map_or(f64::INFINITY, |best| best.arrival)
+        best.map_or(f64::INFINITY, |best| best.transfer.arrival)
     }
 
     pub(crate) fn add_peer(
@@ -223,9 +229,7 @@ impl Bodies {
             source.add_failure(now, Failure::Missing);
         }
         for key in source.requests.into_values() {
-            self.transfers.window.modify(key, |slot| {
-                slot.attempts.retain(|attempt| attempt.peer != id);
-            });
+            self.transfers.window.modify(key, |slot| slot.remove_attempt(id));
         }
 
         source.record
@@ -242,13 +246,11 @@ impl Bodies {
         self.congestion.add_bytes(now, bytes);
         if delivery.kind == Some(PayloadKind::Bodies) {
             self.distribution.add_received_bytes(now, id, delivery.new_bytes as u64);
+            tracing::trace!(?id, bytes, delivery.is_cancelled, "body progress");
             self.congestion.add_transfer(id, bytes, delivery.busy_time);
             if let Some((source, rate)) = self.transfers.sources.get_mut(&id).zip(delivery.rate) {
                 source.record.rate = Some(rate);
                 source.record.rate_fraction = Some(rate / self.congestion.get_transfer_rate());
-            }
-            if delivery.is_cancelled {
-                self.hedger.add_wasted_bytes(bytes);
             }
         }
     }
@@ -299,12 +301,10 @@ impl Bodies {
         let length = transfers.window.estimate_length(slot);
         for progress in collect_progress(now, peers, slot) {
             let (attempt, overdue) = (progress.attempt, now - progress.attempt.expected_at);
-            self.hedger.add_wasted_bytes(progress.received_bytes);
             transfers.cancel(peers, attempt.peer, attempt.id);
             let source = transfers.sources.get_mut(&attempt.peer);
-            // Losing a race is a failure only if the peer would have missed its estimate by far.
-            let lateness = overdue + progress.arrival;
-            if let Some(source) = source.filter(|_| lateness > hedge::HEDGE_SLACK / 2.0) {
+            let lateness = overdue + progress.transfer.arrival;
+            if let Some(source) = source.filter(|_| lateness > MAX_BLAMELESS_LATENESS) {
                 source.start_backoff(now, lateness.min(2.0 * (now - attempt.sent_at)));
             }
         }
@@ -325,9 +325,6 @@ impl Bodies {
         for attempt in slot.attempts.clone() {
             transfers.cancel(peers, attempt.peer, attempt.id);
         }
-        // In a fleet, each duplicate also takes an uplink that another member needs.
-        let share = if self.distribution.is_active() { 0.25 } else { 1.0 };
-        self.hedger.add_useful_bytes(share * length as f64);
         transfers.window.complete(run, length)
     }
 
@@ -470,7 +467,14 @@ impl Bodies {
         );
         let written_bytes =
             window.count_written_up_to(window.get_written_height(window.consumed_height()));
+        let rate = self.congestion.get_rate();
+        // A faster executor catches up after a gap, so only the link must not run out of work.
+        let executor_backlog = written_bytes as f64 / rate / 2.0;
+        let is_executor_faster = executor_backlog < MAX_FAST_EXECUTOR_BACKLOG;
+        let idle_start =
+            if is_executor_faster { window.estimate_queued_bytes() / rate } else { 0.0 };
         let pass = &mut Pass {
+            idle_start,
             context: Context { log: context.log, ..context },
             chain: &*self.chain,
             transfers: &mut self.transfers,
@@ -478,22 +482,20 @@ impl Bodies {
             max_part_length: f64::INFINITY,
             is_memory_short: false,
             piece_offset: 0.0,
-            executor_backlog: written_bytes as f64 / self.congestion.get_rate() / 2.0,
+            executor_backlog,
         };
         self.distribution.update(pass);
         let is_hedging = !self.policy.timeouts_only;
-        let allowance = is_hedging.then(|| self.hedger.get_allowance(self.congestion.get_rate()));
-        let mut reconnects = self.head.advance(pass, &self.distribution, allowance)?;
+        let mut reconnects = self.head.advance(pass, &self.distribution, is_hedging)?;
         // The new connection must get the head run at once.
         for (id, _) in reconnects.iter().filter(|it| it.1 == Reconnect::HeadOfLine) {
             pass.transfers.sources.entry(*id).and_modify(|source| source.record.tried_at = None);
         }
         if now - self.scanned_at >= SCAN_INTERVAL {
             self.scanned_at = now;
-            self.hedger.update_lengths(pass);
-            reconnects.extend(self.hedger.trim_queues(pass));
+            reconnects.extend(self.trimmer.trim_queues(pass));
             if is_hedging {
-                self.hedger.queue_late_runs(pass);
+                duplicate_late_runs(pass, &self.distribution, &self.head)?;
             }
         }
         self.distribution.assign_relays(pass)?;

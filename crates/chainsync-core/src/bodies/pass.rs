@@ -44,8 +44,7 @@ impl Transfers {
     /// Forgets a request, and returns its slot.
     pub(super) fn remove_attempt(&mut self, id: PeerId, request: RequestId) -> Option<SlotKey> {
         let key = self.sources.get_mut(&id)?.requests.remove(&request)?;
-        let is_other = |attempt: &Attempt| (attempt.peer, attempt.id) != (id, request);
-        self.window.modify(key, |slot| slot.attempts.retain(is_other));
+        self.window.modify(key, |slot| slot.remove_attempt(id));
         Some(key)
     }
 
@@ -103,6 +102,8 @@ pub(super) struct Pass<'a> {
     pub(super) congestion: &'a CongestionController,
     /// Time for which the executor has written bodies to work on.
     pub(super) executor_backlog: Seconds,
+    /// Time after `executor_backlog` from which a late run leaves the link or the executor idle.
+    pub(super) idle_start: Seconds,
     /// Whether memory, and not the link, limits the number of transfers.
     pub(super) is_memory_short: bool,
     /// A body of more than twice this length is requested in pieces even from a fast peer.
@@ -166,13 +167,23 @@ impl Pass<'_> {
         }
     }
 
-    /// Returns the offers of all peers that may hold bodies, by ascending latency.
-    pub(super) fn collect_offers(&self) -> Vec<Offer> {
+    /// The offers of all peers that may hold bodies.
+    pub(super) fn iter_offers(&self) -> impl Iterator<Item = Offer> {
         let peers = self.iter_peers().filter(|(_, peer, _)| peer.common_height > 0);
-        let mut offers: Vec<_> =
-            peers.map(|(id, peer, source)| self.create_offer(id, peer, source)).collect();
+        peers.map(|(id, peer, source)| self.create_offer(id, peer, source))
+    }
+
+    /// Returns the same by ascending latency.
+    pub(super) fn collect_offers(&self) -> Vec<Offer> {
+        let mut offers: Vec<_> = self.iter_offers().collect();
         offers.sort_by(|left, right| left.latency.total_cmp(&right.latency));
         offers
+    }
+
+    /// Whether the peer may get requests other than for the head run.
+    pub(super) fn is_ready(&self, id: PeerId) -> bool {
+        let (peer, source) = self.get_peer(id);
+        peer.resume_at <= self.now() && !source.is_backing_off(self.now())
     }
 
     /// Whether the peer holds the run of `slot` and may be asked for it.
@@ -275,11 +286,8 @@ impl Pass<'_> {
             source.requests.insert(request, key);
             source.requested_at = Some(now);
         });
-        self.transfers.window.modify(key, |slot| {
-            slot.attempts.reserve_exact(1);
-            slot.attempts.push(Attempt { peer: id, id: request, sent_at: now, expected_at });
-            slot.late_arrival = None;
-        });
+        let attempt = Attempt { peer: id, id: request, sent_at: now, expected_at };
+        self.transfers.window.modify(key, |slot| slot.add_attempt(attempt));
         self.context.counters.duplicate_requests += u64::from(is_duplicate);
         Ok(true)
     }

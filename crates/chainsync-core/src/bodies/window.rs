@@ -72,6 +72,7 @@ pub(crate) struct Slot {
     pub(super) scope: BodyScope,
     /// Total length of the bodies or pieces, if headers commit to it.
     pub(super) length: Option<usize>,
+    /// At most one for each peer, in the order of the peers' ids.
     pub(crate) attempts: Vec<Attempt>,
     /// Time until its first attempt completes, while that is so late that it is queued again.
     pub(super) late_arrival: Option<Seconds>,
@@ -116,6 +117,32 @@ impl Slot {
         !self.is_verified && (self.attempts.is_empty() || self.late_arrival.is_some())
     }
 
+    fn search_attempts(&self, peer: PeerId) -> Result<usize, usize> {
+        self.attempts.binary_search_by_key(&peer, |attempt| attempt.peer)
+    }
+
+    pub(super) fn find_attempt(&self, peer: PeerId) -> Option<Attempt> {
+        self.search_attempts(peer).ok().map(|index| self.attempts[index])
+    }
+
+    pub(super) fn add_attempt(&mut self, attempt: Attempt) {
+        let (Ok(index) | Err(index)) = self.search_attempts(attempt.peer);
+        self.attempts.reserve_exact(1);
+        self.attempts.insert(index, attempt);
+    }
+
+    pub(super) fn remove_attempt(&mut self, peer: PeerId) {
+        if let Ok(index) = self.search_attempts(peer) {
+            self.attempts.remove(index);
+        }
+    }
+
+    pub(super) fn set_expected_time(&mut self, peer: PeerId, expected_at: Seconds) {
+        if let Ok(index) = self.search_attempts(peer) {
+            self.attempts[index].expected_at = expected_at;
+        }
+    }
+
     /// Records that `peer` did not deliver the run. Unless it was busy, it is excluded for a while.
     pub(super) fn add_failure(&mut self, now: Seconds, peer: PeerId, is_busy: bool) {
         self.failures.retain(|(other, _)| *other != peer);
@@ -129,7 +156,7 @@ impl Slot {
 
     /// Whether `peer` neither has a request for the run nor recently failed one.
     pub(super) fn is_peer_eligible(&self, now: Seconds, peer: PeerId) -> bool {
-        self.attempts.iter().all(|attempt| attempt.peer != peer)
+        self.find_attempt(peer).is_none()
             && self.failures.iter().all(|(other, until)| *other != peer || *until <= now)
     }
 

@@ -31,3 +31,20 @@ fn peer_without_pieces_completes_the_bodies_that_liars_began() {
     fixture.run_to_tip();
     fixture.assert_gaps_below(15);
 }
+
+/// The honest peer needs 19 s for a body, and cannot continue where the pieces end.
+#[test]
+fn slow_valid_pieces_do_not_delay_the_peer_without_pieces() {
+    let honest = "behavior = 'honest', bandwidth = '53kB/s'";
+    for (count, rate) in [(1, 20), (1, 30), (1, 40), (1, 60), (3, 20), (3, 30), (16, 12)] {
+        for behavior in ["behavior = 'honest'", "behavior = 'stall', honest_until = '28s'"] {
+            let liars = format!(
+                "{behavior}, protocol = 'native', count = {count}, bandwidth = '{rate}kB/s'"
+            );
+            let chain = describe_chain("bitcoin", "1MB");
+            let mut fixture = Fixture::new(&chain, "anchor = 'checkpoint'", &[honest, &liars]);
+            fixture.run_to_height(10);
+            fixture.assert_gaps_below(27);
+        }
+    }
+}

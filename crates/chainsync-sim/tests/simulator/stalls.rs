@@ -127,8 +127,12 @@ fn duplicate_to_another_liar_does_not_restart_the_wait() {
     let liars = "behavior = 'drip', count = 8, bandwidth = '50MB/s', honest_until = '3s'";
     let peers = ["behavior = 'honest', count = 4, bandwidth = '5MB/s'", liars];
     let chain = describe_chain("native", 3000, "100kB");
-    let mut fixture = Fixture::new(&chain, "downlink = '50MB/s'", &peers);
-    fixture.run_to_tip();
-    let gap = fixture.metrics().max_commit_gap;
-    assert!(gap.as_secs_f64() < 0.9, "{gap:?}");
+    // With the small quota a late run idles the link, so it is duplicated at once.
+    for (staging_quota, max_gap_seconds) in [("16MB", 0.9), ("4GB", 3.0)] {
+        let node = format!("downlink = '50MB/s', config = {{ staging_quota = '{staging_quota}' }}");
+        let mut fixture = Fixture::new(&chain, &node, &peers);
+        fixture.run_to_tip();
+        let gap = fixture.metrics().max_commit_gap;
+        assert!(gap.as_secs_f64() < max_gap_seconds, "{gap:?} with {staging_quota}");
+    }
 }

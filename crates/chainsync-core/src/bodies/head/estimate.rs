@@ -1,0 +1,177 @@
+//! What the requests for the head run promise, and which further request is worth sending.
+
+use super::{CRITICAL_GAP, LONG_GAP, RECONNECT_TIME};
+use crate::bodies::hedge::{DUPLICATE_MARGIN, Deadline, Transfer};
+use crate::bodies::pass::{Offer, Pass};
+use crate::bodies::window::{Attempt, Slot};
+use crate::meter::Seconds;
+use crate::peers::PeerTable;
+use crate::peers::link::Reply;
+
+/// While a copy is arriving, each other peer gets a trial at most once in this time.
+const RETRY_INTERVAL: Seconds = 8.0;
+
+/// The state of one request.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::bodies) struct Progress {
+    pub(in crate::bodies) attempt: Attempt,
+    pub(in crate::bodies) transfer: Transfer,
+    /// Whether its bytes are arriving, or those of a reply that it is queued behind.
+    pub(in crate::bodies) is_delivering: bool,
+}
+
+impl Progress {
+    /// An overdue reply is trusted less, however close it seems.
+    pub(super) fn new(now: Seconds, peers: &PeerTable, attempt: Attempt) -> Self {
+        let peer = &peers[&attempt.peer];
+        let Some(reply) = peer.link.iter_replies(now).find(|reply| reply.id == attempt.id) else {
+            return Self { attempt, transfer: Transfer::absent(0.0, 0.0), is_delivering: true };
+        };
+        let arrival = reply.arrival.max(now - attempt.expected_at);
+        let transfer = Transfer::new(peer, Reply { arrival, ..reply });
+        Self { attempt, transfer, is_delivering: peer.link.is_delivering(now, attempt.id) }
+    }
+}
+
+/// Returns the state of each request for `slot`, by ascending arrival.
+pub(in crate::bodies) fn collect_progress(
+    now: Seconds,
+    peers: &PeerTable,
+    slot: &Slot,
+) -> Vec<Progress> {
+    let mut progress: Vec<_> =
+        slot.attempts.iter().map(|attempt| Progress::new(now, peers, *attempt)).collect();
+    progress.sort_by(|left, right| left.transfer.arrival.total_cmp(&right.transfer.arrival));
+    progress
+}
+
+/// A summary of the requests for one slot of the head run, which takes constant time to update.
+#[derive(Debug)]
+pub(super) struct HeadEstimate {
+    /// Time for which the run has been the head.
+    age: Seconds,
+    /// Whether only copies that are arriving count. Otherwise each new staller would postpone the
+    /// next request.
+    is_fanning_out: bool,
+    /// The earliest copy that counts, of all peers and of those that have delivered a body.
+    best: Transfer,
+    proven: Transfer,
+    /// Whether a peer that has delivered a body has a request.
+    has_proven_attempt: bool,
+    /// Whether further copies would only slow down one that a full link delays.
+    is_link_limited: bool,
+}
+
+impl HeadEstimate {
+    /// `progress` is in ascending order of arrival.
+    pub(super) fn new(
+        pass: &Pass,
+        slot: &Slot,
+        progress: &[Progress],
+        (age, is_fanning_out): (Seconds, bool),
+    ) -> Self {
+        let length = pass.window().estimate_length(slot);
+        let absent = Transfer::absent(length, f64::INFINITY);
+        let is_link_limited = progress.iter().find(|it| it.is_delivering).is_some_and(|best| {
+            let remaining_bytes = best.transfer.length - best.transfer.received_bytes;
+            pass.congestion.is_link_limited(pass.get_peer(best.attempt.peer).0.link.get_rate())
+                && remaining_bytes / pass.congestion.get_rate()
+                    < (CRITICAL_GAP - age).max(RECONNECT_TIME)
+        });
+        let mut estimate = Self {
+            age,
+            is_fanning_out,
+            best: absent,
+            proven: absent,
+            has_proven_attempt: false,
+            is_link_limited,
+        };
+        progress.iter().for_each(|it| estimate.add_progress(pass, it));
+        estimate
+    }
+
+    pub(super) fn add_progress(&mut self, pass: &Pass, progress: &Progress) {
+        let is_proven = pass.get_peer(progress.attempt.peer).1.record.is_proven;
+        self.has_proven_attempt |= is_proven;
+        if self.is_fanning_out && !progress.is_delivering {
+            return;
+        }
+        for (best, is_included) in [(&mut self.best, true), (&mut self.proven, is_proven)] {
+            if is_included && progress.transfer.arrival < best.arrival {
+                *best = progress.transfer;
+            }
+        }
+    }
+
+    pub(super) fn best(&self) -> &Transfer {
+        &self.best
+    }
+
+    pub(super) fn has_proven_attempt(&self) -> bool {
+        self.has_proven_attempt
+    }
+
+    /// Whether the commit gap will be so long that the promise counts for more than waste.
+    pub(super) fn is_gap_long(&self) -> bool {
+        self.age + self.best.arrival > LONG_GAP
+    }
+
+    fn create_deadline(&self, pass: &Pass) -> Deadline {
+        let backlog = pass.executor_backlog.min(LONG_GAP);
+        Deadline {
+            gap_start: backlog - self.age,
+            idle_start: backlog + pass.idle_start,
+            other_waste: 0.0,
+            total_rate: pass.congestion.get_rate(),
+        }
+    }
+
+    /// Whether no offer can be worth requesting.
+    pub(super) fn is_on_time(&self, pass: &Pass) -> bool {
+        self.proven.arrival <= self.create_deadline(pass).get_free_time()
+    }
+
+    /// Whether to request the run from the peer of `offer`. This is the rule for all duplicates,
+    /// except that a long gap makes waste free, and replaces the estimates that liars can distort.
+    pub(super) fn is_worth_requesting(&self, pass: &Pass, offer: &Offer) -> bool {
+        let record = &pass.get_peer(offer.peer).1.record;
+        // A liar's copy can look fine until its last byte. By then a slow peer would be too late.
+        let is_last_chance = self.age + 2.0 * self.best.length / offer.rate > CRITICAL_GAP;
+        let is_insurance =
+            record.is_proven && !self.is_link_limited && (is_last_chance || self.is_gap_long());
+        let best = if is_insurance { &self.proven } else { &self.best };
+        let gap = self.age + best.arrival;
+        let mut deadline = self.create_deadline(pass);
+        let mut offer = *offer;
+        if self.is_fanning_out && (gap > LONG_GAP || !pass.window().has_queued_runs()) {
+            offer.rate *= self.find_rate_multiplier(pass, &offer, gap);
+        }
+        if gap > LONG_GAP && !self.is_link_limited {
+            deadline.total_rate = f64::INFINITY;
+        }
+        if gap > CRITICAL_GAP && !self.is_link_limited {
+            // A new connection skips the peer's queue, and any gain may keep the promise.
+            offer.start = offer.start.min(RECONNECT_TIME) / DUPLICATE_MARGIN;
+            offer.rate *= DUPLICATE_MARGIN;
+        }
+        deadline.is_worth_duplicating(best, &offer)
+    }
+
+    /// An idle peer may be faster than it was measured, which only a trial can show.
+    fn find_rate_multiplier(&self, pass: &Pass, offer: &Offer, gap: Seconds) -> f64 {
+        let (now, (peer, source)) = (pass.now(), pass.get_peer(offer.peer));
+        let is_sending = peer.link.has_recent_payload(now) && !source.requests.is_empty();
+        let trial_age = source.record.tried_at.map(|at| now - at);
+        if is_sending || trial_age.is_some_and(|it| it < self.age.min(RETRY_INTERVAL)) {
+            1.0
+        } else if source.record.rate.is_none() && trial_age.is_none() {
+            f64::INFINITY
+        } else if self.is_link_limited || gap <= LONG_GAP {
+            1.0
+        } else if gap.min(2.0 * self.age) > CRITICAL_GAP {
+            f64::INFINITY
+        } else {
+            DUPLICATE_MARGIN
+        }
+    }
+}

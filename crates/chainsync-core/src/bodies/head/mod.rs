@@ -1,0 +1,344 @@
+//! Keeps the progress promise for the *head* run, the lowest one that is not written.
+//!
+//! Its requests ignore credits and the congestion controller. While no copy is arriving in time,
+//! their number doubles at a fixed interval, so that liars cost a total time and not one each.
+
+mod estimate;
+mod revocation;
+mod shedding;
+
+use self::estimate::HeadEstimate;
+pub(super) use self::estimate::{Progress, collect_progress};
+use self::revocation::revoke_reservations;
+use self::shedding::{BodyProgress, find_blocked_sender, shed_transfers};
+use super::Reconnect;
+use super::distribution::Distribution;
+use super::hedge::MAX_ATTEMPT_COUNT;
+use super::pass::{Offer, Pass};
+use super::pieces::supports_pieces;
+use super::window::{Slot, SlotKey};
+use crate::fan_out::FanOut;
+use crate::meter::Seconds;
+use crate::tree::Result;
+use crate::{BlockId, MemoryClass, PeerId, Run};
+
+/// With this, 49 stallers cost about 3 s in total.
+const FAN_OUT: FanOut = FanOut::new(2, 0.4);
+/// After this long, only copies that are arriving count, and idle peers may get a trial.
+const FAN_OUT_AGE: Seconds = 1.5;
+/// A commit gap that justifies any waste, and one that threatens the promise.
+const LONG_GAP: Seconds = 10.0;
+const CRITICAL_GAP: Seconds = 23.0;
+/// A peer that cannot send pieces must start from the first byte, so it gets the whole body once
+/// the pieces have been the head for this long, or for [`FAN_OUT_AGE`] if their gap will be long.
+const PIECES_TIMEOUT: Seconds = 4.0;
+/// A copy is compared with the others after this long plus the following round trips.
+const TRIAL_TIME: Seconds = 0.4;
+const TRIAL_ROUND_TRIPS: f64 = 3.0;
+/// A reply is overdue this long after twice the lowest estimate that it has had.
+const OVERDUE_DELAY: Seconds = 1.0;
+/// An upper estimate of what replacing a connection costs.
+const RECONNECT_TIME: Seconds = 3.0;
+/// Time for the rates to settle after connections were closed.
+const SHEDDING_INTERVAL: Seconds = 1.0;
+/// The driver frees memory asynchronously, within this time.
+const REVOCATION_INTERVAL: Seconds = 0.05;
+/// Bounds the cost of repairs that no peer holds.
+const MAX_REPAIR_SCAN_COUNT: usize = 16;
+
+/// A slot of the head run, and since when it has had a request.
+#[derive(Clone, Copy, Debug)]
+struct Target {
+    key: SlotKey,
+    requested_at: Option<Seconds>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct HeadMonitor {
+    /// First height of the head run, and since when it is the head.
+    height: u64,
+    since: Seconds,
+    /// Its whole slot and its first slot of pieces, as far as it has them. Each has its own fan-out.
+    targets: Vec<Target>,
+    /// The expected commit gap, and the same if fewer competing transfers would shorten it.
+    gap: Seconds,
+    delay: Seconds,
+    /// When the previous head run was complete.
+    completed_at: Seconds,
+    revoked_at: Seconds,
+    shed_at: Seconds,
+}
+
+impl HeadMonitor {
+    pub(super) fn delay(&self) -> Seconds {
+        self.delay
+    }
+
+    /// Whether this component sends the duplicates for the slot at `key`.
+    pub(super) fn is_target(&self, key: SlotKey) -> bool {
+        self.targets.iter().any(|target| target.key == key)
+    }
+
+    /// Sends and cancels requests for the head run. Returns the connections that delay it.
+    pub(super) fn advance(
+        &mut self,
+        pass: &mut Pass,
+        distribution: &Distribution,
+        is_hedging: bool,
+    ) -> Result<Vec<(PeerId, Reconnect)>> {
+        self.update_targets(pass);
+        for index in 0..self.targets.len() {
+            self.update_expected_times(pass, self.targets[index].key);
+            self.add_attempts(pass, distribution, index, is_hedging)?;
+        }
+        // A request may have divided or split the run.
+        self.update_targets(pass);
+        let mut copies = Vec::new();
+        for Target { key, .. } in &self.targets {
+            let slot = &pass.window().slots()[key];
+            let mut progress = collect_progress(pass.now(), pass.context.peers, slot);
+            cancel_slow_copies(pass, &mut progress);
+            copies.push(progress);
+        }
+        Ok(self.find_delaying_peers(pass, &copies))
+    }
+
+    /// Updates the estimates of the gap. `copies` are the requests for each target.
+    fn find_delaying_peers(
+        &mut self,
+        pass: &Pass,
+        copies: &[Vec<Progress>],
+    ) -> Vec<(PeerId, Reconnect)> {
+        let bodies = self.targets.iter().zip(copies).filter_map(|(target, copies)| {
+            let best = copies.iter().find(|it| it.is_delivering)?;
+            Some(BodyProgress::new(pass, &pass.window().slots()[&target.key], best))
+        });
+        (self.gap, self.delay) = (f64::INFINITY, 0.0);
+        let Some(body) = bodies.min_by(|left, right| left.arrival.total_cmp(&right.arrival)) else {
+            return Vec::new();
+        };
+        let (now, remaining_time) = (pass.now(), self.get_deadline() - pass.now());
+        self.gap = now - self.since + body.arrival;
+        if copies.iter().flatten().any(|copy| has_fair_share(pass, copy)) {
+            self.delay = self.gap - pass.executor_backlog;
+        }
+        if now - self.shed_at.max(self.since + FAN_OUT_AGE) <= SHEDDING_INTERVAL {
+            return Vec::new();
+        }
+        let blocked = copies.iter().filter_map(|copies| {
+            let proven = copies.iter().filter(|copy| is_proven(pass, copy));
+            // The length of a reply that has not started may be unknown, so this leaves a margin.
+            let max_arrival = self.since + LONG_GAP - now;
+            find_blocked_sender(pass, copies.iter(), max_arrival)
+                .or_else(|| find_blocked_sender(pass, proven, max_arrival))
+        });
+        let mut reconnects: Vec<_> = blocked.map(|id| (id, Reconnect::HeadOfLine)).collect();
+        if reconnects.is_empty() && self.delay > 0.0 && body.arrival > remaining_time {
+            reconnects = shed_transfers(pass, body, copies.iter().flatten(), remaining_time);
+        }
+        if !reconnects.is_empty() {
+            tracing::debug!(now, ?reconnects, "connections delay the head run");
+            self.shed_at = now;
+        }
+        reconnects
+    }
+
+    fn update_targets(&mut self, pass: &mut Pass) {
+        let (now, head) = (pass.now(), find_head(pass).filter(|slot| !slot.is_verified));
+        let height = head.map_or(0, |slot| slot.run.first_height);
+        if height != self.height {
+            if self.height != 0 {
+                self.completed_at = now;
+            }
+            (self.height, self.since) = (height, now);
+        }
+        let previous = std::mem::take(&mut self.targets);
+        let Some((run, is_divided)) = head.map(|slot| (slot.run, slot.part().is_some())) else {
+            return;
+        };
+        if is_divided
+            && now - self.since > if self.gap > LONG_GAP { FAN_OUT_AGE } else { PIECES_TIMEOUT }
+            && pass.iter_peers().any(|(_, peer, _)| !supports_pieces(peer) && peer.has_run(run))
+        {
+            cov_mark::hit!(divided_head_is_requested_whole);
+            pass.transfers.window.add_whole_slot(run);
+        }
+        for slot in pass.window().iter_run(run).filter(|slot| !slot.is_verified) {
+            let target = previous.iter().find(|target| target.key == slot.key());
+            self.targets.push(*target.unwrap_or(&Target { key: slot.key(), requested_at: None }));
+            if slot.part().is_some() {
+                break;
+            }
+        }
+    }
+
+    /// When the run must be complete. Commits may already have waited for its header.
+    fn get_deadline(&self) -> Seconds {
+        self.completed_at.max(self.since - LONG_GAP) + CRITICAL_GAP - RECONNECT_TIME
+    }
+
+    /// Requests the target at `index` from each further peer that it needs.
+    fn add_attempts(
+        &mut self,
+        pass: &mut Pass,
+        distribution: &Distribution,
+        index: usize,
+        is_hedging: bool,
+    ) -> Result<()> {
+        // Peers that can send pieces complete a divided body by those.
+        let is_fallback = index + 1 < self.targets.len();
+        let (now, target) = (pass.now(), &mut self.targets[index]);
+        let (key, slot) = (target.key, &pass.window().slots()[&target.key]);
+        let mut attempt_count = slot.attempts.len();
+        if attempt_count > 0 {
+            target.requested_at.get_or_insert(now);
+        }
+        let hedge_at = self.since + distribution.get_hedge_delay();
+        let hedge_age = now - target.requested_at.unwrap_or(now).max(hedge_at);
+        let is_fanning_out = hedge_age > FAN_OUT_AGE;
+        let max_count = FAN_OUT.compute_limit(hedge_age).max(MAX_ATTEMPT_COUNT);
+        let progress = collect_progress(now, pass.context.peers, slot);
+        let mut estimate =
+            HeadEstimate::new(pass, slot, &progress, (now - self.since, is_fanning_out));
+        if estimate.is_on_time(pass) {
+            return Ok(());
+        }
+        let is_candidate = |offer: &Offer| {
+            let has_failed = pass.get_peer(offer.peer).1.get_failure_count() > 0;
+            (attempt_count == 0 || (is_hedging && estimate.is_worth_requesting(pass, offer)))
+                && pass.is_available(offer.peer, slot)
+                && !(is_fallback && offer.has_pieces)
+                && (now >= hedge_at || distribution.is_eligible(offer.peer))
+                && (has_failed || pass.is_ready(offer.peer))
+        };
+        let mut offers: Vec<_> = pass.iter_offers().filter(is_candidate).collect();
+        if offers.is_empty() && attempt_count == 0 && slot.part().is_none() {
+            return split_for_partial_holder(pass, slot.run);
+        }
+        // Liars that refuse keep good estimates. With memory for few attempts they would exclude a
+        // distant peer, so the fan-out takes the peers in turn.
+        offers.sort_by_cached_key(|offer| {
+            let tried_at = pass.get_peer(offer.peer).1.record.tried_at;
+            let turn =
+                tried_at.filter(|at| is_fanning_out && estimate.is_gap_long() && *at >= self.since);
+            let has_failed = is_fanning_out && slot.has_peer_failed(offer.peer);
+            let arrival = offer.estimate_arrival(estimate.best().length);
+            (has_failed, turn.map(f64::to_bits), arrival.to_bits())
+        });
+        for offer in offers {
+            // Liars that fill the fan-out must not keep out every peer that has delivered.
+            let is_exempt =
+                !estimate.has_proven_attempt() && pass.get_peer(offer.peer).1.record.is_proven;
+            let is_allowed = is_hedging && (attempt_count < max_count || is_exempt);
+            if attempt_count > 0 && !(is_allowed && estimate.is_worth_requesting(pass, &offer)) {
+                continue;
+            }
+            // Duplicates leave the reserve to the executor, which frees memory.
+            let class = if attempt_count == 0 { MemoryClass::Head } else { MemoryClass::Body };
+            if !pass.request(offer.peer, key, class)? {
+                if now - self.revoked_at >= REVOCATION_INTERVAL
+                    && pass.window().slots().contains_key(&key)
+                {
+                    self.revoked_at = now;
+                    revoke_reservations(pass, key);
+                }
+                break;
+            }
+            if attempt_count > 0 {
+                tracing::debug!(now, ?key, ?estimate, ?offer, "duplicate of the head run");
+                pass.transfers
+                    .sources
+                    .entry(offer.peer)
+                    .and_modify(|it| it.record.tried_at = Some(now));
+            }
+            // The request may have divided or split the slot.
+            let slot =
+                pass.window().slots().get(&key).filter(|it| it.attempts.len() > attempt_count);
+            let Some(attempt) = slot.and_then(|slot| slot.find_attempt(offer.peer)) else { break };
+            estimate.add_progress(pass, &Progress::new(now, pass.context.peers, attempt));
+            attempt_count += 1;
+        }
+        Ok(())
+    }
+
+    /// Moves the time at which each request for the slot at `key` is overdue. Neither an early
+    /// estimate nor a full link is a peer's fault. Otherwise the time only falls, or a reply that
+    /// always looks imminent would be overdue only after its first estimate.
+    fn update_expected_times(&self, pass: &mut Pass, key: SlotKey) {
+        let now = pass.now();
+        for attempt in pass.window().slots()[&key].attempts.clone() {
+            let link = &pass.get_peer(attempt.peer).0.link;
+            let arrival = link.estimate_arrival(now, attempt.id);
+            let is_new = now == self.since || now - attempt.sent_at < FAN_OUT_AGE;
+            let is_excused = (is_new && pass.congestion.has_fair_share(link.get_recent_rate()))
+                || link.is_in_slow_start(now)
+                || pass.congestion.is_link_limited(link.get_rate());
+            let expected_at = if is_excused && link.is_delivering(now, attempt.id) {
+                now + arrival
+            } else {
+                attempt.expected_at.min(now + 2.0 * arrival + OVERDUE_DELAY)
+            };
+            pass.transfers
+                .window
+                .modify(key, |slot| slot.set_expected_time(attempt.peer, expected_at));
+        }
+    }
+}
+
+/// Returns the run that a commit waits for, or else the lowest repair or backfill that a peer holds.
+fn find_head<'p>(pass: &'p Pass) -> Option<&'p Slot> {
+    let (window, head) = (pass.window(), pass.window().get_requestable_head());
+    let is_held = |slot: &&Slot| pass.context.peers.values().any(|peer| peer.has_run(slot.run));
+    let mut repairs =
+        window.iter_heights(0..window.consumed_height() + 1).take(MAX_REPAIR_SCAN_COUNT);
+    head.filter(|slot| slot.run.first_height <= pass.context.commit_limit)
+        .or_else(|| repairs.find(is_held))
+        .or(head)
+}
+
+/// Splits `run` if peers hold only its first blocks.
+fn split_for_partial_holder(pass: &mut Pass, run: Run) -> Result<()> {
+    let first = Run { last: BlockId { height: run.first_height, ..run.last }, ..run };
+    let holders = pass.context.peers.values().filter(|it| it.has_run(first) && !it.has_run(run));
+    let ends = holders.map(|peer| {
+        let contiguous_height = peer.claim.last_body_height.unwrap_or(u64::MAX);
+        contiguous_height.min(peer.common_height).max(run.first_height)
+    });
+    let Some(end) = ends.max() else { return Ok(()) };
+    pass.split(run.first_height, (end + 1 - run.first_height) as usize)
+}
+
+fn is_proven(pass: &Pass, copy: &Progress) -> bool {
+    pass.get_peer(copy.attempt.peer).1.record.is_proven
+}
+
+fn has_fair_share(pass: &Pass, copy: &Progress) -> bool {
+    copy.is_delivering
+        && pass.congestion.has_fair_share(pass.get_peer(copy.attempt.peer).0.link.get_rate())
+}
+
+fn has_had_trial(pass: &Pass, copy: &Progress) -> bool {
+    let round_trip = pass.get_peer(copy.attempt.peer).0.link.round_trip;
+    let round_trip_count = if copy.transfer.received_bytes > 0.0 { TRIAL_ROUND_TRIPS } else { 1.0 };
+    pass.now() - copy.attempt.sent_at > TRIAL_TIME + round_trip_count * round_trip
+}
+
+/// Cancels the arriving `copies` except for the first two to complete, or the first on a full link. A
+/// liar can look fastest and never finish, so the first from a peer that has delivered a body stays too.
+fn cancel_slow_copies(pass: &mut Pass, copies: &mut Vec<Progress>) {
+    let (mut free_count, mut has_proven_copy) = (2, false);
+    copies.retain(|copy| {
+        let link = &pass.get_peer(copy.attempt.peer).0.link;
+        let is_measured = has_had_trial(pass, copy) && !link.is_in_slow_start(pass.now());
+        if !(copy.is_delivering && copy.transfer.received_bytes > 0.0 && is_measured) {
+            return true;
+        }
+        let is_kept = free_count > 0 || (is_proven(pass, copy) && !has_proven_copy);
+        has_proven_copy |= is_proven(pass, copy);
+        free_count -= if pass.congestion.is_link_limited(link.get_rate()) { 2 } else { 1 };
+        if !is_kept {
+            pass.cancel(copy.attempt.peer, copy.attempt.id);
+        }
+        is_kept
+    });
+}

@@ -1,0 +1,36 @@
+//! Takes memory from other requests, so that the head run can be requested.
+
+use super::estimate::collect_progress;
+use super::has_had_trial;
+use crate::MemoryClass;
+use crate::bodies::Failure;
+use crate::bodies::pass::Pass;
+use crate::bodies::window::SlotKey;
+use crate::meter::Seconds;
+
+/// A request that completes within this time frees its memory sooner by completing.
+const IMMINENT_TIME: Seconds = 0.5;
+
+/// Frees memory for the slot at `key`: first from the farthest requests, then from its own slowest.
+pub(super) fn revoke_reservations(pass: &mut Pass, key: SlotKey) {
+    let (now, head, memory) = (pass.now(), &pass.window().slots()[&key], pass.context.memory);
+    let required = pass.compute_reservation(head).0 + memory.get_headroom(MemoryClass::Body);
+    let (mut available, mut revoked) = (memory.budget().available(), Vec::new());
+    for slot in pass.window().slots().values().rev().filter(|slot| slot.run != head.run) {
+        for progress in collect_progress(now, pass.context.peers, slot) {
+            if available < required && progress.transfer.arrival > IMMINENT_TIME {
+                available += pass.compute_reservation(slot).1;
+                revoked.push(progress.attempt);
+            }
+        }
+    }
+    if revoked.is_empty() {
+        let mut progress = collect_progress(now, pass.context.peers, head);
+        progress.retain(|it| has_had_trial(pass, it));
+        for attempt in progress.into_iter().skip(1).map(|it| it.attempt) {
+            let request = (attempt.peer, attempt.id);
+            pass.transfers.fail(now, pass.context.peers, request, Failure::Timeout);
+        }
+    }
+    revoked.into_iter().for_each(|attempt| pass.cancel(attempt.peer, attempt.id));
+}

@@ -1,0 +1,75 @@
+//! Ends requests that are queued too deep, and replies that nothing waits for.
+
+use super::Reconnect;
+use super::pass::Pass;
+use crate::PeerId;
+use crate::meter::Seconds;
+use crate::peers::link::{Link, TransferState};
+
+/// Requests whose replies would start later than this are cancelled. That happens when bodies turn
+/// out far longer, or a peer far slower, than when they were requested.
+const MAX_QUEUE_TIME: Seconds = 8.0;
+/// A connection is replaced if cancelled replies would occupy it for longer than this plus the
+/// following round trips, which is the cost of a handshake and slow start.
+const MAX_DRAIN_TIME: Seconds = 0.5;
+const RECONNECT_ROUND_TRIPS: f64 = 8.0;
+/// Cancelled replies below this part of the rate are drained, unless the link is full.
+const MAX_DRAINED_FRACTION: f64 = 0.025;
+
+/// Time for which cancelled replies are received rather than the connection replaced.
+pub(super) fn compute_drain_time(link: &Link) -> Seconds {
+    MAX_DRAIN_TIME + RECONNECT_ROUND_TRIPS * link.round_trip
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Trimmer {
+    /// The mean length that the links' queues were last updated with.
+    mean_length: f64,
+}
+
+impl Trimmer {
+    /// Cancels requests that are queued too deep. Returns the connections that cancelled replies
+    /// would occupy for long, unless draining them is cheap: only closing a connection stops a
+    /// reply that has started, or any reply in a protocol without a cancel message.
+    pub(super) fn trim_queues(&mut self, pass: &mut Pass) -> Vec<(PeerId, Reconnect)> {
+        self.update_lengths(pass);
+        let (now, mut cancels, mut reconnects) = (pass.now(), Vec::new(), Vec::new());
+        let mut cancelled_rate = 0.0;
+        for (id, peer, _) in pass.iter_peers() {
+            let link = &peer.link;
+            if link.get_state(now) != TransferState::Active
+                || !link.has_recent_payload(now)
+                || link.is_in_slow_start(now)
+            {
+                continue;
+            }
+            if link.estimate_cancelled_time() > compute_drain_time(link) {
+                reconnects.push((id, Reconnect::CancelledReplies));
+                cancelled_rate += link.get_recent_rate();
+            }
+            let replies = link.iter_replies(now).filter(|reply| reply.arrival.is_finite());
+            let deep = replies.skip_while(|reply| reply.arrival < MAX_QUEUE_TIME).skip(2);
+            cancels.extend(deep.map(|reply| (id, reply.id)));
+        }
+        cancels.into_iter().for_each(|(id, request)| pass.cancel(id, request));
+        let is_cheap = !pass.congestion.is_saturated()
+            && cancelled_rate < MAX_DRAINED_FRACTION * pass.congestion.get_rate();
+        if is_cheap || pass.window().slots().is_empty() { Vec::new() } else { reconnects }
+    }
+
+    /// Updates the links' expected reply lengths once the mean length has changed severalfold.
+    fn update_lengths(&mut self, pass: &mut Pass) {
+        let window = &pass.transfers.window;
+        if (1.0 / 3.0..3.0).contains(&(self.mean_length / window.mean_length())) {
+            return;
+        }
+        self.mean_length = window.mean_length();
+        for (id, source) in &pass.transfers.sources {
+            let find_slot = |request| window.slots().get(source.requests.get(&request)?);
+            if let Some(peer) = pass.context.peers.get_mut(id) {
+                peer.link
+                    .update_lengths(|it| Some(window.estimate_length(find_slot(it)?) as usize));
+            }
+        }
+    }
+}
