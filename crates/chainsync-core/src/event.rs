@@ -7,8 +7,8 @@ use std::time::Duration;
 use crate::pieces::BodyScope;
 use crate::wire::{Capabilities, Claim, Message, ProtocolKind, WireError};
 use crate::{
-    Anchor, BlockId, BodyError, Chain, DeepFork, DiscoveredAddress, HeaderBatch, HeaderError,
-    HeaderRecords, PeerId, RequestId, Reservation, SigningKey,
+    Anchor, BlockId, BlockSignature, BodyError, Chain, DeepFork, DiscoveredAddress, HeaderBatch,
+    HeaderError, HeaderRecords, PeerId, RequestId, Reservation, SigningKey,
 };
 
 /// Consecutive blocks that are requested, verified and written as one unit.
@@ -141,11 +141,16 @@ pub struct CommitState {
     pub invalid_blocks: Vec<BlockId>,
     /// A heavier chain that forks below `released`.
     pub deep_fork: Option<DeepFork>,
+    /// Each signer's highest signature of a block in the main log. At most
+    /// [`CommitState::MAX_SIGNATURES`].
+    pub signatures: Vec<BlockSignature>,
 }
 
 impl CommitState {
     /// A mark that is dropped beyond this count only costs executing the block again.
     pub const MAX_INVALID_BLOCKS: usize = 64;
+    /// One for each key that an anchor may list.
+    pub const MAX_SIGNATURES: usize = 16;
 
     /// Returns the state of an empty store.
     pub fn at_genesis(genesis: BlockId) -> Self {
@@ -157,6 +162,7 @@ impl CommitState {
             backfill: None,
             invalid_blocks: Vec::new(),
             deep_fork: None,
+            signatures: Vec::new(),
         }
     }
 

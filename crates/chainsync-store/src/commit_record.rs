@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use bytes::{Buf, BufMut, TryGetError};
-use chainsync_core::{BlockHash, BlockId, CommitState, DeepFork, Work};
+use chainsync_core::{BlockHash, BlockId, BlockSignature, CommitState, DeepFork, PublicKey, Work};
 
 use crate::OpenError;
 use crate::checksum::{verify_checksum, write_checksum};
@@ -20,6 +20,10 @@ pub const FORMAT_VERSION: u32 = 1;
 const MAGIC: &[u8; 16] = b"chainsync store\n";
 pub(crate) const COPY_LENGTH: usize = 4096;
 const SLOT_LENGTH: usize = 2 * COPY_LENGTH;
+/// With signatures, only the newest marks of invalid blocks may fit: 41 beside 16 signatures.
+const LIST_CAPACITY: usize = COPY_LENGTH - 272;
+const BLOCK_LENGTH: usize = 40;
+const SIGNATURE_LENGTH: usize = 32 + BLOCK_LENGTH + 64;
 pub(crate) const FILE_LENGTH: usize = 2 * SLOT_LENGTH;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -76,19 +80,24 @@ impl CommitRecord {
         copy.put_u32_le(self.segments.start);
         copy.put_u32_le(self.segments.end);
         copy.put_u64_le(state.first_body_height);
-        copy.put_u8(state.invalid_blocks.len() as u8);
+        let max_count = (LIST_CAPACITY - state.signatures.len() * SIGNATURE_LENGTH) / BLOCK_LENGTH;
+        let invalid_blocks = state.invalid_blocks.rchunks(max_count).next().unwrap_or_default();
+        copy.put_u8(invalid_blocks.len() as u8);
         let positions = [&state.committed, &state.released, &state.limit];
-        for block in positions.into_iter().chain(&state.invalid_blocks) {
-            copy.put_u64_le(block.height);
-            copy.put_slice(&block.hash.0);
+        for block in positions.into_iter().chain(invalid_blocks) {
+            encode_block(&mut copy, block);
         }
         // Last, so that the zero padding of a record without these fields means none.
         let backfill = state.backfill.clone().unwrap_or_default();
         copy.put_u64_le(backfill.start);
         copy.put_u64_le(backfill.end);
-        if let Some(fork) = state.deep_fork {
-            copy.put_u64_le(fork.fork_height);
-            copy.put_slice(&fork.work.to_le_bytes::<32>());
+        copy.put_u64_le(state.deep_fork.map_or(0, |fork| fork.fork_height));
+        copy.put_slice(&state.deep_fork.map_or(Work::ZERO, |fork| fork.work).to_le_bytes::<32>());
+        copy.put_u8(state.signatures.len() as u8);
+        for BlockSignature { signer, block, signature } in &state.signatures {
+            copy.put_slice(&signer.0);
+            encode_block(&mut copy, block);
+            copy.put_slice(signature);
         }
         copy.resize(COPY_LENGTH, 0);
         write_checksum(0, &mut copy);
@@ -108,17 +117,20 @@ impl CommitRecord {
         let segments = payload.try_get_u32_le()?..payload.try_get_u32_le()?;
         let first_body_height = payload.try_get_u64_le()?;
         let invalid_count = payload.try_get_u8()?;
-        let mut decode_block =
-            || Ok(BlockId { height: payload.try_get_u64_le()?, hash: decode_hash(payload)? });
         let state = CommitState {
-            committed: decode_block()?,
-            released: decode_block()?,
-            limit: decode_block()?,
+            committed: decode_block(payload)?,
+            released: decode_block(payload)?,
+            limit: decode_block(payload)?,
             first_body_height,
-            invalid_blocks: (0..invalid_count).map(|_| decode_block()).collect::<Result<_, _>>()?,
+            invalid_blocks: (0..invalid_count)
+                .map(|_| decode_block(payload))
+                .collect::<Result<_, _>>()?,
             backfill: Some(payload.try_get_u64_le()?..payload.try_get_u64_le()?)
                 .filter(|heights| heights.start > 0),
             deep_fork: decode_deep_fork(payload)?,
+            signatures: (0..payload.try_get_u8()?)
+                .map(|_| decode_signature(payload))
+                .collect::<Result<_, _>>()?,
         };
         Ok(Self { genesis_hash, sequence, header_count, segments, state })
     }
@@ -131,6 +143,7 @@ impl CommitRecord {
             && self.segments.start <= self.segments.end
             && self.segments.end < u32::MAX / 2
             && self.state.invalid_blocks.len() <= CommitState::MAX_INVALID_BLOCKS
+            && self.state.signatures.len() <= CommitState::MAX_SIGNATURES
             && self.state.backfill.as_ref().is_none_or(|heights| {
                 (1..=heights.end).contains(&heights.start)
                     && heights.end < self.state.first_body_height
@@ -150,6 +163,22 @@ fn decode_deep_fork(payload: &mut &[u8]) -> Result<Option<DeepFork>, TryGetError
     let fork_height = payload.try_get_u64_le()?;
     let work = Work::from_le_bytes(decode_hash(payload)?.0);
     Ok((!work.is_zero()).then_some(DeepFork { fork_height, work }))
+}
+
+fn encode_block(copy: &mut Vec<u8>, block: &BlockId) {
+    copy.put_u64_le(block.height);
+    copy.put_slice(&block.hash.0);
+}
+
+fn decode_block(payload: &mut &[u8]) -> Result<BlockId, TryGetError> {
+    Ok(BlockId { height: payload.try_get_u64_le()?, hash: decode_hash(payload)? })
+}
+
+fn decode_signature(payload: &mut &[u8]) -> Result<BlockSignature, TryGetError> {
+    let (signer, block) = (PublicKey(decode_hash(payload)?.0), decode_block(payload)?);
+    let mut signature = [0; 64];
+    payload.try_copy_to_slice(&mut signature)?;
+    Ok(BlockSignature { signer, block, signature })
 }
 
 fn decode_hash(payload: &mut &[u8]) -> Result<BlockHash, TryGetError> {

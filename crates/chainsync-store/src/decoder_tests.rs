@@ -1,6 +1,6 @@
 //! Seeded fuzzing of the decoders behind their checksums, which random bytes alone never pass.
 
-use chainsync_core::{BlockHash, BlockId, CommitState};
+use chainsync_core::{BlockHash, BlockId, CommitState, SigningKey};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -42,6 +42,26 @@ fn fuzzed_commit_records_are_rejected_or_consistent() {
         }
     }
     assert!((1..INPUT_COUNT).contains(&accepted_count));
+}
+
+#[test]
+fn signatures_displace_only_the_oldest_invalid_blocks() {
+    let create_block = |height| BlockId { height, hash: BlockHash([3; 32]) };
+    let signature =
+        SigningKey::from_secret(&[1; 32]).sign_block(BlockHash([2; 32]), create_block(5));
+    for (signature_count, kept_count) in [(1, 64), (9, 64), (CommitState::MAX_SIGNATURES, 41)] {
+        let state = CommitState {
+            invalid_blocks: (0..64).map(create_block).collect(),
+            signatures: vec![signature; signature_count],
+            ..CommitState::at_genesis(create_block(5))
+        };
+        let genesis_hash = BlockHash([2; 32]);
+        let mut record =
+            CommitRecord { genesis_hash, sequence: 9, header_count: 6, segments: 1..4, state };
+        let decoded = CommitRecord::decode(&record.encode());
+        record.state.invalid_blocks.drain(..64 - kept_count);
+        assert_eq!(decoded, Some(record));
+    }
 }
 
 #[test]

@@ -232,6 +232,7 @@ impl Store {
             state.first_body_height = state.first_body_height.min(heights.start);
         }
         state.deep_fork.take_if(|fork| fork.fork_height >= height);
+        state.signatures.retain(|signature| signature.block.height <= height);
         record.header_count = height + 1;
         self.shared.write_record(&commit_file, record)?;
         self.shared.headers.main.truncate(height + 1);

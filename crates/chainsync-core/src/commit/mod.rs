@@ -10,7 +10,7 @@ use retention::{BodyRanges, Retention};
 
 use crate::meter::Seconds;
 use crate::tree::Result;
-use crate::{Action, BlockId, CommitState, DeepFork, Run};
+use crate::{Action, BlockId, BlockSignature, CommitState, DeepFork, Run};
 
 /// Least time between commits. Each costs several disk syncs.
 const COMMIT_INTERVAL: Seconds = 0.02;
@@ -47,6 +47,9 @@ pub(crate) trait MainChain {
     fn get_invalid_blocks(&self) -> &[BlockId];
     fn get_deep_fork(&self) -> Option<DeepFork> {
         None
+    }
+    fn list_signatures(&self) -> Vec<BlockSignature> {
+        Vec::new()
     }
     fn read_block_id(&self, height: u64) -> Result<BlockId>;
     fn contains_block(&self, block: BlockId) -> Result<bool>;
@@ -391,10 +394,12 @@ impl Committer {
         let executable_height = (chain.get_written_height(consumed_height))
             .min(ranges.find_covered_height(consumed_height))
             .min(allowed_height.max(self.irreversible_height));
+        let signatures = chain.list_signatures();
         let has_changes = committed_height > self.durable.committed.height
             || executable_height > self.executable_height
             || ranges.first_body_height != self.durable.first_body_height
             || ranges.backfill != self.durable.backfill
+            || signatures != self.durable.signatures
             || chain.get_deep_fork() != self.durable.deep_fork
             || chain.get_invalid_blocks() != self.durable.invalid_blocks;
         let is_blocked =
@@ -411,6 +416,7 @@ impl Committer {
             first_body_height: ranges.first_body_height,
             backfill: ranges.backfill.clone(),
             deep_fork: chain.get_deep_fork(),
+            signatures,
             invalid_blocks: chain.get_invalid_blocks().to_vec(),
         };
         self.retention.apply_ranges(ranges);

@@ -118,6 +118,7 @@ impl Workload {
             deep_fork: committed
                 .is_multiple_of(3)
                 .then(|| DeepFork { fork_height: previous, work: Work::from(released + 1) }),
+            signatures: Vec::new(),
         };
         self.attempted = Some(state.clone());
         store.commit(&state)?;
