@@ -330,9 +330,9 @@ impl Bodies {
 
     /// Fetches the stored body at `height` again. `is_needed` if a commit waits for it.
     pub(crate) fn handle_lost(&mut self, height: u64, is_needed: bool) {
-        let has_room = self.lost_heights.len() < MAX_REPAIR_COUNT
+        let has_capacity = self.lost_heights.len() < MAX_REPAIR_COUNT
             && self.window().slots().len() < MAX_SLOT_COUNT + MAX_REPAIR_COUNT;
-        if has_room || is_needed {
+        if has_capacity || is_needed {
             self.lost_heights.insert(height);
         }
     }
@@ -445,7 +445,7 @@ impl Bodies {
         for _ in 0..FILL_STEP_COUNT {
             window.update_limit(if is_limit_final { context.commit_limit } else { u64::MAX });
             let end_height = window.end_height();
-            if end_height >= max_height || !committer.needs_new_bodies() || !window.has_room() {
+            if end_height >= max_height || !committer.needs_new_bodies() || !window.has_capacity() {
                 return Ok(false);
             }
             let count = (FILL_COUNT - end_height % FILL_COUNT).min(max_height - end_height);

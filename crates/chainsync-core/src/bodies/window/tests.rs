@@ -1,6 +1,7 @@
 use std::ops::RangeInclusive;
 
 use super::*;
+use crate::BlockId;
 
 /// With its block count, such a body occupies exactly 1 MiB of the quota.
 const LENGTH: usize = (1 << 20) - 1;

@@ -1,0 +1,327 @@
+//! The sliding window of bodies between the consumed height and the download front.
+//!
+//! Each slot has an *offset*: the size of everything before it. Sizes are bytes where headers
+//! commit to body lengths, and block counts otherwise.
+
+mod parts;
+mod queue;
+mod runs;
+mod slot;
+#[cfg(test)]
+mod tests;
+mod written;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use self::queue::Queue;
+pub(super) use self::queue::SIZE_CLASS_COUNT;
+pub(super) use self::runs::Block;
+pub(crate) use self::slot::{Attempt, Slot, SlotKey};
+use self::written::{WrittenRuns, compute_disk_bytes};
+use crate::Run;
+use crate::wire::MAX_RUN_BYTES;
+
+/// These bound the window's own memory to about 12 MB. Only bodies below 250 kB reach them.
+pub(super) const MAX_SLOT_COUNT: usize = 48 * 1024;
+const MAX_QUEUED_COUNT: usize = 16 * 1024;
+const MAX_BLOCK_COUNT: u64 = 512 * 1024;
+/// The mean lengths are averages over about this many runs.
+const MEAN_SAMPLE_COUNT: f64 = 32.0;
+
+#[derive(Debug)]
+pub(crate) struct Window {
+    slots: BTreeMap<SlotKey, Slot>,
+    queue: Queue,
+    /// Highest height that is in a slot or written, and the offset after it.
+    end_height: u64,
+    end_offset: u64,
+    /// Offset of the lowest run that has never been requested.
+    front_offset: u64,
+    written: WrittenRuns,
+    /// Total size of the verified slots.
+    verified_size: u64,
+    quota: u64,
+    /// The chain's maximum body length if headers commit to no length.
+    max_unknown_length: Option<u64>,
+    /// Moving averages over written runs.
+    mean_length: f64,
+    mean_block_count: f64,
+    sample_count: f64,
+}
+
+impl Window {
+    pub(super) fn new(end_height: u64, quota: u64, max_unknown_length: Option<usize>) -> Self {
+        Self {
+            slots: BTreeMap::new(),
+            queue: Queue { consumed_height: end_height, ..Queue::default() },
+            end_height,
+            end_offset: 0,
+            front_offset: 0,
+            written: WrittenRuns::default(),
+            verified_size: 0,
+            quota,
+            max_unknown_length: max_unknown_length.map(compute_disk_bytes),
+            mean_length: MAX_RUN_BYTES as f64,
+            mean_block_count: 1.0,
+            sample_count: 0.0,
+        }
+    }
+
+    pub(crate) fn end_height(&self) -> u64 {
+        self.end_height
+    }
+
+    pub(super) fn consumed_height(&self) -> u64 {
+        self.queue.consumed_height
+    }
+
+    pub(super) fn slots(&self) -> &BTreeMap<SlotKey, Slot> {
+        &self.slots
+    }
+
+    /// The slots that start at `heights`.
+    pub(super) fn iter_heights(
+        &self,
+        heights: Range<u64>,
+    ) -> impl DoubleEndedIterator<Item = &Slot> {
+        self.slots.range(SlotKey::from(heights.start)..heights.end.into()).map(|(_, slot)| slot)
+    }
+
+    /// Mean length of the latest runs.
+    pub(super) fn mean_length(&self) -> f64 {
+        self.mean_length
+    }
+
+    /// Mean length of the latest bodies.
+    pub(super) fn get_mean_body_length(&self) -> f64 {
+        self.mean_length / self.mean_block_count
+    }
+
+    /// Body bytes for one unit of size.
+    fn get_scale(&self) -> f64 {
+        self.max_unknown_length.map_or(1.0, |_| self.get_mean_body_length())
+    }
+
+    pub(super) fn estimate_length(&self, slot: &Slot) -> f64 {
+        let max_part_length =
+            slot.part().map(|part| part.pieces.len() * part.assembly.layout().piece_length());
+        slot.length
+            .or(max_part_length)
+            .map_or(slot.get_size() as f64 * self.get_scale(), |length| length as f64)
+    }
+
+    /// Bytes from the lowest unrequested run to `slot`; negative for one that was queued again.
+    pub(super) fn estimate_distance(&self, slot: &Slot) -> f64 {
+        if slot.run.first_height <= self.queue.consumed_height {
+            return 0.0;
+        }
+        (slot.offset as f64 - self.front_offset as f64) * self.get_scale()
+    }
+
+    pub(super) fn estimate_queued_bytes(&self) -> f64 {
+        self.queue.total_size as f64 * self.get_scale()
+    }
+
+    /// Bytes that wait for the disk.
+    pub(super) fn estimate_verified_bytes(&self) -> f64 {
+        self.verified_size as f64 * self.get_scale()
+    }
+
+    /// Height up to which every body above `height` is written.
+    pub(crate) fn get_written_height(&self, height: u64) -> u64 {
+        self.get_head(height).map_or(self.end_height, |slot| slot.run.first_height - 1)
+    }
+
+    /// The lowest slot above `height`.
+    pub(crate) fn get_head(&self, height: u64) -> Option<&Slot> {
+        self.iter_heights(height + 1..u64::MAX).next()
+    }
+
+    /// The slot that the executor needs next, if it may be requested.
+    pub(super) fn get_requestable_head(&self) -> Option<&Slot> {
+        let head = self.get_head(self.queue.consumed_height);
+        head.filter(|slot| slot.run.first_height <= self.queue.max_height)
+    }
+
+    pub(super) fn is_missing(&self, height: u64) -> bool {
+        let slot = self.iter_heights(0..height + 1).next_back();
+        slot.is_some_and(|slot| height <= slot.run.last.height)
+    }
+
+    /// Bytes of the unconsumed written runs that end at or below `height`.
+    pub(crate) fn count_written_up_to(&self, height: u64) -> u64 {
+        self.written.count_up_to(height)
+    }
+
+    /// The slots that start at `heights` and may be requested, whatever their state.
+    pub(super) fn iter_requestable(&self, heights: Range<u64>) -> impl Iterator<Item = &Slot> {
+        self.iter_heights(heights).take_while(|slot| slot.run.first_height <= self.queue.max_height)
+    }
+
+    /// Applies `change` to the slot at `key`, if there is one.
+    pub(super) fn modify<T>(
+        &mut self,
+        key: SlotKey,
+        change: impl FnOnce(&mut Slot) -> T,
+    ) -> Option<T> {
+        let slot = self.slots.get_mut(&key)?;
+        let (was_queued, was_verified) = (slot.is_queued(), slot.is_verified);
+        let result = change(slot);
+        if slot.is_verified && !was_verified {
+            self.verified_size += slot.get_size();
+        }
+        if slot.is_queued() != was_queued {
+            self.queue.update(slot);
+        }
+        Some(result)
+    }
+
+    /// Drops the slots that end below `height` and have no request.
+    pub(super) fn remove_unrequested_below(&mut self, height: u64) {
+        let slots = self.slots.values().take_while(|slot| slot.run.last.height < height);
+        let slots = slots
+            .filter(|slot| slot.attempts.is_empty() && !slot.is_verified && slot.part().is_none());
+        for key in slots.map(Slot::key).collect::<Vec<_>>() {
+            self.remove(key);
+        }
+    }
+
+    fn insert(&mut self, slot: Slot) {
+        self.queue.update(&slot);
+        self.verified_size += if slot.is_verified { slot.get_size() } else { 0 };
+        self.slots.insert(slot.key(), slot);
+    }
+
+    fn remove(&mut self, key: SlotKey) -> Option<Slot> {
+        let slot = self.slots.remove(&key)?;
+        self.queue.remove(&slot);
+        self.verified_size -= if slot.is_verified { slot.get_size() } else { 0 };
+        Some(slot)
+    }
+
+    /// Whether more blocks should be appended.
+    pub(super) fn has_capacity(&self) -> bool {
+        let queued_count: usize = self.queue.classes.iter().map(|class| class.0.len()).sum();
+        let written_height = self.get_written_height(self.queue.consumed_height);
+        self.slots.len() < MAX_SLOT_COUNT
+            && queued_count < MAX_QUEUED_COUNT
+            && self.end_height < written_height + MAX_BLOCK_COUNT
+            && self.written.total_bytes() < self.quota
+            && self.get_head(self.queue.max_height.max(self.queue.consumed_height)).is_none()
+    }
+
+    /// Frees the quota of the runs up to `height`, and returns their bytes.
+    pub(super) fn set_consumed_height(&mut self, height: u64) -> u64 {
+        let previous = std::mem::replace(&mut self.queue.consumed_height, height);
+        let first = self.get_head(previous.min(height));
+        if first.is_some_and(|slot| slot.run.first_height <= previous.max(height)) {
+            self.rebuild_queue();
+        }
+        self.written.remove_up_to(height)
+    }
+
+    pub(super) fn quota(&self) -> u64 {
+        self.quota
+    }
+
+    pub(super) fn set_quota(&mut self, bytes: u64) {
+        self.quota = bytes;
+    }
+
+    /// Decides which runs may be requested. The quota is counted in height order, so far runs never
+    /// keep a gap from being filled, and the run that the executor waits for always fits.
+    pub(super) fn update_limit(&mut self, commit_limit: u64) {
+        let consumed_height = self.queue.consumed_height;
+        let Some(head) = self.get_head(consumed_height) else { return };
+        let head_height = head.run.first_height;
+        let room = match self.max_unknown_length {
+            None => self.quota.saturating_sub(self.count_written_up_to(head_height)),
+            // Half of the quota is granted by the mean length, and the rest by the maximum.
+            Some(max_length) => {
+                let mean_length = compute_disk_bytes(self.get_scale() as usize);
+                let likely =
+                    (self.quota / 2).saturating_sub(self.written.total_bytes()) / mean_length;
+                likely.max(self.quota.saturating_sub(self.written.total_bytes()) / max_length)
+            }
+        };
+        let max_offset = head.offset.saturating_add(room);
+        // Blocks that cannot be committed yet must not slow down the last ones that can.
+        let is_allowed = |slot: &&Slot| {
+            let height = slot.run.first_height;
+            (slot.offset + slot.get_size() <= max_offset || height == consumed_height + 1)
+                && (height <= commit_limit || head_height > commit_limit)
+        };
+        let previous = self.queue.max_height.max(consumed_height);
+        let below = self.iter_heights(consumed_height + 1..previous + 1).rev();
+        let lowered =
+            below.take_while(|entry| !is_allowed(entry)).last().map(|it| it.run.first_height - 1);
+        let above = self.iter_heights(previous + 1..u64::MAX).take_while(is_allowed);
+        let raise = || above.last().map_or(previous, |slot| slot.run.last.height);
+        let height = lowered.unwrap_or_else(raise);
+        self.queue.max_height = height;
+        self.update_queue(previous.min(height) + 1..previous.max(height) + 1);
+        let fronts = self
+            .queue
+            .classes
+            .iter()
+            .map(|it| it.0.range((self.front_offset, SlotKey::default())..).next());
+        self.front_offset = fronts.flatten().map(|it| it.0).min().unwrap_or(self.front_offset);
+    }
+
+    fn update_queue(&mut self, heights: Range<u64>) {
+        self.slots
+            .range(SlotKey::from(heights.start)..heights.end.into())
+            .for_each(|(_, slot)| self.queue.update(slot));
+    }
+
+    /// Removes the slot of `run`, for which `length` bytes were written. If that is far more than
+    /// was estimated and exceeds the quota, queues it again and returns `false`.
+    pub(super) fn complete(&mut self, run: Run, length: usize) -> bool {
+        let Some(slot) = self.remove(run.first_height.into()) else { return false };
+        self.sample_count = (self.sample_count + 1.0).min(MEAN_SAMPLE_COUNT);
+        self.mean_length += (length.max(1) as f64 - self.mean_length) / self.sample_count;
+        self.mean_block_count +=
+            (run.block_count() as f64 - self.mean_block_count) / self.sample_count;
+        let (bytes, consumed_height) = (compute_disk_bytes(length), self.queue.consumed_height);
+        if slot.length.is_none()
+            && run.first_height > consumed_height + 1
+            && self.written.total_bytes() + bytes + self.compute_gap_reserve(run) > self.quota
+        {
+            self.insert(Slot { is_verified: false, ..slot });
+            return false;
+        }
+        if run.last.height > consumed_height {
+            self.written.insert(run.first_height, run.last.height, bytes);
+        }
+        true
+    }
+
+    /// Quota that `run` must leave for the missing bodies below it. Without that, distant bodies that
+    /// are far longer than estimated would fill it, and the gap would be fetched one body at a time.
+    fn compute_gap_reserve(&self, run: Run) -> u64 {
+        let gap_count = run
+            .first_height
+            .saturating_sub(self.get_written_height(self.queue.consumed_height) + 1);
+        (gap_count * self.max_unknown_length.unwrap_or(0)).min(self.quota / 4)
+    }
+
+    /// Forgets everything above `height`, and returns the slots that reach above it. The window
+    /// then ends below the first of them, so that a refill covers its lower part again.
+    pub(super) fn truncate(&mut self, height: u64) -> Vec<Slot> {
+        let slots = self.slots.values().rev().take_while(|slot| slot.run.last.height > height);
+        let keys: Vec<_> = slots.map(Slot::key).collect();
+        let end_height = keys.last().map_or(height, |first| height.min(first.height - 1));
+        self.end_height = self.end_height.min(end_height);
+        self.queue.max_height = self.queue.max_height.min(end_height);
+        self.written.truncate(end_height);
+        let slots = keys.into_iter().filter_map(|key| self.remove(key)).collect();
+        self.rebuild_queue();
+        slots
+    }
+
+    /// Continues an empty window after `height`.
+    pub(super) fn skip_to(&mut self, height: u64) {
+        self.end_height = height;
+    }
+}

@@ -1,0 +1,107 @@
+//! Groups the blocks that enter the window into runs, and splits and extends those.
+
+use super::written::compute_disk_bytes;
+use super::{Queue, Slot, Window};
+use crate::pieces::BodyScope;
+use crate::wire::{MAX_RUN_BYTES, MAX_RUN_COUNT};
+use crate::{BlockId, Run};
+
+/// A block that enters the window.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::bodies) struct Block {
+    pub(in crate::bodies) id: BlockId,
+    pub(in crate::bodies) length: Option<usize>,
+    pub(in crate::bodies) is_stored: bool,
+}
+
+impl Window {
+    /// Adds the blocks that follow the end of the window.
+    pub(in crate::bodies) fn append(&mut self, blocks: &[Block]) {
+        self.end_offset = self.insert_runs(blocks, self.end_offset);
+    }
+
+    /// Queues consecutive blocks below the end of the window that are in no slot.
+    pub(in crate::bodies) fn insert_missing(&mut self, blocks: &[Block]) {
+        let is_background = |block: &Block| block.id.height <= self.queue.consumed_height;
+        let (background, needed) = blocks.split_at(blocks.partition_point(is_background));
+        self.insert_runs(background, 0);
+        if !needed.is_empty() {
+            let max_height = std::mem::take(&mut self.queue.max_height);
+            self.insert_runs(needed, 0);
+            self.queue.max_height = max_height;
+            self.rebuild_queue();
+        }
+    }
+
+    /// Shortens the slot of `blocks`, which has no attempt, to `count` blocks, and queues the rest.
+    pub(in crate::bodies) fn split(&mut self, blocks: &[Block], count: usize) {
+        let Some(mut slot) = self.remove(blocks[0].id.height.into()) else { return };
+        // A reply with so few of the blocks shows that the mean length is obsolete.
+        if slot.length.is_none() && 4 * count < blocks.len() {
+            self.sample_count = 0.0;
+        }
+        slot.run.last = blocks[count - 1].id;
+        slot.length = blocks[..count].iter().map(|block| block.length).sum();
+        self.insert_runs(&blocks[count..], slot.offset + (slot.length.unwrap_or(0) + count) as u64);
+        self.insert(slot);
+    }
+
+    /// Extends the slot at `first_height` by the following blocks of unknown length that have never
+    /// failed, while `is_held` accepts the run and it probably fits in one reply.
+    pub(in crate::bodies) fn extend(&mut self, first_height: u64, is_held: impl Fn(Run) -> bool) {
+        let is_new = |slot: &Slot| {
+            slot.length.is_none()
+                && matches!(slot.scope, BodyScope::Whole)
+                && slot.attempts.is_empty()
+                && !slot.is_verified
+                && slot.failures.is_empty()
+        };
+        // Runs break at fixed heights, so that nodes hold and request similar runs.
+        let likely_count = (MAX_RUN_BYTES as f64 / self.get_scale()) as u64;
+        let max_count = 1 << likely_count.clamp(1, MAX_RUN_COUNT.into()).ilog2();
+        let Queue { consumed_height, max_height, .. } = self.queue;
+        let max_height = if first_height <= consumed_height { consumed_height } else { max_height };
+        let max_height = max_height.min(first_height.next_multiple_of(max_count));
+        if max_height <= first_height || !is_new(&self.slots[&first_height.into()]) {
+            return;
+        }
+        let Some(mut slot) = self.remove(first_height.into()) else { return };
+        while let Some(next) =
+            self.slots.get(&(slot.run.last.height + 1).into()).filter(|it| is_new(it))
+            && next.run.last.height <= max_height
+            && is_held(next.run)
+        {
+            slot.run.last = next.run.last;
+            self.remove(next.key());
+        }
+        self.insert(slot);
+    }
+
+    /// Groups `blocks` into runs that start at `offset`, and returns the offset after them.
+    fn insert_runs(&mut self, mut blocks: &[Block], mut offset: u64) -> u64 {
+        while let Some(first) = blocks.split_off_first() {
+            let mut run = Run { first_height: first.id.height, last: first.id };
+            let mut length = first.length;
+            // Runs break at fixed heights, so that nodes hold and request the same runs.
+            while let Some(next) = blocks.first()
+                && let Some((total, next_length)) = length.zip(next.length)
+                && next.is_stored == first.is_stored
+                && total + next_length <= MAX_RUN_BYTES
+                && !run.last.height.is_multiple_of(MAX_RUN_COUNT.into())
+            {
+                (run.last, length, blocks) = (next.id, Some(total + next_length), &blocks[1..]);
+            }
+            self.end_height = self.end_height.max(run.last.height);
+            if first.is_stored {
+                let bytes = compute_disk_bytes(length.unwrap_or(0));
+                self.written.insert(run.first_height, run.last.height, bytes);
+                offset += bytes;
+                continue;
+            }
+            let slot = Slot::new(run, BodyScope::Whole, length, offset);
+            offset += slot.get_size();
+            self.insert(slot);
+        }
+        offset
+    }
+}
