@@ -74,10 +74,14 @@ fn fleet_table_shows_divergence_lag_version_and_site() {
 #[test]
 fn stalled_node_fails_the_command_and_shows_its_key_and_full_node() {
     let mut installation = Installation::new(&Branch::mine(1), &[]);
-    let keys = "chain = 'bitcoin-regtest'\ndata_directory = 'data'\nsidecar = true\nlog_format = 'json'\n\
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let silent_address = listener.local_addr().unwrap();
+    let keys = format!(
+        "chain = 'bitcoin-regtest'\ndata_directory = 'data'\nsidecar = true\nlog_format = 'json'\n\
         api_address = '127.0.0.1:0'\nlisten_address = '127.0.0.1:0'\nanchor.min_chain_work = '0x10'\n\
-        full_node = { rpc_address = '127.0.0.1:1', cookie_file = 'missing' }\nsources = ['127.0.0.1:1']";
-    installation.config = toml::from_str(keys).unwrap();
+        full_node = {{ rpc_address = '{silent_address}', cookie_file = 'missing' }}\nsources = ['{silent_address}']"
+    );
+    installation.config = toml::from_str(&keys).unwrap();
     let key = install_key(&mut installation, "signer.key");
     let daemon = Daemon::start(&installation);
     daemon.wait_until_stalled("executor");

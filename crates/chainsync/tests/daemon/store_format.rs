@@ -6,8 +6,10 @@
 //! The same holds for the installations in `release_0_1_0/`. Each has the config of `init` with
 //! its defaults spelled out, an exported anchor, the last `/status`, and the store after SIGKILL,
 //! with staged blocks and an invalid block. The zeros at the end of each segment are cut off.
+//! `release_0_2_0/` has two more, without invalid blocks: a signer with its key, and a member.
 
 use std::fs;
+use std::net::TcpListener;
 use std::path::Path;
 
 use chainsync::Executor;
@@ -64,8 +66,14 @@ fn version_1_directory_verifies_and_commits_its_staged_blocks() {
 
 #[test]
 fn released_installations_start_unchanged_and_lose_nothing() {
-    for name in ["native_validator", "bitcoin_archive"] {
-        let installation = install_fixture(&format!("release_0_1_0/{name}"));
+    let silent_source = TcpListener::bind("127.0.0.1:0").unwrap();
+    for name in [
+        "release_0_1_0/native_validator",
+        "release_0_1_0/bitcoin_archive",
+        "release_0_2_0/native_signer",
+        "release_0_2_0/bitcoin_member",
+    ] {
+        let installation = install_fixture(name);
         let segment =
             fs::File::options().write(true).open(installation.get_path("data/segments/0000000000"));
         segment.unwrap().set_len(64 << 20).unwrap();
@@ -74,6 +82,10 @@ fn released_installations_start_unchanged_and_lose_nothing() {
         let build_command = |arguments: &[&str]| {
             let mut command = create_command(arguments);
             command.current_dir(installation.get_path(""));
+            // The changelog's upgrade step for a signer.
+            if expected["signing_key"].is_string() {
+                command.env("CHAINSYNC_SOURCES", silent_source.local_addr().unwrap().to_string());
+            }
             command
         };
         expect_success(&mut build_command(&["config", "check"]));
@@ -82,9 +94,8 @@ fn released_installations_start_unchanged_and_lose_nothing() {
 
         let mut run = build_command(&["run"]);
         run.envs([("CHAINSYNC_PEERS", "[]"), ("CHAINSYNC_LOG_FORMAT", "json")]);
-        run.envs(
-            ["CHAINSYNC_API_ADDRESS", "CHAINSYNC_LISTEN_ADDRESS"].map(|name| (name, "127.0.0.1:0")),
-        );
+        let keys = ["API_ADDRESS", "LISTEN_ADDRESS", "NATIVE_LISTEN_ADDRESS"];
+        run.envs(keys.map(|key| (format!("CHAINSYNC_{key}"), "127.0.0.1:0")));
         let process = Process::spawn(&mut run, installation.get_path("node.log"));
         let api_address = process.wait_for_log("started")["api_address"].as_str().unwrap().into();
         let daemon = Daemon { process, api_address };
@@ -92,7 +103,13 @@ fn released_installations_start_unchanged_and_lose_nothing() {
             status.downloaded_height == 30 && status.executed_height == 25
         });
         let actual: Value = daemon.get_json("/status");
-        for key in ["committed_hash", "header_height", "first_body_height", "invalid_blocks"] {
+        for key in [
+            "committed_hash",
+            "header_height",
+            "first_body_height",
+            "invalid_blocks",
+            "signing_key",
+        ] {
             assert_eq!(actual[key], expected[key], "{key} of {name}");
         }
         for height in status.first_body_height..=30 {
