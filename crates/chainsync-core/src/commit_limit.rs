@@ -154,6 +154,11 @@ impl CommitLimit {
         self.signed_height.is_none() && self.hold.is_prolonged(now)
     }
 
+    /// See [`Hold::restart`].
+    pub(crate) fn restart_hold(&mut self, now: Seconds) {
+        self.hold.restart(now);
+    }
+
     /// Releases the blocks up to `challenge_height`. Returns whether the deadline released others.
     pub(crate) fn update_hold(
         &mut self,

@@ -62,6 +62,12 @@ impl Hold {
         self.height = self.height.min(height);
     }
 
+    /// Sets a new deadline, after this node has voided a proof. No peer can cause that without a
+    /// chain that is heavier than the honest one.
+    pub(crate) fn restart(&mut self, now: Seconds) {
+        (self.gap_started_at, self.held_at) = (now, None);
+    }
+
     /// Releases the blocks that need not wait any longer. Returns whether the deadline did.
     pub(crate) fn update(&mut self, now: Seconds, input: HoldInput) -> bool {
         self.track_gap(now, input);
@@ -85,7 +91,7 @@ impl Hold {
     fn track_gap(&mut self, now: Seconds, input: HoldInput) {
         let has_committed = input.committed_height > self.committed_height;
         if !self.is_holding && (has_committed || now - self.active_at > IDLE_TIMEOUT) {
-            (self.gap_started_at, self.held_at) = (now, None);
+            self.restart(now);
         }
         if input.is_receiving_headers || input.height > input.committed_height {
             self.active_at = now;

@@ -32,6 +32,7 @@ impl<S: Storage> Coordinator<S> {
                 Outcome::Reorg(height) => self.handle_reorg(height),
                 Outcome::RepairEnded => self.commit.wake_executor(),
                 Outcome::Repaired => self.counters.repairs += 1,
+                Outcome::ProofLost => self.limit.restart_hold(self.clock.now()),
             }
         }
         result

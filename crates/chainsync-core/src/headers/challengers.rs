@@ -63,17 +63,6 @@ impl Challengers {
         self.records.entry(address).and_modify(|it| it.expires_at = Seconds::NEG_INFINITY);
     }
 
-    /// Sets the time until which the challenge of the closed connection `id` awaits a reconnect.
-    pub(super) fn handle_disconnect(&mut self, id: PeerId, expires_at: Seconds) {
-        let record = self.records.values_mut().find(|record| record.id == id);
-        record.into_iter().for_each(|record| record.expires_at = expires_at);
-    }
-
-    /// Whether `id` is the latest connection of a challenger.
-    pub(super) fn contains_connection(&self, id: PeerId) -> bool {
-        self.records.values().any(|record| record.id == id && record.common_height.is_some())
-    }
-
     /// Ends the challenge of `address`, which has proven its claim and may hold commits again.
     pub(super) fn accept_proof(&mut self, address: SocketAddr) {
         self.records.remove(&address);

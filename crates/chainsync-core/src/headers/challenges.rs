@@ -4,10 +4,11 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use super::challengers::Divergence;
-use super::{Context, HeaderSync};
+use super::{Context, HeaderSync, Outcome};
 use crate::meter::Seconds;
 use crate::peers::{Peer, PeerTable};
 use crate::timeouts::SILENCE_TIMEOUT;
+use crate::tree::Tree;
 use crate::{DisconnectCause, PeerId, Storage};
 
 /// A connection is replaced if withdrawn bodies would delay its proof for longer than this, which is
@@ -25,6 +26,16 @@ impl HeaderSync {
         held_heights: Range<u64>,
     ) -> Option<u64> {
         let (best, leader) = (context.tree.find_best(), context.tree.find_leader());
+        for closed in &self.closed_sessions {
+            let Some(address) = closed.address else { continue };
+            if closed.awaits_reconnect(context.now)
+                && context.is_worth_proving(&closed.claim, leader)
+            {
+                self.challengers.renew(address, closed.id, closed.expires_at);
+            } else {
+                self.challengers.withdraw(address);
+            }
+        }
         for (&id, session) in &mut self.sessions {
             session.update_challenge(context, leader);
             let (peer, pin) = (&context.peers[&id], context.tree.get_pin(id));
@@ -54,6 +65,13 @@ impl HeaderSync {
     /// Records that the deadline has released the blocks that were held at the last update.
     pub(crate) fn handle_hold_deadline(&mut self) {
         self.challengers.handle_deadline();
+    }
+
+    /// Reports if the corrupt records that were just dropped included a challenger's headers.
+    pub(super) fn report_lost_proofs<S: Storage>(&mut self, tree: &Tree<S>) {
+        if self.challengers.iter_protected().any(|(_, id)| tree.reset_peers.contains(&id)) {
+            self.outcomes.push_back(Outcome::ProofLost);
+        }
     }
 
     /// Returns the addresses whose proof a disconnect has interrupted, and for which commits wait.

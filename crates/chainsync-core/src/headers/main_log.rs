@@ -2,7 +2,7 @@
 
 use super::{Context, HeaderSync, Outcome};
 use crate::meter::Seconds;
-use crate::tree::{HeaderNode, Result, Selection};
+use crate::tree::{HeaderNode, Result, Selection, Tree};
 use crate::{
     Anchor, BlockId, CommitState, LogId, Recovered, StartError, Storage, StorageError, Work,
 };
@@ -17,7 +17,7 @@ impl HeaderSync {
         for _ in 0..SELECTION_STEP_COUNT {
             match context.tree.advance_fork_choice(context.irreversible_height)? {
                 Selection::Incomplete => {}
-                Selection::Reorg(height) => self.handle_reorg(height),
+                Selection::Reorg(height) => self.handle_reorg(context.tree, height),
                 Selection::Complete | Selection::DeepFork(_) => {
                     self.is_selection_complete = true;
                     break;
@@ -37,7 +37,8 @@ impl HeaderSync {
         self.is_selection_complete
     }
 
-    fn handle_reorg(&mut self, height: u64) {
+    fn handle_reorg<S: Storage>(&mut self, tree: &Tree<S>, height: u64) {
+        self.report_lost_proofs(tree);
         self.outcomes.push_back(Outcome::Reorg(height));
         self.outcomes.extend(self.repair.take().map(|_| Outcome::RepairEnded));
     }
@@ -51,6 +52,7 @@ impl HeaderSync {
         self.truncate_main_log(context, block.height - 1)?;
         // Their discarded headers may include the block.
         context.tree.remove_truncated_branches(None)?;
+        self.outcomes.push_back(Outcome::ProofLost);
         let invalid_blocks = &mut context.tree.invalid_blocks;
         invalid_blocks.push(block);
         invalid_blocks
@@ -66,7 +68,7 @@ impl HeaderSync {
     ) -> Result<()> {
         if let Some(last) = context.tree.read_ancestor(context.tree.get_main_tip(), height)? {
             context.tree.cut_branch(last)?;
-            self.handle_reorg(height);
+            self.handle_reorg(context.tree, height);
         }
         Ok(())
     }
@@ -90,7 +92,7 @@ impl HeaderSync {
             return self.truncate_main_log(context, min_height);
         }
         context.tree.cut_branch(HeaderNode { log: LogId::MAIN, id, work: Work::ZERO })?;
-        self.handle_reorg(min_height);
+        self.handle_reorg(context.tree, min_height);
         self.start_repair(context, min_height)
     }
 

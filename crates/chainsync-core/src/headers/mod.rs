@@ -27,9 +27,9 @@ use self::lookahead::Lookahead;
 use self::low_work_branches::LowWorkPeers;
 use self::prefetch::Prefetch;
 use self::repair::Repair;
-use self::session::Session;
+use self::session::{ClosedSession, Session};
 use crate::meter::Seconds;
-use crate::peers::PeerTable;
+use crate::peers::{Peer, PeerTable};
 use crate::tree::{HeaderNode, Rejection, Result, Tree};
 use crate::wire::Claim;
 use crate::{BlockId, Config, DisconnectCause, Memory, PeerId, RequestId, Storage};
@@ -88,14 +88,16 @@ pub(crate) enum Outcome {
     RepairEnded,
     /// Corrupt records were fetched again, or their spool was dropped.
     Repaired,
+    /// A corrupt record or a failed execution has voided headers that a challenge needs.
+    ProofLost,
 }
 
 #[derive(Debug)]
 pub(crate) struct HeaderSync {
     /// One for each peer in the table.
     sessions: BTreeMap<PeerId, Session>,
-    /// The closed connections whose pins are kept, each with the time of its close.
-    closed_pins: VecDeque<(PeerId, Seconds)>,
+    /// The closed connections whose pins are kept, the oldest first.
+    closed_sessions: VecDeque<ClosedSession>,
     challengers: Challengers,
     lookahead: Lookahead,
     locators: LocatorScheduler,
@@ -112,7 +114,7 @@ impl HeaderSync {
     pub(crate) fn new(now: Seconds, config: &Config) -> Self {
         Self {
             sessions: BTreeMap::new(),
-            closed_pins: VecDeque::new(),
+            closed_sessions: VecDeque::new(),
             challengers: Challengers::default(),
             lookahead: Lookahead::default(),
             locators: LocatorScheduler::default(),
@@ -134,26 +136,26 @@ impl HeaderSync {
         id: PeerId,
         previous_id: Option<PeerId>,
     ) {
-        if let Some(previous_id) =
-            previous_id.filter(|it| self.challengers.contains_connection(*it))
-        {
-            context.tree.set_pin(id, context.tree.get_pin(previous_id));
+        let previous = self.closed_sessions.iter().find(|it| Some(it.id) == previous_id);
+        if let Some(previous) = previous.filter(|it| it.awaits_reconnect(context.now)) {
+            context.tree.set_pin(id, context.tree.get_pin(previous.id));
             // The slots are checked before the next update of the challenges.
             if let Some(peer) = context.peers.get_mut(&id) {
-                peer.is_challenging = true;
+                peer.is_challenging = self.challengers.is_protected(peer.address);
             }
         }
         self.sessions.insert(id, Session::new(context, id));
     }
 
-    pub(crate) fn remove_peer(&mut self, now: Seconds, id: PeerId, cause: &DisconnectCause) {
-        let Some(session) = self.sessions.remove(&id) else { return };
-        if session.get_challenge_end().is_some() {
-            let may_reconnect = matches!(cause, DisconnectCause::Closed(_));
-            let timeout = if may_reconnect { session.silence_timeout } else { 0.0 };
-            self.challengers.handle_disconnect(id, now + timeout);
-        }
-        self.closed_pins.push_back((id, now));
+    /// `peer` has left the table.
+    pub(crate) fn remove_peer(
+        &mut self,
+        now: Seconds,
+        (id, peer): (PeerId, &Peer),
+        cause: &DisconnectCause,
+    ) {
+        let closed = self.sessions.remove(&id).map(|session| session.close(now, peer, cause));
+        self.closed_sessions.extend(closed);
     }
 
     /// Replaces the peer's claim in the table.
@@ -207,13 +209,13 @@ impl HeaderSync {
 
     /// Links lookahead segments, and moves each pin over the headers that others have delivered.
     pub(crate) fn advance_pins<S: Storage>(&mut self, context: &mut Context<'_, S>) -> Result<()> {
-        let mut excess_count = self.closed_pins.len().saturating_sub(MAX_CLOSED_PIN_COUNT);
-        self.closed_pins.retain(|&(id, closed_at)| {
-            let is_removed = (excess_count > 0 || context.now - closed_at > CLOSED_PIN_DURATION)
-                && !self.challengers.contains_connection(id);
+        let mut excess_count = self.closed_sessions.len().saturating_sub(MAX_CLOSED_PIN_COUNT);
+        self.closed_sessions.retain(|closed| {
+            let is_old = excess_count > 0 || context.now - closed.closed_at > CLOSED_PIN_DURATION;
+            let is_removed = is_old && !closed.awaits_reconnect(context.now);
             if is_removed {
                 excess_count = excess_count.saturating_sub(1);
-                context.tree.remove_pin(id);
+                context.tree.remove_pin(closed.id);
             }
             !is_removed
         });

@@ -43,8 +43,7 @@ impl HeaderSync {
                 && !session.has_skeleton()
                 && session.get_challenge_end().is_some()
                 && session.jobs.values().any(|job| job.kind == JobKind::Linked);
-            let is_delaying_proof = is_serial || (peer.is_challenging && pin != leader);
-            if peer.owes_headers && !is_at_tip && is_delaying_proof {
+            if peer.owes_headers && !is_at_tip && (is_serial || peer.is_challenging) {
                 peer.resume_at = peer.resume_at.max(now + BODY_DELAY);
             }
         }

@@ -84,8 +84,14 @@ impl HeaderSync {
                 return Ok(());
             }
         }
+        self.drop_corrupt_spool(tree, log)
+    }
+
+    fn drop_corrupt_spool<S: Storage>(&mut self, tree: &mut Tree<S>, log: LogId) -> Result<()> {
         self.outcomes.push_back(Outcome::Repaired);
-        tree.remove_branch(log)
+        tree.remove_branch(log)?;
+        self.report_lost_proofs(tree);
+        Ok(())
     }
 
     /// Repairs the main log's record at `height`, unless it is intact.
@@ -178,8 +184,7 @@ impl HeaderSync {
         self.repair = None;
         self.outcomes.push_back(Outcome::RepairEnded);
         if repair.log != LogId::MAIN {
-            self.outcomes.push_back(Outcome::Repaired);
-            return context.tree.remove_branch(repair.log);
+            return self.drop_corrupt_spool(context.tree, repair.log);
         }
         let parent_height = repair.parent.id.height;
         if parent_height < context.irreversible_height {

@@ -4,7 +4,7 @@ use super::lookahead::Segment;
 use super::repair::ROUND_INTERVAL;
 use super::requests::{Job, JobKind};
 use super::session::{Session, Strategy};
-use super::{Context, HeaderSync};
+use super::{Context, HeaderSync, Outcome};
 use crate::tree::{HeaderNode, Rejection, Result};
 use crate::wire::MAX_HEADER_COUNT;
 use crate::{
@@ -102,6 +102,9 @@ impl HeaderSync {
                         session.restart_claim(context);
                         session.retry_at += ROUND_INTERVAL;
                         session.repair_asked_at = session.repair_asked_at.min(0.0);
+                        if context.peers[&id].is_challenging {
+                            self.outcomes.push_back(Outcome::ProofLost);
+                        }
                         return Ok(());
                     }
                 }

@@ -1,16 +1,18 @@
 //! The life of one peer's claim: made, verified, failed or challenged again.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 use super::Context;
 use super::locator::Locator;
 use super::requests::{Job, JobKind, get_header_share};
 use super::skeleton::Skeleton;
 use crate::meter::Seconds;
+use crate::peers::Peer;
 use crate::timeouts::SILENCE_TIMEOUT;
 use crate::tree::{HeaderNode, Rejection, Result};
 use crate::wire::Claim;
-use crate::{BlockId, Budget, PeerId, RequestId, Storage};
+use crate::{BlockId, Budget, DisconnectCause, PeerId, RequestId, Storage};
 
 /// Short enough that a peer which turns honest is used within the progress promise.
 const MAX_RETRY_DELAY: Seconds = 8.0;
@@ -20,11 +22,34 @@ const POLL_INTERVAL: Seconds = 10.0;
 /// Round trips from a dial to the first header: TCP, the handshake, a skeleton and a request.
 const RECONNECT_ROUND_TRIPS: f64 = 4.0;
 
+/// Returns the time without header bytes after which `peer` has gone silent.
+fn compute_silence_timeout(peer: &Peer) -> Seconds {
+    SILENCE_TIMEOUT + RECONNECT_ROUND_TRIPS * peer.link.round_trip
+}
+
 /// How headers are requested on a connection.
 #[derive(Debug)]
 pub(super) enum Strategy {
     Skeleton(Skeleton),
     Locator(Locator),
+}
+
+/// What remains of a closed connection.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ClosedSession {
+    pub(super) id: PeerId,
+    pub(super) closed_at: Seconds,
+    /// The address, unless the connection was inbound.
+    pub(super) address: Option<SocketAddr>,
+    pub(super) claim: Claim,
+    /// Its claim stays open until this time.
+    pub(super) expires_at: Seconds,
+}
+
+impl ClosedSession {
+    pub(super) fn awaits_reconnect(&self, now: Seconds) -> bool {
+        now < self.expires_at
+    }
 }
 
 /// Progress toward verifying the claim of one connected peer.
@@ -56,8 +81,6 @@ pub(super) struct Session {
     pub(super) has_refused: bool,
     /// When it last sent bytes toward a header reply, or owed none.
     pub(super) active_at: Seconds,
-    /// The time without such bytes after which it has gone silent.
-    pub(super) silence_timeout: Seconds,
     /// Whether blocks are held for its claim, so that its replies may use the memory of bodies.
     pub(super) is_holding: bool,
     /// When it goes silent, if it is an outbound peer with an open claim of a heavier chain.
@@ -89,7 +112,6 @@ impl Session {
             failure_count: 0,
             has_refused: false,
             active_at: now,
-            silence_timeout: SILENCE_TIMEOUT,
             is_holding: false,
             challenge_end: None,
         }
@@ -114,19 +136,34 @@ impl Session {
         leader: HeaderNode,
     ) {
         let peer = &context.peers[&self.id];
-        // A poll is no claim until its reply brings headers.
-        let is_claimed = !self.is_polled || self.jobs.values().any(|job| job.received_length > 0);
-        let is_open = !peer.is_inbound
-            && !self.is_resolved
-            && is_claimed
-            && context.is_worth_proving(&peer.claim, leader);
+        let is_open = self.has_open_claim(peer) && context.is_worth_proving(&peer.claim, leader);
         // It has nothing to prove, or this node has left its headers to other peers.
         if !is_open || (self.jobs.is_empty() && !self.has_refused) {
             self.active_at = context.now;
         }
-        self.silence_timeout = SILENCE_TIMEOUT + RECONNECT_ROUND_TRIPS * peer.link.round_trip;
-        let end = self.active_at + self.silence_timeout;
+        let end = self.active_at + compute_silence_timeout(peer);
         self.challenge_end = (is_open && context.now < end).then_some(end);
+    }
+
+    fn has_open_claim(&self, peer: &Peer) -> bool {
+        // A poll is no claim until its reply brings headers.
+        let is_claimed = !self.is_polled || self.jobs.values().any(|job| job.received_length > 0);
+        is_claimed && !self.is_resolved && !peer.is_inbound && peer.is_source
+    }
+
+    /// An open claim outlives its connection, even a lighter one: the best chain may yet fail.
+    pub(super) fn close(self, now: Seconds, peer: &Peer, cause: &DisconnectCause) -> ClosedSession {
+        let timeout = compute_silence_timeout(peer);
+        let may_reconnect = matches!(cause, DisconnectCause::Closed(_))
+            && self.has_open_claim(peer)
+            && now < self.active_at + timeout;
+        ClosedSession {
+            id: self.id,
+            closed_at: now,
+            address: (!peer.is_inbound).then_some(peer.address),
+            claim: peer.claim,
+            expires_at: if may_reconnect { now + timeout } else { now },
+        }
     }
 
     pub(super) fn replace_claim<S: Storage>(&mut self, context: &mut Context<'_, S>, claim: Claim) {
