@@ -5,7 +5,7 @@
 
 use crate::hold::{Hold, HoldInput};
 use crate::meter::Seconds;
-use crate::tree::{HeaderNode, Result, Tree};
+use crate::tree::{FutureRival, HeaderNode, Result, Tree};
 use crate::{BlockId, LimitCause, Storage, WorkRule};
 
 /// Blocks evaluated in one pass, which takes about a millisecond.
@@ -26,7 +26,8 @@ pub(crate) struct CommitLimit {
     cause: Option<LimitCause>,
     is_incomplete: bool,
     best: Option<HeaderNode>,
-    /// The inputs of the last evaluation: the tip, its height in the main log, and the time.
+    rival: Option<FutureRival>,
+    /// The inputs of the last evaluation: the tip, the highest block that may pass, and the time.
     evaluation: Option<(BlockId, u64, u64)>,
 }
 
@@ -43,6 +44,7 @@ impl CommitLimit {
             cause: None,
             is_incomplete: false,
             best: None,
+            rival: None,
             evaluation: None,
         }
     }
@@ -67,6 +69,11 @@ impl CommitLimit {
     /// Why the work rule allows no more blocks; `None` while it has not reached them.
     pub(crate) fn cause(&self) -> Option<LimitCause> {
         self.cause
+    }
+
+    /// The heavier chain with headers ahead of the clock, if the limit has reached its fork.
+    pub(crate) fn get_future_rival(&self) -> Option<FutureRival> {
+        self.rival.filter(|it| self.signed_height.is_none() && it.fork_height <= self.passed_height)
     }
 
     /// Whether only new blocks or signatures can raise [`CommitLimit::unheld_height`].
@@ -103,9 +110,11 @@ impl CommitLimit {
         let base_height =
             irreversible_height.max(tree.anchor.find_checkpoint_height(main_tip.id.height));
         let common = best.map_or(main_tip, |best| tree.find_fork(best));
+        self.rival = tree.find_future_rival()?;
+        let max_height = common.id.height.min(self.rival.map_or(u64::MAX, |it| it.fork_height));
         // Blocks that passed because of work on an invalid branch must pass again without it.
         let has_lost_work = best.map(|best| best.work) < self.best.map(|best| best.work);
-        self.lower_to(if has_lost_work { base_height } else { base_height.max(common.id.height) });
+        self.lower_to(if has_lost_work { base_height } else { base_height.max(max_height) });
         (self.best, self.base_height, self.signed_height) = (best, base_height, signed_height);
         if self.passed_height < base_height {
             (self.passed_height, self.evaluation) = (base_height, None);
@@ -120,7 +129,7 @@ impl CommitLimit {
         }
 
         let tip = best.filter(|best| tree.is_stored(*best)).unwrap_or(common);
-        let evaluation = Some((tip.id, common.id.height, unix_seconds));
+        let evaluation = Some((tip.id, max_height, unix_seconds));
         let was_incomplete = std::mem::take(&mut self.is_incomplete);
         if !was_incomplete && self.evaluation == evaluation {
             return Ok(());
@@ -129,7 +138,7 @@ impl CommitLimit {
         let (headers, rule) = (tree.get_chain(tip), self.rule);
         let compute_limit = |height: u64| {
             let count = if was_incomplete { STEP_COUNT } else { RETRY_COUNT };
-            let count = count.min(common.id.height.saturating_sub(height));
+            let count = count.min(max_height.saturating_sub(height));
             rule.compute_limit(&headers, &tree.anchor, height, count, unix_seconds)
         };
         let limit = compute_limit(self.passed_height)?;
@@ -137,7 +146,6 @@ impl CommitLimit {
             true => compute_limit(self.full_rate_height)?,
             false => limit,
         };
-        let max_height = common.id.height;
         self.passed_height = self.passed_height.max(limit.height.min(max_height));
         self.full_rate_height =
             self.full_rate_height.max(lower_limit.full_rate_height.min(self.passed_height));

@@ -27,6 +27,7 @@ impl<S: Storage> Coordinator<S> {
             unheld_height: self.limit.unheld_height(),
             is_final: self.limit.is_final() && !self.signatures.is_quorum_late(),
             cause: self.limit.cause(),
+            rival_header: self.limit.get_future_rival().map(|rival| rival.header),
             missing_quorum: self
                 .signatures
                 .find_missing_quorum(self.commit.durable().committed.height),
@@ -81,6 +82,12 @@ impl<S: Storage> Coordinator<S> {
         for (id, peer) in self.peers.iter() {
             summary.has_committed_block |=
                 peer.common_height >= self.commit.durable().committed.height;
+            if let Some(header) = self.tree.find_future_header(self.tree.get_pin(*id))
+                && peer.is_source
+            {
+                summary.add_future_header(header);
+                continue;
+            }
             match self.headers.get_outcome(*id).filter(|_| peer.is_source) {
                 Some(Ok(())) if peer.common_height >= self.limit.unheld_height() => {
                     summary.verified_count += 1;

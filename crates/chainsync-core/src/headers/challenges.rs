@@ -28,12 +28,11 @@ impl HeaderSync {
         let (best, leader) = (context.tree.find_best(), context.tree.find_leader());
         for closed in &self.closed_sessions {
             let Some(address) = closed.address else { continue };
-            if closed.awaits_reconnect(context.now)
-                && context.is_worth_proving(&closed.claim, leader)
-            {
-                self.challengers.renew(address, closed.id, closed.expires_at);
-            } else {
-                self.challengers.withdraw(address);
+            match closed.get_open_claim(context.now) {
+                Some((claim, expires_at)) if context.is_worth_proving(&claim, leader) => {
+                    self.challengers.renew(address, closed.id, expires_at);
+                }
+                _ => self.challengers.withdraw(address),
             }
         }
         for (&id, session) in &mut self.sessions {

@@ -14,6 +14,7 @@ const COLLECTION_INTERVAL: Seconds = 0.05;
 impl HeaderSync {
     pub(crate) fn select_chain<S: Storage>(&mut self, context: &mut Context<'_, S>) -> Result<()> {
         self.is_selection_complete = false;
+        context.tree.advance_clock(context.unix_seconds)?;
         for _ in 0..SELECTION_STEP_COUNT {
             match context.tree.advance_fork_choice(context.irreversible_height)? {
                 Selection::Incomplete => {}

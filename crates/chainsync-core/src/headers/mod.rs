@@ -29,7 +29,7 @@ use self::prefetch::Prefetch;
 use self::repair::Repair;
 use self::session::{ClosedSession, Session};
 use crate::meter::Seconds;
-use crate::peers::{Peer, PeerTable};
+use crate::peers::PeerTable;
 use crate::tree::{HeaderNode, Rejection, Result, Tree};
 use crate::wire::Claim;
 use crate::{BlockId, Config, DisconnectCause, Memory, PeerId, RequestId, Storage};
@@ -147,14 +147,8 @@ impl HeaderSync {
         self.sessions.insert(id, Session::new(context, id));
     }
 
-    /// `peer` has left the table.
-    pub(crate) fn remove_peer(
-        &mut self,
-        now: Seconds,
-        (id, peer): (PeerId, &Peer),
-        cause: &DisconnectCause,
-    ) {
-        let closed = self.sessions.remove(&id).map(|session| session.close(now, peer, cause));
+    pub(crate) fn remove_peer(&mut self, now: Seconds, id: PeerId, cause: &DisconnectCause) {
+        let closed = self.sessions.remove(&id).map(|session| session.close(now, cause));
         self.closed_sessions.extend(closed);
     }
 
@@ -245,7 +239,13 @@ impl HeaderSync {
             return Ok(());
         }
         let low_work_peers = LowWorkPeers::find(context, &self.sessions, &self.challengers, leader);
-        let pass = Pass { leader, lookahead: &self.lookahead, low_work_peers };
+        let front = context.tree.find_front();
+        let pass = Pass {
+            leader: front,
+            present_leader: leader,
+            lookahead: &self.lookahead,
+            low_work_peers,
+        };
         skeleton::request_headers(context, &mut self.sessions, &pass)?;
         self.locators.request_headers(context, &mut self.sessions, &pass)
     }
@@ -278,7 +278,10 @@ impl HeaderSync {
 /// What the requests of one pass are based on.
 #[derive(Debug)]
 struct Pass<'a> {
+    /// See [`Tree::find_front`].
     leader: HeaderNode,
+    /// The tip that a claim must outweigh; see [`Tree::find_leader`].
+    present_leader: HeaderNode,
     lookahead: &'a Lookahead,
     low_work_peers: LowWorkPeers,
 }

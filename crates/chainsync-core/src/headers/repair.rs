@@ -75,8 +75,12 @@ impl HeaderSync {
         }
         // Fetching a whole winning branch again could take as long as the progress promise allows.
         let tree = &mut *context.tree;
-        let (height, leader) = (tree.get_record_height(log, index), tree.find_leader());
-        if tree.walk_path(leader).any(|node| node.log == log && node.id.height >= height) {
+        let height = tree.get_record_height(log, index);
+        let tips = [tree.find_leader(), tree.find_front()].into_iter();
+        if tips
+            .flat_map(|it| tree.walk_path(it))
+            .any(|node| node.log == log && node.id.height >= height)
+        {
             if self.repair.is_none() {
                 self.repair = Repair::find(tree, log, height)?.filter(Repair::fits_in_reply);
             }

@@ -185,7 +185,7 @@ impl HeaderSync {
     ) -> Result<Option<HeaderNode>> {
         let tree = &mut *context.tree;
         let Some(link) = tree.find_link(parent, batch)? else { return Ok(None) };
-        let leader = tree.find_leader();
+        let (leader, front) = (tree.find_leader(), tree.find_front());
         let extension = tree.extend(link, batch, context.unix_seconds)?;
         let last = extension.last;
         let linked_count = (last.id.height - parent.height) as usize;
@@ -200,12 +200,12 @@ impl HeaderSync {
         };
         (peer.link.timeout_count, session.has_refused) = (0, false);
         if extension.new_count > 0 {
-            let is_leading = last.work > leader.work;
+            let is_leading = tree.find_present(last).work > leader.work;
             // Endless headers of a hopeless fork must not keep an outbound slot.
             if is_leading || peer.is_challenging || tree.find_best().is_none() {
                 (peer.useful_at, session.failure_count) = (context.now, 0);
             }
-            if is_leading {
+            if last.work > front.work {
                 self.locators.record_growth(
                     context.now,
                     extension.new_count,

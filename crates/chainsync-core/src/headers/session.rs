@@ -8,7 +8,6 @@ use super::locator::Locator;
 use super::requests::{Job, JobKind, get_header_share};
 use super::skeleton::Skeleton;
 use crate::meter::Seconds;
-use crate::peers::Peer;
 use crate::timeouts::SILENCE_TIMEOUT;
 use crate::tree::{HeaderNode, Rejection, Result};
 use crate::wire::Claim;
@@ -21,11 +20,6 @@ pub(super) const RETRY_DELAY: Seconds = 0.25;
 const POLL_INTERVAL: Seconds = 10.0;
 /// Round trips from a dial to the first header: TCP, the handshake, a skeleton and a request.
 const RECONNECT_ROUND_TRIPS: f64 = 4.0;
-
-/// Returns the time without header bytes after which `peer` has gone silent.
-fn compute_silence_timeout(peer: &Peer) -> Seconds {
-    SILENCE_TIMEOUT + RECONNECT_ROUND_TRIPS * peer.link.round_trip
-}
 
 /// How headers are requested on a connection.
 #[derive(Debug)]
@@ -41,14 +35,17 @@ pub(super) struct ClosedSession {
     pub(super) closed_at: Seconds,
     /// The address, unless the connection was inbound.
     pub(super) address: Option<SocketAddr>,
-    pub(super) claim: Claim,
-    /// Its claim stays open until this time.
-    pub(super) expires_at: Seconds,
+    /// Its unresolved claim, and the time until which that awaits a reconnect.
+    open_claim: Option<(Claim, Seconds)>,
 }
 
 impl ClosedSession {
     pub(super) fn awaits_reconnect(&self, now: Seconds) -> bool {
-        now < self.expires_at
+        self.get_open_claim(now).is_some()
+    }
+
+    pub(super) fn get_open_claim(&self, now: Seconds) -> Option<(Claim, Seconds)> {
+        self.open_claim.filter(|(_, expires_at)| now < *expires_at)
     }
 }
 
@@ -83,6 +80,10 @@ pub(super) struct Session {
     pub(super) active_at: Seconds,
     /// Whether blocks are held for its claim, so that its replies may use the memory of bodies.
     pub(super) is_holding: bool,
+    /// The address, unless the connection is inbound.
+    address: Option<SocketAddr>,
+    /// Its unresolved claim while it is not silent, and the time without bytes that would make it so.
+    open_claim: Option<(Claim, Seconds)>,
     /// When it goes silent, if it is an outbound peer with an open claim of a heavier chain.
     challenge_end: Option<Seconds>,
 }
@@ -113,6 +114,8 @@ impl Session {
             has_refused: false,
             active_at: now,
             is_holding: false,
+            address: (!peer.is_inbound).then_some(peer.address),
+            open_claim: None,
             challenge_end: None,
         }
     }
@@ -136,34 +139,25 @@ impl Session {
         leader: HeaderNode,
     ) {
         let peer = &context.peers[&self.id];
-        let is_open = self.has_open_claim(peer) && context.is_worth_proving(&peer.claim, leader);
-        // It has nothing to prove, or this node has left its headers to other peers.
-        if !is_open || (self.jobs.is_empty() && !self.has_refused) {
-            self.active_at = context.now;
-        }
-        let end = self.active_at + compute_silence_timeout(peer);
-        self.challenge_end = (is_open && context.now < end).then_some(end);
-    }
-
-    fn has_open_claim(&self, peer: &Peer) -> bool {
         // A poll is no claim until its reply brings headers.
         let is_claimed = !self.is_polled || self.jobs.values().any(|job| job.received_length > 0);
-        is_claimed && !self.is_resolved && !peer.is_inbound && peer.is_source
+        let is_open = is_claimed && !self.is_resolved && !peer.is_inbound && peer.is_source;
+        let is_heavier = is_open && context.is_worth_proving(&peer.claim, leader);
+        // It has nothing to prove, or this node has left its headers to other peers.
+        if !is_heavier || (self.jobs.is_empty() && !self.has_refused) {
+            self.active_at = context.now;
+        }
+        let timeout = SILENCE_TIMEOUT + RECONNECT_ROUND_TRIPS * peer.link.round_trip;
+        let end = Some(self.active_at + timeout).filter(|end| is_open && context.now < *end);
+        self.open_claim = end.map(|_| (peer.claim, timeout));
+        self.challenge_end = end.filter(|_| is_heavier);
     }
 
     /// An open claim outlives its connection, even a lighter one: the best chain may yet fail.
-    pub(super) fn close(self, now: Seconds, peer: &Peer, cause: &DisconnectCause) -> ClosedSession {
-        let timeout = compute_silence_timeout(peer);
-        let may_reconnect = matches!(cause, DisconnectCause::Closed(_))
-            && self.has_open_claim(peer)
-            && now < self.active_at + timeout;
-        ClosedSession {
-            id: self.id,
-            closed_at: now,
-            address: (!peer.is_inbound).then_some(peer.address),
-            claim: peer.claim,
-            expires_at: if may_reconnect { now + timeout } else { now },
-        }
+    pub(super) fn close(self, now: Seconds, cause: &DisconnectCause) -> ClosedSession {
+        let open_claim = self.open_claim.filter(|_| matches!(cause, DisconnectCause::Closed(_)));
+        let open_claim = open_claim.map(|(claim, timeout)| (claim, now + timeout));
+        ClosedSession { id: self.id, closed_at: now, address: self.address, open_claim }
     }
 
     pub(super) fn replace_claim<S: Storage>(&mut self, context: &mut Context<'_, S>, claim: Claim) {

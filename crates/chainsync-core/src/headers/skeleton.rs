@@ -226,11 +226,11 @@ impl Scheduler<'_> {
         context: &mut Context<'_, S>,
         session: &mut Session,
     ) -> Result<()> {
-        let Pass { leader, ref low_work_peers, .. } = *self.pass;
+        let Pass { leader, present_leader, ref low_work_peers, .. } = *self.pass;
         session.request_skeleton(context, leader)?;
         let throttle = low_work_peers.get_throttle(session.id);
         let peer = &context.peers[&session.id];
-        let is_needed = context.is_worth_proving(&peer.claim, leader)
+        let is_needed = context.is_worth_proving(&peer.claim, present_leader)
             || (context.is_hold_prolonged && !peer.is_inbound);
         if throttle == Some(Throttle::Paused) || !is_needed {
             return Ok(());

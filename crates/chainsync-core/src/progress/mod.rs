@@ -10,6 +10,7 @@ pub(crate) use observation::{HeadSummary, HeaderSummary, LimitSummary, Observati
 
 use crate::commit::ExecutorState;
 use crate::meter::{Meter, Seconds};
+use crate::tree::FutureHeader;
 use crate::{BlockId, LimitCause, StallReason, SyncState};
 
 /// The node is stalled after this long without a commit or progress toward the anchor.
@@ -219,8 +220,9 @@ impl Progress {
         };
     }
 
-    /// Blames the local clock if the stored tip is further ahead of it than any header may be, or
-    /// if a chain continues from the present into the future and no other chain ends in the present.
+    /// Blames the local clock if the stored tip is further ahead of it than any header may be, if
+    /// a chain that continues into the future outweighs the best one, or if a chain continues from the
+    /// present into the future and no other chain ends in the present.
     fn find_clock_fault(&self, observation: &Observation<'_>) -> Option<StallReason> {
         let Observation { unix_seconds, headers, peers, .. } = observation;
         let tip_lead = headers.tip_timestamp.saturating_sub(*unix_seconds);
@@ -230,11 +232,15 @@ impl Progress {
                 lead_seconds: tip_lead,
             });
         }
+        if let Some(FutureHeader { height, timestamp, .. }) = observation.limit.rival_header {
+            let lead_seconds = timestamp.saturating_sub(*unix_seconds);
+            return Some(StallReason::ClockBehind { height, lead_seconds });
+        }
         // A slow clock makes a chain look faster, so it does not explain one that is too slow.
         if matches!(observation.limit.cause, Some(LimitCause::LowWorkRate { .. })) {
             return None;
         }
-        let (height, timestamp, parent_timestamp) = peers.future_header?;
+        let FutureHeader { height, timestamp, parent_timestamp } = peers.future_header?;
         let lead_seconds = timestamp.saturating_sub(*unix_seconds);
         // Genesis may be much older than its child.
         let is_continuous =

@@ -2,7 +2,7 @@
 
 use crate::commit::Committer;
 use crate::meter::Seconds;
-use crate::tree::Rejection;
+use crate::tree::{FutureHeader, Rejection};
 use crate::{Anchor, Chain, LimitCause, StallReason, Work};
 
 #[derive(Debug)]
@@ -45,6 +45,8 @@ pub(crate) struct LimitSummary {
     pub(crate) is_final: bool,
     pub(crate) cause: Option<LimitCause>,
     pub(crate) missing_quorum: Option<StallReason>,
+    /// The first header ahead of the clock of a heavier chain, whose fork the limit has reached.
+    pub(crate) rival_header: Option<FutureHeader>,
 }
 
 /// The lowest unwritten run that the executor needs.
@@ -70,33 +72,30 @@ pub(crate) struct PeerSummary {
     pub(crate) at_tip_count: usize,
     /// Peers whose chain continues with a timestamp too far ahead of the local clock.
     pub(crate) future_count: usize,
-    /// The height and timestamp of the highest such header, and its parent's timestamp.
-    pub(crate) future_header: Option<(u64, u64, u64)>,
+    /// The highest such header.
+    pub(crate) future_header: Option<FutureHeader>,
     /// The highest checkpoint that the chain of a peer contradicts.
     pub(crate) checkpoint_mismatch: Option<StallReason>,
 }
 
 impl PeerSummary {
+    /// Adds a peer whose chain continues with `header`.
+    pub(crate) fn add_future_header(&mut self, header: FutureHeader) {
+        self.future_count += 1;
+        self.future_header = self.future_header.max(Some(header));
+    }
+
     /// Adds the reason for which a peer's chain was last refused.
     pub(crate) fn add_rejection(&mut self, chain: &dyn Chain, rejection: &Rejection) {
-        match *rejection {
-            Rejection::FutureTimestamp { height, timestamp, parent_timestamp } => {
-                self.future_count += 1;
-                self.future_header =
-                    self.future_header.max(Some((height, timestamp, parent_timestamp)));
-            }
-            Rejection::CheckpointMismatch { height, expected, actual } => {
-                let is_highest = !matches!(
-                    self.checkpoint_mismatch,
-                    Some(StallReason::CheckpointMismatch { height: other, .. }) if other >= height
-                );
-                if is_highest {
-                    let [expected, actual] = [expected, actual].map(|it| chain.format_hash(&it));
-                    self.checkpoint_mismatch =
-                        Some(StallReason::CheckpointMismatch { height, expected, actual });
-                }
-            }
-            _ => {}
+        let Rejection::CheckpointMismatch { height, expected, actual } = *rejection else { return };
+        let is_highest = !matches!(
+            self.checkpoint_mismatch,
+            Some(StallReason::CheckpointMismatch { height: other, .. }) if other >= height
+        );
+        if is_highest {
+            let [expected, actual] = [expected, actual].map(|it| chain.format_hash(&it));
+            self.checkpoint_mismatch =
+                Some(StallReason::CheckpointMismatch { height, expected, actual });
         }
     }
 }

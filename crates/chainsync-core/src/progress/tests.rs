@@ -137,6 +137,10 @@ fn old_tip_ends_synced_and_then_stalls() {
     assert_eq!([60.0, 1.0, 8.0].map(|it| fixture.run_for(it)), ["synced", "syncing", "stale_tip"]);
 }
 
+fn create_future_header(parent_timestamp: u64) -> FutureHeader {
+    FutureHeader { height: 111, timestamp: START_TIME + 8000, parent_timestamp }
+}
+
 #[test]
 fn future_headers_blame_the_clock_only_without_better_evidence() {
     let (blamed, synced) = (["syncing", "clock_behind"], ["synced"; 2]);
@@ -152,7 +156,7 @@ fn future_headers_blame_the_clock_only_without_better_evidence() {
         let (mut fixture, timestamp) =
             (Fixture::new(1), START_TIME.saturating_add_signed(tip_lead));
         fixture.headers.tip_timestamp = timestamp;
-        let future_header = (future_count > 0).then_some((111, START_TIME + 8000, timestamp));
+        let future_header = (future_count > 0).then_some(create_future_header(timestamp));
         fixture.peers = PeerSummary {
             future_count,
             verified_count,
@@ -202,7 +206,7 @@ fn unsupported_block_stalls_once_it_is_next_and_until_it_is_replaced() {
 fn chain_below_the_work_rate_does_not_blame_the_clock() {
     let mut fixture = Fixture::new(1);
     fixture.limit_cause = Some(LimitCause::LowWorkRate { percent: 30 });
-    let future_header = Some((111, START_TIME + 8000, START_TIME));
+    let future_header = Some(create_future_header(START_TIME));
     fixture.peers =
         PeerSummary { future_count: 1, verified_count: 0, future_header, ..fixture.peers };
     assert_eq!(fixture.run_for(9.0), "low_work_rate");

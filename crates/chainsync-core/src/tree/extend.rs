@@ -1,5 +1,7 @@
 //! Links verified batches into the tree, checking each header in context.
 
+use std::ops::Range;
+
 use super::{Branch, HeaderNode, Result, Tree};
 use crate::{
     Ancestor, BlockHash, BlockId, HeaderBatch, HeaderError, HeaderRecord, HeaderRecords, LogId,
@@ -23,8 +25,6 @@ pub(crate) enum Rejection {
     CheckpointMismatch { height: u64, expected: BlockHash, actual: BlockHash },
     #[error("its chain contains a block that failed execution")]
     FailedExecution,
-    #[error("its chain has a timestamp in the future")]
-    FutureTimestamp { height: u64, timestamp: u64, parent_timestamp: u64 },
 }
 
 #[derive(Debug)]
@@ -72,13 +72,40 @@ impl<S: Storage> Tree<S> {
                 rejection: Some(Rejection::Checkpoint),
             });
         }
+        // The headers ahead of the clock are added separately, because they have no claim on the
+        // quota of a winning branch.
+        let (count, max_timestamp) =
+            (batch.hashes().len(), self.compute_max_timestamp(unix_seconds));
+        let get_timestamp = |index| self.chain.parse_header(batch.header(index)).timestamp;
+        let future_index =
+            (known_count..count).find(|it| get_timestamp(*it) > max_timestamp).unwrap_or(count);
+        let present = self.append_headers(parent, batch, known_count..future_index, false)?;
+        if present.rejection.is_some() {
+            return Ok(present);
+        }
+        let future = self.append_headers(present.last, batch, future_index..count, true)?;
+        Ok(Extension { new_count: present.new_count + future.new_count, ..future })
+    }
+
+    /// Adds the new headers of `batch` at `indices`, which follow `parent`. With `is_future`, the
+    /// first of them is ahead of the clock; otherwise none is.
+    fn append_headers(
+        &mut self,
+        parent: HeaderNode,
+        batch: &HeaderBatch,
+        indices: Range<usize>,
+        is_future: bool,
+    ) -> Result<Extension> {
+        if indices.is_empty() {
+            return Ok(Extension { last: parent, new_count: 0, rejection: None });
+        }
         let is_tip = parent.log != LogId::MAIN && self.branches[&parent.log].tip == parent;
         let mut context = match &self.branches[&parent.log].context {
             context if is_tip && !context.is_empty() => context.clone(),
             _ => self.read_context(parent)?,
         };
-        let (records, rejection) =
-            self.check_headers(parent, batch, known_count, &mut context, unix_seconds);
+        let ancestor_count = context.len();
+        let (records, rejection) = self.check_headers(parent, batch, indices, &mut context);
         let Some(last) = records.iter().next_back() else {
             return Ok(Extension { last: parent, new_count: 0, rejection });
         };
@@ -87,7 +114,9 @@ impl<S: Storage> Tree<S> {
         }
         let log = if is_tip { parent.log } else { self.create_branch(parent) };
         let tip = HeaderNode::from_record(log, parent.id.height + records.len() as u64, last);
-        if self.has_quota(log, tip) || self.is_refetch(log, &records)? {
+        let (ancestors, added) = context.split_at(ancestor_count);
+        self.get_branch_mut(log).record_timestamps(parent, ancestors.last(), added, is_future);
+        if self.has_quota(log, tip) || (!is_future && self.is_refetch(log, &records)?) {
             self.storage.append_headers(log, &records)?;
             self.get_branch_mut(log).stored_height = tip.id.height;
         } else {
@@ -126,15 +155,17 @@ impl<S: Storage> Tree<S> {
         let stored_height = self.branches[&tip.log].stored_height;
         let base = self.read_ancestor(tip, stored_height)?.expect("that height is stored");
         let log = self.create_branch(base);
-        let Branch { context, samples, extended_version, .. } = &self.branches[&tip.log];
+        let Branch { context, samples, extended_version, future, .. } = &self.branches[&tip.log];
         let (context, samples) = (context.clone(), samples.clone());
-        let copy = Branch {
+        let mut copy = Branch {
             tip: HeaderNode { log, ..tip },
             context,
             samples,
             extended_version: *extended_version,
+            future: *future,
             ..Branch::new(log, base)
         };
+        copy.split_future_suffix(base);
         self.branches.insert(log, copy);
         self.pins.values_mut().filter(|pin| **pin == tip).for_each(|pin| pin.log = log);
         Ok(())
@@ -169,23 +200,21 @@ impl<S: Storage> Tree<S> {
         self.read_path(parent, first_height..end_height, |fields, _| fields.into())
     }
 
-    /// Checks the headers from `first_index` on, up to the first that is rejected.
+    /// Checks the headers at `indices`, up to the first that is rejected.
     fn check_headers(
         &self,
         parent: HeaderNode,
         batch: &HeaderBatch,
-        first_index: usize,
+        indices: Range<usize>,
         context: &mut Vec<Ancestor>,
-        unix_seconds: u64,
     ) -> (HeaderRecords, Option<Rejection>) {
         let (chain, hashes) = (&self.chain, batch.hashes());
-        let mut records = HeaderRecords::with_capacity(chain.header_length(), hashes.len());
-        let max_timestamp = unix_seconds.saturating_add(chain.max_future_drift().as_secs());
+        let mut records = HeaderRecords::with_capacity(chain.header_length(), indices.len());
         let depth = chain.context_depth();
         let mut checkpoints = self.anchor.checkpoints.range(parent.id.height + 1..).peekable();
         let mut total_work = parent.work;
         let mut cached_work = (None, Work::ZERO);
-        for (height, index) in (parent.id.height + 1..).zip(first_index..hashes.len()) {
+        for (height, index) in (parent.id.height + 1..).zip(indices) {
             let (header, hash) = (batch.header(index), hashes[index]);
             let fields = chain.parse_header(header);
             let ancestors = &context[context.len().saturating_sub(depth)..];
@@ -194,16 +223,9 @@ impl<S: Storage> Tree<S> {
                 Some(Rejection::Invalid { height, error })
             } else if let Some((_, &expected)) = checkpoint.filter(|(_, it)| **it != hash) {
                 Some(Rejection::CheckpointMismatch { height, expected, actual: hash })
-            } else if self.invalid_blocks.contains(&BlockId { height, hash }) {
-                Some(Rejection::FailedExecution)
             } else {
-                let timestamp = fields.timestamp;
-                let parent_timestamp = ancestors.last().map_or(0, |parent| parent.timestamp);
-                (timestamp > max_timestamp).then_some(Rejection::FutureTimestamp {
-                    height,
-                    timestamp,
-                    parent_timestamp,
-                })
+                let is_invalid = self.invalid_blocks.contains(&BlockId { height, hash });
+                is_invalid.then_some(Rejection::FailedExecution)
             };
             if rejection.is_some() {
                 return (records, rejection);
@@ -255,7 +277,9 @@ impl<S: Storage> Tree<S> {
         let spools = self.branches.range(LogId(1)..).map(|(_, spool)| spool);
         let is_winning = self.anchor.is_satisfied_by(new_tip.id.height, new_tip.work)
             && self.has_signed_node(new_tip)
-            && self.iter_tips().all(|tip| tip.work <= new_tip.work || !self.has_signed_node(tip));
+            && self.find_present(new_tip) == new_tip
+            && (self.iter_tips().map(|tip| self.find_present(tip)))
+                .all(|tip| tip.work <= new_tip.work || !self.has_signed_node(tip));
         !branch.is_truncated()
             && (is_winning
                 || spooled_count <= self.branch_quota

@@ -5,6 +5,7 @@
 //! only once that is anchored, so everything in it is safe to serve and to trust after a restart.
 
 mod extend;
+mod future;
 mod select;
 mod signed;
 
@@ -13,6 +14,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub(crate) use extend::Rejection;
+pub(crate) use future::{FutureHeader, FutureRival};
 pub(crate) use select::Selection;
 
 use crate::{
@@ -66,6 +68,7 @@ struct Branch {
     extended_version: u64,
     /// The branch won while its headers were discarded. It now only stands for their work.
     is_placeholder: bool,
+    future: Option<future::FutureSuffix>,
 }
 
 impl Branch {
@@ -80,6 +83,7 @@ impl Branch {
             checked_blocks: Vec::new(),
             extended_version: 0,
             is_placeholder: false,
+            future: None,
         }
     }
 

@@ -35,25 +35,37 @@ pub(super) struct SuffixCopy {
 }
 
 impl<S: Storage> Tree<S> {
-    fn is_anchored(&self, node: HeaderNode) -> bool {
+    pub(super) fn is_anchored(&self, node: HeaderNode) -> bool {
         self.anchor.is_satisfied_by(node.id.height, node.work) && self.has_signed_node(node)
     }
 
     /// The tip with the most work that satisfies the anchor. On a tie, the chain that follows the
     /// main log farthest wins, so that equal work causes neither a reorg nor a deep fork.
     pub(crate) fn find_best(&self) -> Option<HeaderNode> {
-        let anchored = self.branches.values().filter(|branch| self.is_anchored(branch.tip));
-        let rank = |branch: &&Branch| {
-            let fork_height = self.find_fork(branch.tip).id.height;
-            (branch.tip.work, fork_height, !branch.is_truncated(), Reverse(branch.tip.log))
-        };
-        anchored.max_by_key(rank).map(|branch| branch.tip)
+        let anchored = self.iter_present_tips().filter(|tip| self.is_anchored(*tip));
+        anchored.max_by_key(|&tip| {
+            (tip.work, self.find_fork(tip).id.height, self.is_stored(tip), Reverse(tip.log))
+        })
     }
 
-    /// The tip with the most work, anchored or not, that can be extended.
+    /// The last header of each branch that is not ahead of the clock.
+    fn iter_present_tips(&self) -> impl Iterator<Item = HeaderNode> {
+        self.branches.values().map(|branch| self.find_present(branch.tip))
+    }
+
+    /// The tip with the most work, anchored or not, without any headers ahead of the clock.
     pub(crate) fn find_leader(&self) -> HeaderNode {
+        self.select_leader(self.iter_tips().map(|tip| self.find_present(tip)))
+    }
+
+    /// The same with those headers. Most peers' next headers follow it.
+    pub(crate) fn find_front(&self) -> HeaderNode {
+        self.select_leader(self.iter_tips())
+    }
+
+    fn select_leader(&self, tips: impl Iterator<Item = HeaderNode>) -> HeaderNode {
         let rank = |tip: &HeaderNode| (self.is_anchored(*tip), tip.work, Reverse(tip.log));
-        self.iter_tips().max_by_key(rank).unwrap_or_else(|| self.get_main_tip())
+        tips.max_by_key(rank).unwrap_or_else(|| self.get_main_tip())
     }
 
     /// The tip whose chain belongs in the main log, and the height up to which it does.
@@ -61,11 +73,10 @@ impl<S: Storage> Tree<S> {
         if let Some(best) = self.find_best() {
             return (best, best.id.height);
         }
-        let reach = |branch: &Branch| self.anchor.find_checkpoint_height(branch.tip.id.height);
-        let rank =
-            |branch: &&Branch| (reach(branch), !branch.is_truncated(), Reverse(branch.tip.log));
-        let branch = self.branches.values().max_by_key(rank).expect("the main log always exists");
-        (branch.tip, reach(branch))
+        let reach = |tip: HeaderNode| self.anchor.find_checkpoint_height(tip.id.height);
+        let rank = |tip: &HeaderNode| (reach(*tip), self.is_stored(*tip), Reverse(tip.log));
+        let tip = self.iter_present_tips().max_by_key(rank).expect("the main log always exists");
+        (tip, reach(tip))
     }
 
     /// Takes one bounded step toward the winning chain. Never replaces `irreversible_height`.
@@ -172,7 +183,11 @@ impl<S: Storage> Tree<S> {
         let records = self.read_records(log, base.id.height + 1, count)?;
         self.storage.append_headers(base.log, &records)?;
         let last = HeaderNode::from_record(base.log, last_height, records.get(count - 1));
+        let moved_suffix = self.get_branch_mut(log).split_future_suffix(last);
         let parent = self.get_branch_mut(base.log);
+        if let Some(suffix) = moved_suffix.filter(|_| base.log != LogId::MAIN) {
+            parent.append_future_suffix(suffix);
+        }
         (parent.tip, parent.stored_height) = (last, last_height);
         parent.context.clear();
         self.get_branch_mut(log).base = last;
@@ -232,6 +247,7 @@ impl<S: Storage> Tree<S> {
         self.reset_pins(last, is_above);
         let branch = self.get_branch_mut(last.log);
         (branch.tip, branch.stored_height, branch.is_placeholder) = (last, last.id.height, false);
+        branch.future = branch.split_future_suffix(last);
         branch.context.clear();
         branch.samples.clear();
         branch.checked_blocks.clear();
@@ -289,6 +305,7 @@ impl<S: Storage> Tree<S> {
     fn reduce_branches(&mut self) -> Result<bool> {
         let mut needed_heights = BTreeMap::from([(LogId::MAIN, u64::MAX)]);
         let roots = self.pins.values().copied().chain([self.find_target().0]);
+        let roots = roots.chain(self.find_heaviest_future_tip());
         for node in roots.flat_map(|root| self.walk_path(root)) {
             let height = needed_heights.entry(node.log).or_default();
             *height = node.id.height.max(*height);

@@ -1,0 +1,168 @@
+//! Headers that are dated ahead of the clock.
+//!
+//! They are verified and linked like any other, but stay in spools, and fork choice sees a branch
+//! only up to the first of them. Their work has one effect: it counts against a lighter rival.
+
+use super::{Branch, HeaderNode, Result, Tree};
+use crate::{Ancestor, Storage};
+
+/// Headers that one pass examines of a branch that the clock is catching up with.
+const SCAN_COUNT: u64 = 4096;
+
+/// The first header of a chain that is dated ahead of the clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct FutureHeader {
+    pub(crate) height: u64,
+    pub(crate) timestamp: u64,
+    pub(crate) parent_timestamp: u64,
+}
+
+/// The end of a branch, from its first header that is dated ahead of the clock.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct FutureSuffix {
+    /// The last header below it. Its `log` may be outdated.
+    parent: HeaderNode,
+    parent_timestamp: u64,
+    /// The suffix is examined again once a header may have this timestamp.
+    timestamp: u64,
+    /// No header of the suffix is dated later.
+    max_timestamp: u64,
+}
+
+/// A chain that outweighs the best one only with its headers ahead of the clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct FutureRival {
+    /// The best chain may not be committed above this height.
+    pub(crate) fork_height: u64,
+    pub(crate) header: FutureHeader,
+}
+
+impl Branch {
+    /// Records the timestamps of `added`, which follow `parent`. With `is_future`, the first of them
+    /// is ahead of the clock.
+    pub(super) fn record_timestamps(
+        &mut self,
+        parent: HeaderNode,
+        parent_fields: Option<&Ancestor>,
+        added: &[Ancestor],
+        is_future: bool,
+    ) {
+        let (parent_timestamp, timestamp) =
+            (parent_fields.map_or(0, |it| it.timestamp), added[0].timestamp);
+        let new = FutureSuffix { parent, parent_timestamp, timestamp, max_timestamp: timestamp };
+        self.future = self.future.or(is_future.then_some(new));
+        if let Some(FutureSuffix { max_timestamp, .. }) = &mut self.future {
+            *max_timestamp = added.iter().map(|it| it.timestamp).fold(*max_timestamp, u64::max);
+        }
+    }
+
+    /// Continues this branch with `suffix`, which was moved here from a child.
+    pub(super) fn append_future_suffix(&mut self, suffix: FutureSuffix) {
+        let own = self.future.get_or_insert(suffix);
+        own.max_timestamp = own.max_timestamp.max(suffix.max_timestamp);
+    }
+
+    /// Returns the part of its future suffix that is not above `last`, and makes the rest start there.
+    pub(super) fn split_future_suffix(&mut self, last: HeaderNode) -> Option<FutureSuffix> {
+        let suffix = self.future.as_mut().filter(|it| it.parent.id.height < last.id.height)?;
+        Some(std::mem::replace(suffix, FutureSuffix { parent: last, timestamp: 0, ..*suffix }))
+    }
+}
+
+impl<S: Storage> Tree<S> {
+    /// Returns the latest timestamp that is not ahead of the clock reading `unix_seconds`.
+    pub(super) fn compute_max_timestamp(&self, unix_seconds: u64) -> u64 {
+        unix_seconds.saturating_add(self.chain.max_future_drift().as_secs())
+    }
+
+    /// Returns the lowest future suffix on the chain of `node`, and the header below it.
+    fn find_future_suffix(&self, node: HeaderNode) -> Option<(FutureSuffix, HeaderNode)> {
+        let find_suffix = |top: HeaderNode| {
+            let Branch { future, base, .. } = self.branches[&top.log];
+            let suffix = future.filter(|it| it.parent.id.height < top.id.height)?;
+            let parent = HeaderNode { log: top.log, ..suffix.parent };
+            Some((suffix, if parent.id == base.id { base } else { parent }))
+        };
+        self.walk_path(node).filter_map(find_suffix).last()
+    }
+
+    /// Returns `node`, or its highest ancestor that follows no header ahead of the clock.
+    pub(crate) fn find_present(&self, node: HeaderNode) -> HeaderNode {
+        self.find_future_suffix(node).map_or(node, |(_, parent)| parent)
+    }
+
+    /// Returns the first header ahead of the clock on the chain of `node`.
+    pub(crate) fn find_future_header(&self, node: HeaderNode) -> Option<FutureHeader> {
+        let (FutureSuffix { timestamp, parent_timestamp, .. }, parent) =
+            self.find_future_suffix(node)?;
+        Some(FutureHeader { height: parent.id.height + 1, timestamp, parent_timestamp })
+    }
+
+    /// Returns the anchored tip with the most work, if that has headers ahead of the clock.
+    pub(super) fn find_heaviest_future_tip(&self) -> Option<HeaderNode> {
+        self.branches.values().find(|branch| branch.future.is_some())?;
+        let best = self.find_best()?;
+        let tips = self.branches.values().map(|branch| branch.tip);
+        let heavier = tips.filter(|tip| tip.work > best.work && self.is_anchored(*tip));
+        heavier.max_by_key(|tip| (tip.work, self.find_common_ancestor(*tip, best).id.height))
+    }
+
+    /// Returns the heaviest chain, if it leaves the best chain below the tip of that.
+    pub(crate) fn find_future_rival(&self) -> Result<Option<FutureRival>> {
+        let Some((tip, best)) = self.find_heaviest_future_tip().zip(self.find_best()) else {
+            return Ok(None);
+        };
+        let mut fork_height = self.find_common_ancestor(tip, best).id.height;
+        // Discarded headers may equal those that the best chain received later.
+        let present = self.find_present(tip);
+        if !self.is_stored(present)
+            && self.read_ancestor(best, present.id.height)?.is_some_and(|it| it.id == present.id)
+        {
+            fork_height = present.id.height;
+        }
+        let header = self.find_future_header(tip).filter(|_| fork_height < best.id.height);
+        Ok(header.map(|header| FutureRival { fork_height, header }))
+    }
+
+    /// Gives fork choice the headers that are no longer ahead of the clock reading `unix_seconds`.
+    pub(crate) fn advance_clock(&mut self, unix_seconds: u64) -> Result<()> {
+        let max_timestamp = self.compute_max_timestamp(unix_seconds);
+        let suffixes = self.branches.values().filter_map(|it| Some((it.tip.log, it.future?)));
+        let due: Vec<_> = suffixes.filter(|(_, it)| it.timestamp <= max_timestamp).collect();
+        for (log, suffix) in due {
+            let suffix = self.shorten_suffix(&self.branches[&log], suffix, max_timestamp)?;
+            self.get_branch_mut(log).future = suffix;
+            self.version += 1;
+        }
+        Ok(())
+    }
+
+    /// Returns what remains of `suffix` without its leading headers up to `max_timestamp`.
+    fn shorten_suffix(
+        &self,
+        branch: &Branch,
+        mut suffix: FutureSuffix,
+        max_timestamp: u64,
+    ) -> Result<Option<FutureSuffix>> {
+        if suffix.max_timestamp <= max_timestamp {
+            return Ok(None);
+        }
+        let (log, first_height) = (branch.tip.log, suffix.parent.id.height + 1);
+        let count = (branch.stored_height + 1).saturating_sub(first_height).min(SCAN_COUNT);
+        if count == 0 {
+            // The timestamps of discarded headers are unknown, so they all wait for the latest.
+            suffix.timestamp = suffix.max_timestamp;
+            return Ok(branch.is_truncated().then_some(suffix));
+        }
+        let records = self.read_records(log, first_height, count as usize)?;
+        for (height, record) in (first_height..).zip(records.iter()) {
+            suffix.timestamp = self.chain.parse_header(record.header).timestamp;
+            if suffix.timestamp > max_timestamp {
+                break;
+            }
+            suffix.parent = HeaderNode::from_record(log, height, record);
+            suffix.parent_timestamp = suffix.timestamp;
+        }
+        Ok(Some(suffix))
+    }
+}
