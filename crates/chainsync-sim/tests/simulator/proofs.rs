@@ -169,15 +169,13 @@ fn locator_has_genesis_while_its_record_is_corrupt() {
     }
 }
 
+/// In these seeds, earlier designs voided the honest proof or stopped waiting for it.
 #[test]
-fn withdrawn_reply_ahead_of_a_proof_keeps_the_hold() {
-    for seed in [1_002_761, 1_004_266, 1_015_167, 1_031_747] {
-        cov_mark::check!(earlier_reply_delays_a_proof);
-        run_profile_seed(Profile::Forks, seed).unwrap();
+fn races_that_once_committed_a_fork_keep_the_hold() {
+    let withdrawn_replies = [1_002_761, 1_004_266, 1_015_167, 1_031_747];
+    let pace_estimates = [1_029_078, 3_004_470, 3_031_129];
+    let lost_headers = [2_007_050, 3_011_587, 3_031_506, 5_000_649];
+    for seed in [&withdrawn_replies[..], &pace_estimates, &lost_headers].concat() {
+        run_profile_seed(Profile::Forks, seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
     }
-}
-
-#[test]
-fn fork_at_the_end_of_the_first_bitcoin_reply_keeps_the_hold() {
-    run_profile_seed(Profile::Forks, 1_029_078).unwrap();
 }
