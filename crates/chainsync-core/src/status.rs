@@ -158,6 +158,12 @@ pub struct Counters {
     pub failed_requests: u64,
     /// Stored headers and bodies that were found corrupt and fetched again.
     pub repairs: u64,
+    /// Bytes that were charged to peers: unrequested, broken off or sent too late.
+    #[serde(default)]
+    pub wasted_bytes: u64,
+    /// Times that a peer was disconnected for unrequested input.
+    #[serde(default)]
+    pub floods: u64,
     /// Peers banned.
     pub bans: u64,
     /// Times that the selected chain lost blocks to a heavier or valid one.

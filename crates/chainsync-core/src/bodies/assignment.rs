@@ -314,7 +314,7 @@ impl<'a> Plan<'a> {
     fn has_credit(&self, pass: &Pass, id: PeerId) -> bool {
         let (now, (peer, source)) = (pass.now(), pass.get_peer(id));
         let link = &peer.link;
-        if peer.resume_at > now || source.is_backing_off(now) {
+        if peer.resume_at > now || peer.is_in_debt() || source.is_backing_off(now) {
             return false;
         }
         let max_count = peer.capabilities.get_max_request_count() - RESERVED_REQUEST_COUNT;

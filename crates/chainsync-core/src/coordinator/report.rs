@@ -177,7 +177,7 @@ impl<S: Storage> Coordinator<S> {
             invalid_blocks: self.tree.invalid_blocks.clone(),
             sites: self.bodies.get_sites_status(),
             signers: self.signatures.get_status(&self.tree),
-            counters: self.counters,
+            counters: self.connector.add_waste_totals(self.counters),
         }
     }
 

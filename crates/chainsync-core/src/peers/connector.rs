@@ -17,7 +17,7 @@ use super::waste::{Owner, WasteLedger};
 use crate::meter::Seconds;
 use crate::timeouts::{HANDSHAKE_DURATION, PROOF_DURATION};
 use crate::wire::ProtocolKind;
-use crate::{Action, Config, DisconnectCause, PeerId, PeerState, PeerStatus, WasteKind};
+use crate::{Action, Config, Counters, DisconnectCause, PeerId, PeerState, PeerStatus, WasteKind};
 
 const POLL_INTERVAL: Seconds = 0.1;
 /// Closed connections whose address is remembered, because verification may end after the close.
@@ -174,6 +174,11 @@ impl Connector {
         peers: &mut PeerTable,
     ) {
         self.waste.charge_waste(now, id, (kind, bytes as f64), peers);
+    }
+
+    /// Returns `counters` with the totals of all accounts.
+    pub(crate) fn add_waste_totals(&self, counters: Counters) -> Counters {
+        self.waste.add_totals(counters)
     }
 
     /// Updates a peer and its account from each other, after its handshake and before its removal.

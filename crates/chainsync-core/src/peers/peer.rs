@@ -80,7 +80,6 @@ impl Peer {
     }
 
     /// Whether it has wasted more replies than its share, and so may be asked only for the head run.
-    #[allow(dead_code, reason = "the body scheduler does not read it yet")]
     pub(crate) fn is_in_debt(&self) -> bool {
         self.is_in_debt
     }

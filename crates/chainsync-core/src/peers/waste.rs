@@ -18,7 +18,7 @@ use super::PeerTable;
 use super::link::Usage;
 use super::subnet::{identify_host, is_localhost};
 use crate::meter::{DecayingMaximum, Meter, Seconds};
-use crate::{Action, DisconnectCause, PeerId, WasteKind};
+use crate::{Action, Counters, DisconnectCause, PeerId, WasteKind};
 
 /// Bytes per second for each outbound peer, for each member, and for all other inbound peers.
 const OUTBOUND_ALLOWANCE: f64 = 2_000.0;
@@ -134,6 +134,8 @@ pub(super) struct WasteLedger {
     updated_at: Seconds,
     is_downloading: bool,
     head_sender: Option<PeerId>,
+    wasted_bytes: u64,
+    flood_count: u64,
 }
 
 impl WasteLedger {
@@ -146,7 +148,13 @@ impl WasteLedger {
             updated_at: now,
             is_downloading: true,
             head_sender: None,
+            wasted_bytes: 0,
+            flood_count: 0,
         }
+    }
+
+    pub(super) fn add_totals(&self, counters: Counters) -> Counters {
+        Counters { wasted_bytes: self.wasted_bytes, floods: self.flood_count, ..counters }
     }
 
     /// Whether `owner` may have a new connection. A starved node must not wait for the balance,
@@ -189,6 +197,7 @@ impl WasteLedger {
     ) {
         let Some(&(owner, _)) = self.connections.get(&id) else { return };
         let Some(account) = self.accounts.get_mut(&owner) else { return };
+        self.wasted_bytes += bytes as u64;
         let unpaid = (bytes - account.balance.max(0.0)).max(0.0);
         match kind {
             WasteKind::Requests if !self.is_downloading => {}
@@ -205,6 +214,8 @@ impl WasteLedger {
                 (account.balance, account.overdraft) = (account.balance.min(0.0) - cost, 0.0);
                 account.flood_count = (account.flood_count + 1).min(MAX_FLOOD_COUNT);
                 account.flooded_at = Some(now);
+                self.flood_count += 1;
+                tracing::debug!(?owner, "disconnected a peer that floods");
                 for (id, _) in self.connections.iter().filter(|(_, it)| it.0 == owner) {
                     peers.close(*id, DisconnectCause::closed("the peer floods the connection"));
                 }
@@ -220,7 +231,9 @@ impl WasteLedger {
             return;
         };
         account.is_member = peer.capabilities.is_member();
-        account.add_usage(peer.link.take_usage());
+        let usage = peer.link.take_usage();
+        self.wasted_bytes += usage.wasted_bytes as u64;
+        account.add_usage(usage);
         peer.set_in_debt(account.debt > 0.0);
         let is_paused = account.balance < 0.0;
         if std::mem::replace(was_paused, is_paused) != is_paused {

@@ -200,6 +200,12 @@ impl Metrics {
                 "Faults that made the node reopen its store.",
                 status.storage_faults,
             ),
+            (
+                "wasted_bytes",
+                "Bytes that peers sent unasked, broke off or sent too late.",
+                counters.wasted_bytes,
+            ),
+            ("floods", "Peers disconnected for unrequested input.", counters.floods),
             ("bans", "Peers banned.", counters.bans),
             ("reorgs", "Replacements of unconfirmed blocks.", counters.reorgs),
         ] {
