@@ -135,6 +135,8 @@ pub(crate) struct Bodies {
     distribution: Distribution,
     /// Heights that were reported lost and are not yet back in the window.
     lost_heights: BTreeSet<u64>,
+    /// Pruned bodies that a client waits for.
+    pruned_heights: Vec<u64>,
     refill_height: u64,
     scanned_at: Seconds,
 }
@@ -165,6 +167,7 @@ impl Bodies {
             head: HeadMonitor::default(),
             distribution: Distribution::new(config),
             lost_heights: BTreeSet::new(),
+            pruned_heights: Vec::new(),
             refill_height: 0,
             scanned_at: now,
         }
@@ -320,6 +323,7 @@ impl Bodies {
     ) -> bool {
         let transfers = &mut self.transfers;
         transfers.join_pieces(peers, run);
+        self.pruned_heights.retain(|height| !run.heights().contains(height));
         let slot = transfers.window.slots().get(&run.first_height.into());
         let Some(slot) = slot.filter(|slot| slot.run == run) else { return false };
         for attempt in slot.attempts.clone() {
@@ -335,6 +339,10 @@ impl Bodies {
         if has_capacity || is_needed {
             self.lost_heights.insert(height);
         }
+    }
+
+    pub(crate) fn set_pruned_heights(&mut self, heights: Vec<u64>) {
+        self.pruned_heights = heights;
     }
 
     /// Queues the `count` bodies from `first_height`, which are below the window's end and in no slot.
@@ -404,7 +412,15 @@ impl Bodies {
             }
             self.lost_heights.remove(&height);
         }
-        self.transfers.window.remove_unrequested_below(committer.get_lowest_body_height());
+        let lowest_height = committer.get_lowest_body_height();
+        self.pruned_heights.retain(|height| *height < lowest_height);
+        for height in self.pruned_heights.clone() {
+            if !self.window().is_missing(height) {
+                self.queue_missing(context.log, height, 1)?;
+            }
+        }
+        let needed_height = self.pruned_heights.iter().copied().min().unwrap_or(lowest_height);
+        self.transfers.window.remove_unrequested_below(needed_height);
         for _ in 0..FILL_STEP_COUNT {
             let (window, Some(heights)) = (self.window(), committer.find_unqueued_heights()) else {
                 break;

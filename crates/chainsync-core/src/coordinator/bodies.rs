@@ -101,6 +101,23 @@ impl<S: Storage> Coordinator<S> {
         self.memory.get_share(crate::MemoryClass::PartialBody).used()
     }
 
+    /// Fetches the pruned bodies at `heights` for a client, instead of those of the last call. The
+    /// driver passes each reply to [`Coordinator::handle_pruned_bodies`].
+    pub fn fetch_pruned_bodies(&mut self, heights: Vec<u64>) {
+        self.has_pending_work = true;
+        self.bodies.set_pruned_heights(heights);
+    }
+
+    /// Ends the request for `length` bytes of verified bodies that the store has pruned. Returns
+    /// `false` if it needs them again, and the driver must write them.
+    pub fn handle_pruned_bodies(&mut self, run: Run, length: usize) -> bool {
+        let is_pruned = run.last.height < self.commit.get_lowest_body_height();
+        if is_pruned {
+            self.bodies.handle_written(&mut self.peers, run, length);
+        }
+        is_pruned
+    }
+
     /// Reports that `length` bytes of verified bodies are written. If this returns `true`, the
     /// driver must add them to the store's index before any other call; otherwise they are a
     /// duplicate or no longer on the main chain, and it drops them.
