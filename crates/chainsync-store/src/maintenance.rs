@@ -13,7 +13,8 @@ use crate::store::Shared;
 const FLUSH_INTERVAL: Duration = Duration::from_millis(500);
 /// Published entries that trigger a flush, which bounds their memory to a few megabytes.
 pub(crate) const MAX_PENDING_ENTRIES: usize = 65_536;
-/// After each such interval, the store keeps as many spare segments as it filled in the interval.
+/// After each such interval, the store keeps as many spare segments as it filled in the interval,
+/// and tolerates as much unused space in the others.
 const SPARE_TRIM_INTERVAL: Duration = Duration::from_secs(2);
 /// Spare segments that an idle store keeps.
 const MIN_SPARE_COUNT: usize = 4;
@@ -54,13 +55,14 @@ impl Drop for Maintenance {
 fn run_loop(shared: &Shared, wake_ups: &Receiver<()>) -> io::Result<()> {
     let mut deadline = Instant::now() + FLUSH_INTERVAL;
     let (mut trimmed_at, mut end_number) = (Instant::now(), shared.segments.get_numbers().end);
+    let mut filled_count = u32::MAX;
     loop {
-        shared.prune()?;
+        shared.prune(filled_count)?;
         if trimmed_at.elapsed() >= SPARE_TRIM_INTERVAL {
             let previous_end_number = end_number;
             (trimmed_at, end_number) = (Instant::now(), shared.segments.get_numbers().end);
-            let filled_count = (end_number - previous_end_number) as usize;
-            shared.segments.trim_spares(filled_count.max(MIN_SPARE_COUNT))?;
+            filled_count = end_number - previous_end_number;
+            shared.segments.trim_spares(MIN_SPARE_COUNT.max(filled_count as usize))?;
         }
         if wake_ups.recv_deadline(deadline) == Err(RecvTimeoutError::Disconnected) {
             return Ok(());

@@ -15,7 +15,7 @@ use chainsync_core::Run;
 use parking_lot::Mutex;
 
 use self::pruning::SealedSegments;
-pub(crate) use self::pruning::{Pass, Pruner};
+pub(crate) use self::pruning::{Limits, Pass, Pruner};
 use crate::checksum::{verify_checksum, write_checksum};
 use crate::directory::{Directory, Handle};
 use crate::error::allow_missing;

@@ -19,7 +19,7 @@ use crate::error::build_input_error;
 use crate::fs::DirectoryLock;
 use crate::headers::Headers;
 use crate::maintenance::{MAX_PENDING_ENTRIES, Maintenance};
-use crate::segments::{DATA_OFFSET, MAX_RUN_LENGTH, Pass, Pruner, RunData, Segments};
+use crate::segments::{DATA_OFFSET, Limits, MAX_RUN_LENGTH, Pass, Pruner, RunData, Segments};
 use crate::write_gate::WriteGate;
 use crate::{
     ALIGNMENT, AlignedBuffer, BodyChecksum, BodyLocation, Extent, Genesis, OpenError, Options,
@@ -252,7 +252,7 @@ impl Store {
     /// Frees the space of the bodies below the durable record's lowest, and of deleted spools.
     /// Needed only without [`Options::background_maintenance`].
     pub fn prune(&self) -> io::Result<()> {
-        self.shared.prune()
+        self.shared.prune(u32::MAX)
     }
 
     fn wake_maintenance(&self) {
@@ -421,7 +421,8 @@ impl Shared {
         self.headers.trim_main()
     }
 
-    pub(crate) fn prune(&self) -> io::Result<()> {
+    /// See [`Limits`] for `unused_segment_count`.
+    pub(crate) fn prune(&self, unused_segment_count: u32) -> io::Result<()> {
         self.headers.close_deleted_spools();
         self.poison.check()?;
         let mut pruner = self.pruner.lock();
@@ -431,8 +432,10 @@ impl Shared {
             self.poison.check()
         };
         let pass = Pass { segments: &self.segments, index: &self.index, state, wait_for_commit };
+        let limits =
+            Limits { staging_quota: self.staging_quota.load(Relaxed), unused_segment_count };
         // The record's last segment may be the tail.
-        pruner.prune(&pass, numbers.end.saturating_sub(1), self.staging_quota.load(Relaxed))
+        pruner.prune(&pass, numbers.end.saturating_sub(1), limits)
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Bodies are written in order of arrival, so one distant body can keep any segment for long. Each
 //! segment is therefore retired by its own seal, whatever its number. If the segments that remain
-//! exceed the retained bodies plus the staging quota, holes replace their unused pages.
+//! exceed their [`Limits`], holes replace their unused pages.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -74,13 +74,31 @@ impl SealedSegments {
     }
 }
 
+/// Bounds on the space that the segments take.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Limits {
+    /// Most bytes beyond the committed bodies that are not pruned.
+    pub(crate) staging_quota: u64,
+    /// Most segments beyond all bodies that are not pruned. Holes cost more than the reuse of a
+    /// whole segment, so a fast sync needs enough for the segments that are about to be retired.
+    pub(crate) unused_segment_count: u32,
+}
+
 /// The state between two passes. Its lock serializes them.
 #[derive(Debug, Default)]
 pub(crate) struct Pruner {
-    /// The size of the committed bodies that were not pruned at the last search of the index.
-    retained_bytes: u64,
+    /// The result of the last search of the index.
+    totals: Totals,
     /// The next segment's number at that search. Disk use grows only with it.
     searched_number: u32,
+}
+
+/// The sizes of the pages that hold bodies which are not pruned.
+#[derive(Clone, Copy, Debug, Default)]
+struct Totals {
+    used_bytes: u64,
+    /// The part of `used_bytes` that holds committed bodies.
+    committed_bytes: u64,
 }
 
 /// What one pass reads.
@@ -100,7 +118,7 @@ impl Pruner {
         &mut self,
         pass: &Pass<'_>,
         end_number: u32,
-        staging_quota: u64,
+        limits: Limits,
     ) -> io::Result<()> {
         if pass.state.get_lowest_body_height() <= 1 {
             return Ok(());
@@ -109,30 +127,32 @@ impl Pruner {
         pass.read_seals(end_number)?;
         let next_number = pass.segments.next_number.load(SeqCst);
         let allocated_bytes = pass.count_allocated_bytes(next_number);
-        let slack_bytes = SLACK_SEGMENT_COUNT * u64::from(pass.segments.segment_length);
-        let count_excess_bytes = |retained_bytes: u64| {
+        let segment_length = u64::from(pass.segments.segment_length);
+        let count_excess_bytes = |totals: Totals| {
+            let unused_bytes = u64::from(limits.unused_segment_count) * segment_length;
+            let limit = totals.committed_bytes.saturating_add(limits.staging_quota);
             allocated_bytes
-                .saturating_sub(staging_quota.saturating_add(retained_bytes + slack_bytes))
+                .saturating_sub(limit.min(totals.used_bytes.saturating_add(unused_bytes)))
         };
-        if count_excess_bytes(self.retained_bytes) == 0 || self.searched_number == next_number {
+        let slack_bytes = SLACK_SEGMENT_COUNT * segment_length;
+        if count_excess_bytes(self.totals) <= slack_bytes || self.searched_number == next_number {
             return Ok(());
         }
         // Only these segments can get no further index entry.
         let mut numbers: Vec<_> = pass.segments.sealed.lock().segments.keys().copied().collect();
         numbers.retain(|number| !pass.segments.is_referenced(*number));
-        let usage = pass.find_used_pages()?;
-        (self.retained_bytes, self.searched_number) = (usage.committed_bytes, next_number);
-        pass.punch_holes(&numbers, &usage, count_excess_bytes(self.retained_bytes))
+        let (used_pages, totals) = pass.find_used_pages()?;
+        (self.totals, self.searched_number) = (totals, next_number);
+        // The slack is freed too, so that the next search is several segments away.
+        match count_excess_bytes(totals) {
+            bytes if bytes > slack_bytes => pass.punch_holes(&numbers, &used_pages, bytes),
+            _ => Ok(()),
+        }
     }
 }
 
-/// The pages that hold bodies which are not pruned.
-#[derive(Debug, Default)]
-struct Usage {
-    offsets_by_segment: BTreeMap<u32, RangeSet<u64>>,
-    /// The part that holds committed bodies.
-    committed_bytes: u64,
-}
+/// Page-aligned offsets, by segment.
+type Pages = BTreeMap<u32, RangeSet<u64>>;
 
 impl Pass<'_> {
     fn retire_segments(&self) -> io::Result<()> {
@@ -212,8 +232,8 @@ impl Pass<'_> {
         sealed_bytes.sum::<u64>() + unsealed_count * u64::from(self.segments.segment_length)
     }
 
-    fn find_used_pages(&self) -> io::Result<Usage> {
-        let (mut usage, mut committed) = (Usage::default(), BTreeMap::<_, RangeSet<u64>>::new());
+    fn find_used_pages(&self) -> io::Result<(Pages, Totals)> {
+        let (mut used, mut committed) = (Pages::new(), Pages::new());
         self.index.visit_entries(self.state.get_lowest_body_height(), |height, location| {
             let (offset, page_length) = (u64::from(location.offset), ALIGNMENT as u64);
             let end = (offset + u64::from(location.length)).next_multiple_of(page_length);
@@ -224,16 +244,22 @@ impl Pass<'_> {
             if height <= self.state.committed.height && self.state.holds_body(height) {
                 committed.entry(location.segment).or_default().insert(pages.clone());
             }
-            usage.offsets_by_segment.entry(location.segment).or_default().insert(pages);
+            used.entry(location.segment).or_default().insert(pages);
         })?;
-        usage.committed_bytes = committed.values().map(|pages| count_bytes(pages.iter())).sum();
-        (self.wait_for_commit)().map(|()| usage)
+        let [used_bytes, committed_bytes] =
+            [&used, &committed].map(|pages| count_bytes(pages.values().flat_map(RangeSet::iter)));
+        (self.wait_for_commit)().map(|()| (used, Totals { used_bytes, committed_bytes }))
     }
 
     /// Frees `excess_bytes` in the fewest of the segments `numbers`, or as much as is unused.
-    fn punch_holes(&self, numbers: &[u32], usage: &Usage, mut excess_bytes: u64) -> io::Result<()> {
+    fn punch_holes(
+        &self,
+        numbers: &[u32],
+        used_pages: &Pages,
+        mut excess_bytes: u64,
+    ) -> io::Result<()> {
         let list_unused_ranges = |number: &u32| {
-            let used = usage.offsets_by_segment.get(number);
+            let used = used_pages.get(number);
             (*number, self.segments.sealed.lock().segments[number].list_unused_ranges(used))
         };
         let mut candidates: Vec<_> = numbers.iter().map(list_unused_ranges).collect();

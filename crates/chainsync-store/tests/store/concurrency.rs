@@ -93,7 +93,7 @@ fn readers_see_one_branch_during_truncations() {
     });
 }
 
-fn wait_until(condition: impl Fn() -> bool) {
+pub(crate) fn wait_until(condition: impl Fn() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(60);
     while !condition() {
         assert!(Instant::now() < deadline, "condition is still false after 60 s");

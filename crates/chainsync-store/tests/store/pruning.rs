@@ -10,6 +10,7 @@ use chainsync_store::{AlignedBuffer, Options, ReadPlan, Store};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use crate::concurrency::wait_until;
 use crate::fixtures::{Disk, TestChain, build_genesis, derive_body};
 
 const SEGMENT_LENGTH: u64 = 32 * 4096;
@@ -63,7 +64,23 @@ fn read_that_overlaps_a_hole_reports_loss() {
 
 fn count_allocated_bytes(directory: &Path) -> u64 {
     let entries = directory.join("segments").read_dir().unwrap();
-    entries.map(|entry| entry.unwrap().metadata().unwrap().blocks() * 512).sum()
+    entries.filter_map(|entry| Some(entry.unwrap().metadata().ok()?.blocks() * 512)).sum()
+}
+
+#[test]
+fn background_thread_frees_unused_pages_below_the_staging_quota() {
+    let (directory, chain) = (tempfile::tempdir().unwrap(), TestChain::generate(0, 1100));
+    let options = Options { segment_length: SEGMENT_LENGTH as u32, ..Options::default() };
+    let (mut store, _) = Store::open(directory.path(), &build_genesis(), &options).unwrap();
+    store.append_headers(LogId::MAIN, &chain.get_records(1..1101)).unwrap();
+    for index in 0..100 {
+        let heights = (10 * index + 1..=10 * index + 10).chain([1001 + index]);
+        heights.for_each(|height| chain.store_run(&store, height..=height));
+    }
+    assert!(count_allocated_bytes(directory.path()) > 25 * SEGMENT_LENGTH);
+    store.commit(&chain.build_state(1000, 1000)).unwrap();
+    wait_until(|| count_allocated_bytes(directory.path()) < 10 * SEGMENT_LENGTH);
+    assert!((1000..=1100).all(|height| chain.has_intact_body(&store, height)));
 }
 
 /// Slow peers scatter distant bodies over every segment. Now and then the executor pauses until the
