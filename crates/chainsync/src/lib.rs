@@ -52,8 +52,9 @@ mod write_queue;
 
 pub use chainsync_core::{
     Ancestor, Anchor, BlockHash, BlockId, BlockSignature, BodyError, Bottleneck, Chain, Config,
-    Counters, FleetKeys, HeaderError, HeaderFields, PeerState, PeerStatus, Policy, PublicKey,
-    RequestId, SigningKey, SiteMap, StallReason, Status, SyncState, Work, pieces::PieceRange, wire,
+    Counters, FleetKey, FleetKeys, HeaderError, HeaderFields, PeerState, PeerStatus, Policy,
+    PublicKey, RequestId, SigningKey, SiteMap, StallReason, Status, SyncState, Work,
+    pieces::PieceRange, wire,
 };
 pub use chainsync_wire::NativeProtocol;
 pub use compression::COMPRESSION_LEVEL;

@@ -62,6 +62,8 @@ pub struct Context {
     pub uplink: Arc<Uplink>,
     /// The bodies that are arriving in pieces.
     pub assemblies: Arc<AssemblyIndex>,
+    /// The keys that new connections prove. A change ends the connections that it affects.
+    pub fleet_keys: parking_lot::Mutex<crate::FleetKeys>,
 }
 
 impl Context {
@@ -74,6 +76,7 @@ impl Context {
             memory,
             unallocated: Budget::new(usize::MAX),
             assemblies: Arc::default(),
+            fleet_keys: Default::default(),
             uplink,
         }
     }
@@ -356,6 +359,9 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
 
     /// Counts one [`TICK_INTERVAL`]: sends a ping or times out.
     pub fn handle_tick(&mut self) -> ConnectionResult {
+        if self.codec.needs_new_handshake(*self.context.fleet_keys.lock()) {
+            return Err(DisconnectCause::closed("closed to apply the new fleet_key_file"));
+        }
         if self.is_input_paused() && self.is_ready() {
             return Ok(());
         }

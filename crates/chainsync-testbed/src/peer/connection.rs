@@ -10,7 +10,6 @@ use std::time::{Duration, SystemTime};
 
 use bytes::{Buf, Bytes, BytesMut};
 use chainsync::{SubflowListener, SubflowSender};
-use chainsync_core::FleetKeys;
 use chainsync_core::connection::TICK_INTERVAL;
 use chainsync_core::wire::{Codec, Decoded, Hello, Message};
 use tokio::net::TcpStream;
@@ -89,7 +88,7 @@ pub(super) async fn serve_connection(link: &Link, stream: TcpStream, is_outbound
         is_outbound,
         unix_seconds: unix_time.as_secs(),
         claim: session.get_claim(),
-        fleet_keys: FleetKeys::default(),
+        fleet_keys: link.peer.script().get_fleet_keys(),
     };
     let mut codec_output = Vec::new();
     let mut connection = Connection {

@@ -65,6 +65,7 @@ impl Components {
             (Clocks { started_at: Instant::now() }, Budget::new(node.memory_budget));
         let connection_bytes = node.compute_connection_bytes();
         let context = Context::new(node.chain.clone(), budget.clone(), node.upload_limit);
+        *context.fleet_keys.lock() = node.fleet_keys;
         let reader = Arc::new(BlockReader {
             chain: node.chain.clone(),
             memory: context.memory.clone(),

@@ -84,7 +84,7 @@ impl ConnectionTask {
             is_outbound,
             unix_seconds: now.unix_seconds,
             claim,
-            fleet_keys: Default::default(),
+            fleet_keys: *context.connections.fleet_keys.lock(),
         };
         let (shared, protocol) = (context.connections.clone(), &*service.protocol);
         let (load_sender, load_receiver) = mpsc::unbounded_channel();
