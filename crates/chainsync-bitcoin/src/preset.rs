@@ -31,6 +31,8 @@ pub struct Preset {
     min_chain_work: u128,
     /// A height and a hash on each line.
     checkpoints: &'static str,
+    /// Heights, each with the approximate gigabytes of blocks up to it. Only the ETA uses them.
+    total_gigabytes: &'static [(u64, u64)],
     pub(crate) block_interval: Duration,
     pub(crate) confirmation_depth: u64,
     pub(crate) max_anchor_age: Option<Duration>,
@@ -63,6 +65,17 @@ impl Preset {
         ],
         min_chain_work: 0x1_5bec_1c94_e9c1_b158_4f88_6900,
         checkpoints: include_str!("../checkpoints/bitcoin.txt"),
+        total_gigabytes: &[
+            (160_000, 1),
+            (200_000, 3),
+            (300_000, 19),
+            (400_000, 60),
+            (500_000, 150),
+            (600_000, 245),
+            (700_000, 365),
+            (800_000, 500),
+            (900_000, 665),
+        ],
         block_interval: Duration::from_secs(600),
         confirmation_depth: 288,
         // A year from a release whose last checkpoint is two months old.
@@ -85,6 +98,7 @@ impl Preset {
         dns_seeds: &["seed.testnet4.bitcoin.sprovoost.nl", "seed.testnet4.wiz.biz"],
         min_chain_work: 0x0e34_6a55_8455_ade8_eca9,
         checkpoints: include_str!("../checkpoints/bitcoin-testnet4.txt"),
+        total_gigabytes: &[],
         confirmation_depth: 100,
         max_anchor_age: None,
         has_steady_work_rate: false,
@@ -104,6 +118,7 @@ impl Preset {
         dns_seeds: &[],
         min_chain_work: 0,
         checkpoints: "",
+        total_gigabytes: &[],
         confirmation_depth: 100,
         max_anchor_age: None,
         magic: Magic::REGTEST,
@@ -148,6 +163,9 @@ impl Preset {
         Anchor {
             min_chain_work: Work::from(self.min_chain_work),
             checkpoints: self.checkpoints.lines().map(parse_checkpoint).collect(),
+            total_bytes: (self.total_gigabytes.iter())
+                .map(|(height, total)| (*height, total * 1_000_000_000))
+                .collect(),
             ..Anchor::default()
         }
     }

@@ -32,14 +32,14 @@ pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, TomlFileErr
     })
 }
 
-/// Describes an error in a line that may hold a password, which the parser's message would quote.
+/// Describes an error in a line that may hold a secret, which the parser's message would quote.
 fn describe_without_source(error: &toml::de::Error, text: &str) -> Option<String> {
     let line_index = text.get(..error.span()?.start)?.matches('\n').count();
     let lines: Vec<_> = text.lines().take(line_index + 1).map(str::to_lowercase).collect();
     let table_header = lines.iter().rfind(|line| line.trim_start().starts_with('['));
     let mut context = lines.last().into_iter().chain(table_header);
     context
-        .any(|line| ["full_node", "rpc", "passw"].iter().any(|word| line.contains(word)))
+        .any(|line| ["full_node", "rpc", "passw", "secret"].iter().any(|word| line.contains(word)))
         .then(|| format!("TOML parse error at line {}: {}\n", line_index + 1, error.message()))
 }
 

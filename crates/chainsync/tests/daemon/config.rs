@@ -45,6 +45,7 @@ fn public_preset_ships_an_anchor_and_seeds() {
     expect_success(create_command(&["init", "--chain", "Bitcoin", "--config"]).arg(&path));
     let settings = Settings::load(&path, [], &Default::default()).unwrap();
     assert!(!settings.anchor.is_empty() && !settings.dns_seeds().is_empty());
+    assert!(settings.anchor.total_bytes[&400_000] < settings.anchor.total_bytes[&800_000] / 5);
     assert!(settings.file.listen_address.is_some() && settings.file.retain_blocks.is_none());
     let variables = [("CHAINSYNC_PEERS".into(), "a:1".into())];
     assert!(Settings::load(&path, variables, &Default::default()).unwrap().dns_seeds().is_empty());

@@ -37,6 +37,8 @@ fn secret_key_is_refused_as_a_signer_and_never_shown() {
         assert_contains(&output, &["secret key"]);
         assert!(!output.contains(digits), "{output}");
     }
+    let line = "init --chain bitcoin --anchor-file signer.key";
+    assert!(!expect_failure(&mut build_command(&directory, line)).contains(digits));
     assert!(!directory.path().join("chainsync.toml").exists());
 }
 
