@@ -1,5 +1,6 @@
 //! Runs a testbed scenario on the virtual clock.
 
+mod phases;
 mod report;
 mod setup;
 
@@ -14,6 +15,8 @@ use chainsync_testbed::scenario::{
     Action, Conditions, Host, Outcome, Plan, Scenario, Step, Timeline,
 };
 
+use self::phases::MILESTONE_FRACTIONS;
+pub use self::phases::Phases;
 pub use self::report::Report;
 pub use self::setup::create_setup;
 use self::setup::{convert_execution_rate, convert_link_rate};
@@ -47,6 +50,7 @@ pub fn run_scenario(scenario: Scenario, step: Duration) -> anyhow::Result<Report
         steps: Vec::new(),
         finish_times: vec![None; plan.peer_lists.len()],
         link_samples: vec![Vec::new(); plan.peer_lists.len()],
+        milestone_times: vec![Vec::new(); plan.peer_lists.len()],
     };
     let result = run.run_to_outcome().and_then(|outcome| run.check_links().map(|()| outcome));
     Ok(run.build_report(result))
@@ -70,6 +74,8 @@ struct Run<'a> {
     finish_times: Vec<Option<Duration>>,
     /// For each node.
     link_samples: Vec<Vec<LinkSample>>,
+    /// When each node first committed each of [`MILESTONE_FRACTIONS`], in seconds.
+    milestone_times: Vec<Vec<f64>>,
 }
 
 impl Run<'_> {
@@ -165,8 +171,13 @@ impl Run<'_> {
             (self.compute_final_height(), self.compute_target_height(reorg_count, now));
         let honest_tip = self.tree.compute_tip_height(reorg_count, now);
         let expects_tip = self.plan.scenario.expect == Outcome::Tip;
+        let branch = self.tree.honest_branches().last().expect("the initial branch always exists");
+        let count_bytes = |height: u64| branch.get_total_body_bytes(height.min(final_height)) as f64;
         for (index, node) in self.world.nodes_mut().iter_mut().enumerate() {
-            let height = node.get_committed().height;
+            let (height, times) = (node.get_committed().height, &mut self.milestone_times[index]);
+            let fraction = count_bytes(height) / count_bytes(final_height);
+            let count = MILESTONE_FRACTIONS.partition_point(|it| *it <= fraction);
+            times.resize(count.max(times.len()), now.as_secs_f64());
             self.finish_times[index] =
                 (height >= final_height).then(|| node.metrics().last_commit_at);
             let is_due = expects_tip
@@ -262,6 +273,9 @@ impl Run<'_> {
         let (limit_seconds, efficiency) = score(|it| it.limit);
         let (tight_limit_seconds, tight_efficiency) = score(|it| it.tight_limit);
         let finish_seconds = Percentiles::compute(finishes.iter().map(|it| it.seconds));
+        let milestones = finishes.iter().zip(&self.milestone_times).filter_map(|(finish, times)| {
+            Some((finish.limit, times.as_slice().try_into().ok()?, finish.seconds))
+        });
         Report {
             outcome,
             violation: result.err().map(|violation| violation.to_string()),
@@ -283,6 +297,7 @@ impl Run<'_> {
             cross_site_copies: self.world.find_max_imported_bytes() / chain_bytes,
             finish_ratios: Percentiles::compute(finishes.iter().map(|it| it.seconds / it.limit)),
             finish_seconds,
+            phases: Phases::compute(&milestones.collect::<Vec<_>>()),
             peak_buffered_bytes: metrics().map(|it| it.peak_buffered_bytes).max().unwrap_or(0),
             committed_height: nodes.iter().map(|it| it.get_committed().height).min().unwrap_or(0),
             stall_reason: stall_reason.map(ToString::to_string),
