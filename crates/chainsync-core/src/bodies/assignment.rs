@@ -236,7 +236,9 @@ impl<'a> Plan<'a> {
         is_probe: bool,
     ) -> Result<Option<Bottleneck>> {
         let id = self.offers[index].peer;
-        if !self.has_credit(pass, id) {
+        let has_work = self.distribution.is_assignable(id)
+            || pass.window().iter_background(0).next().is_some();
+        if !has_work || !self.has_credit(pass, id) {
             return Ok(None);
         }
         let is_counted = is_sending(pass, id) && !self.is_ending(pass, id);
@@ -343,7 +345,9 @@ impl<'a> Plan<'a> {
     }
 
     fn may_request(&self, pass: &Pass, offer: &Offer, slot: &Slot) -> bool {
-        is_useful(pass, offer, slot) && self.distribution.is_eligible(offer.peer)
+        self.distribution.is_assignable(offer.peer)
+            && self.distribution.is_eligible(offer.peer, slot)
+            && is_useful(pass, offer, slot)
     }
 
     /// Returns the run for the peer of the offer at `index`.

@@ -155,7 +155,7 @@ pub(super) fn duplicate_late_runs(
             deadline.is_worth_duplicating(&best, offer)
                 && pass.get_peer(offer.peer).0.link.estimate_start(pass.now()) < HEDGE_HORIZON
                 && pass.is_available(offer.peer, slot)
-                && distribution.is_eligible(offer.peer)
+                && distribution.is_eligible(offer.peer, slot)
         });
         if let Some(offer) = useful.min_by(|a, b| compute_arrival(a).total_cmp(&compute_arrival(b)))
         {

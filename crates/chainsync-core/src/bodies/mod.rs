@@ -7,6 +7,7 @@ mod head;
 mod hedge;
 mod pass;
 mod pieces;
+mod ranked;
 mod source;
 mod trim;
 mod window;
@@ -16,10 +17,11 @@ use std::sync::Arc;
 
 use self::assignment::Assigner;
 use self::congestion::CongestionController;
-use self::distribution::Distribution;
+use self::distribution::{Distribution, Lane};
 use self::head::{HeadMonitor, collect_progress};
 use self::hedge::duplicate_late_runs;
 use self::pass::{Pass, Transfers, describe_blocks, read_blocks};
+use self::ranked::assign_ranked_runs;
 pub(crate) use self::source::DeliveryRecord;
 use self::source::Source;
 use self::trim::Trimmer;
@@ -33,7 +35,7 @@ use crate::tree::{Result, Tree};
 use crate::wire::{MAX_PIPELINED_REQUESTS, MAX_RUN_COUNT, Message, PayloadKind};
 use crate::{
     Bottleneck, Chain, Config, Counters, HeaderRecords, Memory, PeerId, Policy, RequestId, Run,
-    SitesStatus, Storage,
+    SiteMap, SitesStatus, Storage,
 };
 
 /// Headers read in one step of filling the window, and the most steps in one pass.
@@ -374,8 +376,18 @@ impl Bodies {
         self.distribution.get_relay_height()
     }
 
+    /// The part of a wait for a commit that is left to the fleet, if this node relies on one.
+    pub(crate) fn get_search_grace_time(&self, now: Seconds) -> Option<Seconds> {
+        self.distribution.get_search_grace_time(now)
+    }
+
     pub(crate) fn is_fed_by_relays(&self, now: Seconds) -> bool {
-        self.distribution.is_fed_by_relays(now)
+        self.get_search_grace_time(now).is_some()
+    }
+
+    #[allow(dead_code)]
+    pub(crate) fn set_sites(&mut self, sites: SiteMap) {
+        self.distribution.set_sites(sites);
     }
 
     pub(crate) fn get_sites_status(&self) -> SitesStatus {
@@ -514,8 +526,12 @@ impl Bodies {
                 duplicate_late_runs(pass, &self.distribution, &self.head)?;
             }
         }
-        self.distribution.assign_relays(pass)?;
-        if !self.distribution.is_active() || pass.window().iter_background(0).next().is_some() {
+        for lane in [Lane::Import, Lane::Site] {
+            assign_ranked_runs(pass, &mut self.distribution, lane)?;
+        }
+        if self.distribution.has_assignable_peer()
+            || pass.window().iter_background(0).next().is_some()
+        {
             self.assigner.assign_runs(pass, &self.distribution)?;
         }
         Ok(reconnects)

@@ -172,7 +172,8 @@ impl Run<'_> {
         let honest_tip = self.tree.compute_tip_height(reorg_count, now);
         let expects_tip = self.plan.scenario.expect == Outcome::Tip;
         let branch = self.tree.honest_branches().last().expect("the initial branch always exists");
-        let count_bytes = |height: u64| branch.get_total_body_bytes(height.min(final_height)) as f64;
+        let count_bytes =
+            |height: u64| branch.get_total_body_bytes(height.min(final_height)) as f64;
         for (index, node) in self.world.nodes_mut().iter_mut().enumerate() {
             let (height, times) = (node.get_committed().height, &mut self.milestone_times[index]);
             let fraction = count_bytes(height) / count_bytes(final_height);
@@ -273,9 +274,10 @@ impl Run<'_> {
         let (limit_seconds, efficiency) = score(|it| it.limit);
         let (tight_limit_seconds, tight_efficiency) = score(|it| it.tight_limit);
         let finish_seconds = Percentiles::compute(finishes.iter().map(|it| it.seconds));
-        let milestones = finishes.iter().zip(&self.milestone_times).filter_map(|(finish, times)| {
-            Some((finish.limit, times.as_slice().try_into().ok()?, finish.seconds))
-        });
+        let milestones =
+            finishes.iter().zip(&self.milestone_times).filter_map(|(finish, times)| {
+                Some((finish.limit, times.as_slice().try_into().ok()?, finish.seconds))
+            });
         Report {
             outcome,
             violation: result.err().map(|violation| violation.to_string()),

@@ -41,11 +41,30 @@ fn each_site_imports_about_one_copy_by_config_or_by_round_trips() {
 }
 
 #[test]
+fn peers_that_pose_as_members_do_not_slow_a_lone_node() {
+    for has_fleet_key in [false, true] {
+        let text = format!(
+            "peers = [
+                {{ behavior = 'honest', count = 8, bandwidth = '3MB/s', latency = ['20ms', '150ms'] }},
+                {{ behavior = 'fake-member', count = 4, bandwidth = '6MB/s', latency = '5ms', \
+                   honest_until = '5s', forged_importer_count = 16, has_fleet_key = {has_fleet_key} }},
+            ]
+            timeout = '100s'
+            chain = {{ blocks = 850, body_size = {{ distribution = 'lognormal', mean = '1MB' }} }}
+            node = {{ downlink = '12MB/s' }}"
+        );
+        let scenario = toml::from_str(&text).unwrap();
+        let report = run_scenario(scenario, Duration::from_millis(5)).unwrap();
+        assert!(report.efficiency > 0.97, "has_fleet_key = {has_fleet_key}: {report}");
+    }
+}
+
+#[test]
 fn honest_nodes_take_over_from_false_importers() {
     for (node_count, forged_count) in [(6, 0), (6, 16), (1, 16)] {
         let liars = format!(
             "{{ behavior = 'fake-member', count = 3, forged_importer_count = {forged_count}, \
-             bandwidth = '100kB/s' }}"
+             has_fleet_key = true, bandwidth = '100kB/s' }}"
         );
         // Without a takeover, each of their stripes waits for the 6 s hedge of the head run.
         let report = run_fleet("native", node_count, &liars, "");
@@ -55,7 +74,7 @@ fn honest_nodes_take_over_from_false_importers() {
 
 #[test]
 fn site_without_a_source_takes_over_from_false_importers() {
-    let liars = "{ behavior = 'fake-member', count = 2, in_all_sites = true, \
+    let liars = "{ behavior = 'fake-member', count = 2, in_all_sites = true, has_fleet_key = true, \
                  forged_importer_count = 16, announces_ahead = true, bandwidth = '300kB/s' }";
     let report = run_fleet("native", 8, liars, "sites = { count = 2, latency = '80ms' }");
     assert!(report.efficiency > 0.55, "{report}");

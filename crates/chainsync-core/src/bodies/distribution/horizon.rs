@@ -1,4 +1,4 @@
-//! The next missing stripes, and how many relays hold each.
+//! The next missing stripes, who holds each, and which of them this node imports.
 //!
 //! A *stripe* is the unit that one node imports. It is a run where headers commit to body lengths,
 //! and otherwise an aligned range of heights whose length the importers agree on.
@@ -7,13 +7,10 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use super::election::Election;
-use super::mesh::is_underused;
 use super::neighbors::{Neighbors, Role};
 use crate::bodies::pass::Pass;
-use crate::bodies::source::Source;
 use crate::bodies::window::{Slot, Window};
 use crate::meter::Seconds;
-use crate::peers::Peer;
 
 /// The horizon has this much download time of missing bodies, within the following counts. Members
 /// can keep each other's uplinks busy only if they hold different bodies.
@@ -26,31 +23,46 @@ const COHORT_HORIZON_COUNT: f64 = 1.5;
 const MAX_SCAN_COUNT: usize = 4;
 /// Holders are counted again at this interval even without an announcement.
 const RECOUNT_INTERVAL: Seconds = 0.5;
-/// A peer with a higher penalty has recently withheld a body or sent it far too late.
-const MAX_TRUSTED_PENALTY: Seconds = 0.5;
+/// A member below this part of the rate of a typical transfer does not supply a site.
+const MIN_RELAY_RATE_FRACTION: f64 = 0.25;
+/// An importer takes over another's stripe once its own next stripe is this part of the horizon
+/// further ahead: from the first if it is next in rank, to the second if it is last.
+const TAKEOVER_LEADS: (f64, f64) = (0.4, 0.9);
+/// That lead grows at most at this multiple of the download rate.
+const TAKEOVER_PACE: f64 = 1.5;
 
-/// Whether the peer has delivered a body, and has no recent failure.
-pub(super) fn is_trusted(now: Seconds, source: &Source) -> bool {
-    source.has_delivered() && source.get_penalty(now) < MAX_TRUSTED_PENALTY
+fn compute_horizon_length(window: &Window, rate: f64) -> f64 {
+    (HORIZON_TIME * rate).max(MIN_STRIPE_COUNT as f64 * window.mean_length())
 }
 
 /// Returns the contiguous heights of the members that share importers with this node.
 pub(super) fn compute_cohort(window: &Window, link_rate: f64) -> RangeInclusive<u64> {
-    let bytes = (HORIZON_TIME * link_rate).max(MIN_STRIPE_COUNT as f64 * window.mean_length());
-    let count = (COHORT_HORIZON_COUNT * bytes / window.get_mean_body_length()) as u64;
+    let bytes = COHORT_HORIZON_COUNT * compute_horizon_length(window, link_rate);
+    let count = (bytes / window.get_mean_body_length()) as u64;
     let height = window.get_written_height(window.consumed_height());
     height.saturating_sub(count)..=height.saturating_add(count)
 }
 
+/// The first few runs or ranges of pieces at `heights` that are queued.
+pub(super) fn iter_queued<'w>(
+    window: &'w Window,
+    heights: &RangeInclusive<u64>,
+) -> impl Iterator<Item = &'w Slot> + use<'w> {
+    let slots = window.iter_requestable(*heights.start()..heights.end() + 1);
+    slots.filter(|slot| slot.is_queued()).take(MAX_SCAN_COUNT)
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Holders {
+    /// The members in this site, and in others, that hold some missing part.
     pub(super) local_count: u32,
-    /// Whether a trusted remote relay holds the first run.
-    pub(super) is_in_other_site: bool,
-    /// Whether a trusted local relay holds some missing part.
+    pub(super) remote_count: u32,
+    /// Whether one of the former is working, and not slow.
     pub(super) is_arriving: bool,
-    /// Whether over a third of them hold the first run, which is more than may lie.
+    /// Whether over a third of the working ones hold the first run, which is more than may lie.
     pub(super) is_in_site: bool,
+    /// The cheapest role in which a working peer can supply an import.
+    pub(super) import_role: Option<Role>,
 }
 
 #[derive(Clone, Debug)]
@@ -59,26 +71,18 @@ pub(super) struct Stripe {
     /// Bytes between the head run and the stripe, written or not.
     pub(super) distance: f64,
     pub(super) length: f64,
-    pub(super) importer: Option<u64>,
+    /// The part of this site's importers that precede this node.
+    pub(super) rank: f64,
+    /// Whether this node precedes the importers of all sites with the same access.
+    pub(super) is_first_import: bool,
     pub(super) holders: Holders,
     counted_at: Option<Seconds>,
 }
 
 impl Stripe {
-    pub(super) fn last_height(&self) -> u64 {
-        *self.heights.end()
-    }
-
-    fn iter_slots<'w>(&self, window: &'w Window) -> impl Iterator<Item = &'w Slot> + use<'w> {
-        window.iter_requestable(*self.heights.start()..self.last_height() + 1)
-    }
-
-    /// The first few of its runs or ranges of pieces that are queued.
-    pub(super) fn iter_queued<'w>(
-        &self,
-        window: &'w Window,
-    ) -> impl Iterator<Item = &'w Slot> + use<'w> {
-        self.iter_slots(window).filter(|slot| slot.is_queued()).take(MAX_SCAN_COUNT)
+    /// Whether the site waits for this node to import it, if this node is an importer.
+    pub(super) fn is_own(&self) -> bool {
+        self.rank == 0.0 && !self.holders.is_in_site
     }
 }
 
@@ -86,21 +90,55 @@ impl Stripe {
 pub(super) struct Horizon {
     /// By last height.
     stripes: BTreeMap<u64, Stripe>,
+    /// The distance of its end, and that of the first stripe that this node has yet to import.
+    end_distance: f64,
+    import_distance: f64,
+    /// The lesser of the two, which rises slowly. Importers that start a moment apart would
+    /// otherwise take over from each other.
+    paced_distance: f64,
 }
 
 impl Horizon {
-    pub(super) fn iter(&self) -> impl DoubleEndedIterator<Item = &Stripe> + ExactSizeIterator {
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Stripe> {
         self.stripes.values()
+    }
+
+    pub(super) fn find_stripe(&self, height: u64) -> Option<&Stripe> {
+        self.stripes.range(height..).next().map(|it| it.1).filter(|it| it.heights.contains(&height))
+    }
+
+    /// Returns the bytes by which an importer defers `stripe` against its own stripes. So it takes
+    /// over from an importer that falls behind it. Slow sources delay all importers alike, and cause
+    /// no takeover.
+    pub(super) fn compute_lead(&self, stripe: &Stripe) -> f64 {
+        let (min_lead, max_lead) = TAKEOVER_LEADS;
+        let lead = min_lead + (max_lead - min_lead) * stripe.rank;
+        self.end_distance
+            * match stripe.holders {
+                _ if stripe.is_own() => 0.0,
+                Holders { is_arriving: true, .. } => (1.0 + lead) / 2.0,
+                _ => lead,
+            }
+    }
+
+    /// Whether the turn of `stripe` has come. If `is_bounded`, leads count up to `paced_distance`.
+    pub(super) fn is_due(&self, stripe: &Stripe, is_bounded: bool) -> bool {
+        let limit = if is_bounded { self.paced_distance } else { f64::INFINITY };
+        stripe.is_own()
+            || stripe.distance + self.compute_lead(stripe) <= self.import_distance.min(limit)
     }
 
     /// Moves the horizon to the current head run. `rate` is the download rate.
     pub(super) fn advance(
         &mut self,
         window: &Window,
-        rate: f64,
+        (rate, elapsed): (f64, Seconds),
         election: &Election,
         exponent: u8,
     ) {
+        self.paced_distance = (self.paced_distance + TAKEOVER_PACE * rate * elapsed)
+            .min(self.import_distance)
+            .min(self.end_distance);
         let previous = std::mem::take(&mut self.stripes);
         let Some(head) = window.get_requestable_head() else { return };
         let (mut height, mut bytes) = (head.run.first_height, 0.0);
@@ -117,22 +155,22 @@ impl Horizon {
                 Some(_) => window.iter_run(slot.run).map(|it| window.estimate_length(it)).sum(),
                 None => (last_height + 1 - first_height) as f64 * window.get_mean_body_length(),
             };
-            let previous = previous.get(&last_height);
+            let (previous, rank) = (previous.get(&last_height), election.find_rank(last_height));
             let stripe = Stripe {
                 heights: first_height..=last_height,
                 distance: window.estimate_distance(slot) - window.estimate_distance(head),
                 length,
-                importer: election.find_importer(last_height),
+                rank,
+                is_first_import: rank == 0.0
+                    && election.is_elected()
+                    && election.is_first_importer(last_height),
                 holders: previous.map(|it| it.holders).unwrap_or_default(),
                 counted_at: previous.and_then(|it| it.counted_at),
             };
-            (height, bytes) = (last_height + 1, bytes + stripe.length);
+            (height, bytes) = (last_height + 1, bytes + length);
+            self.end_distance = compute_horizon_length(window, rate).min(stripe.distance);
             self.stripes.insert(last_height, stripe);
         }
-    }
-
-    pub(super) fn clear(&mut self) {
-        self.stripes.clear();
     }
 
     /// Makes the next [`Horizon::count_holders`] count those of the announced `ranges`.
@@ -147,43 +185,42 @@ impl Horizon {
     /// Updates the outdated counts, and drops those stripes that are complete.
     pub(super) fn count_holders(&mut self, pass: &Pass, neighbors: &Neighbors) {
         let (now, window) = (pass.now(), pass.window());
-        let peers = pass.iter_peers().zip(neighbors.iter_roles());
-        let relays: Vec<_> = peers
-            .filter(|(_, role)| {
-                matches!(role, Role::LocalRelay | Role::RemoteRelay | Role::OriginRelay)
-            })
-            .map(|((_, peer, source), role)| (peer, role, is_trusted(now, source)))
-            .collect();
-        let trusted_count = relays
-            .iter()
-            .filter(|(_, role, is_trusted)| *role == Role::LocalRelay && *is_trusted)
-            .count();
-        // Slow relays that announce everything must not keep the importers idle.
-        let min_thirds = if is_underused(pass, neighbors) { 2 } else { 1 };
-        self.stripes.retain(|_, stripe| {
+        let counted = neighbors.iter().filter(|(_, it)| it.is_counted());
+        let peers: Vec<_> = counted.map(|(id, it)| (&pass.context.peers[&id], it)).collect();
+        let working_count =
+            peers.iter().filter(|(_, it)| it.role == Role::LocalRelay && it.is_working).count();
+        let min_rate = MIN_RELAY_RATE_FRACTION * pass.congestion.get_transfer_rate();
+        self.stripes.retain(|last_height, stripe| {
             if stripe.counted_at.is_some_and(|at| now - at < RECOUNT_INTERVAL) {
                 return true;
             }
-            let Some(run) = stripe.iter_slots(window).next().map(|slot| slot.run) else {
-                return false;
-            };
-            let queued: Vec<_> = stripe.iter_queued(window).collect();
-            (stripe.holders, stripe.counted_at) = (Holders::default(), Some(now));
-            let mut full_count = 0;
-            let is_holder = |peer: &Peer| {
-                peer.has_run(run) || queued.iter().any(|slot| pass.is_held_by(peer, slot))
-            };
-            for (peer, role, is_trusted) in relays.iter().filter(|(peer, ..)| is_holder(peer)) {
-                if *role == Role::LocalRelay {
-                    stripe.holders.local_count += 1;
-                    stripe.holders.is_arriving |= is_trusted;
-                    full_count += usize::from(*is_trusted && peer.has_run(run));
+            let mut slots = window.iter_requestable(*stripe.heights.start()..last_height + 1);
+            let Some(run) = slots.next().map(|slot| slot.run) else { return false };
+            let queued: Vec<_> = iter_queued(window, &stripe.heights).collect();
+            let (mut holders, mut full_count) = (Holders::default(), 0);
+            for (peer, neighbor) in &peers {
+                let (role, has_run) = (neighbor.role, peer.has_run(run));
+                if !has_run && !queued.iter().any(|slot| pass.is_held_by(peer, slot)) {
+                    continue;
+                }
+                if role == Role::LocalRelay {
+                    holders.local_count += 1;
+                    holders.is_arriving |= neighbor.is_working && peer.link.get_rate() > min_rate;
+                    full_count += usize::from(neighbor.is_working && has_run);
                 } else {
-                    stripe.holders.is_in_other_site |= *is_trusted && peer.has_run(run);
+                    holders.remote_count += u32::from(role.is_relay());
+                    if neighbor.is_working && has_run {
+                        holders.import_role = Some(holders.import_role.unwrap_or(role).min(role));
+                    }
                 }
             }
-            stripe.holders.is_in_site = 3 * full_count > min_thirds * trusted_count;
+            holders.is_in_site = 3 * full_count > working_count;
+            (stripe.holders, stripe.counted_at) = (holders, Some(now));
             true
         });
+        let next = self.iter().find(|stripe| {
+            stripe.is_own() && iter_queued(window, &stripe.heights).next().is_some()
+        });
+        self.import_distance = next.map_or(f64::INFINITY, |it| it.distance);
     }
 }

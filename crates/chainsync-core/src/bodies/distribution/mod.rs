@@ -1,53 +1,59 @@
-//! Decides which peer is asked for which run while this node syncs together with others.
+//! A filter and a priority for the scheduler while this node syncs together with other members.
 //!
 //! A few elected nodes of each site import each body once, and all nodes of the site then fetch it
 //! from each other. See `docs/fleet.md` and `journal/fleet-distribution.md`.
 
 mod cache;
 mod election;
+mod fallback;
 mod horizon;
-mod import;
-mod mesh;
 mod neighbors;
-mod supplier;
-mod takeover;
+mod ranking;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::cache::RelayCache;
-use self::election::Election;
+use self::election::{Election, IMPORTER_COUNT};
+use self::fallback::{Fallback, Observation};
 use self::horizon::{Horizon, compute_cohort};
-use self::import::{Imports, find_access, probe_sources, sum_local_rates};
-use self::neighbors::{Neighbors, Role, is_downloading};
-use self::takeover::ImportTimers;
+pub(super) use self::neighbors::Role;
+use self::neighbors::{Neighbor, Neighbors, is_downloading};
+pub(super) use self::ranking::{Lane, RankedRun};
 use super::pass::Pass;
-use crate::meter::{Meter, Seconds};
+use super::pieces::supports_pieces;
+use super::window::Slot;
+use crate::meter::{DecayingMaximum, Meter, Seconds};
 use crate::peers::Peer;
-use crate::tree::Result;
-use crate::wire::{Features, MAX_RUN_COUNT, Message, SourceAccess};
-use crate::{Config, PeerId, SitesStatus};
+use crate::timeouts::{FED_SEARCH_WAIT, PROOF_DURATION};
+use crate::wire::{MAX_RUN_BYTES, MAX_RUN_COUNT, Message, SourceAccess};
+use crate::{Config, PeerId, SiteMap, SitesStatus};
 
 /// Time between two updates of the roles, the election and the horizon.
 const UPDATE_INTERVAL: Seconds = 0.05;
-/// The list of volunteers is sent at this interval, and whenever its importers change.
+/// The list of candidates is sent at this interval, and whenever its importers change.
 const GOSSIP_INTERVAL: Seconds = 0.5;
-/// A new importer waits this long for volunteers with lower ids.
+/// A new importer waits this long for candidates with lower ids.
 const ELECTION_TIME: Seconds = 0.15;
 /// A stripe of bodies of unknown length should have about this many bytes.
 const STRIPE_LENGTH: f64 = 1e6;
-/// Sources supply any stripe once the relays have left half of the link idle for this long.
-const OVERFLOW_DELAY: Seconds = 3.0;
-/// Remote sources are probed only if no site has found a source of its own within this time.
-const REMOTE_PROBE_DELAY: Seconds = 0.5;
 /// One request takes the link at most about this long.
 const PART_TIME: Seconds = 0.015;
-/// After this long below two thirds of the link's rate, a node no longer defers to better access.
-const STARVATION_TIME: Seconds = 0.5;
-/// Sooner, and a late import would make every node fetch the head run from the sources.
-const HEDGE_DELAY: Seconds = 6.0;
+/// A hop takes this long besides its transfer, and at most the following time in all.
+const MIN_HOP_TIME: Seconds = 0.2;
+const MAX_HOP_TIME: Seconds = 1.5;
+/// Remote sources are probed only if no site has found a source of its own within this many hops.
+const REMOTE_PROBE_HOP_COUNT: f64 = 2.0;
+/// The members of a site that look for other peers as soon as a lone node would.
+const SEARCHER_COUNT: f64 = 2.0;
+/// The head run may take this multiple of its time on the link, because it takes several hops.
+const HEAD_TIME_FACTOR: f64 = 3.0;
+/// The part of the progress promise's spare time that members may use up.
+const MAX_GRACE_FRACTION: f64 = 0.7;
 /// The estimate of the link's rate is a maximum that decays with this time constant.
 const LINK_RATE_DECAY_TIME: Seconds = 60.0;
+/// Time constant of the rates that the failure detector compares.
+const RATE_TIME: Seconds = 0.7;
 
 #[derive(Debug)]
 pub(super) struct Distribution {
@@ -56,23 +62,23 @@ pub(super) struct Distribution {
     neighbors: Neighbors,
     election: Election,
     horizon: Horizon,
-    imports: Imports,
-    timers: ImportTimers,
+    fallback: Fallback,
     cache: RelayCache,
     /// Since when other members are downloading too, and since when this node is an importer.
     active_since: Option<Seconds>,
     elected_at: Option<Seconds>,
-    access: Option<SourceAccess>,
+    /// The most expensive role in which untried sources are probed.
+    probed_role: Role,
     /// Whether the peers of the configured site can fill the link.
     is_site_sufficient: bool,
     stripe_exponent: u8,
-    link_rate: f64,
-    /// The rate from local relays, and when it was last adequate.
-    relay_meter: Meter,
-    relays_adequate_at: Seconds,
-    /// When the site last kept up with the others, and when it last had not for a while.
-    supplied_at: Seconds,
-    starved_at: Seconds,
+    /// Time beyond [`FED_SEARCH_WAIT`] for which the head run is left to the members: before any
+    /// connected peer is asked, and before other addresses are dialed.
+    grace_times: (Seconds, Seconds),
+    link_rate: DecayingMaximum,
+    /// Body bytes from all peers, and those that members supplied in their roles.
+    download_meter: Meter,
+    supply_meter: Meter,
     updated_at: Seconds,
     /// When the list was last sent, and its importers.
     gossip: (Seconds, Vec<u64>),
@@ -87,19 +93,17 @@ impl Distribution {
             election: Election::new(rng.random()),
             rng,
             horizon: Horizon::default(),
-            imports: Imports::default(),
-            timers: ImportTimers::default(),
+            fallback: Fallback::default(),
             cache: RelayCache::new(config.relay_cache),
             active_since: None,
             elected_at: None,
-            access: None,
+            probed_role: Role::LocalRelay,
             is_site_sufficient: false,
             stripe_exponent: 0,
-            link_rate: 1.0,
-            relay_meter: Meter::new(1.0),
-            relays_adequate_at: 0.0,
-            supplied_at: 0.0,
-            starved_at: f64::MIN,
+            grace_times: (0.0, 0.0),
+            link_rate: DecayingMaximum::new(LINK_RATE_DECAY_TIME),
+            download_meter: Meter::new(RATE_TIME),
+            supply_meter: Meter::new(RATE_TIME),
             updated_at: f64::MIN,
             gossip: (f64::MIN, Vec::new()),
         }
@@ -114,10 +118,19 @@ impl Distribution {
     }
 
     pub(super) fn add_received_bytes(&mut self, now: Seconds, id: PeerId, bytes: u64) {
-        if self.neighbors.get(id).is_some_and(|it| it.role == Role::LocalRelay) {
-            self.relay_meter.add(now, bytes as f64);
-        }
+        let is_supply = self.neighbors.get(id).is_some_and(|it| {
+            it.is_member
+                && (it.role == Role::LocalRelay
+                    || (it.role.is_relay() && self.election.is_elected()))
+        });
+        self.download_meter.add(now, bytes as f64);
+        self.supply_meter.add(now, if is_supply { bytes as f64 } else { 0.0 });
         self.neighbors.add_received_bytes(id, bytes);
+    }
+
+    /// Candidates from a former site expire by themselves.
+    pub(super) fn set_sites(&mut self, sites: SiteMap) {
+        self.neighbors.set_sites(sites);
     }
 
     pub(super) fn get_sites_status(&self) -> SitesStatus {
@@ -132,18 +145,11 @@ impl Distribution {
                 self.horizon.invalidate(bodies.iter().map(|it| it.0..=it.0))
             }
             Message::NotFound(request) => neighbor.handle_reply(now, *request),
-            Message::Importers(entries) => {
-                neighbor.has_sent_list = true;
-                let own_entry = entries.iter().find(|entry| entry.age_milliseconds == 0);
-                neighbor.importer_id = neighbor.importer_id.or(own_entry.map(|entry| entry.id));
+            Message::Importers(entries) if neighbor.is_member => {
                 neighbor.is_near_source =
                     entries.first().is_some_and(|it| it.access == SourceAccess::InOwnSite);
                 if neighbor.has_relevant_list {
-                    self.election.merge_list(
-                        now,
-                        entries,
-                        (neighbor.importer_id, neighbor.is_local()),
-                    );
+                    self.election.merge_list(now, entries, neighbor.is_local());
                 }
             }
             _ => {}
@@ -166,183 +172,215 @@ impl Distribution {
         self.cache.get_first_height()
     }
 
-    /// Whether this component, instead of ordinary assignment, requests the runs.
+    /// Whether other members are downloading too.
     pub(super) fn is_active(&self) -> bool {
         self.active_since.is_some()
     }
 
-    /// Whether the relays of this site supply over half of the link's rate.
-    pub(super) fn is_fed_by_relays(&self, now: Seconds) -> bool {
-        self.is_active() && 2.0 * self.relay_meter.get_rate(now) > self.link_rate
+    /// Whether the peer `id` may be asked for `slot`.
+    pub(super) fn is_eligible(&self, id: PeerId, slot: &Slot) -> bool {
+        let Some(neighbor) = self.neighbors.get(id) else { return false };
+        let role = neighbor.role;
+        if !self.is_active() {
+            return neighbor.is_local() || !self.is_site_sufficient;
+        }
+        let stripe = self.horizon.find_stripe(slot.run.first_height);
+        role == Role::LocalRelay
+            || stripe.is_some_and(|stripe| match role.is_relay() || neighbor.is_working {
+                true => role <= self.find_max_role(stripe),
+                // The site does not wait for a probe.
+                false => {
+                    self.is_probed(neighbor)
+                        && (!stripe.is_own() || stripe.holders.import_role.is_none())
+                }
+            })
     }
 
-    /// Whether ordinary assignment and hedging may ask `peer`.
-    pub(super) fn is_eligible(&self, peer: PeerId) -> bool {
-        self.neighbors.get(peer).is_some_and(|neighbor| match self.is_active() {
-            true => neighbor.role == Role::LocalRelay,
-            false => neighbor.is_local() || !self.is_site_sufficient,
-        })
+    /// Whether ordinary assignment may have a run for the peer `id`. In a fleet it only probes
+    /// sources, and the other peers get ranked runs.
+    pub(super) fn is_assignable(&self, id: PeerId) -> bool {
+        !self.is_active() || self.neighbors.get(id).is_some_and(|it| self.is_probed(it))
+    }
+
+    /// Whether that holds for any peer.
+    pub(super) fn has_assignable_peer(&self) -> bool {
+        !self.is_active() || self.neighbors.iter().any(|(_, it)| self.is_probed(it))
+    }
+
+    fn is_probed(&self, neighbor: &Neighbor) -> bool {
+        matches!(neighbor.role, Role::LocalSource | Role::RemoteSource)
+            && !neighbor.is_working
+            && (self.fallback.is_unsupplied()
+                || (neighbor.is_untried
+                    && (neighbor.role <= self.probed_role || self.fallback.is_active())))
     }
 
     /// The age from which the head run may be requested from any peer.
     pub(super) fn get_hedge_delay(&self) -> Seconds {
-        if self.is_active() { HEDGE_DELAY } else { 0.0 }
+        if self.is_active() { FED_SEARCH_WAIT + self.grace_times.0 } else { 0.0 }
+    }
+
+    /// Returns the part of a wait for a commit that is no reason to look for other peers, or `None`
+    /// if this node looks for them like one without a fleet. A few members of each site do.
+    pub(super) fn get_search_grace_time(&self, now: Seconds) -> Option<Seconds> {
+        let is_first = self.estimate_turn() < SEARCHER_COUNT
+            && 2.0 * self.supply_meter.get_rate(now) < self.link_rate.latest_value();
+        (self.neighbors.has_partner() && !is_first).then_some(self.grace_times.1)
+    }
+
+    /// Returns a random number from 0 to below 1.
+    pub(super) fn draw_fraction(&mut self) -> f64 {
+        self.rng.random()
     }
 
     /// Called first in each pass.
     pub(super) fn update(&mut self, pass: &mut Pass) {
-        let now = pass.now();
-        let elapsed = now - self.updated_at;
-        if self.is_active() {
-            pass.max_part_length = PART_TIME * self.link_rate;
-        }
         // Ordinary assignment must not get the first runs before the members are known.
         let is_starting = pass.context.counters.body_bytes == 0
             && !self.is_active()
             && pass.window().has_queued_runs();
-        if elapsed < UPDATE_INTERVAL && !is_starting {
-            return;
+        if pass.now() - self.updated_at >= UPDATE_INTERVAL || is_starting {
+            self.update_roles(pass);
         }
-        self.updated_at = now;
-        let rate = pass.congestion.get_rate();
-        self.link_rate = rate.max(self.link_rate * (-elapsed / LINK_RATE_DECAY_TIME).exp());
-        self.is_site_sufficient = self.neighbors.has_configured_site()
-            && sum_local_rates(pass, &self.neighbors) > self.link_rate / 2.0;
+        if self.is_active() {
+            pass.max_part_length = PART_TIME * self.link_rate.latest_value();
+            self.horizon.count_holders(pass, &self.neighbors);
+        }
+    }
+
+    fn update_roles(&mut self, pass: &mut Pass) {
+        let (now, rate) = (pass.now(), pass.congestion.get_rate());
+        let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+        self.link_rate.add(now, rate);
+        let link_rate = self.link_rate.latest_value();
+        self.neighbors.update(pass, compute_cohort(pass.window(), link_rate));
+        self.is_site_sufficient =
+            self.neighbors.has_configured_site() && self.sum_local_rates(pass) > link_rate / 2.0;
         if !self.is_serving {
             return;
         }
-        self.neighbors.update(pass, compute_cohort(pass.window(), self.link_rate));
         self.neighbors.probe_round_trips(pass);
         let has_work = self.is_active() || pass.window().get_requestable_head().is_some();
-        if !(self.neighbors.has_partner() && has_work) {
-            (self.active_since, self.relays_adequate_at) = (None, now);
-            self.election.update(now, (None, 0), |_| false);
-            self.horizon.clear();
-            return self.send_list(pass);
+        if self.neighbors.has_partner() && has_work {
+            self.update_fallback(pass, elapsed);
+            self.update_election(pass);
+            let exponent = self.election.find_stripe_exponent().unwrap_or(self.stripe_exponent);
+            self.horizon.advance(pass.window(), (rate, elapsed), &self.election, exponent);
+        } else {
+            (self.active_since, self.horizon) = (None, Horizon::default());
+            self.election.update(now, None, 0);
         }
-        self.active_since.get_or_insert(now);
-        let backlog_count = self.horizon.iter().filter(|it| it.holders.is_arriving).count();
-        if 2 * backlog_count <= self.horizon.iter().len() || self.is_fed_by_relays(now) {
-            self.relays_adequate_at = now;
-        }
-        self.suspend_importers(now, elapsed, pass.window().mean_length());
-        self.update_election(pass);
-        let exponent = self.election.find_stripe_exponent().unwrap_or(self.stripe_exponent);
-        self.horizon.advance(pass.window(), rate, &self.election, exponent);
+        self.grace_times = self.compute_grace_times(pass).unwrap_or_default();
+        self.send_list(pass);
     }
 
-    fn suspend_importers(&mut self, now: Seconds, elapsed: Seconds, mean_length: f64) {
-        let Self { timers, election, horizon, link_rate, .. } = self;
-        let has_source = self.access.is_some_and(|it| it != SourceAccess::ThroughOtherSites);
-        let mut ids = timers.advance(
-            elapsed,
-            (*link_rate, mean_length),
-            (election, has_source),
-            horizon.iter(),
-        );
-        let has_origin = has_source || election.has_remote_origin();
-        let head = horizon.iter().next().filter(|it| has_origin || it.holders.is_in_other_site);
-        ids.extend(timers.charge_head_wait(
-            elapsed,
-            *link_rate,
-            election.iter_importers().count(),
-            head,
-        ));
-        ids.retain(|id| *id != election.own_id());
-        for id in ids {
-            tracing::debug!(now, id, "suspended an importer");
-            election.suspend(now, id, timers.has_delivered(id));
-        }
-        if timers.poll_unproven_timeout() {
-            tracing::warn!(
-                "elected importers deliver nothing, so only direct peers may now be elected"
-            );
-            election.distrust_forwarding(now);
+    /// All members of a site wait for the same run, so they act in turns, and later for a long run.
+    /// What an adequately fast peer needs for that run limits the wait.
+    fn compute_grace_times(&self, pass: &Pass) -> Option<(Seconds, Seconds)> {
+        let (window, stripe) = (pass.window(), self.horizon.iter().next()?);
+        let head = window.get_requestable_head().filter(|head| head.length.is_some())?;
+        let length =
+            head.part().and_then(|it| it.assembly.find_body_length()).or(head.length)? as f64;
+        let has_pieces = pass.context.peers.values().all(supports_pieces);
+        let time = HEAD_TIME_FACTOR * length / self.link_rate.latest_value()
+            + self.estimate_turn() * self.estimate_hop_time();
+        let limit_time = |length: f64| {
+            let spare_fraction = (1.0 - length / pass.chain.max_body_length() as f64).max(0.0);
+            time.min(MAX_GRACE_FRACTION * spare_fraction * PROOF_DURATION)
+        };
+        Some((limit_time(if has_pieces { stripe.length } else { length }), limit_time(length)))
+    }
+
+    /// Returns the total rate of the working peers in this site that hold the head run.
+    fn sum_local_rates(&self, pass: &Pass) -> f64 {
+        let Some(head) = pass.window().get_requestable_head() else { return 0.0 };
+        let local = self.neighbors.iter().filter(|(_, it)| it.is_local() && it.is_working);
+        let peers = local.map(|(id, _)| &pass.context.peers[&id]);
+        peers.filter(|peer| peer.has_run(head.run)).map(|peer| peer.link.get_rate()).sum()
+    }
+
+    fn estimate_hop_time(&self) -> Seconds {
+        (MIN_HOP_TIME + MAX_RUN_BYTES as f64 / self.link_rate.latest_value()).min(MAX_HOP_TIME)
+    }
+
+    /// Returns about how many members of the site act before this node.
+    fn estimate_turn(&self) -> f64 {
+        self.election.estimate_turn(self.neighbors.cohort_count() as f64)
+    }
+
+    fn update_fallback(&mut self, pass: &Pass, elapsed: Seconds) {
+        let (now, link_rate) = (pass.now(), self.link_rate.latest_value());
+        let download_rate = self.download_meter.get_rate(now);
+        if self.active_since.is_none() {
+            (self.active_since, self.fallback) = (Some(now), Fallback::new(download_rate > 0.0));
+        } else if pass.window().has_queued_runs() {
+            let observation = Observation {
+                link_rate,
+                download_rate,
+                supply_rate: self.supply_meter.get_rate(now),
+                hop_time: self.estimate_hop_time(),
+                member_count: self.neighbors.cohort_count() as f64,
+                turn: self.estimate_turn(),
+            };
+            let was_active = self.fallback.is_active();
+            self.fallback.update(elapsed, observation);
+            if self.fallback.is_active() != was_active {
+                tracing::debug!(now, is_active = !was_active, ?observation, "fallback changed");
+            }
         }
     }
 
-    fn update_election(&mut self, pass: &mut Pass) {
+    fn update_election(&mut self, pass: &Pass) {
         let now = pass.now();
         let ideal_exponent = (STRIPE_LENGTH / pass.window().get_mean_body_length()).log2();
         let ideal_exponent = ideal_exponent.clamp(0.0, MAX_RUN_COUNT.ilog2().into());
         if (ideal_exponent - f64::from(self.stripe_exponent)).abs() > 1.5 {
             self.stripe_exponent = ideal_exponent.round() as u8;
         }
-        // An importer's claim to better access must not keep the site slower than other sites.
-        let is_importable =
-            self.horizon.iter().next().is_some_and(|it| it.holders.is_in_other_site);
-        if !is_importable || 1.5 * pass.congestion.get_current_rate(now) > self.link_rate {
-            self.supplied_at = now;
-        } else if now - self.supplied_at > STARVATION_TIME {
-            self.starved_at = now;
-        }
-        let is_starved = now - self.starved_at < LINK_RATE_DECAY_TIME;
-        self.access = find_access(pass, &self.neighbors, &self.election);
-        self.election.update(now, (self.access, self.stripe_exponent), |id| {
-            !is_starved && self.timers.is_delivering(id)
-        });
+        self.election.update(now, self.find_access(pass), self.stripe_exponent);
         self.elected_at = self.election.is_elected().then(|| self.elected_at.unwrap_or(now));
-        self.send_list(pass);
+        // The members that look for a source double with each hop, until enough have found one.
+        let hop_count = (now - self.active_since.unwrap_or(now)) / self.estimate_hop_time()
+            - (self.estimate_turn() / IMPORTER_COUNT as f64).log2().max(0.0);
+        let needs_remote =
+            hop_count >= REMOTE_PROBE_HOP_COUNT && !self.election.has_remote_origin();
+        self.probed_role = if needs_remote && self.election.has_vacancy(SourceAccess::Remote) {
+            Role::RemoteSource
+        } else if hop_count >= 0.0 && self.election.has_vacancy(SourceAccess::InOwnSite) {
+            Role::LocalSource
+        } else {
+            Role::LocalRelay
+        };
     }
 
-    /// Sends the volunteers to the members that are downloading, if that is due.
+    /// Returns how this node can import, judged by what its sources have delivered.
+    fn find_access(&self, pass: &Pass) -> Option<SourceAccess> {
+        let head = pass.window().get_requestable_head();
+        let accesses = self.neighbors.iter().filter_map(|(id, neighbor)| {
+            let is_usable = neighbor.is_working
+                && head.is_none_or(|head| pass.context.peers[&id].has_run(head.run));
+            match neighbor.role {
+                Role::LocalSource if is_usable => Some(SourceAccess::InOwnSite),
+                Role::RemoteSource if is_usable && !self.election.has_remote_origin() => {
+                    Some(SourceAccess::Remote)
+                }
+                Role::RemoteRelay | Role::OriginRelay => Some(SourceAccess::ThroughOtherSites),
+                _ => None,
+            }
+        });
+        accesses.min()
+    }
+
+    /// Sends the candidates to the members that are downloading, if that is due.
     fn send_list(&mut self, pass: &mut Pass) {
         let (now, importers) = (pass.now(), Vec::from_iter(self.election.iter_importers()));
         if now - self.gossip.0 >= GOSSIP_INTERVAL || importers != self.gossip.1 {
             self.gossip = (now, importers);
             let list = self.election.create_list(now);
             pass.context.peers.broadcast(|peer| {
-                let is_supported = peer.capabilities.features.contains(Features::IMPORTERS);
-                (is_supported && is_downloading(now, peer))
+                (peer.capabilities.is_member() && is_downloading(now, peer))
                     .then(|| Message::Importers(list.clone()))
             });
         }
-    }
-
-    /// Sends the requests that are not subject to ordinary assignment.
-    pub(super) fn assign_relays(&mut self, pass: &mut Pass) -> Result<()> {
-        let Some(active_since) = self.active_since else { return Ok(()) };
-        let now = pass.now();
-        self.horizon.count_holders(pass, &self.neighbors);
-        self.probe_sources(pass, now - active_since)?;
-        let Self { rng, neighbors, election, horizon, imports, .. } = self;
-        if self.elected_at.is_some_and(|at| now - at >= ELECTION_TIME) {
-            let own = horizon.iter().filter(|stripe| stripe.importer == Some(election.own_id()));
-            let stripes = own.filter(|stripe| !stripe.holders.is_in_site).collect();
-            imports.request_stripes(pass, rng, (neighbors, election), (stripes, false))?;
-        }
-        mesh::request_from_relays(pass, rng, neighbors, horizon)?;
-        if now - self.relays_adequate_at > OVERFLOW_DELAY {
-            imports.request_stripes(
-                pass,
-                rng,
-                (neighbors, election),
-                (horizon.iter().collect(), true),
-            )?;
-        }
-        Ok(())
-    }
-
-    /// Looks for a source that delivers. An importer that has one tries the others in turn.
-    fn probe_sources(&mut self, pass: &mut Pass, elapsed: Seconds) -> Result<()> {
-        let Self { rng, neighbors, election, horizon, .. } = self;
-        let has_origin =
-            election.has_remote_origin() || election.get_access() == Some(SourceAccess::InOwnSite);
-        let searches = [
-            Some((Role::LocalSource, SourceAccess::InOwnSite, elapsed)),
-            (!has_origin).then_some((
-                Role::RemoteSource,
-                SourceAccess::Remote,
-                elapsed - REMOTE_PROBE_DELAY,
-            )),
-        ];
-        for (role, access, elapsed) in searches.into_iter().flatten() {
-            if self.access != Some(access) {
-                probe_sources(pass, rng, (neighbors, horizon), (role, elapsed))?;
-            } else if self.elected_at.is_some() {
-                probe_sources(pass, rng, (neighbors, horizon), (role, 0.0))?;
-            }
-        }
-        Ok(())
     }
 }

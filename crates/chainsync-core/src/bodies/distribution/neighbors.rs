@@ -12,9 +12,11 @@ use crate::{Action, BlockId, PeerId, RequestId, SiteId, SiteMap, SitesStatus};
 
 /// A member counts as downloading for this long after it last showed that it is.
 const RELAY_TIMEOUT: Seconds = 20.0;
-/// A relay with more consecutive failures is not asked for this long for each of them.
+/// A peer is working if it has failed at most this often in a row, has no higher penalty, and
+/// reaches this part of the download rate.
 const MAX_FAILURE_COUNT: u32 = 1;
-const FAILURE_BACKOFF: Seconds = 5.0;
+const MAX_PENALTY: Seconds = 0.8;
+const MIN_RATE_FRACTION: f64 = 0.005;
 /// Without configured sites, a peer is local up to this multiple of the nearest member's round
 /// trip, plus a constant that absorbs scheduling delays.
 const LOCAL_ROUND_TRIP_FACTOR: f64 = 1.5;
@@ -24,8 +26,8 @@ const PROBE_COUNT: u32 = 6;
 
 /// What a peer is asked for, from the cheapest role to the most expensive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Role {
-    /// A member in this site: any stripe.
+pub(in crate::bodies) enum Role {
+    /// A peer in this site that is downloading too: any stripe.
     LocalRelay,
     /// Any other peer in this site: the stripes that this node imports.
     LocalSource,
@@ -36,26 +38,33 @@ pub(super) enum Role {
     OriginRelay,
     /// Any other peer: the same, if no site has a source.
     RemoteSource,
-    /// Nothing. Either a relay that keeps failing, or the inbound one of two connections to a
-    /// member, on which a request would wait behind the uploads to that member.
+    /// Nothing. The inbound one of two connections to a member, on which a request would wait
+    /// behind the uploads to that member.
     Unused,
+}
+
+impl Role {
+    pub(super) fn is_relay(self) -> bool {
+        matches!(self, Self::LocalRelay | Self::RemoteRelay | Self::OriginRelay)
+    }
 }
 
 #[derive(Debug)]
 pub(super) struct Neighbor {
     pub(super) role: Role,
+    pub(super) is_member: bool,
+    /// Whether it has delivered bodies at a useful rate, and has not failed since.
+    pub(super) is_working: bool,
+    /// Whether it has never been asked for a body.
+    pub(super) is_untried: bool,
     /// Equal for two connections to one node.
     identity: (IpAddr, u64),
-    /// Whether it has sent a list of volunteers.
-    pub(super) has_sent_list: bool,
-    /// The first id under which it volunteered itself.
-    pub(super) importer_id: Option<u64>,
-    /// Whether that list says that its site has a source.
+    /// Whether its list of candidates says that its site has a source.
     pub(super) is_near_source: bool,
     is_local: bool,
     site: Option<SiteId>,
     round_trip: Seconds,
-    /// Whether its list names volunteers that import the bodies which this node needs next.
+    /// Whether its list names candidates that import the bodies which this node needs next.
     pub(super) has_relevant_list: bool,
     /// The last request that measures the round trip, its time, and the number of them.
     probe: Option<(RequestId, Seconds)>,
@@ -63,8 +72,10 @@ pub(super) struct Neighbor {
 }
 
 impl Neighbor {
-    fn is_member(&self, peer: &Peer) -> bool {
-        self.has_sent_list || peer.relayed_at.is_some()
+    /// Whether its announcements count as a supply.
+    pub(super) fn is_counted(&self) -> bool {
+        self.role != Role::Unused
+            && if self.role.is_relay() { self.is_member } else { self.is_working }
     }
 
     pub(super) fn handle_reply(&mut self, now: Seconds, request: RequestId) {
@@ -78,7 +89,6 @@ impl Neighbor {
     }
 }
 
-/// Has the same keys as the peer table.
 #[derive(Debug)]
 pub(super) struct Neighbors {
     sites: SiteMap,
@@ -86,6 +96,7 @@ pub(super) struct Neighbors {
     max_local_round_trip: Seconds,
     /// Body bytes received from each site, and from addresses in none.
     received_bytes: BTreeMap<Option<SiteId>, u64>,
+    cohort_count: usize,
     has_partner: bool,
     has_downloading_member: bool,
 }
@@ -97,6 +108,7 @@ impl Neighbors {
             neighbors: BTreeMap::new(),
             max_local_round_trip: LOCAL_ROUND_TRIP_MARGIN,
             received_bytes: BTreeMap::new(),
+            cohort_count: 0,
             has_partner: false,
             has_downloading_member: false,
         }
@@ -112,8 +124,9 @@ impl Neighbors {
             role,
             is_local,
             identity: (peer.address.ip(), node_id),
-            has_sent_list: false,
-            importer_id: None,
+            is_member: peer.capabilities.is_member(),
+            is_working: false,
+            is_untried: true,
             is_near_source: false,
             site,
             round_trip,
@@ -122,6 +135,16 @@ impl Neighbors {
             probe_count: 0,
         };
         self.neighbors.insert(id, neighbor);
+    }
+
+    /// Replaces the map of sites, and locates each peer in it.
+    pub(super) fn set_sites(&mut self, sites: SiteMap) {
+        for neighbor in self.neighbors.values_mut() {
+            neighbor.site = sites.find_site(neighbor.identity.0);
+            let is_near = neighbor.round_trip <= self.max_local_round_trip;
+            neighbor.is_local = is_local(&sites, neighbor.site, is_near);
+        }
+        self.sites = sites;
     }
 
     pub(super) fn remove(&mut self, id: PeerId) {
@@ -136,9 +159,13 @@ impl Neighbors {
         self.neighbors.get_mut(&id)
     }
 
-    /// In the order of [`Pass::iter_peers`].
-    pub(super) fn iter_roles(&self) -> impl Iterator<Item = Role> {
-        self.neighbors.values().map(|neighbor| neighbor.role)
+    pub(super) fn iter(&self) -> impl Iterator<Item = (PeerId, &Neighbor)> {
+        self.neighbors.iter().map(|(id, neighbor)| (*id, neighbor))
+    }
+
+    /// The members in this site that download the same bodies as this node.
+    pub(super) fn cohort_count(&self) -> usize {
+        self.cohort_count
     }
 
     pub(super) fn has_configured_site(&self) -> bool {
@@ -177,7 +204,7 @@ impl Neighbors {
             if neighbor.probe_count < PROBE_COUNT
                 && neighbor.probe.is_none_or(|(_, sent_at)| now - sent_at > interval)
                 && peers[&peer].capabilities.skeletons
-                && peers[&peer].relayed_at.is_some()
+                && neighbor.is_member
             {
                 let create_action = |id| {
                     let locator = vec![BlockId::default().into()];
@@ -195,41 +222,46 @@ impl Neighbors {
         self.update_locations(pass);
         let get_height = |peer: &Peer| peer.claim.last_body_height.unwrap_or(peer.claim.height);
         let is_ahead = |peer: &Peer| peer.relayed_at.is_none() || get_height(peer) > *cohort.end();
-        let (mut ahead_count, mut cohort_count, mut dialed) = (0, 0, BTreeSet::new());
+        let [mut ahead, mut level, mut dialed] = [const { BTreeSet::new() }; 3];
         (self.has_downloading_member, self.has_partner) = (false, false);
-        for ((_, peer, source), neighbor) in pass.iter_peers().zip(self.neighbors.values()) {
-            let is_behind = get_height(peer) < *cohort.start();
-            // A sidecar's full node downloads too, but is no member.
+        for (id, neighbor) in &self.neighbors {
+            let peer = &pass.context.peers[id];
+            let (is_downloading, is_behind) =
+                (is_downloading(pass.now(), peer), get_height(peer) < *cohort.start());
+            // A sidecar's full node downloads too, but not from the relay cache.
             self.has_downloading_member |=
-                peer.capabilities.answers_every_request && is_downloading(pass.now(), peer);
-            // Anybody can connect and claim to be downloading.
-            if neighbor.is_member(peer) && (!peer.is_inbound || source.has_delivered()) {
-                self.has_partner |= is_downloading(pass.now(), peer) && !is_behind;
-                ahead_count += usize::from(neighbor.is_local && is_ahead(peer));
-                cohort_count += usize::from(neighbor.is_local && !is_ahead(peer) && !is_behind);
+                peer.capabilities.answers_every_request && is_downloading;
+            if neighbor.is_member && peer.relayed_at.is_some() {
+                self.has_partner |= is_downloading && !is_behind;
+                if neighbor.is_local && !is_behind {
+                    if is_ahead(peer) { &mut ahead } else { &mut level }.insert(neighbor.identity);
+                }
+
                 dialed.extend((!peer.is_inbound).then_some(neighbor.identity));
             }
         }
+        self.cohort_count = level.len();
         let head_height = pass.window().consumed_height() + 1;
-        for ((_, peer, source), neighbor) in pass.iter_peers().zip(self.neighbors.values_mut()) {
+        for (id, neighbor) in &mut self.neighbors {
+            let (peer, source) = pass.get_peer(*id);
+            let is_member_relay = neighbor.is_member && peer.relayed_at.is_some();
             // A few members that are far ahead are as scarce as archives.
-            let is_relay =
-                !is_ahead(peer) || (neighbor.is_member(peer) && ahead_count > cohort_count);
-            let is_failing = source.get_failure_count() > MAX_FAILURE_COUNT
-                && source.requested_at.is_some_and(|at| {
-                    pass.now() - at < FAILURE_BACKOFF * f64::from(source.get_failure_count())
-                });
+            let is_relay = !is_ahead(peer) || (is_member_relay && ahead.len() > level.len());
             neighbor.role = match neighbor.is_local {
                 _ if peer.is_inbound && dialed.contains(&neighbor.identity) => Role::Unused,
-                true if is_relay && is_failing => Role::Unused,
                 true if is_relay => Role::LocalRelay,
                 true => Role::LocalSource,
-                false if peer.relayed_at.is_some() && neighbor.is_near_source => Role::OriginRelay,
-                false if peer.relayed_at.is_some() => Role::RemoteRelay,
+                false if is_member_relay && neighbor.is_near_source => Role::OriginRelay,
+                false if is_member_relay => Role::RemoteRelay,
                 false => Role::RemoteSource,
             };
-            neighbor.has_relevant_list = (self.sites.own_site().is_some()
-                || neighbor.round_trip.is_finite())
+            neighbor.is_untried = source.requested_at.is_none();
+            neighbor.is_working = source.has_delivered()
+                && source.get_failure_count() <= MAX_FAILURE_COUNT
+                && (!neighbor.role.is_relay() || source.get_penalty(pass.now()) < MAX_PENALTY)
+                && peer.link.get_rate() > MIN_RATE_FRACTION * pass.congestion.get_rate();
+            neighbor.has_relevant_list = neighbor.is_member
+                && (self.sites.own_site().is_some() || neighbor.round_trip.is_finite())
                 && get_height(peer) >= *cohort.start()
                 && match neighbor.is_local {
                     true => !is_ahead(peer),
@@ -243,8 +275,10 @@ impl Neighbors {
             return;
         }
         let (mut min, mut max) = (f64::INFINITY, 0.0);
-        for ((_, peer, _), neighbor) in pass.iter_peers().zip(self.neighbors.values()) {
-            if is_downloading(pass.now(), peer) && neighbor.round_trip.is_finite() {
+        for (id, neighbor) in self.neighbors.iter().filter(|(_, it)| it.is_member) {
+            if is_downloading(pass.now(), &pass.context.peers[id])
+                && neighbor.round_trip.is_finite()
+            {
                 (min, max) = (neighbor.round_trip.min(min), neighbor.round_trip.max(max));
             }
         }

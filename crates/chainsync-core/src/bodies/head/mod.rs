@@ -208,7 +208,7 @@ impl HeadMonitor {
             (attempt_count == 0 || (is_hedging && estimate.is_worth_requesting(pass, offer)))
                 && pass.is_available(offer.peer, slot)
                 && !(is_fallback && offer.has_pieces)
-                && (now >= hedge_at || distribution.is_eligible(offer.peer))
+                && (now >= hedge_at || distribution.is_eligible(offer.peer, slot))
                 && (has_failed || pass.is_ready(offer.peer))
         };
         let mut offers: Vec<_> = pass.iter_offers().filter(is_candidate).collect();

@@ -1,0 +1,159 @@
+//! The order in which a member requests stripes, and the peers that it may ask for each.
+
+use std::ops::RangeInclusive;
+
+use rand::Rng;
+
+use super::horizon::{Stripe, iter_queued};
+use super::{Distribution, ELECTION_TIME, Role};
+use crate::PeerId;
+use crate::bodies::pass::Pass;
+use crate::bodies::window::{Slot, Window};
+use crate::meter::Seconds;
+
+/// A stripe that one member holds precedes a common one that is due up to this much sooner.
+const RARITY_LEAD: Seconds = 10.0;
+/// A random part of that lead, which makes members fetch different stripes.
+const RARITY_JITTER: f64 = 0.5;
+/// A stripe is requested earlier by this multiple of the time that it takes the link, and
+/// imported earlier by twice as much.
+const LENGTH_LEAD_FACTOR: f64 = 2.0;
+/// A stripe that is due within this time is imported without waiting for another site's importer.
+const ORIGIN_LEAD: Seconds = 1.5;
+/// Imports may have this multiple of the importer's share of the link in flight, and at least the
+/// following part of the link.
+const IMPORT_SHARE_FACTOR: f64 = 2.0;
+const MIN_IMPORT_SHARE: f64 = 0.5;
+/// The share of a fallback that has yet to show a gain, which is about one request.
+const TRIAL_SHARE: f64 = 0.04;
+
+/// Requests that share a part of the link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::bodies) enum Lane {
+    /// To sources and to other sites. The whole site waits for these.
+    Import,
+    /// To the relays of this site.
+    Site,
+}
+
+#[derive(Debug)]
+pub(in crate::bodies) struct RankedRun {
+    heights: RangeInclusive<u64>,
+    /// Time until it is needed.
+    pub(in crate::bodies) due: Seconds,
+    pub(in crate::bodies) max_role: Role,
+}
+
+impl RankedRun {
+    pub(in crate::bodies) fn iter_queued<'w>(
+        &self,
+        window: &'w Window,
+    ) -> impl Iterator<Item = &'w Slot> + use<'w> {
+        iter_queued(window, &self.heights)
+    }
+}
+
+impl Distribution {
+    pub(super) fn is_importing(&self) -> bool {
+        self.fallback.is_active()
+            || self.elected_at.is_some_and(|at| self.updated_at - at >= ELECTION_TIME)
+    }
+
+    /// Returns the most expensive role that may be asked for `stripe`.
+    pub(super) fn find_max_role(&self, stripe: &Stripe) -> Role {
+        let (is_fallback, is_unsupplied) =
+            (self.fallback.is_active(), self.fallback.is_unsupplied());
+        let is_urgent = stripe.distance - 2.0 * LENGTH_LEAD_FACTOR * stripe.length
+            < ORIGIN_LEAD * self.link_rate.latest_value();
+        let max_role = if !self.is_importing()
+            || !self.horizon.is_due(stripe, !is_unsupplied)
+            || (stripe.holders.is_arriving && !stripe.is_own() && !is_fallback)
+        {
+            Role::LocalRelay
+        } else if stripe.is_own() && !(stripe.is_first_import || is_urgent || is_fallback) {
+            Role::RemoteRelay
+        } else if self.election.has_remote_origin() && !is_fallback {
+            Role::OriginRelay
+        } else {
+            Role::RemoteSource
+        };
+        let cheapest_role = stripe.holders.import_role.filter(|_| !is_unsupplied);
+        cheapest_role.map_or(max_role, |role| role.min(max_role))
+    }
+
+    /// Returns the part of the link that the requests of `lane` may take.
+    pub(in crate::bodies) fn get_link_share(&self, lane: Lane) -> f64 {
+        match lane {
+            _ if !self.is_active() => 0.0,
+            Lane::Site => 1.0,
+            Lane::Import if self.fallback.is_confirmed() => 1.0,
+            Lane::Import if !self.is_importing() => 0.0,
+            Lane::Import if self.elected_at.is_none() => TRIAL_SHARE,
+            Lane::Import => (IMPORT_SHARE_FACTOR / self.election.iter_importers().count() as f64)
+                .clamp(MIN_IMPORT_SHARE, 1.0),
+        }
+    }
+
+    /// Returns the peers of `lane`. Sources must have delivered, because the site would wait for
+    /// one that stalls.
+    pub(in crate::bodies) fn list_suppliers(&self, lane: Lane) -> Vec<(PeerId, Role)> {
+        let neighbors = self.neighbors.iter().filter(|(_, it)| match it.role {
+            Role::LocalRelay => lane == Lane::Site,
+            _ => lane == Lane::Import && it.is_counted(),
+        });
+        neighbors.map(|(id, neighbor)| (id, neighbor.role)).collect()
+    }
+
+    /// Returns the stripes of `lane` in the order in which to request them.
+    pub(in crate::bodies) fn rank_runs(&mut self, pass: &Pass, lane: Lane) -> Vec<RankedRun> {
+        let rate = pass.congestion.get_rate();
+        let share = 1.0 / self.election.iter_importers().count().max(1) as f64;
+        let mut runs = Vec::new();
+        for stripe in self.horizon.iter() {
+            let (holders, length_lead) =
+                (stripe.holders, LENGTH_LEAD_FACTOR * stripe.length / rate);
+            let (max_role, due, lead) = match lane {
+                Lane::Site if holders.local_count == 0 => continue,
+                Lane::Site => {
+                    // A stripe that only slow or failing members hold is not worth an early request.
+                    let rarity =
+                        f64::from(holders.is_arriving) / f64::from(holders.local_count).sqrt();
+                    let lead = RARITY_LEAD * (rarity + RARITY_JITTER * self.rng.random::<f64>());
+                    (Role::LocalRelay, stripe.distance / rate, lead + length_lead)
+                }
+                Lane::Import if holders.remote_count == 0 && holders.import_role.is_none() => {
+                    continue;
+                }
+                Lane::Import => {
+                    // The fewer importers a site has, the more they are relays of the other sites.
+                    let rarity = match holders.remote_count {
+                        0 => 0.0,
+                        _ if holders.import_role == Some(Role::LocalSource) => 0.0,
+                        count => {
+                            1.0 / f64::from(count).sqrt()
+                                + RARITY_JITTER * self.rng.random::<f64>()
+                                + f64::from(stripe.is_first_import)
+                        }
+                    };
+                    (
+                        self.find_max_role(stripe),
+                        0.0,
+                        RARITY_LEAD * rarity * share + 2.0 * length_lead
+                            - self.horizon.compute_lead(stripe) / rate,
+                    )
+                }
+            };
+            // Commits wait for the head stripe, however common it is.
+            let order = if stripe.distance <= 0.0 && (lane == Lane::Site || stripe.is_own()) {
+                f64::MIN
+            } else {
+                stripe.distance / rate - lead
+            };
+            if lane == Lane::Site || max_role > Role::LocalRelay {
+                runs.push((order, RankedRun { heights: stripe.heights.clone(), due, max_role }));
+            }
+        }
+        runs.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
+        runs.into_iter().map(|(_, run)| run).collect()
+    }
+}

@@ -1,0 +1,135 @@
+//! Assigns runs in the order that the fleet ranks them, each to a random holder that is in time.
+
+use super::distribution::{Distribution, Lane, RankedRun, Role};
+use super::pass::{Offer, Pass};
+use super::window::Slot;
+use crate::PeerId;
+use crate::meter::Seconds;
+use crate::peers::link::TransferState;
+use crate::tree::Result;
+use crate::wire::{MAX_PIPELINED_REQUESTS, MAX_RUN_BYTES};
+
+/// Requests that fill the link: at least this many, and as many as take it this long plus a round
+/// trip. More make each hop slower; fewer leave the downlink idle behind crowded uplinks.
+const MIN_REQUEST_COUNT: f64 = 12.0;
+const REQUEST_TIME: Seconds = 0.3;
+/// The requests to a peer below this part of the download rate are not counted.
+const MIN_RATE_FRACTION: f64 = 0.01;
+/// A pass ends after this many slots without a free holder, which bounds its cost.
+const MAX_MISS_COUNT: usize = 48;
+/// A run waits for a holder without credit if every other would be this much later.
+const CREDIT_WAIT: Seconds = 2.0;
+/// A holder is in time if twice its estimate is at most this much later than due.
+const ARRIVAL_SLACK: Seconds = 0.5;
+/// Holders whose costs differ by less than this are chosen at random. One with requests costs as
+/// much more than an idle one.
+const COST_JITTER: Seconds = 0.1;
+/// A longer slot is requested in pieces, so holders are compared for this length.
+const MAX_REQUEST_LENGTH: f64 = 1e6;
+
+/// A peer with its current estimates.
+#[derive(Clone, Copy, Debug)]
+struct Supplier {
+    offer: Offer,
+    role: Role,
+    has_credit: bool,
+}
+
+impl Supplier {
+    fn new(pass: &Pass, id: PeerId, role: Role) -> Self {
+        let (now, (peer, source)) = (pass.now(), pass.get_peer(id));
+        let link = &peer.link;
+        let has_capacity = match link.get_state(now) {
+            TransferState::Idle => true,
+            TransferState::Overdue => source.requests.is_empty(),
+            TransferState::Stalled => false,
+            TransferState::Active => {
+                link.get_request_count() < MAX_PIPELINED_REQUESTS / 2
+                    && link.get_active_backlog() < link.get_credit().min(source.get_max_credit())
+            }
+        };
+        let has_credit = has_capacity
+            && !peer.is_in_debt()
+            && peer.resume_at <= now
+            && !source.is_backing_off(now);
+        Self { offer: pass.create_offer(id, peer, source), role, has_credit }
+    }
+}
+
+/// Requests the runs of `lane` until it has its share of the link.
+pub(super) fn assign_ranked_runs(
+    pass: &mut Pass,
+    distribution: &mut Distribution,
+    lane: Lane,
+) -> Result<()> {
+    let peers = distribution.list_suppliers(lane);
+    let loads = peers.iter().map(|(id, _)| compute_load(pass, *id));
+    let mut free_share = distribution.get_link_share(lane) - loads.sum::<f64>();
+    if free_share <= 0.0 {
+        return Ok(());
+    }
+    let mut suppliers: Vec<_> =
+        peers.into_iter().map(|(id, role)| Supplier::new(pass, id, role)).collect();
+    let mut miss_count = 0;
+    for run in distribution.rank_runs(pass, lane) {
+        while free_share > 0.0 && miss_count < MAX_MISS_COUNT {
+            let choice = run.iter_queued(pass.window()).find_map(|slot| {
+                let index = choose_supplier(pass, distribution, &suppliers, &run, slot);
+                miss_count += usize::from(index.is_none());
+                Some((index?, slot.key()))
+            });
+            let Some((index, key)) = choice else { break };
+            let (id, role) = (suppliers[index].offer.peer, suppliers[index].role);
+            pass.piece_offset = distribution.draw_fraction();
+            let is_sent = pass.request(id, key, pass.get_peer(id).1.get_memory_class())?;
+            suppliers[index] = Supplier::new(pass, id, role);
+            suppliers[index].has_credit &= is_sent;
+            free_share -= f64::from(is_sent) * compute_request_share(pass, id);
+        }
+    }
+    Ok(())
+}
+
+/// Returns the part of the link that one request to the peer `id` stands for.
+fn compute_request_share(pass: &Pass, id: PeerId) -> f64 {
+    let length = pass.window().mean_length().min(pass.max_part_length.max(MAX_RUN_BYTES as f64));
+    let time = REQUEST_TIME + pass.get_peer(id).0.link.round_trip;
+    1.0 / (time * pass.congestion.get_rate() / length).max(MIN_REQUEST_COUNT)
+}
+
+/// Returns the same for all its requests, unless they are stalled or very slow.
+fn compute_load(pass: &Pass, id: PeerId) -> f64 {
+    let (peer, source) = pass.get_peer(id);
+    let is_sending = !source.requests.is_empty()
+        && peer.link.get_state(pass.now()) == TransferState::Active
+        && (!peer.link.is_measured()
+            || peer.link.get_rate() > MIN_RATE_FRACTION * pass.congestion.get_rate());
+    if is_sending { source.requests.len() as f64 * compute_request_share(pass, id) } else { 0.0 }
+}
+
+/// Returns the index of a random one of the holders that deliver `slot` in time, or else of the
+/// fastest. Returns `None` if the slot should wait for a better holder than those with credit.
+fn choose_supplier(
+    pass: &Pass,
+    distribution: &mut Distribution,
+    suppliers: &[Supplier],
+    run: &RankedRun,
+    slot: &Slot,
+) -> Option<usize> {
+    let length = pass.window().estimate_length(slot).min(MAX_REQUEST_LENGTH);
+    let holders = suppliers
+        .iter()
+        .enumerate()
+        .filter(|(_, it)| it.role <= run.max_role && pass.is_available(it.offer.peer, slot));
+    let costs = holders.map(|(index, Supplier { offer, has_credit, .. })| {
+        let lateness = (2.0 * offer.estimate_arrival(length) - run.due - ARRIVAL_SLACK).max(0.0);
+        let wait = match (has_credit, pass.get_peer(offer.peer).1.requests.is_empty()) {
+            (true, true) => 0.0,
+            (true, false) => COST_JITTER,
+            (false, _) => CREDIT_WAIT,
+        };
+        (lateness + wait + COST_JITTER * distribution.draw_fraction(), index)
+    });
+    let (_, index) = costs.min_by(|left, right| left.0.total_cmp(&right.0))?;
+    suppliers[index].has_credit.then_some(index)
+}
