@@ -1,6 +1,6 @@
 //! A streaming merkle root whose memory does not grow with the number of leaves.
 
-use crate::hash::{Hash, create_message, hash_messages, hash_parts};
+use crate::hash::{Hash, hash_pairs, hash_parts};
 
 /// Accumulates fewer than 2^32 leaves.
 pub(crate) struct MerkleTree {
@@ -28,7 +28,7 @@ impl MerkleTree {
                 self.subtrees[level] = *last;
             }
             self.has_equal_siblings |= pairs.iter().any(|[left, right]| left == right);
-            nodes = hash_messages(pairs.iter().map(|pair| create_message(pair.as_flattened())));
+            nodes = hash_pairs(pairs);
             level += 1;
         }
     }

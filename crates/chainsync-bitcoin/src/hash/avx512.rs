@@ -8,11 +8,24 @@ use std::arch::x86_64::{
 
 use bytemuck::cast;
 
+use super::Hash;
+
 pub(super) const LANE_COUNT: usize = 16;
 pub(super) type Block = [u8; 64];
 /// Each word of the state, for every lane.
 pub(super) type States = [[u32; LANE_COUNT]; 8];
 
+/// The square roots of the first eight primes (FIPS 180-4, section 5.3.3).
+pub(super) const INITIAL_STATES: States = [
+    [0x6a09e667; LANE_COUNT],
+    [0xbb67ae85; LANE_COUNT],
+    [0x3c6ef372; LANE_COUNT],
+    [0xa54ff53a; LANE_COUNT],
+    [0x510e527f; LANE_COUNT],
+    [0x9b05688c; LANE_COUNT],
+    [0x1f83d9ab; LANE_COUNT],
+    [0x5be0cd19; LANE_COUNT],
+];
 /// The cube roots of the first 64 primes (FIPS 180-4, section 4.2.2).
 const ROUND_CONSTANTS: [u32; 64] = [
     0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5,
@@ -33,6 +46,7 @@ const MAJORITY: i32 = 0xe8;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Kernel(());
 
+#[expect(unsafe_code, reason = "calls code for CPU features that are detected at run time")]
 impl Kernel {
     pub(super) fn detect() -> Option<Self> {
         (is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw"))
@@ -40,17 +54,56 @@ impl Kernel {
     }
 
     /// Adds one block to the state of each lane.
-    #[expect(unsafe_code, reason = "calls code for CPU features that are detected at run time")]
     pub(super) fn compress(self, states: &mut States, blocks: &[Block; LANE_COUNT]) {
         // SAFETY: only `detect` creates `self`, after it has found both features.
         unsafe { compress_blocks(states, blocks) }
     }
+
+    /// Returns the SHA-256 of the digest that each lane has completed.
+    pub(super) fn hash_digests(self, states: &States) -> [Hash; LANE_COUNT] {
+        // SAFETY: as in `compress`.
+        unsafe { hash_digests(cast(*states)) }
+    }
+
+    /// Returns the double SHA-256 of each block.
+    pub(super) fn hash_blocks(self, blocks: &[Block; LANE_COUNT]) -> [Hash; LANE_COUNT] {
+        // SAFETY: as in `compress`.
+        unsafe { hash_blocks(blocks) }
+    }
+}
+
+/// Returns the last block of a message of `word_count` words, 8 or 16, without those words.
+const fn create_padding(word_count: usize) -> [[u32; LANE_COUNT]; 16] {
+    let mut words = [[0; LANE_COUNT]; 16];
+    words[word_count % 16] = [1 << 31; LANE_COUNT];
+    words[15] = [32 * word_count as u32; LANE_COUNT];
+    words
 }
 
 #[target_feature(enable = "avx512f,avx512bw")]
 fn compress_blocks(states: &mut States, blocks: &[Block; LANE_COUNT]) {
-    let mut words = load_words(blocks);
-    let mut state: [__m512i; 8] = cast(*states);
+    *states = cast(compress_words(cast(*states), transpose_words(cast(*blocks))));
+}
+
+#[target_feature(enable = "avx512f,avx512bw")]
+fn hash_blocks(blocks: &[Block; LANE_COUNT]) -> [Hash; LANE_COUNT] {
+    let state = compress_words(cast(INITIAL_STATES), transpose_words(cast(*blocks)));
+    hash_digests(compress_words(state, cast(create_padding(16))))
+}
+
+#[target_feature(enable = "avx512f,avx512bw")]
+fn hash_digests(digests: [__m512i; 8]) -> [Hash; LANE_COUNT] {
+    let mut words: [__m512i; 16] = cast(create_padding(8));
+    words[..8].copy_from_slice(&digests);
+    let state = compress_words(cast(INITIAL_STATES), words);
+    words[..8].copy_from_slice(&state);
+    let rows: [[Hash; 2]; LANE_COUNT] = cast(transpose_words(words));
+    rows.map(|[hash, _]| hash)
+}
+
+#[target_feature(enable = "avx512f")]
+fn compress_words(previous: [__m512i; 8], mut words: [__m512i; 16]) -> [__m512i; 8] {
+    let mut state = previous;
     // Unrolled, so that `words` and `state` stay in registers.
     macro_rules! run_rounds {
         ($first_round:expr; $($index:literal)*) => {$(
@@ -64,17 +117,17 @@ fn compress_blocks(states: &mut States, blocks: &[Block; LANE_COUNT]) {
     for first_round in [16, 32, 48] {
         run_rounds!(first_round; 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15);
     }
-    for (sum, word) in states.iter_mut().zip(state) {
-        *sum = cast(_mm512_add_epi32(cast(*sum), word));
+    for (word, addend) in state.iter_mut().zip(previous) {
+        *word = _mm512_add_epi32(*word, addend);
     }
+    state
 }
 
-/// Transposes `blocks`, so that each vector has the same big-endian word of every block.
+/// Converts between a block in each row and the same big-endian word of every block in each row.
 #[inline]
 #[target_feature(enable = "avx512f,avx512bw")]
-fn load_words(blocks: &[Block; LANE_COUNT]) -> [__m512i; 16] {
+fn transpose_words(mut rows: [__m512i; 16]) -> [__m512i; 16] {
     let byte_order = _mm512_set4_epi32(0x0c0d_0e0f, 0x0809_0a0b, 0x0405_0607, 0x0001_0203);
-    let mut rows: [__m512i; 16] = cast(*blocks);
     for row in &mut rows {
         *row = _mm512_shuffle_epi8(*row, byte_order);
     }

@@ -4,16 +4,12 @@ use std::array;
 
 use sha2::block_api::compress256;
 
-use super::avx512::{Block, Kernel, LANE_COUNT, States};
+use super::avx512::{Block, INITIAL_STATES, Kernel, LANE_COUNT, States};
 use super::{Hash, Message};
 
 /// One step of the kernel takes as long as about this many blocks of a single stream.
 pub(super) const MIN_ACTIVE_COUNT: usize = 7;
 const BLOCK_LENGTH: usize = size_of::<Block>();
-/// The square roots of the first eight primes (FIPS 180-4, section 5.3.3).
-const INITIAL_STATE: [u32; 8] = [
-    0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
-];
 
 /// The blocks of one padded message.
 #[derive(Clone, Copy, Debug, Default)]
@@ -92,29 +88,23 @@ pub(super) fn hash_twice<'a>(
     kernel: Kernel,
     messages: impl ExactSizeIterator<Item = Message<'a>>,
 ) -> Vec<Hash> {
-    let hash_digests = |digests: &[[u32; 8]]| {
-        let mut blocks = [[0; BLOCK_LENGTH]; LANE_COUNT];
-        for (block, digest) in blocks.iter_mut().zip(digests) {
-            block[..32].copy_from_slice(&encode_state(*digest));
-            // The padding of 256 bits.
-            (block[32], block[62]) = (0x80, 1);
-        }
-        let mut states = INITIAL_STATE.map(|word| [word; LANE_COUNT]);
-        kernel.compress(&mut states, &blocks);
-        (0..digests.len()).map(move |lane| encode_state(get_state(&states, lane)))
-    };
-    let digests = hash_once(kernel, messages);
-    let mut hashes = Vec::with_capacity(digests.len());
-    digests.chunks(LANE_COUNT).for_each(|digests| hashes.extend(hash_digests(digests)));
+    let (count, digests) = (messages.len(), hash_once(kernel, messages));
+    let groups: Vec<_> = digests.iter().map(|states| kernel.hash_digests(states)).collect();
+    let mut hashes = groups.into_flattened();
+    hashes.truncate(count);
     hashes
 }
 
-/// Returns the final state of each message. A lane takes the next message as soon as it is free.
+/// Returns the final states of the messages, in groups of [`LANE_COUNT`]. A lane takes the next
+/// message as soon as it is free.
 fn hash_once<'a>(
     kernel: Kernel,
     messages: impl ExactSizeIterator<Item = Message<'a>>,
-) -> Vec<[u32; 8]> {
-    let mut digests = vec![[0; 8]; messages.len()];
+) -> Vec<States> {
+    let mut digests = vec![States::default(); messages.len().div_ceil(LANE_COUNT)];
+    let mut store_digest = |index: usize, state| {
+        set_state(&mut digests[index / LANE_COUNT], index % LANE_COUNT, state);
+    };
     let mut messages = messages.enumerate().fuse();
     let mut cursors = [None::<Cursor<'_>>; LANE_COUNT];
     let (mut states, mut blocks) = (States::default(), [[0; BLOCK_LENGTH]; LANE_COUNT]);
@@ -123,11 +113,11 @@ fn hash_once<'a>(
         active_count = 0;
         for (lane, (cursor, block)) in cursors.iter_mut().zip(&mut blocks).enumerate() {
             if let Some(finished) = cursor.take_if(|cursor| cursor.remaining_block_count == 0) {
-                digests[finished.index] = get_state(&states, lane);
+                store_digest(finished.index, get_state(&states, lane));
             }
             if cursor.is_none() {
                 *cursor = messages.next().map(|(index, parts)| Cursor::new(index, parts));
-                states.iter_mut().zip(INITIAL_STATE).for_each(|(words, word)| words[lane] = word);
+                set_state(&mut states, lane, get_state(&INITIAL_STATES, 0));
             }
             if let Some(cursor) = cursor {
                 cursor.read_block(block);
@@ -140,7 +130,7 @@ fn hash_once<'a>(
     }
     for (lane, cursor) in cursors.into_iter().enumerate() {
         if let Some(cursor) = cursor {
-            digests[cursor.index] = cursor.finish_alone(get_state(&states, lane));
+            store_digest(cursor.index, cursor.finish_alone(get_state(&states, lane)));
         }
     }
     digests
@@ -150,6 +140,6 @@ fn get_state(states: &States, lane: usize) -> [u32; 8] {
     array::from_fn(|index| states[index][lane])
 }
 
-fn encode_state(state: [u32; 8]) -> Hash {
-    bytemuck::cast(state.map(u32::to_be_bytes))
+fn set_state(states: &mut States, lane: usize, state: [u32; 8]) {
+    states.iter_mut().zip(state).for_each(|(words, word)| words[lane] = word);
 }

@@ -38,6 +38,19 @@ pub(crate) fn hash_messages<'a>(messages: impl ExactSizeIterator<Item = Message<
     messages.map(|parts| hash_parts(&parts)).collect()
 }
 
+/// Computes the parent of each pair of nodes in a merkle tree.
+pub(crate) fn hash_pairs(pairs: &[[Hash; 2]]) -> Vec<Hash> {
+    let mut hashes = Vec::with_capacity(pairs.len());
+    #[cfg(target_arch = "x86_64")]
+    if let Some(kernel) = avx512::Kernel::detect() {
+        for blocks in bytemuck::cast_slice(pairs).as_chunks().0 {
+            hashes.extend(kernel.hash_blocks(blocks));
+        }
+    }
+    hashes.extend(pairs[hashes.len()..].iter().map(|pair| hash_parts(&[pair.as_flattened()])));
+    hashes
+}
+
 #[cfg(test)]
 mod tests {
     use rand::rngs::StdRng;
@@ -48,6 +61,16 @@ mod tests {
     fn assert_equal_hashes(messages: &[Message<'_>]) {
         let expected: Vec<_> = messages.iter().map(|parts| hash_parts(parts)).collect();
         assert_eq!(hash_messages(messages.iter().copied()), expected);
+    }
+
+    #[test]
+    fn pairs_hashed_together_equal_those_hashed_alone() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for count in 0..100 {
+            let pairs: Vec<[Hash; 2]> = (0..count).map(|_| rng.random()).collect();
+            let expected = pairs.iter().map(|[left, right]| hash_parts(&[left, right]));
+            assert_eq!(hash_pairs(&pairs), Vec::from_iter(expected));
+        }
     }
 
     #[test]
