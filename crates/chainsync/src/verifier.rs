@@ -6,12 +6,12 @@ use std::sync::Arc;
 use chainsync_core::connection::Request;
 use chainsync_core::pieces::{BodyPart, BodyScope};
 use chainsync_core::wire::{Capabilities, Message};
-use chainsync_core::{BodyRequest, Chain, Event, HeaderBatch, PeerId, RequestId};
+use chainsync_core::{BodyRequest, Chain, Event, HeaderBatch, PeerId, RequestId, WasteKind};
 
 use crate::BodyDecoder;
 use crate::bodies::{Bodies, compute_ranges, find_unsupported_block};
 use crate::buffer_pool::{Buffer, BufferPool};
-use crate::compression::expand_frame;
+use crate::compression::{estimate_excess_cost, expand_frame};
 use crate::inline_quota::try_run_inline;
 use crate::input::InputSender;
 use crate::worker_pool::WorkerPool;
@@ -92,6 +92,9 @@ impl Verifier {
                     let Ok(mut buffer) = verifier.pool.allocate(expanded_length) else {
                         return inputs.send(Event::Message { peer, message: Message::Busy(id) });
                     };
+                    if let bytes @ 1.. = estimate_excess_cost(&frame[..length], expanded_length) {
+                        inputs.send(Event::Waste { peer, kind: WasteKind::Decoding, bytes });
+                    }
                     let result = expand_frame(&frame[..length], &mut buffer[..expanded_length]);
                     drop(frame);
                     request.release_frame(length);

@@ -127,8 +127,9 @@ pub struct Connection<B, P> {
     length_table: Option<(RequestId, Vec<u32>)>,
     /// The last [`Message::Compressed`], until the next payload.
     expansion: Option<(RequestId, u32)>,
-    /// The last [`Message::AcceptCompression`] that was sent. The first is always `true`.
-    accepts_compression: Option<bool>,
+    /// The last [`Message::AcceptCompression`] that was sent, and the last request that it allowed.
+    accepts_compression: bool,
+    last_compressible_id: Option<RequestId>,
     /// The last [`SubflowMessage::MapPayloads`].
     is_input_mapped: bool,
     subflow_message: Option<SubflowMessage>,
@@ -167,7 +168,8 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             incoming: None,
             length_table: None,
             expansion: None,
-            accepts_compression: None,
+            accepts_compression: false,
+            last_compressible_id: None,
             is_input_mapped: false,
             subflow_message: None,
             is_serving: hello.claim.first_body_height != u64::MAX,
@@ -243,8 +245,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
 
     /// Tells the peer whether it may compress the replies to later requests.
     pub fn accept_compression(&mut self, is_accepted: bool) {
-        if is_accepted != self.accepts_compression.unwrap_or(false) {
-            self.accepts_compression = Some(is_accepted);
+        if std::mem::replace(&mut self.accepts_compression, is_accepted) != is_accepted {
             self.encode(&Message::AcceptCompression(is_accepted));
         }
     }
@@ -268,6 +269,9 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             }
             _ => Message::GetBodies { id, last, count },
         };
+        if self.accepts_compression {
+            self.last_compressible_id = Some(id);
+        }
         let request = Some(Request::Bodies(request));
         self.requests.insert(id, Pending { expected, request, _unallocated });
         self.encode(&message);

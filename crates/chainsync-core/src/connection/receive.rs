@@ -242,8 +242,9 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             }
             Message::Compressed { id, expanded_length } => {
                 let previous = self.expansion.replace((id, expanded_length));
-                if self.accepts_compression.is_none() || previous.is_some() {
-                    let reason = "compression notice is repeated or was never accepted";
+                if Some(id) > self.last_compressible_id || previous.is_some() {
+                    let reason =
+                        "compression notice is repeated or names a request that did not accept it";
                     return Err(DisconnectCause::Violation(reason.into()));
                 }
             }

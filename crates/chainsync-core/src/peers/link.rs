@@ -124,6 +124,18 @@ pub(super) struct Usage {
     pub(super) delivered_bytes: usize,
     /// Bytes of replies that the peer broke off, or sent after it had failed to.
     pub(super) wasted_bytes: usize,
+    /// The longest part of a body reply that it failed to send. Requests that fail together count
+    /// once, because one silence fails them all.
+    pub(super) withheld_bytes: usize,
+}
+
+impl Usage {
+    fn add_failure(&mut self, pending: &Pending) {
+        self.wasted_bytes += pending.received;
+        if pending.kind == Some(PayloadKind::Bodies) {
+            self.withheld_bytes = self.withheld_bytes.max(pending.get_remaining_length() as usize);
+        }
+    }
 }
 
 /// The result of a progress report.
@@ -276,6 +288,9 @@ impl Link {
             let is_skipped = pending.id < id && pending.kind == kind;
             if is_skipped {
                 self.last_failed_id = self.last_failed_id.max(pending.id);
+                if !pending.is_cancelled {
+                    self.usage.add_failure(pending);
+                }
                 skipped.push(pending.id);
             }
             !is_skipped && (pending.id != id || received < length)
@@ -382,7 +397,7 @@ impl Link {
         let Some(pending) = self.queue.get_mut(index) else { return };
         if !std::mem::replace(&mut pending.is_cancelled, true) && self.is_late {
             self.last_failed_id = self.last_failed_id.max(pending.id);
-            self.usage.wasted_bytes += pending.received;
+            self.usage.add_failure(pending);
         }
     }
 
@@ -661,6 +676,34 @@ mod tests {
         let id = link.push(0.0, BODIES, 2_000_000);
         link.handle_progress(0.5, id, 1_000_000, 2_000_000);
         assert_eq!(link.estimate_arrival(0.64, id), link.estimate_arrival(0.5, id));
+    }
+
+    /// Returns the charge for a body of 1,000 bytes that is cancelled after `received` bytes at
+    /// each of `times`, and that then completes.
+    fn cancel_reply(times: &[(Seconds, usize)], cancelled_at: Seconds) -> (usize, usize) {
+        let mut link = Link::new(0.0, 0.1);
+        let id = link.push(0.0, BODIES, 1000);
+        for (now, received) in times {
+            link.handle_progress(*now, id, *received, 1000);
+        }
+        link.update_lateness(cancelled_at);
+        link.cancel(id, true);
+        link.handle_progress(cancelled_at + 0.1, id, 1000, 1000);
+        let usage = link.take_usage();
+        assert_eq!(usage.delivered_bytes, 0);
+        (usage.wasted_bytes, usage.withheld_bytes)
+    }
+
+    #[test]
+    fn cancelled_reply_is_charged_only_if_it_was_withheld_or_broken_off() {
+        let list_times = |get_length: fn(usize) -> usize| -> Vec<_> {
+            (1..=20).map(|index| (0.1 + 0.1 * index as f64, get_length(index))).collect()
+        };
+        assert_eq!(cancel_reply(&[], 0.2), (0, 0));
+        assert_eq!(cancel_reply(&list_times(|index| 40 * index), 2.1), (0, 0));
+        assert_eq!(cancel_reply(&[], 1.0), (1000, 1000));
+        assert_eq!(cancel_reply(&[(0.2, 900)], 1.0), (1000, 100));
+        assert_eq!(cancel_reply(&list_times(|index| 900 + index), 2.1), (1000, 80));
     }
 
     #[test]

@@ -5,7 +5,7 @@
 //!
 //! | State of the account | Effect |
 //! | --- | --- |
-//! | Owes for replies that were broken off or withheld | Its peer is asked only for the head run |
+//! | Owes for replies: broken off, withheld or slow to decode | Its peer is asked only for the head run |
 //! | Negative balance | Its peer's requests wait |
 //! | [`MAX_OVERDRAFT`] more of unrequested input | It is disconnected until the balance recovers |
 //!
@@ -42,24 +42,29 @@ const MAX_OVERDRAFT: f64 = 24_000.0;
 /// doubles with each further flood, up to the following count.
 const FLOOD_COST: f64 = 256_000.0;
 const MAX_FLOOD_COUNT: i32 = 6;
-/// A starved node dials a flooder after 1 s, and this many times later after each further flood.
+/// A starved node dials a flooder after 1 s, and this many times later after each further flood
+/// with no delivered body in between.
 const URGENT_BACKOFF_FACTOR: f64 = 4.0;
 /// A repaid account is kept for this long after its last flood.
 const FLOOD_RECORD_LIFETIME: Seconds = 600.0;
-/// Below this fraction of its recent peak the link is idle. The difference repays debts, because a
-/// peer that wastes an idle link costs nothing.
+/// The link is idle while peers without a debt deliver less than this fraction of its recent peak.
+/// The difference repays debts, because a peer that wastes an idle link costs nothing.
 const FULL_LINK_FRACTION: f64 = 0.93;
 /// The peak is that of an average, because a burst after a loss may exceed the link's rate.
 const RATE_TIME_CONSTANT: Seconds = 1.5;
 const PEAK_TIME_CONSTANT: Seconds = 15.0;
-/// Beyond this many accounts, that of an inbound host ends with its last connection.
+/// Beyond this many accounts, an inbound one ends with its last connection; beyond twice as many, any.
 const MAX_ACCOUNT_COUNT: usize = 4096;
+
+const FLOOD_REASON: &str = "the peer floods the connection";
 
 /// Whom a connection's waste is charged to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Owner {
     Outbound(SocketAddr),
     InboundHost(IpAddr),
+    /// Members behind one address have an account each: the lowest index that is not in use.
+    InboundMember(IpAddr, usize),
     /// Unrelated local programs share an address, so each connection has its own account.
     Local(PeerId),
 }
@@ -77,9 +82,11 @@ struct Account {
     overdraft: f64,
     /// Bytes of wasted replies that are not yet repaid.
     debt: f64,
-    /// Floods since the peer last delivered a body, and the time of the last flood.
+    /// Recent floods, and the time of the last.
     flood_count: i32,
     flooded_at: Option<Seconds>,
+    /// How long after that a starved node may dial the peer.
+    urgent_backoff: Seconds,
     is_member: bool,
     connection_count: usize,
 }
@@ -94,11 +101,11 @@ impl Account {
         }
     }
 
-    fn add_usage(&mut self, Usage { delivered_bytes, wasted_bytes }: Usage) {
-        self.debt += wasted_bytes as f64;
+    fn add_usage(&mut self, Usage { delivered_bytes, wasted_bytes, withheld_bytes }: Usage) {
+        self.debt += (wasted_bytes + withheld_bytes) as f64;
         self.deposit(DELIVERY_FRACTION * delivered_bytes as f64);
         if delivered_bytes > 0 {
-            self.flood_count = 0;
+            self.urgent_backoff = 0.0;
         }
     }
 
@@ -130,6 +137,8 @@ pub(super) struct WasteLedger {
     /// Each with whether serving it is paused.
     connections: BTreeMap<PeerId, (Owner, bool)>,
     meter: Meter,
+    /// The part of the download that comes from peers in debt.
+    debtor_meter: Meter,
     peak_rate: DecayingMaximum,
     updated_at: Seconds,
     is_downloading: bool,
@@ -144,6 +153,7 @@ impl WasteLedger {
             accounts: BTreeMap::new(),
             connections: BTreeMap::new(),
             meter: Meter::new(RATE_TIME_CONSTANT),
+            debtor_meter: Meter::new(RATE_TIME_CONSTANT),
             peak_rate: DecayingMaximum::new(PEAK_TIME_CONSTANT),
             updated_at: now,
             is_downloading: true,
@@ -161,9 +171,8 @@ impl WasteLedger {
     /// because the only honest peer may have sent one large message unasked.
     pub(super) fn allows_connection(&self, now: Seconds, owner: Owner, is_starved: bool) -> bool {
         let Some(account) = self.accounts.get(&owner) else { return true };
-        let backoff = URGENT_BACKOFF_FACTOR.powi(account.flood_count - 1);
         account.balance >= 0.0
-            || account.flooded_at.is_none_or(|at| is_starved && now - at >= backoff)
+            || account.flooded_at.is_none_or(|at| is_starved && now - at >= account.urgent_backoff)
     }
 
     pub(super) fn add_connection(&mut self, id: PeerId, owner: Owner) {
@@ -174,15 +183,14 @@ impl WasteLedger {
 
     pub(super) fn remove_connection(&mut self, id: PeerId) {
         let Some((owner, _)) = self.connections.remove(&id) else { return };
-        let is_full = self.accounts.len() > MAX_ACCOUNT_COUNT;
+        let max_count = match owner {
+            Owner::Outbound(_) => 2 * MAX_ACCOUNT_COUNT,
+            Owner::InboundHost(_) | Owner::InboundMember(..) => MAX_ACCOUNT_COUNT,
+            Owner::Local(_) => 0,
+        };
         let Some(account) = self.accounts.get_mut(&owner) else { return };
         account.connection_count -= 1;
-        let is_kept = match owner {
-            Owner::Outbound(_) => true,
-            Owner::InboundHost(_) => !is_full || account.connection_count > 0,
-            Owner::Local(_) => false,
-        };
-        if !is_kept {
+        if account.connection_count == 0 && self.accounts.len() > max_count {
             self.accounts.remove(&owner);
         }
     }
@@ -214,10 +222,11 @@ impl WasteLedger {
                 (account.balance, account.overdraft) = (account.balance.min(0.0) - cost, 0.0);
                 account.flood_count = (account.flood_count + 1).min(MAX_FLOOD_COUNT);
                 account.flooded_at = Some(now);
+                account.urgent_backoff = (URGENT_BACKOFF_FACTOR * account.urgent_backoff).max(1.0);
                 self.flood_count += 1;
                 tracing::debug!(?owner, "disconnected a peer that floods");
                 for (id, _) in self.connections.iter().filter(|(_, it)| it.0 == owner) {
-                    peers.close(*id, DisconnectCause::closed("the peer floods the connection"));
+                    peers.close(*id, DisconnectCause::closed(FLOOD_REASON));
                 }
             }
         }
@@ -226,19 +235,42 @@ impl WasteLedger {
 
     /// Charges what the peer's link has measured, and applies its account to it.
     pub(super) fn update_peer(&mut self, id: PeerId, peers: &mut PeerTable) {
+        if let Some(&(Owner::InboundHost(host), _)) = self.connections.get(&id)
+            && peers.get(&id).is_some_and(|peer| peer.capabilities.is_member())
+        {
+            self.move_member(id, host, peers);
+        }
         let Some((owner, was_paused)) = self.connections.get_mut(&id) else { return };
         let (Some(account), Some(peer)) = (self.accounts.get_mut(owner), peers.get_mut(&id)) else {
             return;
         };
         account.is_member = peer.capabilities.is_member();
         let usage = peer.link.take_usage();
-        self.wasted_bytes += usage.wasted_bytes as u64;
+        if usage.wasted_bytes > 0 {
+            self.wasted_bytes += usage.wasted_bytes as u64;
+            tracing::debug!(?owner, bytes = usage.wasted_bytes, "charged a wasted reply");
+        }
+        if account.debt > 0.0 {
+            self.debtor_meter.add(self.updated_at, usage.delivered_bytes as f64);
+        }
         account.add_usage(usage);
         peer.set_in_debt(account.debt > 0.0);
         let is_paused = account.balance < 0.0;
         if std::mem::replace(was_paused, is_paused) != is_paused {
             peers.push_action(Action::PauseServing { peer: id, is_paused });
         }
+    }
+
+    /// Gives the connection `id`, which has proved the fleet key, an account of its own.
+    fn move_member(&mut self, id: PeerId, host: IpAddr, peers: &mut PeerTable) {
+        let is_in_use = |owner| self.accounts.get(&owner).is_some_and(|it| it.connection_count > 0);
+        let index = (0..).take_while(|index| is_in_use(Owner::InboundMember(host, *index))).count();
+        let owner = Owner::InboundMember(host, index);
+        if !self.allows_connection(self.updated_at, owner, false) {
+            peers.close(id, DisconnectCause::closed(FLOOD_REASON));
+        }
+        self.remove_connection(id);
+        self.add_connection(id, owner);
     }
 
     /// Pays the income since the last call, at a `download_rate` in payload bytes per second.
@@ -255,30 +287,30 @@ impl WasteLedger {
         self.is_downloading = peers.has_requests() || download_rate > MIN_POOL_RATE;
         self.meter.add(now, elapsed.min(RATE_TIME_CONSTANT / 10.0) * download_rate);
         self.peak_rate.add(now, self.meter.get_rate(now));
-        let is_stranger = |owner: &Owner, account: &Account| {
-            !account.is_member && !matches!(owner, Owner::Outbound(_))
-        };
-        let (mut strangers, others): (Vec<_>, Vec<_>) =
-            self.accounts.iter_mut().partition(|(owner, account)| is_stranger(owner, account));
-        for (_, account) in others {
-            let allowance = if account.is_member { MEMBER_ALLOWANCE } else { OUTBOUND_ALLOWANCE };
-            account.deposit(elapsed * allowance);
+        let mut strangers = Vec::new();
+        for (owner, account) in &mut self.accounts {
+            match owner {
+                _ if account.is_member => account.deposit(elapsed * MEMBER_ALLOWANCE),
+                Owner::Outbound(_) => account.deposit(elapsed * OUTBOUND_ALLOWANCE),
+                _ => strangers.push(account),
+            }
         }
-        let strangers = strangers.iter_mut().map(|(_, account)| &mut **account);
         let bytes = elapsed * SHARED_INBOUND_ALLOWANCE;
-        divide_bytes(bytes, strangers, Account::get_deficit, Account::deposit);
+        divide_bytes(bytes, strangers.into_iter(), Account::get_deficit, Account::deposit);
         let min_rate = if self.is_downloading { MIN_POOL_RATE } else { IDLE_POOL_RATE };
         let bytes = elapsed * min_rate.max(POOL_FRACTION * download_rate);
         divide_bytes(bytes, self.accounts.values_mut(), Account::get_deficit, Account::deposit);
-        let idle_rate =
-            (FULL_LINK_FRACTION * self.peak_rate.get_value(now) - download_rate).max(0.0);
+        let used_rate =
+            download_rate.max(self.meter.get_rate(now)) - self.debtor_meter.get_rate(now);
+        let idle_rate = (FULL_LINK_FRACTION * self.peak_rate.get_value(now) - used_rate).max(0.0);
         let repay_debt = |account: &mut Account, bytes| account.debt -= bytes;
         divide_bytes(elapsed * idle_rate, self.accounts.values_mut(), |it| it.debt, repay_debt);
 
         self.accounts.retain(|_, account| {
-            account
-                .flooded_at
-                .take_if(|at| account.balance >= 0.0 && now - *at > FLOOD_RECORD_LIFETIME);
+            let is_expired = |at: &mut Seconds| now - *at > FLOOD_RECORD_LIFETIME;
+            if account.balance >= 0.0 && account.flooded_at.take_if(is_expired).is_some() {
+                (account.flood_count, account.urgent_backoff) = (0, 0.0);
+            }
             account.connection_count > 0
                 || account.get_deficit() > 0.0
                 || account.flooded_at.is_some()
@@ -288,3 +320,6 @@ impl WasteLedger {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

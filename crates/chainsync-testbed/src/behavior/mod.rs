@@ -10,6 +10,7 @@ mod script;
 mod scripted_peer;
 mod session;
 mod signatures;
+mod slow_frame;
 mod tarpit;
 #[cfg(test)]
 mod tests;
@@ -19,3 +20,4 @@ pub use output::{Content, Output, Payload};
 pub use script::{Behavior, Script};
 pub use scripted_peer::ScriptedPeer;
 pub use session::Session;
+pub(crate) use slow_frame::create_slow_frame;

@@ -58,6 +58,8 @@ pub struct Payload {
     pub truncated_length: Option<usize>,
     /// After `truncated_length`, the peer sends nothing more and stays connected.
     pub stays_open: bool,
+    /// The payload is sent as a frame that is slow to decode, if it is compressible.
+    pub is_slow_frame: bool,
     /// The payload is sent at no more than this many bytes per second.
     pub max_rate: Option<u64>,
 }
@@ -75,6 +77,7 @@ impl Payload {
             corrupt_height: None,
             truncated_length: None,
             stays_open: false,
+            is_slow_frame: false,
             max_rate: None,
         }
     }

@@ -57,6 +57,9 @@ pub struct Session {
     fake_member: FakeMember,
     slow_reply: Option<SlowReply>,
     late_replies: LateReplies,
+    /// The first request since the other side last accepted compression, while it does.
+    first_compressible_id: Option<RequestId>,
+    last_request_id: RequestId,
     /// Requests that the peer has sent and that have no reply yet.
     unanswered_count: usize,
     /// When to send signatures next, if the run has signers.
@@ -84,6 +87,8 @@ impl Session {
             fake_member: FakeMember::default(),
             slow_reply: None,
             late_replies: LateReplies::default(),
+            first_compressible_id: None,
+            last_request_id: RequestId(0),
             unanswered_count: 0,
             signatures_at: peer.tree().plan().has_signers.then_some(Duration::ZERO),
             heartbeats_at: None,
@@ -117,10 +122,16 @@ impl Session {
             Message::GetPieces { id, block, .. } => {
                 (id, self.find_bodies(now, block, 1).map(|heights| *heights.end()))
             }
+            Message::AcceptCompression(is_accepted) => {
+                self.first_compressible_id =
+                    is_accepted.then_some(RequestId(self.last_request_id.0 + 1));
+                return;
+            }
             Message::Cancel(id) => return self.handle_cancel(now, id),
             Message::NotFound(_) | Message::Busy(_) => return self.handle_reply(),
             _ => return self.handle_announcement(&message),
         };
+        self.last_request_id = id;
         self.requests.push_back(Request { id, body_height, message });
     }
 
@@ -410,6 +421,9 @@ impl Session {
             Behavior::LateReply {} if self.peer.count_alternate_reply() => {
                 self.late_replies.withhold_reply(now, payload);
                 return None;
+            }
+            Behavior::SlowFrames {} => {
+                payload.is_slow_frame = self.first_compressible_id.is_some_and(|first| id >= first);
             }
             Behavior::Truncate { probability } => {
                 let length = payload.compute_length();

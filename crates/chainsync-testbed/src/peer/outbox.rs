@@ -3,9 +3,9 @@
 use std::io::IoSlice;
 use std::ops::Range;
 
-use chainsync_core::wire::{Codec, ProtocolKind};
+use chainsync_core::wire::{Codec, Message, ProtocolKind};
 
-use crate::behavior::{Content, Output, Payload};
+use crate::behavior::{Content, Output, Payload, create_slow_frame};
 use crate::chain::Rules;
 use crate::chain::random::fill_random;
 
@@ -74,7 +74,20 @@ impl Outbox {
     }
 
     fn load_payload(&mut self, payload: Payload, codec: &mut dyn Codec) {
-        let length = payload.compute_length();
+        let mut length = payload.compute_length();
+        let frame = payload
+            .is_slow_frame
+            .then(|| {
+                self.part.clear();
+                payload.append_bytes(&mut self.part);
+                create_slow_frame(&self.part)
+            })
+            .flatten();
+        if frame.is_some() {
+            let expanded_length = length as u32;
+            codec
+                .encode(&Message::Compressed { id: payload.id, expanded_length }, &mut self.prefix);
+        }
         if let Some(table) = payload.create_length_table() {
             codec.encode(&table, &mut self.prefix);
         }
@@ -82,6 +95,7 @@ impl Outbox {
             Content::Bodies(heights)
                 if heights.start() == heights.end()
                     && self.protocol == ProtocolKind::Chain
+                    && frame.is_none()
                     && payload.corrupt_height.is_none()
                     && payload.truncated_length.is_none() =>
             {
@@ -91,7 +105,10 @@ impl Outbox {
             }
             _ => {
                 self.part.clear();
-                payload.append_bytes(&mut self.part);
+                match frame {
+                    Some(frame) => (length, self.part) = (frame.len(), frame),
+                    None => payload.append_bytes(&mut self.part),
+                }
                 let (id, kind) = (payload.id, payload.kind());
                 codec.encode_payload_prefix(id, kind, &self.part, &mut self.prefix);
                 self.unsent_part = 0..payload.truncated_length.unwrap_or(length);

@@ -10,4 +10,4 @@ mod policy;
 
 pub(crate) use compressor::Compressor;
 pub use frame::COMPRESSION_LEVEL;
-pub(crate) use frame::expand_frame;
+pub(crate) use frame::{estimate_excess_cost, expand_frame};

@@ -90,6 +90,19 @@ fn node_syncs_from_compressed_runs_and_bodies() {
 }
 
 #[test]
+fn frames_with_empty_blocks_are_charged_and_their_only_sender_is_still_used() {
+    let (chain, directory) = (generate_chain(), create_directory());
+    let add_empty_blocks = |payload: &[u8]| {
+        let empty_frame = [&[0x28, 0xb5, 0x2f, 0xfd, 0, 0][..], &[0; 900], &[1, 0, 0]].concat();
+        [empty_frame, compress_bytes(payload)].concat()
+    };
+    let node =
+        chain.start_node(directory.path(), &[start_compressing_peer(&chain, add_empty_blocks)]);
+    let counters = chain.wait_for_tip(&node).sync.counters;
+    assert!(counters.bans == 0 && counters.wasted_bytes > counters.stored_bytes, "{counters:?}");
+}
+
+#[test]
 fn node_with_the_minimum_budget_syncs_from_a_compressing_archive() {
     let (chain, directory) = (generate_chain(), create_directory());
     let (archive, _directory) = start_archive(&chain, true);

@@ -1,0 +1,224 @@
+use std::net::Ipv4Addr;
+
+use super::*;
+use crate::ConnectionInfo;
+use crate::peers::Remote;
+use crate::wire::{Capabilities, Claim, Features, PayloadKind};
+
+const STEP: Seconds = 0.1;
+/// 100 Mbit/s.
+const LINK_RATE: f64 = 12.5e6;
+
+/// A ledger whose node downloads at `rate`.
+struct Fixture {
+    ledger: WasteLedger,
+    peers: PeerTable,
+    now: Seconds,
+    rate: f64,
+    head_sender: Option<PeerId>,
+    last_id: u64,
+}
+
+fn create_outbound(host: u8) -> Owner {
+    Owner::Outbound(([192, 0, 2, host], 9333).into())
+}
+
+fn create_inbound(host: u8) -> Owner {
+    Owner::InboundHost([192, 0, 2, host].into())
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let (ledger, peers) = (WasteLedger::new(0.0), PeerTable::default());
+        let mut fixture =
+            Self { ledger, peers, now: 0.0, rate: LINK_RATE, head_sender: None, last_id: 0 };
+        fixture.advance(10.0);
+        fixture
+    }
+
+    fn connect(&mut self, owner: Owner, is_member: bool) -> PeerId {
+        self.last_id += 1;
+        let (id, address) = (PeerId(self.last_id), (Ipv4Addr::LOCALHOST, 1).into());
+        let remote = Remote { address, is_inbound: false, is_discovered: false, history: None };
+        let features = if is_member { Features::MEMBERSHIP } else { Features::empty() };
+        let capabilities = Capabilities { features, ..Capabilities::default() };
+        let info = ConnectionInfo { capabilities, node_id: id.0 };
+        self.ledger.add_connection(id, owner);
+        self.peers.add_peer(self.now, id, remote, (info, 0.01), Claim::default());
+        self.ledger.update_peer(id, &mut self.peers);
+        id
+    }
+
+    fn disconnect(&mut self, id: PeerId) {
+        self.peers.get_mut(&id).unwrap().link.handle_close();
+        self.ledger.update_peer(id, &mut self.peers);
+        self.ledger.remove_connection(id);
+        self.peers.remove(&id);
+    }
+
+    fn advance(&mut self, duration: Seconds) {
+        for _ in 0..(duration / STEP).round() as usize {
+            self.now += STEP;
+            self.ledger.update_accounts(self.now, self.rate, self.head_sender, &mut self.peers);
+        }
+    }
+
+    fn charge(&mut self, id: PeerId, kind: WasteKind, bytes: f64) {
+        self.ledger.charge_waste(self.now, id, (kind, bytes), &mut self.peers);
+        while let Some((id, _)) = self.peers.poll_close() {
+            self.disconnect(id);
+        }
+    }
+
+    /// Sends `received` bytes of a body of 1 MB.
+    fn send_body(&mut self, id: PeerId, received: usize) {
+        let link = &mut self.peers.get_mut(&id).unwrap().link;
+        let request = link.push(self.now, Some(PayloadKind::Bodies), 1_000_000);
+        link.handle_progress(self.now, request, received, 1_000_000);
+        self.ledger.update_peer(id, &mut self.peers);
+    }
+
+    /// Lets each of `ids` send `rate` unrequested bytes per second for a minute. Returns how many
+    /// stay connected.
+    fn count_survivors(&mut self, ids: &[PeerId], rate: f64) -> usize {
+        for _ in 0..600 {
+            ids.iter().for_each(|id| self.charge(*id, WasteKind::Unrequested, rate * STEP));
+            self.advance(STEP);
+        }
+        ids.iter().filter(|id| self.peers.contains_key(id)).count()
+    }
+}
+
+#[test]
+fn flooders_that_reconnect_whenever_they_may_get_under_one_percent_of_the_link() {
+    for create_owner in [create_outbound, create_inbound] {
+        let (mut fixture, mut flood_count) = (Fixture::new(), 0.0);
+        for _ in 0..6000 {
+            for owner in (0..16).map(create_owner) {
+                if fixture.ledger.allows_connection(fixture.now, owner, false) {
+                    let id = fixture.connect(owner, false);
+                    fixture.send_body(id, 1_000_000);
+                    fixture.charge(id, WasteKind::Unrequested, 1e6);
+                    assert!(fixture.peers.is_empty());
+                    flood_count += 1.0;
+                }
+            }
+            fixture.advance(STEP);
+        }
+        assert!(
+            (32.0..0.005 * 600.0 * LINK_RATE / FLOOD_COST).contains(&flood_count),
+            "{flood_count}"
+        );
+    }
+}
+
+#[test]
+fn starved_node_dials_a_flooder_after_a_backoff_that_a_delivery_resets() {
+    let (mut fixture, owner) = (Fixture::new(), create_outbound(1));
+    for (has_delivered, expected_backoff) in [(false, 1.0), (false, 4.0), (true, 1.0)] {
+        let id = fixture.connect(owner, false);
+        if has_delivered {
+            fixture.send_body(id, 1_000_000);
+        }
+        fixture.charge(id, WasteKind::Unrequested, 4e6);
+        let is_allowed = |(delay, is_starved)| {
+            fixture.ledger.allows_connection(fixture.now + delay, owner, is_starved)
+        };
+        let cases =
+            [(expected_backoff - STEP, true), (expected_backoff + STEP, true), (99.0, false)];
+        assert_eq!(cases.map(is_allowed), [false, true, false]);
+    }
+}
+
+#[test]
+fn quiet_peers_keep_their_allowance_while_others_exceed_their_share() {
+    let mut fixture = Fixture::new();
+    let ids: Vec<_> = (0..50).map(|host| fixture.connect(create_outbound(host), false)).collect();
+    assert_eq!(fixture.count_survivors(&ids, 3_000.0), 50);
+    assert_eq!(fixture.count_survivors(&ids[..4], 15_000.0), 4);
+    assert_eq!(fixture.count_survivors(&ids[4..20], 15_000.0), 0);
+}
+
+#[test]
+fn members_behind_one_address_have_an_account_each_which_outlives_the_connection() {
+    let (mut fixture, owner) = (Fixture::new(), create_inbound(1));
+    let ids: Vec<_> = (0..12).map(|_| fixture.connect(owner, true)).collect();
+    let stranger = fixture.connect(owner, false);
+    fixture.charge(stranger, WasteKind::Unrequested, 1e6);
+    assert_eq!((fixture.count_survivors(&ids, 30_000.0), fixture.peers.len()), (12, 12));
+    fixture.charge(ids[3], WasteKind::Unrequested, 1e6);
+    assert_eq!(fixture.peers.len(), 11);
+    let id = fixture.connect(owner, true);
+    assert_eq!(fixture.peers.poll_close().map(|(id, _)| id), Some(id));
+}
+
+#[test]
+fn head_sender_is_read_until_it_is_none() {
+    let mut fixture = Fixture::new();
+    let id = fixture.connect(create_outbound(1), false);
+    fixture.head_sender = Some(id);
+    fixture.advance(STEP);
+    assert_eq!(fixture.count_survivors(&[id], 1e6), 1);
+    fixture.head_sender = None;
+    assert_eq!(fixture.count_survivors(&[id], 1e6), 0);
+}
+
+#[test]
+fn requests_for_short_replies_pause_serving_during_a_download_and_never_disconnect() {
+    let mut fixture = Fixture::new();
+    let id = fixture.connect(create_inbound(1), false);
+    let list_pauses = |fixture: &mut Fixture| {
+        let actions = std::iter::from_fn(|| fixture.peers.poll_action());
+        let get_pause = |action| match action {
+            Action::PauseServing { is_paused, .. } => is_paused,
+            action => panic!("action is {action:?}, expected a pause"),
+        };
+        actions.map(get_pause).collect::<Vec<_>>()
+    };
+    fixture.charge(id, WasteKind::Requests, 200_000.0);
+    fixture.advance(1.0);
+    assert_eq!(list_pauses(&mut fixture), [true]);
+    fixture.rate = 0.0;
+    fixture.advance(1.0);
+    fixture.charge(id, WasteKind::Requests, 1e9);
+    assert_eq!(list_pauses(&mut fixture), [false]);
+}
+
+#[test]
+fn debt_survives_a_reconnect_and_a_delivery_and_ends_soon_on_an_idle_link() {
+    let (mut fixture, owner) = (Fixture::new(), create_outbound(1));
+    let id = fixture.connect(owner, false);
+    fixture.send_body(id, 999_999);
+    fixture.disconnect(id);
+    let id = fixture.connect(owner, false);
+    fixture.send_body(id, 1_000_000);
+    fixture.advance(10.0);
+    assert!(fixture.peers[&id].is_in_debt());
+    fixture.rate /= 2.0;
+    fixture.advance(1.0);
+    assert!(!fixture.peers[&id].is_in_debt());
+}
+
+#[test]
+fn delivered_bodies_pay_for_a_rare_broken_one() {
+    let (mut fixture, owner) = (Fixture::new(), create_outbound(1));
+    let id = fixture.connect(owner, false);
+    (0..101).for_each(|_| fixture.send_body(id, 1_000_000));
+    fixture.send_body(id, 1);
+    fixture.disconnect(id);
+    let id = fixture.connect(owner, false);
+    assert!(!fixture.peers[&id].is_in_debt());
+}
+
+#[test]
+fn accounts_of_departed_peers_are_bounded_and_end_once_repaid() {
+    let mut fixture = Fixture::new();
+    for index in 0..3 * MAX_ACCOUNT_COUNT as u32 {
+        let id = fixture.connect(Owner::Outbound((Ipv4Addr::from(index), 9333).into()), false);
+        fixture.charge(id, WasteKind::Unrequested, 1e6);
+    }
+    assert_eq!(fixture.ledger.accounts.len(), 2 * MAX_ACCOUNT_COUNT);
+    fixture.now += FLOOD_RECORD_LIFETIME;
+    fixture.advance(STEP);
+    assert!(fixture.ledger.accounts.is_empty());
+}
