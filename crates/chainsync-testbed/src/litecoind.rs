@@ -62,6 +62,8 @@ impl Litecoind {
         listen_address: Option<SocketAddr>,
     ) -> Command {
         let mut command = Command::new("litecoind");
+        // Debian's wrapper script creates `~/.litecoin`, and fails if another one does so at once.
+        command.env("HOME", &self.data_directory);
         command.args(COMMON_OPTIONS.split_whitespace());
         command.arg(format!("-datadir={}", self.data_directory.display()));
         command.arg(format!("-rpcbind={}", self.rpc_address));

@@ -37,6 +37,14 @@ pub(crate) enum Input {
         extent: Extent,
         bodies: Bodies,
     },
+    /// The full node waits for other pruned bodies than before.
+    PrunedRequest,
+    /// Verified bodies that answer such a request.
+    PrunedBodies {
+        run: Run,
+        length: usize,
+        bodies: Bodies,
+    },
     /// A store operation failed.
     Fault(io::Error),
     Panic {

@@ -34,6 +34,7 @@ mod memory_limit;
 mod net;
 mod node;
 pub mod offline;
+mod pruned_bodies;
 mod reader;
 mod resolver;
 mod scrubber;
@@ -44,6 +45,7 @@ mod store_slot;
 mod system;
 #[cfg(feature = "config")]
 pub mod toml_file;
+mod transactions;
 #[cfg(feature = "config")]
 pub mod units;
 mod verifier;
@@ -64,7 +66,9 @@ use executor::BodyDecoder;
 pub use executor::{
     Acknowledgement, Block, BuiltinExecutor, ExecutionRate, Executor, ExecutorError,
 };
-pub use full_node::{Credentials, FullNode, FullNodeState, FullNodeStatus, Password, Rejection};
+pub use full_node::{
+    Credentials, FullNode, FullNodeState, FullNodeStatus, Password, Rejection, TransactionStatus,
+};
 pub use handle::{NodeHandle, StoredBody, StoredHeader};
 pub use memory_limit::MemoryCgroup;
 #[doc(hidden)]

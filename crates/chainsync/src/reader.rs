@@ -17,6 +17,7 @@ use crate::buffer_pool::BufferPool;
 use crate::cache::BodyCache;
 use crate::corruption::CorruptionLog;
 use crate::input::{Input, InputSender};
+use crate::pruned_bodies::PrunedBodies;
 use crate::store_slot::StoreSlot;
 
 /// Why stored data was not loaded.
@@ -55,6 +56,7 @@ pub(crate) struct BlockReader {
     pub(crate) memory: Memory,
     pub(crate) pool: BufferPool,
     pub(crate) cache: Mutex<BodyCache>,
+    pub(crate) pruned: Arc<PrunedBodies>,
     pub(crate) assemblies: Arc<AssemblyIndex>,
     pub(crate) outlines: Mutex<OutlineCache>,
     pub(crate) store: StoreSlot,
@@ -248,7 +250,7 @@ impl Lease {
         let reserve_quota =
             |bytes| quota.try_reserve(bytes, spare_quota).ok_or(LoadError::NoMemory);
         let cached = reader.cache.lock().get(height);
-        if let Some(bodies) = cached {
+        if let Some(bodies) = cached.or_else(|| reader.pruned.get(height)) {
             return Ok(Self { _quota: reserve_quota(bodies.reservation.bytes())?, bodies });
         }
         let plan = LoadPlan::new(reader, height, max_count, max_buffer_length)?;

@@ -13,7 +13,8 @@ use crate::bodies::{Bodies, compute_ranges, find_unsupported_block};
 use crate::buffer_pool::{Buffer, BufferPool};
 use crate::compression::{estimate_excess_cost, expand_frame};
 use crate::inline_quota::try_run_inline;
-use crate::input::InputSender;
+use crate::input::{Input, InputSender};
+use crate::pruned_bodies::PrunedBodies;
 use crate::worker_pool::WorkerPool;
 use crate::write_queue::{PendingWrite, Writer};
 
@@ -70,6 +71,7 @@ pub(crate) struct Verifier {
     /// Whether to record checksums now. Otherwise they are recorded when a body is first served.
     pub(crate) is_serving_archive: bool,
     pub(crate) body_decoder: Option<BodyDecoder>,
+    pub(crate) pruned: Arc<PrunedBodies>,
 }
 
 impl Verifier {
@@ -199,6 +201,9 @@ impl Verifier {
             let blocks = run.heights().map(|height| bodies.get_block(height));
             if let Some((_, event)) = find_unsupported_block(&*self.chain, blocks) {
                 inputs.send(event);
+            }
+            if self.pruned.is_requested(run.first_height) {
+                return inputs.send(Input::PrunedBodies { run, length, bodies });
             }
             let checksums =
                 if self.is_serving_archive { bodies.compute_checksums() } else { Vec::new() };

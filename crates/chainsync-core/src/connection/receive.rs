@@ -261,13 +261,14 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
                     self.encode_reply(Reply::Message(Message::NotFound(id)));
                 }
             }
+            // Only the driver knows which of these are waste.
+            Message::Transaction(_) => self.forward_message(message),
             Message::GetAddresses
             | Message::Addresses(_)
             | Message::Claim(_)
             | Message::Have(_)
             | Message::HavePieces(_)
             | Message::Importers(_)
-            | Message::Transaction(_)
             | Message::Heartbeats(_)
             | Message::Signatures(_) => {
                 self.waste.add_item(length);

@@ -2,9 +2,10 @@
 
 use std::fs;
 use std::net::SocketAddr;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::OnceLock;
 
 use chainsync::api::{HeaderDocument, StatusDocument};
 use chainsync::config::ConfigFile;
@@ -70,6 +71,15 @@ impl Daemon {
         self.process = Some(Process::spawn(&mut self.build_command("run"), log_path));
     }
 
+    /// Makes the daemon a member of the fleet that all such daemons form.
+    pub(crate) fn set_fleet_key(&mut self) {
+        static KEY: OnceLock<Vec<u8>> = OnceLock::new();
+        let path = self.directory.path().join("fleet.key");
+        chainsync::config::create_fleet_key_file(&path).unwrap();
+        fs::write(&path, KEY.get_or_init(|| fs::read(&path).unwrap())).unwrap();
+        self.config.fleet_key_file = Some(path);
+    }
+
     /// Makes the next process stop downloading after a few dozen blocks.
     pub(crate) fn block_download(&mut self) {
         self.config.execution_rate = Some(ByteRate(0));
@@ -100,6 +110,15 @@ impl Daemon {
         self.fetch_path(path).unwrap().read_to_string().unwrap()
     }
 
+    #[track_caller]
+    pub(crate) fn wait_for_metric(&self, name: &str, value: u64) {
+        let expected = format!("{name} {value}");
+        wait_for_value(&format!("the metrics have {expected}"), || {
+            let metrics = self.fetch_path("/metrics")?.read_to_string().ok()?;
+            metrics.lines().any(|line| line == expected).then_some(())
+        });
+    }
+
     pub(crate) fn is_ready(&self) -> bool {
         self.fetch_path("/readyz").is_some()
     }
@@ -121,6 +140,12 @@ impl Daemon {
         let file = fs::File::options().write(true).open(path).unwrap();
         file.write_all_at(&[0xff], (offset + body.len() - 1) as u64).unwrap();
         file.sync_all().unwrap();
+    }
+
+    /// Returns the bytes that the store's segments occupy on disk.
+    pub(crate) fn measure_segment_bytes(&self) -> u64 {
+        let entries = fs::read_dir(self.directory.path().join("data/segments")).unwrap();
+        entries.flatten().flat_map(|entry| entry.metadata()).map(|file| 512 * file.blocks()).sum()
     }
 
     pub(crate) fn fetch_hash(&self, height: u64) -> String {

@@ -8,5 +8,6 @@ mod full_node;
 mod mainnet;
 mod mock_peer;
 mod process;
+mod rpc_proxy;
 mod sidecar;
 mod sync;

@@ -213,6 +213,10 @@ impl MockClient {
         thread::spawn(move || send_message(&stream, message));
     }
 
+    pub(crate) fn send_in_order(&self, message: NetworkMessage) {
+        send_message(self.0.get_ref(), message);
+    }
+
     /// Returns the next `block`, `inv` or `notfound`, or `None` once the connection is closed.
     pub(crate) fn receive_reply(&mut self) -> Option<NetworkMessage> {
         use NetworkMessage::{Block, Inv, NotFound, Ping, Pong};

@@ -217,12 +217,24 @@ impl Metrics {
     }
 
     fn add_full_node(&self, status: &FullNodeStatus) -> Result<()> {
-        use FullNodeState::{Behind, Down, Rejecting, Synced};
-        let states = [Down, Behind, Rejecting, Synced];
+        use FullNodeState::{Behind, Down, Forked, Rejecting, Synced};
+        let states = [Down, Behind, Rejecting, Forked, Synced];
         let states = states.map(|state| (state, (state == status.state).into()));
         self.add_family("full_node_state", "1 for the full node's state.", "state", states)?;
         let height = status.height.map_or(f64::NAN, |height| height as f64);
         self.add_gauge("full_node_height", "The full node's tip; NaN if unknown.", height)?;
+        let transactions = &status.transactions;
+        let peer_count = match transactions.detail {
+            None => transactions.peer_count + transactions.own_peer_count,
+            Some(_) => 0,
+        };
+        let help = "Peers through which the full node's transactions can leave the host.";
+        self.add_gauge("transaction_peers", help, peer_count as f64)?;
+        let size = transactions.mempool_size as f64;
+        self.add_gauge("full_node_mempool_size", "Its unconfirmed transactions.", size)?;
+        let counter = IntCounter::new("sent_transactions_total", "Copies that peers requested.")?;
+        counter.inc_by(transactions.sent_count);
+        self.0.register(Box::new(counter))?;
         let counter = IntCounter::new("full_node_rejected_blocks_total", "Blocks it rejected.")?;
         counter.inc_by(status.rejected_blocks);
         self.0.register(Box::new(counter))

@@ -111,6 +111,7 @@ fn format_node(NodeReport { status, peers }: &NodeReport) -> String {
         let height = full_node.height.map(|height| format!(" at {height}")).unwrap_or_default();
         let detail = full_node.detail.as_ref().map(|text| format!(": {text}")).unwrap_or_default();
         rows.push(("full node", format!("{}{height}{detail}", format_variant(full_node.state))));
+        rows.push(("transactions", describe_transactions(&full_node.transactions)));
     }
     let invalid_blocks = status.invalid_blocks.iter();
     rows.extend(
@@ -118,6 +119,15 @@ fn format_node(NodeReport { status, peers }: &NodeReport) -> String {
     );
     let summary = format_table(rows.into_iter().map(|(name, value)| [name.to_owned(), value]));
     if peers.is_empty() { summary } else { format!("{summary}\n{}", format_peers(peers)) }
+}
+
+fn describe_transactions(status: &chainsync::TransactionStatus) -> String {
+    let route = match (&status.detail, status.own_peer_count) {
+        (Some(detail), _) => format!("not sent: {detail}"),
+        (None, 0) => format!("sent to {} peers", status.peer_count),
+        (None, count) => format!("sent by the full node, to {count} peers"),
+    };
+    format!("{} unconfirmed; {route}", status.mempool_size)
 }
 
 fn format_peers(peers: &[PeerStatus]) -> String {

@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use chainsync_core::connection::Context;
 use chainsync_core::{Budget, Reservation};
+use parking_lot::Mutex;
 
 use super::Engine;
 use crate::Node;
@@ -19,10 +20,12 @@ use crate::executor::ExecutorContext;
 use crate::full_node::FullNodeMonitor;
 use crate::input::InputSender;
 use crate::net::{NetworkContext, SubflowListener};
+use crate::pruned_bodies::PrunedBodies;
 use crate::reader::BlockReader;
 use crate::serving::Server;
 use crate::store_slot::StoreSlot;
 use crate::system::{Clocks, count_cores};
+use crate::transactions::TransactionRelay;
 use crate::verifier::Verifier;
 use crate::worker_pool::WorkerPool;
 use crate::write_queue::Writer;
@@ -42,6 +45,7 @@ pub(super) struct Components {
     pub(super) network: Arc<NetworkContext>,
     pub(super) executor: Arc<ExecutorContext>,
     pub(super) full_node: Option<Arc<FullNodeMonitor>>,
+    pub(super) relay: Arc<Mutex<TransactionRelay>>,
     pub(super) committer: WorkerPool,
     pub(super) resolver: Arc<dyn Resolver>,
     pub(super) data_directory: PathBuf,
@@ -54,29 +58,21 @@ pub(super) struct Components {
 
 impl Components {
     pub(super) fn new(node: &Node, engine: &mut Engine, inputs: InputSender) -> io::Result<Self> {
-        let (body_decoder, full_node) = match engine {
-            Engine::Embedded(executor) => {
-                (executor.as_builtin().and_then(|builtin| builtin.get_body_decoder()), None)
-            }
-            #[cfg(feature = "full-node")]
-            Engine::FullNode(_) => (None, Some(Arc::default())),
-        };
         let (clocks, budget) =
             (Clocks { started_at: Instant::now() }, Budget::new(node.memory_budget));
         let connection_bytes = node.compute_connection_bytes();
         let context = Context::new(node.chain.clone(), budget.clone(), node.upload_limit);
         *context.fleet_keys.lock() = node.fleet_keys;
-        let reader = Arc::new(BlockReader {
-            chain: node.chain.clone(),
-            memory: context.memory.clone(),
-            pool: BufferPool::new(node.memory_budget - connection_bytes)?,
-            cache: Default::default(),
-            assemblies: context.assemblies.clone(),
-            outlines: Default::default(),
-            store: StoreSlot::default(),
-            corruption: Default::default(),
-            inputs: inputs.clone(),
-        });
+        let relay =
+            Arc::new(Mutex::new(TransactionRelay::new(node.chain.clone(), &context.memory)));
+        let (body_decoder, full_node) = match engine {
+            Engine::Embedded(executor) => {
+                (executor.as_builtin().and_then(|builtin| builtin.get_body_decoder()), None)
+            }
+            #[cfg(feature = "full-node")]
+            Engine::FullNode(_) => (None, Some(Arc::new(FullNodeMonitor::new(relay.clone())))),
+        };
+        let reader = Arc::new(create_reader(node, &context, &inputs)?);
         let executor_readers =
             Arc::new(WorkerPool::start("executor-reader", READER_COUNT, &inputs)?);
         let writers = WorkerPool::start("writer", WRITER_COUNT, &inputs)?;
@@ -94,6 +90,7 @@ impl Components {
             writer: Arc::new(writer),
             is_serving_archive: node.config.is_serving && node.config.retain_blocks.is_none(),
             body_decoder,
+            pruned: reader.pruned.clone(),
         };
         let network = NetworkContext {
             server: Arc::new(create_server(node, &reader, &context, clocks)?),
@@ -114,6 +111,7 @@ impl Components {
             network: Arc::new(network),
             executor: Arc::new(executor),
             full_node,
+            relay,
             committer: WorkerPool::start("committer", 1, &inputs)?,
             inputs,
             resolver: node.resolver.clone(),
@@ -123,6 +121,21 @@ impl Components {
             budget,
         })
     }
+}
+
+fn create_reader(node: &Node, context: &Context, inputs: &InputSender) -> io::Result<BlockReader> {
+    Ok(BlockReader {
+        chain: node.chain.clone(),
+        memory: context.memory.clone(),
+        pool: BufferPool::new(node.memory_budget - node.compute_connection_bytes())?,
+        cache: Default::default(),
+        pruned: Arc::new(PrunedBodies::new(&context.memory, &*node.chain)),
+        assemblies: context.assemblies.clone(),
+        outlines: Default::default(),
+        store: StoreSlot::default(),
+        corruption: Default::default(),
+        inputs: inputs.clone(),
+    })
 }
 
 fn create_server(

@@ -8,6 +8,7 @@ mod components;
 mod control;
 mod memory;
 mod session;
+mod sidecar;
 mod startup;
 
 use std::io;
@@ -104,11 +105,7 @@ impl Driver {
                 session.coordinator.storage().check_health()?;
                 *self.components.network.server.claims.lock() = session.coordinator.get_claims();
                 let status = session.coordinator.get_status(now);
-                let server = &self.components.network.server;
-                server.commit_limit.store(status.commit_limit, Relaxed);
-                let full_node = self.components.full_node.as_ref();
-                let connected_height = full_node.map_or(u64::MAX, |it| it.get_connected_height());
-                server.connected_height.store(connected_height, Relaxed);
+                session.update_clients(now, &status)?;
                 self.publish_status(status);
                 self.update_coalescing(session, now.monotonic);
             }

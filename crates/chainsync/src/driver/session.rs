@@ -7,16 +7,21 @@ use std::sync::Arc;
 
 use chainsync_core::connection::Command;
 use chainsync_core::wire::{Message, ProtocolKind};
-use chainsync_core::{Action, CommitState, Coordinator, Event, MemoryClass, Now, PeerId};
+use chainsync_core::{
+    Action, CommitState, Coordinator, DisconnectCause, Event, MemoryClass, Now, PeerId, Status,
+    WasteKind,
+};
 use chainsync_store::Store;
 use tokio::sync::broadcast;
 
+use super::sidecar::{ClientAction, SidecarClients};
 use super::{Components, describe_panic};
 use crate::NodeError;
 use crate::address_file::save_addresses;
 use crate::input::{Input, InputSender};
 use crate::net::{ConnectionHandle, NetworkHandle, Origin};
 use crate::resolver::start_lookup;
+use crate::write_queue::PendingWrite;
 
 const DEFAULT_SOURCE_ADDRESSES: [IpAddr; 2] =
     [IpAddr::V4(Ipv4Addr::LOCALHOST), IpAddr::V6(Ipv6Addr::LOCALHOST)];
@@ -34,6 +39,15 @@ impl From<io::Error> for Interruption {
     }
 }
 
+/// Who opened a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Direction {
+    Outbound,
+    Inbound,
+    /// Inbound on a sidecar listener.
+    SidecarClient,
+}
+
 pub(super) struct Session {
     pub(super) coordinator: Coordinator<Store>,
     pub(super) inputs: InputSender,
@@ -42,7 +56,8 @@ pub(super) struct Session {
     components: Arc<Components>,
     network: NetworkHandle,
     reorgs: broadcast::Sender<u64>,
-    connections: HashMap<PeerId, ConnectionHandle>,
+    connections: HashMap<PeerId, (ConnectionHandle, Direction)>,
+    clients: SidecarClients,
 }
 
 impl Session {
@@ -64,6 +79,7 @@ impl Session {
             network,
             reorgs,
             connections: HashMap::new(),
+            clients: SidecarClients::default(),
         }
     }
 
@@ -101,6 +117,16 @@ impl Session {
                     self.components.reader.cache.lock().insert(bodies);
                 }
             }
+            Input::PrunedRequest => self.fetch_pruned_bodies(),
+            Input::PrunedBodies { run, length, bodies } => {
+                if self.coordinator.handle_pruned_bodies(run, length) {
+                    self.components.reader.pruned.insert(bodies);
+                } else {
+                    let (inputs, checksums) = (self.inputs.clone(), Vec::new());
+                    let write = PendingWrite { inputs, run, length, bodies, checksums };
+                    self.components.network.verifier.writer.submit_write(write);
+                }
+            }
             Input::Fault(error) => return Err(error.into()),
             Input::Panic { thread_name } => {
                 return Err(Interruption::Exit(Err(describe_panic(thread_name))));
@@ -112,12 +138,58 @@ impl Session {
 
     fn handle_event(&mut self, now: Now, event: Event) -> io::Result<()> {
         match event {
-            Event::Disconnected { peer, .. } => drop(self.connections.remove(&peer)),
+            Event::Connected { peer, info, .. } => match self.connections.get(&peer) {
+                Some((_, Direction::SidecarClient)) => self.clients.add_client(peer),
+                Some((_, direction)) => {
+                    let is_outbound = *direction == Direction::Outbound;
+                    self.components.relay.lock().add_peer(peer, info.capabilities, is_outbound);
+                }
+                None => {}
+            },
+            Event::Message { peer, message: Message::Transaction(message) } => {
+                let bytes =
+                    self.components.relay.lock().handle_message(now.monotonic, peer, message);
+                let event = Event::Waste { peer, kind: WasteKind::Unrequested, bytes };
+                return self.coordinator.handle_event(now, event);
+            }
+            Event::Disconnected { peer, .. } => self.close_connection(peer),
             Event::Committed => self.has_committed = true,
             Event::StagingQuota { bytes } => self.coordinator.storage().set_staging_quota(bytes),
             _ => {}
         }
         self.coordinator.handle_event(now, event)
+    }
+
+    fn close_connection(&mut self, peer: PeerId) {
+        self.connections.remove(&peer);
+        self.clients.remove_client(peer);
+        self.components.relay.lock().remove_peer(peer);
+    }
+
+    fn fetch_pruned_bodies(&mut self) {
+        let heights = self.components.reader.pruned.list_missing_heights();
+        self.coordinator.fetch_pruned_bodies(heights);
+    }
+
+    /// Runs the timers of what the driver does for full nodes, of which the coordinator knows nothing.
+    pub(super) fn update_clients(&mut self, now: Now, status: &Status) -> io::Result<()> {
+        self.components.relay.lock().handle_tick(now.monotonic);
+        if self.components.reader.pruned.remove_expired() {
+            self.fetch_pruned_bodies();
+        }
+        for (peer, action) in self.clients.update_offer(now.monotonic, status, &self.components) {
+            match action {
+                ClientAction::Announce(claim) => {
+                    self.send(peer, Command::Send(Message::Claim(claim)))
+                }
+                ClientAction::Close => {
+                    let cause =
+                        DisconnectCause::closed("the full node's invalid marks have changed");
+                    self.handle_event(now, Event::Disconnected { peer, cause })?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Runs timers and scheduling, and then the actions.
@@ -128,6 +200,9 @@ impl Session {
         let free_bytes = 2 * headroom + (budget.limit() / 16).max(2 << 20);
         self.components.reader.cache.lock().evict_runs(budget, free_bytes);
         self.components.reader.cache.lock().enforce_limit(now.monotonic);
+        while let Some((peer, command)) = self.components.relay.lock().poll_command() {
+            self.send(peer, command);
+        }
         self.coordinator.handle_tick(now)?;
         self.run_actions()
     }
@@ -147,7 +222,9 @@ impl Session {
                         .committer
                         .submit(move || save_addresses(&directory, &addresses));
                 }
-                Action::Disconnect { peer } => drop(self.connections.remove(&peer)),
+                Action::Disconnect { peer } => self.close_connection(peer),
+                Action::Send { peer, message: Message::Claim(_) }
+                    if self.clients.contains(peer) => {}
                 Action::Send { peer, message: Message::Claim(claim) } => {
                     // The peer's next request must find at least what the claim announces.
                     *self.components.network.server.claims.lock() = self.coordinator.get_claims();
@@ -183,13 +260,18 @@ impl Session {
     fn connect(&mut self, peer: PeerId, protocol: ProtocolKind, origin: Origin) {
         let (context, inputs) = (self.components.network.clone(), self.inputs.clone());
         let service = context.protocols.select_service(protocol, matches!(origin, Origin::Dial(_)));
+        let direction = match origin {
+            Origin::Dial(_) => Direction::Outbound,
+            _ if service.is_sidecar => Direction::SidecarClient,
+            _ => Direction::Inbound,
+        };
         let connection =
             ConnectionHandle::spawn(self.network.clone(), context, inputs, peer, service, origin);
-        self.connections.insert(peer, connection);
+        self.connections.insert(peer, (connection, direction));
     }
 
     fn send(&self, peer: PeerId, command: Command) {
-        if let Some(connection) = self.connections.get(&peer) {
+        if let Some((connection, _)) = self.connections.get(&peer) {
             connection.send(command);
         }
     }
@@ -208,6 +290,7 @@ impl Session {
 impl Drop for Session {
     fn drop(&mut self) {
         self.components.executor.link.attach(None);
+        self.components.relay.lock().remove_all_peers();
         self.components.reader.cache.lock().truncate(0);
     }
 }

@@ -18,7 +18,7 @@ use crate::address_file::load_addresses;
 use crate::descriptors::fit_connection_limits;
 use crate::executor::run_executor;
 #[cfg(feature = "full-node")]
-use crate::full_node::{FullNode, FullNodeExecutor};
+use crate::full_node::{FullNode, FullNodeExecutor, MempoolPoller};
 use crate::input::InputSender;
 use crate::net::{
     NetworkHandle, NetworkThreads, SubflowListener, accept_connections, bind_listener,
@@ -118,9 +118,20 @@ fn prepare_engine(
         Engine::Embedded(executor) => Box::new(move || run_executor(&context, executor)),
         #[cfg(feature = "full-node")]
         Engine::FullNode(full_node) => {
-            let monitor = components.full_node.clone().unwrap_or_default();
+            let monitor = components.full_node.clone().expect("a sidecar has a monitor");
+            let poller = MempoolPoller::new(
+                context.clone(),
+                monitor.clone(),
+                components.clocks,
+                full_node.clone(),
+            );
+            let inputs = components.inputs.clone();
             let executor = FullNodeExecutor::new(context, monitor, node, full_node);
-            Box::new(move || executor.run())
+            Box::new(move || {
+                spawn_thread("mempool", inputs, move || poller.run())
+                    .expect("cannot start the mempool thread");
+                executor.run();
+            })
         }
     }
 }

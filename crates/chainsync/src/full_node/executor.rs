@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 use chainsync_core::{BlockId, Budget, Event, Storage};
 use chainsync_store::Genesis;
 
+use super::fork::{Fork, ForkTimer};
 use super::prober::Prober;
-use super::reply::{RpcError, Verdict};
+use super::reply::{MARKED_INVALID_REASON, RpcError, Verdict};
 use super::retention::{FlushNeed, Retention};
 use super::rpc::{PeerInfo, RpcClient, Tip};
 use super::status::Offer;
@@ -28,19 +29,27 @@ const MIN_SKIPPED_COUNT: u64 = 256;
 const MAX_READ_COUNT: usize = 1024;
 const NO_PEER_DETAIL: &str =
     "the full node has no peer; it needs connect= with the sidecar's listen_address";
+const NO_REQUEST_DETAIL: &str = "the full node requests no block; the offered chain probably has \
+    less work than its minimumchainwork";
+const IMPORT_DETAIL: &str = "the full node is connecting the blocks on its own disk";
 
 /// Why a poll ended early.
 #[derive(Debug)]
 enum PollError {
     /// The full node is unusable. The text completes "the full node at ADDRESS".
     FullNode(String),
+    /// The same, but only if it lasts.
+    Transient(String),
     /// The next poll tries again.
     Store(LoadError),
 }
 
 impl From<RpcError> for PollError {
     fn from(error: RpcError) -> Self {
-        Self::FullNode(error.to_string())
+        match error.is_transient() {
+            true => Self::Transient(error.to_string()),
+            false => Self::FullNode(error.to_string()),
+        }
     }
 }
 
@@ -66,8 +75,11 @@ pub(crate) struct FullNodeExecutor {
     rejected_block: Option<BlockId>,
     /// Set if the sidecar still offers `rejected_block` after its verdict.
     rejection_detail: Option<String>,
-    /// The last block that was not probed because the full node had no connection.
-    unreachable_height: Option<u64>,
+    /// The last probed block that the full node was not downloading, and why.
+    idle_cause: Option<(u64, &'static str)>,
+    fork_timer: ForkTimer,
+    /// The last block whose invalid mark was cleared, since the last rollback.
+    reconsidered_block: Option<BlockId>,
     /// The offered height at the previous poll, and when the full node last reached such a height.
     target_height: Option<u64>,
     caught_up_at: Option<Instant>,
@@ -91,7 +103,9 @@ impl FullNodeExecutor {
             prober: Prober::default(),
             rejected_block: None,
             rejection_detail: None,
-            unreachable_height: None,
+            idle_cause: None,
+            fork_timer: ForkTimer::default(),
+            reconsidered_block: None,
             target_height: None,
             caught_up_at: None,
             started_at: Instant::now(),
@@ -115,11 +129,17 @@ impl FullNodeExecutor {
                     });
                 }
                 let granted_height = directive.grant.map_or(0, |grant| grant.height);
-                match monitor.watch_poll(|| self.poll_full_node(granted_height)) {
+                monitor.start_poll();
+                let mut transient_failure = None;
+                match self.poll_full_node(granted_height) {
                     Ok(()) => {}
+                    Err(PollError::Transient(cause)) => {
+                        transient_failure = Some(self.describe_failure(&cause));
+                    }
                     Err(PollError::FullNode(cause)) => self.report_failure(&cause),
                     Err(PollError::Store(error)) => reader.report_error(&error),
                 }
+                monitor.finish_poll(transient_failure);
             }
             match monitor.get_state() {
                 FullNodeState::Behind => std::thread::sleep(POLL_INTERVAL),
@@ -134,7 +154,11 @@ impl FullNodeExecutor {
         let tip = self.rpc.fetch_tip()?;
         let offer = self.monitor.get_offer();
         let common = self.find_common_block(&tip)?;
-        self.monitor.set_connected_height(common.height);
+        self.monitor.update_position(|position| {
+            (position.connected_height, position.is_initial_sync) =
+                (common.height, tip.is_initial_sync);
+        });
+        let fork = Fork::find(tip.height, common.height, &offer);
         let is_far_ahead = |executed_height: u64| {
             let stored_height = offer.downloaded_height.max(executed_height);
             common.height.min(offer.commit_limit) >= stored_height + MIN_SKIPPED_COUNT
@@ -152,13 +176,26 @@ impl FullNodeExecutor {
                 )?;
                 self.update_staging_quota(height, common.height.min(offer.downloaded_height))?;
             }
+            // Its position would make a pruned sidecar download blocks that the full node has.
+            _ if self.rpc.is_importing(&tip)? => {
+                // What it has flushed is no longer known.
+                (self.acknowledged, self.caught_up_at) = (None, None);
+                self.publish_state(&tip, FullNodeState::Behind, Some(IMPORT_DETAIL.into()));
+                return Ok(());
+            }
             _ => self.report_position(common, offer)?,
         }
         self.context.reader.cache.lock().advance(common.height, false);
-        self.publish_state(&tip, common.height, is_synced);
+        let fork = self.fork_timer.update(self.started_at.elapsed(), fork);
+        let fork_detail = match fork.filter(|fork| fork.is_overruled || !is_synced) {
+            Some(fork) => self.resolve_fork(fork, &tip, offer)?,
+            None => None,
+        };
+        let (state, detail) = self.find_state(common.height, is_synced, fork_detail);
+        self.publish_state(&tip, state, detail);
         let unconnected = common.height + 1..=offer.downloaded_height;
         match self.prober.select_height(self.started_at.elapsed(), unconnected) {
-            Some(height) => self.probe_block(height),
+            Some(height) => self.probe_block(height, &tip, offer),
             None => Ok(()),
         }
     }
@@ -266,10 +303,68 @@ impl FullNodeExecutor {
         (base_height + 1..=last_height).step_by(MAX_READ_COUNT).map(sum_from).sum()
     }
 
+    /// Makes the full node leave `fork` if signers overrule it. Otherwise describes a conflict.
+    fn resolve_fork(
+        &mut self,
+        fork: Fork,
+        tip: &Tip,
+        offer: Offer,
+    ) -> Result<Option<String>, PollError> {
+        let Some(hash) = self.rpc.fetch_hash(fork.height)? else { return Ok(None) };
+        // Either chain may have changed since the poll began.
+        let format_offered_hash = || {
+            Ok::<_, LoadError>(
+                self.context.reader.chain.format_hash(&self.read_block_id(fork.height)?.hash),
+            )
+        };
+        if self.read_block_id(offer.tip.height)? != offer.tip
+            || (fork.is_conflict && format_offered_hash()? == hash)
+        {
+            return Ok(None);
+        }
+        let remedy = if !fork.is_overruled {
+            format!("if that is wrong, call invalidateblock {hash} on it")
+        } else if self.rpc.fetch_peers()?.iter().any(PeerInfo::is_ordinary) {
+            // It would disconnect every peer that has the marked block.
+            if !fork.is_conflict {
+                return Ok(None);
+            }
+            "it has peers of its own, so the sidecar does not roll it back".into()
+        } else {
+            match self.rpc.invalidate_block(&hash) {
+                Ok(()) => {
+                    tracing::warn!(
+                        height = fork.height,
+                        hash,
+                        "rolled the full node back to the signers' chain"
+                    );
+                    self.record_mark_change(None);
+                    "the sidecar is rolling it back".into()
+                }
+                Err(error) => format!("it cannot be rolled back, because it {error}"),
+            }
+        };
+        let (height, count) = (fork.height - 1, tip.height + 1 - fork.height);
+        Ok(Some(format!(
+            "the full node is on another fork, with {count} blocks above height {height}; {remedy}"
+        )))
+    }
+
+    fn record_mark_change(&mut self, reconsidered_block: Option<BlockId>) {
+        (self.reconsidered_block, self.prober) = (reconsidered_block, Prober::default());
+        self.monitor.update_position(|position| position.mark_count += 1);
+    }
+
     /// Asks for the verdict on the block at `height`.
-    fn probe_block(&mut self, height: u64) -> Result<(), PollError> {
+    fn probe_block(&mut self, height: u64, tip: &Tip, offer: Offer) -> Result<(), PollError> {
         let peers = self.rpc.fetch_peers()?;
-        self.unreachable_height = peers.is_empty().then_some(height);
+        let is_downloading = |peer: &PeerInfo| peer.has_sent_block() || peer.has_block_requests();
+        self.idle_cause = if peers.is_empty() {
+            Some((height, NO_PEER_DETAIL))
+        } else {
+            let is_idle = tip.is_initial_sync && !peers.iter().any(is_downloading);
+            (is_idle && self.prober.has_waited_long()).then_some((height, NO_REQUEST_DETAIL))
+        };
         if peers.is_empty() {
             self.prober.end_sweep(self.started_at.elapsed());
             return Ok(());
@@ -286,6 +381,16 @@ impl FullNodeExecutor {
         match result? {
             (_, Verdict::NotRejected) => {}
             (block, Verdict::Refused(reason)) => self.record_rejection(block, &reason, false),
+            // The mark may be from a rollback, even by an earlier process. If the block is invalid,
+            // the full node marks it again.
+            (block, Verdict::Invalid(reason))
+                if reason == MARKED_INVALID_REASON
+                    && offer.signed_height.is_some()
+                    && self.reconsidered_block != Some(block) =>
+            {
+                self.rpc.reconsider_block(&self.context.reader.chain.format_hash(&block.hash))?;
+                self.record_mark_change(Some(block));
+            }
             (block, Verdict::Invalid(reason)) => {
                 self.record_rejection(block, &reason, true);
                 let event = Event::ExecutionRejected { block, reason };
@@ -341,34 +446,46 @@ impl FullNodeExecutor {
         self.caught_up_at.is_some_and(|time| time.elapsed() < MAX_SYNCED_LAG)
     }
 
-    fn publish_state(&mut self, tip: &Tip, common_height: u64, is_synced: bool) {
+    fn find_state(
+        &mut self,
+        common_height: u64,
+        is_synced: bool,
+        fork_detail: Option<String>,
+    ) -> (FullNodeState, Option<String>) {
         let is_offered = |block: BlockId| {
             block.height > common_height && self.read_block_id(block.height).ok() == Some(block)
         };
         if !self.rejected_block.is_some_and(is_offered) {
             (self.rejected_block, self.rejection_detail) = (None, None);
         }
-        self.unreachable_height.take_if(|height| *height <= common_height);
-        let detail = self.unreachable_height.map(|_| NO_PEER_DETAIL.into());
+        self.idle_cause.take_if(|(height, _)| *height <= common_height);
+        let idle_detail = self.idle_cause.map(|(_, cause)| cause.into());
+        match (&self.rejection_detail, fork_detail) {
+            (Some(detail), _) => (FullNodeState::Rejecting, Some(detail.clone())),
+            (None, Some(detail)) => (FullNodeState::Forked, Some(detail)),
+            (None, None) if is_synced => (FullNodeState::Synced, idle_detail),
+            (None, None) => (FullNodeState::Behind, idle_detail),
+        }
+    }
+
+    fn publish_state(&self, tip: &Tip, state: FullNodeState, detail: Option<String>) {
         self.monitor.update_status(|status| {
-            status.state = match self.rejection_detail {
-                Some(_) => FullNodeState::Rejecting,
-                None if is_synced => FullNodeState::Synced,
-                None => FullNodeState::Behind,
-            };
-            (status.height, status.detail) =
-                (Some(tip.height), self.rejection_detail.clone().or(detail));
+            (status.state, status.height, status.detail) = (state, Some(tip.height), detail);
         });
     }
 
+    fn describe_failure(&self, cause: &str) -> String {
+        format!("the full node at {} {cause}", self.rpc.address())
+    }
+
+    /// Keeps the acknowledged position: its durable height stays true, and the next poll shows
+    /// whether the full node has lost blocks above that. A new position would cost a flush.
     fn report_failure(&mut self, cause: &str) {
-        let reason = format!("the full node at {} {cause}", self.rpc.address());
-        self.monitor.set_connected_height(0);
-        (self.acknowledged, self.caught_up_at, self.prober) = (None, None, Prober::default());
-        self.monitor.update_status(|status| {
-            (status.state, status.detail) = (FullNodeState::Down, Some(reason.clone()));
-        });
-        self.context.link.interrupt_execution(&self.inputs, Event::ExecutorFailed { reason });
+        let detail = Some(self.describe_failure(cause));
+        self.monitor.update_position(|position| position.connected_height = 0);
+        (self.caught_up_at, self.prober) = (None, Prober::default());
+        self.monitor
+            .update_status(|status| (status.state, status.detail) = (FullNodeState::Down, detail));
     }
 }
 

@@ -6,6 +6,10 @@
 #[cfg(feature = "full-node")]
 mod executor;
 #[cfg(feature = "full-node")]
+mod fork;
+#[cfg(feature = "full-node")]
+mod mempool;
+#[cfg(feature = "full-node")]
 mod prober;
 #[cfg(feature = "full-node")]
 mod reply;
@@ -14,15 +18,19 @@ mod retention;
 #[cfg(feature = "full-node")]
 mod rpc;
 mod status;
+#[cfg(feature = "full-node")]
+mod transport;
 
 use std::fmt;
 use std::path::PathBuf;
 
 #[cfg(feature = "full-node")]
 pub(crate) use executor::FullNodeExecutor;
+#[cfg(feature = "full-node")]
+pub(crate) use mempool::MempoolPoller;
 use serde::{Deserialize, Deserializer, Serialize, de};
 pub(crate) use status::FullNodeMonitor;
-pub use status::{FullNodeState, FullNodeStatus, Rejection};
+pub use status::{FullNodeState, FullNodeStatus, Rejection, TransactionStatus};
 
 /// How to reach a full node's RPC interface.
 #[derive(Clone, Debug, PartialEq, Eq)]

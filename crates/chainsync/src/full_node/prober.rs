@@ -42,6 +42,11 @@ impl Prober {
         })
     }
 
+    /// Whether the full node has had several seconds to request the first block.
+    pub(super) fn has_waited_long(&self) -> bool {
+        self.delay >= MAX_PROBE_DELAY / 2
+    }
+
     /// Schedules the next sweep.
     pub(super) fn end_sweep(&mut self, now: Duration) {
         self.delay = (self.delay * 2).clamp(PROBE_DELAY, MAX_PROBE_DELAY);

@@ -7,6 +7,10 @@ use serde_json::Value;
 /// Characters of a reply that an error or a reject reason quotes.
 const MAX_QUOTED_LENGTH: usize = 200;
 
+/// The reject reason of a block that the full node has marked, for whatever cause.
+pub(super) const MARKED_INVALID_REASON: &str = "duplicate-invalid";
+/// The body with which a full node refuses a call that it cannot queue.
+const FULL_QUEUE_BODY: &[u8] = b"Work queue depth exceeded";
 /// Reject reasons that blame the submitted bytes instead of the block.
 const MUTATION_REASONS: [&str; 4] =
     ["bad-txnmrklroot", "bad-txns-duplicate", "bad-witness-nonce-size", "bad-witness-merkle-match"];
@@ -16,6 +20,10 @@ const MUTATION_REASONS: [&str; 4] =
 pub(super) enum RpcError {
     #[error("is unreachable: {0}")]
     Unreachable(String),
+    #[error("has not answered {method}: {cause}")]
+    Interrupted { method: &'static str, cause: String },
+    #[error("is overloaded: its RPC work queue is full; raise its rpcworkqueue or rpcthreads")]
+    Overloaded,
     #[error("refuses the credentials; check cookie_file, or rpc_user and rpc_password")]
     Unauthorized,
     #[error("forbids {method}; check its rpcallowip and rpcwhitelist")]
@@ -24,6 +32,13 @@ pub(super) enum RpcError {
     Refused { method: &'static str, code: i64, message: String },
     #[error("answers {method} with HTTP status {status} and an unusable body: {cause}")]
     Malformed { method: &'static str, status: u16, cause: String },
+}
+
+impl RpcError {
+    /// Whether the full node is probably running, so that the next call may succeed.
+    pub(super) fn is_transient(&self) -> bool {
+        matches!(self, Self::Interrupted { .. } | Self::Overloaded)
+    }
 }
 
 #[derive(Deserialize)]
@@ -41,6 +56,8 @@ pub(super) fn parse_reply<T: DeserializeOwned>(
     match status {
         401 => return Err(RpcError::Unauthorized),
         403 => return Err(RpcError::Forbidden { method }),
+        // Newer full nodes send 503, and older ones 500.
+        500 | 503 if body == FULL_QUEUE_BODY => return Err(RpcError::Overloaded),
         _ => {}
     }
     let build_error =
@@ -83,7 +100,7 @@ impl Verdict {
                 Self::NotRejected
             }
             Some(reason)
-                if matches!(reason, "duplicate-invalid" | "time-too-old")
+                if matches!(reason, MARKED_INVALID_REASON | "time-too-old")
                     || (reason.starts_with("bad-") && !MUTATION_REASONS.contains(&reason)) =>
             {
                 Self::Invalid(quote_text(reason))
@@ -100,16 +117,21 @@ mod tests {
     use rand::rngs::StdRng;
     use rand::seq::IndexedRandom;
 
-    use super::super::rpc::{PeerInfo, Tip};
+    use super::super::rpc::{HexBytes, MempoolInfo, PeerInfo, Tip};
+    use super::super::transport::RpcInfo;
     use super::*;
 
-    const REPLIES: [&str; 6] = [
+    const REPLIES: [&str; 10] = [
         r#"{"result":{"chain":"regtest","blocks":12,"bestblockhash":"5308f9"},"error":null,"id":0}"#,
         r#"{"result":{"success":false,"height":7,"bestblock":"00ab","unspents":[]},"error":null}"#,
-        r#"{"result":[{"id":0,"bytesrecv_per_msg":{"block":275,"ping":32}}],"error":null,"id":0}"#,
+        r#"{"result":[{"inbound":false,"version":70016,"subver":"/a/","relaytxes":true,"inflight":[3],"bytesrecv_per_msg":{"block":275}}],"error":null,"id":0}"#,
         r#"{"result":"bad-cb-amount\n\u001b[2J","error":null,"id":0}"#,
         r#"{"result":null,"error":null,"id":0}"#,
         r#"{"result":null,"error":{"code":-28,"message":"Loading\r\nblock index\u2026"},"id":0}"#,
+        r#"{"result":{"loaded":true,"size":3,"mempoolminfee":0.00001000},"error":null,"id":0}"#,
+        r#"{"result":["5308f9","00ab"],"error":null,"id":0}"#,
+        r#"{"result":"02000000000101ab","error":null,"id":0}"#,
+        r#"{"result":{"active_commands":[{"method":"getrpcinfo","duration":9}]},"error":null}"#,
     ];
 
     fn parse_reason(status: u16, body: &str) -> Result<Option<String>, RpcError> {
@@ -126,7 +148,7 @@ mod tests {
             (200, r#"{"result":7}"#),
             (200, &nested),
             (500, REPLIES[4]),
-            (503, "Work queue depth exceeded"),
+            (503, "Service Unavailable"),
         ] {
             assert!(
                 matches!(parse_reason(status, body), Err(RpcError::Malformed { .. })),
@@ -134,6 +156,12 @@ mod tests {
             );
         }
         assert!(matches!(parse_reason(500, REPLIES[5]), Err(RpcError::Refused { code: -28, .. })));
+        for status in [500, 503] {
+            assert_eq!(
+                parse_reason(status, "Work queue depth exceeded"),
+                Err(RpcError::Overloaded)
+            );
+        }
         assert_eq!(parse_reason(401, ""), Err(RpcError::Unauthorized));
     }
 
@@ -156,8 +184,8 @@ mod tests {
     #[test]
     fn mutated_replies_yield_a_result_or_a_short_printable_error() {
         let mut rng = StdRng::seed_from_u64(1);
-        let (mut accepted_count, mut rejected_count) = (0, 0);
-        for _ in 0..30_000 {
+        let mut accepted_counts = [0; 7];
+        for _ in 0..50_000 {
             let body = mutate_bytes(REPLIES.choose(&mut rng).unwrap().as_bytes(), &mut rng);
             let status = *[200, 200, 200, 500].choose(&mut rng).unwrap();
             let describe_verdict =
@@ -165,25 +193,31 @@ mod tests {
                     Verdict::NotRejected => String::new(),
                     Verdict::Invalid(reason) | Verdict::Refused(reason) => reason,
                 };
-            for result in [
+            let results = [
                 parse_reply("method", status, &body).map(|_: Tip| String::new()),
                 parse_reply("method", status, &body).map(|_: Vec<PeerInfo>| String::new()),
                 parse_reply("method", status, &body).map(describe_verdict),
-            ] {
+                parse_reply("method", status, &body).map(|_: MempoolInfo| String::new()),
+                parse_reply("method", status, &body).map(|_: Vec<String>| String::new()),
+                parse_reply("method", status, &body).map(|_: HexBytes| String::new()),
+                parse_reply("method", status, &body).map(|_: RpcInfo| String::new()),
+            ];
+            for (result, accepted_count) in results.into_iter().zip(&mut accepted_counts) {
                 if result.is_ok() {
                     let reply: Value = serde_json::from_slice(&body).unwrap();
                     assert!(
                         status == 200 && reply.get("result").is_some() && reply["error"].is_null()
                     );
-                    accepted_count += 1;
-                } else {
-                    rejected_count += 1;
+                    *accepted_count += 1;
                 }
                 let text = result.unwrap_or_else(|error| error.to_string());
                 let is_printable = text.bytes().all(|byte| (b' '..=b'~').contains(&byte));
                 assert!(is_printable && text.len() < 2 * MAX_QUOTED_LENGTH, "{text:?}");
             }
         }
-        assert!(accepted_count > 500 && rejected_count > 500, "{accepted_count} accepted");
+        assert!(
+            accepted_counts.iter().all(|count| (10..10_000).contains(count)),
+            "{accepted_counts:?}"
+        );
     }
 }

@@ -1,25 +1,22 @@
 //! The RPC calls that the sidecar makes. Bitcoin Core has had all of them since version 0.20.
 
 use std::collections::HashMap;
+use std::thread;
 use std::time::Duration;
-use std::{fs, thread};
 
-use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use ureq::Agent;
 
-use super::reply::{RpcError, Verdict, parse_reply};
-use super::{Credentials, FullNode};
+use super::FullNode;
+use super::reply::{MARKED_INVALID_REASON, RpcError, Verdict};
+use super::transport::{MAX_REPLY_LENGTH, Transport};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
-/// A flush blocks every call for up to minutes, and calls that were given up would fill the full
-/// node's work queue.
-const CALL_TIMEOUT: Duration = Duration::from_secs(30 * 60);
-const MAX_REPLY_LENGTH: u64 = 4 << 20;
+/// An id in hex, with its quotes and its comma.
+const LISTED_ID_LENGTH: u64 = 67;
 const SCAN_ABORT_INTERVAL: Duration = Duration::from_millis(250);
 
+const RPC_INVALID_ADDRESS_OR_KEY: i64 = -5;
 const RPC_INVALID_PARAMETER: i64 = -8;
 const RPC_VERIFY_ERROR: i64 = -25;
 
@@ -30,42 +27,75 @@ pub(super) struct Tip {
     pub(super) height: u64,
     #[serde(rename = "bestblockhash", alias = "bestblock")]
     pub(super) hash: String,
+    /// Whether the tip is old or lacks `minimumchainwork`, or the full node is importing blocks.
+    #[serde(rename = "initialblockdownload", default)]
+    pub(super) is_initial_sync: bool,
+}
+
+#[derive(Debug, Deserialize)]
+pub(super) struct MempoolInfo {
+    pub(super) size: usize,
+    /// The full node loads its mempool right after it has imported the blocks on its own disk.
+    #[serde(rename = "loaded")]
+    is_loaded: bool,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(try_from = "String")]
+pub(super) struct HexBytes(Vec<u8>);
+
+impl TryFrom<String> for HexBytes {
+    type Error = hex::FromHexError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        hex::decode(text).map(Self)
+    }
 }
 
 /// One connection of the full node.
 #[derive(Debug, Deserialize)]
 pub(super) struct PeerInfo {
     bytesrecv_per_msg: HashMap<String, u64>,
+    inbound: bool,
+    /// 0 during the handshake.
+    version: i64,
+    subver: String,
+    #[serde(default)]
+    relaytxes: bool,
+    /// Heights of the blocks that it was asked for.
+    #[serde(default)]
+    inflight: Vec<u64>,
 }
 
 impl PeerInfo {
     pub(super) fn has_sent_block(&self) -> bool {
         self.bytesrecv_per_msg.get("block").is_some_and(|bytes| *bytes > 0)
     }
+
+    pub(super) fn has_block_requests(&self) -> bool {
+        !self.inflight.is_empty()
+    }
+
+    /// Whether it is a node of the network. An inbound peer may be a local wallet or indexer.
+    pub(super) fn is_ordinary(&self) -> bool {
+        !self.inbound && self.version > 0 && !self.subver.starts_with("/chainsync:")
+    }
+
+    pub(super) fn takes_transactions(&self) -> bool {
+        self.is_ordinary() && self.relaytxes
+    }
 }
 
 #[derive(Debug)]
-pub(super) struct RpcClient {
-    full_node: FullNode,
-    agent: Agent,
-}
+pub(super) struct RpcClient(Transport);
 
 impl RpcClient {
-    /// Ignores proxy variables and redirects, so that only `rpc_address` gets the credentials.
     pub(super) fn new(full_node: FullNode) -> Self {
-        let config = Agent::config_builder()
-            .proxy(None)
-            .max_redirects(0)
-            .http_status_as_error(false)
-            .timeout_connect(Some(CONNECT_TIMEOUT))
-            .timeout_send_body(Some(CALL_TIMEOUT))
-            .timeout_recv_response(Some(CALL_TIMEOUT))
-            .timeout_recv_body(Some(CALL_TIMEOUT));
-        Self { full_node, agent: config.build().into() }
+        Self(Transport::new(full_node))
     }
 
     pub(super) fn address(&self) -> &str {
-        &self.full_node.rpc_address
+        self.0.address()
     }
 
     pub(super) fn fetch_tip(&self) -> Result<Tip, RpcError> {
@@ -81,12 +111,47 @@ impl RpcClient {
         self.call_method("getpeerinfo", json!([]))
     }
 
+    pub(super) fn fetch_mempool_info(&self) -> Result<MempoolInfo, RpcError> {
+        self.call_method("getmempoolinfo", json!([]))
+    }
+
+    /// Whether the full node, whose tip is `tip`, is still connecting the blocks on its own disk.
+    pub(super) fn is_importing(&self, tip: &Tip) -> Result<bool, RpcError> {
+        match tip.is_initial_sync.then(|| self.fetch_mempool_info()) {
+            None | Some(Err(RpcError::Forbidden { .. })) => Ok(false),
+            Some(info) => Ok(!info?.is_loaded),
+        }
+    }
+
+    /// Returns the ids in the mempool, parents first. Fails if there are more than `max_count`.
+    pub(super) fn fetch_mempool(&self, max_count: usize) -> Result<Vec<String>, RpcError> {
+        self.0.call_method("getrawmempool", json!([]), max_count as u64 * LISTED_ID_LENGTH)
+    }
+
+    /// Returns `None` if the transaction has left the mempool.
+    pub(super) fn fetch_transaction(&self, id: &str) -> Result<Option<Vec<u8>>, RpcError> {
+        match self.call_method("getrawtransaction", json!([id])) {
+            Err(RpcError::Refused { code: RPC_INVALID_ADDRESS_OR_KEY, .. }) => Ok(None),
+            result => result.map(|HexBytes(bytes)| Some(bytes)),
+        }
+    }
+
+    /// Marks the block and its descendants invalid, durably, and disconnects them.
+    pub(super) fn invalidate_block(&self, hash: &str) -> Result<(), RpcError> {
+        self.call_method("invalidateblock", json!([hash]))
+    }
+
+    /// Clears the invalid marks of the block, its ancestors and its descendants.
+    pub(super) fn reconsider_block(&self, hash: &str) -> Result<(), RpcError> {
+        self.call_method("reconsiderblock", json!([hash]))
+    }
+
     pub(super) fn submit_header(&self, header: &[u8]) -> Result<Verdict, RpcError> {
         match self.call_method("submitheader", json!([hex::encode(header)])) {
             Ok(()) => Ok(Verdict::NotRejected),
             Err(RpcError::Refused { code: RPC_VERIFY_ERROR, message, .. }) => {
                 // A known header is an error only if it is marked invalid.
-                let reason = if message == "duplicate" { "duplicate-invalid" } else { &message };
+                let reason = if message == "duplicate" { MARKED_INVALID_REASON } else { &message };
                 Ok(Verdict::from_reason(Some(reason)))
             }
             Err(error) => Err(error),
@@ -124,32 +189,7 @@ impl RpcClient {
         method: &'static str,
         parameters: Value,
     ) -> Result<T, RpcError> {
-        // At the trace level, the HTTP client logs each request with its credentials.
-        let _guard = tracing::dispatcher::set_default(&tracing::Dispatch::none());
-        let convert_error = |error: ureq::Error| RpcError::Unreachable(error.to_string());
-        let mut response = self
-            .agent
-            .post(format!("http://{}/", self.address()))
-            .header("Authorization", self.build_authorization()?)
-            .content_type("application/json")
-            .send(format!(r#"{{"id":0,"method":"{method}","params":{parameters}}}"#))
-            .map_err(convert_error)?;
-        let body = response.body_mut().with_config().limit(MAX_REPLY_LENGTH).read_to_vec();
-        parse_reply(method, response.status().as_u16(), &body.map_err(convert_error)?)
-    }
-
-    fn build_authorization(&self) -> Result<String, RpcError> {
-        let credentials = match &self.full_node.credentials {
-            Credentials::Password { user, password } => format!("{user}:{}", password.0),
-            Credentials::CookieFile(path) => match fs::read_to_string(path) {
-                Ok(text) => text.trim().into(),
-                Err(error) => {
-                    let cause = format!("cannot read cookie_file {}: {error}", path.display());
-                    return Err(RpcError::Unreachable(cause));
-                }
-            },
-        };
-        Ok(format!("Basic {}", BASE64_STANDARD.encode(credentials)))
+        self.0.call_method(method, parameters, MAX_REPLY_LENGTH)
     }
 }
 
@@ -166,6 +206,7 @@ mod tests {
     use std::net::{TcpListener, TcpStream};
 
     use super::*;
+    use crate::Credentials;
 
     /// Accepts one call, whose parameters must contain `expected`.
     fn accept_call(listener: &TcpListener, expected: &str) -> TcpStream {
@@ -196,6 +237,9 @@ mod tests {
         (0..2).for_each(|_| send_result(accept_call(&listener, "abort"), json!(true)));
         drop(listener);
         send_result(scan, json!({ "success": false, "height": 7, "bestblock": "ab" }));
-        assert_eq!(flush.join().unwrap(), Ok(Some(Tip { height: 7, hash: "ab".into() })));
+        assert_eq!(
+            flush.join().unwrap(),
+            Ok(Some(Tip { height: 7, hash: "ab".into(), is_initial_sync: false }))
+        );
     }
 }

@@ -1,13 +1,18 @@
 //! What operators see of the full node.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use chainsync_core::{Bottleneck, StallReason, Status, SyncState};
+use chainsync_core::{BlockHash, BlockId, Bottleneck, StallReason, Status, SyncState};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-/// The full node is down once a call has been unanswered for this long.
+use crate::transactions::TransactionRelay;
+
+/// The full node is down once no poll has succeeded for this long.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(8);
+const NO_ROUTE_DETAIL: &str = "no peer accepts transactions; the sidecar needs a full node that \
+    relays them in peers, or a member (see fleet_key_file) that has one";
 
 /// The condition of a sidecar's full node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +25,8 @@ pub enum FullNodeState {
     Behind,
     /// It rejects a block, and the sidecar has no other branch to offer.
     Rejecting,
+    /// It has connected a branch that the sidecar does not offer.
+    Forked,
     /// It has connected every block that the sidecar offers.
     Synced,
 }
@@ -35,6 +42,23 @@ pub struct Rejection {
     pub reason: String,
 }
 
+/// Whether the full node's transactions can leave the host.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct TransactionStatus {
+    /// Why they cannot, if they cannot.
+    pub detail: Option<String>,
+    /// Peers of the sidecar that accept them, or have a route to a node that does.
+    pub peer_count: usize,
+    /// Outbound peers of the full node itself that accept them. While it has any, it broadcasts by
+    /// itself.
+    pub own_peer_count: usize,
+    /// Unconfirmed transactions in the full node's mempool.
+    pub mempool_size: usize,
+    /// Copies that the sidecar's peers have requested since it started.
+    pub sent_count: u64,
+}
+
 /// A snapshot of a sidecar's full node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FullNodeStatus {
@@ -48,87 +72,173 @@ pub struct FullNodeStatus {
     pub rejected_blocks: u64,
     /// The last of them.
     pub last_rejection: Option<Rejection>,
+    /// The broadcast of its transactions.
+    #[serde(default)]
+    pub transactions: TransactionStatus,
 }
 
-/// The sidecar's own heights, as in its last [`Status`].
-#[derive(Clone, Copy, Debug, Default)]
+/// What the sidecar offers, as of its last [`Status`].
+#[derive(Clone, Copy, Debug)]
+#[cfg_attr(not(feature = "full-node"), expect(dead_code))]
 pub(super) struct Offer {
+    /// The full node gets nothing above this block.
+    pub(super) tip: BlockId,
     pub(super) commit_limit: u64,
+    /// At most the height of `tip`.
     pub(super) downloaded_height: u64,
+    /// Present on a follower: the last block that a quorum has signed.
+    pub(super) signed_height: Option<u64>,
+    /// Whether a quorum of signers names `tip` as its tip now.
+    pub(super) is_quorum_tip: bool,
+}
+
+impl Default for Offer {
+    fn default() -> Self {
+        Self {
+            tip: BlockId { height: 0, hash: BlockHash::default() },
+            commit_limit: 0,
+            downloaded_height: 0,
+            signed_height: None,
+            is_quorum_tip: false,
+        }
+    }
+}
+
+/// What the listener needs to know of the full node.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Position {
+    /// The highest block of the main log that it has connected; 0 while it is down.
+    pub(crate) connected_height: u64,
+    /// Whether it may be waiting for headers with its `minimumchainwork`.
+    pub(crate) is_initial_sync: bool,
+    /// Counts the changes to its invalid marks. It keeps the heaviest header of each connection as
+    /// the one to download toward, so each change needs a new connection.
+    pub(crate) mark_count: u64,
 }
 
 #[derive(Debug, Default)]
 struct Observation {
     offer: Offer,
-    connected_height: u64,
+    position: Position,
     status: FullNodeStatus,
-    /// When the poll in progress started.
-    poll_started_at: Option<Instant>,
-    /// The detail that was logged last.
-    logged_detail: Option<String>,
+    /// The start of the first poll since the last one that succeeded.
+    unanswered_since: Option<Instant>,
+    /// Why the last of those polls failed.
+    transient_failure: Option<String>,
+    /// Why the mempool cannot be read although the full node answers.
+    mempool_failure: Option<String>,
+    /// The details that were logged last: of the full node, and of its transactions.
+    logged_details: [Option<String>; 2],
 }
 
 /// Exchanges status between the driver and the executor's thread, which may be blocked in a call.
-#[derive(Debug, Default)]
-pub(crate) struct FullNodeMonitor(Mutex<Observation>);
+#[derive(Debug)]
+pub(crate) struct FullNodeMonitor {
+    observation: Mutex<Observation>,
+    pub(super) relay: Arc<Mutex<TransactionRelay>>,
+}
 
+#[cfg(feature = "full-node")]
 impl FullNodeMonitor {
-    /// The highest block of the main log that the full node has connected; 0 while it is down.
-    pub(crate) fn get_connected_height(&self) -> u64 {
-        self.0.lock().connected_height
+    pub(crate) fn new(relay: Arc<Mutex<TransactionRelay>>) -> Self {
+        Self { observation: Mutex::default(), relay }
     }
 
-    pub(super) fn set_connected_height(&self, height: u64) {
-        self.0.lock().connected_height = height;
+    pub(super) fn update_position(&self, change: impl FnOnce(&mut Position)) {
+        change(&mut self.observation.lock().position);
+    }
+
+    pub(super) fn set_mempool_failure(&self, failure: Option<String>) {
+        self.observation.lock().mempool_failure = failure;
     }
 
     pub(super) fn get_offer(&self) -> Offer {
-        self.0.lock().offer
+        self.observation.lock().offer
     }
 
     pub(super) fn get_state(&self) -> FullNodeState {
-        self.0.lock().status.state
+        self.observation.lock().status.state
     }
 
     pub(super) fn update_status(&self, change: impl FnOnce(&mut FullNodeStatus)) {
-        change(&mut self.0.lock().status);
+        change(&mut self.observation.lock().status);
     }
 
-    /// Runs `poll`, and reports the full node as down while that takes too long.
-    pub(super) fn watch_poll<T>(&self, poll: impl FnOnce() -> T) -> T {
-        self.0.lock().poll_started_at = Some(Instant::now());
-        let result = poll();
-        self.0.lock().poll_started_at = None;
-        result
+    pub(super) fn start_poll(&self) {
+        self.observation.lock().unanswered_since.get_or_insert_with(Instant::now);
+    }
+
+    /// A `transient_failure` shows only once no poll has succeeded for [`REPLY_TIMEOUT`].
+    pub(super) fn finish_poll(&self, transient_failure: Option<String>) {
+        let observation = &mut *self.observation.lock();
+        observation.unanswered_since.take_if(|_| transient_failure.is_none());
+        observation.transient_failure = transient_failure;
+    }
+}
+
+impl Observation {
+    fn describe_transactions(&mut self, relay: &TransactionRelay) -> TransactionStatus {
+        let (peer_count, status) = (relay.count_routed_peers(), &self.status.transactions);
+        let detail = (self.mempool_failure.clone())
+            .or_else(|| (peer_count == 0).then(|| NO_ROUTE_DETAIL.into()))
+            .filter(|_| status.own_peer_count == 0);
+        let warning = detail.clone().filter(|_| status.mempool_size > 0);
+        if std::mem::replace(&mut self.logged_details[1], warning.clone()) != warning
+            && let Some(warning) = warning
+        {
+            tracing::warn!(count = status.mempool_size, "transactions are not sent: {warning}");
+        }
+        TransactionStatus { detail, peer_count, sent_count: relay.sent_count(), ..*status }
+    }
+}
+
+impl FullNodeMonitor {
+    pub(crate) fn get_position(&self) -> Position {
+        self.observation.lock().position
     }
 
     /// Returns the full node's status, and logs a change. Corrects `sync`, because a sidecar is
     /// synced only while its full node is.
     pub(crate) fn merge_status(&self, sync: &mut Status) -> FullNodeStatus {
-        let observation = &mut *self.0.lock();
-        observation.offer =
-            Offer { commit_limit: sync.commit_limit, downloaded_height: sync.downloaded_height };
+        let (observation, tip) = (&mut *self.observation.lock(), sync.offered_tip);
+        observation.offer = Offer {
+            tip,
+            commit_limit: sync.commit_limit,
+            downloaded_height: sync.downloaded_height.min(tip.height),
+            signed_height: sync.signers.signed_height,
+            is_quorum_tip: sync.signers.quorum_tip_height == Some(tip.height),
+        };
         let mut status = observation.status.clone();
-        if observation.poll_started_at.is_some_and(|time| time.elapsed() > REPLY_TIMEOUT) {
+        status.transactions = observation.describe_transactions(&self.relay.lock());
+        if observation.unanswered_since.is_some_and(|time| time.elapsed() > REPLY_TIMEOUT) {
+            let describe_silence =
+                || format!("the full node has not answered for {REPLY_TIMEOUT:?}");
             status.state = FullNodeState::Down;
-            status.detail = Some(format!("the full node has not answered for {REPLY_TIMEOUT:?}"));
+            status.detail =
+                Some(observation.transient_failure.clone().unwrap_or_else(describe_silence));
         }
-        if observation.logged_detail != status.detail {
+        if observation.logged_details[0] != status.detail {
             match &status.detail {
                 Some(detail) => tracing::warn!(height = status.height, "{detail}"),
                 None => tracing::info!(height = status.height, "the full node follows the sidecar"),
             }
-            observation.logged_detail.clone_from(&status.detail);
+            observation.logged_details[0].clone_from(&status.detail);
         }
         match (status.state, &sync.stall_reason) {
             (_, Some(StallReason::DiskFull { .. } | StallReason::DiskError { .. })) => {}
-            (FullNodeState::Down | FullNodeState::Rejecting, _) => {
+            (FullNodeState::Down | FullNodeState::Rejecting | FullNodeState::Forked, _) => {
                 let (height, detail) = (sync.executed_height + 1, status.detail.clone());
                 sync.stall_reason =
                     Some(StallReason::Executor { height, detail: detail.unwrap_or_default() });
                 (sync.state, sync.bottleneck) = (SyncState::Stalled, Bottleneck::Executor);
             }
             (_, Some(StallReason::InvalidBlock { .. })) => status.state = FullNodeState::Rejecting,
+            // The coordinator cannot tell why its executor makes no progress.
+            (_, Some(StallReason::Executor { height, .. })) => {
+                let detail = status.detail.as_deref().unwrap_or("the full node is validating it");
+                sync.stall_reason =
+                    Some(StallReason::Executor { height: *height, detail: detail.into() });
+            }
             (FullNodeState::Behind, _) if sync.state == SyncState::Synced => {
                 (sync.state, sync.bottleneck) = (SyncState::Syncing, Bottleneck::Executor);
             }

@@ -49,7 +49,8 @@ pub(crate) struct Loaded {
 pub(crate) struct Server {
     /// What the node has announced.
     pub(crate) claims: Mutex<LocalClaims>,
-    pub(crate) commit_limit: AtomicU64,
+    /// The last header that the clients of a sidecar listener get.
+    pub(crate) offered_height: AtomicU64,
     /// The last block that a sidecar's full node has connected; `u64::MAX` on other nodes.
     pub(crate) connected_height: AtomicU64,
     /// Absent if compression is off.
@@ -68,8 +69,17 @@ impl Server {
         clocks: Clocks,
         compressor: Option<Compressor>,
     ) -> Self {
-        let (claims, commit_limit, connected_height) = Default::default();
-        Self { claims, commit_limit, connected_height, compressor, reader, uplink, workers, clocks }
+        let (claims, offered_height, connected_height) = Default::default();
+        Self {
+            claims,
+            offered_height,
+            connected_height,
+            compressor,
+            reader,
+            uplink,
+            workers,
+            clocks,
+        }
     }
 
     /// Runs `load`, and sends its result to `results`.
@@ -139,9 +149,7 @@ impl Server {
             // Such a client assumes that a server has the body of every header that it sends.
             downloaded_height = self.claims.lock().body_tip.height;
             if client.is_full_node {
-                // It can wait for bodies, but requests none before its headers reach its own
-                // minimum chain work.
-                tip_height = tip_height.min(downloaded_height.max(self.commit_limit.load(Relaxed)));
+                tip_height = tip_height.min(self.offered_height.load(Relaxed));
             } else {
                 // Another full node would disconnect a sidecar that relays an invalid block.
                 let connected_height = self.connected_height.load(Relaxed);
@@ -151,6 +159,8 @@ impl Server {
             }
         }
         let quota = self.uplink.select_quota(kind);
-        Responder { reader, client, tip_height, downloaded_height, quota }
+        let refetch_height =
+            if client.is_full_node { self.connected_height.load(Relaxed) } else { 0 };
+        Responder { reader, client, tip_height, downloaded_height, refetch_height, quota }
     }
 }

@@ -7,8 +7,10 @@ use chainsync_core::pieces::PieceRange;
 use chainsync_core::serve::{self, HeaderSource, LoadedRun, PayloadSource, RunPlan};
 use chainsync_core::wire::MAX_RUN_BYTES;
 use chainsync_core::{BlockHash, BlockId, Budget, HeaderRecords, MemoryClass, Reservation};
+use chainsync_store::Store;
 
 use super::Client;
+use crate::input::Input;
 use crate::reader::{BlockReader, Lease, LoadError};
 
 /// Why a reply was not built.
@@ -44,6 +46,8 @@ pub(super) struct Responder<'a> {
     pub(super) tip_height: u64,
     /// A request for a body above this height waits until it is downloaded.
     pub(super) downloaded_height: u64,
+    /// A pruned body up to this height is fetched again. The replay covers the higher ones.
+    pub(super) refetch_height: u64,
     /// The serving quota, and how much of it must stay free.
     pub(super) quota: (&'a Budget, usize),
 }
@@ -96,7 +100,7 @@ impl PayloadSource for Responder<'_> {
         last_hash: BlockHash,
     ) -> Result<Option<LoadedRun<Bytes>>, ReplyError> {
         let height = *heights.end();
-        if height > self.downloaded_height {
+        if height > self.downloaded_height || self.fetch_if_pruned(height) {
             return Err(ReplyError::NotDownloaded);
         }
         self.client.hint_height = Some(height);
@@ -116,6 +120,20 @@ impl PayloadSource for Responder<'_> {
 }
 
 impl Responder<'_> {
+    /// Returns whether the request must wait for the body at `height`.
+    fn fetch_if_pruned(&self, height: u64) -> bool {
+        let read_lowest_height = |store: &Store| store.get_commit_state().get_lowest_body_height();
+        if height > self.refetch_height {
+            return false;
+        }
+        let heights = height..self.reader.store.with(read_lowest_height).unwrap_or(0);
+        let fetch = (!heights.is_empty()).then(|| self.reader.pruned.request_body(heights));
+        if fetch.is_some_and(|fetch| fetch.has_changes) {
+            self.reader.inputs.send(Input::PrunedRequest);
+        }
+        fetch.is_some_and(|fetch| fetch.is_pending)
+    }
+
     pub(super) fn reserve_memory(&self, bytes: usize) -> Result<[Reservation; 2], LoadError> {
         let (quota, spare_quota) = self.quota;
         let quota = quota.try_reserve(bytes, spare_quota);

@@ -4,5 +4,7 @@
 mod fixture;
 mod pruning;
 mod rejection;
+mod rpc;
 mod serving;
 mod status;
+mod transactions;

@@ -13,7 +13,7 @@ use chainsync::units::ByteSize;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use super::fixture::{Host, create_daemon, create_network};
+use super::fixture::{BLOCK_LENGTH, Host, create_daemon, create_network};
 use crate::daemon::CONFIRMATION_DEPTH;
 use crate::mock_peer::{MockClient, MockPeer, Reward, TestChain};
 
@@ -52,7 +52,83 @@ fn other_client_causes_neither_commits_nor_pruning() {
     wait_for_pruning(&host, &chain);
     let mut client = MockClient::connect(host.listen_address, &chain);
     client.send(NetworkMessage::GetData(vec![Inventory::WitnessBlock(chain.get_hash(1))]));
+    assert_eq!(
+        client.receive_reply(),
+        chain.find_block(&chain.get_hash(1)).map(NetworkMessage::Block)
+    );
+    wait_for_pruning(&host, &chain);
+}
+
+/// `litecoind` cannot load a UTXO snapshot, so a client makes the requests of a node that has.
+#[test]
+#[ignore = "needs litecoind"]
+fn old_blocks_are_fetched_again_without_storing_them_while_the_tip_is_followed() {
+    let mut chain = TestChain::new(100_000, 1000).extend(1000, Reward::Valid);
+    let source = MockPeer::start(&chain);
+    let mut host = Host::for_chain(&chain, &[&source]);
+    host.sidecar.config.retain_blocks = Some(RETAINED_COUNT);
+    host.sidecar.restart();
+    // Like such a node, it then offers no old blocks.
+    host.full_node.restart(&[host.listen_address], &["-prune=550"]);
+    let before = wait_for_pruning(&host, &chain).counters;
+    let disk_bytes = host.sidecar.measure_segment_bytes();
+    let mut client = MockClient::connect(host.listen_address, &chain);
+    let request_block = |client: &MockClient, chain: &TestChain, height| {
+        client.send_in_order(NetworkMessage::GetData(vec![Inventory::WitnessBlock(
+            chain.get_hash(height),
+        )]));
+    };
+    (1..16).for_each(|height| request_block(&client, &chain, height));
+    for height in 1..=900 {
+        request_block(&client, &chain, height + 15);
+        let expected = chain.find_block(&chain.get_hash(height)).map(NetworkMessage::Block);
+        let mut replies = std::iter::from_fn(|| client.receive_reply());
+        assert!(
+            replies.find(|reply| !matches!(reply, NetworkMessage::Inv(_))) == expected,
+            "{height}"
+        );
+        if height % 300 == 0 {
+            chain = chain.extend(1, Reward::Valid);
+            source.set_chain(&chain);
+            wait_for_pruning(&host, &chain);
+        }
+    }
+    let after = host.wait_for_chain(&chain).counters;
+    assert!(after.body_bytes - before.body_bytes < 1100 * 100_000, "{after:?}");
+    assert!(host.sidecar.measure_segment_bytes() < disk_bytes + 1_000_000);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn request_for_an_old_block_that_no_peer_has_ends_with_the_connection() {
+    let (chain, source, mut host) = start_synced_host(400);
+    host.full_node.restart(&[host.listen_address], &["-prune=550"]);
+    host.wait_for_full_node_tip(&chain);
+    host.wait_for_state(FullNodeState::Synced, "");
+    source.set_chain(&TestChain::new(BLOCK_LENGTH, 0));
+    let mut client = MockClient::connect(host.listen_address, &chain);
+    client.send(NetworkMessage::GetData(vec![Inventory::WitnessBlock(chain.get_hash(1))]));
     assert_eq!(client.receive_reply(), None);
+    host.sidecar.wait_for_log("add an archive to peers");
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn reindex_downloads_nothing() {
+    let chain = TestChain::new(200_000, 1500).extend(1500, Reward::Valid);
+    let mut host = Host::for_chain(&chain, &[&MockPeer::start(&chain)]);
+    host.sidecar.config.retain_blocks = Some(RETAINED_COUNT);
+    host.start();
+    let expected = wait_for_pruning(&host, &chain).counters.body_bytes;
+    for option in ["-reindex", "-reindex-chainstate"] {
+        host.full_node.restart(&[host.listen_address], &[option]);
+        host.sidecar.wait_for_status("the full node starts over", |status| {
+            status.full_node.as_ref().unwrap().height < Some(1500)
+        });
+        host.wait_for_full_node_tip(&chain);
+        host.wait_for_state(FullNodeState::Synced, "");
+        assert_eq!(wait_for_pruning(&host, &chain).counters.body_bytes, expected, "{option}");
+    }
 }
 
 #[test]

@@ -1,9 +1,12 @@
 //! What the sidecar reports about its full node.
 
 use chainsync::config::FullNodeTable;
+use chainsync::units::ByteSize;
 use chainsync::{FullNodeState, SyncState};
+use serde_json::{Value, json};
 
-use super::fixture::create_network;
+use super::fixture::{BLOCK_LENGTH, Host, create_network};
+use crate::mock_peer::{MockPeer, Reward, TestChain};
 
 #[test]
 #[ignore = "needs litecoind"]
@@ -63,4 +66,46 @@ fn full_node_of_another_network_is_named() {
     host.sidecar.config.chain = "bitcoin-regtest".into();
     host.start();
     host.wait_for_state(FullNodeState::Down, "is on another network");
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn minimum_chain_work_above_the_commit_limit_is_reached_or_named() {
+    let chain = TestChain::new(100_000, 600).extend(600, Reward::Valid);
+    let source = MockPeer::start(&chain);
+    let mut host = Host::for_chain(&chain, &[&source]);
+    host.sidecar.config.confirmation_depth = Some(200);
+    host.sidecar.config.staging_quota = Some(ByteSize(30_000_000));
+    host.sidecar.restart();
+    // Each block has work 2.
+    host.full_node.restart(&[host.listen_address], &["-minimumchainwork=0x500"]);
+    host.wait_for_state(FullNodeState::Behind, "minimumchainwork");
+    let status = host.sidecar.wait_for_status("the sidecar stalls", |it| it.stall_code.is_some());
+    assert!(status.stall_reason.unwrap().contains("minimumchainwork"));
+    assert!(status.downloaded_height < 640 && status.commit_limit < 640);
+
+    let chain = chain.extend(45, Reward::Valid);
+    source.set_chain(&chain);
+    host.wait_for_full_node_tip(&chain);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn full_node_on_a_heavier_fork_is_reported_with_the_remedy() {
+    let base = TestChain::new(BLOCK_LENGTH, 400).extend(50, Reward::Valid);
+    let (chain, fork) = (base.extend(150, Reward::Valid), base.extend(350, Reward::OtherValid));
+    let mut host = Host::for_chain(&chain, &[&MockPeer::start(&chain)]);
+    host.full_node.restart(&[MockPeer::start(&fork).address], &[]);
+    host.wait_for_full_node_tip(&fork);
+    host.full_node.call_rpc::<Value>("gettxoutsetinfo", json!([]));
+    host.start();
+    let remedy = format!("invalidateblock {}", fork.get_hash(51));
+    let status = host.sidecar.wait_for_status("the stall names the fork", |status| {
+        status.stall_reason.as_ref().is_some_and(|reason| reason.contains(&remedy))
+    });
+    assert!(status.stall_reason.unwrap().contains("another fork, with 350 blocks above height 50"));
+    host.sidecar.wait_for_metric("chainsync_full_node_state{state=\"forked\"}", 1);
+
+    host.full_node.call_rpc::<Value>("invalidateblock", json!([fork.get_hash(51).to_string()]));
+    host.wait_for_full_node_tip(&chain);
 }

@@ -1,0 +1,69 @@
+//! Forwards a full node's RPC connections, counts calls, and loses connections on request.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::thread;
+
+use parking_lot::Mutex;
+
+use crate::process::draw_address;
+
+#[derive(Default)]
+struct State {
+    accepted_count: usize,
+    /// Connections with a lower index stay open and carry nothing.
+    silent_count: usize,
+    flush_count: usize,
+}
+
+pub(crate) struct RpcProxy {
+    pub(crate) address: SocketAddr,
+    state: Arc<Mutex<State>>,
+}
+
+fn forward_bytes(mut input: TcpStream, mut output: TcpStream, index: usize, state: &Mutex<State>) {
+    let mut buffer = vec![0; 1 << 16];
+    while let Ok(length @ 1..) = input.read(&mut buffer) {
+        let is_flush = String::from_utf8_lossy(&buffer[..length]).contains(r#"["start""#);
+        state.lock().flush_count += usize::from(is_flush);
+        if index >= state.lock().silent_count {
+            output.write_all(&buffer[..length]).ok();
+        }
+    }
+    if index >= state.lock().silent_count {
+        output.shutdown(Shutdown::Both).ok();
+    }
+}
+
+impl RpcProxy {
+    pub(crate) fn start(target: SocketAddr) -> Self {
+        let (listener, state) =
+            (TcpListener::bind(draw_address()).unwrap(), Arc::<Mutex<State>>::default());
+        let proxy = Self { address: listener.local_addr().unwrap(), state: state.clone() };
+        thread::spawn(move || {
+            for (index, client) in listener.incoming().flatten().enumerate() {
+                state.lock().accepted_count = index + 1;
+                let Ok(server) = TcpStream::connect(target) else { continue };
+                for (input, output) in [(&client, &server), (&server, &client)] {
+                    output.set_nodelay(true).unwrap();
+                    let (input, output) = (input.try_clone().unwrap(), output.try_clone().unwrap());
+                    let state = state.clone();
+                    thread::spawn(move || forward_bytes(input, output, index, &state));
+                }
+            }
+        });
+        proxy
+    }
+
+    /// Makes the present connections half-open. New ones work.
+    pub(crate) fn silence_connections(&self) {
+        let state = &mut *self.state.lock();
+        state.silent_count = state.accepted_count;
+    }
+
+    /// Counts the calls that made the full node flush.
+    pub(crate) fn count_flushes(&self) -> usize {
+        self.state.lock().flush_count
+    }
+}

@@ -1,0 +1,116 @@
+//! Faults of the full node's RPC interface.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::thread;
+use std::time::Duration;
+
+use chainsync::FullNodeState;
+use serde_json::{Value, json};
+
+use super::fixture::{Host, create_network};
+use crate::mock_peer::Reward;
+use crate::process::wait_until;
+use crate::rpc_proxy::RpcProxy;
+
+/// The methods that `docs/full-node.md` lists for `rpcwhitelist`.
+fn read_documented_methods() -> String {
+    let page = include_str!("../../../../../docs/full-node.md");
+    let line = page.lines().find_map(|line| line.strip_prefix("rpcwhitelist=chainsync:"));
+    line.unwrap().into()
+}
+
+fn insert_proxy(host: &mut Host) -> RpcProxy {
+    let table = host.sidecar.config.full_node.as_mut().unwrap();
+    let proxy = RpcProxy::start(table.rpc_address.parse().unwrap());
+    table.rpc_address = proxy.address.to_string();
+    proxy
+}
+
+/// Keeps the only RPC thread and the whole queue busy until `is_finished`.
+fn overload_full_node(host: &Host, is_finished: impl Fn() -> bool + Sync) {
+    let litecoind = &host.full_node.litecoind;
+    thread::scope(|scope| {
+        for _ in 0..6 {
+            scope.spawn(|| {
+                while !is_finished() {
+                    litecoind.call_rpc::<Value>("waitfornewblock", json!([200])).ok();
+                }
+            });
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn short_overloads_cause_no_flush_and_no_readiness_failure_and_a_long_one_is_named() {
+    let (chain, _source, mut host) = create_network(200);
+    let proxy = insert_proxy(&mut host);
+    host.sidecar.config.retain_blocks = Some(1000);
+    host.sidecar.restart();
+    host.full_node.restart(&[host.listen_address], &["-rpcthreads=1", "-rpcworkqueue=4"]);
+    host.wait_for_chain(&chain);
+    wait_until("the sidecar is ready", || host.sidecar.is_ready());
+    let flush_count = proxy.count_flushes();
+    for _ in 0..5 {
+        let start = std::time::Instant::now();
+        overload_full_node(&host, || {
+            assert!(host.sidecar.is_ready(), "{}", host.sidecar.fetch_text("/status"));
+            start.elapsed() > Duration::from_millis(500)
+        });
+        thread::sleep(Duration::from_millis(600));
+    }
+
+    let start = std::time::Instant::now();
+    let is_named = std::sync::atomic::AtomicBool::new(false);
+    overload_full_node(&host, || {
+        let text = host.sidecar.fetch_text("/status");
+        let ordering = std::sync::atomic::Ordering::Relaxed;
+        is_named.fetch_or(text.contains("work queue is full"), ordering)
+            || start.elapsed() > Duration::from_secs(120)
+    });
+    assert!(is_named.into_inner());
+    wait_until("the sidecar is ready", || host.sidecar.is_ready());
+    assert_eq!(proxy.count_flushes(), flush_count);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn commits_continue_after_a_half_open_connection() {
+    let (mut chain, source, mut host) = create_network(200);
+    let proxy = insert_proxy(&mut host);
+    // The sidecar works with the documented methods alone.
+    let table = host.sidecar.config.full_node.as_mut().unwrap();
+    (table.cookie_file, table.rpc_user) = (None, Some("chainsync".into()));
+    table.rpc_password = Some("secret".to_owned().into());
+    let whitelist = format!("-rpcwhitelist=chainsync:{}", read_documented_methods());
+    host.sidecar.restart();
+    let options = ["-rpcuser=chainsync", "-rpcpassword=secret", &whitelist];
+    host.full_node.restart(&[host.listen_address], &options);
+    host.sidecar.wait_for_tip(200);
+    for _ in 0..2 {
+        proxy.silence_connections();
+        chain = chain.extend(3, Reward::Valid);
+        source.set_chain(&chain);
+        host.sidecar.wait_for_tip(chain.tip_height());
+    }
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn documented_option_lets_the_group_read_each_new_cookie() {
+    let (chain, _source, mut host) = create_network(200);
+    let cookie_path = host.sidecar.config.full_node.clone().unwrap().cookie_file.unwrap();
+    let page = include_str!("../../../../../docs/full-node.md");
+    let line = page.lines().find(|line| line.starts_with("startupnotify=")).unwrap();
+    let option = format!("-{line}").replace("/run/bitcoind/.cookie", cookie_path.to_str().unwrap());
+    host.sidecar.restart();
+    for _ in 0..2 {
+        host.full_node.restart(&[host.listen_address], &[&option]);
+        host.wait_for_chain(&chain);
+        wait_until("the cookie has mode 0640", || {
+            fs::metadata(&cookie_path).unwrap().permissions().mode() & 0o777 == 0o640
+        });
+        host.wait_for_state(FullNodeState::Synced, "");
+    }
+}

@@ -1,0 +1,145 @@
+//! Payments that are sent through a full node behind a sidecar.
+
+use std::net::SocketAddr;
+
+use chainsync::FullNodeState;
+use serde_json::{Value, json};
+
+use super::fixture::Host;
+use crate::full_node::FullNode;
+use crate::process::{draw_address, wait_until};
+
+const PEER_METRIC: &str = "chainsync_transaction_peers";
+
+/// Starts a node of the network with funds. Its wallet keeps its payments out of its mempool.
+fn start_network() -> FullNode {
+    let options = ["-fallbackfee=0.001", "-keypool=10", "-walletbroadcast=0"];
+    let miner = FullNode::start(&[], &options);
+    miner.wait_for_height(0);
+    miner.call_rpc::<Value>("createwallet", json!(["miner"]));
+    miner.mine_blocks(120);
+    miner
+}
+
+fn start_host(miner: &FullNode, peers: &[SocketAddr]) -> Host {
+    let mut host = Host::new(miner.create_daemon(peers));
+    host.start();
+    host.full_node.wait_for_height(120);
+    host
+}
+
+/// Has the miner's wallet sign a payment with `output_count` outputs, and sends it through `host`.
+fn send_payment(miner: &FullNode, host: &Host, output_count: u32) -> String {
+    let build_output = |number: u32| {
+        let script = bitcoin::ScriptBuf::from(number.to_le_bytes().to_vec()).to_p2wsh();
+        bitcoin::TxOut { value: bitcoin::Amount::from_sat(100_000), script_pubkey: script }
+    };
+    let outputs: Vec<_> = (0..output_count).map(build_output).collect();
+    let unfunded =
+        format!("0200000000{}00000000", bitcoin::consensus::encode::serialize_hex(&outputs));
+    let options = json!({ "lockUnspents": true, "change_type": "bech32" });
+    let funded: Value = miner.call_rpc("fundrawtransaction", json!([unfunded, options, false]));
+    let signed: Value = miner.call_rpc("signrawtransactionwithwallet", json!([funded["hex"]]));
+    host.full_node.call_rpc("sendrawtransaction", json!([signed["hex"], 0]))
+}
+
+#[track_caller]
+fn wait_for_transactions(miner: &FullNode, ids: &[String]) {
+    wait_until("the network has the transactions", || {
+        let mempool: Vec<String> = miner.call_rpc("getrawmempool", json!([]));
+        ids.iter().all(|id| mempool.contains(id))
+    });
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payments_reach_the_network_and_confirm() {
+    let miner = start_network();
+    let host = start_host(&miner, &[miner.listen_address]);
+    let ids = [1, 2200, 1].map(|output_count| send_payment(&miner, &host, output_count));
+    wait_for_transactions(&miner, &ids);
+    host.sidecar.wait_for_metric(PEER_METRIC, 1);
+    host.sidecar.wait_for_metric("chainsync_full_node_mempool_size", 3);
+
+    miner.mine_blocks(1);
+    host.sidecar.wait_for_metric("chainsync_full_node_mempool_size", 0);
+    host.sidecar.wait_for_metric("chainsync_sent_transactions_total", 3);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_sent_while_the_sidecar_is_down_reaches_the_network() {
+    let miner = start_network();
+    let mut host = start_host(&miner, &[miner.listen_address]);
+    host.sidecar.stop_and_verify();
+    let id = send_payment(&miner, &host, 1);
+    host.sidecar.restart();
+    wait_for_transactions(&miner, &[id]);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_waits_for_a_peer_that_accepts_it_and_the_sidecar_says_so() {
+    let miner = start_network();
+    let mut peer = FullNode::start(&[miner.listen_address], &["-blocksonly"]);
+    peer.wait_for_height(120);
+    let host = start_host(&miner, &[peer.listen_address]);
+    let id = send_payment(&miner, &host, 1);
+    host.sidecar.wait_for_log("transactions are not sent: no peer accepts transactions");
+    host.sidecar.wait_for_metric(PEER_METRIC, 0);
+    assert!(host.sidecar.fetch_text("/status").contains("no peer accepts transactions"));
+
+    peer.restart(&[miner.listen_address], &[]);
+    wait_for_transactions(&miner, &[id]);
+    host.sidecar.wait_for_metric(PEER_METRIC, 1);
+    assert!(!host.sidecar.fetch_text("/status").contains("no peer accepts transactions"));
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn member_with_only_native_peers_sends_through_the_fleet() {
+    let miner = start_network();
+    let mut peer = miner.listen_address.to_string();
+    let [mut gateway, mut relay, member] = [(); 3].map(|()| {
+        let (mut daemon, address) = (miner.create_daemon(&[miner.listen_address]), draw_address());
+        daemon.config.peers = vec![std::mem::replace(&mut peer, format!("native://{address}"))];
+        daemon.config.native_listen_address = Some(address);
+        daemon.set_fleet_key();
+        daemon
+    });
+    let mut host = Host::new(member);
+    [&mut gateway, &mut relay].into_iter().for_each(|daemon| daemon.restart());
+    host.start();
+    host.full_node.wait_for_height(120);
+    let ids = [2200, 1].map(|output_count| send_payment(&miner, &host, output_count));
+    wait_for_transactions(&miner, &ids);
+    host.sidecar.wait_for_metric(PEER_METRIC, 1);
+
+    gateway.stop_and_verify();
+    host.sidecar.wait_for_metric(PEER_METRIC, 0);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn full_node_that_gets_ordinary_peers_broadcasts_by_itself_and_stays_synced() {
+    let miner = start_network();
+    let source = FullNode::start(&[miner.listen_address], &["-blocksonly"]);
+    source.wait_for_height(120);
+    let mut host = Host::new(miner.create_daemon(&[source.listen_address]));
+    host.sidecar.config.retain_blocks = Some(10);
+    host.start();
+    host.sidecar.wait_for_tip(120);
+    host.sidecar.wait_for_metric(PEER_METRIC, 0);
+
+    host.full_node.call_rpc::<Value>("addnode", json!([miner.listen_address, "onetry"]));
+    host.sidecar.wait_for_metric(PEER_METRIC, 1);
+    wait_for_transactions(&miner, &[send_payment(&miner, &host, 1)]);
+    miner.mine_blocks(30);
+    host.sidecar.wait_for_tip(150);
+    miner.call_rpc::<Value>("invalidateblock", json!([miner.fetch_hash(149)]));
+    miner.call_rpc::<Value>("generatetodescriptor", json!([3, "raw(52)"]));
+    host.sidecar.wait_for_tip(151);
+    host.wait_for_state(FullNodeState::Synced, "");
+    assert_eq!(host.full_node.fetch_hash(151), miner.fetch_hash(151));
+    host.sidecar.wait_for_metric("chainsync_sent_transactions_total", 0);
+}

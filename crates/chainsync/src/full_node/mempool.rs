@@ -1,0 +1,186 @@
+//! Hands the transactions in the full node's mempool to the relay. See `journal/transactions.md`.
+//!
+//! A full node announces a transaction once, and forgets that as soon as any peer has requested it.
+//! Its mempool is read over RPC instead, so that it does not matter when a transaction was sent.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use chainsync_core::wire::TransactionId;
+use chainsync_core::{BlockHash, MemoryClass, Reservation};
+
+use super::reply::RpcError;
+use super::rpc::RpcClient;
+use super::{FullNode, FullNodeMonitor};
+use crate::executor::ExecutorContext;
+use crate::system::Clocks;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Listing a large mempool takes at most one part in this many of the time.
+const IDLE_TIME_PER_LIST_TIME: u32 = 20;
+/// The delay until an unconfirmed transaction is announced again doubles between these values.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(60);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(16 * 60);
+/// The longest transaction that full nodes relay.
+const MAX_STANDARD_LENGTH: usize = 400_000;
+/// Memory for one id: in the reply, in its parsed forms and in the schedule.
+const BYTES_PER_ID: usize = 400;
+/// Transactions that may arrive between counting and listing them.
+const SPARE_ID_COUNT: usize = 1000;
+
+/// Why the mempool was not read. Each message completes "the full node at ADDRESS".
+#[derive(Debug, thiserror::Error)]
+enum PollError {
+    #[error(transparent)]
+    Rpc(#[from] RpcError),
+    #[error("has {0} transactions, and memory_budget has no room to list them")]
+    NoMemory(usize),
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Retry {
+    first_seen_at: Duration,
+    due_at: Duration,
+    /// Zero until the first announcement.
+    delay: Duration,
+}
+
+/// When each transaction of the mempool is announced next.
+#[derive(Debug, Default)]
+struct Schedule(HashMap<TransactionId, Retry>);
+
+impl Schedule {
+    /// Replaces the transactions by `ids`, in which a parent precedes its children, and returns
+    /// those that are due. New ones come first, so that a backlog does not delay a payment.
+    fn select_due(&mut self, now: Duration, mut ids: Vec<TransactionId>) -> Vec<TransactionId> {
+        let new = Retry { first_seen_at: now, due_at: now, delay: Duration::ZERO };
+        self.0 = ids.iter().map(|id| (*id, *self.0.get(id).unwrap_or(&new))).collect();
+        ids.retain(|id| self.0[id].due_at <= now);
+        ids.sort_by_key(|id| (self.0[id].delay, Reverse(self.0[id].first_seen_at)));
+        ids
+    }
+
+    fn record_announcement(&mut self, now: Duration, id: TransactionId) {
+        self.0.entry(id).and_modify(|retry| {
+            retry.delay = (retry.delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+            retry.due_at = now + retry.delay;
+        });
+    }
+}
+
+/// The thread that reads the mempool. It has its own calls, so it never delays a commit.
+pub(crate) struct MempoolPoller {
+    context: Arc<ExecutorContext>,
+    monitor: Arc<FullNodeMonitor>,
+    clocks: Clocks,
+    rpc: RpcClient,
+    /// With the memory that it takes.
+    schedule: (Schedule, Option<Reservation>),
+}
+
+impl MempoolPoller {
+    pub(crate) fn new(
+        context: Arc<ExecutorContext>,
+        monitor: Arc<FullNodeMonitor>,
+        clocks: Clocks,
+        full_node: FullNode,
+    ) -> Self {
+        let rpc = RpcClient::new(full_node);
+        Self { context, monitor, clocks, rpc, schedule: Default::default() }
+    }
+
+    /// Polls until the node stops.
+    pub(crate) fn run(mut self) {
+        while !self.context.link.get_directive().is_stopping {
+            let (list_time, failure) = match self.poll_mempool() {
+                Ok(list_time) => (list_time, None),
+                Err(
+                    error @ (PollError::NoMemory(_) | PollError::Rpc(RpcError::Forbidden { .. })),
+                ) => {
+                    let address = self.rpc.address();
+                    (Duration::ZERO, Some(format!("the full node at {address} {error}")))
+                }
+                // The executor's thread reports a full node that is down.
+                Err(PollError::Rpc(_)) => (Duration::ZERO, None),
+            };
+            self.monitor.set_mempool_failure(failure);
+            thread::sleep(POLL_INTERVAL.max(list_time * IDLE_TIME_PER_LIST_TIME));
+        }
+    }
+
+    /// Returns the time that the full node took to list its mempool, up to a second.
+    fn poll_mempool(&mut self) -> Result<Duration, PollError> {
+        let count = self.rpc.fetch_mempool_info()?.size;
+        let peers = self.rpc.fetch_peers()?;
+        let own_peer_count = peers.iter().filter(|peer| peer.takes_transactions()).count();
+        self.monitor.update_status(|status| {
+            let status = &mut status.transactions;
+            (status.mempool_size, status.own_peer_count) = (count, own_peer_count);
+        });
+        // With peers of its own it broadcasts by itself, and its mempool is the whole network's.
+        if count == 0 || own_peer_count > 0 || self.monitor.relay.lock().count_routed_peers() == 0 {
+            self.schedule = Default::default();
+            return Ok(Duration::ZERO);
+        }
+        let (reader, max_count) = (&self.context.reader, count + SPARE_ID_COUNT);
+        self.schedule.1 = None;
+        self.schedule.1 =
+            reader.memory.try_reserve(MemoryClass::Auxiliary, max_count * BYTES_PER_ID);
+        if self.schedule.1.is_none() {
+            self.schedule = Default::default();
+            return Err(PollError::NoMemory(count));
+        }
+        let start = Instant::now();
+        let ids = self.rpc.fetch_mempool(max_count)?;
+        let list_time = start.elapsed().min(Duration::from_secs(1));
+        let ids = ids.iter().filter_map(|text| Some(reader.chain.parse_hash(text).ok()?.0));
+        for id in self.schedule.0.select_due(self.clocks.get_uptime(), ids.collect()) {
+            if !self.monitor.relay.lock().has_capacity(MAX_STANDARD_LENGTH) {
+                break;
+            }
+            let text = reader.chain.format_hash(&BlockHash(id));
+            let Some(bytes) = self.rpc.fetch_transaction(&text)? else { continue };
+            let (now, length) = (self.clocks.get_uptime(), bytes.len());
+            if !self.monitor.relay.lock().submit_transaction(now, id, bytes)
+                && length <= MAX_STANDARD_LENGTH
+            {
+                break;
+            }
+            self.schedule.0.record_announcement(now, id);
+        }
+        Ok(list_time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Lists `ids` at `second`, and announces the first `max_count` that are due.
+    fn poll(schedule: &mut Schedule, second: u64, ids: &[u8], max_count: usize) -> Vec<u8> {
+        let now = Duration::from_secs(second);
+        let mut due = schedule.select_due(now, ids.iter().map(|id| [*id; 32]).collect());
+        due.truncate(max_count);
+        due.iter().for_each(|id| schedule.record_announcement(now, *id));
+        due.iter().map(|id| id[0]).collect()
+    }
+
+    #[test]
+    fn unconfirmed_transaction_is_announced_at_doubling_intervals() {
+        let mut schedule = Schedule::default();
+        let minutes = (0..70).filter(|minute| poll(&mut schedule, 60 * minute, &[1], 9) == [1]);
+        assert_eq!(minutes.collect::<Vec<_>>(), [0, 1, 3, 7, 15, 31, 47, 63]);
+        poll(&mut schedule, 60 * 70, &[], 9);
+        assert!(schedule.0.is_empty());
+    }
+
+    #[test]
+    fn new_transactions_keep_their_order_and_precede_a_backlog() {
+        let mut schedule = Schedule::default();
+        assert_eq!(poll(&mut schedule, 0, &[3, 1, 2], 1), [3]);
+        assert_eq!(poll(&mut schedule, 90, &[3, 9, 1, 2, 8], 9), [9, 8, 1, 2, 3]);
+    }
+}

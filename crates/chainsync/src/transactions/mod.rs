@@ -1,0 +1,334 @@
+//! Passes transactions from a sidecar's full node to the chain's network, if necessary through
+//! other members. See `journal/transactions.md`.
+//!
+//! A node holds a transaction only while its peers fetch it. The full node's mempool is the
+//! durable copy, from which the sidecar announces it again until it is mined.
+
+#[cfg(all(test, feature = "presets"))]
+mod tests;
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use chainsync_core::connection::{Command, SharedTransaction};
+use chainsync_core::wire::{
+    Capabilities, Features, MAX_ANNOUNCED_TRANSACTION_COUNT, MAX_TRANSACTION_PART_LENGTH, Message,
+    TransactionId, TransactionMessage,
+};
+use chainsync_core::{Budget, Chain, Memory, MemoryClass, PeerId, Reservation};
+
+/// How long a transaction of the full node is held. A Bitcoin peer requests it after about 4 s.
+const OWN_HOLD_TIME: Duration = Duration::from_secs(30);
+/// Shorter, so that the room of a member's transactions is free before that member has more.
+const MEMBER_HOLD_TIME: Duration = Duration::from_secs(20);
+/// Most memory for the transactions of the full node, and of one member. All members together get
+/// twice as much.
+const MAX_SOURCE_BYTES: usize = 4 << 20;
+/// The least charge for a transaction. It covers the bookkeeping, and keeps the announcements of
+/// all held transactions within a connection's backlog.
+const MIN_ENTRY_BYTES: usize = 4096;
+const MAX_HOLDER_COUNT: usize = 128;
+/// The cost of a message besides its content.
+const MESSAGE_BYTES: usize = 40;
+/// A longer route counts as none, which ends the routes that lead in a circle.
+const MAX_HOP_COUNT: u8 = 8;
+/// A member's transaction is not validated here, and a full node disconnects the sender of an
+/// invalid one. So only this many Bitcoin peers get them, and one is added in each interval.
+const MAX_EXIT_COUNT: usize = 4;
+const EXIT_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Debug)]
+struct Entry {
+    transaction: SharedTransaction,
+    /// The member that sent it; `None` for the full node.
+    sender: Option<PeerId>,
+    expires_at: Duration,
+    /// The peers that have sent or requested it.
+    holders: Vec<PeerId>,
+}
+
+impl Entry {
+    /// Returns whether a transfer from or to `peer` is its first, and there is room to record that.
+    fn add_holder(&mut self, peer: PeerId) -> bool {
+        let is_new = !self.holders.contains(&peer) && self.holders.len() < MAX_HOLDER_COUNT;
+        self.holders.extend(is_new.then_some(peer));
+        is_new
+    }
+}
+
+#[derive(Debug)]
+enum Role {
+    /// A node of the chain's network that this node has dialed.
+    ChainPeer { is_exit: bool },
+    Member {
+        /// Caps what it sends.
+        share: Budget,
+        /// The transaction that is arriving. Its reservation is `None` once the share has run out.
+        partial: (Vec<u8>, Option<Reservation>),
+    },
+}
+
+#[derive(Debug)]
+struct Neighbor {
+    role: Role,
+    /// See [`TransactionMessage::Route`].
+    hop_count: Option<u8>,
+    /// The first entry that has not been considered for an announcement to it.
+    next_sequence: u64,
+}
+
+/// The transactions in transit, and the peers that pass them on. Does no I/O.
+#[derive(Debug)]
+pub(crate) struct TransactionRelay {
+    chain: Arc<dyn Chain>,
+    own_share: Budget,
+    member_share: Budget,
+    headroom: usize,
+    neighbors: BTreeMap<PeerId, Neighbor>,
+    entries: HashMap<TransactionId, Entry>,
+    /// The keys of `entries` in their order of arrival, so that a parent precedes its child.
+    sequences: BTreeMap<u64, TransactionId>,
+    next_sequence: u64,
+    /// The last route that members were told.
+    hop_count: Option<u8>,
+    next_exit_at: Duration,
+    commands: VecDeque<(PeerId, Command)>,
+    sent_count: u64,
+}
+
+fn build_command(message: TransactionMessage) -> Command {
+    Command::Send(Message::Transaction(message))
+}
+
+impl TransactionRelay {
+    pub(crate) fn new(chain: Arc<dyn Chain>, memory: &Memory) -> Self {
+        let source_bytes = MAX_SOURCE_BYTES.min(memory.budget().limit() / 16);
+        Self {
+            chain,
+            own_share: memory.budget().create_share(source_bytes),
+            member_share: memory.budget().create_share(2 * source_bytes),
+            headroom: memory.get_headroom(MemoryClass::Auxiliary),
+            neighbors: BTreeMap::new(),
+            entries: HashMap::new(),
+            sequences: BTreeMap::new(),
+            next_sequence: 0,
+            hop_count: None,
+            next_exit_at: Duration::ZERO,
+            commands: VecDeque::new(),
+            sent_count: 0,
+        }
+    }
+
+    /// Records a handshake. A stranger that dials in on either protocol takes no part.
+    pub(crate) fn add_peer(&mut self, id: PeerId, capabilities: Capabilities, is_outbound: bool) {
+        let (role, hop_count) = if !capabilities.features.contains(Features::TRANSACTIONS) {
+            return;
+        } else if capabilities.is_member() {
+            let route = self.hop_count.map(|count| TransactionMessage::Route(Some(count)));
+            self.commands.extend(route.map(|message| (id, build_command(message))));
+            let share = self.member_share.create_share(self.own_share.limit());
+            let partial = (Vec::new(), share.try_reserve(0, 0));
+            (Role::Member { share, partial }, None)
+        } else if is_outbound && !capabilities.answers_every_request {
+            (Role::ChainPeer { is_exit: false }, Some(0))
+        } else {
+            return;
+        };
+        self.neighbors.insert(id, Neighbor { role, hop_count, next_sequence: 0 });
+    }
+
+    pub(crate) fn remove_peer(&mut self, id: PeerId) {
+        self.neighbors.remove(&id);
+    }
+
+    /// Forgets every connection, at the end of a session.
+    pub(crate) fn remove_all_peers(&mut self) {
+        self.neighbors.clear();
+        self.commands.clear();
+        self.entries.values_mut().for_each(|entry| entry.holders.clear());
+    }
+
+    /// Returns the bytes that `message` has wasted, which the connection has not counted.
+    pub(crate) fn handle_message(
+        &mut self,
+        now: Duration,
+        id: PeerId,
+        message: TransactionMessage,
+    ) -> usize {
+        let neighbor = self.neighbors.get_mut(&id);
+        match (message, neighbor) {
+            (TransactionMessage::Route(hop_count), Some(neighbor)) => {
+                neighbor.hop_count = hop_count.filter(|count| *count < MAX_HOP_COUNT);
+            }
+            (TransactionMessage::Request(transaction_id), Some(_)) => {
+                if let Some(entry) = self.entries.get_mut(&transaction_id)
+                    && entry.add_holder(id)
+                {
+                    self.sent_count += u64::from(entry.sender.is_none());
+                    let command = Command::SendTransaction(entry.transaction.clone());
+                    self.commands.push_back((id, command));
+                    return 0;
+                }
+            }
+            (TransactionMessage::Announce(ids), neighbor) => {
+                let max_count = match neighbor {
+                    Some(Neighbor { role: Role::Member { share, .. }, .. }) => {
+                        share.available().min(self.member_share.available()) / MIN_ENTRY_BYTES
+                    }
+                    _ => 0,
+                };
+                let unknown = ids.iter().filter(|id| !self.entries.contains_key(*id));
+                let requests = unknown.take(max_count).copied().map(TransactionMessage::Request);
+                self.commands.extend(requests.map(|request| (id, build_command(request))));
+                return MESSAGE_BYTES + size_of_val(&ids[..]);
+            }
+            (TransactionMessage::Part { bytes, is_last }, _) => {
+                return self.handle_part(now, id, &bytes, is_last);
+            }
+            (_, None) => {}
+        }
+        MESSAGE_BYTES
+    }
+
+    /// Returns the length of what is discarded, except for one duplicate from each member.
+    fn handle_part(&mut self, now: Duration, id: PeerId, bytes: &[u8], is_last: bool) -> usize {
+        let Some(Role::Member { share, partial }) =
+            self.neighbors.get_mut(&id).map(|it| &mut it.role)
+        else {
+            return MESSAGE_BYTES + bytes.len();
+        };
+        let (buffer, reservation) = partial;
+        let length = buffer.len() + bytes.len();
+        let charge = compute_charge(length);
+        if reservation.as_mut().is_some_and(|it| it.try_grow_to(charge, self.headroom)) {
+            buffer.reserve_exact(bytes.len());
+            buffer.extend(bytes);
+            if !is_last {
+                // Only the last part is short, or else each would be free framing.
+                return if bytes.len() < MAX_TRANSACTION_PART_LENGTH { MESSAGE_BYTES } else { 0 };
+            }
+        } else {
+            *reservation = None;
+        }
+        let next = (Vec::new(), share.try_reserve(0, 0).filter(|_| is_last));
+        if let (bytes, Some(reservation)) = std::mem::replace(partial, next)
+            && let Some(transaction_id) = self.chain.compute_transaction_id(&bytes)
+        {
+            if !self.entries.contains_key(&transaction_id) {
+                self.insert_entry(now, transaction_id, Some(id), (bytes, reservation));
+            }
+            if self.entries.get_mut(&transaction_id).is_some_and(|entry| entry.add_holder(id)) {
+                return 0;
+            }
+        }
+        MESSAGE_BYTES + length
+    }
+
+    /// Holds and announces a transaction of the full node. Returns `false` if it has no room.
+    #[cfg(any(test, feature = "full-node"))]
+    pub(crate) fn submit_transaction(
+        &mut self,
+        now: Duration,
+        id: TransactionId,
+        bytes: Vec<u8>,
+    ) -> bool {
+        let reservation = self.own_share.try_reserve(compute_charge(bytes.len()), self.headroom);
+        reservation.map(|memory| self.insert_entry(now, id, None, (bytes, memory))).is_some()
+    }
+
+    /// Whether the full node's transactions leave room for one of `length` bytes.
+    #[cfg(any(test, feature = "full-node"))]
+    pub(crate) fn has_capacity(&self, length: usize) -> bool {
+        self.own_share.available() >= compute_charge(length)
+    }
+
+    fn insert_entry(
+        &mut self,
+        now: Duration,
+        id: TransactionId,
+        sender: Option<PeerId>,
+        transaction: (Vec<u8>, Reservation),
+    ) {
+        let expires_at = now + if sender.is_some() { MEMBER_HOLD_TIME } else { OWN_HOLD_TIME };
+        let (transaction, holders) = (Arc::new(transaction), Vec::new());
+        self.entries.insert(id, Entry { transaction, sender, expires_at, holders });
+        self.sequences.insert(self.next_sequence, id);
+        self.next_sequence += 1;
+    }
+
+    /// Drops expired transactions, and sends routes and announcements.
+    pub(crate) fn handle_tick(&mut self, now: Duration) {
+        self.entries.retain(|_, entry| now < entry.expires_at);
+        self.sequences.retain(|_, id| self.entries.contains_key(id));
+        self.update_route();
+        self.add_exit(now);
+        for (peer, neighbor) in &mut self.neighbors {
+            if neighbor.hop_count.is_none() {
+                continue;
+            }
+            let takes_forwarded = match neighbor.role {
+                Role::ChainPeer { is_exit } => is_exit,
+                Role::Member { .. } => self.hop_count != Some(1),
+            };
+            let is_announced = |id: &TransactionId| {
+                self.entries[id].sender.is_none_or(|sender| takes_forwarded && sender != *peer)
+            };
+            let first_sequence = std::mem::replace(&mut neighbor.next_sequence, self.next_sequence);
+            let ids = self.sequences.range(first_sequence..).map(|(_, id)| *id);
+            let ids: Vec<_> = ids.filter(is_announced).collect();
+            let messages = ids.chunks(MAX_ANNOUNCED_TRANSACTION_COUNT);
+            let messages = messages.map(|ids| TransactionMessage::Announce(ids.to_vec()));
+            self.commands.extend(messages.map(|message| (*peer, build_command(message))));
+        }
+    }
+
+    fn update_route(&mut self) {
+        let get_hop_count = |neighbor: &Neighbor| match neighbor.role {
+            Role::ChainPeer { .. } => neighbor.hop_count,
+            // A member that claims to be the network must not end the forwarding to the others.
+            Role::Member { .. } => neighbor.hop_count.map(|count| count.max(1)),
+        };
+        let hop_count = self.neighbors.values().filter_map(get_hop_count).min().map(|it| it + 1);
+        if std::mem::replace(&mut self.hop_count, hop_count) != hop_count {
+            let is_member = |neighbor: &Neighbor| matches!(neighbor.role, Role::Member { .. });
+            let members = self.neighbors.iter().filter(|(_, neighbor)| is_member(neighbor));
+            let build_route = || build_command(TransactionMessage::Route(hop_count));
+            self.commands.extend(members.map(|(id, _)| (*id, build_route())));
+        }
+    }
+
+    /// Takes the newest connection, which is usually that of an exit that was just disconnected.
+    fn add_exit(&mut self, now: Duration) {
+        let has_role = |neighbor: &Neighbor, expected: bool| {
+            neighbor.hop_count.is_some()
+                && matches!(neighbor.role, Role::ChainPeer { is_exit } if is_exit == expected)
+        };
+        if now >= self.next_exit_at
+            && self.neighbors.values().filter(|it| has_role(it, true)).count() < MAX_EXIT_COUNT
+            && let Some(neighbor) = self.neighbors.values_mut().rfind(|it| has_role(it, false))
+        {
+            (neighbor.role, neighbor.next_sequence) = (Role::ChainPeer { is_exit: true }, 0);
+            self.next_exit_at = now + EXIT_INTERVAL;
+        }
+    }
+
+    /// Returns the next command for a connection.
+    pub(crate) fn poll_command(&mut self) -> Option<(PeerId, Command)> {
+        self.commands.pop_front()
+    }
+
+    /// Counts the peers that accept transactions or have a route to one that does.
+    pub(crate) fn count_routed_peers(&self) -> usize {
+        self.neighbors.values().filter(|neighbor| neighbor.hop_count.is_some()).count()
+    }
+
+    /// Copies of the full node's transactions that peers have requested.
+    pub(crate) fn sent_count(&self) -> u64 {
+        self.sent_count
+    }
+}
+
+fn compute_charge(length: usize) -> usize {
+    (length + MIN_ENTRY_BYTES / 2).max(MIN_ENTRY_BYTES)
+}

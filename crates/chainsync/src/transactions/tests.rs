@@ -1,0 +1,174 @@
+use chainsync_bitcoin::{BitcoinChain, Preset};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+const BUDGET: usize = 64 << 20;
+
+fn create_relay() -> (TransactionRelay, Budget) {
+    let (chain, budget) = (Arc::new(BitcoinChain::new(&Preset::BITCOIN)), Budget::new(BUDGET));
+    (TransactionRelay::new(chain.clone(), &Memory::new(budget.clone(), &*chain)), budget)
+}
+
+fn build_capabilities(is_native: bool, is_member: bool) -> Capabilities {
+    let mut features = Features::TRANSACTIONS;
+    features.set(Features::MEMBERSHIP, is_member);
+    Capabilities { features, answers_every_request: is_native, ..Capabilities::default() }
+}
+
+/// Returns a transaction with one input and `output_count` empty outputs, and its id.
+fn build_transaction(number: u32, output_count: u16) -> (TransactionId, Vec<u8>) {
+    assert!(output_count >= 0xfd);
+    let (outputs, count) = (vec![0; 9 * usize::from(output_count)], output_count.to_le_bytes());
+    let bytes =
+        [&[0; 4][..], &[1], &[0; 41], &[0xfd], &count, &outputs, &number.to_le_bytes()].concat();
+    (BitcoinChain::new(&Preset::BITCOIN).compute_transaction_id(&bytes).unwrap(), bytes)
+}
+
+fn split_transaction(bytes: &[u8]) -> Vec<TransactionMessage> {
+    let count = bytes.len().div_ceil(MAX_TRANSACTION_PART_LENGTH);
+    let parts = bytes.chunks(MAX_TRANSACTION_PART_LENGTH).enumerate();
+    parts
+        .map(|(index, part)| TransactionMessage::Part {
+            bytes: part.into(),
+            is_last: index + 1 == count,
+        })
+        .collect()
+}
+
+/// Members, whose `PeerId` is their index. Any other id is a Bitcoin peer that requests everything.
+struct Fleet {
+    relays: Vec<TransactionRelay>,
+    now: Duration,
+    /// The Bitcoin peer and the bytes of each transaction that has left the fleet.
+    delivered: Vec<(u64, Vec<u8>)>,
+}
+
+impl Fleet {
+    fn new(count: usize, links: &[(usize, usize)]) -> Self {
+        let mut relays: Vec<_> = (0..count).map(|_| create_relay().0).collect();
+        for (left, right) in links.iter().flat_map(|&(left, right)| [(left, right), (right, left)])
+        {
+            relays[left].add_peer(PeerId(right as u64), build_capabilities(true, true), false);
+        }
+        Self { relays, now: Duration::ZERO, delivered: Vec::new() }
+    }
+
+    fn add_bitcoin_peer(&mut self, index: usize, id: u64) {
+        self.relays[index].add_peer(PeerId(id), build_capabilities(false, false), true);
+    }
+
+    fn run_for(&mut self, seconds: u32) {
+        for index in (0..self.relays.len()).cycle().take(20 * seconds as usize * self.relays.len())
+        {
+            self.now += Duration::from_millis(if index == 0 { 50 } else { 0 });
+            self.relays[index].handle_tick(self.now);
+            while let Some((peer, command)) = self.relays[index].poll_command() {
+                self.deliver_command(index, peer, command);
+            }
+        }
+    }
+
+    fn deliver_command(&mut self, index: usize, peer: PeerId, command: Command) {
+        let (now, sender) = (self.now, PeerId(index as u64));
+        match (self.relays.get_mut(peer.0 as usize), command) {
+            (Some(relay), Command::Send(Message::Transaction(message))) => {
+                relay.handle_message(now, sender, message);
+            }
+            (Some(relay), Command::SendTransaction(transaction)) => {
+                for message in split_transaction(&transaction.0) {
+                    assert_eq!(relay.handle_message(now, sender, message), 0);
+                }
+            }
+            (None, Command::Send(Message::Transaction(TransactionMessage::Announce(ids)))) => {
+                for id in ids {
+                    self.relays[index].handle_message(now, peer, TransactionMessage::Request(id));
+                }
+            }
+            (None, Command::SendTransaction(transaction)) => {
+                self.delivered.push((peer.0, transaction.0.clone()))
+            }
+            (_, command) => panic!("{command:?}"),
+        }
+    }
+
+    fn list_peer_counts(&self) -> Vec<usize> {
+        self.relays.iter().map(TransactionRelay::count_routed_peers).collect()
+    }
+}
+
+#[test]
+fn transactions_cross_members_in_order_and_are_then_forgotten() {
+    let mut fleet = Fleet::new(4, &[(0, 1), (1, 2), (2, 0), (2, 3)]);
+    fleet.add_bitcoin_peer(3, 100);
+    let transactions = [build_transaction(1, 44_000), build_transaction(2, 300)];
+    for (id, bytes) in transactions.clone() {
+        assert!(fleet.relays[0].submit_transaction(fleet.now, id, bytes));
+    }
+    fleet.run_for(31);
+    assert!(fleet.delivered == transactions.map(|(_, bytes)| (100, bytes)));
+    let count_used = |relay: &TransactionRelay| relay.own_share.used() + relay.member_share.used();
+    assert_eq!(fleet.relays.iter().map(count_used).sum::<usize>(), 0);
+}
+
+#[test]
+fn routes_in_a_circle_end_once_the_bitcoin_peer_is_gone() {
+    let mut fleet = Fleet::new(3, &[(0, 1), (1, 2), (2, 0)]);
+    fleet.add_bitcoin_peer(2, 100);
+    fleet.run_for(1);
+    assert_eq!(fleet.list_peer_counts(), [2, 2, 3]);
+    fleet.relays[2].remove_peer(PeerId(100));
+    fleet.run_for(1);
+    assert_eq!(fleet.list_peer_counts(), [0, 0, 0]);
+}
+
+#[test]
+fn unvalidated_transaction_reaches_few_bitcoin_peers_and_an_own_one_all() {
+    let mut fleet = Fleet::new(2, &[(0, 1)]);
+    (100..150).for_each(|id| fleet.add_bitcoin_peer(1, id));
+    fleet.run_for(60);
+    for (index, expected) in [(0, MAX_EXIT_COUNT), (1, 50)] {
+        let (id, bytes) = build_transaction(index as u32, 300);
+        fleet.relays[index].submit_transaction(fleet.now, id, bytes);
+        fleet.run_for(1);
+        assert_eq!(std::mem::take(&mut fleet.delivered).len(), expected);
+    }
+}
+
+#[test]
+fn strangers_are_no_route_and_get_nothing() {
+    let ((mut relay, _), (id, bytes)) = (create_relay(), build_transaction(1, 300));
+    relay.submit_transaction(Duration::ZERO, id, bytes);
+    for (peer, is_native, is_outbound) in [(1, true, true), (2, true, false), (3, false, false)] {
+        relay.add_peer(PeerId(peer), build_capabilities(is_native, false), is_outbound);
+        for message in [TransactionMessage::Route(Some(0)), TransactionMessage::Request(id)] {
+            assert_eq!(relay.handle_message(Duration::ZERO, PeerId(peer), message), MESSAGE_BYTES);
+        }
+    }
+    relay.handle_tick(Duration::ZERO);
+    assert!(relay.count_routed_peers() == 0 && relay.poll_command().is_none());
+}
+
+#[test]
+fn random_input_of_a_member_stays_within_its_share_and_the_rest_is_waste() {
+    let ((mut relay, budget), mut rng) = (create_relay(), StdRng::seed_from_u64(1));
+    relay.add_peer(PeerId(1), build_capabilities(true, true), false);
+    let (mut sent_bytes, mut wasted_bytes) = (0, 0);
+    for number in 0..3000 {
+        let (_, mut bytes) = build_transaction(number, rng.random_range(253..2000));
+        if rng.random_bool(0.3) {
+            bytes = chainsync_core::codec_harness::mutate_bytes(&bytes, &mut rng);
+        }
+        for message in split_transaction(&bytes).into_iter().filter(|_| rng.random_bool(0.98)) {
+            let TransactionMessage::Part { bytes, .. } = &message else { unreachable!() };
+            sent_bytes += bytes.len();
+            wasted_bytes += relay.handle_message(Duration::ZERO, PeerId(1), message);
+        }
+        let held: usize = relay.entries.values().map(|entry| entry.transaction.0.capacity()).sum();
+        assert!(held <= budget.used() && budget.used() <= MAX_SOURCE_BYTES);
+    }
+    assert!(sent_bytes > 5 * MAX_SOURCE_BYTES && wasted_bytes + MAX_SOURCE_BYTES >= sent_bytes);
+    assert!(budget.peak() > MAX_SOURCE_BYTES / 10 * 9);
+    assert!(relay.has_capacity(400_000) && relay.member_share.available() >= MAX_SOURCE_BYTES);
+}
