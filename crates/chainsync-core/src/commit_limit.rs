@@ -17,9 +17,8 @@ const RETRY_COUNT: u64 = 64;
 pub(crate) struct CommitLimit {
     rule: WorkRule,
     hold: Hold,
-    /// The highest block that is irreversible or an ancestor of a checkpoint.
+    /// The highest block that is irreversible or an ancestor of a checkpoint or a signed block.
     base_height: u64,
-    signed_height: Option<u64>,
     /// The highest block that has passed the work rule. It does not fail later as it ages.
     passed_height: u64,
     full_rate_height: u64,
@@ -38,7 +37,6 @@ impl CommitLimit {
             rule,
             hold: Hold::new(now, released_height),
             base_height: 0,
-            signed_height: None,
             passed_height: 0,
             full_rate_height: 0,
             cause: None,
@@ -51,19 +49,12 @@ impl CommitLimit {
 
     /// The commit limit.
     pub(crate) fn height(&self) -> u64 {
-        let work_height = self.passed_height.min(self.hold.height());
-        self.signed_height.unwrap_or(work_height).max(self.base_height)
+        self.passed_height.min(self.hold.height()).max(self.base_height)
     }
 
     /// What the limit would be without the hold.
     pub(crate) fn unheld_height(&self) -> u64 {
-        self.signed_height.unwrap_or(self.passed_height).max(self.base_height)
-    }
-
-    /// The height that signers should have committed: that of the work rule, or `confirmed_height`
-    /// if that rule fails for a cause that may be this node's alone, such as its clock.
-    pub(crate) fn estimate_signer_height(&self, confirmed_height: u64) -> u64 {
-        if self.cause == Some(LimitCause::Depth) { self.passed_height } else { confirmed_height }
+        self.passed_height.max(self.base_height)
     }
 
     /// Why the work rule allows no more blocks; `None` while it has not reached them.
@@ -73,12 +64,7 @@ impl CommitLimit {
 
     /// The heavier chain with headers ahead of the clock, if the limit has reached its fork.
     pub(crate) fn get_future_rival(&self) -> Option<FutureRival> {
-        self.rival.filter(|it| self.signed_height.is_none() && it.fork_height <= self.passed_height)
-    }
-
-    /// Whether only new blocks or signatures can raise [`CommitLimit::unheld_height`].
-    pub(crate) fn is_final(&self) -> bool {
-        self.signed_height.is_some() || self.cause == Some(LimitCause::Depth)
+        self.rival.filter(|it| it.fork_height <= self.passed_height)
     }
 
     /// Whether [`CommitLimit::evaluate`] has more blocks to evaluate.
@@ -94,37 +80,35 @@ impl CommitLimit {
         }
         self.base_height = self.base_height.min(height);
         self.full_rate_height = self.full_rate_height.min(height);
-        self.signed_height = self.signed_height.map(|signed_height| signed_height.min(height));
     }
 
-    /// Takes one bounded step toward the limit of the best chain. With a `signed_height`, the
-    /// work rule commits nothing.
+    /// Takes one bounded step toward the limit of the best chain. Without `allows_work_rule`, only
+    /// checkpoints and signatures count.
     pub(crate) fn evaluate<S: Storage>(
         &mut self,
         tree: &Tree<S>,
         irreversible_height: u64,
-        signed_height: Option<u64>,
+        allows_work_rule: bool,
         unix_seconds: u64,
     ) -> Result<()> {
         let (best, main_tip) = (tree.find_best(), tree.get_main_tip());
-        let base_height =
-            irreversible_height.max(tree.anchor.find_checkpoint_height(main_tip.id.height));
+        let base_height = irreversible_height.max(tree.get_trusted_height());
         let common = best.map_or(main_tip, |best| tree.find_fork(best));
         self.rival = tree.find_future_rival()?;
         let max_height = common.id.height.min(self.rival.map_or(u64::MAX, |it| it.fork_height));
         // Blocks that passed because of work on an invalid branch must pass again without it.
         let has_lost_work = best.map(|best| best.work) < self.best.map(|best| best.work);
         self.lower_to(if has_lost_work { base_height } else { base_height.max(max_height) });
-        (self.best, self.base_height, self.signed_height) = (best, base_height, signed_height);
+        (self.best, self.base_height) = (best, base_height);
         if self.passed_height < base_height {
             (self.passed_height, self.evaluation) = (base_height, None);
         }
         self.full_rate_height =
             self.full_rate_height.max(base_height).max(self.hold.height().min(self.passed_height));
 
-        if tree.deep_fork.is_some() {
+        if tree.deep_fork.is_some() || !allows_work_rule {
             self.lower_to(base_height);
-            self.is_incomplete = false;
+            (self.is_incomplete, self.cause, self.evaluation) = (false, None, None);
             return Ok(());
         }
 
@@ -159,7 +143,7 @@ impl CommitLimit {
 
     /// See [`Hold::is_prolonged`].
     pub(crate) fn is_hold_prolonged(&self, now: Seconds) -> bool {
-        self.signed_height.is_none() && self.hold.is_prolonged(now)
+        self.hold.is_prolonged(now)
     }
 
     /// See [`Hold::restart`].

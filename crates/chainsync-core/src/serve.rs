@@ -5,13 +5,14 @@
 //! looked up by hash.
 
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use crate::pieces::PieceRange;
 use crate::wire::{
     BlockReference, MAX_HEADER_COUNT, MAX_RUN_BYTES, MAX_RUN_COUNT, MAX_SKELETON_LENGTH, Message,
     PayloadKind,
 };
-use crate::{BlockHash, BlockId, Chain, RequestId};
+use crate::{BlockHash, BlockId, Chain, HeaderRecords, RequestId, Reservation};
 
 /// The header chain that a server offers, from genesis to its tip.
 pub trait HeaderSource {
@@ -73,6 +74,25 @@ impl<P> Reply<P> {
     }
 }
 
+/// The headers from the main log up to a block that a signer names.
+#[derive(Debug)]
+pub struct SideBranch {
+    pub(crate) tip: BlockId,
+    pub(crate) records: HeaderRecords,
+    pub(crate) reservation: Reservation,
+}
+
+/// The branches that a node serves besides its main log, and only to a peer that names their tip.
+#[derive(Clone, Debug, Default)]
+pub struct SideBranches(pub(crate) Vec<Arc<SideBranch>>);
+
+impl SideBranches {
+    /// Returns the bytes that they hold of the budget.
+    pub fn count_reserved_bytes(&self) -> usize {
+        self.0.iter().map(|branch| branch.reservation.bytes()).sum()
+    }
+}
+
 /// Concatenated bodies, and their lengths if their headers have none.
 pub type LoadedRun<P> = (P, Vec<u32>);
 
@@ -85,6 +105,9 @@ pub trait PayloadSource: HeaderSource {
 
     /// Loads the headers at `heights`, which is not empty, or a prefix of them.
     fn load_headers(&mut self, heights: Range<u64>) -> Result<Self::Payload, Self::Error>;
+
+    /// Copies `headers`, which are in memory, into a payload.
+    fn copy_headers(&mut self, headers: &[&[u8]]) -> Result<Self::Payload, Self::Error>;
 
     /// Loads the bodies at `heights` that [`plan_run`] selects, and returns them with its table.
     /// Returns `None` unless `heights` ends with the block `last_hash`.
@@ -105,12 +128,21 @@ pub trait PayloadSource: HeaderSource {
 /// Returns the reply to `request`, whose id is `id`.
 pub fn build_reply<S: PayloadSource>(
     source: &mut S,
+    side_branches: &SideBranches,
     id: RequestId,
     request: &Message,
 ) -> Result<Reply<S::Payload>, S::Error> {
     let loaded = match request {
         Message::GetSkeleton { locator, stride, .. } => {
             return Ok(Reply::Message(resolve_skeleton(source, id, locator, *stride)));
+        }
+        Message::GetHeaders { locator, stop, max_count, .. }
+            if locator.len() == 1
+                && *stop == Some(locator[0].hash)
+                && locator[0].height.is_some() =>
+        {
+            let headers = load_ancestors(source, side_branches, locator[0], *max_count)?;
+            headers.map(|headers| (PayloadKind::Headers, (headers, Vec::new())))
         }
         Message::GetHeaders { locator, stop, max_count, .. } => {
             match resolve_headers(source, locator, *stop, *max_count) {
@@ -140,6 +172,26 @@ pub fn build_reply<S: PayloadSource>(
         }
         None => Reply::empty(id, request),
     })
+}
+
+/// Loads at most `max_count` headers that end with `last`. Those of a side branch go back to the
+/// main log at most.
+fn load_ancestors<S: PayloadSource>(
+    source: &mut S,
+    side_branches: &SideBranches,
+    last: BlockReference,
+    max_count: u32,
+) -> Result<Option<S::Payload>, S::Error> {
+    if let Some(height) = find_first_match(source, &[last]) {
+        let heights = height.saturating_sub(max_count.into()) + 1..height + 1;
+        return (!heights.is_empty()).then(|| source.load_headers(heights)).transpose();
+    }
+    let branch = side_branches.0.iter().find(|branch| last == branch.tip.into());
+    let Some(SideBranch { records, .. }) = branch.map(|it| &**it).filter(|_| max_count > 0) else {
+        return Ok(None);
+    };
+    let records = records.iter().skip(records.len().saturating_sub(max_count as usize));
+    source.copy_headers(&Vec::from_iter(records.map(|record| record.header))).map(Some)
 }
 
 /// Returns the height of the first of `references` that is on the served chain.

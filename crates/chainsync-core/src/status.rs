@@ -61,6 +61,27 @@ pub enum StallReason {
     )]
     NoSignerQuorum { height: u64, signer_count: usize, quorum: usize },
     #[error(
+        "{signer_count} signers have a fresh heartbeat, and a quorum is {quorum}; signers are down \
+         or unreachable, or they or the peers that relay them run a release before 0.3.0"
+    )]
+    NoHeartbeats { signer_count: usize, quorum: usize },
+    #[error(
+        "{signer_count} signers are synced, and a quorum is {quorum}; the status of each signer \
+         says why it is not"
+    )]
+    SignersNotSynced { signer_count: usize, quorum: usize },
+    #[error(
+        "a quorum of signers is ahead of this node's headers, which end at height {height}; no \
+         peer supplies the next ones, or on a signer, no source"
+    )]
+    BehindSigners { height: u64 },
+    #[error(
+        "the heartbeats of signer {signer} are dated {offset_seconds:+} s from the local clock, \
+         so they are discarded and no quorum is left; correct the clock of this node or of that \
+         signer, or check for a peer that replays old heartbeats"
+    )]
+    ClockSkew { signer: String, offset_seconds: i64 },
+    #[error(
         "a quorum of signers has signed block {hash} at height {height}, which conflicts with the \
          signed or committed block {other_hash} at height {other_height}; replace the keys that \
          signed the wrong chain"
@@ -105,9 +126,12 @@ impl StallReason {
             Self::ClockBehind { .. } => "clock_behind",
             Self::BodyUnavailable { .. } => "body_unavailable",
             Self::BackfillUnavailable { .. } => "backfill_unavailable",
-            Self::HeaderUnavailable { .. } => "header_unavailable",
+            Self::ClockSkew { .. } => "clock_skew",
+            Self::HeaderUnavailable { .. } | Self::BehindSigners { .. } => "header_unavailable",
             Self::DeepFork { .. } => "deep_fork",
-            Self::NoSignerQuorum { .. } => "no_signer_quorum",
+            Self::NoSignerQuorum { .. }
+            | Self::NoHeartbeats { .. }
+            | Self::SignersNotSynced { .. } => "no_signer_quorum",
             Self::SignerConflict { .. } => "signer_conflict",
             Self::StaleTip { .. } => "stale_tip",
             Self::LowWorkRate { .. } => "low_work_rate",
@@ -177,6 +201,15 @@ pub struct SignerStatus {
     pub public_key: String,
     /// The highest block of the selected chain that it has signed, or 0.
     pub signed_height: u64,
+    /// The height of its tip, if it has a fresh heartbeat.
+    #[serde(default)]
+    pub tip_height: Option<u64>,
+    /// Whether it has a fresh heartbeat that says so.
+    #[serde(default)]
+    pub is_synced: bool,
+    /// How far its heartbeats are ahead of the local clock, while that keeps them from being fresh.
+    #[serde(default)]
+    pub clock_offset_seconds: Option<i64>,
 }
 
 /// A snapshot of signing and of the anchor's signers.
@@ -185,12 +218,19 @@ pub struct SignerStatus {
 pub struct SignersStatus {
     /// This node's public key in hex, if it signs what it commits.
     pub signing_key: Option<String>,
-    /// The highest block that a quorum covers, if this node's commits need one.
+    /// The highest block that a quorum covers, if the anchor has signers.
     pub signed_height: Option<u64>,
     /// On a follower, the highest block that the fresh tips of a synced quorum share, if any.
     pub quorum_tip_height: Option<u64>,
     /// Each key in the anchor.
     pub signers: Vec<SignerStatus>,
+}
+
+impl SignersStatus {
+    /// Whether the node lists signers and is not one.
+    pub fn is_follower(&self) -> bool {
+        self.signing_key.is_none() && !self.signers.is_empty()
+    }
 }
 
 /// A snapshot of the coordinator. Depends on verified headers only, never on a claim.

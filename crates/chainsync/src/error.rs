@@ -14,6 +14,8 @@ pub enum NodeError {
          prints on a node that you trust"
     )]
     EmptyAnchor,
+    #[error("{reason}")]
+    Signer { reason: String },
     #[error(
         "memory_budget is {budget} bytes, below the minimum of {minimum} bytes for this chain's \
          largest body, peers and the connection limits; set it to at least {}MiB",

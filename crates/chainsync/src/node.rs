@@ -164,6 +164,9 @@ impl Node {
         if self.config.anchor.is_empty() {
             return Err(NodeError::EmptyAnchor);
         }
+        self.config
+            .check_signer()
+            .map_err(|error| NodeError::Signer { reason: error.to_string() })?;
         if self.upload_limit == Some(0) {
             return Err(NodeError::ZeroUploadLimit);
         }

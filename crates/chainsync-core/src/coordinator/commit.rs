@@ -4,12 +4,14 @@ use super::Coordinator;
 use crate::bodies::Window;
 use crate::commit::{Committer, ExecutorOutcome, MainChain};
 use crate::headers::HeaderSync;
+use crate::signatures::Signatures;
 use crate::tree::{Result, Tree};
-use crate::{Action, BlockId, DeepFork, Storage};
+use crate::{Action, BlockId, BlockSignature, DeepFork, Storage};
 
 struct MainChainView<'a, S> {
     tree: &'a Tree<S>,
     window: &'a Window,
+    signatures: &'a Signatures,
     limit_height: u64,
 }
 
@@ -34,6 +36,10 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
         self.tree.deep_fork
     }
 
+    fn list_signatures(&self) -> Vec<BlockSignature> {
+        self.signatures.list_main_signatures()
+    }
+
     fn read_block_id(&self, height: u64) -> Result<BlockId> {
         self.tree.read_main_id(height)
     }
@@ -46,7 +52,15 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
 impl<S: Storage> Coordinator<S> {
     fn split_committer(&mut self) -> (&mut Committer, MainChainView<'_, S>) {
         let (tree, window) = (&self.tree, self.bodies.window());
-        (&mut self.commit, MainChainView { tree, window, limit_height: self.limit.height() })
+        (
+            &mut self.commit,
+            MainChainView {
+                tree,
+                window,
+                signatures: &self.signatures,
+                limit_height: self.limit.height(),
+            },
+        )
     }
 
     pub(super) fn clear_invalid_blocks(&mut self) {

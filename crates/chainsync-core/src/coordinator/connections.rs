@@ -42,6 +42,7 @@ impl<S: Storage> Coordinator<S> {
         self.connector.apply_account(id, &mut self.peers);
         let deliveries = remote.history.map(|it| it.deliveries).unwrap_or_default();
         self.bodies.add_peer(id, &self.peers[&id], info.node_id, deliveries);
+        self.update_sources();
         let previous_id = remote.history.map(|history| history.peer);
         self.run_header_step(|headers, context| headers.add_peer(context, id, previous_id));
         self.handle_claim(id, claim);
@@ -146,7 +147,8 @@ impl<S: Storage> Coordinator<S> {
         let tip_demand = self.tip_timer.update_demand(self.clock.now(), tip, tip_age, interval);
         let commit_wait = self.get_commit_wait();
         let demand = if self.progress.is_synced(self.clock.now()) && commit_wait < 1.0 {
-            tip_demand
+            let is_silent = self.signatures.is_quorum_silent(self.clock.now());
+            if is_silent { Demand::OverdueTip } else { tip_demand }
         } else {
             Demand::Behind {
                 commit_wait,

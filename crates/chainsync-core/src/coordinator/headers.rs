@@ -2,7 +2,6 @@
 
 use super::Coordinator;
 use crate::headers::{Context, HeaderSync, Outcome};
-use crate::signatures::find_lighter_chain_limit;
 use crate::tree::Result;
 use crate::wire::Claim;
 use crate::{Action, PeerId, Storage};
@@ -42,6 +41,9 @@ impl<S: Storage> Coordinator<S> {
         tracing::info!(height, "replacing the uncommitted blocks above this height");
         self.counters.reorgs += 1;
         self.limit.lower_to(height);
+        if self.offered_tip.height > height {
+            self.offered_tip = self.commit.durable().committed;
+        }
         self.bodies.truncate(&mut self.peers, height);
         self.announcer.handle_reorg(height);
         self.progress.handle_reorg(height);
@@ -56,33 +58,15 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn update_commit_limit(&mut self) -> Result<()> {
-        let confirmed_height = self.tree.find_best().map_or(0, |best| {
-            let confirmed_height = best.id.height.saturating_sub(self.config.confirmation_depth);
-            confirmed_height.min(self.tree.find_fork(best).id.height)
-        });
-        let signed_height = self.signatures.get_signed_height(&self.tree);
-        let irreversible_height = self.commit.irreversible_height();
         let result = self.limit.evaluate(
             &self.tree,
-            irreversible_height,
-            signed_height,
+            self.commit.irreversible_height(),
+            self.signatures.allows_work_rule(&self.tree),
             self.clock.unix_seconds(),
-        );
-        let signer_height = self.limit.estimate_signer_height(confirmed_height);
-        let rival_height = find_lighter_chain_limit(
-            &self.tree,
-            &self.config,
-            &*self.chain,
-            self.clock.unix_seconds(),
-        );
-        self.signatures.expect_height(
-            self.clock.now(),
-            signer_height.min(rival_height),
-            &self.tree,
         );
         self.has_pending_work |= self.limit.is_incomplete();
         self.update_hold();
-        result
+        result.and(self.update_offered_tip())
     }
 
     fn update_hold(&mut self) {

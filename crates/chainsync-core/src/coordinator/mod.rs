@@ -6,6 +6,7 @@ mod commit;
 mod connections;
 mod headers;
 mod report;
+mod signers;
 mod start;
 
 use std::collections::VecDeque;
@@ -24,10 +25,12 @@ use crate::headers::HeaderSync;
 use crate::meter::Seconds;
 use crate::peers::{Connector, PeerTable, SubflowController, TipTimer};
 use crate::progress::Progress;
-use crate::signatures::Signatures;
+use crate::signatures::{Signatures, Statement};
 use crate::tree::{Result, Tree};
 use crate::wire::Message;
-use crate::{Action, Chain, Config, Counters, Event, Memory, Now, PeerId, Storage, StorageError};
+use crate::{
+    Action, BlockId, Chain, Config, Counters, Event, Memory, Now, PeerId, Storage, StorageError,
+};
 
 /// Events that arrive within this time share one scheduling pass.
 const MIN_PASS_INTERVAL: Seconds = 0.005;
@@ -57,6 +60,8 @@ pub struct Coordinator<S> {
     tip_timer: TipTimer,
     tree: Tree<S>,
     signatures: Signatures,
+    /// See [`crate::Status::offered_tip`].
+    offered_tip: BlockId,
     headers: HeaderSync,
     limit: CommitLimit,
     bodies: Bodies,
@@ -128,7 +133,7 @@ impl<S: Storage> Coordinator<S> {
                 self.config.sources = sources;
                 self.connector.set_addresses(self.clock.now(), &self.config);
             }
-            Event::SetSigningKey(key) => self.signatures.set_signing_key(key),
+            Event::SetSigningKey(key) => self.signatures.set_signing_key(key, &mut self.tree),
             Event::ClearInvalidBlocks => self.clear_invalid_blocks(),
         }
         Ok(())
@@ -144,7 +149,12 @@ impl<S: Storage> Coordinator<S> {
                     peer.add_pieces(bodies, self.commit.get_consumed_height());
                 }
             }
-            Message::Signatures(signatures) => self.signatures.handle_signatures(id, signatures),
+            Message::Signatures(signatures) => {
+                self.handle_statements(id, signatures.into_iter().map(Statement::Commit))
+            }
+            Message::Heartbeats(heartbeats) => {
+                self.handle_statements(id, heartbeats.into_iter().map(Statement::Heartbeat))
+            }
             Message::Skeleton { id: request, base_height, hashes } => {
                 return self.run_header_step(|headers, context| {
                     headers.handle_skeleton(context, id, request, base_height, &hashes)
@@ -159,7 +169,6 @@ impl<S: Storage> Coordinator<S> {
             | Message::GetBodies { .. }
             | Message::GetPieces { .. }
             | Message::Importers(_)
-            | Message::Heartbeats(_)
             | Message::Transaction(_)
             | Message::BodyLengths { .. }
             | Message::AcceptCompression(_)
@@ -185,6 +194,7 @@ impl<S: Storage> Coordinator<S> {
             |this| this.run_header_step(HeaderSync::select_chain),
             |this| this.run_header_step(HeaderSync::request_repair),
             |this| this.run_header_step(HeaderSync::request_headers),
+            |this| this.run_header_step(HeaderSync::update_named_blocks),
             Self::update_commit_limit,
             Self::synchronize_executor,
             Self::fill_window,
@@ -199,15 +209,6 @@ impl<S: Storage> Coordinator<S> {
         }
         self.update_progress();
         Ok(())
-    }
-
-    fn update_signatures(&mut self) -> Result<()> {
-        self.signatures.update(
-            self.clock.now(),
-            self.commit.durable(),
-            &mut self.tree,
-            &mut self.peers,
-        )
     }
 
     /// Whether the node is downloading bodies in bulk, with no limit that a delay of its inputs by

@@ -25,12 +25,8 @@ impl<S: Storage> Coordinator<S> {
         let limit = LimitSummary {
             height: self.limit.height(),
             unheld_height: self.limit.unheld_height(),
-            is_final: self.limit.is_final() && !self.signatures.is_quorum_late(),
             cause: self.limit.cause(),
             rival_header: self.limit.get_future_rival().map(|rival| rival.header),
-            missing_quorum: self
-                .signatures
-                .find_missing_quorum(self.commit.durable().committed.height),
         };
         let observation = Observation {
             now: self.clock.now(),
@@ -39,6 +35,7 @@ impl<S: Storage> Coordinator<S> {
             peers: self.summarize_peers(),
             head: self.summarize_head(),
             limit,
+            quorum: self.signatures.summarize_quorum(self.clock.now(), &self.tree),
             committer: &self.commit,
             anchor: &self.tree.anchor,
         };
@@ -88,8 +85,10 @@ impl<S: Storage> Coordinator<S> {
                 summary.add_future_header(header);
                 continue;
             }
-            match self.headers.get_outcome(*id).filter(|_| peer.is_source) {
-                Some(Ok(())) if peer.common_height >= self.limit.unheld_height() => {
+            match self.headers.get_outcome(*id) {
+                Some(Ok(()))
+                    if peer.is_source && peer.common_height >= self.limit.unheld_height() =>
+                {
                     summary.verified_count += 1;
                     summary.at_tip_count += usize::from(peer.common_height == tip_height);
                 }
@@ -107,7 +106,7 @@ impl<S: Storage> Coordinator<S> {
     }
 
     fn find_chain_conflict(&self) -> Option<StallReason> {
-        self.signatures.find_conflict(&self.tree, &*self.chain).or_else(|| {
+        self.signatures.find_conflict(&*self.chain).or_else(|| {
             let fork_height = self.tree.deep_fork?.fork_height;
             Some(StallReason::DeepFork { fork_height, height: self.commit.irreversible_height() })
         })
@@ -118,10 +117,15 @@ impl<S: Storage> Coordinator<S> {
     fn is_blocked_by_invalid_block(&self) -> bool {
         let tip = self.tree.get_main_tip();
         let is_at_tip = |(id, peer): (&PeerId, &Peer)| {
-            !peer.is_inbound && self.headers.is_resolved(*id) && self.tree.get_pin(*id) == tip
+            !peer.is_inbound
+                && peer.is_source
+                && self.headers.is_resolved(*id)
+                && self.tree.get_pin(*id) == tip
         };
         self.tree.invalid_blocks.iter().any(|block| block.height == tip.id.height + 1)
             && !self.peers.iter().any(is_at_tip)
+            && (self.tree.get_quorum_tip().is_none()
+                || self.tree.trust.get_missing_heights().is_some())
     }
 
     pub(super) fn find_bottleneck(&self) -> Bottleneck {
@@ -166,7 +170,7 @@ impl<S: Storage> Coordinator<S> {
                 .id
                 .height,
             main_tip: main_tip.id,
-            offered_tip: main_tip.id,
+            offered_tip: self.offered_tip,
             tip_age_seconds: self.get_tip_age(),
             max_tip_age_seconds: self.config.get_max_tip_age(&*self.chain).as_secs(),
             main_work: main_tip.work,
@@ -176,7 +180,7 @@ impl<S: Storage> Coordinator<S> {
             peer_count: self.peers.len(),
             invalid_blocks: self.tree.invalid_blocks.clone(),
             sites: self.bodies.get_sites_status(),
-            signers: self.signatures.get_status(&self.tree),
+            signers: self.signatures.get_status(self.clock.now(), &self.tree),
             counters: self.connector.add_waste_totals(self.counters),
         }
     }

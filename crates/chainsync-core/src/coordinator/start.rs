@@ -77,6 +77,7 @@ impl<S: Storage> Coordinator<S> {
         if config.anchor.is_empty() {
             return Err(StartError::EmptyAnchor);
         }
+        config.check_signer()?;
         let (actual, minimum) = (budget.limit(), Config::compute_minimum_budget(&*chain));
         if actual < minimum {
             return Err(StartError::BudgetTooSmall { actual, minimum });
@@ -113,8 +114,9 @@ impl<S: Storage> Coordinator<S> {
             peers: Default::default(),
             subflows: SubflowController::new(config.max_subflows),
             tip_timer: Default::default(),
+            signatures: Signatures::new(config.signing_key.clone(), &state.signatures, &mut tree),
+            offered_tip: state.committed,
             tree,
-            signatures: Signatures::new(config.signing_key.clone()),
             headers: HeaderSync::new(seconds, &config),
             limit: CommitLimit::new(seconds, rule, state.limit.height),
             commit: Committer::new(seconds, state, config.retain_blocks),
@@ -141,7 +143,10 @@ impl<S: Storage> Coordinator<S> {
         match self.run_header_step(|headers, context| headers.apply_anchor(context, anchor)) {
             Err(StartError::Storage(error)) => return Err(error),
             Err(error) => tracing::error!("keeping the previous anchor: {error}"),
-            Ok(()) => self.limit.lower_to(self.commit.irreversible_height()),
+            Ok(()) => {
+                self.signatures.apply_anchor(&mut self.tree);
+                self.limit.lower_to(self.commit.irreversible_height());
+            }
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use super::challengers::Challengers;
 use super::session::Session;
 use crate::meter::Seconds;
 use crate::tree::HeaderNode;
-use crate::{PeerId, Storage};
+use crate::{LogId, PeerId, Storage};
 
 /// A branch has low work if the reference chain has this many times its work per header.
 const DENSITY_RATIO: f64 = 4.0;
@@ -53,15 +53,23 @@ impl LowWorkPeers {
         let open = sessions.values().filter(|session| !session.is_resolved);
         let pins = open.map(|session| (session, tree.get_pin(session.id)));
         // A chain that lacks the signed blocks is not the one to commit, whatever its work.
-        let is_anchored = tree.anchor.is_satisfied_by(leader.id.height, leader.work)
-            && tree.missing_signed_height.is_none();
+        let is_anchored = tree.find_best().is_some() && tree.trust.get_missing_heights().is_none();
         let reference_density = if is_anchored {
             f64::from(leader.work) / leader.id.height as f64
         } else {
             let growing = pins.clone().filter(|(it, _)| now - it.advanced_at < TURN_DURATION);
             growing.filter_map(|(_, pin)| tree.compute_density(pin)).fold(0.0, f64::max)
         };
+        // Without skeletons, only its headers show which chain a peer has.
+        let is_unneeded = |id, pin: HeaderNode| {
+            let peer = &context.peers[&id];
+            is_anchored
+                && pin.log != LogId::MAIN
+                && !context.needs_headers(id, &peer.claim, leader)
+                && !peer.is_source
+        };
         let low_work = pins.filter(|(session, pin)| {
+            is_unneeded(session.id, *pin) ||
             tree.compute_density(*pin).is_some_and(|it| DENSITY_RATIO * it < reference_density)
                 && !(is_anchored && tree.is_ancestor(*pin, leader))
                 // A dense fork must not slow down the proof of a sparse chain that is heavier.

@@ -9,6 +9,7 @@ mod locator;
 mod lookahead;
 mod low_work_branches;
 mod main_log;
+mod named;
 mod peer_updates;
 mod prefetch;
 mod repair;
@@ -25,6 +26,7 @@ use self::challengers::Challengers;
 use self::locator::LocatorScheduler;
 use self::lookahead::Lookahead;
 use self::low_work_branches::LowWorkPeers;
+use self::named::NamedBlocks;
 use self::prefetch::Prefetch;
 use self::repair::Repair;
 use self::session::{ClosedSession, Session};
@@ -57,7 +59,24 @@ pub(crate) struct Context<'a, S> {
 }
 
 impl<S: Storage> Context<'_, S> {
-    /// Whether the claim, if true, would change what can be committed.
+    /// Whether to fetch the headers of `claim` from the connected peer `id`. Any peer may lead to
+    /// a checkpoint or to a block that signers name, but only a source's work counts.
+    fn needs_headers(&self, id: PeerId, claim: &Claim, leader: HeaderNode) -> bool {
+        let (tree, peer) = (&*self.tree, &self.peers[&id]);
+        if peer.is_source && self.is_worth_proving(claim, leader) {
+            return true;
+        }
+        // Without work in the claim, its height is only that of the handshake.
+        let claimed_height = if claim.work.is_some() { claim.height } else { u64::MAX };
+        let may_have_named_block = tree.trust.get_missing_heights().is_some_and(|heights| {
+            claimed_height >= *heights.start() && tree.get_pin(id).id.height < *heights.end()
+        });
+        let checkpoint_height = tree.anchor.find_checkpoint_height(claimed_height);
+        may_have_named_block
+            || (!peer.is_source && checkpoint_height > tree.get_main_tip().id.height)
+    }
+
+    /// Whether the claim of a source, if true, would change what can be committed.
     fn is_worth_proving(&self, claim: &Claim, leader: HeaderNode) -> bool {
         let (tree, anchor) = (&*self.tree, &self.tree.anchor);
         let Some(work) = claim.work else { return true };
@@ -73,9 +92,7 @@ impl<S: Storage> Context<'_, S> {
             cov_mark::hit!(claim_ties_with_a_discarded_branch);
             return true;
         }
-        work > leader.work
-            || (work == leader.work && is_deep())
-            || tree.missing_signed_height.is_some_and(|height| claim.height >= height)
+        work > leader.work || (work == leader.work && is_deep())
     }
 }
 
@@ -101,6 +118,7 @@ pub(crate) struct HeaderSync {
     challengers: Challengers,
     lookahead: Lookahead,
     locators: LocatorScheduler,
+    named: NamedBlocks,
     prefetch: Prefetch,
     repair: Option<Repair>,
     outcomes: VecDeque<Outcome>,
@@ -118,6 +136,7 @@ impl HeaderSync {
             challengers: Challengers::default(),
             lookahead: Lookahead::default(),
             locators: LocatorScheduler::default(),
+            named: NamedBlocks::default(),
             prefetch: Prefetch::default(),
             repair: None,
             outcomes: VecDeque::new(),

@@ -58,6 +58,7 @@ impl HeaderSync {
             fields.and_then(|fields| job.locator.iter().find(|it| it.hash == fields.parent));
         match (job.kind, parent.copied()) {
             (JobKind::Repair, _) => return self.finish_repair(context, id, &batch),
+            (JobKind::Named, _) => return self.handle_named_reply(context, id, &job, &batch),
             (JobKind::Linked | JobKind::Probe, Some(parent)) => {
                 return self.handle_linked_reply(context, id, &job, parent, &batch);
             }

@@ -31,6 +31,15 @@ pub(super) enum JobKind {
     Lookahead,
     /// Headers whose records are corrupt.
     Repair,
+    /// Headers that end with a block that a signer names.
+    Named,
+}
+
+impl JobKind {
+    /// Whether the request is part of the proof of its peer's claim.
+    pub(super) fn is_for_claim(self) -> bool {
+        !matches!(self, Self::Repair | Self::Named)
+    }
 }
 
 /// An unanswered request for a skeleton or for headers.
@@ -131,7 +140,8 @@ impl Session {
     ) -> RequestId {
         let (peer, max_length) = (self.id, count as usize * self.stride);
         let gap = end.zip(locator.first()).map(|(end, top)| end.height.saturating_sub(top.height));
-        let expected_length = gap.unwrap_or(count).min(count) as usize * self.stride;
+        let expected_length =
+            gap.filter(|gap| *gap > 0).unwrap_or(count).min(count) as usize * self.stride;
         let references = locator.iter().map(|&entry| entry.into()).collect();
         let (stop, max_count) = (end.map(|end| end.hash), count as u32);
         let create_action = |id| Action::RequestHeaders {
@@ -147,7 +157,7 @@ impl Session {
         request
     }
 
-    /// Withdraws requests that are no longer needed, except repairs.
+    /// Withdraws requests that are no longer needed for the claim.
     pub(super) fn cancel_jobs<S>(
         &mut self,
         context: &mut Context<'_, S>,
@@ -155,7 +165,7 @@ impl Session {
     ) {
         // Without cancel and request ids, the reply must arrive before the next request.
         if self.has_skeleton() {
-            let is_match = |job: &Job| job.kind != JobKind::Repair && is_obsolete(job);
+            let is_match = |job: &Job| job.kind.is_for_claim() && is_obsolete(job);
             for (request, _) in self.jobs.extract_if(.., |_, job| is_match(job)) {
                 context.peers.cancel_request(self.id, request);
             }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use super::Context;
 use super::locator::Locator;
-use super::requests::{Job, JobKind, get_header_share};
+use super::requests::{Job, get_header_share};
 use super::skeleton::Skeleton;
 use crate::meter::Seconds;
 use crate::timeouts::SILENCE_TIMEOUT;
@@ -170,7 +170,7 @@ impl Session {
         (self.claimed_at, self.tree_version) = (context.now, 0);
         if let Strategy::Skeleton(skeleton) = &mut self.strategy
             && !skeleton.is_empty()
-            && !context.is_worth_proving(&previous, context.tree.find_leader())
+            && !context.needs_headers(self.id, &previous, context.tree.find_leader())
         {
             *skeleton = Skeleton::default();
             self.retry_at = self.retry_at.max(context.now + RETRY_DELAY);
@@ -236,7 +236,7 @@ impl Session {
         is_busy: bool,
     ) {
         let Some(job) = self.jobs.remove(&request) else { return };
-        if is_busy || job.kind == JobKind::Repair {
+        if is_busy || !job.kind.is_for_claim() {
             (self.retry_at, self.has_refused) = (context.now + RETRY_DELAY, true);
         } else {
             self.fail_claim(context, "it did not answer a header request");

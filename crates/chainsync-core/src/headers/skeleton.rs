@@ -212,7 +212,7 @@ impl Scheduler<'_> {
 
     fn cover_jobs(&mut self, now: Seconds, session: &Session, peer: &Peer) {
         let leader_height = self.pass.leader.id.height;
-        for (request, job) in session.jobs.iter().filter(|(_, job)| job.kind != JobKind::Repair) {
+        for (request, job) in session.jobs.iter().filter(|(_, job)| job.kind.is_for_claim()) {
             let Some((end, top)) = job.end.zip(job.locator.first()) else { continue };
             // A request that the leading chain has passed brings nothing to wait for.
             if !(top.height + job.count..end.height).contains(&leader_height) {
@@ -230,8 +230,8 @@ impl Scheduler<'_> {
         session.request_skeleton(context, leader)?;
         let throttle = low_work_peers.get_throttle(session.id);
         let peer = &context.peers[&session.id];
-        let is_needed = context.is_worth_proving(&peer.claim, present_leader)
-            || (context.is_hold_prolonged && !peer.is_inbound);
+        let is_needed = context.needs_headers(session.id, &peer.claim, present_leader)
+            || (context.is_hold_prolonged && !peer.is_inbound && peer.is_source);
         if throttle == Some(Throttle::Paused) || !is_needed {
             return Ok(());
         }

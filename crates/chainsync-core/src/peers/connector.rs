@@ -52,6 +52,9 @@ pub(crate) struct SyncPosition {
 #[derive(Debug)]
 pub(crate) struct Connector {
     names: Names,
+    /// The items of `names` that are in [`Config::sources`], and their addresses.
+    source_items: BTreeSet<String>,
+    source_addresses: BTreeSet<SocketAddr>,
     book: AddressBook,
     discovery: Option<Discovery>,
     slots: OutboundSlots,
@@ -73,6 +76,8 @@ impl Connector {
         let max_connections = config.max_outbound_connections;
         let mut connector = Self {
             names: Names::default(),
+            source_items: BTreeSet::new(),
+            source_addresses: BTreeSet::new(),
             book: AddressBook::default(),
             discovery: None,
             slots: OutboundSlots::new(now, config.max_peers, max_connections),
@@ -96,6 +101,7 @@ impl Connector {
         self.discovery =
             Discovery::new(now, config).map(|new| self.discovery.take().unwrap_or(new));
         self.names.set_items(&[&config.addresses[..], &config.sources].concat());
+        self.source_items = config.sources.iter().cloned().collect();
         self.copy_names(now);
         self.poll_at = now;
     }
@@ -108,6 +114,9 @@ impl Connector {
                 self.book.insert_listed(address, item, split_scheme(item).0, &mut self.rng);
             }
         }
+        let sources = self.names.iter().filter(|(item, _)| self.source_items.contains(&***item));
+        self.source_addresses =
+            sources.flat_map(|(_, name)| name.addresses.keys().copied()).collect();
         self.slots.set_listed_count(listed.len());
         let is_discovering = self.discovery.is_some();
         self.book.remove_addresses(now, |address, entry| {
@@ -194,6 +203,14 @@ impl Connector {
         let is_discovered = self.book.get(&address).is_some_and(Entry::is_discovered);
         let history = self.book.get(&address).and_then(|entry| entry.history);
         Some(Remote { address, is_inbound: false, is_discovered, history })
+    }
+
+    /// Whether this node dialed the connection `id`, to one of its sources or a discovered address.
+    pub(crate) fn is_source(&self, id: PeerId) -> bool {
+        self.outbound.get(&id).is_some_and(|(address, _)| {
+            self.source_addresses.contains(address)
+                || self.book.get(address).is_some_and(Entry::is_discovered)
+        })
     }
 
     /// Returns `None` if the connection has been closed meanwhile.
@@ -389,7 +406,7 @@ impl Connector {
                 }
                 token_count -= 1;
             }
-            let group_key = groups.add_member(find_group(config, address, entry));
+            let group_key = groups.add_member(self.find_group(config, address, entry));
             if !entry.is_active() {
                 let is_deferred = entry.is_discovered() && demand.is_starved();
                 ordered.push(((is_deferred, *count > 1, group_key), *address, entry.protocol));
@@ -435,6 +452,7 @@ impl Connector {
             };
             let (idle_time, has_sent) = (now - peer.useful_at, peer.link.received_bytes > 0);
             let rank = Rank {
+                is_reserved: false,
                 is_challenging: peer.is_challenging,
                 is_active: (peer.useful_at > peer.connected_at && idle_time < 2.0 * TRIAL_DURATION)
                     || (has_sent
@@ -446,12 +464,28 @@ impl Connector {
                 has_committed_block: peer.common_height >= position.committed_height,
             };
             let bytes_per_second = if has_sent { peer.link.get_rate() as u64 } else { 0 };
-            let (group, age) = (find_group(config, address, entry), now - peer.connected_at);
-            candidates.push(Candidate { id, group, rank, bytes_per_second, age });
+            let (group, age) = (self.find_group(config, address, entry), now - peer.connected_at);
+            let supplies =
+                [config.signing_key.is_some() && peer.is_source, peer.relays_heartbeats(now)];
+            candidates.push(Candidate { id, group, supplies, rank, bytes_per_second, age });
         }
         evicted.extend(self.slots.select_evicted_peers(candidates, slot_count, waiting_count));
         for id in evicted {
             peers.close(id, DisconnectCause::Closed("replaced by another peer".into()));
+        }
+    }
+
+    fn find_group(&self, config: &Config, address: &SocketAddr, entry: &Entry) -> Group {
+        let is_own_site = match config.sites.own_site() {
+            Some(_) => config.sites.is_own_site(address.ip()),
+            None => {
+                config.is_serving && entry.round_trip.is_some_and(|it| it < MAX_SITE_ROUND_TRIP)
+            }
+        };
+        Group {
+            is_own_site,
+            is_source: self.source_addresses.contains(address),
+            protocol: entry.protocol,
         }
     }
 
@@ -494,12 +528,4 @@ impl Connector {
 
 fn is_connected(book: &AddressBook, address: &SocketAddr) -> bool {
     book.get(address).is_some_and(|entry| entry.state == PeerState::Connected)
-}
-
-fn find_group(config: &Config, address: &SocketAddr, entry: &Entry) -> Group {
-    let is_own_site = match config.sites.own_site() {
-        Some(_) => config.sites.is_own_site(address.ip()),
-        None => config.is_serving && entry.round_trip.is_some_and(|it| it < MAX_SITE_ROUND_TRIP),
-    };
-    Group { is_own_site, protocol: entry.protocol }
 }

@@ -42,6 +42,8 @@ pub(crate) struct Peer {
     announced_pieces: BTreeMap<u64, u128>,
     /// When it last showed that it is itself downloading.
     pub(crate) relayed_at: Option<Seconds>,
+    /// When it last relayed a signer's latest heartbeat.
+    pub(crate) heartbeat_at: Option<Seconds>,
     /// When it last delivered something valid and needed.
     pub(crate) useful_at: Seconds,
     /// It gets no ordinary body request before this time.
@@ -73,6 +75,7 @@ impl Peer {
             disputed_height: None,
             announced_pieces: BTreeMap::new(),
             relayed_at: None,
+            heartbeat_at: None,
             useful_at: now,
             resume_at: now,
             is_in_debt: false,
@@ -86,6 +89,12 @@ impl Peer {
 
     pub(super) fn set_in_debt(&mut self, is_in_debt: bool) {
         self.is_in_debt = is_in_debt;
+    }
+
+    /// Whether it is one of the node's paths to the signers.
+    pub(crate) fn relays_heartbeats(&self, now: Seconds) -> bool {
+        const TIMEOUT: Seconds = 15.0;
+        self.heartbeat_at.is_some_and(|at| now - at < TIMEOUT)
     }
 
     /// Whether the peer says that it holds every body of `run`.

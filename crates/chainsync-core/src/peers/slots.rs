@@ -96,6 +96,8 @@ impl Demand {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Group {
     pub(super) is_own_site: bool,
+    /// Whether the address is in [`Config::sources`].
+    pub(super) is_source: bool,
     pub(super) protocol: ProtocolKind,
 }
 
@@ -117,6 +119,8 @@ impl GroupCounts {
 pub(super) struct Rank {
     /// Commits wait for its headers.
     pub(super) is_challenging: bool,
+    /// It is among the best of those that have one of the [`Candidate::supplies`].
+    pub(super) is_reserved: bool,
     /// It is sending a reply, or has just delivered one.
     pub(super) is_active: bool,
     /// It is the fastest sender of the next block.
@@ -130,6 +134,9 @@ pub(super) struct Rank {
 pub(super) struct Candidate {
     pub(super) id: PeerId,
     pub(super) group: Group,
+    /// Whether it is a signer's source, and whether it relays heartbeats. Faster peers cannot
+    /// replace either, so each keeps a quarter of the slots.
+    pub(super) supplies: [bool; 2],
     pub(super) rank: Rank,
     pub(super) bytes_per_second: u64,
     /// Time since the handshake.
@@ -204,6 +211,10 @@ impl OutboundSlots {
         waiting_count: usize,
     ) -> Vec<PeerId> {
         candidates.sort_by_key(|it| (Reverse((it.rank, it.bytes_per_second)), it.id));
+        for index in 0..2 {
+            let suppliers = candidates.iter_mut().filter(|it| it.supplies[index]);
+            suppliers.take(self.max_peers.div_ceil(4)).for_each(|it| it.rank.is_reserved = true);
+        }
         let mut counts = GroupCounts::default();
         let add_key = |it: Candidate| ((Reverse(it.rank), counts.add_member(it.group)), it);
         let mut ranked: Vec<_> = candidates.into_iter().map(add_key).collect();
@@ -223,8 +234,15 @@ mod tests {
     use super::*;
 
     fn create_candidate(id: u64, is_own_site: bool) -> Candidate {
-        let group = Group { is_own_site, protocol: ProtocolKind::Native };
-        Candidate { id: PeerId(id), group, rank: Rank::default(), bytes_per_second: 0, age: 9.0 }
+        let group = Group { is_own_site, is_source: false, protocol: ProtocolKind::Native };
+        Candidate {
+            id: PeerId(id),
+            group,
+            supplies: [false; 2],
+            rank: Rank::default(),
+            bytes_per_second: 0,
+            age: 9.0,
+        }
     }
 
     #[test]
@@ -242,6 +260,17 @@ mod tests {
         assert_eq!(counts, [50, 100, 1024, 1024, 50]);
         assert_eq!(slots.update_slot_count(1000.0, Demand::FreshTip), 50);
         assert_eq!(slots.update_slot_count(1001.0, Demand::OverdueTip), 1024);
+    }
+
+    #[test]
+    fn idle_sources_and_relays_of_heartbeats_keep_a_quarter_of_the_slots_each() {
+        let slots = OutboundSlots::new(0.0, 8, 1024);
+        let mut candidates: Vec<_> = (0..40).map(|id| create_candidate(id, false)).collect();
+        candidates[..20].iter_mut().for_each(|it| it.rank.is_active = true);
+        candidates[20..].iter_mut().for_each(|it| it.supplies = [it.id.0 < 30, it.id.0 >= 30]);
+        let evicted = slots.select_evicted_peers(candidates, 8, 0);
+        let kept: Vec<_> = (0..40).filter(|id| !evicted.contains(&PeerId(*id))).collect();
+        assert_eq!(kept, [0, 1, 2, 3, 20, 21, 30, 31]);
     }
 
     #[test]

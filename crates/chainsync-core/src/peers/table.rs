@@ -65,6 +65,10 @@ impl PeerTable {
         self.peers.values_mut()
     }
 
+    pub(crate) fn iter_mut(&mut self) -> btree_map::IterMut<'_, PeerId, Peer> {
+        self.peers.iter_mut()
+    }
+
     /// Sends a message that has no reply.
     pub(crate) fn send(&mut self, peer: PeerId, message: Message) {
         self.actions.push_back(Action::Send { peer, message });

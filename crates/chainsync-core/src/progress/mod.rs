@@ -6,7 +6,9 @@ mod tests;
 
 use std::time::Duration;
 
-pub(crate) use observation::{HeadSummary, HeaderSummary, LimitSummary, Observation, PeerSummary};
+pub(crate) use observation::{
+    HeadSummary, HeaderSummary, LimitSummary, Observation, PeerSummary, QuorumSummary,
+};
 
 use crate::commit::ExecutorState;
 use crate::meter::{Meter, Seconds};
@@ -53,6 +55,9 @@ pub(crate) struct Progress {
     /// The last times at which the backfill advanced or was absent, and the clock looked right.
     backfilled_at: Seconds,
     clock_agreed_at: Seconds,
+    /// The last time at which no heartbeats were missing.
+    heartbeats_at: Seconds,
+    is_follower: bool,
     /// The lowest block of the main log that the node cannot store in full, and the cause.
     unsupported: Option<(BlockId, &'static str)>,
     execution_meter: Meter,
@@ -85,6 +90,8 @@ impl Progress {
             caught_up_at: None,
             backfilled_at: now,
             clock_agreed_at: now,
+            heartbeats_at: now,
+            is_follower: false,
             unsupported: None,
             tip: None,
             execution_meter: Meter::new(1.0),
@@ -94,7 +101,9 @@ impl Progress {
     /// `tip_age` may have jumped with the wall clock since the last update.
     pub(crate) fn get_state(&self, tip_age: u64) -> SyncState {
         match self.state {
-            SyncState::Synced if tip_age > self.max_tip_age => SyncState::Syncing,
+            SyncState::Synced if tip_age > self.max_tip_age && !self.is_follower => {
+                SyncState::Syncing
+            }
             state => state,
         }
     }
@@ -162,10 +171,11 @@ impl Progress {
     }
 
     pub(crate) fn update(&mut self, observation: &Observation<'_>) {
-        let Observation { now, committer, headers, limit, .. } = observation;
+        let Observation { now, committer, headers, limit, quorum, peers, .. } = observation;
+        self.is_follower = quorum.is_follower;
         self.record_anchor_progress(observation);
         let backfill_heights = committer.find_backfill_heights();
-        let clock_fault = self.find_clock_fault(observation);
+        let clock_fault = self.find_clock_fault(observation).filter(|_| !quorum.is_follower);
         if backfill_heights.is_none()
             || committer.executed_height() < committer.executable_height()
                 && committer.executed_height() < committer.first_body_height()
@@ -180,11 +190,16 @@ impl Progress {
         if clock_fault.is_none() {
             self.clock_agreed_at = *now;
         }
-        let is_near_limit =
-            limit.unheld_height <= observation.get_committed_height() + self.max_synced_lag;
-        let is_tip_recent = headers.is_tip_anchored
-            && observation.get_tip_age() <= self.max_tip_age
-            && clock_fault.is_none();
+        if quorum.heartbeat_fault.is_none() || peers.count == 0 {
+            self.heartbeats_at = *now;
+        }
+        let max_height = observation.get_committed_height() + self.max_synced_lag;
+        let is_near_limit = limit.unheld_height <= max_height;
+        let is_tip_recent = quorum.tip_fault.is_none()
+            && (quorum.is_follower
+                || (headers.is_tip_anchored
+                    && observation.get_tip_age() <= self.max_tip_age
+                    && clock_fault.is_none()));
         self.record_synced(observation, is_tip_recent);
 
         // A stall ends with progress, not with a transfer that looks promising.
@@ -198,6 +213,9 @@ impl Progress {
         let is_clock_limited = now - self.clock_agreed_at >= STALL_TIMEOUT
             && is_near_limit
             && (headers.has_anchored_chain || is_timed_out);
+        let lacks_heartbeats = now - self.heartbeats_at >= STALL_TIMEOUT
+            && is_near_limit
+            && headers.has_anchored_chain;
         let unsupported =
             self.unsupported.filter(|(block, _)| block.height <= committer.executed_height() + 1);
         let late_heights =
@@ -208,14 +226,14 @@ impl Progress {
             }))
             .or(clock_fault.filter(|_| is_clock_limited))
             .or_else(|| self.timeout_reason.clone())
+            .or_else(|| quorum.heartbeat_fault.clone().filter(|_| lacks_heartbeats))
             .or(late_heights.map(|it| StallReason::BackfillUnavailable { height: it.start }));
         let is_complete = backfill_heights.is_none()
+            && observation.get_due_height() <= max_height
             && committer.executed_height() >= observation.get_committed_height();
         self.state = match self.stall_reason {
             Some(_) => SyncState::Stalled,
-            None if self.is_synced(*now) && is_near_limit && is_tip_recent && is_complete => {
-                SyncState::Synced
-            }
+            None if self.is_synced(*now) && is_tip_recent && is_complete => SyncState::Synced,
             None => SyncState::Syncing,
         };
     }
@@ -273,25 +291,25 @@ impl Progress {
     }
 
     fn record_synced(&mut self, observation: &Observation<'_>, is_tip_recent: bool) {
-        let Observation { now, committer, headers, limit, peers, .. } = observation;
-        let committed_height = observation.get_committed_height();
+        let Observation { now, committer, headers, limit, quorum, peers, .. } = observation;
+        let (committed_height, due_height) =
+            (observation.get_committed_height(), observation.get_due_height());
         let is_limit_current = is_tip_recent
             && headers.is_tip_best
             && !headers.is_blocked_by_invalid_block
-            && limit.is_final
-            && limit.missing_quorum.is_none();
+            && (quorum.is_follower || limit.cause == Some(LimitCause::Depth));
         // On a fast chain, the limit may rise again before each commit has finished.
         let reached = self.target.take_if(|(height, _)| *height <= committed_height);
-        if is_limit_current && limit.unheld_height > committed_height {
-            self.target.get_or_insert((limit.unheld_height, *now));
+        if is_limit_current && due_height > committed_height {
+            self.target.get_or_insert((due_height, *now));
         }
         let is_caught_up = is_limit_current
-            && (committed_height >= limit.unheld_height
+            && (committed_height >= due_height
                 || reached.is_some_and(|(_, at)| now - at < SYNCED_TIMEOUT))
             && *committer.executor() == ExecutorState::Ready
             && committer.executed_height() >= committed_height
             && peers.has_committed_block
-            && !peers.is_dialing;
+            && (quorum.is_follower || !peers.is_dialing);
         if !is_caught_up {
             return;
         }
@@ -309,7 +327,7 @@ impl Progress {
         observation: &Observation<'_>,
         is_stalled: bool,
     ) -> Option<StallReason> {
-        let Observation { now, committer, headers, limit, peers, head, .. } = observation;
+        let Observation { now, committer, headers, limit, quorum, peers, head, .. } = observation;
         let height = observation.get_committed_height() + 1;
         let executor_detail = match committer.executor() {
             ExecutorState::Unavailable(reason) | ExecutorState::Retrying { reason, .. } => {
@@ -354,9 +372,14 @@ impl Progress {
         } else if !headers.has_anchored_chain {
             let reason = StallReason::BelowAnchor { height, header_height: headers.leader_height };
             peers.checkpoint_mismatch.clone().unwrap_or(reason)
-        } else if let Some(reason) = &limit.missing_quorum {
+        } else if let Some(reason) = (quorum.tip_fault.as_ref().or(quorum.signature_fault.as_ref()))
+            .filter(|_| limit.unheld_height < height)
+        {
             reason.clone()
-        } else if age_seconds > self.max_tip_age && limit.unheld_height < height {
+        } else if age_seconds > self.max_tip_age
+            && limit.unheld_height < height
+            && !quorum.is_follower
+        {
             StallReason::StaleTip { height: headers.tip_height, age_seconds }
         } else if pending_since.is_some()
             || (height <= limit.height && *committer.executor() == ExecutorState::Ready)

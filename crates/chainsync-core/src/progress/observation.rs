@@ -13,6 +13,7 @@ pub(crate) struct Observation<'a> {
     pub(crate) anchor: &'a Anchor,
     pub(crate) headers: HeaderSummary,
     pub(crate) limit: LimitSummary,
+    pub(crate) quorum: QuorumSummary,
     pub(crate) peers: PeerSummary,
     pub(crate) head: Option<HeadSummary>,
 }
@@ -42,11 +43,24 @@ pub(crate) struct HeaderSummary {
 pub(crate) struct LimitSummary {
     pub(crate) height: u64,
     pub(crate) unheld_height: u64,
-    pub(crate) is_final: bool,
     pub(crate) cause: Option<LimitCause>,
-    pub(crate) missing_quorum: Option<StallReason>,
     /// The first header ahead of the clock of a heavier chain, whose fork the limit has reached.
     pub(crate) rival_header: Option<FutureHeader>,
+}
+
+/// How the node stands to the anchor's signers.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct QuorumSummary {
+    /// A follower is synced by the signers' word, whatever the age and the work of its tip.
+    pub(crate) is_follower: bool,
+    /// On a follower, the height that a quorum has committed.
+    pub(crate) committed_height: u64,
+    /// Why heartbeats are missing. That is reported even while signatures keep commits going.
+    pub(crate) heartbeat_fault: Option<StallReason>,
+    /// Why the node does not have the signers' tip.
+    pub(crate) tip_fault: Option<StallReason>,
+    /// The signatures that are missing up to `committed_height`.
+    pub(crate) signature_fault: Option<StallReason>,
 }
 
 /// The lowest unwritten run that the executor needs.
@@ -103,6 +117,11 @@ impl PeerSummary {
 impl Observation<'_> {
     pub(super) fn get_committed_height(&self) -> u64 {
         self.committer.durable().committed.height
+    }
+
+    /// The height that a synced node has committed.
+    pub(super) fn get_due_height(&self) -> u64 {
+        self.limit.unheld_height.max(self.quorum.committed_height)
     }
 
     pub(super) fn get_tip_age(&self) -> u64 {

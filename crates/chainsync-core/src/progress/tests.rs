@@ -101,11 +101,11 @@ impl Fixture {
                 committer: &self.committer,
                 anchor: &self.anchor,
                 headers: self.headers.clone(),
+                quorum: QuorumSummary::default(),
                 limit: LimitSummary {
                     height,
                     unheld_height: height,
-                    is_final: self.limit_cause.is_none(),
-                    cause: self.limit_cause,
+                    cause: self.limit_cause.or(Some(LimitCause::Depth)),
                     ..<_>::default()
                 },
                 peers: self.peers.clone(),

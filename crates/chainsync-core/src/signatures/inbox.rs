@@ -1,55 +1,57 @@
-//! Received signatures that wait to be checked. Bounds their memory and the CPU time of checking.
+//! Statements that wait to be checked. Bounds their memory, and the CPU time of checking.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
+use std::time::Duration;
 
+use super::Statement;
 use crate::meter::Seconds;
-use crate::{BlockSignature, PeerId};
+use crate::{PeerId, TokenBucket};
 
-/// 4.4 kB for each connection.
+/// 6.7 kB for each connection.
 const MAX_QUEUE_LENGTH: usize = 32;
 /// Over all peers. See `journal/signed-anchors.md` for the cost of a flood.
 const CHECKS_PER_SECOND: f64 = 500.0;
 /// Bounds the delay that checks add to one scheduling pass.
 const MAX_BURST_COUNT: f64 = 64.0;
 
-/// One queue for each peer, served in turn, so that a flood delays only its sender's signatures.
-#[derive(Debug, Default)]
+/// One queue for each peer, served in turn, so that a flood delays only its sender's statements.
+#[derive(Debug)]
 pub(super) struct Inbox {
-    queues: BTreeMap<PeerId, VecDeque<BlockSignature>>,
+    queues: BTreeMap<PeerId, VecDeque<Statement>>,
     last_served: Option<PeerId>,
-    /// The time at which the checks so far are within the rate.
-    paid_at: Seconds,
+    checks: TokenBucket,
+}
+
+impl Default for Inbox {
+    fn default() -> Self {
+        let checks = TokenBucket::new(CHECKS_PER_SECOND, MAX_BURST_COUNT);
+        Self { queues: BTreeMap::new(), last_served: None, checks }
+    }
 }
 
 impl Inbox {
-    /// Urgent signatures are served newest first and before the others. A full queue drops the
-    /// signature that it would serve last.
-    pub(super) fn push(&mut self, peer: PeerId, signature: BlockSignature, is_urgent: bool) {
+    /// A queue is served newest first, and drops its oldest statement when it is full.
+    pub(super) fn push(&mut self, peer: PeerId, statement: Statement) {
         let queue = self.queues.entry(peer).or_default();
-        if queue.len() == MAX_QUEUE_LENGTH && is_urgent {
-            queue.pop_back();
-        }
-        if queue.len() < MAX_QUEUE_LENGTH {
-            queue.insert(if is_urgent { 0 } else { queue.len() }, signature);
-        }
+        queue.truncate(MAX_QUEUE_LENGTH - 1);
+        queue.push_front(statement);
     }
 
-    /// Returns the next signature for which `is_new` holds, if the rate allows another check.
+    /// Returns the next statement for which `is_new` holds, if the rate allows another check.
     pub(super) fn pop(
         &mut self,
         now: Seconds,
-        is_new: impl Fn(&BlockSignature) -> bool,
-    ) -> Option<(PeerId, BlockSignature)> {
-        self.paid_at = self.paid_at.max(now);
-        while self.paid_at - now < MAX_BURST_COUNT / CHECKS_PER_SECOND {
+        is_new: impl Fn(&Statement) -> bool,
+    ) -> Option<(PeerId, Statement)> {
+        while self.checks.refill(Duration::from_secs_f64(now)) >= 1.0 {
             let start = self.last_served.map_or(Bound::Unbounded, Bound::Excluded);
             let mut order = self.queues.range((start, Bound::Unbounded)).chain(&self.queues);
             let peer = *self.last_served.insert(*order.next()?.0);
             let queue = self.queues.get_mut(&peer)?;
-            if let Some(signature) = std::iter::from_fn(|| queue.pop_front()).find(&is_new) {
-                self.paid_at += 1.0 / CHECKS_PER_SECOND;
-                return Some((peer, signature));
+            if let Some(statement) = std::iter::from_fn(|| queue.pop_front()).find(&is_new) {
+                self.checks.charge(1.0);
+                return Some((peer, statement));
             }
             self.queues.remove(&peer);
         }
@@ -64,11 +66,11 @@ impl Inbox {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{BlockId, PublicKey};
+    use crate::{BlockId, BlockSignature, PublicKey};
 
-    fn build_signature(height: u64) -> BlockSignature {
+    fn build_statement(height: u64) -> Statement {
         let block = BlockId { height, ..BlockId::default() };
-        BlockSignature { signer: PublicKey([0; 32]), block, signature: [0; 64] }
+        Statement::Commit(BlockSignature { signer: PublicKey([0; 32]), block, signature: [0; 64] })
     }
 
     #[test]
@@ -78,10 +80,10 @@ mod tests {
         for step in 0..200 {
             let now = f64::from(step) / 100.0;
             for peer in (0..150).map(PeerId).filter(|peer| *peer != honest_peer) {
-                (0..100).for_each(|height| inbox.push(peer, build_signature(height), true));
+                (0..100).for_each(|height| inbox.push(peer, build_statement(height)));
             }
             if step == 100 {
-                inbox.push(honest_peer, build_signature(1), true);
+                inbox.push(honest_peer, build_statement(1));
             }
             while let Some((peer, _)) = inbox.pop(now, |_| true) {
                 check_count += 1;
@@ -94,12 +96,12 @@ mod tests {
     }
 
     #[test]
-    fn urgent_signature_displaces_others_and_known_ones_cost_nothing() {
+    fn newest_statement_is_first_and_known_ones_cost_nothing() {
         let mut inbox = Inbox::default();
         for peer in (0..100).map(PeerId) {
-            (0..100).for_each(|height| inbox.push(peer, build_signature(height), height == 50));
+            (0..100).for_each(|height| inbox.push(peer, build_statement(height)));
         }
-        assert_eq!(inbox.pop(0.0, |_| true), Some((PeerId(0), build_signature(50))));
+        assert_eq!(inbox.pop(0.0, |_| true), Some((PeerId(0), build_statement(99))));
         assert_eq!(inbox.pop(0.0, |_| false), None);
         assert!(inbox.queues.is_empty());
     }

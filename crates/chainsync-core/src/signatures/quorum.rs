@@ -26,7 +26,7 @@ pub(super) struct Vote {
 
 impl Vote {
     pub(super) fn locate(signature: BlockSignature, tree: &Tree<impl Storage>) -> Result<Self> {
-        let node = tree.locate_signed(signature.block)?;
+        let node = tree.locate_named(signature.block)?;
         let position = match node {
             Some(node) if node.log == LogId::MAIN => Position::MainLog,
             Some(_) => Position::SideBranch,
@@ -64,8 +64,51 @@ pub(super) struct Quorum {
 }
 
 impl Quorum {
-    pub(super) fn iter(&self) -> impl Iterator<Item = BlockSignature> {
-        self.votes.iter().map(|vote| vote.signature)
+    /// Assumes that the main log still has the blocks, until [`Quorum::locate_votes`] has run.
+    pub(super) fn from_stored(signatures: &[BlockSignature]) -> Self {
+        let create_vote = |&signature| Vote { signature, position: Position::MainLog, node: None };
+        Self { votes: signatures.iter().map(create_vote).collect(), ..Self::default() }
+    }
+
+    pub(super) fn contains(&self, signature: &BlockSignature) -> bool {
+        self.votes.iter().any(|vote| vote.signature == *signature)
+    }
+
+    /// Iterates over the signed blocks that the tree has, each with its signer.
+    pub(super) fn iter_nodes(&self) -> impl Iterator<Item = (PublicKey, HeaderNode)> {
+        self.votes.iter().filter_map(|vote| Some((vote.signature.signer, vote.node?)))
+    }
+
+    pub(super) fn list_main_signatures(&self) -> Vec<BlockSignature> {
+        let votes = self.votes.iter().filter(|vote| vote.position == Position::MainLog);
+        let mut signatures: Vec<_> = votes.map(|vote| vote.signature).collect();
+        signatures.sort_unstable_by_key(|signature| signature.signer);
+        signatures
+    }
+
+    pub(super) fn iter_key_heights(&self, signer: PublicKey) -> impl Iterator<Item = u64> {
+        self.votes.iter().filter(move |vote| vote.signature.signer == signer).map(Vote::get_height)
+    }
+
+    fn iter_votes_above(&self, height: u64) -> impl Iterator<Item = &Vote> + Clone {
+        self.votes.iter().filter(move |vote| vote.get_height() > height)
+    }
+
+    /// The highest block above `signed_height` that `signer` has signed and the tree lacks.
+    pub(super) fn find_unlocated_block(
+        &self,
+        signer: PublicKey,
+        signed_height: u64,
+    ) -> Option<BlockId> {
+        let votes = self.iter_votes_above(signed_height);
+        let unlocated = votes.filter(|vote| vote.signature.signer == signer && vote.node.is_none());
+        unlocated.map(|vote| vote.signature.block).max()
+    }
+
+    /// Counts the signers of blocks above `signed_height` that the main log lacks.
+    pub(super) fn count_signers_off_main(&self, signed_height: u64) -> usize {
+        let votes = self.iter_votes_above(signed_height);
+        count_signers(votes.filter(|vote| vote.position != Position::MainLog))
     }
 
     pub(super) fn get_signed_height(&self) -> u64 {
@@ -114,7 +157,7 @@ impl Quorum {
 
     /// Finds each signed block again after a change of `tree`.
     pub(super) fn locate_votes(&mut self, tree: &Tree<impl Storage>) -> Result<()> {
-        let votes = self.iter().map(|signature| Vote::locate(signature, tree));
+        let votes = self.votes.iter().map(|vote| Vote::locate(vote.signature, tree));
         self.votes = votes.collect::<Result<_>>()?;
         self.remove_superseded_votes();
         Ok(())
@@ -128,9 +171,10 @@ impl Quorum {
         quorum: usize,
         irreversible: BlockId,
     ) -> Result<Option<HeaderNode>> {
-        let covered = self.votes.iter().filter(|vote| self.count_signers(tree, vote) >= quorum);
+        let covered =
+            self.votes.iter().filter(|vote| self.count_covering_signers(tree, vote) >= quorum);
         let mut blocks: Vec<_> = covered.map(|vote| (vote.signature.block, vote.node)).collect();
-        let locate = |block| tree.locate_signed(block).map(|node| (block, node));
+        let locate = |block| tree.locate_named(block).map(|node| (block, node));
         blocks.extend(self.signed.map(locate).transpose()?);
         blocks.sort_by_key(|(block, _)| *block);
         blocks.dedup();
@@ -147,24 +191,31 @@ impl Quorum {
         Ok(highest.filter(|_| self.conflict.is_none()))
     }
 
-    /// The blocks of the votes above `signed_height` that the main log lacks, if `quorum` signers
-    /// have a vote above that height.
-    pub(super) fn list_missing_blocks(&self, quorum: usize, signed_height: u64) -> Vec<BlockId> {
-        let votes = self.votes.iter().filter(|vote| vote.get_height() > signed_height);
-        let signers: BTreeSet<_> = votes.clone().map(|vote| vote.signature.signer).collect();
+    /// The blocks of the votes above `signed_height` whose headers are not stored, if `quorum`
+    /// signers have a vote above that height.
+    pub(super) fn list_missing_blocks(
+        &self,
+        tree: &Tree<impl Storage>,
+        quorum: usize,
+        signed_height: u64,
+    ) -> Vec<BlockId> {
+        let votes = self.iter_votes_above(signed_height);
+        let has_quorum = count_signers(votes.clone()) >= quorum;
         let missing =
-            votes.filter(|vote| signers.len() >= quorum && vote.position != Position::MainLog);
+            votes.filter(|vote| has_quorum && !vote.node.is_some_and(|it| tree.is_stored(it)));
         missing.map(|vote| vote.signature.block).collect()
     }
 
-    fn count_signers(&self, tree: &Tree<impl Storage>, target: &Vote) -> usize {
-        let covers = |vote: &&Vote| match target.node.zip(vote.node) {
+    fn count_covering_signers(&self, tree: &Tree<impl Storage>, target: &Vote) -> usize {
+        count_signers(self.votes.iter().filter(|vote| match target.node.zip(vote.node) {
             Some((target, node)) => tree.is_ancestor(target, node),
             None => vote.signature.block == target.signature.block,
-        };
-        let signers = self.votes.iter().filter(covers).map(|vote| vote.signature.signer);
-        signers.collect::<BTreeSet<_>>().len()
+        }))
     }
+}
+
+fn count_signers<'a>(votes: impl Iterator<Item = &'a Vote>) -> usize {
+    votes.map(|vote| vote.signature.signer).collect::<BTreeSet<_>>().len()
 }
 
 /// Whether it is proven that neither block is an ancestor of the other.

@@ -116,11 +116,11 @@ impl<S: Storage> Tree<S> {
         let tip = HeaderNode::from_record(log, parent.id.height + records.len() as u64, last);
         let (ancestors, added) = context.split_at(ancestor_count);
         self.get_branch_mut(log).record_timestamps(parent, ancestors.last(), added, is_future);
-        if self.has_quota(log, tip) || (!is_future && self.is_refetch(log, &records)?) {
+        if self.has_quota(log, parent, tip) || (!is_future && self.is_refetch(log, &records)?) {
             self.storage.append_headers(log, &records)?;
             self.get_branch_mut(log).stored_height = tip.id.height;
         } else {
-            let signed_blocks = self.missing_signed_blocks.clone();
+            let signed_blocks = self.trust.missing_blocks.clone();
             let Branch { samples, checked_blocks, base, .. } = self.get_branch_mut(log);
             let heights = parent.id.height + 1..=tip.id.height;
             let is_checked =
@@ -248,9 +248,10 @@ impl<S: Storage> Tree<S> {
         let Some(winner) = winner.filter(|winner| tip.id.height < winner.tip.id.height) else {
             return Ok(false);
         };
-        // The winner may be a liar's branch that has only the signed block in common with this one.
-        let signed = self.get_signed_node();
-        if signed.log == winner.tip.log && records.iter().any(|it| it.hash == signed.id.hash) {
+        // The winner may be a liar's branch that has only the named block in common with this one.
+        let named = [self.get_signed_node(), self.get_target()].into_iter().flatten();
+        let mut named = named.filter(|node| node.log == winner.tip.log);
+        if named.any(|node| records.iter().any(|it| it.hash == node.id.hash)) {
             return Ok(!branch.is_truncated());
         }
         let known = [&winner.base.id].into_iter().chain(&winner.samples).chain([&winner.tip.id]);
@@ -268,18 +269,14 @@ impl<S: Storage> Tree<S> {
         Ok(hash.is_some() && !branch.is_truncated())
     }
 
-    /// Whether `log` may store the headers up to `new_tip`.
-    fn has_quota(&self, log: LogId, new_tip: HeaderNode) -> bool {
+    /// Whether `log` may store the headers above `parent` up to `new_tip`.
+    fn has_quota(&self, log: LogId, parent: HeaderNode, new_tip: HeaderNode) -> bool {
         let branch = &self.branches[&log];
         let new_count = new_tip.id.height - branch.tip.id.height;
         // Ancestors in other spools count, or each fork from its own branch would earn a new quota.
         let spooled_count = new_tip.id.height - self.find_fork(new_tip).id.height;
         let spools = self.branches.range(LogId(1)..).map(|(_, spool)| spool);
-        let is_winning = self.anchor.is_satisfied_by(new_tip.id.height, new_tip.work)
-            && self.has_signed_node(new_tip)
-            && self.find_present(new_tip) == new_tip
-            && (self.iter_tips().map(|tip| self.find_present(tip)))
-                .all(|tip| tip.work <= new_tip.work || !self.has_signed_node(tip));
+        let is_winning = self.is_winning(parent, new_tip);
         !branch.is_truncated()
             && (is_winning
                 || spooled_count <= self.branch_quota

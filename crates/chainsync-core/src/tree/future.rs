@@ -3,7 +3,7 @@
 //! They are verified and linked like any other, but stay in spools, and fork choice sees a branch
 //! only up to the first of them. Their work has one effect: it counts against a lighter rival.
 
-use super::{Branch, HeaderNode, Result, Tree};
+use super::{Branch, HeaderNode, Result, Role, Tree};
 use crate::{Ancestor, Storage};
 
 /// Headers that one pass examines of a branch that the clock is catching up with.
@@ -72,7 +72,11 @@ impl Branch {
 impl<S: Storage> Tree<S> {
     /// Returns the latest timestamp that is not ahead of the clock reading `unix_seconds`.
     pub(super) fn compute_max_timestamp(&self, unix_seconds: u64) -> u64 {
-        unix_seconds.saturating_add(self.chain.max_future_drift().as_secs())
+        match self.trust.role {
+            // The signers judge the time, so that a follower's commits depend on no clock.
+            Role::Follower => u64::MAX,
+            _ => unix_seconds.saturating_add(self.chain.max_future_drift().as_secs()),
+        }
     }
 
     /// Returns the lowest future suffix on the chain of `node`, and the header below it.
@@ -102,8 +106,8 @@ impl<S: Storage> Tree<S> {
     pub(super) fn find_heaviest_future_tip(&self) -> Option<HeaderNode> {
         self.branches.values().find(|branch| branch.future.is_some())?;
         let best = self.find_best()?;
-        let tips = self.branches.values().map(|branch| branch.tip);
-        let heavier = tips.filter(|tip| tip.work > best.work && self.is_anchored(*tip));
+        let heavier =
+            self.iter_candidates().filter(|tip| tip.work > best.work && self.is_anchored(*tip));
         heavier.max_by_key(|tip| (tip.work, self.find_common_ancestor(*tip, best).id.height))
     }
 

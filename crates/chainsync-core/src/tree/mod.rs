@@ -16,6 +16,7 @@ use std::sync::Arc;
 pub(crate) use extend::Rejection;
 pub(crate) use future::{FutureHeader, FutureRival};
 pub(crate) use select::Selection;
+pub(crate) use signed::{NamedNodes, Role};
 
 use crate::{
     Ancestor, Anchor, BlockId, Chain, DeepFork, HeaderChain, HeaderFields, HeaderRecord,
@@ -104,11 +105,7 @@ pub(crate) struct Tree<S> {
     pub(crate) invalid_blocks: Vec<BlockId>,
     /// Outlives the branch that proved it. Nothing is committed while it is set.
     pub(crate) deep_fork: Option<DeepFork>,
-    /// A quorum has signed blocks from this height up that the main log lacks. A chain that may
-    /// have them is worth fetching, whatever its work.
-    pub(crate) missing_signed_height: Option<u64>,
-    /// Those blocks. A branch that discards one of them keeps it as a sample.
-    pub(crate) missing_signed_blocks: Vec<BlockId>,
+    pub(crate) trust: signed::Trust,
     branches: BTreeMap<LogId, Branch>,
     pins: BTreeMap<PeerId, HeaderNode>,
     /// Peers whose pin moved backward, so that they must prove their chain again.
@@ -161,8 +158,7 @@ impl<S: Storage> Tree<S> {
             anchor: config.anchor.clone(),
             invalid_blocks: Vec::new(),
             deep_fork: None,
-            missing_signed_height: None,
-            missing_signed_blocks: Vec::new(),
+            trust: signed::Trust::default(),
             branches: BTreeMap::from([(LogId::MAIN, main)]),
             pins: BTreeMap::new(),
             reset_peers: Vec::new(),
@@ -310,7 +306,13 @@ impl<S: Storage> Tree<S> {
         if heights.end <= self.get_main_tip().id.height + 1 {
             return self.read_main(first_height, count);
         }
-        let parts = self.read_path_records(self.get_download_tip(), heights)?;
+        self.read_chain(self.get_download_tip(), heights)
+    }
+
+    /// Reads the ancestors of the stored header `tip` at `heights`, which are above genesis.
+    pub(crate) fn read_chain(&self, tip: HeaderNode, heights: Range<u64>) -> Result<HeaderRecords> {
+        let count = (heights.end - heights.start) as usize;
+        let parts = self.read_path_records(tip, heights)?;
         let mut records = HeaderRecords::with_capacity(self.chain.header_length(), count);
         parts.iter().flat_map(HeaderRecords::iter).for_each(|record| records.push(record));
         Ok(records)

@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::signed::SIGNED_PIN;
-use super::{Branch, HeaderNode, Result, Tree};
+use super::signed::NAMED_PINS;
+use super::{Branch, HeaderNode, Result, Role, Tree};
 use crate::deep_fork::MainChain;
 use crate::{DeepFork, LogId, Storage};
 
@@ -36,36 +36,78 @@ pub(super) struct SuffixCopy {
 
 impl<S: Storage> Tree<S> {
     pub(super) fn is_anchored(&self, node: HeaderNode) -> bool {
-        self.anchor.is_satisfied_by(node.id.height, node.work) && self.has_signed_node(node)
+        match self.get_signed_node() {
+            Some(signed) => self.is_ancestor(signed, node),
+            None => self.anchor.is_satisfied_by(node.id.height, node.work),
+        }
     }
 
-    /// The tip with the most work that satisfies the anchor. On a tie, the chain that follows the
-    /// main log farthest wins, so that equal work causes neither a reorg nor a deep fork.
+    /// The headers among which work decides. On a signer, a header that no source has had is none
+    /// of them.
+    pub(super) fn iter_candidates(&self) -> impl Iterator<Item = HeaderNode> {
+        let is_signer = self.trust.role == Role::Signer;
+        let tips = self.branches.values().map(|branch| branch.tip);
+        let tips = tips.filter(move |tip| !is_signer || tip.log == LogId::MAIN);
+        tips.chain(self.iter_source_nodes().filter(move |_| is_signer))
+    }
+
+    /// The last header of the chain to follow, if that satisfies the anchor. On a tie in work, the
+    /// chain that follows the main log farthest wins, which causes neither a reorg nor a deep fork.
     pub(crate) fn find_best(&self) -> Option<HeaderNode> {
-        let anchored = self.iter_present_tips().filter(|tip| self.is_anchored(*tip));
-        anchored.max_by_key(|&tip| {
-            (tip.work, self.find_fork(tip).id.height, self.is_stored(tip), Reverse(tip.log))
-        })
+        if self.trust.role == Role::Follower {
+            let best = self.get_target().filter(|target| target.log != LogId::MAIN);
+            let best = best.unwrap_or(self.get_main_tip());
+            return (best.id.height >= self.anchor.last_checkpoint_height()).then_some(best);
+        }
+        // A signed block counts even if it is ahead of the clock.
+        let nodes = self.iter_candidates().map(|node| self.find_present(node));
+        nodes.chain(self.get_signed_node()).filter(|node| self.is_anchored(*node)).max_by_key(
+            |&it| (it.work, self.find_fork(it).id.height, self.is_stored(it), Reverse(it.log)),
+        )
     }
 
-    /// The last header of each branch that is not ahead of the clock.
-    fn iter_present_tips(&self) -> impl Iterator<Item = HeaderNode> {
-        self.branches.values().map(|branch| self.find_present(branch.tip))
-    }
-
-    /// The tip with the most work, anchored or not, without any headers ahead of the clock.
+    /// The extendable header with the most work, anchored or not, without any headers ahead of the
+    /// clock. On a follower it only schedules requests.
     pub(crate) fn find_leader(&self) -> HeaderNode {
-        self.select_leader(self.iter_tips().map(|tip| self.find_present(tip)))
+        self.select_leader(|node| self.find_present(node))
     }
 
     /// The same with those headers. Most peers' next headers follow it.
     pub(crate) fn find_front(&self) -> HeaderNode {
-        self.select_leader(self.iter_tips())
+        self.select_leader(|node| node)
     }
 
-    fn select_leader(&self, tips: impl Iterator<Item = HeaderNode>) -> HeaderNode {
+    fn select_leader(&self, shorten: impl Fn(HeaderNode) -> HeaderNode) -> HeaderNode {
+        let (role, main_tip) = (self.trust.role, self.get_main_tip());
+        let tips = self.iter_tips().filter(|tip| match role {
+            Role::Standalone => true,
+            // Up to the last checkpoint, a signer takes headers from any peer.
+            Role::Signer => {
+                *tip == main_tip || tip.id.height < self.anchor.last_checkpoint_height()
+            }
+            Role::Follower => self.is_ancestor(main_tip, *tip),
+        });
+        let sources =
+            self.iter_source_nodes().filter(|it| role == Role::Signer && self.is_extendable(*it));
         let rank = |tip: &HeaderNode| (self.is_anchored(*tip), tip.work, Reverse(tip.log));
-        tips.max_by_key(rank).unwrap_or_else(|| self.get_main_tip())
+        tips.chain(sources).map(shorten).max_by_key(rank).unwrap_or(main_tip)
+    }
+
+    /// Whether the headers above `parent` up to `new_tip` are about to enter the main log.
+    pub(super) fn is_winning(&self, parent: HeaderNode, new_tip: HeaderNode) -> bool {
+        let is_heaviest = || {
+            let leader = self.find_leader();
+            self.is_anchored(new_tip)
+                && self.find_present(new_tip) == new_tip
+                && (leader.work <= new_tip.work || !self.is_anchored(leader))
+        };
+        match self.trust.role {
+            Role::Standalone => is_heaviest(),
+            Role::Signer => self.iter_candidates().any(|node| node == parent) && is_heaviest(),
+            Role::Follower => {
+                parent == self.get_main_tip() && self.trust.missing_blocks.contains(&new_tip.id)
+            }
+        }
     }
 
     /// The tip whose chain belongs in the main log, and the height up to which it does.
@@ -75,12 +117,14 @@ impl<S: Storage> Tree<S> {
         }
         let reach = |tip: HeaderNode| self.anchor.find_checkpoint_height(tip.id.height);
         let rank = |tip: &HeaderNode| (reach(*tip), self.is_stored(*tip), Reverse(tip.log));
-        let tip = self.iter_present_tips().max_by_key(rank).expect("the main log always exists");
+        let tips = self.branches.values().map(|branch| self.find_present(branch.tip));
+        let tip = tips.max_by_key(rank).expect("the main log always exists");
         (tip, reach(tip))
     }
 
     /// Takes one bounded step toward the winning chain. Never replaces `irreversible_height`.
     pub(crate) fn advance_fork_choice(&mut self, irreversible_height: u64) -> Result<Selection> {
+        self.keep_source_nodes();
         let mut copy = self.suffix_copy.take();
         let selection = self.move_toward_target(irreversible_height, &mut copy);
         if let Some(unused) = copy {
@@ -93,11 +137,10 @@ impl<S: Storage> Tree<S> {
             }
             _ => None,
         };
-        let tip = self.get_main_tip();
-        let signed_height = self.find_fork(self.get_signed_node()).id.height;
-        let trusted_height = self.anchor.find_checkpoint_height(tip.id.height).max(signed_height);
-        let main = MainChain { work: tip.work, irreversible_height, trusted_height };
-        self.deep_fork = DeepFork::merge(self.deep_fork, observed, main);
+        let (work, trusted_height) = (self.get_main_tip().work, self.get_trusted_height());
+        let main = MainChain { work, irreversible_height, trusted_height };
+        let deep_fork = DeepFork::merge(self.deep_fork, observed, main);
+        self.deep_fork = deep_fork.filter(|_| self.trust.role != Role::Follower);
         Ok(selection)
     }
 
@@ -143,7 +186,10 @@ impl<S: Storage> Tree<S> {
             return Ok(());
         }
         let base = branch.base;
+        // The named blocks stay where they are, so that the placeholder keeps winning.
+        let named: Vec<_> = self.pins.range(NAMED_PINS).map(|(id, pin)| (*id, *pin)).collect();
         self.reset_pins(base, |pin| pin.log == log);
+        self.pins.extend(named);
         // Discarded headers cannot be compared, so another such branch may be a copy of this one.
         // Peers would extend that copy and discard the headers again.
         self.remove_truncated_branches(Some(log))
@@ -160,7 +206,7 @@ impl<S: Storage> Tree<S> {
     fn reset_pins(&mut self, node: HeaderNode, is_affected: impl Fn(&HeaderNode) -> bool) {
         for (peer, pin) in self.pins.iter_mut().filter(|(_, pin)| is_affected(pin)) {
             *pin = node;
-            self.reset_peers.extend((*peer != SIGNED_PIN).then_some(*peer));
+            self.reset_peers.extend((!NAMED_PINS.contains(peer)).then_some(*peer));
         }
         self.version += 1;
     }

@@ -1,53 +1,141 @@
-//! What the tree knows about signed blocks. A liar with unlimited work can exhaust the spool quota,
-//! so a signed block must be found even on a branch whose headers were discarded.
+//! What the tree knows about the blocks that signers name. A liar with unlimited work can exhaust
+//! the spool quota, so a named block must be found even on a branch whose headers were discarded.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use super::{Branch, HeaderNode, Result, Tree};
-use crate::{BlockId, LogId, PeerId, Storage};
+use crate::meter::Seconds;
+use crate::{BlockId, LogId, PeerId, PublicKey, Storage};
 
-/// Owns the pin of the block that a quorum has signed. No connection has this id.
-pub(super) const SIGNED_PIN: PeerId = PeerId(u64::MAX);
+/// The ids of the pins that keep named blocks. No connection has one of them.
+const SIGNED_PIN: PeerId = PeerId(1 << 63);
+const QUORUM_TIP_PIN: PeerId = PeerId(SIGNED_PIN.0 + 1);
+const TARGET_PIN: PeerId = PeerId(SIGNED_PIN.0 + 2);
+const RIVAL_PIN: PeerId = PeerId(SIGNED_PIN.0 + 3);
+const OTHER_PINS: RangeInclusive<PeerId> = PeerId(SIGNED_PIN.0 + 4)..=PeerId(SIGNED_PIN.0 + 1023);
+pub(super) const NAMED_PINS: RangeInclusive<PeerId> = SIGNED_PIN..=*OTHER_PINS.end();
+
+const MIN_REFETCH_DELAY: Seconds = 2.0;
+
+/// Who chooses the chain of a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// The node itself, by work, among the chains of all peers.
+    #[default]
+    Standalone,
+    /// The node itself, by work, among the chains of its sources that have the signed block.
+    Signer,
+    /// A quorum of signers.
+    Follower,
+}
+
+/// The located blocks that signers name.
+#[derive(Debug, Default)]
+pub(crate) struct NamedNodes {
+    /// The block that a quorum has signed. It excludes every chain without it, like a checkpoint.
+    pub(crate) signed: Option<HeaderNode>,
+    pub(crate) quorum_tip: Option<HeaderNode>,
+    /// On a follower, the last header that belongs in the main log.
+    pub(crate) target: Option<HeaderNode>,
+    /// What single signers name.
+    pub(crate) others: Vec<HeaderNode>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Trust {
+    pub(crate) role: Role,
+    /// On a signer, the connections to its sources.
+    pub(crate) sources: BTreeSet<PeerId>,
+    /// The named blocks that a quorum depends on, and whose headers are not stored. A branch that
+    /// discards one of them keeps it as a sample.
+    pub(super) missing_blocks: Vec<BlockId>,
+    /// On a follower, the newest signed block and tip of each signer that the tree lacks.
+    pub(crate) unlocated_blocks: BTreeMap<PublicKey, Vec<BlockId>>,
+    /// The backoff of [`Tree::refetch_unchecked_branches`], and the main log's height at that time.
+    refetch_at: Seconds,
+    refetch_delay: Seconds,
+    refetch_height: u64,
+}
+
+impl Trust {
+    /// The heights of the missing blocks. A chain that may have them is worth fetching up to there,
+    /// from any peer and whatever its work.
+    pub(crate) fn get_missing_heights(&self) -> Option<RangeInclusive<u64>> {
+        let heights = self.missing_blocks.iter().map(|block| block.height);
+        Some(heights.clone().min()?..=heights.max()?)
+    }
+}
 
 impl<S: Storage> Tree<S> {
-    /// Excludes every chain without `node` from fork choice, as a checkpoint would.
-    pub(crate) fn set_signed_node(&mut self, node: Option<HeaderNode>) {
-        match node {
-            Some(node) => self.set_pin(SIGNED_PIN, node),
-            None => self.remove_pin(SIGNED_PIN),
+    /// Sets the role, and forgets every named block.
+    pub(crate) fn set_role(&mut self, role: Role) {
+        self.pins.retain(|id, _| !NAMED_PINS.contains(id));
+        self.trust =
+            Trust { role, sources: std::mem::take(&mut self.trust.sources), ..Trust::default() };
+    }
+
+    pub(crate) fn set_named_nodes(
+        &mut self,
+        nodes: NamedNodes,
+        missing_blocks: Vec<BlockId>,
+        unlocated_blocks: BTreeMap<PublicKey, Vec<BlockId>>,
+    ) {
+        let is_signer = self.trust.role == Role::Signer;
+        let target = if is_signer { self.get_target() } else { nodes.target };
+        let rival = self.pins.get(&RIVAL_PIN).copied();
+        let others = nodes.others.into_iter().filter(|node| node.log != LogId::MAIN).map(Some);
+        let nodes = [nodes.signed, nodes.quorum_tip, target, rival].into_iter().chain(others);
+        self.pins.retain(|id, _| !NAMED_PINS.contains(id));
+        let ids = (NAMED_PINS.start().0..=NAMED_PINS.end().0).map(PeerId);
+        self.pins.extend(ids.zip(nodes).filter_map(|(id, node)| Some((id, node?))));
+        (self.trust.missing_blocks, self.trust.unlocated_blocks) =
+            (missing_blocks, unlocated_blocks);
+    }
+
+    pub(super) fn get_signed_node(&self) -> Option<HeaderNode> {
+        self.pins.get(&SIGNED_PIN).copied()
+    }
+
+    pub(crate) fn get_quorum_tip(&self) -> Option<HeaderNode> {
+        self.pins.get(&QUORUM_TIP_PIN).copied()
+    }
+
+    pub(super) fn get_target(&self) -> Option<HeaderNode> {
+        self.pins.get(&TARGET_PIN).copied()
+    }
+
+    /// Iterates over the best header of each source, and those that [`Tree::keep_source_nodes`] kept.
+    pub(super) fn iter_source_nodes(&self) -> impl Iterator<Item = HeaderNode> {
+        let ids = self.trust.sources.iter().chain(&[TARGET_PIN, RIVAL_PIN]);
+        ids.filter_map(|id| self.pins.get(id).copied())
+    }
+
+    /// Keeps a signer's best header and its heaviest future one candidates after their source has
+    /// left, or must send them again.
+    pub(super) fn keep_source_nodes(&mut self) {
+        if self.trust.role == Role::Signer {
+            let nodes =
+                [(TARGET_PIN, self.find_best()), (RIVAL_PIN, self.find_heaviest_future_tip())];
+            self.pins.remove(&RIVAL_PIN);
+            self.pins.extend(nodes.into_iter().filter_map(|(id, node)| Some((id, node?))));
         }
     }
 
-    /// The last argument of [`Tree::set_signed_node`], its highest remaining ancestor, or genesis.
-    pub(crate) fn get_signed_node(&self) -> HeaderNode {
-        self.get_pin(SIGNED_PIN)
+    /// Iterates over the blocks outside the main log that single signers name.
+    pub(crate) fn iter_named_nodes(&self) -> impl Iterator<Item = HeaderNode> {
+        self.pins.range(OTHER_PINS).map(|(_, node)| *node).filter(|node| node.log != LogId::MAIN)
     }
 
-    /// The lowest tip of a peer whose verified chain has the signed node but leaves the main log
-    /// above it, provided that the signed block's timestamp is at least `min_timestamp`. A tip
-    /// less than `min_depth` above that block does not count, since signers cannot be following it.
-    pub(crate) fn find_lighter_chain_height(
-        &self,
-        min_depth: u64,
-        min_timestamp: u64,
-    ) -> Option<u64> {
-        let signed = self.pins.get(&SIGNED_PIN).filter(|node| node.log == LogId::MAIN)?;
-        let lighter_tips =
-            self.pins.values().filter(|pin| pin.log != LogId::MAIN && self.has_signed_node(**pin));
-        let heights = lighter_tips.map(|pin| pin.id.height);
-        let height =
-            heights.filter(|height| height.saturating_sub(signed.id.height) >= min_depth).min()?;
-        let records = self.read_main(signed.id.height, 1).ok()?;
-        (self.chain.parse_header(records.get(0).header).timestamp >= min_timestamp)
-            .then_some(height)
+    /// The highest block of the main log that a checkpoint or a quorum's signatures cover.
+    pub(crate) fn get_trusted_height(&self) -> u64 {
+        let signed_height = self.get_signed_node().map_or(0, |node| self.find_fork(node).id.height);
+        self.anchor.find_checkpoint_height(self.get_main_tip().id.height).max(signed_height)
     }
 
-    /// Whether the chain up to `node` has the signed node.
-    pub(super) fn has_signed_node(&self, node: HeaderNode) -> bool {
-        self.pins.get(&SIGNED_PIN).is_none_or(|signed| self.is_ancestor(*signed, node))
-    }
-
-    /// Finds `id`, also if it was discarded while it was in [`Tree::missing_signed_blocks`]. The
-    /// work of a discarded header is only a lower bound.
-    pub(crate) fn locate_signed(&self, id: BlockId) -> Result<Option<HeaderNode>> {
+    /// Finds `id`, also if it was discarded while it was one of the missing blocks. The work of a
+    /// discarded header is only a lower bound.
+    pub(crate) fn locate_named(&self, id: BlockId) -> Result<Option<HeaderNode>> {
         let has_sample = |branch: &&Branch| {
             branch.is_truncated()
                 && (branch.tip.id == id || branch.samples.binary_search(&id).is_ok())
@@ -61,17 +149,29 @@ impl<S: Storage> Tree<S> {
         }))
     }
 
-    /// Makes peers send again each branch that may have discarded a missing signed block unnoticed.
-    /// Returns whether there was one.
-    pub(crate) fn refetch_unchecked_branches(&mut self) -> Result<bool> {
+    /// Makes peers send again each branch that may have discarded a missing block unnoticed. The
+    /// delay doubles, so a stolen key cannot keep restarting the download of the right branch.
+    pub(crate) fn refetch_unchecked_branches(&mut self, now: Seconds) -> Result<()> {
+        let (height, trust) = (self.get_trusted_height(), &mut self.trust);
+        if std::mem::replace(&mut trust.refetch_height, height) != height {
+            (trust.refetch_at, trust.refetch_delay) =
+                (trust.refetch_at.min(now + MIN_REFETCH_DELAY), 0.0);
+        }
+        let kept_logs =
+            [self.get_signed_node(), self.get_target()].map(|it| it.map(|node| node.log));
         let is_unchecked = |branch: &&Branch| {
             let heights = branch.stored_height + 1..=branch.tip.id.height;
-            let mut blocks = self.missing_signed_blocks.iter();
+            let mut blocks = self.trust.missing_blocks.iter();
             blocks.any(|id| heights.contains(&id.height) && !branch.checked_blocks.contains(id))
-                && branch.tip.log != self.get_signed_node().log
+                && !kept_logs.contains(&Some(branch.tip.log))
         };
         let logs: Vec<_> =
             self.branches.values().filter(is_unchecked).map(|it| it.tip.log).collect();
-        logs.iter().try_for_each(|log| self.remove_branch(*log)).map(|()| !logs.is_empty())
+        if logs.is_empty() || now < self.trust.refetch_at {
+            return Ok(());
+        }
+        self.trust.refetch_delay = MIN_REFETCH_DELAY.max(2.0 * self.trust.refetch_delay);
+        self.trust.refetch_at = now + self.trust.refetch_delay;
+        logs.into_iter().try_for_each(|log| self.remove_branch(log))
     }
 }

@@ -158,7 +158,7 @@ impl Harness {
     }
 
     /// The wall clock stays at the timestamp of the honest tip.
-    fn read_clocks(&self) -> Now {
+    pub(crate) fn read_clocks(&self) -> Now {
         Now { monotonic: self.time, unix_seconds: self.honest.get_tip_height() }
     }
 

@@ -2,8 +2,8 @@
 
 use std::rc::Rc;
 
-use chainsync_core::wire::Message;
-use chainsync_core::{BlockId, BlockSignature, SigningKey, StallReason, SyncState};
+use chainsync_core::wire::{HeartbeatTime, Message, SignerState};
+use chainsync_core::{BlockId, BlockSignature, Now, SigningKey, StallReason, SyncState};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -14,6 +14,17 @@ use crate::harness::{Harness, Server, Settings};
 fn sign_block(key: u8, branch: &Branch, height: u64) -> BlockSignature {
     let block = BlockId { height, hash: branch.hashes[height as usize] };
     SigningKey::from_secret(&[key; 32]).sign_block(branch.hashes[0], block)
+}
+
+/// Returns the heartbeat of a synced signer, with the heights of its commit and its tip.
+fn sign_heartbeat(key: u8, harness: &Harness, branch: &Branch, heights: [u64; 2]) -> Message {
+    let [committed, tip] =
+        heights.map(|height| BlockId { height, hash: branch.hashes[height as usize] });
+    let Now { monotonic, unix_seconds } = harness.read_clocks();
+    let time = HeartbeatTime { unix_seconds, sequence: monotonic.as_millis() as u32 };
+    let state = SignerState { committed, tip, is_synced: true };
+    let key = SigningKey::from_secret(&[key; 32]);
+    Message::Heartbeats(vec![key.sign_heartbeat(branch.hashes[0], time, state)])
 }
 
 /// Connects one server for each of `branches`, of which the first is honest.
@@ -109,6 +120,9 @@ fn signers_that_wait_for_depth_in_work_are_not_reported_as_late() {
     let mut harness = start_harness(&[&honest]);
     let signatures = (0..2).map(|key| sign_block(key, &honest, 280));
     harness.send_message(0, Message::Signatures(signatures.collect()));
+    for key in 0..2 {
+        harness.send_message(0, sign_heartbeat(key, &harness, &honest, [280, 300]));
+    }
     harness.run_for(20.0);
     assert_eq!(harness.get_status().state, SyncState::Synced, "{:?}", harness.get_status());
 }

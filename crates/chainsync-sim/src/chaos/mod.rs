@@ -292,10 +292,6 @@ impl Run {
         let mut finished_at = vec![None; self.nodes.len()];
         let mut backfill_counts = vec![0; self.nodes.len()];
         let mut is_synced = vec![false; self.nodes.len()];
-        let tree = self.parameters.tree.clone();
-        let (honest, has_signers) =
-            (&tree.honest_branches()[tree.plan().reorgs.len()], tree.plan().has_signers);
-        let honest_work = honest.get_total_work(honest.tip_height());
         while is_synced.contains(&false) {
             let (now, due_height) = (self.world.now(), self.compute_due_height(self.world.now()));
             for index in 0..self.nodes.len() {
@@ -315,16 +311,7 @@ impl Run {
                     "not synced within {LIVENESS_TIMEOUT:?}: {status:?}"
                 );
                 if node.get_committed().height >= final_height {
-                    // Until the next signature, a heavier forged chain above the signed block is the
-                    // best one, and its timestamps may be wrong.
-                    is_synced[index] |= status.is_some_and(|it| {
-                        let code = it.stall_reason.as_ref().map(StallReason::code);
-                        it.state == SyncState::Synced
-                            || has_signers
-                                && it.main_work >= honest_work
-                                && !honest.contains_block(it.main_tip)
-                                && matches!(code, Some("stale_tip" | "clock_behind"))
-                    });
+                    is_synced[index] |= status.is_some_and(|it| it.state == SyncState::Synced);
                     let backfill_count = status.map_or(0, |it| it.count_backfill_blocks());
                     if backfill_count
                         < std::mem::replace(&mut backfill_counts[index], backfill_count)

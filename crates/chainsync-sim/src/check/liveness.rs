@@ -67,8 +67,9 @@ pub(crate) fn check_status(
     );
     let is_at_tip = tip_age <= max_tip_age
         && config.anchor.is_satisfied_by(status.main_tip.height, status.main_work);
+    // A follower does not judge the tip; see `FollowerChecker`.
     require!(
-        status.state != SyncState::Synced || is_at_tip,
+        status.state != SyncState::Synced || is_at_tip || status.signers.is_follower(),
         Status,
         "synced with a tip that is {tip_age:?} old: {status:?}"
     );

@@ -1,5 +1,6 @@
 //! The rules that every simulated node must follow, and the checkers that enforce them.
 
+mod follower;
 mod liveness;
 mod resources;
 mod safety;

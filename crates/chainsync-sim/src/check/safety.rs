@@ -6,6 +6,7 @@ use chainsync_core::{Anchor, BlockHash, BlockId, BlockSignature, CommitState, Co
 use chainsync_testbed::chain::Branch;
 use rangemap::RangeInclusiveSet;
 
+use super::follower::FollowerChecker;
 use super::{Verdict, require};
 use crate::node::{ExecutorPosition, MemoryStore};
 use crate::oracle::Oracle;
@@ -13,6 +14,7 @@ use crate::oracle::Oracle;
 /// Follows one data directory across restarts.
 #[derive(Debug, Default)]
 pub(crate) struct SafetyChecker {
+    pub follower: FollowerChecker,
     reported: BlockId,
     /// The main log is checked up to this height.
     checked_height: u64,
@@ -50,6 +52,15 @@ impl SafetyChecker {
                 *height = facts.height;
             }
         }
+    }
+
+    /// The most forged headers of one branch that peers have delivered.
+    pub(crate) fn count_forged_headers(&self, oracle: &Oracle) -> u64 {
+        let tips = self
+            .delivered_tips
+            .iter()
+            .map(|(index, height)| oracle.branches[*index].get_hash(*height));
+        tips.map(|hash| oracle.count_forged_blocks(&hash)).max().unwrap_or(0)
     }
 
     /// Records a reading of the node's wall clock.
@@ -132,9 +143,9 @@ impl SafetyChecker {
                     && checkpoints.iter().all(is_reached)
                     && self.has_enough_work(config, branch, block.height - 1, height)
             };
-            let is_allowed = || match config.anchor.signers.is_empty() {
-                true => is_confirmed(),
-                false => self.is_signed(&config.anchor, oracle, block),
+            let is_allowed = || {
+                let is_follower = config.signing_key.is_none() && !config.anchor.signers.is_empty();
+                (!is_follower && is_confirmed()) || self.is_signed(&config.anchor, oracle, block)
             };
             branch.contains_block(block)
                 && (checkpoints.range(block.height..).any(is_reached) || is_allowed())

@@ -102,6 +102,7 @@ impl Process {
             + self.jobs.iter().map(count_job_bytes).sum::<usize>()
             + self.writes.iter().map(|(bodies, _)| bodies.reservation.bytes()).sum::<usize>()
             + self.coordinator.count_partial_body_bytes()
+            + self.coordinator.get_side_branches().count_reserved_bytes()
             + self.cache.count_reserved_bytes()
             + self.executor.count_reserved_bytes()
     }
@@ -160,6 +161,9 @@ impl Driver<'_> {
         self.machine.safety.record_time(now.unix_seconds);
         if let Event::Message { message: Message::Signatures(signatures), .. } = &event {
             self.machine.safety.record_signatures(&self.environment.oracle, signatures);
+        }
+        if let Event::Message { message: Message::Heartbeats(heartbeats), .. } = &event {
+            self.machine.safety.follower.record_heartbeats(heartbeats);
         }
         Ok(self.process.coordinator.handle_event(now, event)?)
     }

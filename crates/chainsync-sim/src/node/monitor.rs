@@ -36,7 +36,7 @@ pub struct NodeMetrics {
     pub redundant_body_bytes: u64,
     /// Bytes of distinct bodies written.
     pub stored_bytes: u64,
-    /// The most forged headers that the main log has had.
+    /// The most forged headers that the main log has had, or with signers, that it has received.
     pub max_forged_header_count: u64,
     /// Age of the last header of the main log, at the last check.
     pub tip_age: Duration,
@@ -97,7 +97,14 @@ impl Monitor {
         let status = process.coordinator.get_status(clocks);
         machine.safety.check_report(oracle, process.coordinator.storage(), status.committed)?;
         check_limit(oracle, process.coordinator.storage(), status.commit_limit)?;
-        let forged_count = oracle.count_forged_blocks(&status.main_tip.hash);
+        if status.signers.is_follower() {
+            let follower = &mut machine.safety.follower;
+            follower.check((now, clocks.unix_seconds), &config.anchor, oracle, &status)?;
+        }
+        let forged_count = match config.anchor.signers.is_empty() {
+            true => oracle.count_forged_blocks(&status.main_tip.hash),
+            false => machine.safety.count_forged_headers(oracle),
+        };
         self.metrics.max_forged_header_count =
             self.metrics.max_forged_header_count.max(forged_count);
         if status.counters.bans > self.counters.bans {

@@ -77,12 +77,18 @@ impl PayloadSource for ServedChain<'_> {
     fn load_headers(&mut self, heights: Range<u64>) -> Result<Upload, LoadError> {
         let count = heights.clone().map_while(|height| self.get_hash(height)).count();
         self.store.read_hash(heights.start).map_err(LoadError::Lost)?;
-        let stride = self.capabilities.header_stride;
-        let (mut bytes, length) = (Vec::new(), count * stride);
-        let _reservations = self.reserve_memory(length, false).ok_or(LoadError::NoMemory)?;
         let records = self.store.read_headers(LogId::MAIN, heights.start, count);
-        for (index, record) in records.iter().flat_map(|it| it.iter()).enumerate() {
-            bytes.extend_from_slice(record.header);
+        self.copy_headers(&Vec::from_iter(
+            records.iter().flat_map(|it| it.iter()).map(|it| it.header),
+        ))
+    }
+
+    fn copy_headers(&mut self, headers: &[&[u8]]) -> Result<Upload, LoadError> {
+        let stride = self.capabilities.header_stride;
+        let (mut bytes, length) = (Vec::new(), headers.len() * stride);
+        let _reservations = self.reserve_memory(length, false).ok_or(LoadError::NoMemory)?;
+        for (index, header) in headers.iter().enumerate() {
+            bytes.extend_from_slice(header);
             bytes.resize((index + 1) * stride, 0);
         }
         Ok(Upload { bytes, bodies: None, length, _reservations })
@@ -200,7 +206,8 @@ impl Driver<'_> {
         }
         let mut chain =
             ServedChain { process, store, oracle, capabilities, load_kind, tip_height, loss };
-        let reply = match serve::build_reply(&mut chain, load.id, &load.request) {
+        let side_branches = process.coordinator.get_side_branches();
+        let reply = match serve::build_reply(&mut chain, side_branches, load.id, &load.request) {
             Ok(reply) => Some(reply),
             Err(LoadError::NoMemory | LoadError::BeingWritten) => None,
             Err(LoadError::Lost(loss)) => {

@@ -46,14 +46,14 @@ impl Control {
     }
 
     pub(crate) fn read_header(&self, height: u64) -> Result<StoredHeader, ReadError> {
-        let committed_height = self.get_committed_height();
+        let committed_height = self.check_height(height)?;
         let records = self.components.reader.read_headers(height, 1);
         let records = records.map_err(|error| self.convert_error(error, height))?;
         Ok(describe_header(records.get(0), height, committed_height))
     }
 
     pub(crate) fn read_body(&self, height: u64) -> Result<StoredBody, ReadError> {
-        let committed_height = self.get_committed_height();
+        let committed_height = self.check_height(height)?;
         let deadline = Instant::now() + MEMORY_TIMEOUT;
         let lease = loop {
             match Lease::acquire(&self.components.reader, height, (1, 0), (&self.read_quota, 0)) {
@@ -70,9 +70,14 @@ impl Control {
         Ok(StoredBody { header, bytes: lease.into_body(height) })
     }
 
-    /// Read before the data, so that a block that a reorg then replaces is not called committed.
-    fn get_committed_height(&self) -> u64 {
-        self.status.borrow().sync.committed.height
+    /// Refuses what a follower has only staged. Returns the committed height, which is read before
+    /// the data, so that a block that a reorg then replaces is not called committed.
+    fn check_height(&self, height: u64) -> Result<u64, ReadError> {
+        let status = &self.status.borrow().sync;
+        match status.signers.is_follower() && height > status.offered_tip.height {
+            true => Err(ReadError::NotFound { height }),
+            false => Ok(status.committed.height),
+        }
     }
 
     fn convert_error(&self, error: LoadError, height: u64) -> ReadError {

@@ -104,6 +104,8 @@ impl Driver {
                 status_at = now.monotonic + STATUS_INTERVAL;
                 session.coordinator.storage().check_health()?;
                 *self.components.network.server.claims.lock() = session.coordinator.get_claims();
+                let side_branches = session.coordinator.get_side_branches().clone();
+                *self.components.network.server.side_branches.lock() = side_branches;
                 let status = session.coordinator.get_status(now);
                 session.update_clients(now, &status)?;
                 self.publish_status(status);

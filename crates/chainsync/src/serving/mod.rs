@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use chainsync_core::connection::{Load, LoadKind, Uplink};
-use chainsync_core::serve::{self, Reply};
+use chainsync_core::serve::{self, Reply, SideBranches};
 use chainsync_core::wire::{Capabilities, LocalClaims};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
@@ -49,6 +49,7 @@ pub(crate) struct Loaded {
 pub(crate) struct Server {
     /// What the node has announced.
     pub(crate) claims: Mutex<LocalClaims>,
+    pub(crate) side_branches: Mutex<SideBranches>,
     /// The last header that the clients of a sidecar listener get.
     pub(crate) offered_height: AtomicU64,
     /// The last block that a sidecar's full node has connected; `u64::MAX` on other nodes.
@@ -72,6 +73,7 @@ impl Server {
         let (claims, offered_height, connected_height) = Default::default();
         Self {
             claims,
+            side_branches: Mutex::default(),
             offered_height,
             connected_height,
             compressor,
@@ -99,23 +101,25 @@ impl Server {
         let mut responder = self.create_responder(load.kind, client);
         let mut failed_sequence = None;
         let quota = responder.quota;
-        let mut load_reply = || match serve::build_reply(&mut responder, load.id, &load.request) {
-            Ok(reply) => Some(reply),
-            Err(ReplyError::NotDownloaded) => None,
-            Err(ReplyError::Load(LoadError::NoMemory)) => {
-                if load.kind != LoadKind::ReadAhead {
-                    self.uplink.record_shortage(self.clocks.get_uptime());
+        let side_branches = self.side_branches.lock().clone();
+        let mut load_reply =
+            || match serve::build_reply(&mut responder, &side_branches, load.id, &load.request) {
+                Ok(reply) => Some(reply),
+                Err(ReplyError::NotDownloaded) => None,
+                Err(ReplyError::Load(LoadError::NoMemory)) => {
+                    if load.kind != LoadKind::ReadAhead {
+                        self.uplink.record_shortage(self.clocks.get_uptime());
+                    }
+                    None
                 }
-                None
-            }
-            Err(ReplyError::Load(error)) => {
-                failed_sequence = Some(load.sequence);
-                if client.failed_sequence != failed_sequence {
-                    self.reader.report_error(&error);
+                Err(ReplyError::Load(error)) => {
+                    failed_sequence = Some(load.sequence);
+                    if client.failed_sequence != failed_sequence {
+                        self.reader.report_error(&error);
+                    }
+                    (!self.must_wait(&error, client)).then(|| Reply::empty(load.id, &load.request))
                 }
-                (!self.must_wait(&error, client)).then(|| Reply::empty(load.id, &load.request))
-            }
-        };
+            };
         let reply = match &self.compressor {
             Some(compressor) => compressor.encode_reply(load, quota, load_reply),
             None => load_reply(),

@@ -76,8 +76,6 @@ impl PayloadSource for Responder<'_> {
 
     fn load_headers(&mut self, heights: Range<u64>) -> Result<Bytes, ReplyError> {
         let (first_height, count) = (heights.start, heights.count());
-        let stride = self.client.capabilities.header_stride;
-        let mut assembly = self.allocate_assembly(count * stride)?;
         let (records, _reservations) = match self.read_records(first_height, count) {
             Err(error @ LoadError::CorruptHeader { height }) if height > first_height => {
                 self.reader.report_error(&error);
@@ -85,8 +83,14 @@ impl PayloadSource for Responder<'_> {
             }
             result => result?,
         };
-        for (index, record) in records.iter().enumerate() {
-            assembly.bytes.extend_from_slice(record.header);
+        self.copy_headers(&Vec::from_iter(records.iter().map(|record| record.header)))
+    }
+
+    fn copy_headers(&mut self, headers: &[&[u8]]) -> Result<Bytes, ReplyError> {
+        let stride = self.client.capabilities.header_stride;
+        let mut assembly = self.allocate_assembly(headers.len() * stride)?;
+        for (index, header) in headers.iter().enumerate() {
+            assembly.bytes.extend_from_slice(header);
             assembly.bytes.resize((index + 1) * stride, 0);
         }
         Ok(Bytes::from_owner(assembly))

@@ -2,6 +2,8 @@
 
 use std::process::Command;
 
+use chainsync::SigningKey;
+
 use crate::fixture::{Archive, Branch, Installation};
 use crate::process::{
     Daemon, assert_contains, create_command, expect_failure, expect_success, wait_until,
@@ -51,11 +53,15 @@ fn deep_fork_stops_export_and_signing_across_a_restart_until_a_rewind() {
     let archives = [&lighter, &heavier].map(Archive::start);
     let mut installation = Installation::new(&lighter, &[&archives[0]]);
     let public_key = install_key(&mut installation, "signer.key");
+    // Without the other signer there is no quorum, whose signatures would exclude the fork.
+    let other_key = SigningKey::from_secret(&[1; 32]).public_key().to_string();
+    get_anchor(&mut installation).signers = vec![public_key.clone(), other_key];
+    installation.config.sources = std::mem::take(&mut installation.config.peers);
     let daemon = Daemon::start(&installation);
     daemon.wait_until_synced(210);
     expect_success(&mut create_export_command(&installation));
 
-    installation.config.peers.push(archives[1].get_address());
+    installation.config.sources.push(archives[1].get_address());
     daemon.reload(&installation);
     daemon.wait_until_stalled("deep_fork");
     wait_until("export refuses", || {
@@ -64,13 +70,13 @@ fn deep_fork_stops_export_and_signing_across_a_restart_until_a_rewind() {
     assert_contains(&expect_failure(&mut create_rewind_command(&installation, 200)), &["in use"]);
     drop(daemon);
 
-    installation.config.peers.pop();
+    installation.config.sources.pop();
     let (daemon, address) = start_server(&mut installation);
     let mut follower_installation = Installation::new(&lighter, &[]);
     follower_installation.config.peers = vec![address];
     get_anchor(&mut follower_installation).signers = vec![public_key];
     let status = Daemon::start(&follower_installation).wait_until_stalled("no_signer_quorum");
-    assert_eq!(status.committed_height, 1);
+    assert_eq!((status.committed_height, status.signers.signers[0].tip_height), (1, Some(0)));
     daemon.wait_until_stalled("deep_fork");
     assert_contains(
         &expect_failure(&mut create_export_command(&installation)),
@@ -87,7 +93,7 @@ fn deep_fork_stops_export_and_signing_across_a_restart_until_a_rewind() {
     expect_failure(&mut create_export_command(&installation));
     let output = expect_success(&mut create_rewind_command(&installation, 200));
     assert_contains(&output, &[&heavier.format_hash(200)]);
-    installation.config.peers = vec![archives[1].get_address()];
+    installation.config.sources = vec![archives[1].get_address()];
     let stored_bytes = assert_same_state(&installation, &heavier, &archives[1], 215);
     assert!(stored_bytes <= (201..=225).map(|height| heavier.get_body(height).len() as u64).sum());
     assert_contains(

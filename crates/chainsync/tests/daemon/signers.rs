@@ -3,11 +3,17 @@
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 
-use chainsync::config::AnchorTable;
+use chainsync::PeerStatus;
+use chainsync::api::HeaderDocument;
+use chainsync::config::{AnchorTable, ConfigFile};
+use chainsync::wire::Heartbeat;
 
 use crate::fixture::{Archive, Branch, Installation};
-use crate::process::{Daemon, assert_contains, create_command, expect_failure, expect_success};
+use crate::process::{
+    Daemon, assert_contains, create_command, expect_failure, expect_success, wait_until,
+};
 
 /// Writes a key into `installation`, makes it the signing key, and returns its public key.
 pub(crate) fn install_key(installation: &mut Installation, name: &str) -> String {
@@ -28,114 +34,346 @@ pub(crate) fn start_server(installation: &mut Installation) -> (Daemon, String) 
     (daemon, address)
 }
 
-struct Signer {
+/// A node that accepts connections.
+struct Member {
     daemon: Daemon,
     installation: Installation,
-    public_key: String,
     address: String,
 }
 
-impl Signer {
-    fn start(branch: &Branch, archive: &Archive) -> Self {
-        let mut installation = Installation::new(branch, &[archive]);
-        let public_key = install_key(&mut installation, "signer.key");
+impl Member {
+    fn start(mut installation: Installation) -> Self {
         let (daemon, address) = start_server(&mut installation);
-        Self { daemon, installation, public_key, address }
+        Self { daemon, installation, address }
     }
 
-    fn connect_to(&mut self, archive: &Archive) {
-        self.installation.config.peers = vec![archive.get_address()];
+    fn set_peers(&mut self, peers: Vec<String>) {
+        self.installation.config.peers = peers;
         self.daemon.reload(&self.installation);
+    }
+
+    fn set_source(&mut self, archive: &Archive) {
+        self.installation.config.sources = vec![archive.get_address()];
+        self.daemon.reload(&self.installation);
+    }
+
+    /// Restarts a signer on an empty data directory, with other peers.
+    fn wipe(self, source: &Archive, peers: Vec<String>) -> Self {
+        let Self { daemon, mut installation, .. } = self;
+        daemon.stop();
+        fs::remove_dir_all(installation.get_path("data")).unwrap();
+        (installation.config.sources, installation.config.peers) =
+            (vec![source.get_address()], peers);
+        Self::start(installation)
+    }
+
+    #[track_caller]
+    fn assert_synced(&self, branch: &Branch, height: u64) {
+        assert_eq!(
+            self.daemon.wait_until_synced(height).committed_hash,
+            branch.format_hash(height)
+        );
+    }
+
+    /// Waits until a peer's claim of `height` has had time to be fetched.
+    fn wait_for_claim(&self, height: u64) {
+        wait_until(&format!("a peer claims height {height}"), || {
+            let peers: Vec<PeerStatus> = self.daemon.get_json("/peers");
+            peers.iter().any(|peer| peer.claimed_height == height)
+        });
+        std::thread::sleep(Duration::from_secs(2));
+    }
+
+    fn get_header_hash(&self, height: u64) -> Option<String> {
+        let mut response = self.daemon.get_response(&format!("/unconfirmed/headers/{height}"));
+        let header: Option<HeaderDocument> = response.body_mut().read_json().ok();
+        header.map(|header| header.hash)
     }
 }
 
-fn install_follower(branch: &Branch, signers: &[Signer]) -> Installation {
-    let mut installation = Installation::new(branch, &[]);
-    installation.config.peers = signers.iter().map(|signer| signer.address.clone()).collect();
-    get_anchor(&mut installation).signers =
-        signers.iter().map(|it| it.public_key.clone()).collect();
-    installation
+/// Signers that list each other as peers.
+struct Signers {
+    members: Vec<Member>,
+    public_keys: Vec<String>,
+}
+
+impl Signers {
+    /// Starts one signer for each of `sources`.
+    fn start(branch: &Branch, sources: &[&Archive]) -> Self {
+        Self::start_with(branch, sources, |_| {})
+    }
+
+    fn start_with(
+        branch: &Branch,
+        sources: &[&Archive],
+        configure: impl Fn(&mut Installation),
+    ) -> Self {
+        let mut installations: Vec<_> =
+            sources.iter().map(|_| Installation::new(branch, &[])).collect();
+        let public_keys: Vec<_> =
+            installations.iter_mut().map(|it| install_key(it, "signer.key")).collect();
+        let mut signers = Self { members: Vec::new(), public_keys };
+        for (mut installation, source) in installations.into_iter().zip(sources) {
+            installation.config.sources = vec![source.get_address()];
+            installation.config.peers = signers.list_addresses();
+            get_anchor(&mut installation).signers.clone_from(&signers.public_keys);
+            configure(&mut installation);
+            signers.members.push(Member::start(installation));
+        }
+        signers
+    }
+
+    fn list_addresses(&self) -> Vec<String> {
+        self.members.iter().map(|member| member.address.clone()).collect()
+    }
+
+    fn set_source(&mut self, archive: &Archive) {
+        self.members.iter_mut().for_each(|member| member.set_source(archive));
+    }
+
+    fn start_follower(&self, branch: &Branch, peers: Vec<String>) -> Member {
+        let mut installation = Installation::new(branch, &[]);
+        installation.config.peers = peers;
+        get_anchor(&mut installation).signers.clone_from(&self.public_keys);
+        Member::start(installation)
+    }
+}
+
+/// An honest chain of 50 blocks, its extension to 55, and a fork of 90 above its signed block.
+fn mine_contest() -> ([Branch; 3], [Archive; 3]) {
+    let trunk = Branch::mine(45);
+    let honest = trunk.clone().extend(5, 1);
+    let branches = [honest.clone(), honest.extend(5, 2), trunk.extend(45, 3)];
+    let archives = branches.each_ref().map(Archive::start);
+    (branches, archives)
+}
+
+#[test]
+fn liar_behind_a_member_steers_no_signer() {
+    let ([honest, extended, _], [source, extended_source, liar]) = &mine_contest();
+    let mut signers = Signers::start(honest, &[source; 3]);
+    let mut follower = signers.start_follower(honest, signers.list_addresses());
+    // This member lists no signers, so it commits the fork and offers it to all of its peers.
+    let deceived = Member::start(Installation::new(honest, &[liar]));
+    follower.assert_synced(honest, 40);
+    deceived.daemon.wait_until_synced(80);
+
+    follower.set_peers([signers.list_addresses(), vec![liar.get_address()]].concat());
+    let peers =
+        [signers.list_addresses(), vec![follower.address.clone(), deceived.address.clone()]];
+    signers.members.iter_mut().for_each(|signer| signer.set_peers(peers.concat()));
+    signers.members.iter().chain([&follower]).for_each(|member| member.wait_for_claim(90));
+    signers.members.iter().chain([&follower]).for_each(|member| member.assert_synced(honest, 40));
+
+    signers.set_source(extended_source);
+    signers.members.iter().chain([&follower]).for_each(|member| member.assert_synced(extended, 45));
+    assert_eq!(follower.get_header_hash(55), Some(extended.format_hash(55)));
+}
+
+#[test]
+fn liar_that_dials_in_steers_no_signer_that_init_wrote() {
+    let ([honest, _, _], [source, _, liar]) = &mine_contest();
+    let signers = Signers::start_with(honest, &[source; 3], |installation| {
+        let (path, config) = (installation.get_path("init.toml"), installation.config.clone());
+        let anchor = AnchorTable { signers: Vec::new(), ..config.anchor.clone().unwrap() };
+        fs::write(installation.get_path("anchor.toml"), anchor.to_string()).unwrap();
+        let line = format!(
+            "init --config init.toml --chain chain.toml --anchor-file anchor.toml \
+             --signing-key-file signer.key --signer {} --source {}",
+            config.anchor.unwrap().signers.join(","),
+            config.sources[0]
+        );
+        let mut command = create_command(&line.split(' ').collect::<Vec<_>>());
+        command.args(config.peers.iter().flat_map(|peer| ["--peer", peer]));
+        expect_success(command.current_dir(path.parent().unwrap()));
+        let ConfigFile { api_address, log_format, confirmation_depth, .. } = config;
+        let written = chainsync::read_toml_file(&path).unwrap();
+        installation.config = ConfigFile { api_address, log_format, confirmation_depth, ..written };
+    });
+    let follower = signers.start_follower(honest, signers.list_addresses());
+    follower.assert_synced(honest, 40);
+
+    let mut dialer = Member::start(Installation::new(honest, &[liar]));
+    dialer.daemon.wait_until_synced(80);
+    dialer.set_peers(signers.list_addresses());
+    signers.members.iter().for_each(|signer| signer.wait_for_claim(90));
+    signers.members.iter().chain([&follower]).for_each(|member| member.assert_synced(honest, 40));
+    let status = follower.daemon.wait_until_synced(40);
+    assert!(status.signers.signers.iter().all(|signer| signer.signed_height == 40), "{status:?}");
+}
+
+#[test]
+fn signers_that_are_wiped_and_eclipsed_at_different_times_sign_nothing() {
+    let ([honest, _, _], [source, _, liar]) = &mine_contest();
+    let mut signers = Signers::start(honest, &[source; 3]);
+    // The fresh node hears all that the two say, and relays it between them.
+    let victim = signers.start_follower(honest, vec![liar.get_address()]);
+    let [first, second, _] = std::mem::take(&mut signers.members).try_into().ok().unwrap();
+    let first = first.wipe(liar, vec![victim.address.clone()]);
+    first.daemon.wait_until_synced(80);
+    victim.wait_for_claim(90);
+    drop(first);
+    std::thread::sleep(Duration::from_secs(Heartbeat::MAX_AGE_SECONDS));
+
+    let second = second.wipe(liar, vec![victim.address.clone()]);
+    second.daemon.wait_until_synced(80);
+    victim.wait_for_claim(90);
+    let status = victim.daemon.wait_for_status("a status", |_| true);
+    assert_eq!(status.committed_height, 1);
+    assert!(status.signers.signers.iter().all(|signer| signer.signed_height == 0), "{status:?}");
+    assert_eq!(victim.get_header_hash(2), None);
+}
+
+#[test]
+fn follower_that_is_cut_off_shows_no_block_of_a_heavier_fork() {
+    let ([honest, extended, _], [source, extended_source, liar]) = &mine_contest();
+    let mut signers = Signers::start(honest, &[source; 3]);
+    let mut follower = signers.start_follower(honest, signers.list_addresses());
+    follower.assert_synced(honest, 40);
+
+    follower.set_peers(vec![liar.get_address()]);
+    follower.wait_for_claim(90);
+    assert_eq!(
+        [50, 51].map(|it| follower.get_header_hash(it)),
+        [Some(honest.format_hash(50)), None]
+    );
+    assert_eq!(follower.daemon.get_response("/unconfirmed/blocks/60").status(), 404);
+
+    signers.set_source(extended_source);
+    follower.set_peers([signers.list_addresses(), vec![liar.get_address()]].concat());
+    follower.assert_synced(extended, 45);
+    assert_eq!(follower.get_header_hash(55), Some(extended.format_hash(55)));
+}
+
+#[test]
+fn restarted_follower_proves_its_commits_and_offers_nothing_above_them() {
+    let ([honest, _, _], [source, _, _]) = &mine_contest();
+    let mut signers = Signers::start(honest, &[source; 3]);
+    let archive = signers.start_follower(honest, signers.list_addresses());
+    archive.assert_synced(honest, 40);
+    signers.members.clear();
+    archive.daemon.stop();
+
+    let archive = Member::start(archive.installation);
+    let newcomer = signers.start_follower(honest, vec![archive.address.clone()]);
+    for member in [&newcomer, &archive] {
+        let status = member.daemon.wait_for_status("the stall follows the commits", |status| {
+            status.committed_height == 40
+                && status.stall_code.as_deref() == Some("no_signer_quorum")
+        });
+        assert_contains(&status.stall_reason.unwrap(), &["0 signers have a fresh heartbeat"]);
+        assert_eq!(
+            [40, 41].map(|it| member.get_header_hash(it)),
+            [Some(honest.format_hash(40)), None]
+        );
+    }
+}
+
+#[test]
+fn follower_behind_another_sees_where_the_tips_of_two_signers_diverge() {
+    let trunk = Branch::mine(47);
+    let branches = [trunk.clone().extend(3, 1), trunk.clone().extend(3, 2)];
+    let sources = branches.each_ref().map(Archive::start);
+    let mut signers = Signers::start(&trunk, &sources.each_ref());
+    let relay = signers.start_follower(&trunk, signers.list_addresses());
+    let follower = signers.start_follower(&trunk, vec![relay.address.clone()]);
+    assert_eq!(follower.daemon.wait_until_synced(40).signers.quorum_tip_height, Some(47));
+    assert_eq!(follower.get_header_hash(48), None);
+
+    let winner = branches[1].clone().extend(1, 3);
+    let source = Archive::start(&winner);
+    signers.set_source(&source);
+    follower.assert_synced(&winner, 41);
+    assert_eq!(follower.get_header_hash(51), Some(winner.format_hash(51)));
 }
 
 #[test]
 fn follower_survives_one_lost_signer_and_stalls_on_two_until_keys_rotate() {
-    let branch = Branch::mine(50);
-    let archive = Archive::start(&branch);
-    let mut signers: Vec<_> = (0..3).map(|_| Signer::start(&branch, &archive)).collect();
-    let mut installation = install_follower(&branch, &signers);
-    let follower = Daemon::start(&installation);
-    assert_eq!(follower.wait_until_synced(40).signers.signed_height, Some(40));
+    let ([honest, extended, _], [source, extended_source, _]) = &mine_contest();
+    let mut signers = Signers::start(honest, &[source; 3]);
+    let mut follower = signers.start_follower(honest, signers.list_addresses());
+    assert_eq!(follower.daemon.wait_until_synced(40).signers.signed_height, Some(40));
 
-    signers.pop();
-    let branch = branch.extend(5, 1);
-    let archive = Archive::start(&branch);
-    signers.iter_mut().for_each(|signer| signer.connect_to(&archive));
-    follower.wait_until_synced(45);
+    signers.members.pop();
+    signers.set_source(extended_source);
+    follower.assert_synced(extended, 45);
 
-    signers.pop();
-    let branch = branch.extend(1, 2);
-    let archive = Archive::start(&branch);
-    signers[0].connect_to(&archive);
-    let status = follower.wait_until_stalled("no_signer_quorum");
-    assert_eq!((status.committed_height, status.header_height), (45, 56));
-    assert_contains(&status.stall_reason.unwrap(), &["height 46", "of 1 signers", "needs 2"]);
-    assert_eq!(follower.get_response("/readyz").status(), 503);
-    let metrics = follower.get_response("/metrics").body_mut().read_to_string().unwrap();
-    assert_contains(&metrics, &[&format!("signer=\"{}\"}} 46\n", signers[0].public_key)]);
+    signers.members.pop();
+    let branch = extended.clone().extend(1, 4);
+    let source = Archive::start(&branch);
+    signers.set_source(&source);
+    std::thread::sleep(Duration::from_secs(Heartbeat::MAX_AGE_SECONDS));
+    assert_eq!(follower.daemon.get_response("/readyz").status(), 503);
+    let status = follower.daemon.wait_until_stalled("no_signer_quorum");
+    assert_eq!(status.committed_height, 45);
+    assert_contains(&status.stall_reason.unwrap(), &["1 signers have a fresh heartbeat", "is 2"]);
+    let metrics = follower.daemon.get_response("/metrics").body_mut().read_to_string().unwrap();
+    assert_contains(&metrics, &[&format!("signer=\"{}\"}} 45\n", signers.public_keys[0])]);
 
     // Neither key of the new quorum has signed before, and no process restarts.
-    signers[0].public_key = install_key(&mut signers[0].installation, "new.key");
-    signers[0].daemon.reload(&signers[0].installation);
-    signers.push(Signer::start(&branch, &archive));
-    installation.config = install_follower(&branch, &signers).config;
-    follower.reload(&installation);
-    assert_eq!(follower.wait_until_synced(46).committed_hash, branch.format_hash(46));
-}
-
-#[test]
-fn relay_without_signers_forwards_signatures_that_outrank_a_heavier_fork() {
-    let trunk = Branch::mine(20);
-    let (honest, forged) = (trunk.clone().extend(30, 1), trunk.extend(35, 2));
-    let (archive, liar) = (Archive::start(&honest), Archive::start(&forged));
-    let signers = [Signer::start(&honest, &archive), Signer::start(&honest, &archive)];
-    let mut installation = install_follower(&honest, &signers);
-    let mut relay_installation = Installation::new(&honest, &[]);
-    relay_installation.config.peers =
-        std::mem::replace(&mut installation.config.peers, vec![liar.get_address()]);
-    let (_relay, relay_address) = start_server(&mut relay_installation);
-
-    let follower = Daemon::start(&installation);
-    let status = follower.wait_until_stalled("no_signer_quorum");
-    assert_eq!((status.committed_height, status.header_height), (1, 55));
-
-    installation.config.peers.push(relay_address);
-    follower.reload(&installation);
-    assert_eq!(follower.wait_until_synced(40).committed_hash, honest.format_hash(40));
-    follower.stop();
-    Daemon::start(&installation).wait_until_synced(40);
+    let (first, mut installation) = (&mut signers.members[0], Installation::new(&branch, &[]));
+    let keys = [&mut first.installation, &mut installation].map(|it| install_key(it, "new.key"));
+    for installation in [&mut first.installation, &mut installation, &mut follower.installation] {
+        get_anchor(installation).signers = keys.to_vec();
+    }
+    installation.config.sources = vec![source.get_address()];
+    let second = Member::start(installation);
+    first.set_peers(vec![second.address.clone()]);
+    follower.set_peers(vec![first.address.clone()]);
+    follower.assert_synced(&branch, 46);
 }
 
 #[test]
 fn conflicting_quorums_stall_with_both_hashes_until_a_key_is_removed() {
     let trunk = Branch::mine(20);
     let branches = [trunk.clone().extend(30, 1), trunk.extend(28, 2)];
-    let archives = branches.each_ref().map(Archive::start);
-    let signers = [0, 1].map(|index| Signer::start(&branches[index], &archives[index]));
-    signers[1].daemon.wait_until_synced(38);
-    let mut installation = install_follower(&branches[0], &signers);
-    get_anchor(&mut installation).signer_quorum = 1.try_into().ok();
-    let second_address = installation.config.peers.pop();
-    let follower = Daemon::start(&installation);
-    follower.wait_until_synced(40);
+    let sources = branches.each_ref().map(Archive::start);
+    let [first, second] = [0, 1].map(|index| Signers::start(&branches[index], &[&sources[index]]));
+    second.members[0].daemon.wait_until_synced(38);
+    let mut installation = Installation::new(&branches[0], &[]);
+    installation.config.peers = first.list_addresses();
+    let anchor = get_anchor(&mut installation);
+    anchor.signers = [&first.public_keys[..], &second.public_keys].concat();
+    anchor.signer_quorum = 1.try_into().ok();
+    let mut follower = Member::start(installation);
+    follower.assert_synced(&branches[0], 40);
 
-    installation.config.peers.extend(second_address);
-    follower.reload(&installation);
-    let reason = follower.wait_until_stalled("signer_conflict").stall_reason.unwrap();
+    follower.set_peers([first.list_addresses(), second.list_addresses()].concat());
+    let reason = follower.daemon.wait_until_stalled("signer_conflict").stall_reason.unwrap();
     assert_contains(&reason, &[&branches[0].format_hash(40), &branches[1].format_hash(38)]);
 
-    get_anchor(&mut installation).signers.pop();
-    follower.reload(&installation);
-    follower.wait_until_synced(40);
+    get_anchor(&mut follower.installation).signers.pop();
+    follower.daemon.reload(&follower.installation);
+    follower.assert_synced(&branches[0], 40);
+}
+
+#[test]
+fn signer_without_sources_or_signers_and_an_unreachable_follower_are_refused() {
+    let mut installation = Installation::new(&Branch::mine(1), &[]);
+    let key = install_key(&mut installation, "signer.key");
+    installation.config.peers = vec!["127.0.0.1:1".into()];
+    let expect_refusal = |installation: &Installation, expected| {
+        let path = installation.write_config();
+        assert_contains(
+            &expect_failure(&mut create_command(&["run", "--config", &path])),
+            &[expected],
+        );
+    };
+    expect_refusal(&installation, "anchor.signers is empty");
+    get_anchor(&mut installation).signers = vec![key.clone()];
+    expect_refusal(&installation, "sources is empty");
+
+    let path = installation.get_path("init.toml");
+    for (options, expected) in [
+        ("--chain chain.toml --peer 127.0.0.1:1 --signing-key-file signer.key", "--source"),
+        ("--chain bitcoin", "no signature can reach"),
+        ("--chain bitcoin --peer 127.0.0.1:1", "no signature can reach"),
+    ] {
+        let line = format!("init --config init.toml --signer {key} {options}");
+        let mut command = create_command(&line.split(' ').collect::<Vec<_>>());
+        assert_contains(&expect_failure(command.current_dir(path.parent().unwrap())), &[expected]);
+        assert!(!path.exists());
+    }
 }
 
 #[test]
@@ -161,6 +399,7 @@ fn keygen_and_init_set_up_a_signer_and_bad_keys_are_refused() {
     let output = expect_success(&mut create_local_command("config check"));
     assert_contains(&output, &[&format!("public key {}", keys[1]), &keys[0], "the last at height"]);
 
+    installation.config.sources = vec!["127.0.0.1:1".into()];
     for (signers, quorum, key_text, expected) in [
         (vec![keys[0].clone(); 2], 1, &*secret, "twice"),
         (vec![keys[0].clone(), "12ab".into()], 1, &secret, "key 2 is invalid"),

@@ -1,0 +1,62 @@
+//! Routes between the signers' statements, the peers and the header tree.
+
+use super::Coordinator;
+use crate::serve::SideBranches;
+use crate::signatures::{LocalState, Statement};
+use crate::tree::{Result, Role};
+use crate::{PeerId, Storage, SyncState};
+
+impl<S: Storage> Coordinator<S> {
+    /// What the node serves besides its main log; see [`crate::serve::build_reply`].
+    pub fn get_side_branches(&self) -> &SideBranches {
+        self.headers.get_side_branches()
+    }
+
+    pub(super) fn handle_statements(
+        &mut self,
+        id: PeerId,
+        statements: impl Iterator<Item = Statement>,
+    ) {
+        self.signatures.handle_statements(self.clock.now(), &mut self.peers, id, statements);
+    }
+
+    /// Marks the peers whose chain may be chosen for its work.
+    pub(super) fn update_sources(&mut self) {
+        let role = self.tree.trust.role;
+        let is_source = |id: &PeerId| role == Role::Signer && self.connector.is_source(*id);
+        self.tree.trust.sources = self.peers.keys().copied().filter(is_source).collect();
+        for (id, peer) in self.peers.iter_mut() {
+            peer.is_source = role == Role::Standalone || self.tree.trust.sources.contains(id);
+        }
+    }
+
+    pub(super) fn update_signatures(&mut self) -> Result<()> {
+        self.update_sources();
+        let local = LocalState {
+            now: self.clock.now(),
+            unix_seconds: self.clock.unix_seconds(),
+            durable: self.commit.durable(),
+            is_synced: self.progress.get_state(self.get_tip_age()) == SyncState::Synced,
+        };
+        self.signatures.update(local, &mut self.tree, &mut self.peers)
+    }
+
+    pub(super) fn update_offered_tip(&mut self) -> Result<()> {
+        let tree = &self.tree;
+        let tip = match tree.trust.role {
+            Role::Follower => tree.get_quorum_tip().map(|tip| tree.find_fork(tip).id),
+            _ => Some(tree.get_main_tip().id),
+        };
+        let limit_height = self.limit.height();
+        match tip.filter(|tip| tip.height >= limit_height) {
+            Some(tip) => self.offered_tip = tip,
+            None if self.offered_tip.height != limit_height => {
+                // The offer must fall even if the record at the limit is corrupt.
+                self.offered_tip = self.commit.durable().committed;
+                self.offered_tip = tree.read_main_id(limit_height)?;
+            }
+            None => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,157 @@
+//! Fetches and keeps the headers that lead to a block that one signer names.
+//!
+//! Peers claim only the chain that a quorum shares. To see which block that is, a follower also
+//! needs the few headers above it, on whichever branch each signer has. It asks for them backward
+//! from the named block, so no peer can make it link any other header.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::requests::{Job, JobKind};
+use super::{Context, HeaderSync};
+use crate::meter::Seconds;
+use crate::serve::{SideBranch, SideBranches};
+use crate::tree::{HeaderNode, Rejection, Result};
+use crate::{
+    BlockId, DisconnectCause, HeaderBatch, HeaderRecords, MemoryClass, PeerId, PublicKey, Storage,
+};
+
+/// Most headers between the main log and a block that is fetched or served in this way.
+const MAX_BRANCH_LENGTH: u64 = 512;
+/// Time before the first request, in which a peer usually claims the block, and between rounds.
+const ROUND_INTERVAL: Seconds = 0.3;
+/// Each round asks twice as many peers, for twice as many headers below the main tip. From this one
+/// on, which covers 64 peers and the longest branch, rounds are [`RETRY_INTERVAL`] apart.
+const LAST_ROUND: u32 = 6;
+const RETRY_INTERVAL: Seconds = 4.0;
+
+/// The requests for the blocks of one signer.
+#[derive(Debug)]
+struct Fetch {
+    round: u32,
+    retry_at: Seconds,
+    /// Peers are asked in turn.
+    last_peer: PeerId,
+    /// The blocks of the last round.
+    requested: Vec<BlockId>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct NamedBlocks {
+    fetches: BTreeMap<PublicKey, Fetch>,
+    side_branches: SideBranches,
+}
+
+impl HeaderSync {
+    pub(crate) fn get_side_branches(&self) -> &SideBranches {
+        &self.named.side_branches
+    }
+
+    /// Requests the named blocks that the tree lacks, and prepares to serve the others.
+    pub(crate) fn update_named_blocks<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+    ) -> Result<()> {
+        let (now, tip_height) = (context.now, context.tree.get_main_tip().id.height);
+        let mut unlocated = context.tree.trust.unlocated_blocks.clone();
+        unlocated.retain(|_, blocks| {
+            blocks.retain(|block| block.height <= tip_height + MAX_BRANCH_LENGTH);
+            !blocks.is_empty()
+        });
+        self.named.fetches.retain(|key, _| unlocated.contains_key(key));
+        for (key, blocks) in unlocated {
+            let first = Fetch {
+                round: 0,
+                retry_at: now + ROUND_INTERVAL,
+                last_peer: PeerId(0),
+                requested: Vec::new(),
+            };
+            let fetch = self.named.fetches.entry(key).or_insert(first);
+            if now < fetch.retry_at {
+                continue;
+            }
+            let relays = context.peers.iter().filter(|(_, peer)| peer.relays_heartbeats(now));
+            let mut ids: Vec<_> = relays.map(|(id, _)| *id).collect();
+            ids.sort_by_key(|id| *id <= fetch.last_peer);
+            for id in ids.into_iter().take(1 << fetch.round) {
+                let Some(session) = self.sessions.get_mut(&id) else { continue };
+                fetch.last_peer = id;
+                for &block in &blocks {
+                    let count = block.height.saturating_sub(tip_height) + (8 << fetch.round);
+                    if session.jobs.values().all(|job| job.end != Some(block))
+                        && let Some(buffer) = session.reserve_reply(
+                            context,
+                            JobKind::Named,
+                            count.min(MAX_BRANCH_LENGTH),
+                        )
+                    {
+                        session.send_request(context, buffer, vec![block], Some(block));
+                    }
+                }
+            }
+            fetch.retry_at =
+                now + if fetch.round < LAST_ROUND { ROUND_INTERVAL } else { RETRY_INTERVAL };
+            fetch.round = LAST_ROUND.min(fetch.round + 1);
+            fetch.requested = blocks;
+        }
+        self.named.update_side_branches(context)
+    }
+
+    /// Links the reply to a [`JobKind::Named`] request. It says nothing about its sender's chain.
+    pub(super) fn handle_named_reply<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        id: PeerId,
+        job: &Job,
+        batch: &HeaderBatch,
+    ) -> Result<()> {
+        let (tree, hashes) = (&mut *context.tree, batch.hashes());
+        let last = job.end.filter(|end| hashes.last() == Some(&end.hash));
+        let Some(height) = last.and_then(|last| last.height.checked_sub(hashes.len() as u64))
+        else {
+            return Ok(());
+        };
+        let parent = BlockId { height, hash: tree.chain().parse_header(batch.header(0)).parent };
+        let Some(link) = tree.find_link(parent, batch)? else { return Ok(()) };
+        let extension = tree.extend(link, batch, context.unix_seconds)?;
+        if let Some(rejection @ Rejection::Invalid { .. }) = extension.rejection {
+            context.peers.close(id, DisconnectCause::Violation(rejection.to_string()));
+        } else if extension.new_count > 0 {
+            cov_mark::hit!(named_block_is_fetched);
+            // On a fast chain the signer has named its next block by now, which this peer gets first.
+            if let Some(fetch) =
+                self.named.fetches.values_mut().find(|it| it.requested.contains(&extension.last.id))
+            {
+                (fetch.round, fetch.last_peer) = (0, PeerId(id.0 - 1));
+                fetch.retry_at = fetch.retry_at.min(context.now + ROUND_INTERVAL);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl NamedBlocks {
+    fn update_side_branches<S: Storage>(&mut self, context: &Context<'_, S>) -> Result<()> {
+        let tree = &*context.tree;
+        let get_length = |node: HeaderNode| node.id.height - tree.find_fork(node).id.height;
+        let nodes = tree
+            .iter_named_nodes()
+            .filter(|it| tree.is_stored(*it) && get_length(*it) <= MAX_BRANCH_LENGTH);
+        let mut nodes: BTreeMap<_, _> = nodes.map(|node| (node.id, node)).collect();
+        // After a reorg, a branch may start at another height.
+        self.side_branches.0.retain(|branch| {
+            let is_current = |node: &HeaderNode| get_length(*node) == branch.records.len() as u64;
+            nodes.get(&branch.tip).is_some_and(is_current) && nodes.remove(&branch.tip).is_some()
+        });
+        for (tip, node) in nodes {
+            let count = get_length(node);
+            let length =
+                count as usize * (HeaderRecords::PREFIX_LENGTH + tree.chain().header_length());
+            if let Some(reservation) = context.memory.try_reserve(MemoryClass::Body, length) {
+                let records = tree.read_chain(node, tip.height + 1 - count..tip.height + 1)?;
+                self.side_branches.0.push(Arc::new(SideBranch { tip, records, reservation }));
+            }
+        }
+        Ok(())
+    }
+}

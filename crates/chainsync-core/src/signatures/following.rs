@@ -1,0 +1,89 @@
+//! What the signers' tips tell a follower: the quorum tip, and the chain for its main log.
+
+use super::history::History;
+use super::{Signatures, find_nth_highest};
+use crate::tree::{HeaderNode, Tree};
+use crate::{BlockId, LogId, Storage};
+
+/// Returns the highest header that `count` of `nodes` have on their chains.
+fn find_shared_node(
+    tree: &Tree<impl Storage>,
+    nodes: &[HeaderNode],
+    count: usize,
+) -> Option<HeaderNode> {
+    let find_ancestor = |node: &HeaderNode| {
+        let mut ancestors: Vec<_> =
+            nodes.iter().map(|other| tree.find_common_ancestor(*node, *other)).collect();
+        ancestors.sort_unstable_by_key(|it| std::cmp::Reverse(it.id.height));
+        ancestors.get(count - 1).copied()
+    };
+    nodes.iter().filter_map(find_ancestor).max_by_key(|it| (it.id.height, it.log == LogId::MAIN))
+}
+
+impl Signatures {
+    /// Iterates over the signers whose located tip is on one chain with `base`.
+    pub(super) fn iter_consistent_tips(
+        &self,
+        tree: &Tree<impl Storage>,
+        base: HeaderNode,
+    ) -> impl Iterator<Item = (&History, HeaderNode)> {
+        let tips = self.histories.values().filter_map(|it| Some((it, it.get_node()?)));
+        tips.filter(move |(_, tip)| tree.is_ancestor(base, *tip) || tree.is_ancestor(*tip, base))
+    }
+
+    /// Returns the quorum tip, and the last header that belongs in the main log. `base` is the
+    /// highest block that is signed or irreversible.
+    pub(super) fn select_tips(
+        &self,
+        tree: &Tree<impl Storage>,
+        base: HeaderNode,
+    ) -> (Option<HeaderNode>, HeaderNode) {
+        let find_tip = |is_eligible: fn(&History) -> bool| {
+            let tips = self.iter_consistent_tips(tree, base).filter(|(it, _)| is_eligible(it));
+            find_shared_node(tree, &Vec::from_iter(tips.map(|(_, tip)| tip)), self.quorum_size)
+        };
+        // Signers that are still syncing get their bodies from followers that stage them.
+        let (quorum_tip, staging_tip) = (find_tip(History::is_synced), find_tip(|_| true));
+        let extend = |from, to| if tree.is_ancestor(from, to) { to } else { from };
+        let target = quorum_tip.into_iter().chain(staging_tip).fold(base, extend);
+        if staging_tip.is_some() || self.quorum.get_signed_height() == 0 {
+            return (quorum_tip, target);
+        }
+        // Without heartbeats, a peer needs these headers to see which block the signatures share.
+        let tip = if target.log == LogId::MAIN { tree.get_main_tip() } else { target };
+        (None, self.quorum.iter_nodes().map(|(_, node)| node).fold(tip, extend))
+    }
+
+    /// Returns the tips whose headers are missing, if they could move the main log beyond `target`
+    /// or a quorum depends on them.
+    pub(super) fn list_missing_tips(
+        &self,
+        tree: &Tree<impl Storage>,
+        target: HeaderNode,
+    ) -> Vec<BlockId> {
+        let fresh = self.histories.values().filter(|history| history.get_latest().is_some());
+        let located = fresh.clone().filter(|history| history.get_unlocated_tips().is_none());
+        let is_passed =
+            |node: &HeaderNode| tree.is_stored(*node) && tree.is_ancestor(*node, target);
+        let passed_count = located.clone().filter_map(History::get_node).filter(is_passed).count();
+        let (fresh_count, quorum) = (fresh.clone().count(), self.quorum_size);
+        if fresh_count < quorum
+            || (located.count() >= quorum && fresh_count - passed_count < quorum)
+        {
+            return Vec::new();
+        }
+        let discarded =
+            fresh.clone().filter_map(History::get_node).filter(|it| !tree.is_stored(*it));
+        fresh
+            .filter_map(History::get_unlocated_tips)
+            .flatten()
+            .chain(discarded.map(|it| it.id))
+            .collect()
+    }
+
+    /// Returns the height that a quorum of signers has committed, by their fresh heartbeats.
+    pub(super) fn find_quorum_commit_height(&self) -> u64 {
+        let latest = self.histories.values().filter_map(History::get_latest);
+        find_nth_highest(latest.map(|it| it.state.committed.height), self.quorum_size).unwrap_or(0)
+    }
+}

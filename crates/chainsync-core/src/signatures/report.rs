@@ -1,0 +1,114 @@
+//! What the signers' statements mean for the node's state.
+
+use super::history::History;
+use super::quorum::Conflict;
+use super::{Signatures, find_nth_highest};
+use crate::meter::Seconds;
+use crate::progress::QuorumSummary;
+use crate::tree::{Role, Tree};
+use crate::{BlockId, Chain, LogId, SignerStatus, SignersStatus, StallReason, Storage};
+
+/// With no heartbeat from a quorum for this long, the node looks for other peers.
+const SILENCE_TIMEOUT: Seconds = 15.0;
+
+impl Signatures {
+    /// Returns the stall of a node that has seen a quorum contradict another or its own commits.
+    pub(crate) fn find_conflict(&self, chain: &dyn Chain) -> Option<StallReason> {
+        let Conflict { signed, other } = self.quorum.get_conflict()?;
+        let format_block = |block: BlockId| (block.height, chain.format_hash(&block.hash));
+        let ((height, hash), (other_height, other_hash)) =
+            (format_block(signed), format_block(other));
+        Some(StallReason::SignerConflict { height, hash, other_height, other_hash })
+    }
+
+    /// Whether the connected peers have stopped relaying the heartbeats of a quorum.
+    pub(crate) fn is_quorum_silent(&self, now: Seconds) -> bool {
+        let times = self.histories.values().filter_map(History::get_received_at);
+        !self.histories.is_empty()
+            && times.filter(|at| now - at < SILENCE_TIMEOUT).count() < self.quorum_size
+    }
+
+    fn count_signers(&self, predicate: impl Fn(&History) -> bool) -> usize {
+        self.histories.values().filter(|history| predicate(history)).count()
+    }
+
+    /// Returns why fewer than a quorum of signers have a fresh heartbeat, if that is so.
+    fn find_heartbeat_fault(&self, now: Seconds, role: Role) -> Option<StallReason> {
+        let (signer_count, quorum) =
+            (self.count_signers(|it| it.get_latest().is_some()), self.quorum_size);
+        let mut skews =
+            self.histories.iter().filter_map(|(key, it)| Some((key, it.get_skew(now)?)));
+        match skews.next() {
+            _ if signer_count >= quorum => None,
+            Some((key, offset_seconds)) => {
+                Some(StallReason::ClockSkew { signer: key.to_string(), offset_seconds })
+            }
+            // A signer needs no other to be synced, or a fleet could not start.
+            None if role == Role::Signer => None,
+            None => Some(StallReason::NoHeartbeats { signer_count, quorum }),
+        }
+    }
+
+    /// Describes how the node stands to the signers, after fork choice.
+    pub(crate) fn summarize_quorum(
+        &self,
+        now: Seconds,
+        tree: &Tree<impl Storage>,
+    ) -> QuorumSummary {
+        let (role, quorum, tip_height) =
+            (tree.trust.role, self.quorum_size, tree.get_main_tip().id.height);
+        if role == Role::Standalone {
+            return QuorumSummary::default();
+        }
+        let heartbeat_fault = self.find_heartbeat_fault(now, role);
+        let overdue = self.histories.values().filter(|it| it.is_synced() && it.is_overdue(now));
+        let heights = overdue.filter_map(History::get_latest).map(|it| it.state.tip.height);
+        let missing_headers = StallReason::BehindSigners { height: tip_height };
+        if role == Role::Signer {
+            let is_behind =
+                self.lacks_signed_block || find_nth_highest(heights, quorum) > Some(tip_height);
+            let tip_fault = is_behind.then_some(missing_headers);
+            return QuorumSummary { heartbeat_fault, tip_fault, ..QuorumSummary::default() };
+        }
+        let signer_count = self.count_signers(History::is_synced);
+        let has_quorum_tip = tree.get_quorum_tip().is_some_and(|tip| tip.log == LogId::MAIN);
+        let tip_fault = if signer_count < quorum {
+            let reason = StallReason::SignersNotSynced { signer_count, quorum };
+            heartbeat_fault.clone().or(Some(reason))
+        } else {
+            (!has_quorum_tip || signer_count - heights.count() < quorum).then_some(missing_headers)
+        };
+        let committed_height = self.find_quorum_commit_height();
+        let height = tree.get_trusted_height() + 1;
+        let has_signed = |key: &&_| self.quorum.find_main_height(**key) >= Some(height);
+        let signer_count = self.histories.keys().filter(has_signed).count();
+        let signature_fault = (height <= committed_height).then_some(StallReason::NoSignerQuorum {
+            height,
+            signer_count,
+            quorum,
+        });
+        QuorumSummary {
+            is_follower: true,
+            committed_height,
+            heartbeat_fault,
+            tip_fault,
+            signature_fault,
+        }
+    }
+
+    pub(crate) fn get_status(&self, now: Seconds, tree: &Tree<impl Storage>) -> SignersStatus {
+        let describe_signer = |(key, history): (&_, &History)| SignerStatus {
+            public_key: ToString::to_string(key),
+            signed_height: self.quorum.find_main_height(*key).unwrap_or(0),
+            tip_height: history.get_latest().map(|latest| latest.state.tip.height),
+            is_synced: history.is_synced(),
+            clock_offset_seconds: history.get_skew(now),
+        };
+        SignersStatus {
+            signing_key: self.signer.as_ref().map(|signer| signer.get_public_key().to_string()),
+            signed_height: (!self.histories.is_empty()).then(|| self.quorum.get_signed_height()),
+            quorum_tip_height: tree.get_quorum_tip().map(|tip| tip.id.height),
+            signers: self.histories.iter().map(describe_signer).collect(),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! What a signer states: its heartbeats, and the commits on which a quorum agrees.
+
+use super::{
+    Heartbeat, HeartbeatTime, PublicKey, Signatures, SignerState, SigningKey, Statement,
+    find_nth_highest,
+};
+use crate::meter::Seconds;
+use crate::tree::{Result, Tree};
+use crate::{BlockId, Storage};
+
+/// Least time between two statements of one kind, each of which every node of a fleet relays.
+const MIN_INTERVAL: Seconds = 0.2;
+/// The same for the heartbeats of a signer that is still syncing, whose state changes constantly.
+const SYNCING_INTERVAL: Seconds = 1.0;
+/// An unchanged state is stated again after this long.
+const MAX_INTERVAL: Seconds = 3.0;
+
+/// This node's key, and when it was last used.
+#[derive(Debug)]
+pub(super) struct Signer {
+    key: SigningKey,
+    public_key: PublicKey,
+    heartbeat_at: Seconds,
+    signed_at: Seconds,
+}
+
+impl Signer {
+    pub(super) fn new(key: SigningKey) -> Self {
+        let (public_key, never) = (key.public_key(), Seconds::NEG_INFINITY);
+        Self { key, public_key, heartbeat_at: never, signed_at: never }
+    }
+
+    pub(super) fn get_public_key(&self) -> PublicKey {
+        self.public_key
+    }
+}
+
+impl Signatures {
+    /// Returns a heartbeat with `state`, if one is due.
+    pub(super) fn create_heartbeat(
+        &mut self,
+        (now, unix_seconds): (Seconds, u64),
+        genesis: BlockId,
+        state: SignerState,
+    ) -> Option<Statement> {
+        let signer = self.signer.as_mut()?;
+        // After a restart, the latest may be one that a peer has returned.
+        let latest: Option<&Heartbeat> = self.histories.get(&signer.public_key)?.get_latest();
+        let interval = match latest.map(|latest| latest.state) {
+            Some(previous) if previous == state => MAX_INTERVAL,
+            Some(previous) if !previous.is_synced && !state.is_synced => SYNCING_INTERVAL,
+            _ => MIN_INTERVAL,
+        };
+        if now - signer.heartbeat_at < interval {
+            return None;
+        }
+        signer.heartbeat_at = now;
+        // Receivers keep the latest, so the time must rise even if the clock has stepped back.
+        let next = latest.map(|Heartbeat { time, .. }| HeartbeatTime {
+            sequence: time.sequence.saturating_add(1),
+            ..*time
+        });
+        let time = next.unwrap_or_default().max(HeartbeatTime { unix_seconds, sequence: 0 });
+        Some(Statement::Heartbeat(signer.key.sign_heartbeat(genesis.hash, time, state)))
+    }
+
+    /// Returns a signature of the highest block up to `committed` that a quorum has committed, if
+    /// this key has not signed it yet.
+    pub(super) fn create_signature(
+        &mut self,
+        now: Seconds,
+        committed: BlockId,
+        tree: &Tree<impl Storage>,
+    ) -> Result<Option<Statement>> {
+        let Some(signer) = &self.signer else { return Ok(None) };
+        let own_key = signer.public_key;
+        let signed_height = self.quorum.find_main_height(own_key).unwrap_or(0);
+        if signed_height >= committed.height
+            || now - signer.signed_at < MIN_INTERVAL
+            || !self.histories.contains_key(&own_key)
+        {
+            return Ok(None);
+        }
+        let mut heights = vec![committed.height];
+        for key in self.histories.keys().filter(|key| **key != own_key) {
+            heights.push(self.find_committed_height(*key, tree)?.min(committed.height));
+        }
+        let height = find_nth_highest(heights, self.quorum_size).unwrap_or(0);
+        let Some(signer) = self.signer.as_mut().filter(|_| height > signed_height) else {
+            return Ok(None);
+        };
+        signer.signed_at = now;
+        let signature =
+            signer.key.sign_block(tree.get_genesis().id.hash, tree.read_main_id(height)?);
+        Ok(Some(Statement::Commit(signature)))
+    }
+
+    /// Returns the highest block of the main log that `key` names as committed, itself or through a
+    /// descendant, by a fresh heartbeat or a commit signature.
+    fn find_committed_height(&self, key: PublicKey, tree: &Tree<impl Storage>) -> Result<u64> {
+        let mut named = None;
+        for state in self.histories[&key].iter_states() {
+            named = tree.locate(tree.get_genesis(), state.committed)?;
+            if named.is_some() {
+                break;
+            }
+        }
+        let signed = self.quorum.iter_nodes().filter(|(signer, _)| *signer == key);
+        let nodes = signed.map(|(_, node)| node).chain(named);
+        Ok(nodes.map(|node| tree.find_fork(node).id.height).max().unwrap_or(0))
+    }
+}
