@@ -293,6 +293,8 @@ pub enum Event {
     SetSources(Vec<String>),
     /// The operator set, replaced or removed this node's signing key.
     SetSigningKey(Option<SigningKey>),
+    /// Host names in [`crate::Config::sites`] were resolved. Each site keeps its id.
+    SetSites(crate::SiteMap),
     /// The operator cleared the marks of blocks that failed execution.
     ClearInvalidBlocks,
 }

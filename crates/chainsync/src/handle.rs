@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use chainsync_core::wire::ProtocolKind;
-use chainsync_core::{Anchor, BlockId, Chain, Event, PeerStatus, SigningKey, Work};
+use chainsync_core::{Anchor, BlockId, Chain, Event, PeerStatus, SigningKey, SiteMap, Work};
 use tokio::sync::{broadcast, watch};
 
 use crate::driver::Control;
@@ -123,6 +123,11 @@ impl NodeHandle {
     /// Replaces [`crate::Config::sources`].
     pub fn set_sources(&self, sources: Vec<String>) {
         self.control().inputs().send(Event::SetSources(sources));
+    }
+
+    /// Replaces [`crate::Config::sites`] with a map that has the same sites in the same order.
+    pub fn set_sites(&self, sites: SiteMap) {
+        self.control().inputs().send(Event::SetSites(sites));
     }
 
     /// Replaces [`crate::Config::signing_key`].

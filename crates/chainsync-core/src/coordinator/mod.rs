@@ -134,6 +134,10 @@ impl<S: Storage> Coordinator<S> {
                 self.connector.set_addresses(self.clock.now(), &self.config);
             }
             Event::SetSigningKey(key) => self.signatures.set_signing_key(key, &mut self.tree),
+            Event::SetSites(sites) => {
+                self.bodies.set_sites(sites.clone());
+                self.config.sites = sites;
+            }
             Event::ClearInvalidBlocks => self.clear_invalid_blocks(),
         }
         Ok(())

@@ -1,6 +1,8 @@
 //! A running node with its API, progress reports, signals and reloads.
 
+use std::collections::BTreeMap;
 use std::io;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -16,6 +18,7 @@ use super::ConfigArgument;
 use super::check::list_warnings;
 use super::console::Console;
 use super::progress::ProgressReporter;
+use super::site_lookup::update_sites;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -49,8 +52,7 @@ impl Daemon {
         list_warnings(&settings).for_each(|warning| tracing::warn!("{warning}"));
         raise_descriptor_limit();
         let Settings { file, definition, .. } = &settings;
-        let sites = file.sites.resolve_map(file.listen_address.map(|address| address.ip()))?;
-        let node = node.sites(sites);
+        let node = node.sites(file.sites.build_map(&list_listen_ips(file), &BTreeMap::new()));
         let mut execution_rate = None;
         let node = match (settings.sidecar.clone(), &file.executor_socket) {
             (Some((protocol, full_node)), _) => node.start_sidecar(protocol, full_node)?,
@@ -78,6 +80,8 @@ impl Daemon {
     ) -> anyhow::Result<()> {
         let api = Api::new(self.node.clone());
         tokio::spawn(api.clone().serve(self.bind_api().await?));
+        let file = &self.settings.file;
+        tokio::spawn(update_sites(self.node.clone(), file.sites.clone(), list_listen_ips(file)));
         let mut reporter = ProgressReporter::new(console.clone());
         let mut ticks = tokio::time::interval(REPORT_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -157,6 +161,11 @@ impl Daemon {
         }
         Ok(())
     }
+}
+
+fn list_listen_ips(file: &ConfigFile) -> Vec<IpAddr> {
+    let addresses = file.native_listen_address.iter().chain(&file.listen_address);
+    addresses.map(|address| address.ip()).collect()
 }
 
 /// Refuses an anchor that the next start would refuse.

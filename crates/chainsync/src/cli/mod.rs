@@ -15,6 +15,7 @@ mod logging;
 mod progress;
 mod rewind;
 mod run;
+mod site_lookup;
 mod status;
 mod verify;
 

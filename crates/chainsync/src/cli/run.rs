@@ -17,7 +17,7 @@ use super::progress::create_bar;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 /// One thread sends at most about 2 GB/s of bodies; see `journal/operator-tools.md`.
 const API_THREAD_COUNT: usize = 4;
-/// Threads for the API's disk reads and for DNS lookups.
+/// Threads for the API's disk reads.
 const MAX_BLOCKING_THREADS: usize = 16;
 
 #[derive(Debug, clap::Args)]

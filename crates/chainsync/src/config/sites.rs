@@ -1,11 +1,10 @@
 //! The `[sites]` table.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, ToSocketAddrs};
+use std::net::IpAddr;
 
 use chainsync_core::SiteMap;
 use ipnet::IpNet;
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::{ConfigError, normalize_address};
@@ -28,18 +27,6 @@ impl Entry {
         }
         let is_name = text.contains(char::is_alphabetic) && !text.contains([':', '/']);
         (is_name && normalize_address(&format!("{text}:1")).is_ok()).then_some(Self::HostName(text))
-    }
-
-    fn resolve_ranges(&self) -> Vec<IpNet> {
-        match self {
-            Self::Range(range) => vec![*range],
-            Self::HostName(name) => {
-                let addresses = (name.as_str(), 0).to_socket_addrs().inspect_err(|error| {
-                    tracing::warn!(name, %error, "cannot resolve a host of [sites], so it is in none");
-                });
-                addresses.into_iter().flatten().map(|address| address.ip().into()).collect()
-            }
-        }
     }
 }
 
@@ -73,33 +60,54 @@ impl SitesTable {
         Ok(entries)
     }
 
-    /// Resolves the host names, and finds this node's site by `listen_ip`, or else by the addresses
-    /// of its network interfaces.
-    pub fn resolve_map(&self, listen_ip: Option<IpAddr>) -> Result<SiteMap, ConfigError> {
-        let (entries, mut map) = (self.parse_entries()?, SiteMap::default());
+    /// Returns the host names in the table, which [`SitesTable::build_map`] needs the addresses of.
+    pub fn list_host_names(&self) -> Vec<String> {
+        let entries = self.parse_entries().unwrap_or_default().into_keys();
+        let get_name = |entry| if let Entry::HostName(name) = entry { Some(name) } else { None };
+        entries.filter_map(get_name).collect()
+    }
+
+    /// Returns the map with the host names that `answers` has; it is empty if the table is invalid.
+    /// Finds this node's site by `listen_ips`, or else by the addresses of its network interfaces.
+    pub fn build_map(
+        &self,
+        listen_ips: &[IpAddr],
+        answers: &BTreeMap<String, Vec<IpAddr>>,
+    ) -> SiteMap {
+        let (entries, mut map) = (self.parse_entries().unwrap_or_default(), SiteMap::default());
         if entries.is_empty() {
-            return Ok(map);
+            return map;
         }
-        let resolved = entries.par_iter().map(|(entry, site)| (site, entry.resolve_ranges()));
-        for (site, ranges) in resolved.collect::<Vec<_>>() {
-            for range in ranges {
+        let mut is_complete = true;
+        for (entry, site) in entries {
+            // Its identifier must not depend on `answers`.
+            map.insert_site(site);
+            let ranges = match entry {
+                Entry::Range(range) => Some(vec![range]),
+                Entry::HostName(name) => {
+                    answers.get(&name).map(|ips| ips.iter().copied().map(IpNet::from).collect())
+                }
+            };
+            is_complete &= ranges.is_some();
+            for range in ranges.into_iter().flatten() {
                 map.insert_range(site, range);
             }
         }
         let mut interfaces = if_addrs::get_if_addrs().unwrap_or_default();
         interfaces.sort_by_key(if_addrs::Interface::is_loopback);
         // A host's own name often resolves to a loopback address that no interface lists.
-        let own_ips = listen_ip.into_iter().chain(interfaces.iter().map(if_addrs::Interface::ip));
+        let own_ips =
+            listen_ips.iter().copied().chain(interfaces.iter().map(if_addrs::Interface::ip));
         let own_site = (own_ips.chain([[127, 0, 1, 1].into()]))
             .filter(|ip| !ip.is_unspecified())
             .find_map(|ip| map.find_site(ip));
         map.set_own_site(own_site);
-        if own_site.is_none() {
+        if own_site.is_none() && is_complete {
             tracing::warn!(
                 "no address of this host is in [sites], so round trips decide which peers are near"
             );
         }
-        Ok(map)
+        map
     }
 }
 
@@ -108,7 +116,9 @@ mod tests {
     use super::*;
 
     fn resolve(text: &str, listen_ip: &str) -> Result<SiteMap, ConfigError> {
-        toml::from_str::<SitesTable>(text).unwrap().resolve_map(listen_ip.parse().ok())
+        let table: SitesTable = toml::from_str(text).unwrap();
+        let answers = [("localhost".into(), vec![[127, 0, 0, 1].into()])].into();
+        table.validate().map(|()| table.build_map(listen_ip.parse().ok().as_slice(), &answers))
     }
 
     #[test]

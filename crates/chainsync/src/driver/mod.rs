@@ -296,6 +296,7 @@ impl Node {
                 self.config.addresses.clone_from(addresses)
             }
             Input::Event(Event::SetSources(sources)) => self.config.sources.clone_from(sources),
+            Input::Event(Event::SetSites(sites)) => self.config.sites.clone_from(sites),
             Input::Event(Event::SetSigningKey(key)) => self.config.signing_key.clone_from(key),
             Input::Event(Event::RetainFrom { height }) => self.retain_from = Some(*height),
             _ => {}

@@ -13,6 +13,7 @@ mod recovery;
 mod run;
 mod secrets;
 mod signers;
+mod sites;
 mod status;
 mod store_format;
 mod thread_moves;
