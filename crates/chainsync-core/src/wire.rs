@@ -44,8 +44,8 @@ pub const MAX_RUN_COUNT: u32 = 1024;
 pub const MAX_RUN_BYTES: usize = 256 * 1024;
 /// Most unanswered requests that a client has on one connection.
 pub const MAX_PIPELINED_REQUESTS: usize = 256;
-/// The same without runs; below the 1,000 requests that a server queues.
-const MAX_SINGLE_BLOCK_REQUESTS: usize = 960;
+/// The same without runs or with subflows; below the 1,000 requests that a server queues.
+const MAX_DEEP_PIPELINE_REQUESTS: usize = 960;
 
 /// Which of a node's protocols a connection speaks. On the native chain they are the same.
 #[derive(
@@ -126,9 +126,10 @@ impl Capabilities {
         self.features.contains(Features::MEMBERSHIP)
     }
 
-    /// Most unanswered requests. Small blocks need more of them in a protocol without runs.
+    /// Most unanswered requests. Small blocks without runs need more of them, and so do subflows.
     pub fn get_max_request_count(&self) -> usize {
-        if self.body_runs { MAX_PIPELINED_REQUESTS } else { MAX_SINGLE_BLOCK_REQUESTS }
+        let is_deep = !self.body_runs || self.features.contains(Features::SUBFLOWS);
+        if is_deep { MAX_DEEP_PIPELINE_REQUESTS } else { MAX_PIPELINED_REQUESTS }
     }
 }
 

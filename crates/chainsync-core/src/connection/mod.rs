@@ -392,6 +392,12 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         self.requests.count_active()
     }
 
+    /// Returns the most payload bytes that the peer may still send for the requests so far.
+    pub fn count_expected_bytes(&self) -> usize {
+        self.requests.count_expected_bytes()
+            + self.incoming.as_ref().map_or(0, Incoming::count_remaining)
+    }
+
     /// Sums the reservations for the replies that the peer owes.
     pub fn count_reserved_bytes(&self) -> usize {
         let target = self.incoming.as_ref().and_then(|incoming| incoming.target.as_ref());

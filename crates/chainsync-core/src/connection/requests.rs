@@ -123,6 +123,16 @@ impl Requests {
         self.active.len()
     }
 
+    /// Sums the longest payloads that may answer the requests, cancelled ones included.
+    pub(super) fn count_expected_bytes(&self) -> usize {
+        let cancelled = self.tombstones.iter().map(|(_, expected)| *expected);
+        let get_length = |expected| match expected {
+            ExpectedReply::Skeleton => 0,
+            ExpectedReply::Exactly(_, length) | ExpectedReply::AtMost(_, length) => length as usize,
+        };
+        self.active.values().map(|pending| pending.expected).chain(cancelled).map(get_length).sum()
+    }
+
     pub(super) fn count_reserved_bytes(&self) -> usize {
         let requests = self.active.values().filter_map(|pending| pending.request.as_ref());
         requests.map(Request::count_reserved_bytes).sum()

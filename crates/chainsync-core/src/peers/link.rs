@@ -34,8 +34,10 @@ const PROGRESS_INTERVAL: Seconds = 0.05;
 /// TCP delivers nothing for a round trip while it retransmits a lost segment, so that much more
 /// silence is normal too. Capped, because a peer controls its round trip.
 const MAX_RETRANSMISSION_TIME: Seconds = 0.2;
-/// A sender queues up to this much time on each subflow, and the receiver polls them.
-const SUBFLOW_QUEUE_TIME: Seconds = 0.08;
+/// Bytes on subflows wait for the slowest one: for this many retransmissions, plus the following
+/// time, for which BBR nearly stops each connection once in 10 s.
+const SUBFLOW_RETRANSMISSION_COUNT: f64 = 3.0;
+const SUBFLOW_PAUSE: Seconds = 0.24;
 /// Silence after which all requests are withdrawn. Doubles with each consecutive timeout, so that
 /// a peer behind a slow path can succeed.
 const BASE_TIMEOUT: Seconds = 2.0;
@@ -332,7 +334,8 @@ impl Link {
         self.round_trip = self.round_trip.min((now - sent_at).max(0.0));
         let busy_time = (now - self.active_at.max(sent_at + self.round_trip)).max(0.0);
         self.average.add(bytes as f64, busy_time, RATE_TIME_CONSTANT);
-        self.recent_average.add(bytes as f64, busy_time, RECENT_TIME_CONSTANT);
+        let recent_time_constant = RECENT_TIME_CONSTANT + self.get_reordering_delay() / 2.0;
+        self.recent_average.add(bytes as f64, busy_time, recent_time_constant);
         if self.get_recent_rate() > SLOW_START_RATE_RATIO * self.get_rate() {
             self.slow_start_until =
                 self.slow_start_until.max(now + (2.0 * self.round_trip).min(SLOW_START_IDLE_TIME));
@@ -435,7 +438,9 @@ impl Link {
     /// Time for which a reply has been due while nothing arrived.
     pub(crate) fn get_silence(&self, now: Seconds) -> Seconds {
         let due_at = |front: &Pending| self.active_at.max(front.sent_at + self.round_trip);
-        self.queue.front().map_or(0.0, |front| (now - due_at(front)).max(0.0))
+        self.queue
+            .front()
+            .map_or(0.0, |front| (now - due_at(front) - self.get_reordering_delay()).max(0.0))
     }
 
     pub(crate) fn get_state(&self, now: Seconds) -> TransferState {
@@ -497,12 +502,15 @@ impl Link {
         1.25 * self.round_trip + 0.06 + self.get_reordering_delay()
     }
 
-    /// Further time that a credit must last, because bytes that have arrived on subflows wait for
-    /// earlier ones: a retransmission, and the unsent bytes of the slowest subflow.
+    /// Time for which bytes that have arrived on subflows may wait for earlier ones. A credit must
+    /// last that much longer, and so much silence is normal.
     pub(crate) fn get_reordering_delay(&self) -> Seconds {
         match self.subflow_count {
             0 => 0.0,
-            _ => self.round_trip.min(MAX_RETRANSMISSION_TIME) + SUBFLOW_QUEUE_TIME,
+            _ => {
+                SUBFLOW_RETRANSMISSION_COUNT * self.round_trip.min(MAX_RETRANSMISSION_TIME)
+                    + SUBFLOW_PAUSE
+            }
         }
     }
 
@@ -569,7 +577,7 @@ impl Link {
     pub(crate) fn is_delivering(&self, now: Seconds, id: RequestId) -> bool {
         self.received_bytes > 0
             && !self.is_overtaken(id)
-            && now - self.active_at < MAX_SENDING_SILENCE
+            && now - self.active_at < MAX_SENDING_SILENCE + self.get_reordering_delay()
     }
 
     /// Time until the first byte of the reply to a request that is sent now.

@@ -1,10 +1,12 @@
 //! Decides how many subflows each peer is asked for. See `journal/subflows.md`.
 //!
 //! Nothing that a receiver sees tells a full link from a full TCP window, so the controller tries:
-//! it requests subflows, and keeps them only if the node then stores bodies faster.
+//! it requests subflows, and keeps them only if the node then stores bodies faster. Far more
+//! windows than the link needs overflow its queue, so the count also follows the peer's rate.
 
 use std::collections::BTreeMap;
 
+use super::link::Link;
 use super::{Peer, PeerTable};
 use crate::PeerId;
 use crate::meter::Seconds;
@@ -12,17 +14,30 @@ use crate::wire::{Features, MAX_SUBFLOW_COUNT, Message, SubflowMessage};
 
 /// On a shorter path, one connection with default buffers carries over 5 Gbit/s.
 const MIN_ROUND_TRIP: Seconds = 0.004;
+/// A connection that carries fewer bytes per round trip is not limited by its window, unless over
+/// 1% of its packets are lost.
+const MIN_WINDOW: f64 = 16e3;
+/// A peer that has requests for a smaller part of the time is not limited by its window.
+const MIN_BUSY_FRACTION: f64 = 0.6;
 /// A peer gets one subflow for each this many bytes per second that it delivers. Subflows finish
 /// their writes together, so with more of them a slow peer would seem silent.
 const RATE_PER_SUBFLOW: f64 = 50e3;
+/// The first count of a peer, and the same after a failed trial, which may have had too many.
+const INITIAL_COUNT: usize = 8;
+const RETRY_COUNT: usize = 3;
+/// The *utilization* is a subflow's rate over that of the single connection. Above the first value
+/// the count is quadrupled at once. Below the second, it is lowered to reach the third.
+const FULL_UTILIZATION: f64 = 0.7;
+const MIN_UTILIZATION: f64 = 0.3;
+const TARGET_UTILIZATION: f64 = 0.5;
 /// Rates are sampled once in this many round trips, within the following bounds.
-const PERIOD_ROUND_TRIPS: f64 = 4.0;
+const PERIOD_ROUND_TRIPS: f64 = 3.0;
 const MIN_PERIOD: Seconds = 0.5;
 const MAX_PERIOD: Seconds = 1.5;
-/// After a change, the handshakes and slow start take this many periods.
-const SETTLING_PERIOD_COUNT: usize = 3;
-/// A rate is judged by its mean over this many periods.
-const JUDGED_PERIOD_COUNT: usize = 4;
+/// The periods that a rate is averaged over.
+const HISTORY_LENGTH: usize = 4;
+/// The longest trial. The handshakes and slow start take the periods before the history.
+const TRIAL_PERIOD_COUNT: usize = 3 + HISTORY_LENGTH;
 /// A rate that rises by more than this factor from one period to the next is in slow start.
 const MAX_STEADY_GROWTH: f64 = 1.25;
 /// Subflows must raise the rate by this factor.
@@ -31,13 +46,13 @@ const MIN_GAIN: f64 = 1.1;
 const MIN_TRIAL_DELAY: Seconds = 10.0;
 const MAX_TRIAL_DELAY: Seconds = 300.0;
 /// The delay ends once the rate falls below this part of what it was, as after a reconnect.
-const RETRY_RATE_FRACTION: f64 = 0.7;
+const RETRY_RATE_FRACTION: f64 = 0.6;
 
 /// The rates of a byte counter in the latest periods, newest first.
 #[derive(Clone, Copy, Debug, Default)]
 struct RateHistory {
     total_bytes: u64,
-    rates: [f64; JUDGED_PERIOD_COUNT],
+    rates: [f64; HISTORY_LENGTH],
 }
 
 impl RateHistory {
@@ -47,21 +62,11 @@ impl RateHistory {
         self.total_bytes = total_bytes;
     }
 
-    fn compute_mean(&self) -> f64 {
-        self.rates.iter().sum::<f64>() / JUDGED_PERIOD_COUNT as f64
+    /// The mean, or that of the last two periods if the rate has risen.
+    fn estimate_rate(&self) -> f64 {
+        let mean = self.rates.iter().sum::<f64>() / HISTORY_LENGTH as f64;
+        mean.max(f64::midpoint(self.rates[0], self.rates[1]))
     }
-
-    /// The rate to beat. It errs upward, because slow start may be in the history.
-    fn compute_baseline(&self) -> f64 {
-        self.compute_mean().max(f64::midpoint(self.rates[0], self.rates[1]))
-    }
-}
-
-/// A number of subflows, and the rate that a peer had with it.
-#[derive(Clone, Copy, Debug, Default)]
-struct Baseline {
-    count: usize,
-    rate: f64,
 }
 
 #[derive(Debug, Default)]
@@ -70,13 +75,54 @@ struct Path {
     count: usize,
     /// The peer's rate before it had subflows.
     single_rate: f64,
+    /// The count and the rate before the current trial, if it raised the count.
+    baseline: Option<(usize, f64)>,
+}
+
+impl Path {
+    /// The rate in multiples of the single connection's.
+    fn compute_speedup(&self) -> f64 {
+        self.history.estimate_rate() / self.single_rate
+    }
+
+    fn is_fully_utilized(&self) -> bool {
+        self.count > 0 && self.compute_speedup() >= FULL_UTILIZATION * self.count as f64
+    }
+
+    fn remove_excess(&mut self) {
+        let speedup = self.compute_speedup();
+        if speedup < MIN_GAIN {
+            self.count = 0;
+        } else if speedup < MIN_UTILIZATION * self.count as f64 {
+            self.count = (speedup / TARGET_UTILIZATION).ceil() as usize;
+        }
+    }
+
+    /// Returns the count to try next, if the peer's windows may be its limit.
+    fn propose_count(&self, link: &Link, initial_count: usize) -> Option<usize> {
+        let rate = self.history.estimate_rate();
+        let count = match self.count {
+            0 => initial_count,
+            count if self.is_fully_utilized() => 4 * count,
+            count => 2 * count,
+        };
+        let count = count.min(MAX_SUBFLOW_COUNT).min((rate / RATE_PER_SUBFLOW) as usize);
+        let is_limited =
+            rate * link.round_trip >= MIN_WINDOW && rate >= MIN_BUSY_FRACTION * link.get_rate();
+        (is_limited && self.is_worth_trying(count)).then_some(count)
+    }
+
+    /// Whether `count` allows enough more windows for a gain to show.
+    fn is_worth_trying(&self, count: usize) -> bool {
+        count as f64 > MIN_GAIN * MIN_GAIN * self.count.max(1) as f64
+    }
 }
 
 #[derive(Debug)]
 struct Trial {
-    remaining_period_count: usize,
-    node_rate: f64,
-    baselines: BTreeMap<PeerId, Baseline>,
+    period_count: usize,
+    /// The node's rate before it.
+    baseline_rate: f64,
 }
 
 #[derive(Debug)]
@@ -88,7 +134,8 @@ pub(crate) struct SubflowController {
     history: RateHistory,
     paths: BTreeMap<PeerId, Path>,
     trial: Option<Trial>,
-    trial_delay: Seconds,
+    /// Consecutive trials without a gain.
+    failure_count: i32,
     next_trial_at: Seconds,
     /// Below this rate the next trial need not wait.
     retry_rate: f64,
@@ -109,7 +156,7 @@ impl SubflowController {
             history: RateHistory::default(),
             paths: BTreeMap::new(),
             trial: None,
-            trial_delay: MIN_TRIAL_DELAY,
+            failure_count: 0,
             next_trial_at: 0.0,
             retry_rate: 0.0,
         }
@@ -130,26 +177,16 @@ impl SubflowController {
         is_peer_limited: bool,
     ) {
         self.sample_rates(now, peers, stored_bytes);
-        if let Some(trial) = &mut self.trial {
-            trial.remaining_period_count -= 1;
-        }
-        if let Some(trial) = self.trial.take_if(|trial| trial.remaining_period_count == 0) {
-            self.finish_trial(now, &trial);
-        }
+        self.advance_trial(now);
         if self.trial.is_none() {
-            for path in self.paths.values_mut() {
-                if path.history.compute_mean() < MIN_GAIN * path.single_rate {
-                    path.count = 0;
-                }
-            }
-            let [rate, previous_rate, ..] = self.history.rates;
-            let is_due = now >= self.next_trial_at || self.history.compute_mean() < self.retry_rate;
-            if is_peer_limited && is_due && rate < MAX_STEADY_GROWTH * previous_rate {
-                self.start_trial(peers);
+            self.paths.values_mut().filter(|path| path.count > 0).for_each(Path::remove_excess);
+            if is_peer_limited {
+                self.start_trial(now, peers);
             }
         }
         for (&id, path) in &self.paths {
             if peers.get_mut(&id).is_some_and(|peer| peer.link.set_subflow_count(path.count)) {
+                tracing::debug!(address = %peers[&id].address, path.count, "requesting subflows");
                 peers.send(id, Message::Subflow(SubflowMessage::Request(path.count as u8)));
             }
         }
@@ -172,59 +209,56 @@ impl SubflowController {
         self.period = (PERIOD_ROUND_TRIPS * round_trip).clamp(MIN_PERIOD, MAX_PERIOD);
     }
 
-    /// Gives each busy peer an equal share of the free subflows, if that at least doubles its own.
-    fn start_trial(&mut self, peers: &PeerTable) {
-        let compute_limit = |path: &Path| {
-            ((path.history.compute_baseline() / RATE_PER_SUBFLOW) as usize).min(MAX_SUBFLOW_COUNT)
-        };
-        let is_doubled = |path: &Path, count: usize| count >= 2 * path.count.max(1);
+    /// Raises the counts of the peers that may gain, by at most equal parts of the free subflows.
+    fn start_trial(&mut self, now: Seconds, peers: &PeerTable) {
+        let ([last_rate, previous_rate, ..], rate) =
+            (self.history.rates, self.history.estimate_rate());
+        let is_due = (now >= self.next_trial_at || rate < self.retry_rate)
+            && last_rate < MAX_STEADY_GROWTH * previous_rate;
+        let is_growing = self.failure_count == 0;
+        let initial_count = if self.failure_count == 1 { RETRY_COUNT } else { INITIAL_COUNT };
         let free_count = self.max_count - self.paths.values().map(|path| path.count).sum::<usize>();
-        let candidates: Vec<_> = (self.paths.iter_mut())
-            .filter(|(id, path)| {
-                peers[id].link.has_body_request() && is_doubled(path, compute_limit(path))
-            })
+        let proposals: Vec<_> = (self.paths.iter_mut())
+            .filter(|(_, path)| is_due || (is_growing && path.is_fully_utilized()))
+            .filter_map(|(id, it)| Some((it.propose_count(&peers[id].link, initial_count)?, it)))
             .collect();
-        let share = free_count.checked_div(candidates.len()).unwrap_or(0);
-        let mut baselines = BTreeMap::new();
-        for (id, path) in candidates {
-            let count = compute_limit(path).min(path.count + share);
-            if is_doubled(path, count) {
-                let rate = path.history.compute_baseline();
-                baselines.insert(*id, Baseline { count: path.count, rate });
+        let share = free_count.checked_div(proposals.len()).unwrap_or(0);
+        for (count, path) in proposals {
+            let count = count.min(path.count + share);
+            if path.is_worth_trying(count) {
+                path.baseline = Some((path.count, path.history.estimate_rate()));
                 if std::mem::replace(&mut path.count, count) == 0 {
-                    path.single_rate = rate;
+                    path.single_rate = path.history.estimate_rate();
                 }
+                self.trial = Some(Trial { period_count: 0, baseline_rate: rate });
             }
         }
-        self.trial = (!baselines.is_empty()).then(|| Trial {
-            remaining_period_count: SETTLING_PERIOD_COUNT + JUDGED_PERIOD_COUNT,
-            node_rate: self.history.compute_baseline(),
-            baselines,
-        });
     }
 
-    /// A peer keeps its new subflows if both its own rate and the node's have risen.
-    fn finish_trial(&mut self, now: Seconds, trial: &Trial) {
-        let rate = self.history.compute_mean();
-        let has_gain = rate >= MIN_GAIN * trial.node_rate;
-        tracing::debug!(
-            rate,
-            trial.node_rate,
-            peer_count = trial.baselines.len(),
-            "tried subflows"
-        );
-        for (id, baseline) in &trial.baselines {
-            if let Some(path) = self.paths.get_mut(id)
-                && !(has_gain && path.history.compute_mean() >= MIN_GAIN * baseline.rate)
+    /// A peer keeps its new subflows if both its own rate and the node's have risen. The trial ends
+    /// early if all of them are fully utilized.
+    fn advance_trial(&mut self, now: Seconds) {
+        let Some(trial) = &mut self.trial else { return };
+        trial.period_count += 1;
+        let rate = self.history.estimate_rate();
+        let has_gain = rate >= MIN_GAIN * trial.baseline_rate;
+        let is_settled = |path: &Path| path.baseline.is_none() || path.is_fully_utilized();
+        if trial.period_count < TRIAL_PERIOD_COUNT
+            && !(has_gain && self.paths.values().all(is_settled))
+        {
+            return;
+        }
+        for path in self.paths.values_mut() {
+            if let Some((count, baseline_rate)) = path.baseline.take()
+                && !(has_gain && path.history.estimate_rate() >= MIN_GAIN * baseline_rate)
             {
-                path.count = baseline.count;
+                path.count = count;
             }
         }
-        self.trial_delay = match has_gain {
-            true => MIN_TRIAL_DELAY,
-            false => (2.0 * self.trial_delay).min(MAX_TRIAL_DELAY),
-        };
-        self.next_trial_at = now + self.trial_delay;
+        self.trial = None;
+        self.failure_count = if has_gain { 0 } else { self.failure_count.saturating_add(1) };
+        self.next_trial_at =
+            now + (MIN_TRIAL_DELAY * 2f64.powi(self.failure_count)).min(MAX_TRIAL_DELAY);
         self.retry_rate = RETRY_RATE_FRACTION * rate;
     }
 }

@@ -27,6 +27,8 @@ use crate::scrubber::run_scrubber;
 use crate::worker_pool::spawn_thread;
 use crate::{Executor, Node, NodeError, NodeHandle};
 
+/// The default limit of a socket's send buffer. The kernel then holds at most one budget for them.
+const BUDGET_PER_SUBFLOW: usize = 4_000_000;
 const REORG_QUEUE_LENGTH: usize = 64;
 
 /// What executes the blocks.
@@ -40,6 +42,8 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
     node.config.is_serving = !node.listen_addresses.is_empty();
     node.config.serves_native_only = !node.listen_addresses.contains_key(&ProtocolKind::Chain)
         || node.protocols.chain.capabilities().answers_every_request;
+    node.config.max_subflows =
+        node.config.max_subflows.min(node.memory_budget / BUDGET_PER_SUBFLOW);
     fit_connection_limits(&mut node.config)?;
     node.store_options.body_checksums = node.config.is_serving;
     if node.config.seed == 0 {

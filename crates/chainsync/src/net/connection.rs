@@ -272,7 +272,8 @@ impl ConnectionTask {
     }
 
     fn handle_tick(&mut self, now: Duration) -> ConnectionResult {
-        self.subflow_receiver.handle_tick();
+        let result = self.subflow_receiver.handle_tick(self.connection.count_expected_bytes());
+        result.map_err(DisconnectCause::closed)?;
         let backlogged_rate = self.outbox.release_at().map(|_| self.sent_bytes);
         self.subflow_sender.handle_tick(backlogged_rate).map_err(DisconnectCause::closed)?;
         let limit =

@@ -97,13 +97,21 @@ impl SubflowReceiver {
         Ok((length, length < max_length))
     }
 
-    /// Counts one second, and closes the subflows that have ended.
-    pub(crate) fn handle_tick(&mut self) {
+    /// Counts one second, and closes the subflows that have ended. Fails if the kernel holds more
+    /// than `expected_bytes` for them, because no reservation covers the rest.
+    pub(crate) fn handle_tick(&mut self, expected_bytes: usize) -> io::Result<()> {
         self.remove_closed_subflows();
         let has_excess = self.subflows.len() > self.requested_count;
         self.excess_tick_count = if has_excess { self.excess_tick_count + 1 } else { 0 };
         if self.excess_tick_count > MAX_EXCESS_TICK_COUNT {
             self.subflows.truncate(self.requested_count);
+        }
+        let lengths = self.subflows.iter().map(|(_, stream)| rustix::io::ioctl_fionread(stream));
+        match lengths.sum::<Result<u64, _>>()? {
+            unread_bytes if unread_bytes > expected_bytes as u64 => Err(io::Error::other(format!(
+                "subflows hold {unread_bytes} bytes, expected at most {expected_bytes}"
+            ))),
+            _ => Ok(()),
         }
     }
 
