@@ -74,7 +74,8 @@ impl Transfer {
     /// Bytes that are received in vain if a duplicate completes after `duplicate_arrival`.
     fn estimate_waste(&self, duplicate_arrival: Seconds) -> f64 {
         let start = self.arrival - (self.length - self.received_bytes) / self.rate;
-        let is_queued = self.received_bytes == 0.0 && start > duplicate_arrival;
+        // A cancel must reach the peer before the reply enters its send buffer.
+        let is_queued = self.received_bytes == 0.0 && start > duplicate_arrival + self.drain_time;
         let duration = match is_queued {
             true if self.is_revocable => 0.0,
             true => self.drain_time,
@@ -171,7 +172,7 @@ pub(super) fn duplicate_late_runs(
 
 fn collect_candidates(pass: &Pass) -> Vec<Offer> {
     let offers = pass.collect_offers().into_iter();
-    offers.filter(|offer| pass.is_ready(offer.peer)).take(MAX_CANDIDATE_COUNT).collect()
+    offers.filter(|offer| pass.is_ready(offer.peer) && !pass.get_peer(offer.peer).0.is_in_debt()).take(MAX_CANDIDATE_COUNT).collect()
 }
 
 /// Returns, for each slot with requests that may be late, their number and the earliest one.

@@ -499,8 +499,9 @@ impl Bodies {
         // A faster executor catches up after a gap, so only the link must not run out of work.
         let executor_backlog = written_bytes as f64 / rate / 2.0;
         let is_executor_faster = executor_backlog < MAX_FAST_EXECUTOR_BACKLOG;
-        let idle_start =
-            if is_executor_faster { window.estimate_queued_bytes() / rate } else { 0.0 };
+        let request_count: usize = self.transfers.sources.values().map(|it| it.requests.len()).sum();
+        let open_bytes = window.estimate_queued_bytes() + request_count as f64 * window.mean_length();
+        let idle_start = if is_executor_faster { open_bytes / rate } else { 0.0 };
         let pass = &mut Pass {
             idle_start,
             context: Context { log: context.log, ..context },
