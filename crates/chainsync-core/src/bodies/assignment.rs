@@ -6,9 +6,9 @@
 
 use super::congestion::Load;
 use super::distribution::Distribution;
-use super::hedge::is_worth_duplicating;
 use super::pass::{Offer, Pass};
 use super::window::{SIZE_CLASS_COUNT, Slot};
+use super::write_limit::WriteLimit;
 use crate::meter::Seconds;
 use crate::peers::link::TransferState;
 use crate::tree::Result;
@@ -30,10 +30,6 @@ const MEMORY_LIMITED_CREDIT: (f64, Seconds) = (1.1, 0.01);
 const MAX_SCAN_COUNT: usize = 256;
 /// Ordinary requests leave this much of a connection's pipeline to headers and the head run.
 const RESERVED_REQUEST_COUNT: usize = 16;
-/// Requests stop when unwritten bodies equal this much time at the current rate, within the
-/// following bytes and a quarter of the budget.
-const MAX_WRITE_QUEUE_TIME: Seconds = 2.0;
-const MIN_WRITE_QUEUE_BYTES: f64 = 30e6;
 /// While a limit leaves peers idle, one of them is measured at this interval.
 const PROBE_INTERVAL: Seconds = 1.0;
 /// It has the first rank for this many round trips, which slow start needs, within the following times.
@@ -60,11 +56,16 @@ pub(super) struct Assigner {
     /// Time for which the requested bytes occupy the link.
     queue_delay: Seconds,
     transfer_count: f64,
+    write_limit: WriteLimit,
 }
 
 impl Assigner {
     pub(super) fn get_bottleneck(&self, now: Seconds) -> Option<Bottleneck> {
         self.bottleneck.filter(|(_, at)| now - at < BOTTLENECK_TIMEOUT).map(|(limit, _)| limit)
+    }
+
+    pub(super) fn add_written_bytes(&mut self, now: Seconds, bytes: usize) {
+        self.write_limit.add_written_bytes(now, bytes);
     }
 
     pub(super) fn queue_delay(&self) -> Seconds {
@@ -96,9 +97,14 @@ impl Assigner {
         pass: &mut Pass,
         distribution: &Distribution,
     ) -> Result<Option<Bottleneck>> {
-        let max_unwritten = (MAX_WRITE_QUEUE_TIME * pass.congestion.get_rate())
-            .min(pass.context.memory.budget().limit() as f64 / 4.0);
-        if pass.window().estimate_verified_bytes() > max_unwritten.max(MIN_WRITE_QUEUE_BYTES) {
+        let (unwritten_bytes, budget) =
+            (pass.window().estimate_verified_bytes(), pass.context.memory.budget());
+        if self.write_limit.update(
+            pass.now(),
+            unwritten_bytes,
+            pass.congestion.get_rate(),
+            budget.limit(),
+        ) {
             return Ok(Some(Bottleneck::Disk));
         }
         let bottleneck = self.get_bottleneck(pass.now());
@@ -118,7 +124,10 @@ impl Assigner {
             }
         }
         self.transfer_count = plan.load.transfer_count;
-        Ok(bottleneck)
+        let is_held_by_disk = 2.0 * unwritten_bytes > pass.context.memory.budget().used() as f64;
+        Ok(bottleneck.map(|it| {
+            if it == Bottleneck::Memory && is_held_by_disk { Bottleneck::Disk } else { it }
+        }))
     }
 
     /// Under a limit only the first peers get requests, and a faster one that was measured on a
@@ -316,7 +325,7 @@ impl<'a> Plan<'a> {
     fn has_credit(&self, pass: &Pass, id: PeerId) -> bool {
         let (now, (peer, source)) = (pass.now(), pass.get_peer(id));
         let link = &peer.link;
-        if peer.resume_at > now || peer.is_in_debt() || source.is_backing_off(now) {
+        if !pass.is_ready(id) {
             return false;
         }
         let max_count = peer.capabilities.get_max_request_count() - RESERVED_REQUEST_COUNT;
@@ -338,7 +347,7 @@ impl<'a> Plan<'a> {
                     Some(_) => LINK_LIMITED_CREDIT,
                 };
                 let credit = link.get_rate().max(link.get_recent_rate())
-                    * (round_trip_count * link.round_trip + delay);
+                    * (round_trip_count * link.round_trip + delay + link.get_reordering_delay());
                 link.get_active_backlog() < credit.min(source.get_max_credit())
             }
         }
@@ -347,7 +356,7 @@ impl<'a> Plan<'a> {
     fn may_request(&self, pass: &Pass, offer: &Offer, slot: &Slot) -> bool {
         self.distribution.is_assignable(offer.peer)
             && self.distribution.is_eligible(offer.peer, slot)
-            && is_useful(pass, offer, slot)
+            && pass.is_available(offer.peer, slot)
     }
 
     /// Returns the run for the peer of the offer at `index`.
@@ -361,7 +370,7 @@ impl<'a> Plan<'a> {
             let timely = self.choose_timely_run(pass, index, distances);
             timely.or_else(|| self.choose_last_run(pass, offer, distances))
         };
-        let is_available = |slot: &&Slot| is_useful(pass, offer, slot);
+        let is_available = |slot: &&Slot| pass.is_available(offer.peer, slot);
         let rare = (self.shared_height > min_height).then(|| choose_from(self.shared_height));
         let slot = rare.flatten().or_else(|| choose_from(min_height));
         // Repairs and backfill yield only to runs that can be committed.
@@ -432,16 +441,20 @@ impl<'a> Plan<'a> {
         let idle_time = pass.now() - peer.link.active_at.max(source.requested_at.unwrap_or(0.0));
         let lifetime = MEASUREMENT_LIFETIME * f64::from(1 << source.get_failure_count().min(6));
         // Only a request can show that an idle peer has become faster.
-        let optimism = if source.requests.is_empty() {
+        let rate_multiplier = if source.requests.is_empty() {
             (idle_time / lifetime).floor().min(32.0).exp2()
         } else {
             1.0
         };
-        let offer = &Offer { rate: offer.rate * optimism, start: offer.start / optimism, ..*offer };
+        let offer = &Offer {
+            rate: offer.rate * rate_multiplier,
+            start: offer.start / rate_multiplier,
+            ..*offer
+        };
         (0..SIZE_CLASS_COUNT).rev().find_map(|size_class| {
             let slots = window.iter_size_class(size_class, distances).rev().take(MAX_SCAN_COUNT);
             let mut slots = slots.take_while(|slot| self.is_before_deadline(pass, offer, slot));
-            slots.find(|slot| slot.attempts.is_empty() && self.may_request(pass, offer, slot))
+            slots.find(|slot| self.may_request(pass, offer, slot))
         })
     }
 
@@ -452,13 +465,6 @@ impl<'a> Plan<'a> {
         offer.estimate_first_arrival(margin * pass.estimate_request_length(offer, slot))
             < pass.executor_backlog + ARRIVAL_SLACK + bytes / self.total_rate
     }
-}
-
-/// Whether the peer may be asked for `slot`, and would be well ahead of its other requests.
-fn is_useful(pass: &Pass, offer: &Offer, slot: &Slot) -> bool {
-    let arrival = || offer.estimate_arrival(pass.window().estimate_length(slot));
-    pass.is_available(offer.peer, slot)
-        && slot.late_arrival.is_none_or(|late| is_worth_duplicating(late, arrival()))
 }
 
 /// Whether the peer's bodies, cancelled ones included, occupy the link or are about to.

@@ -172,7 +172,7 @@ pub(super) fn duplicate_late_runs(
 
 fn collect_candidates(pass: &Pass) -> Vec<Offer> {
     let offers = pass.collect_offers().into_iter();
-    offers.filter(|offer| pass.is_ready(offer.peer) && !pass.get_peer(offer.peer).0.is_in_debt()).take(MAX_CANDIDATE_COUNT).collect()
+    offers.filter(|offer| pass.is_ready(offer.peer)).take(MAX_CANDIDATE_COUNT).collect()
 }
 
 /// Returns, for each slot with requests that may be late, their number and the earliest one.
@@ -191,9 +191,4 @@ fn collect_late_runs(pass: &Pass) -> BTreeMap<SlotKey, (usize, Transfer)> {
         }
     }
     runs
-}
-
-/// Whether a request that completes after `arrival` beats one that does after `current_arrival`.
-pub(super) fn is_worth_duplicating(current_arrival: Seconds, arrival: Seconds) -> bool {
-    DUPLICATE_MARGIN * arrival + DUPLICATE_DELAY < current_arrival
 }

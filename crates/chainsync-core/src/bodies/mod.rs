@@ -11,6 +11,7 @@ mod ranked;
 mod source;
 mod trim;
 mod window;
+mod write_limit;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -309,7 +310,10 @@ impl Bodies {
             transfers.cancel(peers, attempt.peer, attempt.id);
             let source = transfers.sources.get_mut(&attempt.peer);
             let lateness = overdue + progress.transfer.arrival;
-            if let Some(source) = source.filter(|_| lateness > MAX_BLAMELESS_LATENESS) {
+            // A peer that sends at the usual rate is late only because its queue was misjudged.
+            let rate = peers[&attempt.peer].link.get_recent_rate();
+            let is_slow = !(progress.is_delivering && self.congestion.has_fair_share(rate));
+            if let Some(source) = source.filter(|_| is_slow && lateness > MAX_BLAMELESS_LATENESS) {
                 source.start_backoff(now, lateness.min(2.0 * (now - attempt.sent_at)));
             }
         }
@@ -319,10 +323,12 @@ impl Bodies {
     /// Returns whether the `length` bytes that were written for `run` are to be kept.
     pub(crate) fn handle_written(
         &mut self,
+        now: Seconds,
         peers: &mut PeerTable,
         run: Run,
         length: usize,
     ) -> bool {
+        self.assigner.add_written_bytes(now, length);
         let transfers = &mut self.transfers;
         transfers.join_pieces(peers, run);
         self.pruned_heights.retain(|height| !run.heights().contains(height));
@@ -499,8 +505,10 @@ impl Bodies {
         // A faster executor catches up after a gap, so only the link must not run out of work.
         let executor_backlog = written_bytes as f64 / rate / 2.0;
         let is_executor_faster = executor_backlog < MAX_FAST_EXECUTOR_BACKLOG;
-        let request_count: usize = self.transfers.sources.values().map(|it| it.requests.len()).sum();
-        let open_bytes = window.estimate_queued_bytes() + request_count as f64 * window.mean_length();
+        let request_count: usize =
+            self.transfers.sources.values().map(|it| it.requests.len()).sum();
+        let open_bytes =
+            window.estimate_queued_bytes() + request_count as f64 * window.mean_length();
         let idle_start = if is_executor_faster { open_bytes / rate } else { 0.0 };
         let pass = &mut Pass {
             idle_start,

@@ -183,7 +183,7 @@ impl Pass<'_> {
     /// Whether the peer may get requests other than for the head run.
     pub(super) fn is_ready(&self, id: PeerId) -> bool {
         let (peer, source) = self.get_peer(id);
-        peer.resume_at <= self.now() && !source.is_backing_off(self.now())
+        peer.resume_at <= self.now() && !peer.is_in_debt() && !source.is_backing_off(self.now())
     }
 
     /// Whether the peer holds the run of `slot` and may be asked for it.

@@ -43,12 +43,16 @@ impl Trimmer {
             {
                 continue;
             }
-            if link.estimate_cancelled_time() > compute_drain_time(link) {
+            let replies = link.iter_replies(now).filter(|reply| reply.arrival.is_finite());
+            let mut deep = replies.skip_while(|it| it.arrival < MAX_QUEUE_TIME).skip(2).peekable();
+            // Without a cancel message, only a new connection empties the queue.
+            let is_stuck = !peer.capabilities.answers_every_request
+                && !peer.is_inbound
+                && deep.peek().is_some();
+            if is_stuck || link.estimate_cancelled_time() > compute_drain_time(link) {
                 reconnects.push((id, Reconnect::CancelledReplies));
                 cancelled_rate += link.get_recent_rate();
             }
-            let replies = link.iter_replies(now).filter(|reply| reply.arrival.is_finite());
-            let deep = replies.skip_while(|reply| reply.arrival < MAX_QUEUE_TIME).skip(2);
             cancels.extend(deep.map(|reply| (id, reply.id)));
         }
         cancels.into_iter().for_each(|(id, request)| pass.cancel(id, request));

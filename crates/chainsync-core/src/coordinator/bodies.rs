@@ -113,7 +113,7 @@ impl<S: Storage> Coordinator<S> {
     pub fn handle_pruned_bodies(&mut self, run: Run, length: usize) -> bool {
         let is_pruned = run.last.height < self.commit.get_lowest_body_height();
         if is_pruned {
-            self.bodies.handle_written(&mut self.peers, run, length);
+            self.bodies.handle_written(self.clock.now(), &mut self.peers, run, length);
         }
         is_pruned
     }
@@ -124,7 +124,7 @@ impl<S: Storage> Coordinator<S> {
     pub fn handle_bodies_written(&mut self, now: Now, run: Run, length: usize) -> bool {
         self.clock.advance(now);
         self.has_pending_work = true;
-        let is_kept = self.bodies.handle_written(&mut self.peers, run, length);
+        let is_kept = self.bodies.handle_written(self.clock.now(), &mut self.peers, run, length);
         if is_kept {
             self.counters.stored_bytes += length as u64;
             if self.commit.handle_written(run) {

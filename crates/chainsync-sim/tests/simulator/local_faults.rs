@@ -123,3 +123,31 @@ fn sync_resumes_after_a_full_disk() {
     fixture.apply_node_fault(NodeFault::SetDiskFull(false));
     assert!(fixture.run_to_tip() < 5.0);
 }
+
+fn create_disk_fixture() -> Fixture {
+    let node = "memory_budget = '1GB', downlink = '100MB/s'";
+    let peers = ["behavior = 'honest', count = 4, bandwidth = '50MB/s'"];
+    Fixture::new(&describe_chain("native", 6010, "1MB"), node, &peers)
+}
+
+#[test]
+fn whole_budget_bridges_a_pause_of_the_disk() {
+    let mut fixture = create_disk_fixture();
+    fixture.run_for(5.0);
+    fixture.apply_node_fault(NodeFault::SetDiskRate(5e6));
+    fixture.run_for(8.0);
+    fixture.apply_node_fault(NodeFault::SetDiskRate(200e6));
+    let seconds = 13.0 + fixture.run_to_tip();
+    assert!(fixture.metrics().peak_buffered_bytes > 700_000_000, "{:?}", fixture.metrics());
+    assert!(seconds < 62.0, "{seconds} s for 60 s of transfer");
+}
+
+#[test]
+fn steadily_slower_disk_does_not_fill_the_budget() {
+    let mut fixture = create_disk_fixture();
+    fixture.run_for(0.1);
+    fixture.apply_node_fault(NodeFault::SetDiskRate(70e6));
+    let seconds = fixture.run_to_tip();
+    assert!(fixture.metrics().peak_buffered_bytes < 400_000_000, "{:?}", fixture.metrics());
+    assert!(seconds < 88.0, "{seconds} s for 86 s of writes");
+}

@@ -204,12 +204,11 @@ impl HeadMonitor {
             return Ok(());
         }
         let is_candidate = |offer: &Offer| {
-            let has_failed = pass.get_peer(offer.peer).1.get_failure_count() > 0;
             (attempt_count == 0 || (is_hedging && estimate.is_worth_requesting(pass, offer)))
                 && pass.is_available(offer.peer, slot)
                 && !(is_fallback && offer.has_pieces)
                 && (now >= hedge_at || distribution.is_eligible(offer.peer, slot))
-                && (has_failed || pass.is_ready(offer.peer))
+                && may_ask(pass, offer.peer, is_fanning_out || attempt_count == 0)
         };
         let mut offers: Vec<_> = pass.iter_offers().filter(is_candidate).collect();
         if offers.is_empty() && attempt_count == 0 && slot.part().is_none() {
@@ -221,7 +220,8 @@ impl HeadMonitor {
             let tried_at = pass.get_peer(offer.peer).1.record.tried_at;
             let turn =
                 tried_at.filter(|at| is_fanning_out && estimate.is_gap_long() && *at >= self.since);
-            let has_failed = is_fanning_out && slot.has_peer_failed(offer.peer);
+            let has_failed = pass.get_peer(offer.peer).0.is_in_debt()
+                || (is_fanning_out && slot.has_peer_failed(offer.peer));
             let arrival = offer.estimate_arrival(estimate.best().length);
             (has_failed, turn.map(f64::to_bits), arrival.to_bits())
         });
@@ -306,6 +306,15 @@ fn split_for_partial_holder(pass: &mut Pass, run: Run) -> Result<()> {
     });
     let Some(end) = ends.max() else { return Ok(()) };
     pass.split(run.first_height, (end + 1 - run.first_height) as usize)
+}
+
+/// Whether the peer `id` may be asked for the head run, which `is_urgent` if it has no copy in time.
+/// The backoffs that failures and waste earn must not break the promise.
+fn may_ask(pass: &Pass, id: PeerId, is_urgent: bool) -> bool {
+    match pass.get_peer(id) {
+        (peer, _) if peer.is_in_debt() => is_urgent,
+        (_, source) => source.get_failure_count() > 0 || pass.is_ready(id),
+    }
 }
 
 fn is_proven(pass: &Pass, copy: &Progress) -> bool {

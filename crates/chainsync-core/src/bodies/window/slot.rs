@@ -44,8 +44,6 @@ pub(crate) struct Slot {
     pub(in crate::bodies) length: Option<usize>,
     /// At most one for each peer, in the order of the peers' ids.
     pub(crate) attempts: Vec<Attempt>,
-    /// Time until its first attempt completes, while that is so late that it is queued again.
-    pub(in crate::bodies) late_arrival: Option<Seconds>,
     pub(in crate::bodies) is_verified: bool,
     /// Set once a reply may have been discarded for exceeding its reservation.
     pub(in crate::bodies) needs_full_reservation: bool,
@@ -61,7 +59,6 @@ impl Slot {
             scope,
             length,
             attempts: Vec::new(),
-            late_arrival: None,
             is_verified: false,
             needs_full_reservation: false,
             failures: Vec::new(),
@@ -84,7 +81,7 @@ impl Slot {
     }
 
     pub(in crate::bodies) fn is_queued(&self) -> bool {
-        !self.is_verified && (self.attempts.is_empty() || self.late_arrival.is_some())
+        !self.is_verified && self.attempts.is_empty()
     }
 
     fn search_attempts(&self, peer: PeerId) -> Result<usize, usize> {
