@@ -135,6 +135,12 @@ impl NodeHandle {
         self.control().inputs().send(Event::SetSigningKey(key));
     }
 
+    /// Replaces the keys of [`crate::Node::fleet_keys`]. Within a second, the node reconnects to
+    /// each peer whose membership may have changed.
+    pub fn set_fleet_keys(&self, keys: crate::FleetKeys) {
+        self.control().set_fleet_keys(keys);
+    }
+
     /// Clears the marks of blocks that failed execution, so that they are executed again.
     pub fn clear_invalid_blocks(&self) {
         self.control().inputs().send(Event::ClearInvalidBlocks);

@@ -139,6 +139,8 @@ impl Daemon {
         self.settings.file.sources.clone_from(&loaded.file.sources);
         self.node.set_signing_key(loaded.read_signing_key()?);
         self.settings.file.signing_key_file.clone_from(&loaded.file.signing_key_file);
+        self.node.set_fleet_keys(loaded.read_fleet_keys()?);
+        self.settings.file.fleet_key_file.clone_from(&loaded.file.fleet_key_file);
         list_warnings(&loaded).for_each(|warning| tracing::warn!("{warning}"));
         let ConfigFile { peers, anchor, anchor_file, execution_rate, .. } = loaded.file.clone();
         let file = self.settings.file.clone();

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use chainsync_core::wire::ProtocolKind;
 use chainsync_core::{
-    BlockId, Bottleneck, Budget, Chain, HeaderRecord, PeerStatus, Status, SyncState,
+    BlockId, Bottleneck, Budget, Chain, FleetKeys, HeaderRecord, PeerStatus, Status, SyncState,
 };
 use parking_lot::Mutex;
 use tokio::sync::{broadcast, watch};
@@ -43,6 +43,10 @@ impl Control {
 
     pub(crate) fn inputs(&self) -> &InputSender {
         &self.components.inputs
+    }
+
+    pub(crate) fn set_fleet_keys(&self, keys: FleetKeys) {
+        *self.components.network.connections.fleet_keys.lock() = keys;
     }
 
     pub(crate) fn read_header(&self, height: u64) -> Result<StoredHeader, ReadError> {

@@ -5,6 +5,7 @@ mod config;
 mod descriptors;
 mod engine_protocol;
 mod fixture;
+mod fleet_key;
 mod monitoring;
 mod offline;
 mod process;
