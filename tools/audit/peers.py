@@ -15,7 +15,7 @@ from pathlib import Path
 from behaviors import BEHAVIORS, INBOUND_BEHAVIORS
 from bitcoin import HEADER_ENTRY_LENGTH, list_peer_scripts, locate_fork, run_testbed_peer
 from native_generator import read_branches
-from race import ConnectionHandler, SlowLink, run_native_race, run_proxy
+from race import ConnectionHandler, SlowLink, is_hold_race, run_native_race, run_proxy
 from record import Recorder
 from reference import Reference
 from session import PeerState
@@ -123,13 +123,17 @@ def run_race(
     block_count = len(reference.hashes) - 1
     scripts = list_peer_scripts(block_count)
     link = SlowLink(block_count * HEADER_ENTRY_LENGTH, max_outage, rng, recorder)
-    fork_tip_height = sum(locate_fork(block_count))
+    fork_height, fork_blocks = locate_fork(block_count)
+    if is_hold_race(max_outage):
+        fork_blocks = (block_count - fork_height) * 9 // 10
+    fork_script = f'behavior = "fork", fork_height = {fork_height}, fork_blocks = {fork_blocks}'
+    fork_tip_height = fork_height + fork_blocks
     recorder.write_event("race", fork_tip_height=fork_tip_height, proof_seconds=link.proof_seconds)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
     start_peer = partial(run_testbed_peer, testbed_binary, options.chain_directory)
     with ExitStack() as stack:
         for address in addresses[:-1]:
-            stack.enter_context(start_peer(address, scripts["fork"]))
+            stack.enter_context(start_peer(address, fork_script))
         upstream = stack.enter_context(start_peer((addresses[-1][0], 0), scripts["honest"]))
         asyncio.run(run_proxy(link, addresses[-1], upstream))
 

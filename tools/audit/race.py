@@ -23,14 +23,26 @@ ConnectionHandler = Callable[[asyncio.StreamReader, asyncio.StreamWriter], Await
 
 # The hold waits for a proof that takes this long. Until then the link is slow and has outages.
 PROOF_TIMEOUT_SECONDS = 20
+PROOF_MARGIN_SECONDS = 1
+# The hold survives an outage of this length. The peer serves for the second time between two.
+MAX_HOLD_OUTAGE_SECONDS = 2.5
+MIN_SERVING_SECONDS = 1.0
 PACKET_LENGTH = 1448
 SKELETON_STRIDE = 1024
 SIGNATURE_INTERVAL_SECONDS = 5
 LIAR_SESSIONS = (OtherBranch, FakeTip, Silent, HeaderDrip, BodyAttack)
 
 
+def is_hold_race(max_outage: float) -> bool:
+    """Whether the hold alone must stop a fork that passes the work rule."""
+    return max_outage <= MAX_HOLD_OUTAGE_SECONDS
+
+
 class SlowLink:
-    """The honest peer's link. With a `max_outage` of 0 it has no faults."""
+    """The honest peer's link. With a `max_outage` of 0 it has no faults.
+
+    With one that the hold must survive, the whole proof still fits after each outage.
+    """
 
     def __init__(
         self, proof_length: int, max_outage: float, rng: random.Random, recorder: Recorder
@@ -80,6 +92,15 @@ class SlowLink:
                 connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
             writer.transport.abort()
 
+    def draw_outage(self, remaining_seconds: float) -> float | None:
+        """Return the length of the next outage, or None if `remaining_seconds` allow no more."""
+        outage = self.rng.uniform(0, self.max_outage)
+        if not is_hold_race(self.max_outage):
+            return min(outage, remaining_seconds) if remaining_seconds > 0 else None
+        outage = self.rng.choice((self.max_outage, outage))
+        needed_seconds = outage + self.proof_seconds + PROOF_MARGIN_SECONDS
+        return outage if needed_seconds <= remaining_seconds else None
+
     async def serve(self, handler: ConnectionHandler, address: Address, faults: list[str]) -> None:
         """Accept connections at `address`, and inject `faults` from the first connection on."""
 
@@ -96,13 +117,15 @@ class SlowLink:
         self.recorder.write_event(
             "peer_start", behavior="honest", address="{}:{}".format(*address), is_honest=True
         )
+        min_delay = 0.0
         while self.max_outage:
             await self.connected.wait()
-            await asyncio.sleep(self.rng.uniform(0, 2.5) * self.rng.random())
+            await asyncio.sleep(min_delay + self.rng.uniform(0, 2.5) * self.rng.random())
             start_time = time.monotonic()
-            if start_time > self.deadline:
+            outage = self.draw_outage(self.deadline - start_time)
+            if outage is None:
                 break
-            outage = min(self.rng.uniform(0, self.max_outage), self.deadline - start_time)
+            min_delay = MIN_SERVING_SECONDS if is_hold_race(self.max_outage) else 0.0
             fault = self.fault = self.rng.choice(faults)
             if fault == "refuse":
                 server.close()

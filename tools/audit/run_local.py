@@ -49,12 +49,18 @@ SWEEP_CASES = {
     for name, behavior in BEHAVIORS.items()
     if not behavior.is_honest
 }
-# In `race` the honest peer stays connected, and the hold must stop the fork. In the other cases,
+# In the `hold` cases the node has no signers, and the hold must stop the fork. In the `race` cases,
 # signers must stop it on the native protocol, and the work rule on Bitcoin.
 RACE_PEER_OPTIONS = "--bytes-per-second=20000000 --race-outage="
 RACE_CASES = {
-    f"{protocol}_race": Case(protocol, "", f"{RACE_PEER_OPTIONS}0")
+    f"{protocol}_{name}": Case(protocol, options, f"{RACE_PEER_OPTIONS}{max_outage}")
     for protocol in ("native", "bitcoin")
+    for name, (options, max_outage) in {
+        "hold": ("", 0),
+        "hold_outages": ("", 2.4),
+        "hold_reloads": ("--reload-interval=2", 2.4),
+        "hold_restarts": ("--fault-interval=5", 2.4),
+    }.items()
 } | {
     f"{protocol}_{name}": Case(protocol, f"--anchor={anchor} {options}", f"{RACE_PEER_OPTIONS}10")
     for protocol, anchor in (("native", "signed"), ("bitcoin", "min-work"))

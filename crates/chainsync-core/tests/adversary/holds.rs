@@ -7,7 +7,8 @@ use chainsync_core::{BlockHash, Work};
 
 use crate::chain::{Branch, HEADER_LENGTH};
 use crate::harness::{
-    Harness, Reply, Server, Settings, build_reply, build_short_reply, build_short_skeleton,
+    CONFIRMATION_DEPTH, Harness, Reply, Server, Settings, build_reply, build_short_reply,
+    build_short_skeleton,
 };
 
 /// Returns a server that sends the headers of `branch` at once, and bodies at `body_rate`.
@@ -33,6 +34,73 @@ fn fork_with_more_work_per_header_does_not_throttle_an_honest_proof() {
     let fork = honest.create_fork(0, 900, 100, 1);
     let servers = vec![Server::new(&honest, 3e6), Server::new(&fork, 50e6)];
     Harness::new(Settings::default(), &honest, servers).run_to_height(1, 30.0);
+}
+
+/// The honest proof takes 12 s, and nine tenths of its headers have a hundredth of its work.
+#[test]
+fn rising_difficulty_does_not_end_the_hold() {
+    for is_native in [true, false] {
+        let honest = Branch::new(36_000).create_fork(36_000, 40_000, 1000, 0);
+        let fork = honest.create_fork(0, 39_000, 100, 1);
+        let rate = (40_000 * HEADER_LENGTH) as f64 / 12.0;
+        let servers = vec![Server::new(&honest, rate), Server::new(&fork, 50e6)];
+        let settings = Settings { is_native, ..Settings::default() };
+        Harness::new(settings, &honest, servers).run_to_height(1, 30.0);
+    }
+}
+
+/// Two more liars have sparse branches, while the dense fork takes 18 s to reach the anchor.
+#[test]
+fn dense_fork_below_the_anchor_does_not_halve_an_honest_proof() {
+    let honest = Branch::new(36_000).create_fork(36_000, 40_000, 1000, 0);
+    let fork = honest.create_fork(0, 39_000, 100, 1);
+    let compute_rate = |seconds: f64| (40_000 * HEADER_LENGTH) as f64 / seconds;
+    let mut servers =
+        vec![Server::new(&honest, compute_rate(17.0)), Server::new(&fork, compute_rate(18.0))];
+    for salt in [2, 3] {
+        let branch = honest.create_fork(0, 40_000, 1, salt);
+        let claim = Claim { work: Some(Work::MAX), ..branch.create_claim() };
+        servers.push(Server { claim, ..Server::new(&branch, compute_rate(40.0)) });
+    }
+    let mut settings = Settings::default();
+    settings.config.anchor.min_chain_work = Work::from(3_800_000);
+    Harness::new(settings, &honest, servers).run_to_height(1, 30.0);
+}
+
+/// The liar never stops sending, and never proves its claim. Each new block would wait for it.
+#[test]
+fn liar_that_has_used_up_a_hold_gets_no_other_after_a_reconnect() {
+    let honest = Branch::new(3002);
+    let (prefix, served) = (honest.create_fork(3000, 0, 1, 0), honest.clone());
+    let source = Server::new(&prefix, 500e6).with_script(move |now, request| {
+        vec![(0.0, build_reply(if now < 40.0 { &prefix } else { &served }, request))]
+    });
+    let servers = vec![source, create_reconnecting_liar(&honest, 0.02, 1.0)];
+    let mut harness = Harness::new(Settings::default(), &honest, servers);
+    harness.run_for(20.0);
+    assert_eq!(harness.get_status().commit_limit, 0);
+    harness.run_for(20.0);
+    harness.run_to_height(3000 - CONFIRMATION_DEPTH, 10.0);
+    harness.run_for(5.0);
+    harness.send_message(0, Message::Claim(honest.create_claim()));
+    harness.run_to_height(3002 - CONFIRMATION_DEPTH, 2.0);
+}
+
+/// The first reply starts just after its request has timed out, and delays the second by 6 s.
+#[test]
+fn withdrawn_reply_ahead_of_a_proof_is_no_silence() {
+    cov_mark::check!(earlier_reply_delays_a_proof);
+    let honest = Branch::new(4000);
+    let fork = honest.create_fork(1500, 3900, 1, 1);
+    let rate = (2000 * HEADER_LENGTH) as f64 / 6.0;
+    let (served, mut is_first) = (honest.clone(), true);
+    let server = Server::new(&honest, rate).with_script(move |_, request| {
+        let delay = if std::mem::take(&mut is_first) { 3.05 } else { 0.0 };
+        vec![(delay, build_reply(&served, request))]
+    });
+    let settings = Settings { is_native: false, ..Settings::default() };
+    let servers = vec![server, Server::new(&fork, 50e6)];
+    Harness::new(settings, &honest, servers).run_to_height(1501, 60.0);
 }
 
 #[test]

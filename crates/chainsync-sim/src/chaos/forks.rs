@@ -97,6 +97,7 @@ pub(super) fn draw_seed(
     race.plan_late_start(rng, peers.len(), &settings);
     let (tree, nodes) = (race.parameters.tree.clone(), vec![(settings, attachment)]);
     let setup = Setup { tree, peers, nodes, step: draw_step(rng), checks_every_step: true };
+    race.plan_slow_clock(rng.clone(), setup.peers.len());
     Ok((race.parameters, setup))
 }
 
@@ -310,6 +311,23 @@ impl Race {
         }
         // These would bring a liar back before the honest peer.
         self.parameters.excluded_kinds.push(FaultKind::KillPeer);
+    }
+
+    /// Sets the node's clock back by any time, from the start until some time in the chaos phase or
+    /// its end. A part of the honest chain is then ahead of the clock.
+    fn plan_slow_clock(&mut self, mut rng: SmallRng, node_host: HostId) {
+        if rng.random_bool(0.8) {
+            return;
+        }
+        let chain = &self.parameters.tree.rules().chain;
+        let block_count = self.parameters.tree.plan().chain.blocks as f64;
+        let lag =
+            chain.block_interval().mul_f64(draw_logarithmic(&mut rng, 1.0..=2.0 * block_count));
+        let ends = [self.parameters.chaos_duration, self.parameters.draw_time(&mut rng)];
+        for (at, seconds) in [(Duration::ZERO, lag.as_secs()), (draw_item(&mut rng, &ends), 0)] {
+            let fault = Fault::Node(NodeFault::SetClockOffset(-(seconds as i64)));
+            self.parameters.plan_fault(at, FaultKind::StepClock, node_host, fault);
+        }
     }
 
     /// Makes liars claim the honest tip, whatever they serve.

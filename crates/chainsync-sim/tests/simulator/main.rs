@@ -15,5 +15,6 @@ mod resources;
 mod rotation;
 mod scenarios;
 mod search;
+mod slow_clock;
 mod stalls;
 mod states;

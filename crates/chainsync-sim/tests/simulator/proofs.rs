@@ -169,6 +169,30 @@ fn locator_has_genesis_while_its_record_is_corrupt() {
     }
 }
 
+/// The honest peer needs 15 s. A second liar, `factor` times as fast, sends most of the honest
+/// headers and then switches to the fork.
+#[test]
+fn liar_that_leaves_the_honest_branch_does_not_end_the_hold() {
+    for (fork_height, factor, milliseconds) in [(1, 3, 4300), (5000, 2, 6200), (10_000, 4, 2400)] {
+        let (rate, blocks) = ((20_000 - fork_height) * 250 / 15, (20_000 - fork_height) * 95 / 100);
+        let honest = format!("behavior = 'honest', bandwidth = '{rate}B/s'");
+        let fork =
+            format!("behavior = 'fork', fork_height = {fork_height}, fork_blocks = {blocks}");
+        let switching = format!(
+            "{fork}, honest_until = '{milliseconds}ms', bandwidth = '{}B/s'",
+            factor * rate
+        );
+        let (chain, groups) =
+            (describe_chain("native", 20_000, "200B"), [&*honest, &fork, &switching]);
+        let mut fixture = Fixture::with_setup(&chain, "anchor_height = 100", &groups, |setup| {
+            for (peer, milliseconds) in setup.peers.iter_mut().zip([60, 5, 5]) {
+                peer.1.round_trip = Duration::from_millis(milliseconds);
+            }
+        });
+        fixture.run_to_height(fork_height + 1);
+    }
+}
+
 /// In these seeds, earlier designs voided the honest proof or stopped waiting for it.
 #[test]
 fn races_that_once_committed_a_fork_keep_the_hold() {

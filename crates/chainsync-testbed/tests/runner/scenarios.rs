@@ -71,6 +71,7 @@ define_scenario_tests! {
     small_budget_cgroup,
     starvation,
     store_corruption,
+    switching_liar,
     throttled_link,
     wipe,
 }

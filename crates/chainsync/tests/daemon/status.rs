@@ -91,6 +91,28 @@ fn stalled_node_fails_the_command_and_shows_its_key_and_full_node() {
     assert_contains(&output, &[&format!("{}  down", &key[..8]), "2 stalled, 0 unreachable"]);
 }
 
+/// Up to the node's clock the fork is heavier, and it passes the work rule.
+#[test]
+fn slow_clock_does_not_let_a_lighter_fork_be_committed() {
+    let trunk = Branch::mine(50);
+    let (fork, mut honest) = (trunk.clone().extend(20, 1), trunk.clone());
+    let timestamp = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 3 * 86_400;
+    for _ in 0..200 {
+        let root = chainsync_native::compute_body_root(&[]);
+        honest.blocks.push((honest.miner.mine_header(timestamp, 0, root), Vec::new()));
+    }
+    let archives = [&fork, &honest].map(Archive::start);
+    let installation = Installation::new(&trunk, &archives.each_ref());
+    let daemon = Daemon::start(&installation);
+
+    let status = daemon.wait_for_status("the clock is blamed", |status| {
+        assert!(status.commit_limit <= 50, "{status:?}");
+        assert_ne!(status.state, chainsync::SyncState::Synced);
+        status.stall_code.as_deref() == Some("clock_behind") && status.committed_height == 50
+    });
+    assert_eq!(status.header_height, 70);
+}
+
 #[test]
 fn headers_from_the_future_blame_the_clock_unless_another_peer_ends_at_the_tip() {
     let trunk = Branch::mine(50);

@@ -1,0 +1,42 @@
+//! The node's clock is 420 s slow on a chain of 1 s blocks, with honest peers connected.
+
+use chainsync_core::SyncState;
+use chainsync_sim::NodeFault;
+
+use crate::fixture::Fixture;
+
+const CHAIN: &str = "blocks = 3000, target_interval = '1s', block_interval = '1s', \
+    growth_duration = '70s', body_size = { distribution = 'fixed', mean = '300B' }";
+const HONEST: &str = "count = 5, behavior = 'honest'";
+const NODE: &str = "anchor_height = 1000";
+
+/// Runs for 40 s with the slow clock, and then to the tip with a correct one. Returns the height
+/// that was committed before. The simulator fails on a forged commit.
+fn run_with_slow_clock(groups: &[&str]) -> u64 {
+    let mut fixture =
+        Fixture::with_setup(CHAIN, NODE, groups, |setup| setup.nodes[0].0.clock_offset = -420);
+    for _ in 0..400 {
+        fixture.run_for(0.1);
+        assert_ne!(fixture.status().state, SyncState::Synced, "{:?}", fixture.status());
+    }
+    assert_eq!(fixture.get_stall_code(), Some("clock_behind"));
+    let committed_height = fixture.status().committed.height;
+    fixture.apply_node_fault(NodeFault::SetClockOffset(0));
+    fixture.run_to_tip();
+    committed_height
+}
+
+/// The fork has a third of the honest work above their common block. Up to the clock it is no
+/// lighter, and it arrives first.
+#[test]
+fn headers_ahead_of_the_clock_count_against_a_lighter_fork() {
+    let liar = "behavior = 'fork', fork_height = 2450, fork_blocks = 190, bandwidth = '100MB/s'";
+    let honest = format!("{HONEST}, total_bandwidth = '1MB/s'");
+    assert_eq!(run_with_slow_clock(&[&honest, liar]), 2450);
+}
+
+#[test]
+fn blocks_are_committed_as_the_clock_reaches_their_confirmations() {
+    let height = run_with_slow_clock(&[HONEST]);
+    assert!((2500..2540).contains(&height), "{height}");
+}
