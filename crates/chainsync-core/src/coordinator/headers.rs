@@ -31,7 +31,10 @@ impl<S: Storage> Coordinator<S> {
                 Outcome::Reorg(height) => self.handle_reorg(height),
                 Outcome::RepairEnded => self.commit.wake_executor(),
                 Outcome::Repaired => self.counters.repairs += 1,
-                Outcome::ProofLost => self.limit.restart_hold(self.clock.now()),
+                Outcome::ProofLost => {
+                    self.limit.restart_hold(self.clock.now());
+                    self.connector.restart_round(self.clock.now());
+                }
             }
         }
         result

@@ -9,6 +9,8 @@ use super::Context;
 use super::challengers::Challengers;
 use super::session::Session;
 use crate::meter::Seconds;
+use crate::peers::Peer;
+use crate::timeouts::PROOF_DURATION;
 use crate::tree::HeaderNode;
 use crate::{LogId, PeerId, Storage};
 
@@ -23,6 +25,8 @@ const SHARED_RATE_FRACTION: f64 = 0.005;
 const TURN_DURATION: Seconds = 3.0;
 /// Fewer low-work branches than this take too little of the link to matter.
 const MIN_BRANCH_COUNT: usize = 3;
+/// A peer may be this many times as fast as its estimate.
+const RATE_ERROR_FACTOR: f64 = 2.0;
 
 /// How a peer on a low-work branch is limited.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -40,6 +44,17 @@ pub(super) enum Throttle {
 pub(super) struct LowWorkPeers {
     ids: BTreeSet<PeerId>,
     throttle: Throttle,
+}
+
+/// Whether the peer at `pin` may be proving a sparse chain that is heavier, which a dense fork must
+/// not slow down. Its claim tells how many headers that takes. Before a chain is anchored, its first
+/// two turns count regardless: the hold has that much slack, and a dense honest chain may need it.
+fn is_exempt(challengers: &Challengers, peer: &Peer, pin: HeaderNode, is_anchored: bool) -> bool {
+    let header_count = peer.claim.height.saturating_sub(pin.id.height);
+    let length = header_count as f64 * peer.capabilities.header_stride as f64;
+    challengers.is_protected(peer.address)
+        && length <= RATE_ERROR_FACTOR * peer.link.get_rate() * PROOF_DURATION
+        && (is_anchored || challengers.get_used_time(peer.address) > Some(2.0 * TURN_DURATION))
 }
 
 impl LowWorkPeers {
@@ -69,11 +84,12 @@ impl LowWorkPeers {
                 && !peer.is_source
         };
         let low_work = pins.filter(|(session, pin)| {
-            is_unneeded(session.id, *pin) ||
-            tree.compute_density(*pin).is_some_and(|it| DENSITY_RATIO * it < reference_density)
-                && !(is_anchored && tree.is_ancestor(*pin, leader))
-                // A dense fork must not slow down the proof of a sparse chain that is heavier.
-                && !challengers.is_protected(context.peers[&session.id].address)
+            let is_sparse =
+                tree.compute_density(*pin).is_some_and(|it| DENSITY_RATIO * it < reference_density);
+            is_unneeded(session.id, *pin)
+                || (is_sparse
+                    && !(is_anchored && tree.is_ancestor(*pin, leader))
+                    && !is_exempt(challengers, &context.peers[&session.id], *pin, is_anchored))
         });
         let (mut ids, logs): (BTreeSet<_>, BTreeSet<_>) =
             low_work.map(|(session, pin)| (session.id, pin.log)).unzip();

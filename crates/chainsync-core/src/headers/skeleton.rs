@@ -163,8 +163,6 @@ struct Coverage {
 struct Scheduler<'a> {
     pass: &'a Pass<'a>,
     coverage: BTreeMap<BlockHash, Coverage>,
-    /// A peer slower than this gets no whole segments.
-    min_lookahead_rate: f64,
 }
 
 /// Sends the requests of one pass, to the fastest peers first.
@@ -173,7 +171,7 @@ pub(super) fn request_headers<S: Storage>(
     sessions: &mut BTreeMap<PeerId, Session>,
     pass: &Pass<'_>,
 ) -> Result<()> {
-    let mut scheduler = Scheduler { pass, coverage: BTreeMap::new(), min_lookahead_rate: 0.0 };
+    let mut scheduler = Scheduler { pass, coverage: BTreeMap::new() };
     let mut order = Vec::new();
     for session in sessions.values_mut().filter(|it| it.has_skeleton() && !it.is_resolved) {
         let peer = &context.peers[&session.id];
@@ -185,10 +183,6 @@ pub(super) fn request_headers<S: Storage>(
         }
     }
     order.sort_by(|left, right| right.0.total_cmp(&left.0));
-    if let Some((rate, fastest)) = order.first() {
-        let segment_length = STRIDE as f64 * fastest.stride as f64;
-        scheduler.min_lookahead_rate = (rate / 3.0).min(segment_length / REQUEST_DURATION);
-    }
     order.into_iter().try_for_each(|(_, session)| scheduler.request_from(context, session))
 }
 
@@ -308,7 +302,6 @@ impl Scheduler<'_> {
         let peer = &context.peers[&session.id];
         let link = &peer.link;
         let has_credit = link.received_bytes > 0
-            && link.get_rate() >= self.min_lookahead_rate
             && link.get_backlog() < link.get_credit()
             && link.get_request_count() < MAX_PIPELINED_REQUESTS / 2;
         // A whole segment would delay the rest of the one that this peer is linking in parts.

@@ -64,7 +64,7 @@ pub(crate) struct Connector {
     outbound: BTreeMap<PeerId, (SocketAddr, Seconds)>,
     closed: VecDeque<(PeerId, Remote)>,
     last_id: u64,
-    started_at: Seconds,
+    round_started_at: Seconds,
     poll_at: Seconds,
     /// Whether `names` has changed since it was copied to the book.
     has_new_names: bool,
@@ -86,7 +86,7 @@ impl Connector {
             outbound: BTreeMap::new(),
             closed: VecDeque::new(),
             last_id: 0,
-            started_at: now,
+            round_started_at: now,
             poll_at: now,
             has_new_names: false,
             rng: SmallRng::seed_from_u64(config.seed),
@@ -228,12 +228,18 @@ impl Connector {
         }
     }
 
-    /// Whether a handshake may still complete that began at the start, or with the oldest
+    /// Starts another first round, for the peers whose chain mattered little until now.
+    pub(crate) fn restart_round(&mut self, now: Seconds) {
+        self.round_started_at = now;
+        self.slots.start_trial(now);
+    }
+
+    /// Whether a handshake may still complete that began with the round, or with the oldest
     /// outbound connection. The latter follows an outage of this node's own network.
     fn is_first_round(&self, now: Seconds, peers: &PeerTable) -> bool {
         let outbound = peers.values().filter(|peer| !peer.is_inbound);
         let connected_at = outbound.map(|peer| peer.connected_at).reduce(f64::min);
-        now < connected_at.unwrap_or(self.started_at) + HANDSHAKE_DURATION
+        now < connected_at.unwrap_or(0.0).max(self.round_started_at) + HANDSHAKE_DURATION
     }
 
     /// Whether a listed name or an address has yet to give its result in the first round of dials.

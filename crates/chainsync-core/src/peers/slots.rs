@@ -182,13 +182,18 @@ impl OutboundSlots {
         self.listed_count = count;
     }
 
+    /// Doubles the slots for [`TRIAL_DURATION`].
+    pub(super) fn start_trial(&mut self, now: Seconds) {
+        self.trial_ends_at = now + TRIAL_DURATION;
+    }
+
     /// Returns the number of connections and dials that the node may have now.
     pub(super) fn update_slot_count(&mut self, now: Seconds, demand: Demand) -> usize {
         let is_trial_due =
             matches!(demand, Demand::Behind { is_peer_limited: true, is_fed_by_relays: false, .. })
                 && now - self.trial_ends_at > TRIAL_INTERVAL;
         if demand.is_starved() || is_trial_due {
-            self.trial_ends_at = now + TRIAL_DURATION;
+            self.start_trial(now);
         }
         if demand.is_starved() && demand.get_wait() > SEARCH_WAIT {
             self.search_ends_at = now + TRIAL_DURATION;

@@ -1,5 +1,7 @@
 //! Faults and costs of fetching the headers.
 
+use std::time::Duration;
+
 use chainsync_core::SyncState;
 use chainsync_sim::NodeFault;
 use chainsync_sim::chaos::run_seed;
@@ -50,4 +52,31 @@ fn rejected_branch_does_not_leave_the_node_synced() {
     }
     assert_eq!(fixture.status().invalid_blocks.len(), 1);
     fixture.run_to_tip();
+}
+
+/// The liars are the fastest peers, and share the link with 34 honest ones.
+#[test]
+fn fast_liars_do_not_leave_the_honest_headers_to_one_peer() {
+    let honest = "count = 34, behavior = 'honest', total_bandwidth = '200Mbit/s', \
+                  bandwidth_skew = 1.0";
+    let forks =
+        [(200_000, "work_rate = 0.25, strategy = 'steady'"), (100_000, "fork_blocks = 95000")];
+    for (block_count, fork) in forks {
+        let liars = format!(
+            "count = 16, bandwidth = '500Mbit/s', behavior = 'fork', fork_height = 1000, \
+             inflate_claim = true, {fork}"
+        );
+        let chain = describe_chain("native", block_count, "2kB");
+        let mut fixture =
+            Fixture::with_setup(&chain, "downlink = '100Mbit/s'", &[honest, &liars], |setup| {
+                setup.checks_every_step = false;
+                for (host, (_, attachment)) in (0..).zip(&mut setup.peers) {
+                    let milliseconds = if host < 34 { 150 - 3 * host } else { host - 29 };
+                    attachment.round_trip = Duration::from_millis(milliseconds);
+                }
+            });
+        let seconds = fixture.run_to_height(1);
+        assert!(seconds < 10.0, "{seconds} s with {fork}");
+        fixture.run_to_height(1001);
+    }
 }
