@@ -35,6 +35,8 @@ impl Trimmer {
         self.update_lengths(pass);
         let (now, mut cancels, mut reconnects) = (pass.now(), Vec::new(), Vec::new());
         let mut cancelled_rate = 0.0;
+        // Bodies beyond the staging quota would be discarded.
+        let quota_time = pass.window().quota() as f64 / 4.0 / pass.congestion.get_rate();
         for (id, peer, _) in pass.iter_peers() {
             let link = &peer.link;
             if link.get_state(now) != TransferState::Active
@@ -43,8 +45,9 @@ impl Trimmer {
             {
                 continue;
             }
+            let max_time = quota_time.min(MAX_QUEUE_TIME).max(2.0 * compute_drain_time(link));
             let replies = link.iter_replies(now).filter(|reply| reply.arrival.is_finite());
-            let mut deep = replies.skip_while(|it| it.arrival < MAX_QUEUE_TIME).skip(2).peekable();
+            let mut deep = replies.skip_while(|it| it.arrival < max_time).skip(2).peekable();
             // Without a cancel message, only a new connection empties the queue.
             let is_stuck = !peer.capabilities.answers_every_request
                 && !peer.is_inbound

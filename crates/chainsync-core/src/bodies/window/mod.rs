@@ -106,9 +106,17 @@ impl Window {
     pub(super) fn estimate_length(&self, slot: &Slot) -> f64 {
         let max_part_length =
             slot.part().map(|part| part.pieces.len() * part.assembly.layout().piece_length());
-        slot.length
-            .or(max_part_length)
-            .map_or(slot.get_size() as f64 * self.get_scale(), |length| length as f64)
+        let estimate = || self.find_local_length(slot).unwrap_or_else(|| self.get_scale());
+        let length = slot.length.or(max_part_length);
+        length.map_or_else(|| slot.get_size() as f64 * estimate(), |length| length as f64)
+    }
+
+    /// Returns the length of the bodies next to `slot`, if it is left over from before the lengths
+    /// rose. By the mean, a peer would get only a few such slots for each round trip.
+    fn find_local_length(&self, slot: &Slot) -> Option<f64> {
+        let length =
+            slot.length.is_none().then(|| self.written.find_short_length(slot.run.first_height));
+        length.flatten().filter(|length| 4.0 * length < self.get_scale())
     }
 
     /// Bytes from the lowest unrequested run to `slot`; negative for one that was queued again.
@@ -279,10 +287,12 @@ impl Window {
     /// was estimated and exceeds the quota, queues it again and returns `false`.
     pub(super) fn complete(&mut self, run: Run, length: usize) -> bool {
         let Some(slot) = self.remove(run.first_height.into()) else { return false };
-        self.sample_count = (self.sample_count + 1.0).min(MEAN_SAMPLE_COUNT);
-        self.mean_length += (length.max(1) as f64 - self.mean_length) / self.sample_count;
-        self.mean_block_count +=
-            (run.block_count() as f64 - self.mean_block_count) / self.sample_count;
+        if self.find_local_length(&slot).is_none() {
+            self.sample_count = (self.sample_count + 1.0).min(MEAN_SAMPLE_COUNT);
+            self.mean_length += (length.max(1) as f64 - self.mean_length) / self.sample_count;
+            self.mean_block_count +=
+                (run.block_count() as f64 - self.mean_block_count) / self.sample_count;
+        }
         let (bytes, consumed_height) = (compute_disk_bytes(length), self.queue.consumed_height);
         if slot.length.is_none()
             && run.first_height > consumed_height + 1

@@ -94,3 +94,14 @@ fn repair_becomes_the_head_when_the_executor_falls_below_it() {
         (vec![5], 0)
     );
 }
+
+#[test]
+fn short_bodies_left_below_long_ones_keep_their_own_length_and_leave_the_mean() {
+    let mut window = create_window(100, None, u64::MAX);
+    (2..=30).for_each(|height| assert!(write_run(&mut window, height, 200)));
+    (40..=99).for_each(|height| assert!(write_run(&mut window, height, 1_000_000)));
+    let lengths = [1, 100].map(|height| window.estimate_length(&window.slots()[&height.into()]));
+    assert!(lengths[0] == 4096.0 && lengths[1] > 800e3, "{lengths:?}");
+    write_run(&mut window, 1, 200);
+    assert_eq!(window.mean_length(), lengths[1]);
+}
