@@ -39,6 +39,20 @@ class Deployment:
     peers: list[Peer]
     node_hosts: list[str]
     sites: dict[str, list[str]]
+    pruned_hosts: list[str]
+    signer_hosts: list[str]
+
+    def create_environment(self, host: str | None) -> dict[str, str]:
+        """Returns the variables by which the node of host differs from node.toml."""
+        environment = {}
+        if host is not None and host not in self.pruned_hosts:
+            environment["CHAINSYNC_RETAIN_BLOCKS"] = ""
+        if host in self.signer_hosts:
+            key_file = (self.directory / f"signer-{host}.key").resolve()
+            sources = [f"{it.host}:{it.port}" for it in self.peers if it.is_honest]
+            environment["CHAINSYNC_SIGNING_KEY_FILE"] = str(key_file)
+            environment["CHAINSYNC_SOURCES"] = ",".join(sources)
+        return environment
 
 
 def read_deployment(directory: Path) -> Deployment:
@@ -57,6 +71,7 @@ def create_deployment(
     hostile_hosts: Sequence[str],
     node_hosts: Sequence[str],
     sites: dict[str, list[str]] | None = None,
+    signer_hosts: Sequence[str] = (),
 ) -> Deployment:
     """Exports scenario, places its peers round-robin, and writes the config of all nodes."""
     export = ["export", str(scenario), "--seed", str(seed), "--output", str(directory)]
@@ -69,7 +84,8 @@ def create_deployment(
             Peer(**peer, host=hosts[index % len(hosts)], port=FIRST_PEER_PORT + index)
         )
     fields.update(peers=[asdict(peer) for peer in peers], node_hosts=list(node_hosts))
-    fields["sites"] = sites or {}
+    fields.update(sites=sites or {}, signer_hosts=list(signer_hosts))
+    fields["pruned_hosts"] = select_evenly(node_hosts, fields.pop("pruned_count"))
     (directory / "deployment.json").write_text(json.dumps(fields))
 
     addresses = [f"{peer.host}:{peer.port}" for peer in peers]
@@ -81,8 +97,30 @@ def create_deployment(
     )
     for name, site_hosts in fields["sites"].items():
         prefix += f"sites.{json.dumps(name)} = {json.dumps(site_hosts)}\n"
-    config.write_text(prefix + config.read_text())
+    text = prefix + config.read_text()
+    # An archive loads the chain before any signer runs.
+    (directory / "archive.toml").write_text(text)
+    if signer_hosts:
+        keys = [
+            create_signing_key(binary_directory, directory / f"signer-{host}.key")
+            for host in signer_hosts
+        ]
+        text = text.replace("[anchor]\n", f"[anchor]\nsigners = {json.dumps(keys)}\n")
+    config.write_text(text)
     return read_deployment(directory)
+
+
+def select_evenly(hosts: Sequence[str], count: int | None) -> list[str]:
+    """Returns count of hosts at equal distances, or all if count is None."""
+    count = len(hosts) if count is None else min(count, len(hosts))
+    return [hosts[index * len(hosts) // count] for index in range(count)]
+
+
+def create_signing_key(binary_directory: Path, path: Path) -> str:
+    """Replaces the file at path by a new signing key, and returns its public key."""
+    path.unlink(missing_ok=True)
+    command = [binary_directory / "chainsync", "anchor", "keygen", "--output", path]
+    return subprocess.check_output(list(map(str, command)), text=True).strip()
 
 
 @contextmanager

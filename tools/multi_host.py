@@ -29,12 +29,16 @@ from deployment import (
 from node_trace import (
     TraceChecker,
     compute_percentiles,
+    compute_phases,
     count_cross_site_copies,
     read_trace,
     record_node,
 )
 
 DEFAULT_BINARY_DIRECTORY = Path(__file__).resolve().parent.parent / "target" / "release"
+# `measure-mesh` receives one stream on each of these ports, and serves slower hosts this long.
+MESH_PORT_RANGE = (9340, 9348)
+MESH_GRACE_SECONDS = 5
 
 
 def prepare_directory(arguments: argparse.Namespace) -> int:
@@ -48,6 +52,7 @@ def prepare_directory(arguments: argparse.Namespace) -> int:
         arguments.hostile_hosts or arguments.honest_hosts,
         arguments.node_hosts,
         {name: hosts for name, *hosts in arguments.site},
+        arguments.signer_hosts,
     )
     return 0
 
@@ -103,7 +108,7 @@ def run_archive(arguments: argparse.Namespace) -> int:
     if [peer.is_honest for peer in peers] != [True]:
         sys.exit(f"--host is {arguments.host!r}, which must have one honest peer only")
     command = [str(arguments.binary_directory / "chainsync"), "run"]
-    command += ["--config", str(deployment.directory / "node.toml")]
+    command += ["--config", str(deployment.directory / "archive.toml")]
     os.environ["CHAINSYNC_DATA_DIRECTORY"] = str(arguments.data_directory.resolve())
     os.environ["CHAINSYNC_RETAIN_BLOCKS"] = ""
     os.environ["CHAINSYNC_PEERS"] = f"127.0.0.1:{peers[0].port}"
@@ -134,19 +139,45 @@ def measure_tcp(arguments: argparse.Namespace) -> int:
             command += ["--bitrate", str(bits_per_second)]
         if peer.is_counted_in_limit:
             commands.append(command)
+    print_goodput(commands, arguments.streams, "start `serve` with --iperf")
+    return 0
+
+
+def print_goodput(
+    commands: list[list[str]], streams_per_client: int, advice: str
+) -> None:
+    """Runs the iperf3 clients of commands at once, and prints their totals."""
     with run_processes(commands, subprocess.PIPE) as clients:
         results = [json.loads(client.communicate()[0]) for client in clients]
     if errors := {result["error"] for result in results if "error" in result}:
-        sys.exit(f"iperf3 failed: {'; '.join(errors)}; start `serve` with --iperf")
+        sys.exit(f"iperf3 failed: {'; '.join(errors)}; {advice}")
     rate = (
         sum(result["end"]["sum_received"]["bits_per_second"] for result in results) / 8
     )
     retransmit_count = sum(
         result["end"]["sum_sent"]["retransmits"] for result in results
     )
-    stream_count = len(results) * arguments.streams
+    stream_count = len(results) * streams_per_client
     figures = {"stream_count": stream_count, "retransmit_count": retransmit_count}
     print(json.dumps({"bytes_per_second": rate, **figures}))
+
+
+def measure_mesh(arguments: argparse.Namespace) -> int:
+    """Prints the TCP goodput into --host while every node host sends and receives at once."""
+    deployment = read_deployment(arguments.directory)
+    site = next((it for it in deployment.sites.values() if arguments.host in it), None)
+    hosts = [host for host in deployment.node_hosts if site is None or host in site]
+    index, ports = hosts.index(arguments.host), range(*MESH_PORT_RANGE)
+    server = ["iperf3", "--server", "--logfile", os.devnull, "--port"]
+    client = ["iperf3", "--reverse", "--json", "--time", str(arguments.seconds)]
+    clients = [
+        [*client, "--client", hosts[(index + offset) % len(hosts)], "--port", str(port)]
+        for offset, port in zip(range(1, max(len(hosts), 2)), ports, strict=False)
+    ]
+    with run_processes([[*server, str(port)] for port in ports]):
+        time.sleep(max(arguments.start_at - time.time(), 0))
+        print_goodput(clients, 1, "run this step on every node host before --start-at")
+        time.sleep(MESH_GRACE_SECONDS)
     return 0
 
 
@@ -156,6 +187,8 @@ def run_node(arguments: argparse.Namespace) -> int:
     command = [str(arguments.binary_directory / "chainsync"), "run"]
     command += ["--config", str(deployment.directory / "node.toml")]
     os.environ["CHAINSYNC_DATA_DIRECTORY"] = str(arguments.data_directory.resolve())
+    for name, value in deployment.create_environment(arguments.host).items():
+        os.environ.setdefault(name, value)
     time.sleep(max(arguments.start_at - time.time(), 0))
     with run_processes([command]) as (node,), arguments.trace.open("a") as trace:
         is_finished = record_node(node, deployment, trace)
@@ -181,6 +214,7 @@ def print_report(arguments: argparse.Namespace) -> int:
         "finished_count": len(times),
         "target_body_bytes": deployment.target_body_bytes,
         "finish_seconds": compute_percentiles(times, len(nodes)),
+        "phases": compute_phases(nodes, deployment),
         "max_commit_gap_seconds": max(node.max_commit_gap_seconds for node in nodes),
         "cross_site_copies": count_cross_site_copies(traffic, deployment),
         "violations": violations,
@@ -217,6 +251,9 @@ def build_parser() -> argparse.ArgumentParser:
     prepare.add_argument(
         "--site", nargs="+", action="append", default=[], metavar=("NAME", "HOST")
     )
+    prepare.add_argument(
+        "--signer-hosts", nargs="+", default=[], help="some of --node-hosts"
+    )
     archive = add_step("archive", run_archive)
     archive.add_argument("--host", required=True, help="one of --honest-hosts")
     archive.add_argument("--data-directory", type=Path, required=True)
@@ -235,7 +272,14 @@ def build_parser() -> argparse.ArgumentParser:
         step.add_argument(
             "--unpaced", action="store_true", help="the network limits each peer"
         )
+    mesh = add_step("measure-mesh", measure_mesh)
+    mesh.add_argument("--host", required=True, help="one of --node-hosts")
+    mesh.add_argument("--seconds", type=int, default=15)
+    mesh.add_argument("--start-at", type=float, required=True, metavar="UNIX_SECONDS")
     record = add_step("record", run_node)
+    record.add_argument(
+        "--host", help="one of --node-hosts; selects its key and retention"
+    )
     record.add_argument("--data-directory", type=Path, required=True)
     record.add_argument("--trace", type=Path, required=True)
     record.add_argument("--start-at", type=float, default=0, metavar="UNIX_SECONDS")

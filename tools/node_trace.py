@@ -2,8 +2,10 @@
 
 import csv
 import json
+import lzma
 import math
 import os
+import statistics
 import subprocess
 import time
 import urllib.request
@@ -21,6 +23,8 @@ IDLE_INTERVAL_SECONDS = 1.0
 PEER_INTERVAL_SECONDS = 10.0
 MAX_COMMIT_GAP_SECONDS = 30.0
 RSS_ALLOWANCE_BYTES = 64 << 20
+# The parts of the chain's bytes at which the start-up ends and the tail begins.
+MILESTONE_FRACTIONS = (0.1, 0.9)
 
 Record = dict[str, Any]
 
@@ -121,6 +125,7 @@ class NodeSummary:
     name: str
     finish_seconds: float | None = None
     first_commit_seconds: float | None = None
+    milestone_seconds: list[float] = field(default_factory=list)
     max_commit_gap_seconds: float = 0.0
     peak_rss_bytes: int = 0
     cpu_seconds: float = 0.0
@@ -132,11 +137,39 @@ class NodeSummary:
     violations: list[str] = field(default_factory=list)
 
 
+def compute_phases(
+    nodes: list[NodeSummary], deployment: Deployment
+) -> dict[str, float]:
+    """Returns the median start-up, steady rate and tail of the nodes that never restarted.
+
+    Each is relative to the time at the downlink's rate, as in the simulator's report.
+    """
+    rate, (first, last) = deployment.downlink_bytes_per_second, MILESTONE_FRACTIONS
+    times = [
+        (*node.milestone_seconds, node.finish_seconds)
+        for node in nodes
+        if node.finish_seconds is not None and not node.restart_count
+    ]
+    times = [(start, end, finish) for start, end, finish in times if start < end]
+    if not rate or not times:
+        return {}
+    bound = deployment.target_body_bytes / rate
+    start_seconds = statistics.median(start for start, _, _ in times)
+    steady_seconds = statistics.median(end - start for start, end, _ in times)
+    tail_seconds = statistics.median(finish - end for _, end, finish in times)
+    return {
+        "startup_seconds": start_seconds - first * bound,
+        "steady_rate": (last - first) * bound / steady_seconds,
+        "tail_seconds": tail_seconds - (1 - last) * bound,
+    }
+
+
 class TraceChecker:
     """Compares traces with the honest chain of a deployment."""
 
     def __init__(self, deployment: Deployment) -> None:
         self.target_height = deployment.target_height
+        self.target_body_bytes = deployment.target_body_bytes
         with (deployment.directory / "blocks.csv").open() as file:
             self.blocks = list(csv.DictReader(file))
         hostile_peers = [peer for peer in deployment.peers if not peer.is_honest]
@@ -222,6 +255,13 @@ class TraceChecker:
         """Adds one sample, taken elapsed seconds after the first start, to summary."""
         summary.peak_rss_bytes = max(summary.peak_rss_bytes, status["peak_rss_bytes"])
         summary.cpu_seconds = status.get("cpu_seconds", 0.0)
+        block = self.get_block(status["committed_height"])
+        for fraction in MILESTONE_FRACTIONS[len(summary.milestone_seconds) :]:
+            if (
+                int(block.get("total_body_bytes", 0))
+                >= fraction * self.target_body_bytes
+            ):
+                summary.milestone_seconds.append(elapsed)
         if stored_bytes := status["counters"]["stored_bytes"]:
             summary.redundant_ratio = (
                 status["counters"]["body_bytes"] / stored_bytes - 1
@@ -234,5 +274,6 @@ class TraceChecker:
 
 
 def read_trace(path: Path) -> list[Record]:
-    """Returns the records in path."""
-    return [json.loads(line) for line in path.read_text().splitlines()]
+    """Returns the records in path, which may be compressed and named *.xz."""
+    with (lzma.open if path.suffix == ".xz" else open)(path, "rt") as file:
+        return [json.loads(line) for line in file]

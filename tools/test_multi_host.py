@@ -45,6 +45,7 @@ class MultiHostTest(unittest.TestCase):
             )
 
         hosts = ["--honest-hosts", "127.0.0.1", "--node-hosts", "127.0.0.1"]
+        hosts += ["--signer-hosts", "127.0.0.1"]
         subprocess.run(
             build_command("prepare", "--scenario", scenario, *hosts), check=True
         )
@@ -52,6 +53,8 @@ class MultiHostTest(unittest.TestCase):
         with run_processes([serve], subprocess.PIPE) as (server,):
             assert server.stdout and server.stdout.readline() == "ready\n"
             options = [
+                "--host",
+                "127.0.0.1",
                 "--data-directory",
                 str(directory / "data"),
                 "--trace",
@@ -82,6 +85,7 @@ class MultiHostTest(unittest.TestCase):
         summary = self.checker.summarize_trace("node", self.recorded_trace, [])
         self.assertEqual((summary.violations, summary.hostile_peers_banned), ([], 1))
         self.assertIsNotNone(summary.finish_seconds)
+        self.assertEqual(len(summary.milestone_seconds), 2)
 
     def test_each_faulty_record_breaks_its_rule(self) -> None:
         end_time = self.recorded_trace[-1]["time"]

@@ -13,6 +13,8 @@ use crate::behavior::Behavior;
 use crate::chain::{Backend, BlockTree, Cache, ChainSelector};
 use crate::scenario::{Host, Plan, Scenario};
 
+const FLEET_KEY_FILE: &str = "fleet.key";
+
 /// Write a scenario's chain, node config and peers to files, for a run on several hosts
 #[derive(Debug, clap::Args)]
 pub struct ExportArguments {
@@ -27,8 +29,8 @@ pub struct ExportArguments {
 }
 
 impl ExportArguments {
-    /// Writes `plan.toml`, `chain.toml`, `node.toml` (without addresses), `scenario.json` (the
-    /// drawn peers and the target) and `blocks.csv` (the honest chain).
+    /// Writes `plan.toml`, `chain.toml`, `node.toml` (without addresses), `fleet.key`,
+    /// `scenario.json` (the drawn peers and the target) and `blocks.csv` (the honest chain).
     pub fn run(&self) -> Result<()> {
         let mut scenario = Scenario::read_file(&self.scenario)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
@@ -43,6 +45,7 @@ impl ExportArguments {
             ChainSelector::SpecFile(text) => write_output(SPEC_FILE, text).map(|()| SPEC_FILE)?,
         };
         write_output(PLAN_FILE, &toml::to_string(tree.plan())?)?;
+        crate::write_fleet_key(&self.output.join(FLEET_KEY_FILE))?;
         write_output("node.toml", &format_config(&plan.scenario, &tree, chain)?)?;
         write_output("scenario.json", &format!("{:#}\n", describe_plan(&plan, &tree)?))?;
         write_output("blocks.csv", &format_blocks(&tree)?)
@@ -59,6 +62,7 @@ fn format_config(scenario: &Scenario, tree: &BlockTree, chain: &str) -> Result<S
         retain_blocks: node.retain_blocks,
         confirmation_depth: Some(scenario.chain.confirmation_depth),
         max_peers: node.peer_count,
+        fleet_key_file: node.has_fleet_key.then(|| FLEET_KEY_FILE.into()),
         execution_rate: node.execution_rate,
         anchor: Some(AnchorTable::from_anchor(&anchor, &*tree.rules().chain)),
         ..ConfigFile::default()
@@ -90,6 +94,7 @@ fn describe_plan(plan: &Plan, tree: &BlockTree) -> Result<Value> {
         "target_height": target_height,
         "target_body_bytes": tree.honest_branches()[0].get_total_body_bytes(target_height),
         "downlink_bytes_per_second": node.downlink.map(|rate| rate.0),
+        "pruned_count": node.pruned_count,
         "timeout_seconds": timeout.0.as_secs_f64(),
         "peers": peers,
     }))
@@ -97,10 +102,11 @@ fn describe_plan(plan: &Plan, tree: &BlockTree) -> Result<Value> {
 
 fn format_blocks(tree: &BlockTree) -> Result<String> {
     let (branch, chain) = (&tree.honest_branches()[0], &tree.rules().chain);
-    let mut text = String::from("height,hash,state_digest\n");
+    let mut text = String::from("height,hash,state_digest,total_body_bytes\n");
     for height in 0..=branch.tip_height() {
         let hash = chain.format_hash(&branch.get_hash(height));
-        writeln!(text, "{height},{hash},{}", hex::encode(branch.get_state_digest(height)))?;
+        let digest = hex::encode(branch.get_state_digest(height));
+        writeln!(text, "{height},{hash},{digest},{}", branch.get_total_body_bytes(height))?;
     }
     Ok(text)
 }

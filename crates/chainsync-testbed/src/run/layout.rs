@@ -1,9 +1,7 @@
 //! The addresses and files of a run, and the spec or config that each process gets.
 
 use std::fs;
-use std::io::Write;
 use std::net::SocketAddr;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -14,7 +12,6 @@ use chainsync_core::wire::ProtocolKind;
 use serde::Serialize;
 
 use super::sandbox::Sandbox;
-use crate::FLEET_KEY;
 use crate::chain::{BlockTree, Branch, ChainSelector};
 use crate::peer::{ListenerSpec, PeerSpec, RelaySpec, RouteSpec, SiteLinkSpec};
 use crate::scenario::{Host, Plan, format_site_name};
@@ -218,10 +215,7 @@ impl Layout<'_> {
     }
 
     pub(super) fn write_fleet_key(&self) -> Result<()> {
-        let mut options = fs::File::options();
-        let mut file =
-            options.write(true).create_new(true).mode(0o600).open(self.get_fleet_key_path())?;
-        Ok(writeln!(file, "chainsync-secret-fleet-key:{}", hex::encode(FLEET_KEY.0))?)
+        Ok(crate::write_fleet_key(&self.get_fleet_key_path())?)
     }
 
     /// Writes the node's config, and the chain spec that it names.
