@@ -53,8 +53,7 @@ impl Pair {
             claim: Claim::default(),
             fleet_keys: FleetKeys::default(),
         };
-        let connection =
-            Connection::new(context, (PeerId(0), [127, 0, 0, 1].into()), &*protocol, hello, NOW);
+        let connection = Connection::new(context, PeerId(0), &*protocol, hello, NOW);
         let peer = Endpoint::new(&*protocol, Hello { nonce: 2, is_outbound: false, ..hello });
         let mut pair = Self { connection, peer, budget };
         pair.deliver_output();

@@ -11,7 +11,6 @@ mod uplink;
 mod waste;
 
 use std::collections::VecDeque;
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -114,7 +113,6 @@ pub enum Command {
 pub struct Connection<B, P> {
     context: Arc<Context>,
     peer: PeerId,
-    remote_ip: IpAddr,
     codec: Box<dyn Codec>,
     capabilities: Capabilities,
     /// Until the handshake is complete: the local nonce, and the time of the first output.
@@ -147,7 +145,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
     /// Starts the handshake.
     pub fn new(
         context: Arc<Context>,
-        (peer, remote_ip): (PeerId, IpAddr),
+        peer: PeerId,
         protocol: &dyn Protocol,
         hello: Hello,
         now: Duration,
@@ -158,7 +156,6 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             server: ServeQueue::new(context.uplink.clone(), peer, has_busy_reply),
             context,
             peer,
-            remote_ip,
             codec: protocol.create_codec(hello, &mut output),
             capabilities,
             handshake: Some((hello.nonce, now)),

@@ -112,9 +112,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         if let Some(event) = incoming.take_progress(self.peer) {
             self.events.push_back((event, None));
         }
-        if incoming.target.is_some() {
-            self.context.uplink.scheduler.lock().record_received(self.peer, incoming.length);
-        }
+
         Some(incoming)
     }
 
@@ -125,7 +123,9 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         }
         self.record_activity();
         self.capabilities = self.codec.restrict_capabilities(self.capabilities);
-        self.context.uplink.scheduler.lock().add_peer(self.peer, (self.remote_ip, nonce));
+        if self.capabilities.is_member() {
+            self.context.uplink.scheduler.lock().add_member(self.peer);
+        }
         let info = ConnectionInfo { capabilities: self.capabilities, node_id: nonce };
         let (peer, round_trip) = (self.peer, now.saturating_sub(started_at));
         self.events.push_back((Event::Connected { peer, claim, round_trip, info }, None));

@@ -76,13 +76,7 @@ impl Driver<'_> {
         let hello = environment.create_hello(self.now, self.port.host(), is_outbound, claim, keys);
         let context = self.process.context.clone();
         let connection = Connection {
-            state: connection::Connection::new(
-                context,
-                (peer, crate::create_address(remote).ip()),
-                &protocol,
-                hello,
-                self.now,
-            ),
+            state: connection::Connection::new(context, peer, &protocol, hello, self.now),
             socket,
             upload: None,
             is_honest: environment.is_honest[remote],

@@ -89,7 +89,7 @@ impl ConnectionTask {
         let (shared, protocol) = (context.connections.clone(), &*service.protocol);
         let (load_sender, load_receiver) = mpsc::unbounded_channel();
         Ok(Self {
-            connection: Connection::new(shared, (peer, remote_ip), protocol, hello, now.monotonic),
+            connection: Connection::new(shared, peer, protocol, hello, now.monotonic),
             subflow_sender: SubflowSender::new(context.subflows.clone(), remote_ip),
             subflow_receiver: SubflowReceiver::default(),
             is_outbound,

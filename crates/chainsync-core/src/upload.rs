@@ -1,11 +1,9 @@
 //! Decides which body requests a server queues and which it answers with `Busy`.
 
-mod ledger;
-
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use self::ledger::{Identity, Ledger};
+use crate::meter::Meter;
 use crate::{BlockHash, PeerId};
 
 /// Upload time that may be queued. Longer, and clients wait for bodies that another server could
@@ -32,6 +30,12 @@ const PROBE_DURATION: Duration = RATE_WINDOW.saturating_mul(2);
 const REPEAT_BACKLOG_FRACTION: f64 = 0.25;
 const REPEAT_SECONDS: f64 = 0.6;
 const MAX_RECENT_COUNT: usize = 512;
+/// A fleet's uplinks add up to its demand, so every byte for another peer delays all members. Other
+/// peers yield while several members together take this part of the measured rate.
+const MEMBER_RATE_FRACTION: f64 = 0.5;
+const MEMBER_RATE_SECONDS: f64 = 2.0;
+/// Meanwhile one of them gets a turn at this interval, which shows an uplink that has more capacity.
+const NON_MEMBER_TURN_INTERVAL: Duration = Duration::from_secs(4);
 
 /// The last block of a request, and the set of its pieces.
 type Content = (BlockHash, u128);
@@ -68,7 +72,12 @@ pub struct UploadScheduler {
     probe: Option<(PeerId, Duration)>,
     /// Refused connections in the order of their turns.
     probe_queue: VecDeque<PeerId>,
-    ledger: Ledger,
+    members: BTreeSet<PeerId>,
+    /// The rate to members, the last of them that was served, and when it followed another.
+    member_meter: Meter,
+    last_member: (Option<PeerId>, Duration),
+    /// The yielding peer that had the last turn, and its start.
+    non_member_turn: Option<(PeerId, Duration)>,
     /// The latest admitted requests, newest first.
     recent: VecDeque<(Duration, Content)>,
 }
@@ -85,25 +94,27 @@ impl Default for UploadScheduler {
             refused_at: None,
             probe: None,
             probe_queue: VecDeque::new(),
-            ledger: Ledger::default(),
+            members: BTreeSet::new(),
+            member_meter: Meter::new(MEMBER_RATE_SECONDS),
+            last_member: (None, Duration::ZERO),
+            non_member_turn: None,
             recent: VecDeque::new(),
         }
     }
 }
 
 impl UploadScheduler {
-    pub(crate) fn add_peer(&mut self, peer: PeerId, identity: Identity) {
-        self.ledger.add_peer(peer, identity);
-    }
-
-    /// Records a requested payload from `peer`.
-    pub(crate) fn record_received(&mut self, peer: PeerId, length: usize) {
-        self.ledger.record_received(peer, length);
+    /// Gives `peer`, which has proved the fleet key, precedence over other peers.
+    pub(crate) fn add_member(&mut self, peer: PeerId) {
+        self.members.insert(peer);
     }
 
     /// Whether to queue a body request of `peer`. If so, call [`UploadScheduler::finish`] once it
     /// is sent, cancelled or not found.
     pub(crate) fn try_admit(&mut self, now: Duration, peer: PeerId, content: Content) -> bool {
+        if self.must_yield(now, peer) {
+            return false;
+        }
         let backlog_bytes = self.bytes_per_second * MAX_BACKLOG.as_secs_f64();
         let share = (backlog_bytes / MIN_CONNECTION_COUNT / self.mean_reply_length).max(1.0);
         // A receiver far below its share of the rate is slow by itself, and loads no uplink.
@@ -120,11 +131,11 @@ impl UploadScheduler {
         let is_full =
             backlog >= if own_count == 0 { limit * IDLE_CONNECTION_FACTOR } else { limit };
         let is_repeat = backlog >= REPEAT_BACKLOG_FRACTION * limit && self.is_recent(now, content);
-        let must_yield = self.ledger.must_yield(now.as_secs_f64(), peer);
+
         if is_full {
             self.refused_at = Some(now);
         }
-        if (is_full || is_repeat || must_yield || (is_contended && own_count as f64 > share))
+        if (is_full || is_repeat || (is_contended && own_count as f64 > share))
             && !self.request_probe(now, peer)
         {
             return false;
@@ -138,6 +149,20 @@ impl UploadScheduler {
         self.recent.push_front((now, content));
         queue.request_count += 1;
         true
+    }
+
+    /// Whether members need the uplink, and `peer` is neither one nor has the turn of the others.
+    fn must_yield(&mut self, now: Duration, peer: PeerId) -> bool {
+        let member_rate = self.member_meter.get_rate(now.as_secs_f64());
+        if self.members.contains(&peer)
+            || member_rate <= MEMBER_RATE_FRACTION * self.bytes_per_second
+            || now.saturating_sub(self.last_member.1).as_secs_f64() > MEMBER_RATE_SECONDS
+        {
+            return false;
+        }
+        self.non_member_turn.take_if(|(_, start)| now >= *start + NON_MEMBER_TURN_INTERVAL);
+        let (owner, start) = *self.non_member_turn.get_or_insert((peer, now));
+        owner != peer || now >= start + PROBE_DURATION
     }
 
     fn is_recent(&self, now: Duration, (hash, pieces): Content) -> bool {
@@ -180,7 +205,12 @@ impl UploadScheduler {
         let Some(queue) = self.queues.get_mut(&peer) else { return };
         queue.request_count -= 1;
         if let Some(length) = reply_length {
-            self.ledger.record_sent(now.as_secs_f64(), peer, length);
+            if self.members.contains(&peer) {
+                self.member_meter.add(now.as_secs_f64(), length as f64);
+                if self.last_member.0 != Some(peer) {
+                    self.last_member = (Some(peer), now);
+                }
+            }
             let reply_time = now.saturating_sub(std::mem::replace(&mut queue.advanced_at, now));
             queue.last_reply_time = reply_time;
             self.mean_reply_seconds += (reply_time.as_secs_f64() - self.mean_reply_seconds) / 8.0;
@@ -193,7 +223,7 @@ impl UploadScheduler {
 
     /// Forgets the requests of a closed connection.
     pub fn remove(&mut self, peer: PeerId) {
-        self.ledger.remove_peer(peer);
+        self.members.remove(&peer);
         self.queues.remove(&peer);
         self.probe_queue.retain(|other| *other != peer);
     }
@@ -220,6 +250,25 @@ mod tests {
         let actual =
             [(0, 1), (1, 1), (2, 1), (3, 3), (4, 2)].map(|(peer, pieces)| admit(peer, pieces));
         assert_eq!(actual, [true, true, false, false, true]);
+    }
+
+    #[test]
+    fn other_peers_get_only_turns_while_several_members_fill_the_uplink() {
+        for (members, expected) in [([0, 1], [100, 0, 0, 100]), ([0, 0], [100; 4])] {
+            let mut scheduler = UploadScheduler::default();
+            for peer in members.map(PeerId) {
+                scheduler.add_member(peer);
+                assert!(scheduler.try_admit(Duration::ZERO, peer, UNIQUE));
+            }
+            for (seconds, peer) in [1, 4].into_iter().zip(members.map(PeerId)) {
+                scheduler.finish(Duration::from_secs(seconds), peer, Some(100_000_000));
+            }
+            let actual = [(4, 2), (4, 3), (5, 2), (5, 0)].map(|(seconds, peer)| {
+                scheduler.queues.clear();
+                count_admitted(&mut scheduler, seconds, peer)
+            });
+            assert_eq!(actual, expected, "{members:?}");
+        }
     }
 
     #[test]
