@@ -387,11 +387,6 @@ impl Bodies {
         self.distribution.get_search_grace_time(now)
     }
 
-    pub(crate) fn is_fed_by_relays(&self, now: Seconds) -> bool {
-        self.get_search_grace_time(now).is_some()
-    }
-
-    #[allow(dead_code)]
     pub(crate) fn set_sites(&mut self, sites: SiteMap) {
         self.distribution.set_sites(sites);
     }

@@ -147,6 +147,32 @@ impl Pass<'_> {
         }
         // Without a length in the header, the first reply tells how many pieces follow.
         let end = if slot.length.is_none() && slot.part().is_none() { 0 } else { all.end };
+        let is_long = is_shared || self.window().estimate_length(slot) > rate * MAX_WHOLE_DURATION;
+        let ranges = [pieces.clone(), all.start..pieces.start, pieces.end..end];
+        let part_key = self.divide_slot(key, &ranges)?;
+        Ok(part_key.or((class == MemoryClass::Head || !is_long).then_some(key)))
+    }
+
+    /// Makes those pieces of the slot at `key` that are in `range` a slot of their own. Returns it,
+    /// or `None` if there is no memory to divide the body.
+    pub(super) fn isolate_pieces(
+        &mut self,
+        key: SlotKey,
+        range: &PieceRange,
+    ) -> Result<Option<SlotKey>> {
+        let Some(all) = self.list_pieces(&self.window().slots()[&key]) else {
+            return Ok(Some(key));
+        };
+        let pieces = all.start.max(range.start)..all.end.min(range.end);
+        if pieces == all || pieces.is_empty() {
+            return Ok(Some(key));
+        }
+        self.divide_slot(key, &[pieces.clone(), all.start..pieces.start, pieces.end..all.end])
+    }
+
+    /// Returns the slot of the first of `ranges`, or `None` if there is no memory for an assembly.
+    fn divide_slot(&mut self, key: SlotKey, ranges: &[PieceRange]) -> Result<Option<SlotKey>> {
+        let slot = &self.transfers.window.slots()[&key];
         let assembly = match slot.part() {
             Some(part) => part.assembly.clone(),
             None => {
@@ -154,17 +180,13 @@ impl Pass<'_> {
                 let reserve = || self.context.memory.try_reserve(MemoryClass::PartialBody, bytes);
                 let Some(reservation) = self.has_assembly_memory(slot).then(reserve).flatten()
                 else {
-                    return Ok((class == MemoryClass::Head
-                        || !(is_shared
-                            || self.window().estimate_length(slot) > rate * MAX_WHOLE_DURATION))
-                        .then_some(key));
+                    return Ok(None);
                 };
                 let records = self.context.log.read_headers(key.height, 1)?;
                 Arc::new(Assembly::new(self.chain, records.get(0).header, reservation))
             }
         };
-        let ranges = [pieces.clone(), all.start..pieces.start, pieces.end..end];
-        Ok(Some(self.transfers.window.divide_slot(key, &assembly, &ranges)))
+        Ok(Some(self.transfers.window.divide_slot(key, &assembly, ranges)))
     }
 }
 

@@ -73,7 +73,7 @@ pub(super) fn assign_ranked_runs(
     let mut miss_count = 0;
     for run in distribution.rank_runs(pass, lane) {
         while free_share > 0.0 && miss_count < MAX_MISS_COUNT {
-            let choice = run.iter_queued(pass.window()).find_map(|slot| {
+            let choice = run.extent.iter_queued(pass.window()).find_map(|slot| {
                 let index = choose_supplier(pass, distribution, &suppliers, &run, slot);
                 miss_count += usize::from(index.is_none());
                 Some((index?, slot.key()))
@@ -81,6 +81,14 @@ pub(super) fn assign_ranked_runs(
             let Some((index, key)) = choice else { break };
             let (id, role) = (suppliers[index].offer.peer, suppliers[index].role);
             pass.piece_offset = distribution.draw_fraction();
+            let part_key = match suppliers[index].offer.has_pieces {
+                true => pass.isolate_pieces(key, &run.extent.pieces)?,
+                false => None,
+            };
+            // A body that cannot be divided belongs to its first stripe.
+            let Some(key) = part_key.or((run.extent.pieces.start == 0).then_some(key)) else {
+                break;
+            };
             let is_sent = pass.request(id, key, pass.get_peer(id).1.get_memory_class())?;
             suppliers[index] = Supplier::new(pass, id, role);
             suppliers[index].has_credit &= is_sent;
@@ -117,10 +125,11 @@ fn choose_supplier(
     slot: &Slot,
 ) -> Option<usize> {
     let length = pass.window().estimate_length(slot).min(MAX_REQUEST_LENGTH);
-    let holders = suppliers
-        .iter()
-        .enumerate()
-        .filter(|(_, it)| it.role <= run.max_role && pass.is_available(it.offer.peer, slot));
+    let holders = suppliers.iter().enumerate().filter(|(_, it)| {
+        it.role <= run.max_role
+            && run.extent.is_held_by(&pass.context.peers[&it.offer.peer], slot)
+            && pass.is_available(it.offer.peer, slot)
+    });
     let costs = holders.map(|(index, Supplier { offer, has_credit, .. })| {
         let lateness = (2.0 * offer.estimate_arrival(length) - run.due - ARRIVAL_SLACK).max(0.0);
         let wait = match (has_credit, pass.get_peer(offer.peer).1.requests.is_empty()) {

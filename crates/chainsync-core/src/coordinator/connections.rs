@@ -150,10 +150,11 @@ impl<S: Storage> Coordinator<S> {
             let is_silent = self.signatures.is_quorum_silent(self.clock.now());
             if is_silent { Demand::OverdueTip } else { tip_demand }
         } else {
+            let grace_time = self.bodies.get_search_grace_time(self.clock.now());
             Demand::Behind {
-                commit_wait,
+                commit_wait: commit_wait - grace_time.unwrap_or(0.0),
                 is_peer_limited: self.find_bottleneck() == Bottleneck::Peers,
-                is_fed_by_relays: self.bodies.is_fed_by_relays(self.clock.now()),
+                is_fed_by_relays: grace_time.is_some(),
             }
         };
         let head = self.bodies.window().get_head(self.commit.get_consumed_height());

@@ -77,12 +77,16 @@ impl Election {
         member_count * self.own_id as f64 / u64::MAX as f64
     }
 
-    /// Whether this node would be elected if it had `access`.
+    /// Whether this node would be elected if it had `access`. While the site has a source of its own,
+    /// only those who reach it are.
     pub(super) fn has_vacancy(&self, access: SourceAccess) -> bool {
-        let mut others = self.local.0.iter().filter(|it| it.is_elected && it.id != self.own_id);
-        others.clone().filter(|it| it.access == access && it.id < self.own_id).count()
-            < IMPORTER_COUNT
-            && !others.any(|it| it.access < access)
+        let is_local = |access| access == SourceAccess::InOwnSite;
+        let others = self.local.0.iter().filter(|it| it.is_elected && it.id != self.own_id);
+        let preceding = others
+            .clone()
+            .filter(|it| is_local(it.access) == is_local(access) && it.id < self.own_id);
+        preceding.count() < IMPORTER_COUNT
+            && (is_local(access) || !others.clone().any(|it| is_local(it.access)))
     }
 
     /// Forgets old statements, and volunteers if this node has `access`.

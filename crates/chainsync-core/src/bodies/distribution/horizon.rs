@@ -1,7 +1,8 @@
 //! The next missing stripes, who holds each, and which of them this node imports.
 //!
-//! A *stripe* is the unit that one node imports. It is a run where headers commit to body lengths,
-//! and otherwise an aligned range of heights whose length the importers agree on.
+//! A *stripe* is the unit that one node imports. Where headers commit to body lengths it is a run,
+//! or an aligned range of the pieces of a long body, and otherwise an aligned range of heights. The
+//! importers agree on the length of these ranges.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -9,8 +10,11 @@ use std::ops::RangeInclusive;
 use super::election::Election;
 use super::neighbors::{Neighbors, Role};
 use crate::bodies::pass::Pass;
+use crate::bodies::pieces::supports_pieces;
 use crate::bodies::window::{Slot, Window};
 use crate::meter::Seconds;
+use crate::peers::Peer;
+use crate::pieces::{MAX_PIECE_COUNT, PieceLayout, PieceRange, create_mask};
 
 /// The horizon has this much download time of missing bodies, within the following counts. Members
 /// can keep each other's uplinks busy only if they hold different bodies.
@@ -43,13 +47,56 @@ pub(super) fn compute_cohort(window: &Window, link_rate: f64) -> RangeInclusive<
     height.saturating_sub(count)..=height.saturating_add(count)
 }
 
-/// The first few runs or ranges of pieces at `heights` that are queued.
-pub(super) fn iter_queued<'w>(
-    window: &'w Window,
-    heights: &RangeInclusive<u64>,
-) -> impl Iterator<Item = &'w Slot> + use<'w> {
-    let slots = window.iter_requestable(*heights.start()..heights.end() + 1);
-    slots.filter(|slot| slot.is_queued()).take(MAX_SCAN_COUNT)
+/// Returns the length of the whole run of `slot`, if its headers commit to it.
+pub(super) fn find_body_length(slot: &Slot) -> Option<usize> {
+    slot.length
+        .and_then(|length| slot.part().map_or(Some(length), |it| it.assembly.find_body_length()))
+}
+
+/// Returns the pieces of each stripe of the run of `slot`.
+fn divide_body(pass: &Pass, slot: &Slot, exponent: u8) -> impl Iterator<Item = PieceRange> + use<> {
+    let length = find_body_length(slot).filter(|_| slot.run.block_count() == 1);
+    let count = length.map_or(1, |length| PieceLayout::new(pass.chain).count_pieces(length));
+    let step = MAX_PIECE_COUNT.min(1 << exponent.min(7));
+    let starts = (0..count.max(1)).step_by(step.into());
+    starts
+        .map(move |start| start..if count - start > step { start + step } else { MAX_PIECE_COUNT })
+}
+
+/// The blocks of a stripe, and which of their pieces.
+#[derive(Clone, Debug)]
+pub(in crate::bodies) struct Extent {
+    heights: RangeInclusive<u64>,
+    pub(in crate::bodies) pieces: PieceRange,
+}
+
+impl Extent {
+    /// The pieces that it shares with `slot`.
+    fn intersect_pieces(&self, slot: &Slot) -> u128 {
+        create_mask(&self.pieces) & slot.part().map_or(u128::MAX, |it| create_mask(&it.pieces))
+    }
+
+    fn iter_slots<'w>(&'w self, window: &'w Window) -> impl Iterator<Item = &'w Slot> {
+        let slots = window.iter_requestable(*self.heights.start()..self.heights.end() + 1);
+        slots.filter(|slot| self.intersect_pieces(slot) != 0)
+    }
+
+    /// The first few of its slots that are queued.
+    pub(in crate::bodies) fn iter_queued<'w>(
+        &'w self,
+        window: &'w Window,
+    ) -> impl Iterator<Item = &'w Slot> {
+        self.iter_slots(window).filter(|slot| slot.is_queued()).take(MAX_SCAN_COUNT)
+    }
+
+    /// Whether `peer` can send some of the pieces that it shares with `slot`. One without pieces
+    /// sends the whole body to the importer of the first.
+    pub(in crate::bodies) fn is_held_by(&self, peer: &Peer, slot: &Slot) -> bool {
+        match peer.has_run(slot.run) {
+            true => self.pieces.start == 0 || supports_pieces(peer),
+            false => peer.get_pieces(slot.run.first_height) & self.intersect_pieces(slot) != 0,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -67,15 +114,18 @@ pub(super) struct Holders {
 
 #[derive(Clone, Debug)]
 pub(super) struct Stripe {
-    pub(super) heights: RangeInclusive<u64>,
+    pub(super) extent: Extent,
     /// Bytes between the head run and the stripe, written or not.
     pub(super) distance: f64,
+    /// The missing bytes of all its blocks.
     pub(super) length: f64,
     /// The part of this site's importers that precede this node.
     pub(super) rank: f64,
     /// Whether this node precedes the importers of all sites with the same access.
     pub(super) is_first_import: bool,
     pub(super) holders: Holders,
+    /// When another site first held it.
+    pub(super) offered_at: Option<Seconds>,
     counted_at: Option<Seconds>,
 }
 
@@ -88,8 +138,8 @@ impl Stripe {
 
 #[derive(Debug, Default)]
 pub(super) struct Horizon {
-    /// By last height.
-    stripes: BTreeMap<u64, Stripe>,
+    /// By last height and end of the pieces.
+    stripes: BTreeMap<(u64, u8), Stripe>,
     /// The distance of its end, and that of the first stripe that this node has yet to import.
     end_distance: f64,
     import_distance: f64,
@@ -103,8 +153,11 @@ impl Horizon {
         self.stripes.values()
     }
 
-    pub(super) fn find_stripe(&self, height: u64) -> Option<&Stripe> {
-        self.stripes.range(height..).next().map(|it| it.1).filter(|it| it.heights.contains(&height))
+    /// Returns the stripe in which `slot` begins.
+    pub(super) fn find_stripe(&self, slot: &Slot) -> Option<&Stripe> {
+        let (height, piece) = (slot.run.first_height, slot.part().map_or(0, |it| it.pieces.start));
+        let (_, stripe) = self.stripes.range((height, piece + 1)..).next()?;
+        stripe.extent.heights.contains(&height).then_some(stripe)
     }
 
     /// Returns the bytes by which an importer defers `stripe` against its own stripes. So it takes
@@ -128,14 +181,15 @@ impl Horizon {
             || stripe.distance + self.compute_lead(stripe) <= self.import_distance.min(limit)
     }
 
-    /// Moves the horizon to the current head run. `rate` is the download rate.
+    /// Moves the horizon to the current head run.
     pub(super) fn advance(
         &mut self,
-        window: &Window,
-        (rate, elapsed): (f64, Seconds),
+        pass: &Pass,
+        elapsed: Seconds,
         election: &Election,
         exponent: u8,
     ) {
+        let (window, rate) = (pass.window(), pass.congestion.get_rate());
         self.paced_distance = (self.paced_distance + TAKEOVER_PACE * rate * elapsed)
             .min(self.import_distance)
             .min(self.end_distance);
@@ -155,29 +209,38 @@ impl Horizon {
                 Some(_) => window.iter_run(slot.run).map(|it| window.estimate_length(it)).sum(),
                 None => (last_height + 1 - first_height) as f64 * window.get_mean_body_length(),
             };
-            let (previous, rank) = (previous.get(&last_height), election.find_rank(last_height));
-            let stripe = Stripe {
-                heights: first_height..=last_height,
-                distance: window.estimate_distance(slot) - window.estimate_distance(head),
-                length,
-                rank,
-                is_first_import: rank == 0.0
-                    && election.is_elected()
-                    && election.is_first_importer(last_height),
-                holders: previous.map(|it| it.holders).unwrap_or_default(),
-                counted_at: previous.and_then(|it| it.counted_at),
-            };
+            let distance = window.estimate_distance(slot) - window.estimate_distance(head);
+            for pieces in divide_body(pass, slot, exponent) {
+                let previous = previous.get(&(last_height, pieces.end));
+                let key = last_height ^ u64::from(pieces.start).rotate_right(8);
+                let rank = election.find_rank(key);
+                let stripe = Stripe {
+                    extent: Extent { heights: first_height..=last_height, pieces },
+                    distance,
+                    length,
+                    rank,
+                    is_first_import: rank == 0.0
+                        && election.is_elected()
+                        && election.is_first_importer(key),
+                    holders: previous.map(|it| it.holders).unwrap_or_default(),
+                    offered_at: previous.and_then(|it| it.offered_at),
+                    counted_at: previous.and_then(|it| it.counted_at),
+                };
+                if stripe.extent.iter_slots(window).next().is_some() {
+                    self.stripes.insert((last_height, stripe.extent.pieces.end), stripe);
+                }
+            }
             (height, bytes) = (last_height + 1, bytes + length);
-            self.end_distance = compute_horizon_length(window, rate).min(stripe.distance);
-            self.stripes.insert(last_height, stripe);
+            self.end_distance = compute_horizon_length(window, rate).min(distance);
         }
     }
 
     /// Makes the next [`Horizon::count_holders`] count those of the announced `ranges`.
     pub(super) fn invalidate(&mut self, ranges: impl Iterator<Item = RangeInclusive<u64>>) {
         for heights in ranges.take(MIN_STRIPE_COUNT) {
-            let stripes = self.stripes.range_mut(heights.start()..).map(|(_, stripe)| stripe);
-            let overlapping = stripes.take_while(|stripe| stripe.heights.start() <= heights.end());
+            let stripes = self.stripes.range_mut((*heights.start(), 0)..).map(|(_, stripe)| stripe);
+            let overlapping =
+                stripes.take_while(|stripe| stripe.extent.heights.start() <= heights.end());
             overlapping.take(MIN_STRIPE_COUNT).for_each(|stripe| stripe.counted_at = None);
         }
     }
@@ -190,17 +253,23 @@ impl Horizon {
         let working_count =
             peers.iter().filter(|(_, it)| it.role == Role::LocalRelay && it.is_working).count();
         let min_rate = MIN_RELAY_RATE_FRACTION * pass.congestion.get_transfer_rate();
-        self.stripes.retain(|last_height, stripe| {
+        self.stripes.retain(|_, stripe| {
             if stripe.counted_at.is_some_and(|at| now - at < RECOUNT_INTERVAL) {
                 return true;
             }
-            let mut slots = window.iter_requestable(*stripe.heights.start()..last_height + 1);
-            let Some(run) = slots.next().map(|slot| slot.run) else { return false };
-            let queued: Vec<_> = iter_queued(window, &stripe.heights).collect();
+            let extent = &stripe.extent;
+            let Some(run) = extent.iter_slots(window).next().map(|slot| slot.run) else {
+                return false;
+            };
+            let queued: Vec<_> = extent.iter_queued(window).collect();
             let (mut holders, mut full_count) = (Holders::default(), 0);
             for (peer, neighbor) in &peers {
                 let (role, has_run) = (neighbor.role, peer.has_run(run));
-                if !has_run && !queued.iter().any(|slot| pass.is_held_by(peer, slot)) {
+                if !has_run
+                    && !queued
+                        .iter()
+                        .any(|slot| extent.is_held_by(peer, slot) && pass.is_held_by(peer, slot))
+                {
                     continue;
                 }
                 if role == Role::LocalRelay {
@@ -215,12 +284,13 @@ impl Horizon {
                 }
             }
             holders.is_in_site = 3 * full_count > working_count;
+            stripe.offered_at = stripe.offered_at.or((holders.remote_count > 0).then_some(now));
             (stripe.holders, stripe.counted_at) = (holders, Some(now));
             true
         });
-        let next = self.iter().find(|stripe| {
-            stripe.is_own() && iter_queued(window, &stripe.heights).next().is_some()
-        });
+        let next = self
+            .iter()
+            .find(|stripe| stripe.is_own() && stripe.extent.iter_queued(window).next().is_some());
         self.import_distance = next.map_or(f64::INFINITY, |it| it.distance);
     }
 }

@@ -16,7 +16,7 @@ use rand::{Rng, SeedableRng};
 use self::cache::RelayCache;
 use self::election::{Election, IMPORTER_COUNT};
 use self::fallback::{Fallback, Observation};
-use self::horizon::{Horizon, compute_cohort};
+use self::horizon::{Horizon, compute_cohort, find_body_length};
 pub(super) use self::neighbors::Role;
 use self::neighbors::{Neighbor, Neighbors, is_downloading};
 pub(super) use self::ranking::{Lane, RankedRun};
@@ -25,6 +25,7 @@ use super::pieces::supports_pieces;
 use super::window::Slot;
 use crate::meter::{DecayingMaximum, Meter, Seconds};
 use crate::peers::Peer;
+use crate::pieces::PieceLayout;
 use crate::timeouts::{FED_SEARCH_WAIT, PROOF_DURATION};
 use crate::wire::{MAX_RUN_BYTES, MAX_RUN_COUNT, Message, SourceAccess};
 use crate::{Config, PeerId, SiteMap, SitesStatus};
@@ -37,6 +38,8 @@ const GOSSIP_INTERVAL: Seconds = 0.5;
 const ELECTION_TIME: Seconds = 0.15;
 /// A stripe of bodies of unknown length should have about this many bytes.
 const STRIPE_LENGTH: f64 = 1e6;
+/// A stripe of the pieces of one body should take the link about this long.
+const STRIPE_TIME: Seconds = 0.5;
 /// One request takes the link at most about this long.
 const PART_TIME: Seconds = 0.015;
 /// A hop takes this long besides its transfer, and at most the following time in all.
@@ -158,7 +161,7 @@ impl Distribution {
 
     /// Records that the executor has consumed `bytes` of bodies from `first_height` up.
     pub(super) fn handle_consumed(&mut self, now: Seconds, first_height: u64, bytes: u64) {
-        if self.neighbors.has_downloading_member() && bytes > 0 {
+        if self.is_serving && self.neighbors.has_downloading_member() && bytes > 0 {
             self.cache.insert(now, first_height, bytes);
         }
         self.cache.evict_entries(now);
@@ -184,7 +187,7 @@ impl Distribution {
         if !self.is_active() {
             return neighbor.is_local() || !self.is_site_sufficient;
         }
-        let stripe = self.horizon.find_stripe(slot.run.first_height);
+        let stripe = self.horizon.find_stripe(slot);
         role == Role::LocalRelay
             || stripe.is_some_and(|stripe| match role.is_relay() || neighbor.is_working {
                 true => role <= self.find_max_role(stripe),
@@ -265,7 +268,7 @@ impl Distribution {
             self.update_fallback(pass, elapsed);
             self.update_election(pass);
             let exponent = self.election.find_stripe_exponent().unwrap_or(self.stripe_exponent);
-            self.horizon.advance(pass.window(), (rate, elapsed), &self.election, exponent);
+            self.horizon.advance(pass, elapsed, &self.election, exponent);
         } else {
             (self.active_since, self.horizon) = (None, Horizon::default());
             self.election.update(now, None, 0);
@@ -278,9 +281,7 @@ impl Distribution {
     /// What an adequately fast peer needs for that run limits the wait.
     fn compute_grace_times(&self, pass: &Pass) -> Option<(Seconds, Seconds)> {
         let (window, stripe) = (pass.window(), self.horizon.iter().next()?);
-        let head = window.get_requestable_head().filter(|head| head.length.is_some())?;
-        let length =
-            head.part().and_then(|it| it.assembly.find_body_length()).or(head.length)? as f64;
+        let length = find_body_length(window.get_requestable_head()?)? as f64;
         let has_pieces = pass.context.peers.values().all(supports_pieces);
         let time = HEAD_TIME_FACTOR * length / self.link_rate.latest_value()
             + self.estimate_turn() * self.estimate_hop_time();
@@ -332,7 +333,14 @@ impl Distribution {
 
     fn update_election(&mut self, pass: &Pass) {
         let now = pass.now();
-        let ideal_exponent = (STRIPE_LENGTH / pass.window().get_mean_body_length()).log2();
+        let (window, link_rate) = (pass.window(), self.link_rate.latest_value());
+        let ideal_exponent = match window.get_requestable_head().map(|head| head.length) {
+            Some(Some(_)) => (STRIPE_TIME * link_rate
+                / PieceLayout::new(pass.chain).piece_length() as f64)
+                .log2(),
+            Some(None) => (STRIPE_LENGTH / window.get_mean_body_length()).log2(),
+            None => self.stripe_exponent.into(),
+        };
         let ideal_exponent = ideal_exponent.clamp(0.0, MAX_RUN_COUNT.ilog2().into());
         if (ideal_exponent - f64::from(self.stripe_exponent)).abs() > 1.5 {
             self.stripe_exponent = ideal_exponent.round() as u8;

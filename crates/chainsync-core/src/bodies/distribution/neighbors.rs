@@ -228,10 +228,8 @@ impl Neighbors {
             let peer = &pass.context.peers[id];
             let (is_downloading, is_behind) =
                 (is_downloading(pass.now(), peer), get_height(peer) < *cohort.start());
-            // A sidecar's full node downloads too, but not from the relay cache.
-            self.has_downloading_member |=
-                peer.capabilities.answers_every_request && is_downloading;
             if neighbor.is_member && peer.relayed_at.is_some() {
+                self.has_downloading_member |= is_downloading;
                 self.has_partner |= is_downloading && !is_behind;
                 if neighbor.is_local && !is_behind {
                     if is_ahead(peer) { &mut ahead } else { &mut level }.insert(neighbor.identity);

@@ -1,14 +1,11 @@
 //! The order in which a member requests stripes, and the peers that it may ask for each.
 
-use std::ops::RangeInclusive;
-
 use rand::Rng;
 
-use super::horizon::{Stripe, iter_queued};
+use super::horizon::{Extent, Stripe};
 use super::{Distribution, ELECTION_TIME, Role};
 use crate::PeerId;
 use crate::bodies::pass::Pass;
-use crate::bodies::window::{Slot, Window};
 use crate::meter::Seconds;
 
 /// A stripe that one member holds precedes a common one that is due up to this much sooner.
@@ -18,8 +15,13 @@ const RARITY_JITTER: f64 = 0.5;
 /// A stripe is requested earlier by this multiple of the time that it takes the link, and
 /// imported earlier by twice as much.
 const LENGTH_LEAD_FACTOR: f64 = 2.0;
-/// A stripe that is due within this time is imported without waiting for another site's importer.
-const ORIGIN_LEAD: Seconds = 1.5;
+/// A site with a source has the spare uplink for one copy. So an importer there is not asked for a
+/// stripe that another site imports first, until it has offered it for this long plus the time that
+/// these bytes take the link.
+const ORIGIN_DELAY: Seconds = 1.0;
+const ORIGIN_DELAY_LENGTH: f64 = 6e6;
+/// If no site has a source, such a stripe is requested from a source once it is due within this time.
+const SOURCE_LEAD: Seconds = 1.5;
 /// Imports may have this multiple of the importer's share of the link in flight, and at least the
 /// following part of the link.
 const IMPORT_SHARE_FACTOR: f64 = 2.0;
@@ -38,19 +40,10 @@ pub(in crate::bodies) enum Lane {
 
 #[derive(Debug)]
 pub(in crate::bodies) struct RankedRun {
-    heights: RangeInclusive<u64>,
+    pub(in crate::bodies) extent: Extent,
     /// Time until it is needed.
     pub(in crate::bodies) due: Seconds,
     pub(in crate::bodies) max_role: Role,
-}
-
-impl RankedRun {
-    pub(in crate::bodies) fn iter_queued<'w>(
-        &self,
-        window: &'w Window,
-    ) -> impl Iterator<Item = &'w Slot> + use<'w> {
-        iter_queued(window, &self.heights)
-    }
 }
 
 impl Distribution {
@@ -63,8 +56,14 @@ impl Distribution {
     pub(super) fn find_max_role(&self, stripe: &Stripe) -> Role {
         let (is_fallback, is_unsupplied) =
             (self.fallback.is_active(), self.fallback.is_unsupplied());
-        let is_urgent = stripe.distance - 2.0 * LENGTH_LEAD_FACTOR * stripe.length
-            < ORIGIN_LEAD * self.link_rate.latest_value();
+        let link_rate = self.link_rate.latest_value();
+        let delay = ORIGIN_DELAY + ORIGIN_DELAY_LENGTH / link_rate;
+        let is_urgent = match self.election.has_remote_origin() {
+            true => stripe.offered_at.is_some_and(|at| self.updated_at - at > delay),
+            false => {
+                stripe.distance - 2.0 * LENGTH_LEAD_FACTOR * stripe.length < SOURCE_LEAD * link_rate
+            }
+        };
         let max_role = if !self.is_importing()
             || !self.horizon.is_due(stripe, !is_unsupplied)
             || (stripe.holders.is_arriving && !stripe.is_own() && !is_fallback)
@@ -150,7 +149,7 @@ impl Distribution {
                 stripe.distance / rate - lead
             };
             if lane == Lane::Site || max_role > Role::LocalRelay {
-                runs.push((order, RankedRun { heights: stripe.heights.clone(), due, max_role }));
+                runs.push((order, RankedRun { extent: stripe.extent.clone(), due, max_role }));
             }
         }
         runs.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
