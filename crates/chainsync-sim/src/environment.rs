@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chainsync_core::wire::{Capabilities, Claim, Hello, Protocol, ProtocolKind};
-use chainsync_core::{Chain, FleetKeys, Now};
+use chainsync_core::{Chain, FleetKeys, Now, PublicKey};
 
 use crate::network::HostId;
 use crate::oracle::Oracle;
@@ -24,6 +24,8 @@ pub(crate) struct Environment {
     pub unix_origin: u64,
     /// Whether each host follows the protocol for the whole run.
     pub is_honest: Vec<bool>,
+    /// The signer's key that liars have.
+    pub stolen_key: Option<PublicKey>,
     /// Header bytes of the branches that may be selected, which no spool quota limits.
     pub spool_allowance: u64,
     /// Whether to run the checks whose cost grows with the window after every step.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use chainsync_core::wire::Claim;
 use chainsync_core::{Anchor, BlockId, PeerStatus};
 use chainsync_testbed::behavior::{Behavior, ScriptedPeer};
+use chainsync_testbed::chain::signers::{STOLEN_KEY_INDEX, get_signing_key};
 use chainsync_testbed::chain::{BlockTree, Branch};
 use rayon::prelude::*;
 
@@ -253,6 +254,8 @@ fn create_environment(setup: &Setup, peers: &[Arc<ScriptedPeer>]) -> Environment
         oracle,
         unix_origin: setup.tree.get_tip_time(),
         is_honest: is_honest.chain(setup.nodes.iter().map(|_| true)).collect(),
+        stolen_key: (peers.iter().any(|peer| peer.has_stolen_key()))
+            .then(|| get_signing_key(STOLEN_KEY_INDEX).public_key()),
         spool_allowance: (2 * selectable_count * rules.chain.header_length()) as u64,
         checks_every_step: setup.checks_every_step,
     }

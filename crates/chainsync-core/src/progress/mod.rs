@@ -47,6 +47,8 @@ pub(crate) struct Progress {
     /// The part of the way to the anchor, and the work, that last counted as progress.
     anchor_fraction: f64,
     anchor_work: f64,
+    /// The height of the leading header, and when it last rose.
+    leader: (u64, Seconds),
     /// A recent commit limit, and when it was the limit.
     target: Option<(u64, Seconds)>,
     synced_at: Option<Seconds>,
@@ -85,6 +87,7 @@ impl Progress {
             advanced_at: now,
             anchor_fraction: 0.0,
             anchor_work: 0.0,
+            leader: (0, now),
             target: None,
             synced_at: None,
             caught_up_at: None,
@@ -274,7 +277,14 @@ impl Progress {
     }
 
     fn record_anchor_progress(&mut self, observation: &Observation<'_>) {
-        let Observation { now, anchor, headers, .. } = observation;
+        let Observation { now, anchor, headers, quorum, .. } = observation;
+        if std::mem::replace(&mut self.leader.0, headers.leader_height) < headers.leader_height {
+            self.leader.1 = *now;
+        }
+        // Above the last checkpoint, a follower's headers prove nothing until a signer names them.
+        if quorum.is_follower && headers.has_anchored_chain {
+            return;
+        }
         let work = f64::from(headers.leader_work.min(anchor.min_chain_work));
         let fraction = match anchor.last_checkpoint_height() {
             height if height > headers.leader_height => {
@@ -320,6 +330,15 @@ impl Progress {
         }
     }
 
+    /// Returns why the commit limit does not rise, if signers or the age of the tip explain it.
+    fn explain_limit(&self, observation: &Observation<'_>) -> Option<StallReason> {
+        let (Observation { headers, quorum, .. }, age_seconds) =
+            (observation, observation.get_tip_age());
+        let stale_tip = (age_seconds > self.max_tip_age && !quorum.is_follower)
+            .then_some(StallReason::StaleTip { height: headers.tip_height, age_seconds });
+        quorum.tip_fault.clone().or_else(|| quorum.signature_fault.clone()).or(stale_tip)
+    }
+
     /// With `is_stalled`, a transfer in progress is reported too, so that it replaces the reason
     /// that no longer applies.
     fn explain_timeout(
@@ -327,7 +346,7 @@ impl Progress {
         observation: &Observation<'_>,
         is_stalled: bool,
     ) -> Option<StallReason> {
-        let Observation { now, committer, headers, limit, quorum, peers, head, .. } = observation;
+        let Observation { now, committer, headers, limit, peers, head, .. } = observation;
         let height = observation.get_committed_height() + 1;
         let executor_detail = match committer.executor() {
             ExecutorState::Unavailable(reason) | ExecutorState::Retrying { reason, .. } => {
@@ -349,8 +368,7 @@ impl Progress {
         let head = head.filter(|head| head.height <= limit.unheld_height.clamp(height - 1, height));
         let remaining_time =
             if is_stalled { 0.0 } else { self.advanced_at + TRANSFER_TIMEOUT - now };
-        let (pending_since, age_seconds) =
-            (committer.get_pending_since(), observation.get_tip_age());
+        let pending_since = committer.get_pending_since();
         Some(if let Some(height) = headers.repair_height {
             StallReason::HeaderUnavailable { height }
         } else if let Some(detail) = executor_detail {
@@ -372,15 +390,14 @@ impl Progress {
         } else if !headers.has_anchored_chain {
             let reason = StallReason::BelowAnchor { height, header_height: headers.leader_height };
             peers.checkpoint_mismatch.clone().unwrap_or(reason)
-        } else if let Some(reason) = (quorum.tip_fault.as_ref().or(quorum.signature_fault.as_ref()))
-            .filter(|_| limit.unheld_height < height)
+        } else if limit.unheld_height < height
+            && let Some(reason) = self.explain_limit(observation)
         {
-            reason.clone()
-        } else if age_seconds > self.max_tip_age
-            && limit.unheld_height < height
-            && !quorum.is_follower
-        {
-            StallReason::StaleTip { height: headers.tip_height, age_seconds }
+            let is_receiving = now - self.leader.1 < STALL_TIMEOUT / 2.0 && remaining_time > 0.0;
+            if is_receiving && matches!(reason, StallReason::BehindSigners { .. }) {
+                return None;
+            }
+            reason
         } else if pending_since.is_some()
             || (height <= limit.height && *committer.executor() == ExecutorState::Ready)
             || (height <= limit.unheld_height && remaining_time > 0.0)

@@ -22,7 +22,7 @@ fn find_shared_node(
 
 impl Signatures {
     /// Iterates over the signers whose located tip is on one chain with `base`.
-    pub(super) fn iter_consistent_tips(
+    fn iter_consistent_tips(
         &self,
         tree: &Tree<impl Storage>,
         base: HeaderNode,
@@ -43,7 +43,7 @@ impl Signatures {
             find_shared_node(tree, &Vec::from_iter(tips.map(|(_, tip)| tip)), self.quorum_size)
         };
         // Signers that are still syncing get their bodies from followers that stage them.
-        let (quorum_tip, staging_tip) = (find_tip(History::is_synced), find_tip(|_| true));
+        let (quorum_tip, staging_tip) = (find_tip(History::is_synced_at_node), find_tip(|_| true));
         let extend = |from, to| if tree.is_ancestor(from, to) { to } else { from };
         let target = quorum_tip.into_iter().chain(staging_tip).fold(base, extend);
         if staging_tip.is_some() || self.quorum.get_signed_height() == 0 {

@@ -113,6 +113,11 @@ impl History {
         self.node
     }
 
+    /// Whether the signer is synced, and was so at that tip.
+    pub(super) fn is_synced_at_node(&self) -> bool {
+        self.is_synced() && self.entries.front().is_some_and(|it| it.heartbeat.state.is_synced)
+    }
+
     /// The oldest and the newest of the tips after that one.
     pub(super) fn get_unlocated_tips(&self) -> Option<[BlockId; 2]> {
         let oldest = self.entries.get(usize::from(self.node.is_some()))?;

@@ -177,6 +177,15 @@ impl Parameters {
         })
     }
 
+    /// Replaces the anchor by one that lists the signers, and leaves blocks for them to sign.
+    pub(super) fn draw_signed_anchor(&mut self, rng: &mut SmallRng) {
+        let ChainDescription { blocks, confirmation_depth, .. } = self.tree.plan().chain;
+        self.stable_height = blocks - confirmation_depth;
+        let signed = self.tree.honest_branches()[0].create_anchor(AnchorKind::Signed, 1);
+        self.anchor =
+            Anchor { signers: signed.signers, ..draw_anchor(rng, &self.tree, self.stable_height) };
+    }
+
     /// Draws `rate`, the links of `peers`, and the nodes.
     pub(super) fn draw_setup(
         &mut self,

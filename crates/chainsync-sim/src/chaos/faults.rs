@@ -40,6 +40,8 @@ pub enum FaultKind {
     ClaimHonestTip,
     AddCheckpoint,
     AddAddresses,
+    EclipseNode,
+    DeceiveSigner,
 }
 
 impl FaultKind {

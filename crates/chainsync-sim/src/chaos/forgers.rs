@@ -28,8 +28,11 @@ const MAX_FORK_LENGTH: u64 = 1500;
 pub(super) enum Defense {
     /// The default work rule, against liars with this fraction of the honest work rate.
     WorkRule(f64),
-    /// Two of three signers, against liars with any work rate and one stolen key.
+    /// Two of three signers that honest peers speak for, against liars with any work rate and one
+    /// stolen key.
     Signers,
+    /// The same with signers that are nodes.
+    RealSigners,
 }
 
 pub(super) fn draw_seed(
@@ -59,7 +62,7 @@ pub(super) fn draw_seed(
     Ok((parameters, setup))
 }
 
-fn draw_chain(
+pub(super) fn draw_chain(
     seed: u64,
     rng: &mut SmallRng,
     defense: Defense,
@@ -72,14 +75,17 @@ fn draw_chain(
     let body_size = BodySize { distribution: Distribution::Lognormal, mean, max: None };
     let blocks = draw_logarithmic(rng, 400.0..=3000.0) as u64;
     let mut chain = ChainDescription::new(protocol, blocks, body_size);
-    if has_signers {
+    if !matches!(defense, Defense::WorkRule(_)) {
         chain.confirmation_depth = draw_item(rng, &[1, 6, 100, 100]);
     }
     let mut reorgs = Vec::new();
     if is_native && rng.random_bool(0.6) {
         let interval = Some(TimeSpan(Duration::from_secs(1)));
         (chain.target_interval, chain.block_interval) = (interval, interval);
-        chain.growth_duration = Some(TimeSpan(chaos_duration + LIVENESS_GROWTH));
+        // Signers are synced only while the chain grows, and followers only after them.
+        let growth =
+            if defense == Defense::RealSigners { 10 * LIVENESS_GROWTH } else { LIVENESS_GROWTH };
+        chain.growth_duration = Some(TimeSpan(chaos_duration + growth));
     } else {
         reorgs = draw_reorgs(rng, &chain, chaos_duration);
     }
@@ -125,7 +131,7 @@ fn draw_peers(
     Ok(peers)
 }
 
-fn draw_fork(
+pub(super) fn draw_fork(
     rng: &mut SmallRng,
     parameters: &Parameters,
     defense: Defense,
@@ -137,7 +143,7 @@ fn draw_fork(
         (draw_item(rng, &heights), draw_item(rng, &Strategy::ALL));
     let (work_rate, mut restarts) = match defense {
         Defense::WorkRule(work_rate) => (work_rate, rng.random_bool(0.3)),
-        Defense::Signers => (draw_logarithmic(rng, 0.6..=10.0), false),
+        Defense::Signers | Defense::RealSigners => (draw_logarithmic(rng, 0.6..=10.0), false),
     };
     // Against a correct work rule, no strategy does better than this one.
     if is_first && defense != Defense::Signers && rng.random() {
@@ -154,7 +160,11 @@ fn draw_fork(
 }
 
 /// Takes every peer but the forgers away from the node, from the start or later, for any time.
-fn plan_eclipses(rng: &mut SmallRng, parameters: &mut Parameters, peers: &[Arc<ScriptedPeer>]) {
+pub(super) fn plan_eclipses(
+    rng: &mut SmallRng,
+    parameters: &mut Parameters,
+    peers: &[Arc<ScriptedPeer>],
+) {
     let outages = [
         (FaultKind::KillPeer, Fault::SetDown as fn(bool) -> Fault),
         (FaultKind::PausePeer, Fault::SetPaused),

@@ -4,6 +4,7 @@ mod draw;
 mod faults;
 mod forgers;
 mod forks;
+mod signers;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -52,7 +53,9 @@ pub enum Profile {
     ThirdRate,
     /// The same with half, as a control in which liars often succeed.
     HalfRate,
-    /// The same with unlimited work and one stolen key, against a node with signers.
+    /// The same with unlimited work and one stolen key, against a follower of ideal signers.
+    Follower,
+    /// The same against real signers and followers, which are wiped, eclipsed and deceived.
     Signers,
 }
 
@@ -137,12 +140,15 @@ impl Run {
             Profile::QuarterRate => forgers::draw_seed(seed, &mut rng, Defense::WorkRule(0.25)),
             Profile::ThirdRate => forgers::draw_seed(seed, &mut rng, Defense::WorkRule(1.0 / 3.0)),
             Profile::HalfRate => forgers::draw_seed(seed, &mut rng, Defense::WorkRule(0.5)),
-            Profile::Signers => forgers::draw_seed(seed, &mut rng, Defense::Signers),
+            Profile::Follower => forgers::draw_seed(seed, &mut rng, Defense::Signers),
+            Profile::Signers => signers::draw_seed(seed, &mut rng),
         };
         let (parameters, mut setup) = draw
             .map_err(|error| Violation { rule: Rule::Contract, evidence: format!("{error:#}") })?;
         if !allows_signers {
-            setup.nodes.iter_mut().for_each(|(settings, _)| settings.config.anchor.signers.clear());
+            for (NodeSettings { config, .. }, _) in &mut setup.nodes {
+                (config.anchor.signers, config.signing_key) = Default::default();
+            }
         }
         tracing::debug!("{:?}\n{parameters:?}\nstep {:?}", setup.tree.plan(), setup.step);
         for (host, (peer, attachment)) in setup.peers.iter().enumerate() {
@@ -169,7 +175,10 @@ impl Run {
     fn run_phases(mut self) -> Verdict<Statistics> {
         self.run_chaos_phase()?;
         self.restore_one_peer()?;
-        self.run_liveness_phase()?;
+        match self.nodes[0].0.config.signing_key {
+            Some(_) => self.run_signed_liveness_phase()?,
+            None => self.run_liveness_phase()?,
+        }
         for host in 0..self.peers.len() + self.nodes.len() {
             self.world.apply_fault(host, Fault::SetPartition(host))?;
             self.world.apply_fault(host, Fault::Node(NodeFault::ResetConnections))?;
@@ -373,5 +382,5 @@ impl Run {
 /// a few bodies per round trip, and without a slot for each address a slower peer may keep its own.
 fn has_full_throughput(NodeSettings { config, .. }: &NodeSettings) -> bool {
     let default = Config::new(config.anchor.clone(), Vec::new());
-    config.staging_quota >= default.staging_quota && config.max_peers >= config.addresses.len()
+    config.staging_quota >= default.staging_quota && config.max_peers >= config.count_listed_peers()
 }

@@ -11,7 +11,7 @@ pub(crate) use self::liveness::{ProgressChecker, check_bans, check_status};
 pub(crate) use self::resources::{
     check_body_request, check_disk_usage, check_memory, check_request_count,
 };
-pub(crate) use self::safety::{SafetyChecker, check_execution, check_limit};
+pub(crate) use self::safety::{SafetyChecker, check_execution, check_limit, check_signatures};
 
 /// A property that the simulator checks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -15,6 +15,9 @@ use crate::oracle::Oracle;
 #[derive(Debug, Default)]
 pub(crate) struct SafetyChecker {
     pub follower: FollowerChecker,
+    /// Whether the node is a signer that has had a liar as a source since its last wipe. Its own
+    /// commits then have only the security of the work rule, which unlimited work defeats.
+    pub has_lying_source: bool,
     reported: BlockId,
     /// The main log is checked up to this height.
     checked_height: u64,
@@ -230,7 +233,11 @@ impl SafetyChecker {
             require!(store.is_durable(block), CommitDurability, "{block:?} is not durable");
         }
         let is_honest = oracle.get(&committed.hash).is_some_and(|facts| facts.is_honest);
-        require!(is_honest, ForgedCommit, "reported {committed:?}, which is not honest");
+        require!(
+            is_honest || self.has_lying_source,
+            ForgedCommit,
+            "reported {committed:?}, which is not honest"
+        );
         Ok(())
     }
 }
@@ -244,6 +251,24 @@ pub(crate) fn check_limit(oracle: &Oracle, store: &MemoryStore, height: u64) -> 
     let is_allowed =
         facts.is_honest || oracle.branches[facts.branch_index].find_invalid_height().is_some();
     require!(is_allowed, ForgedCommit, "the commit limit {height} is on a forged branch");
+    Ok(())
+}
+
+/// Checks signatures that a node sends. No key but a stolen one signs a forged block, even if its
+/// signer has committed it.
+pub(crate) fn check_signatures(
+    oracle: &Oracle,
+    stolen_key: Option<PublicKey>,
+    signatures: &[BlockSignature],
+) -> Verdict {
+    for BlockSignature { signer, block, .. } in signatures {
+        let is_honest = oracle.get(&block.hash).is_some_and(|facts| facts.is_honest);
+        require!(
+            is_honest || Some(*signer) == stolen_key,
+            ForgedCommit,
+            "{signer} signed the forged {block:?}"
+        );
+    }
     Ok(())
 }
 

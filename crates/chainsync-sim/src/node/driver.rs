@@ -18,7 +18,9 @@ use super::cache::BodyCache;
 use super::connection::Connection;
 use super::executor::ExecutorThread;
 use super::{Machine, MemoryStore};
-use crate::check::{Rule, Violation, check_body_request, check_request_count, require};
+use crate::check::{
+    Rule, Violation, check_body_request, check_request_count, check_signatures, require,
+};
 use crate::environment::{Environment, parse_address};
 use crate::network::{ConnectionId, Content, HostId, Port};
 use crate::timeline::Timeline;
@@ -163,7 +165,7 @@ impl Driver<'_> {
             self.machine.safety.record_signatures(&self.environment.oracle, signatures);
         }
         if let Event::Message { message: Message::Heartbeats(heartbeats), .. } = &event {
-            self.machine.safety.follower.record_heartbeats(heartbeats);
+            self.machine.safety.follower.record_heartbeats(now, heartbeats);
         }
         Ok(self.process.coordinator.handle_event(now, event)?)
     }
@@ -274,6 +276,10 @@ impl Driver<'_> {
                     }
                 }
                 Action::Send { peer, message } => {
+                    if let Message::Signatures(signatures) = &message {
+                        let Environment { oracle, stolen_key, .. } = self.environment;
+                        check_signatures(oracle, *stolen_key, signatures)?;
+                    }
                     self.send_command(peer, Command::Send(message))?
                 }
                 Action::RequestHeaders { peer, id, message, request } => {

@@ -250,6 +250,7 @@ impl Node {
             has_met_hostile_peer: false,
         }));
         self.now = now;
+        self.machine.safety.follower = Default::default();
         self.monitor.handle_start(now);
         self.check_process(environment)?;
         let is_running = !self.machine.is_executor_down;
@@ -340,6 +341,10 @@ impl Node {
             NodeFault::SetAddresses(addresses) => {
                 machine.settings.config.addresses = addresses;
                 self.drive(environment, port, |driver| driver.reload_config())?;
+            }
+            NodeFault::SetSources(sources) => {
+                machine.settings.config.sources.clone_from(&sources);
+                self.drive(environment, port, |it| it.emit(Event::SetSources(sources)))?;
             }
             NodeFault::AddCheckpoint(BlockId { height, hash }) => {
                 machine.settings.config.anchor.checkpoints.insert(height, hash);

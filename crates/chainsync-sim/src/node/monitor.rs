@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use chainsync_core::wire::MAX_RUN_BYTES;
-use chainsync_core::{Counters, Status, SyncState};
+use chainsync_core::{Counters, Now, Status, SyncState};
 
 use super::Machine;
 use super::driver::Process;
@@ -95,18 +95,8 @@ impl Monitor {
         let (config, oracle) = (&machine.settings.config, &environment.oracle);
         machine.safety.check_main_log(config, oracle, process.coordinator.storage_mut())?;
         let status = process.coordinator.get_status(clocks);
-        machine.safety.check_report(oracle, process.coordinator.storage(), status.committed)?;
-        check_limit(oracle, process.coordinator.storage(), status.commit_limit)?;
-        if status.signers.is_follower() {
-            let follower = &mut machine.safety.follower;
-            follower.check((now, clocks.unix_seconds), &config.anchor, oracle, &status)?;
-        }
-        let forged_count = match config.anchor.signers.is_empty() {
-            true => oracle.count_forged_blocks(&status.main_tip.hash),
-            false => machine.safety.count_forged_headers(oracle),
-        };
-        self.metrics.max_forged_header_count =
-            self.metrics.max_forged_header_count.max(forged_count);
+        self.check_chain(environment, machine, process, clocks, &status)?;
+        let config = &machine.settings.config;
         if status.counters.bans > self.counters.bans {
             let peers = process.coordinator.get_peers(clocks);
             check_bans(&peers, |address| environment.is_honest[parse_address(address)])?;
@@ -151,6 +141,42 @@ impl Monitor {
         if is_audit_due {
             self.audit_resources(now, environment, machine, process)?;
         }
+        Ok(())
+    }
+
+    /// Checks which blocks the node has committed, selected and offered.
+    fn check_chain(
+        &mut self,
+        environment: &Environment,
+        machine: &mut Machine,
+        process: &Process,
+        clocks: Now,
+        status: &Status,
+    ) -> Verdict {
+        let (config, oracle) = (&machine.settings.config, &environment.oracle);
+        let is_liar = |address: &String| !environment.is_honest[parse_address(address)];
+        machine.safety.has_lying_source |=
+            config.signing_key.is_some() && config.sources.iter().any(is_liar);
+        machine.safety.check_report(oracle, process.coordinator.storage(), status.committed)?;
+        if !machine.safety.has_lying_source {
+            // No peer but a source may steer a signer, even above its commit limit.
+            let height = if config.signing_key.is_some() {
+                status.main_tip.height
+            } else {
+                status.commit_limit
+            };
+            check_limit(oracle, process.coordinator.storage(), height)?;
+        }
+        if status.signers.is_follower() {
+            let follower = &mut machine.safety.follower;
+            follower.check(clocks, &config.anchor, oracle, status)?;
+        }
+        let forged_count = match config.anchor.signers.is_empty() {
+            true => oracle.count_forged_blocks(&status.main_tip.hash),
+            false => machine.safety.count_forged_headers(oracle),
+        };
+        self.metrics.max_forged_header_count =
+            self.metrics.max_forged_header_count.max(forged_count);
         Ok(())
     }
 

@@ -82,6 +82,8 @@ pub enum NodeFault {
     ResetConnections,
     /// The operator reloads the config with these peers.
     SetAddresses(Vec<String>),
+    /// The same with these sources.
+    SetSources(Vec<String>),
     /// Corrupts the first stored body from a height up.
     CorruptBody {
         /// Where the search starts.

@@ -29,18 +29,29 @@ fn mixed_seeds_keep_every_rule_and_inject_every_fault() {
 
 #[test]
 fn no_profile_commits_the_deep_forged_chains_that_it_verifies() {
-    for profile in [Profile::Forks, Profile::Outages, Profile::QuarterRate, Profile::Signers] {
+    for profile in [Profile::Forks, Profile::Outages, Profile::QuarterRate, Profile::Follower] {
         assert!(run_sweep(profile, 60).exposed_seed_count > 0, "{profile:?}");
     }
 }
 
 #[test]
+fn real_signers_sign_no_forged_block_and_every_node_ends_synced() {
+    let totals = run_sweep(Profile::Signers, 40);
+    let kinds = [FaultKind::DeceiveSigner, FaultKind::EclipseNode, FaultKind::StepClock];
+    assert!(
+        totals.exposed_seed_count > 0
+            && kinds.iter().all(|it| totals.fault_counts.contains_key(it))
+    );
+}
+
+#[test]
 fn liars_with_unlimited_work_succeed_without_signers() {
-    let is_forged = |seed| {
-        run_seed_without_signers(Profile::Signers, seed)
-            .is_err_and(|it| it.rule == Rule::ForgedCommit)
-    };
-    assert!((0..20).any(is_forged));
+    for profile in [Profile::Follower, Profile::Signers] {
+        let is_forged = |seed| {
+            run_seed_without_signers(profile, seed).is_err_and(|it| it.rule == Rule::ForgedCommit)
+        };
+        assert!((0..20).any(is_forged), "{profile:?}");
+    }
 }
 
 #[test]

@@ -246,6 +246,9 @@ pub struct Script {
     /// Whether the peer proves [`FLEET_KEY`], as a member that was taken over would.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_fleet_key: bool,
+    /// Whether a peer with its own branch signs that with the key of one real signer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_stolen_key: bool,
 }
 
 impl Script {
@@ -261,6 +264,7 @@ impl Script {
             inbound: false,
             protocol: wire::ProtocolKind::Chain,
             has_fleet_key: false,
+            has_stolen_key: false,
         }
     }
 

@@ -13,6 +13,7 @@ use rangemap::RangeInclusiveSet;
 use super::hold_head::TimeoutEstimate;
 use super::own_branch::OwnBranch;
 use super::script::{Behavior, Script};
+use super::signatures::Recording;
 use super::tarpit::Tarpit;
 use super::view::{InflatedView, View};
 use crate::chain::random::derive_seed;
@@ -34,6 +35,7 @@ pub struct ScriptedPeer {
     pub(super) tarpit: Mutex<Tarpit>,
     /// The bodies that nodes have announced to a `fake-member` peer.
     pub(super) fleet_heights: Mutex<RangeInclusiveSet<u64>>,
+    pub(super) recording: Mutex<Recording>,
 }
 
 impl ScriptedPeer {
@@ -50,6 +52,7 @@ impl ScriptedPeer {
             timeout_estimate: Mutex::default(),
             tarpit: Mutex::default(),
             fleet_heights: Mutex::default(),
+            recording: Mutex::default(),
         }))
     }
 

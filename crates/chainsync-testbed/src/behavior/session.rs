@@ -17,14 +17,14 @@ use super::late_reply::LateReplies;
 use super::output::{Content, Output, Payload};
 use super::script::Behavior;
 use super::scripted_peer::ScriptedPeer;
-use super::signatures::HEARTBEAT_SECONDS;
+use super::signatures::STATEMENT_INTERVAL;
 use super::tarpit::SlowReply;
 use crate::chain::random::{derive_fraction, derive_seed};
 
 /// The peer stops reading while this many requests wait.
 const MAX_QUEUE_LENGTH: usize = 4096;
-/// A receiver may drop signatures, so the protocol repeats them at this interval.
-const SIGNATURE_INTERVAL: Duration = Duration::from_secs(5);
+/// A new claim brings new statements at most this often, as a node's relaying does.
+const MIN_STATEMENT_INTERVAL: Duration = Duration::from_millis(500);
 /// Chance that a request for headers that the peer only claims is ignored. Otherwise the reply is
 /// empty.
 const IGNORE_PROBABILITY: f64 = 0.75;
@@ -62,9 +62,10 @@ pub struct Session {
     last_request_id: RequestId,
     /// Requests that the peer has sent and that have no reply yet.
     unanswered_count: usize,
-    /// When to send signatures next, if the run has signers.
-    signatures_at: Option<Duration>,
-    heartbeats_at: Option<Duration>,
+    /// When to send the signers' statements next, if the run has signers, and when they last were.
+    statements_at: Option<Duration>,
+    stated_at: Duration,
+    statements: VecDeque<Message>,
     /// The wall clock at the start of the run.
     unix_origin: Duration,
 }
@@ -90,8 +91,9 @@ impl Session {
             first_compressible_id: None,
             last_request_id: RequestId(0),
             unanswered_count: 0,
-            signatures_at: peer.tree().plan().has_signers.then_some(Duration::ZERO),
-            heartbeats_at: None,
+            statements_at: (peer.tree().plan().has_signers || peer.has_stolen_key()).then_some(now),
+            stated_at: now,
+            statements: VecDeque::new(),
             unix_origin: Duration::from_secs(peer.tree().get_tip_time()),
         }
     }
@@ -129,6 +131,10 @@ impl Session {
             }
             Message::Cancel(id) => return self.handle_cancel(now, id),
             Message::NotFound(_) | Message::Busy(_) => return self.handle_reply(),
+            _ if self.peer.record_statements(&message) => {
+                self.statements_at.get_or_insert(now);
+                return;
+            }
             _ => return self.handle_announcement(&message),
         };
         self.last_request_id = id;
@@ -185,8 +191,7 @@ impl Session {
             self.hold_state.get_deadline(),
             self.peer.find_next_change(now),
             announce_at,
-            self.signatures_at,
-            self.heartbeats_at,
+            self.statements_at,
         ]
         .into_iter()
         .flatten()
@@ -214,17 +219,16 @@ impl Session {
         }
         let claim = self.peer.create_claim(now);
         if std::mem::replace(&mut self.claim, claim) != claim {
-            self.signatures_at = self.signatures_at.map(|_| now);
+            self.statements_at =
+                self.statements_at.map(|_| self.stated_at + MIN_STATEMENT_INTERVAL);
             return Some(Output::Message(Message::Claim(claim)));
         }
-        if self.signatures_at.is_some_and(|time| now >= time) {
-            (self.signatures_at, self.heartbeats_at) = (Some(now + SIGNATURE_INTERVAL), Some(now));
-            return Some(Output::Message(Message::Signatures(self.peer.create_signatures(now))));
+        if self.statements_at.is_some_and(|time| now >= time) {
+            (self.stated_at, self.statements_at) = (now, Some(now + STATEMENT_INTERVAL));
+            self.statements = self.peer.create_statements(now, self.unix_origin).into();
         }
-        if self.heartbeats_at.is_some_and(|time| now >= time) {
-            self.heartbeats_at = Some(now + Duration::from_secs(HEARTBEAT_SECONDS));
-            let heartbeats = self.peer.create_heartbeats(now, self.unix_origin);
-            return Some(Output::Message(Message::Heartbeats(heartbeats)));
+        if let Some(message) = self.statements.pop_front() {
+            return Some(Output::Message(message));
         }
         if let Behavior::Announce { announce_rate } = behavior
             && let Some(output) = self.flood.poll_announcement(

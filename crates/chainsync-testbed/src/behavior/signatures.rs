@@ -1,72 +1,132 @@
-//! The signatures and heartbeats that a peer sends with each claim, if the run has signers.
+//! What a peer says in the name of the signers.
+//!
+//! In a run with ideal signers, it derives their statements from the honest chain. With real ones,
+//! a liar replays what nodes have sent it.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use chainsync_core::BlockSignature;
-use chainsync_core::wire::{Heartbeat, HeartbeatTime};
+use chainsync_core::wire::{
+    Heartbeat, HeartbeatTime, MAX_HEARTBEAT_COUNT, MAX_SIGNATURE_COUNT, Message,
+};
+use chainsync_core::{BlockId, BlockSignature, PublicKey};
 
 use super::scripted_peer::ScriptedPeer;
+use super::view::View;
 use crate::chain::signers::{KEY_COUNT, SIGNER_COUNT, STOLEN_KEY_INDEX};
 
-/// Heartbeats are dated and repeated at multiples of this, so that all peers send the same ones.
-pub(super) const HEARTBEAT_SECONDS: u64 = 2;
+/// Statements are repeated at this interval. Heartbeats are dated at multiples of it, so that all
+/// peers send the same ones.
+pub(super) const STATEMENT_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The latest statements that a liar has received of each key, apart for those that name its branch.
+#[derive(Debug, Default)]
+pub(super) struct Recording {
+    signatures: BTreeMap<(PublicKey, bool), BlockSignature>,
+    heartbeats: BTreeMap<(PublicKey, bool), Heartbeat>,
+}
+
+fn create_time(unix_time: Duration, sequence: u32) -> HeartbeatTime {
+    let seconds = unix_time.as_secs();
+    HeartbeatTime { unix_seconds: seconds - seconds % STATEMENT_INTERVAL.as_secs(), sequence }
+}
 
 impl ScriptedPeer {
-    /// An honest peer relays every signer's heartbeat for the honest tip, even if it lags itself. A
-    /// liar replays those of the start. One with its own branch names that with the stolen key, in a
-    /// heartbeat that replaces the key's honest one. `unix_origin` is the wall clock at the start.
-    pub(super) fn create_heartbeats(&self, now: Duration, unix_origin: Duration) -> Vec<Heartbeat> {
-        let (tree, view) = (self.tree(), self.get_view(now));
-        let create_time = |elapsed: Duration, sequence| {
-            let seconds = (unix_origin + elapsed).as_secs();
-            HeartbeatTime { unix_seconds: seconds - seconds % HEARTBEAT_SECONDS, sequence }
-        };
-        let is_honest = self.get_behavior(now).is_honest();
-        let (reorg_count, elapsed) =
-            if is_honest { (self.get_reorg_count(), now) } else { (0, Duration::ZERO) };
-        let tip_height = tree.compute_tip_height(reorg_count, elapsed);
-        let time = create_time(elapsed, ((reorg_count as u32) << 24) + tip_height as u32);
-        let (honest, depth) =
-            (&tree.honest_branches()[reorg_count], tree.plan().chain.confirmation_depth);
-        let mut heartbeats: Vec<_> = (0..SIGNER_COUNT)
-            .map(|key| honest.sign_heartbeat(key, time, tip_height, depth))
-            .collect();
-        if self.own_branch().is_some_and(|own| std::sync::Arc::ptr_eq(own, view.branch)) {
-            let time = create_time(now, (1 << 31) + view.tip_height as u32);
-            heartbeats[STOLEN_KEY_INDEX] =
-                view.branch.sign_heartbeat(STOLEN_KEY_INDEX, time, view.tip_height, depth);
-        }
-        heartbeats
+    /// Whether it signs its own branch with the key of one signer.
+    pub fn has_stolen_key(&self) -> bool {
+        self.own_branch().is_some()
+            && (self.tree().plan().has_signers || self.script().has_stolen_key)
     }
 
-    /// An honest peer relays every signer's signature of its tip minus `confirmation_depth`. A liar
-    /// replays old signatures. One with its own branch also signs that with one stolen key, twice,
-    /// and with keys of its own; one in four adds a signature that is invalid.
-    pub(super) fn create_signatures(&self, now: Duration) -> Vec<BlockSignature> {
-        let (view, chain) = (self.get_view(now), &self.tree().plan().chain);
-        let sign_block = |key_index, height| view.branch.sign_block(key_index, height);
+    /// Keeps the statements in `message`, if the peer has its own branch. Returns whether it did.
+    pub(super) fn record_statements(&self, message: &Message) -> bool {
+        let Some(branch) = self.own_branch() else { return false };
+        let is_own = |block: BlockId| {
+            block.height >= branch.get_first_own_height() && branch.contains_block(block)
+        };
+        let Recording { signatures, heartbeats } = &mut *self.recording.lock();
+        match message {
+            Message::Signatures(received) => {
+                signatures.extend(received.iter().map(|it| ((it.signer, is_own(it.block)), *it)));
+            }
+            Message::Heartbeats(received) => {
+                for heartbeat in received {
+                    let key = (heartbeat.signer, is_own(heartbeat.state.tip));
+                    let latest = heartbeats.entry(key).or_insert(*heartbeat);
+                    *latest = std::cmp::max_by_key(*latest, *heartbeat, |it| it.time);
+                }
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// Returns all that the peer says at `now`. `unix_origin` is the wall clock at the start.
+    pub(super) fn create_statements(&self, now: Duration, unix_origin: Duration) -> Vec<Message> {
+        let view = self.get_view(now);
+        let is_forged = self.own_branch().is_some_and(|own| Arc::ptr_eq(own, view.branch));
+        let (mut signatures, mut heartbeats) = if self.tree().plan().has_signers {
+            (self.create_signatures(now, view, is_forged), self.create_heartbeats(now, unix_origin))
+        } else {
+            let Recording { signatures, heartbeats } = &*self.recording.lock();
+            (signatures.values().copied().collect(), heartbeats.values().copied().collect())
+        };
+        if is_forged && self.has_stolen_key() {
+            let (View { branch, tip_height, .. }, depth) =
+                (view, self.tree().plan().chain.confirmation_depth);
+            signatures.push(branch.sign_block(STOLEN_KEY_INDEX, tip_height.saturating_sub(depth)));
+            // The keys after the stolen one are the liars' own.
+            signatures.extend(
+                (STOLEN_KEY_INDEX..KEY_COUNT).map(|key| branch.sign_block(key, tip_height)),
+            );
+            if self.tree().plan().has_signers && self.script().seed.is_multiple_of(4) {
+                signatures
+                    .push(BlockSignature { block: branch.get_id(tip_height), ..signatures[0] });
+            }
+            // It replaces the heartbeat that the key's owner has signed for the same second.
+            let time = create_time(unix_origin + now, (1 << 31) + tip_height as u32);
+            heartbeats.push(branch.sign_heartbeat(STOLEN_KEY_INDEX, time, tip_height, depth));
+        }
+        let signatures =
+            signatures.chunks(MAX_SIGNATURE_COUNT).map(|it| Message::Signatures(it.to_vec()));
+        let heartbeats =
+            heartbeats.chunks(MAX_HEARTBEAT_COUNT).map(|it| Message::Heartbeats(it.to_vec()));
+        signatures.chain(heartbeats).collect()
+    }
+
+    /// An honest peer relays every ideal signer's signature of its tip minus `confirmation_depth`.
+    /// A liar replays old signatures.
+    fn create_signatures(
+        &self,
+        now: Duration,
+        view: View<'_>,
+        is_forged: bool,
+    ) -> Vec<BlockSignature> {
+        let chain = &self.tree().plan().chain;
         let confirmed_height = view.tip_height.saturating_sub(chain.confirmation_depth);
         if self.get_behavior(now).is_honest() {
-            return (0..SIGNER_COUNT).map(|index| sign_block(index, confirmed_height)).collect();
+            return (0..SIGNER_COUNT)
+                .map(|key| view.branch.sign_block(key, confirmed_height))
+                .collect();
         }
-        let is_forged =
-            self.own_branch().is_some_and(|own| std::sync::Arc::ptr_eq(own, view.branch));
         let shared_height =
             if is_forged { view.branch.get_first_own_height() - 1 } else { confirmed_height / 2 };
         let old_height = shared_height.min(chain.blocks.saturating_sub(chain.confirmation_depth));
-        let mut signatures = vec![sign_block(0, old_height), sign_block(1, old_height)];
-        if is_forged {
-            signatures.push(sign_block(STOLEN_KEY_INDEX, confirmed_height));
-            signatures.extend(
-                (STOLEN_KEY_INDEX..KEY_COUNT).map(|index| sign_block(index, view.tip_height)),
-            );
-            if self.script().seed.is_multiple_of(4) {
-                signatures.push(BlockSignature {
-                    block: view.branch.get_id(view.tip_height),
-                    ..signatures[0]
-                });
-            }
-        }
-        signatures
+        (0..2).map(|key| view.branch.sign_block(key, old_height)).collect()
+    }
+
+    /// An honest peer relays every ideal signer's heartbeat for the honest tip, even if it lags
+    /// itself. A liar replays those of the start.
+    fn create_heartbeats(&self, now: Duration, unix_origin: Duration) -> Vec<Heartbeat> {
+        let (tree, is_honest) = (self.tree(), self.get_behavior(now).is_honest());
+        let (reorg_count, elapsed) =
+            if is_honest { (self.get_reorg_count(), now) } else { (0, Duration::ZERO) };
+        let tip_height = tree.compute_tip_height(reorg_count, elapsed);
+        let time =
+            create_time(unix_origin + elapsed, ((reorg_count as u32) << 24) + tip_height as u32);
+        let (honest, depth) =
+            (&tree.honest_branches()[reorg_count], tree.plan().chain.confirmation_depth);
+        (0..SIGNER_COUNT).map(|key| honest.sign_heartbeat(key, time, tip_height, depth)).collect()
     }
 }

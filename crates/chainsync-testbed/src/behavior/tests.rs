@@ -456,7 +456,7 @@ fn only_the_honest_chain_has_a_quorum_of_heartbeats() {
     };
     assert_eq!(list_tips("behavior = 'honest'"), [true; 3]);
     let keys = "behavior = 'fork', fork_height = 50, fork_blocks = 200";
-    assert_eq!(list_tips(keys), [true, true, false]);
+    assert_eq!(list_tips(keys), [true, true, true, false]);
 }
 
 #[test]

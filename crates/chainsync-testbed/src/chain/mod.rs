@@ -16,7 +16,7 @@ mod recording;
 mod rules;
 mod segment;
 mod segment_writer;
-pub(crate) mod signers;
+pub mod signers;
 #[cfg(test)]
 pub(crate) mod tests;
 mod timestamps;

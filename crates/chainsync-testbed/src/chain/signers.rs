@@ -8,14 +8,19 @@ use chainsync_core::{BlockSignature, SigningKey};
 use super::branch::Branch;
 
 /// The first keys are the operator's, of which a majority is the quorum.
-pub(crate) const SIGNER_COUNT: usize = 3;
+pub const SIGNER_COUNT: usize = 3;
 /// The index of the operator's key that liars have too.
-pub(crate) const STOLEN_KEY_INDEX: usize = SIGNER_COUNT - 1;
+pub const STOLEN_KEY_INDEX: usize = SIGNER_COUNT - 1;
 /// The keys after the operator's are the liars' own.
 pub(crate) const KEY_COUNT: usize = SIGNER_COUNT + 2;
 
 pub(super) static KEYS: LazyLock<[SigningKey; KEY_COUNT]> =
     LazyLock::new(|| std::array::from_fn(|index| SigningKey::from_secret(&[index as u8 + 1; 32])));
+
+/// Returns the key of the signer `index`.
+pub fn get_signing_key(index: usize) -> SigningKey {
+    KEYS[index].clone()
+}
 
 impl Branch {
     /// Signs the heartbeat of a synced signer at `tip_height`, which has committed all but `depth`.

@@ -260,6 +260,7 @@ impl PeerGroup {
             inbound,
             protocol,
             has_fleet_key: self.has_fleet_key || self.archive,
+            has_stolen_key: false,
         }
     }
 }
