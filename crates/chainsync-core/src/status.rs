@@ -330,6 +330,9 @@ pub struct PeerStatus {
     pub bytes_per_second: f64,
     /// Estimated round trip.
     pub round_trip_seconds: f64,
+    /// Further TCP connections that the peer was asked for.
+    #[serde(default)]
+    pub subflow_count: usize,
     /// Bytes requested and not yet received.
     pub in_flight_bytes: u64,
     /// Payload bytes received on this connection.
@@ -355,6 +358,7 @@ impl PeerStatus {
             verified_height: 0,
             bytes_per_second: 0.0,
             round_trip_seconds: 0.0,
+            subflow_count: 0,
             in_flight_bytes: 0,
             received_bytes: 0,
         }

@@ -199,6 +199,7 @@ impl<S: Storage> Coordinator<S> {
                 verified_height: self.tree.get_pin(*id).id.height,
                 bytes_per_second: peer.link.get_rate(),
                 round_trip_seconds: peer.link.round_trip,
+                subflow_count: peer.link.subflow_count(),
                 in_flight_bytes: peer.link.get_backlog() as u64,
                 received_bytes: peer.link.received_bytes,
                 ..status

@@ -514,6 +514,10 @@ impl Link {
         }
     }
 
+    pub(crate) fn subflow_count(&self) -> usize {
+        self.subflow_count
+    }
+
     /// Returns whether `count` differs from the last one.
     pub(crate) fn set_subflow_count(&mut self, count: usize) -> bool {
         std::mem::replace(&mut self.subflow_count, count) != count

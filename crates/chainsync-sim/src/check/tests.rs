@@ -321,6 +321,7 @@ fn only_hostile_peers_may_be_banned() {
         verified_height: 0,
         bytes_per_second: 0.0,
         round_trip_seconds: 0.0,
+        subflow_count: 0,
         in_flight_bytes: 0,
         received_bytes: 0,
     }];

@@ -82,6 +82,7 @@ fn create_node(
         confirmation_depth: scenario.chain.confirmation_depth,
         max_peers: file.max_peers.unwrap_or(hosts.len()),
         max_inbound_peers: file.max_inbound_peers.unwrap_or(defaults.max_inbound_peers),
+        max_subflows: file.max_subflows.unwrap_or(defaults.max_subflows),
         staging_quota: file.staging_quota.map_or(defaults.staging_quota, |size| size.0),
         policy: file.policy.scheduling,
         retain_blocks: planned.retain_blocks,

@@ -57,6 +57,7 @@ fn fill_defaults(settings: &Settings) -> ConfigFile {
         max_tip_age: Some(TimeSpan(config.get_max_tip_age(&*settings.definition.chain))),
         max_peers: Some(config.max_peers),
         max_inbound_peers: Some(config.max_inbound_peers),
+        max_subflows: Some(config.max_subflows),
         relay_cache: Some(ByteSize(config.relay_cache)),
         staging_quota: Some(ByteSize(config.staging_quota)),
         compression: Some(settings.file.compression.unwrap_or(true)),

@@ -56,6 +56,8 @@ pub struct ConfigFile {
     pub max_peers: Option<usize>,
     /// Most inbound connections.
     pub max_inbound_peers: Option<usize>,
+    /// Most further connections to native peers on long or lossy paths, and most from them.
+    pub max_subflows: Option<usize>,
     /// Limit on the rate of serving, over all peers.
     pub upload_rate: Option<ByteRate>,
     /// Whether bodies are compressed between chainsync nodes while that pays.

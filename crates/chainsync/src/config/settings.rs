@@ -133,6 +133,7 @@ impl Settings {
             discovery: file.discovery,
             max_peers: file.max_peers.unwrap_or(defaults.max_peers),
             max_inbound_peers: file.max_inbound_peers.unwrap_or(defaults.max_inbound_peers),
+            max_subflows: file.max_subflows.unwrap_or(defaults.max_subflows),
             staging_quota: file.staging_quota.map_or(defaults.staging_quota, |size| size.0),
             retain_blocks: file.retain_blocks,
             relay_cache: file.relay_cache.map_or(defaults.relay_cache, |size| size.0),
