@@ -1,4 +1,4 @@
-//! The SHA-256 compression function on 16 independent streams, one in each lane of AVX-512.
+//! The kernel for AVX-512, in which each vector has one word of every lane.
 
 use std::arch::x86_64::{
     __m512i, _mm512_add_epi32, _mm512_ror_epi32, _mm512_set1_epi32, _mm512_set4_epi32,
@@ -9,75 +9,57 @@ use std::arch::x86_64::{
 use bytemuck::cast;
 
 use super::Hash;
+use super::kernel::{
+    Block, INITIAL_STATE, Kernel, LANE_COUNT, ROUND_CONSTANTS, State, create_padding,
+};
 
-pub(super) const LANE_COUNT: usize = 16;
-pub(super) type Block = [u8; 64];
 /// Each word of the state, for every lane.
-pub(super) type States = [[u32; LANE_COUNT]; 8];
+type States = [[u32; LANE_COUNT]; 8];
 
-/// The square roots of the first eight primes (FIPS 180-4, section 5.3.3).
-pub(super) const INITIAL_STATES: States = [
-    [0x6a09e667; LANE_COUNT],
-    [0xbb67ae85; LANE_COUNT],
-    [0x3c6ef372; LANE_COUNT],
-    [0xa54ff53a; LANE_COUNT],
-    [0x510e527f; LANE_COUNT],
-    [0x9b05688c; LANE_COUNT],
-    [0x1f83d9ab; LANE_COUNT],
-    [0x5be0cd19; LANE_COUNT],
-];
-/// The cube roots of the first 64 primes (FIPS 180-4, section 4.2.2).
-const ROUND_CONSTANTS: [u32; 64] = [
-    0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5,
-    0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174,
-    0xe49b69c1, 0xefbe4786, 0x0fc19dc6, 0x240ca1cc, 0x2de92c6f, 0x4a7484aa, 0x5cb0a9dc, 0x76f988da,
-    0x983e5152, 0xa831c66d, 0xb00327c8, 0xbf597fc7, 0xc6e00bf3, 0xd5a79147, 0x06ca6351, 0x14292967,
-    0x27b70a85, 0x2e1b2138, 0x4d2c6dfc, 0x53380d13, 0x650a7354, 0x766a0abb, 0x81c2c92e, 0x92722c85,
-    0xa2bfe8a1, 0xa81a664b, 0xc24b8b70, 0xc76c51a3, 0xd192e819, 0xd6990624, 0xf40e3585, 0x106aa070,
-    0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3,
-    0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
-];
 /// Truth tables of three-input functions.
 const XOR: i32 = 0x96;
 const CHOICE: i32 = 0xca;
 const MAJORITY: i32 = 0xe8;
 
-/// Exists only on a CPU that has the instructions.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Kernel(());
+pub(super) struct Avx512(());
 
 #[expect(unsafe_code, reason = "calls code for CPU features that are detected at run time")]
-impl Kernel {
-    pub(super) fn detect() -> Option<Self> {
+impl Kernel for Avx512 {
+    type States = States;
+
+    fn detect() -> Option<Self> {
         (is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw"))
             .then_some(Self(()))
     }
 
-    /// Adds one block to the state of each lane.
-    pub(super) fn compress(self, states: &mut States, blocks: &[Block; LANE_COUNT]) {
+    fn get_state(states: &States, lane: usize) -> State {
+        std::array::from_fn(|index| states[index][lane])
+    }
+
+    fn set_state(states: &mut States, lane: usize, state: State) {
+        states.iter_mut().zip(state).for_each(|(words, word)| words[lane] = word);
+    }
+
+    fn compress(self, states: &mut States, blocks: &[Block; LANE_COUNT]) {
         // SAFETY: only `detect` creates `self`, after it has found both features.
         unsafe { compress_blocks(states, blocks) }
     }
 
-    /// Returns the SHA-256 of the digest that each lane has completed.
-    pub(super) fn hash_digests(self, states: &States) -> [Hash; LANE_COUNT] {
+    fn hash_digests(self, states: &States) -> [Hash; LANE_COUNT] {
         // SAFETY: as in `compress`.
         unsafe { hash_digests(cast(*states)) }
     }
 
-    /// Returns the double SHA-256 of each block.
-    pub(super) fn hash_blocks(self, blocks: &[Block; LANE_COUNT]) -> [Hash; LANE_COUNT] {
+    fn hash_blocks(self, blocks: &[Block; LANE_COUNT]) -> [Hash; LANE_COUNT] {
         // SAFETY: as in `compress`.
         unsafe { hash_blocks(blocks) }
     }
 }
 
-/// Returns the last block of a message of `word_count` words, 8 or 16, without those words.
-const fn create_padding(word_count: usize) -> [[u32; LANE_COUNT]; 16] {
-    let mut words = [[0; LANE_COUNT]; 16];
-    words[word_count % 16] = [1 << 31; LANE_COUNT];
-    words[15] = [32 * word_count as u32; LANE_COUNT];
-    words
+#[inline(always)]
+fn broadcast_words<const N: usize>(words: [u32; N]) -> [__m512i; N] {
+    words.map(|word| cast([word; LANE_COUNT]))
 }
 
 #[target_feature(enable = "avx512f,avx512bw")]
@@ -87,15 +69,15 @@ fn compress_blocks(states: &mut States, blocks: &[Block; LANE_COUNT]) {
 
 #[target_feature(enable = "avx512f,avx512bw")]
 fn hash_blocks(blocks: &[Block; LANE_COUNT]) -> [Hash; LANE_COUNT] {
-    let state = compress_words(cast(INITIAL_STATES), transpose_words(cast(*blocks)));
-    hash_digests(compress_words(state, cast(create_padding(16))))
+    let state = compress_words(broadcast_words(INITIAL_STATE), transpose_words(cast(*blocks)));
+    hash_digests(compress_words(state, broadcast_words(create_padding(16))))
 }
 
 #[target_feature(enable = "avx512f,avx512bw")]
 fn hash_digests(digests: [__m512i; 8]) -> [Hash; LANE_COUNT] {
-    let mut words: [__m512i; 16] = cast(create_padding(8));
+    let mut words = broadcast_words(create_padding(8));
     words[..8].copy_from_slice(&digests);
-    let state = compress_words(cast(INITIAL_STATES), words);
+    let state = compress_words(broadcast_words(INITIAL_STATE), words);
     words[..8].copy_from_slice(&state);
     let rows: [[Hash; 2]; LANE_COUNT] = cast(transpose_words(words));
     rows.map(|[hash, _]| hash)

@@ -1,14 +1,12 @@
 //! Keeps every lane of the SHA-256 kernel busy with messages of different lengths.
 
-use std::array;
-
 use sha2::block_api::compress256;
 
-use super::avx512::{Block, INITIAL_STATES, Kernel, LANE_COUNT, States};
-use super::{Hash, Message};
+use super::kernel::{Block, INITIAL_STATE, Kernel, LANE_COUNT, State};
+use super::{Hash, Message, hash_parts};
 
 /// One step of the kernel takes as long as about this many blocks of a single stream.
-pub(super) const MIN_ACTIVE_COUNT: usize = 7;
+const MIN_ACTIVE_COUNT: usize = 7;
 const BLOCK_LENGTH: usize = size_of::<Block>();
 
 /// The blocks of one padded message.
@@ -69,7 +67,7 @@ impl<'a> Cursor<'a> {
     }
 
     /// Hashes the remaining blocks as a single stream.
-    fn finish_alone(mut self, mut state: [u32; 8]) -> [u32; 8] {
+    fn finish_alone(mut self, mut state: State) -> State {
         let mut block = [0; BLOCK_LENGTH];
         while self.remaining_block_count > 0 {
             self.read_block(&mut block);
@@ -84,10 +82,13 @@ impl<'a> Cursor<'a> {
 }
 
 /// Computes the double SHA-256 of each message.
-pub(super) fn hash_twice<'a>(
-    kernel: Kernel,
+pub(super) fn hash_messages<'a>(
+    kernel: impl Kernel,
     messages: impl ExactSizeIterator<Item = Message<'a>>,
 ) -> Vec<Hash> {
+    if messages.len() < MIN_ACTIVE_COUNT {
+        return messages.map(|parts| hash_parts(&parts)).collect();
+    }
     let (count, digests) = (messages.len(), hash_once(kernel, messages));
     let groups: Vec<_> = digests.iter().map(|states| kernel.hash_digests(states)).collect();
     let mut hashes = groups.into_flattened();
@@ -97,27 +98,27 @@ pub(super) fn hash_twice<'a>(
 
 /// Returns the final states of the messages, in groups of [`LANE_COUNT`]. A lane takes the next
 /// message as soon as it is free.
-fn hash_once<'a>(
-    kernel: Kernel,
+fn hash_once<'a, K: Kernel>(
+    kernel: K,
     messages: impl ExactSizeIterator<Item = Message<'a>>,
-) -> Vec<States> {
-    let mut digests = vec![States::default(); messages.len().div_ceil(LANE_COUNT)];
+) -> Vec<K::States> {
+    let mut digests = vec![K::States::default(); messages.len().div_ceil(LANE_COUNT)];
     let mut store_digest = |index: usize, state| {
-        set_state(&mut digests[index / LANE_COUNT], index % LANE_COUNT, state);
+        K::set_state(&mut digests[index / LANE_COUNT], index % LANE_COUNT, state);
     };
     let mut messages = messages.enumerate().fuse();
     let mut cursors = [None::<Cursor<'_>>; LANE_COUNT];
-    let (mut states, mut blocks) = (States::default(), [[0; BLOCK_LENGTH]; LANE_COUNT]);
+    let (mut states, mut blocks) = (K::States::default(), [[0; BLOCK_LENGTH]; LANE_COUNT]);
     let mut active_count = LANE_COUNT;
     while active_count >= MIN_ACTIVE_COUNT {
         active_count = 0;
         for (lane, (cursor, block)) in cursors.iter_mut().zip(&mut blocks).enumerate() {
             if let Some(finished) = cursor.take_if(|cursor| cursor.remaining_block_count == 0) {
-                store_digest(finished.index, get_state(&states, lane));
+                store_digest(finished.index, K::get_state(&states, lane));
             }
             if cursor.is_none() {
                 *cursor = messages.next().map(|(index, parts)| Cursor::new(index, parts));
-                set_state(&mut states, lane, get_state(&INITIAL_STATES, 0));
+                K::set_state(&mut states, lane, INITIAL_STATE);
             }
             if let Some(cursor) = cursor {
                 cursor.read_block(block);
@@ -130,16 +131,56 @@ fn hash_once<'a>(
     }
     for (lane, cursor) in cursors.into_iter().enumerate() {
         if let Some(cursor) = cursor {
-            store_digest(cursor.index, cursor.finish_alone(get_state(&states, lane)));
+            store_digest(cursor.index, cursor.finish_alone(K::get_state(&states, lane)));
         }
     }
     digests
 }
 
-fn get_state(states: &States, lane: usize) -> [u32; 8] {
-    array::from_fn(|index| states[index][lane])
+/// Computes the double SHA-256 of each pair.
+pub(super) fn hash_pairs(kernel: impl Kernel, pairs: &[[Hash; 2]]) -> Vec<Hash> {
+    let (groups, rest) = bytemuck::cast_slice::<_, Block>(pairs).as_chunks();
+    let mut hashes = Vec::with_capacity(pairs.len());
+    groups.iter().for_each(|blocks| hashes.extend(kernel.hash_blocks(blocks)));
+    hashes.extend(rest.iter().map(|block| hash_parts(&[block])));
+    hashes
 }
 
-fn set_state(states: &mut States, lane: usize, state: [u32; 8]) {
-    states.iter_mut().zip(state).for_each(|(words, word)| words[lane] = word);
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::super::avx512::Avx512;
+    use super::super::create_message;
+    use super::super::sha_extensions::ShaExtensions;
+    use super::*;
+
+    /// Compares `kernel` with the `sha2` crate.
+    fn check_kernel(kernel: impl Kernel) {
+        let check_messages = |messages: Vec<Message<'_>>| {
+            let expected: Vec<_> = messages.iter().map(|parts| hash_parts(parts)).collect();
+            assert_eq!(hash_messages(kernel, messages.into_iter()), expected);
+        };
+        let (mut rng, mut bytes) = (StdRng::seed_from_u64(1), vec![0; 1 << 16]);
+        rng.fill(&mut bytes[..]);
+        check_messages((0..300).map(|length| create_message(&bytes[..length])).collect());
+        for _ in 0..2000 {
+            let (count, max_exponent) = (rng.random_range(0..70), rng.random_range(0..14));
+            let mut draw_part = |_| {
+                let max_length = 1 << rng.random_range(0..=max_exponent);
+                &bytes[rng.random_range(0..1 << 15)..][..rng.random_range(0..=max_length)]
+            };
+            check_messages((0..count).map(|_| std::array::from_fn(&mut draw_part)).collect());
+            let pairs: Vec<[Hash; 2]> = (0..count).map(|_| rng.random()).collect();
+            let expected = pairs.iter().map(|[left, right]| hash_parts(&[left, right]));
+            assert_eq!(hash_pairs(kernel, &pairs), Vec::from_iter(expected));
+        }
+    }
+
+    #[test]
+    fn every_kernel_of_this_cpu_equals_a_single_stream() {
+        Avx512::detect().into_iter().for_each(check_kernel);
+        ShaExtensions::detect().into_iter().for_each(check_kernel);
+    }
 }
