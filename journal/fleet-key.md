@@ -38,7 +38,8 @@ connection or corrupt a payload, and its own address is then banned.
 
 The first plan closed every member connection on a reload. With 300 nodes and two reloads each, that renews each
 connection four times. A connection now remembers its key, and is closed only when that key is removed, or when the peer has
-a key that did not match and this node has gained one.
+a key that did not match and this node has gained one. That missed two keyless nodes that get their first key one after the
+other: each remembered that the other had none, and they stayed strangers. A first key now renews every native connection.
 
 ## A wrong guess
 

@@ -334,8 +334,9 @@ impl Codec for NativeCodec {
     fn needs_new_handshake(&self, fleet_keys: FleetKeys) -> bool {
         match &self.state {
             State::Sealed(cipher) => !fleet_keys.contains(cipher.fleet_key()),
+            // A first key must reach the peer's view too, or it would not react when it gets one.
             _ => {
-                self.peer_features.contains(Features::MEMBERSHIP)
+                (self.fleet_keys.is_empty() || self.peer_features.contains(Features::MEMBERSHIP))
                     && fleet_keys.iter().any(|key| !self.fleet_keys.contains(key))
             }
         }

@@ -151,6 +151,7 @@ fn connection_is_renewed_when_its_key_is_removed_or_a_new_key_may_match() {
     assert!(needs_handshake(&[1], &[1], &[]));
     assert!(!needs_handshake(&[1, 2], &[1, 2], &[2]), "the newer key is preferred");
     assert!(needs_handshake(&[], &[1], &[1]));
-    assert!(!needs_handshake(&[], &[], &[1]));
+    assert!(needs_handshake(&[], &[], &[1]));
+    assert!(!needs_handshake(&[1], &[], &[1, 2]));
     assert!(!needs_handshake(&[2], &[1], &[2]));
 }
