@@ -73,3 +73,72 @@ setup. With `is_transient = true`, it reached about 5,100.
 
 `litecoind` also needs a tip less than a day old, or it asks only one peer for headers and so
 downloads from only that one. `compare` sets the tip's timestamp.
+
+## RPC faults
+
+A full work queue answers with plain text, which was reported as a JSON error. Every error also made the
+sidecar attach again, and a pruned one flushes to learn its position. But the last durable height stays true
+whatever happens, and the next poll shows whether the node has lost blocks. So an error no longer detaches.
+
+After a half-open connection, a call waited for its 30-minute timeout.
+
+| Option | Result |
+| --- | --- |
+| A short timeout | A flush blocks calls for minutes, and each abandoned call keeps one of the node's 4 RPC threads or 16 queue slots. A long call would never finish. Not built |
+| TCP keepalive | Does not see a proxy that keeps the connection and drops the data. Not built |
+| Repeat the call on a second connection | That one may be lost too, which poses the same question. Not built |
+| Ask `getrpcinfo` on a new connection whether the method is running | Chosen. It takes no lock, and the queue is first in, first out. A lost call is given up after 3 s |
+
+## Minimum chain work
+
+Headers up to the commit limit were not enough. If the minimum lies above it and the staging quota is full,
+the node waits for headers and the sidecar for the node. In initial sync it now gets every offered header; the
+objection under "Headers ahead of bodies" holds only once it is at the tip. Reading the code showed a second
+cause: the sidecar announced only its last body, so headers that came after the download had paused were never
+requested.
+
+## Reindex
+
+No RPC field says that the node is reindexing. It loads its mempool right after importing its block files, so
+`getmempoolinfo.loaded` is false until then. The sidecar waits while that is so and the node is in initial sync.
+
+My first version kept the durable height across the reindex. The test killed the node right afterwards, and it
+had lost everything: a reindex discards what was flushed. The sidecar now takes a new position, with a flush.
+
+## Old blocks for a node with a UTXO snapshot
+
+| Option | Result |
+| --- | --- |
+| The backfill | It fetches everything from the requested height up, and pruning stops meanwhile. Not built |
+| A repair of each height | The bodies would lie dead in the segments that hold the tip. Not built |
+| A background request whose reply stays in memory | Chosen: 64 blocks of read-ahead, in an eighth of the budget |
+
+`litecoind` cannot load a snapshot, so a test client makes the requests. My test for a block that no peer has
+failed at first: the sidecar fetched it from the full node itself.
+
+## Following a withdrawn quorum tip
+
+A full node keeps the heaviest chain that it has seen, so the follower calls `invalidateblock`.
+
+| Question | Answer |
+| --- | --- |
+| Roll back when the signers are silent? | No. An outage of the signers would take 288 blocks from every full node of the fleet |
+| Roll back a node that has ordinary peers? | No. It would disconnect each peer that has the marked block. It is reported as `forked` |
+| How to undo a mark | A list of marks in the store would be lost with a wipe, and the sidecar would then take its own mark for a verdict. Instead a follower calls `reconsiderblock` once before it believes `duplicate-invalid` |
+| After either call | The sidecar closes the connection, because the node downloads only toward the heaviest header of each |
+
+## How far testnet4 commits trail
+
+`replay_testnet4` derives the difficulties from the timestamps in
+[block-arrival-times-testnet4](https://github.com/bitcoin-data/block-arrival-times-testnet4), which end in September 2024.
+
+| Heights from | At minimum difficulty | Median depth | Maximum | Median age |
+| --- | --- | --- | --- | --- |
+| 28,224 | 27% | 120 | 337 | 16 h |
+| 40,320 | 57% | 232 | 378 | 29 h |
+| 44,352 | 79% | 528 | 689 | 59 h |
+| Modelled: a full block every 70 minutes, and minimum ones up to 2 h ahead | 87 to 88% | 804 to 880 | 1,011 | 116 to 131 h |
+
+[Bitcoin Core's pull request 34420](https://github.com/bitcoin/bitcoin/pull/34420) gives 85 to 90% for January 2026. One
+full block outweighs any run of minimum ones, so counting those would commit blocks that are then replaced. The
+default stays.

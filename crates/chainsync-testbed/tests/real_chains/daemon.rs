@@ -56,7 +56,7 @@ impl Daemon {
         path
     }
 
-    fn build_command(&self, subcommand: &str) -> Command {
+    pub(crate) fn build_command(&self, subcommand: &str) -> Command {
         let testbed_binary = Path::new(env!("CARGO_BIN_EXE_chainsync-testbed"));
         let mut command = Command::new(testbed_binary.with_file_name("chainsync"));
         command.env_clear().args([subcommand, "--config"]).arg(self.write_config());
@@ -78,6 +78,19 @@ impl Daemon {
         chainsync::config::create_fleet_key_file(&path).unwrap();
         fs::write(&path, KEY.get_or_init(|| fs::read(&path).unwrap())).unwrap();
         self.config.fleet_key_file = Some(path);
+    }
+
+    /// Makes the daemon a signer, and returns its public key.
+    pub(crate) fn create_signing_key(&mut self) -> String {
+        let path = self.config.signing_key_file.insert(self.directory.path().join("signer.key"));
+        chainsync::config::create_key_file(path).unwrap();
+        chainsync::config::read_key_file(path).unwrap().public_key().to_string()
+    }
+
+    /// Kills the process and deletes its data.
+    pub(crate) fn wipe_data(&mut self) {
+        self.process = None;
+        fs::remove_dir_all(self.directory.path().join("data")).unwrap();
     }
 
     /// Makes the next process stop downloading after a few dozen blocks.

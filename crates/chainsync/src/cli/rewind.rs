@@ -34,7 +34,14 @@ pub(super) fn rewind_node(arguments: &Arguments) -> anyhow::Result<ExitCode> {
 fn list_next_steps(settings: &Settings, rewind: &Rewind) -> Vec<String> {
     let Rewind { previous, current, is_executor_reset } = rewind;
     let (height, pruned_height) = (current.committed.height, current.first_body_height - 1);
-    let mut steps = vec![if settings.file.executor_socket.is_some() {
+    let mut steps = vec![if settings.file.sidecar {
+        format!(
+            "full node: it keeps its blocks; if those above height {height} are of the wrong chain, \
+             call invalidateblock on it with the result of `getblockhash {}` before you start the \
+             node",
+            height + 1
+        )
+    } else if settings.file.executor_socket.is_some() {
         format!(
             "executor: roll your engine back to height {height} or lower before you start the \
              node; the node replays the blocks above the engine's height"

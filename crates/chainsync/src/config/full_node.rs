@@ -31,6 +31,15 @@ impl ConfigFile {
     /// Returns the full node of a sidecar. No error quotes a value, since any may hold a password.
     pub(super) fn resolve_full_node(&self) -> Result<Option<FullNode>, ConfigError> {
         let refuse = |key, cause: &str| Err(ConfigError::invalid_value(key, cause));
+        if let (true, Some(_), Some(address)) =
+            (self.sidecar, &self.executor_socket, self.listen_address)
+        {
+            let cause = format!(
+                "a sidecar's executor is its full node; move executor_socket to a second node, \
+                 with its own data_directory and api_address, and add \"{address}\" to its peers"
+            );
+            return refuse("executor_socket", &cause);
+        }
         let table = match (self.sidecar, self.full_node.clone()) {
             (false, None) => return Ok(None),
             (false, Some(_)) => {
@@ -39,9 +48,8 @@ impl ConfigFile {
             (true, None) => return refuse("sidecar", MISSING_TABLE_CAUSE),
             (true, Some(table)) => table,
         };
-        if self.executor_socket.is_some() || self.execution_rate.is_some() {
-            let cause = "the full node is the executor; remove executor_socket and execution_rate";
-            return refuse("sidecar", cause);
+        if self.execution_rate.is_some() {
+            return refuse("sidecar", "the full node is the executor; remove execution_rate");
         }
         let Ok(rpc_address) = normalize_address(&table.rpc_address) else {
             let cause =

@@ -79,7 +79,6 @@ pub struct FullNodeStatus {
 
 /// What the sidecar offers, as of its last [`Status`].
 #[derive(Clone, Copy, Debug)]
-#[cfg_attr(not(feature = "full-node"), expect(dead_code))]
 pub(super) struct Offer {
     /// The full node gets nothing above this block.
     pub(super) tip: BlockId,
@@ -131,6 +130,22 @@ struct Observation {
     logged_details: [Option<String>; 2],
 }
 
+impl Observation {
+    fn describe_transactions(&mut self, relay: &TransactionRelay) -> TransactionStatus {
+        let (peer_count, status) = (relay.count_routed_peers(), &self.status.transactions);
+        let detail = (self.mempool_failure.clone())
+            .or_else(|| (peer_count == 0).then(|| NO_ROUTE_DETAIL.into()))
+            .filter(|_| status.own_peer_count == 0);
+        let warning = detail.clone().filter(|_| status.mempool_size > 0);
+        if std::mem::replace(&mut self.logged_details[1], warning.clone()) != warning
+            && let Some(warning) = warning
+        {
+            tracing::warn!(count = status.mempool_size, "transactions are not sent: {warning}");
+        }
+        TransactionStatus { detail, peer_count, sent_count: relay.sent_count(), ..*status }
+    }
+}
+
 /// Exchanges status between the driver and the executor's thread, which may be blocked in a call.
 #[derive(Debug)]
 pub(crate) struct FullNodeMonitor {
@@ -138,7 +153,6 @@ pub(crate) struct FullNodeMonitor {
     pub(super) relay: Arc<Mutex<TransactionRelay>>,
 }
 
-#[cfg(feature = "full-node")]
 impl FullNodeMonitor {
     pub(crate) fn new(relay: Arc<Mutex<TransactionRelay>>) -> Self {
         Self { observation: Mutex::default(), relay }
@@ -174,25 +188,7 @@ impl FullNodeMonitor {
         observation.unanswered_since.take_if(|_| transient_failure.is_none());
         observation.transient_failure = transient_failure;
     }
-}
 
-impl Observation {
-    fn describe_transactions(&mut self, relay: &TransactionRelay) -> TransactionStatus {
-        let (peer_count, status) = (relay.count_routed_peers(), &self.status.transactions);
-        let detail = (self.mempool_failure.clone())
-            .or_else(|| (peer_count == 0).then(|| NO_ROUTE_DETAIL.into()))
-            .filter(|_| status.own_peer_count == 0);
-        let warning = detail.clone().filter(|_| status.mempool_size > 0);
-        if std::mem::replace(&mut self.logged_details[1], warning.clone()) != warning
-            && let Some(warning) = warning
-        {
-            tracing::warn!(count = status.mempool_size, "transactions are not sent: {warning}");
-        }
-        TransactionStatus { detail, peer_count, sent_count: relay.sent_count(), ..*status }
-    }
-}
-
-impl FullNodeMonitor {
     pub(crate) fn get_position(&self) -> Position {
         self.observation.lock().position
     }

@@ -226,7 +226,7 @@ impl TransactionRelay {
     }
 
     /// Holds and announces a transaction of the full node. Returns `false` if it has no room.
-    #[cfg(any(test, feature = "full-node"))]
+    #[cfg_attr(not(feature = "full-node"), allow(dead_code))]
     pub(crate) fn submit_transaction(
         &mut self,
         now: Duration,
@@ -238,7 +238,7 @@ impl TransactionRelay {
     }
 
     /// Whether the full node's transactions leave room for one of `length` bytes.
-    #[cfg(any(test, feature = "full-node"))]
+    #[cfg_attr(not(feature = "full-node"), allow(dead_code))]
     pub(crate) fn has_capacity(&self, length: usize) -> bool {
         self.own_share.available() >= compute_charge(length)
     }

@@ -1,7 +1,9 @@
 //! `litecoind` with the daemon as its only peer. Regtest assumes no block to be valid, so
 //! `litecoind` checks every script.
 
+mod commands;
 mod fixture;
+mod follower;
 mod pruning;
 mod rejection;
 mod rpc;

@@ -1,0 +1,136 @@
+//! The full node of a follower.
+
+use chainsync::{FullNodeState, SyncState};
+use serde_json::{Value, json};
+
+use super::fixture::{BLOCK_LENGTH, Host, create_daemon};
+use crate::daemon::Daemon;
+use crate::mock_peer::{MockPeer, Reward, TestChain};
+use crate::process::draw_address;
+
+/// One signer with its only source, and a follower that also dials `liar`.
+struct Fleet {
+    source: MockPeer,
+    liar: MockPeer,
+    signer: Daemon,
+    host: Host,
+}
+
+impl Fleet {
+    fn start(chain: &TestChain) -> Self {
+        let (source, liar, address) =
+            (MockPeer::start(chain), MockPeer::start(chain), draw_address());
+        let (mut signer, mut host) =
+            (create_daemon(chain, &[source.address]), Host::for_chain(chain, &[&liar]));
+        signer.config.sources = std::mem::take(&mut signer.config.peers);
+        signer.config.native_listen_address = Some(address);
+        host.sidecar.config.peers.push(format!("native://{address}"));
+        let public_key = signer.create_signing_key();
+        for daemon in [&mut signer, &mut host.sidecar] {
+            daemon.config.anchor.as_mut().unwrap().signers = vec![public_key.clone()];
+        }
+        signer.restart();
+        host.start();
+        host.wait_for_chain(chain);
+        Self { source, liar, signer, host }
+    }
+
+    /// Makes the signer name `chain`, even if that is lighter than its last one.
+    fn replace_quorum_tip(&mut self, chain: &TestChain) {
+        self.signer.wipe_data();
+        self.source.set_chain(chain);
+        self.signer.restart();
+    }
+
+    #[track_caller]
+    fn wait_for_synced_tip(&self, chain: &TestChain) {
+        self.host.wait_for_full_node_tip(chain);
+        self.host
+            .sidecar
+            .wait_for_status("the follower is synced", |it| it.state == SyncState::Synced);
+    }
+}
+
+/// Returns 200 blocks. The fifth one after them will have the current time.
+fn build_trunk() -> TestChain {
+    TestChain::new(BLOCK_LENGTH, 205).extend(200, Reward::Valid)
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn full_node_of_a_follower_that_is_cut_off_neither_gets_a_heavier_fork_nor_loses_blocks() {
+    let trunk = build_trunk();
+    let mut fleet = Fleet::start(&trunk);
+    fleet.signer.stop_and_verify();
+    fleet.liar.set_chain(&trunk.extend(40, Reward::OtherValid));
+    fleet.host.sidecar.restart();
+    // Longer than a rollback, or the download of the fork, would take.
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    let tips: Vec<Value> = fleet.host.full_node.call_rpc("getchaintips", json!([]));
+    assert!(tips.len() == 1 && tips[0]["height"] == 200, "{tips:?}");
+    assert!(!fleet.host.sidecar.is_ready());
+
+    let honest = trunk.extend(3, Reward::Valid);
+    fleet.source.set_chain(&honest);
+    fleet.signer.restart();
+    fleet.wait_for_synced_tip(&honest);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn full_node_follows_a_quorum_tip_that_is_withdrawn_and_then_restored() {
+    let trunk = build_trunk();
+    let (fork, honest) = (trunk.extend(5, Reward::OtherValid), trunk.extend(2, Reward::Valid));
+    let mut fleet = Fleet::start(&trunk);
+    fleet.source.set_chain(&fork);
+    fleet.wait_for_synced_tip(&fork);
+    for chain in [&honest, &trunk] {
+        fleet.replace_quorum_tip(chain);
+        fleet.wait_for_synced_tip(chain);
+    }
+
+    // A new sidecar does not know which marks are from a rollback.
+    fleet.host.sidecar.wipe_data();
+    fleet.host.sidecar.restart();
+    let fork = fork.extend(30, Reward::OtherValid);
+    fleet.source.set_chain(&fork);
+    assert_eq!(fleet.host.wait_for_chain(&fork).invalid_blocks, []);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn full_node_that_is_already_on_a_long_fork_is_brought_back_unless_it_has_ordinary_peers() {
+    let trunk = build_trunk();
+    let (fork, honest) = (trunk.extend(45, Reward::OtherValid), trunk.extend(20, Reward::Valid));
+    let fleet = Fleet::start(&trunk);
+    let peer = MockPeer::start(&fork);
+    fleet.host.full_node.call_rpc::<Value>("addnode", json!([peer.address, "onetry"]));
+    fleet.host.wait_for_full_node_tip(&fork);
+    fleet.source.set_chain(&honest);
+    fleet.host.wait_for_state(
+        FullNodeState::Forked,
+        "45 blocks above height 200; it has peers of its own",
+    );
+    assert!(!fleet.host.sidecar.is_ready());
+
+    fleet.host.full_node.call_rpc::<Value>("disconnectnode", json!([peer.address]));
+    fleet.host.wait_for_chain(&honest);
+    fleet.wait_for_synced_tip(&honest);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn invalid_quorum_tip_is_still_rejected() {
+    let trunk = build_trunk();
+    let mut fleet = Fleet::start(&trunk);
+    let invalid = trunk.extend(2, Reward::AboveSubsidy);
+    fleet.source.set_chain(&invalid);
+    let status = fleet
+        .host
+        .sidecar
+        .wait_for_status("a block is invalid", |it| !it.invalid_blocks.is_empty());
+    assert_eq!(status.invalid_blocks[0].hash, invalid.get_hash(201).to_string());
+    let honest = trunk.extend(1, Reward::Valid);
+    fleet.replace_quorum_tip(&honest);
+    fleet.wait_for_synced_tip(&honest);
+}
