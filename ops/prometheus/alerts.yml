@@ -88,11 +88,25 @@ groups:
           summary: "The executor of {{ $labels.instance }} rejected a block with valid proof of work"
 
       - alert: ChainsyncFullNodeFailing
-        expr: chainsync_full_node_state{state=~"down|rejecting"} == 1
+        expr: chainsync_full_node_state{state=~"down|rejecting|forked"} == 1
         for: 2m
         labels: { severity: critical }
         annotations:
           summary: "The full node of {{ $labels.instance }} is {{ $labels.state }}"
+
+      - alert: ChainsyncNoTransactionPeers
+        expr: chainsync_transaction_peers == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The full node of {{ $labels.instance }} cannot send transactions"
+
+      - alert: ChainsyncTransactionsNotSent
+        expr: chainsync_transaction_peers == 0 and chainsync_full_node_mempool_size > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Transactions wait on {{ $labels.instance }}, and no peer accepts them"
 
       - alert: ChainsyncFullNodeBehind
         expr: >-

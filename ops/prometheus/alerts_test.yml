@@ -5,6 +5,26 @@ evaluation_interval: 1m
 tests:
   - interval: 1m
     input_series:
+      - { series: 'chainsync_transaction_peers{instance="bad"}', values: 0x12 }
+      - { series: 'chainsync_full_node_mempool_size{instance="bad"}', values: 0 0 1x10 }
+      - { series: 'chainsync_transaction_peers{instance="good"}', values: 0 2x11 }
+      - { series: 'chainsync_full_node_mempool_size{instance="good"}', values: 1x12 }
+    alert_rule_test:
+      - alertname: ChainsyncTransactionsNotSent
+        eval_time: 1m
+      - alertname: ChainsyncTransactionsNotSent
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: critical }
+            exp_annotations: { summary: "Transactions wait on bad, and no peer accepts them" }
+      - alertname: ChainsyncNoTransactionPeers
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations: { summary: The full node of bad cannot send transactions }
+
+  - interval: 1m
+    input_series:
       - { series: 'chainsync_full_node_state{instance="bad", state="down"}', values: 0 1 1 1 }
       - { series: 'chainsync_full_node_state{instance="good", state="down"}', values: 0 1 0 0 }
       - { series: 'chainsync_full_node_state{instance="good", state="behind"}', values: 1x3 }
