@@ -316,7 +316,7 @@ impl Connector {
     ) {
         self.poll_at = now + POLL_INTERVAL;
         let demand = position.demand;
-        self.waste.update_accounts(now, position.download_rate, position.head_sender, peers);
+        self.waste.update_accounts(now, position, peers);
         self.update_book(now, demand, peers);
         self.start_lookups(now, config, demand, peers);
         let slot_count = self.slots.update_slot_count(now, demand);

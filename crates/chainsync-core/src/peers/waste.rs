@@ -14,9 +14,9 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 
-use super::PeerTable;
 use super::link::Usage;
 use super::subnet::{identify_host, is_localhost};
+use super::{Demand, PeerTable, SyncPosition};
 use crate::meter::{DecayingMaximum, Meter, Seconds};
 use crate::{Action, Counters, DisconnectCause, PeerId, WasteKind};
 
@@ -50,6 +50,10 @@ const FLOOD_RECORD_LIFETIME: Seconds = 600.0;
 /// The link is idle while peers without a debt deliver less than this fraction of its recent peak.
 /// The difference repays debts, because a peer that wastes an idle link costs nothing.
 const FULL_LINK_FRACTION: f64 = 0.93;
+/// With this many senders the congestion controller finds a full link. With fewer it may not, so a
+/// link that is not known to be full counts as idle only by the following fraction.
+const MIN_SENDER_COUNT: usize = 12;
+const TRIAL_FRACTION: f64 = 0.02;
 /// The peak is that of an average, because a burst after a loss may exceed the link's rate.
 const RATE_TIME_CONSTANT: Seconds = 1.5;
 const PEAK_TIME_CONSTANT: Seconds = 15.0;
@@ -142,6 +146,8 @@ pub(super) struct WasteLedger {
     peak_rate: DecayingMaximum,
     updated_at: Seconds,
     is_downloading: bool,
+    /// Whether nothing shows that the link is full.
+    is_peer_limited: bool,
     head_sender: Option<PeerId>,
     wasted_bytes: u64,
     flood_count: u64,
@@ -157,6 +163,7 @@ impl WasteLedger {
             peak_rate: DecayingMaximum::new(PEAK_TIME_CONSTANT),
             updated_at: now,
             is_downloading: true,
+            is_peer_limited: true,
             head_sender: None,
             wasted_bytes: 0,
             flood_count: 0,
@@ -245,7 +252,11 @@ impl WasteLedger {
             return;
         };
         account.is_member = peer.capabilities.is_member();
-        let usage = peer.link.take_usage();
+        let mut usage = peer.link.take_usage();
+        if self.is_peer_limited {
+            // A request that gets no reply costs only the turn of another transfer.
+            usage.withheld_bytes = 0;
+        }
         if usage.wasted_bytes > 0 {
             self.wasted_bytes += usage.wasted_bytes as u64;
             tracing::debug!(?owner, bytes = usage.wasted_bytes, "charged a wasted reply");
@@ -273,20 +284,34 @@ impl WasteLedger {
         self.add_connection(id, owner);
     }
 
-    /// Pays the income since the last call, at a `download_rate` in payload bytes per second.
-    /// `head_sender` is not disconnected.
+    /// Returns the part of the link that peers without a debt leave unused, in bytes per second.
+    fn estimate_idle_rate(&self, now: Seconds, download_rate: f64, peers: &PeerTable) -> f64 {
+        let used_rate =
+            download_rate.max(self.meter.get_rate(now)) - self.debtor_meter.get_rate(now);
+        let sender_count = peers.values().filter(|it| it.link.has_recent_payload(now)).count();
+        let fraction = match self.is_peer_limited {
+            true if sender_count >= MIN_SENDER_COUNT => 1.0,
+            true => TRIAL_FRACTION,
+            false => 0.0,
+        };
+        (FULL_LINK_FRACTION * self.peak_rate.get_value(now) - used_rate)
+            .max(fraction * download_rate)
+    }
+
+    /// Pays the income since the last call.
     pub(super) fn update_accounts(
         &mut self,
         now: Seconds,
-        download_rate: f64,
-        head_sender: Option<PeerId>,
+        SyncPosition { demand, download_rate, head_sender, .. }: SyncPosition,
         peers: &mut PeerTable,
     ) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         self.head_sender = head_sender;
+        self.is_peer_limited = matches!(demand, Demand::Behind { is_peer_limited: true, .. });
         self.is_downloading = peers.has_requests() || download_rate > MIN_POOL_RATE;
         self.meter.add(now, elapsed.min(RATE_TIME_CONSTANT / 10.0) * download_rate);
         self.peak_rate.add(now, self.meter.get_rate(now));
+        let idle_bytes = elapsed * self.estimate_idle_rate(now, download_rate, peers);
         let mut strangers = Vec::new();
         for (owner, account) in &mut self.accounts {
             match owner {
@@ -300,11 +325,8 @@ impl WasteLedger {
         let min_rate = if self.is_downloading { MIN_POOL_RATE } else { IDLE_POOL_RATE };
         let bytes = elapsed * min_rate.max(POOL_FRACTION * download_rate);
         divide_bytes(bytes, self.accounts.values_mut(), Account::get_deficit, Account::deposit);
-        let used_rate =
-            download_rate.max(self.meter.get_rate(now)) - self.debtor_meter.get_rate(now);
-        let idle_rate = (FULL_LINK_FRACTION * self.peak_rate.get_value(now) - used_rate).max(0.0);
         let repay_debt = |account: &mut Account, bytes| account.debt -= bytes;
-        divide_bytes(elapsed * idle_rate, self.accounts.values_mut(), |it| it.debt, repay_debt);
+        divide_bytes(idle_bytes, self.accounts.values_mut(), |it| it.debt, repay_debt);
 
         self.accounts.retain(|_, account| {
             let is_expired = |at: &mut Seconds| now - *at > FLOOD_RECORD_LIFETIME;

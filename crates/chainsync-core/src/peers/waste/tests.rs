@@ -16,6 +16,7 @@ struct Fixture {
     now: Seconds,
     rate: f64,
     head_sender: Option<PeerId>,
+    is_peer_limited: bool,
     last_id: u64,
 }
 
@@ -30,8 +31,15 @@ fn create_inbound(host: u8) -> Owner {
 impl Fixture {
     fn new() -> Self {
         let (ledger, peers) = (WasteLedger::new(0.0), PeerTable::default());
-        let mut fixture =
-            Self { ledger, peers, now: 0.0, rate: LINK_RATE, head_sender: None, last_id: 0 };
+        let mut fixture = Self {
+            ledger,
+            peers,
+            now: 0.0,
+            rate: LINK_RATE,
+            head_sender: None,
+            is_peer_limited: false,
+            last_id: 0,
+        };
         fixture.advance(10.0);
         fixture
     }
@@ -59,7 +67,18 @@ impl Fixture {
     fn advance(&mut self, duration: Seconds) {
         for _ in 0..(duration / STEP).round() as usize {
             self.now += STEP;
-            self.ledger.update_accounts(self.now, self.rate, self.head_sender, &mut self.peers);
+            let position = SyncPosition {
+                demand: Demand::Behind {
+                    commit_wait: 0.0,
+                    is_peer_limited: self.is_peer_limited,
+                    is_fed_by_relays: false,
+                },
+                committed_height: 0,
+                tip_height: 0,
+                download_rate: self.rate,
+                head_sender: self.head_sender,
+            };
+            self.ledger.update_accounts(self.now, position, &mut self.peers);
         }
     }
 
@@ -197,6 +216,19 @@ fn debt_survives_a_reconnect_and_a_delivery_and_ends_soon_on_an_idle_link() {
     fixture.rate /= 2.0;
     fixture.advance(1.0);
     assert!(!fixture.peers[&id].is_in_debt());
+}
+
+#[test]
+fn link_that_many_senders_do_not_fill_repays_debts_at_once() {
+    for (sender_count, expected_debt) in [(3, true), (20, false)] {
+        let mut fixture = Fixture::new();
+        fixture.is_peer_limited = true;
+        let ids: Vec<_> =
+            (0..sender_count).map(|it| fixture.connect(create_outbound(it), false)).collect();
+        fixture.charge(ids[0], WasteKind::Decoding, 1e6);
+        fixture.advance(0.5);
+        assert_eq!(fixture.peers[&ids[0]].is_in_debt(), expected_debt);
+    }
 }
 
 #[test]
