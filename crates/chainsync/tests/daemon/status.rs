@@ -83,6 +83,7 @@ fn stalled_node_fails_the_command_and_shows_its_key_and_full_node() {
     );
     installation.config = toml::from_str(&keys).unwrap();
     let key = install_key(&mut installation, "signer.key");
+    installation.config.anchor.as_mut().unwrap().signers.push(key.clone());
     let daemon = Daemon::start(&installation);
     daemon.wait_until_stalled("executor");
     let address = &*daemon.api_address;
