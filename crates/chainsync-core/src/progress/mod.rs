@@ -277,12 +277,12 @@ impl Progress {
     }
 
     fn record_anchor_progress(&mut self, observation: &Observation<'_>) {
-        let Observation { now, anchor, headers, quorum, .. } = observation;
+        let Observation { now, anchor, headers, .. } = observation;
         if std::mem::replace(&mut self.leader.0, headers.leader_height) < headers.leader_height {
             self.leader.1 = *now;
         }
-        // Above the last checkpoint, a follower's headers prove nothing until a signer names them.
-        if quorum.is_follower && headers.has_anchored_chain {
+        // With signers, further headers prove nothing until a source or a signer names them.
+        if !anchor.signers.is_empty() && headers.has_anchored_chain {
             return;
         }
         let work = f64::from(headers.leader_work.min(anchor.min_chain_work));

@@ -9,6 +9,7 @@ use chainsync::units::ByteRate;
 use chainsync_core::{Config, FleetKeys, SiteMap};
 use chainsync_testbed::FLEET_KEY;
 use chainsync_testbed::behavior::ScriptedPeer;
+use chainsync_testbed::chain::signers::get_signing_key;
 use chainsync_testbed::chain::{Backend, BlockTree};
 use chainsync_testbed::scenario::{Host, Plan, format_site_name};
 use rayon::prelude::*;
@@ -74,11 +75,13 @@ fn create_node(
     let (scenario, node, hosts) = (&plan.scenario, &plan.scenario.node, &plan.peer_lists[index]);
     let planned = plan.nodes[index];
     let anchor = tree.honest_branches()[0].create_anchor(node.anchor, scenario.get_anchor_height());
-    let addresses = plan
-        .list_configured_hosts(index)
-        .map(|host| plan.format_peer_address(*host, create_address(plan.get_host_index(*host))));
-    let defaults = Config::new(anchor, addresses.collect());
+    let format_address =
+        |host: &Host| plan.format_peer_address(*host, create_address(plan.get_host_index(*host)));
+    let defaults =
+        Config::new(anchor, plan.list_configured_hosts(index).map(format_address).collect());
     let config = Config {
+        signing_key: plan.is_signer(index).then(|| get_signing_key(index)),
+        sources: plan.list_sources(index).map(format_address).collect(),
         confirmation_depth: scenario.chain.confirmation_depth,
         max_peers: file.max_peers.unwrap_or(hosts.len()),
         max_inbound_peers: file.max_inbound_peers.unwrap_or(defaults.max_inbound_peers),

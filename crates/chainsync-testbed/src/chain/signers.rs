@@ -15,7 +15,11 @@ pub const STOLEN_KEY_INDEX: usize = SIGNER_COUNT - 1;
 pub(crate) const KEY_COUNT: usize = SIGNER_COUNT + 2;
 
 pub(super) static KEYS: LazyLock<[SigningKey; KEY_COUNT]> =
-    LazyLock::new(|| std::array::from_fn(|index| SigningKey::from_secret(&[index as u8 + 1; 32])));
+    LazyLock::new(|| std::array::from_fn(|index| SigningKey::from_secret(&get_secret(index))));
+
+pub(crate) fn get_secret(index: usize) -> [u8; 32] {
+    [index as u8 + 1; 32]
+}
 
 /// Returns the key of the signer `index`.
 pub fn get_signing_key(index: usize) -> SigningKey {

@@ -12,6 +12,7 @@ use chainsync_core::wire::ProtocolKind;
 use serde::Serialize;
 
 use super::sandbox::Sandbox;
+use crate::chain::signers::get_secret;
 use crate::chain::{BlockTree, Branch, ChainSelector};
 use crate::peer::{ListenerSpec, PeerSpec, RelaySpec, RouteSpec, SiteLinkSpec};
 use crate::scenario::{Host, Plan, format_site_name};
@@ -218,6 +219,23 @@ impl Layout<'_> {
         Ok(crate::write_fleet_key(&self.get_fleet_key_path())?)
     }
 
+    /// Writes a signer's key in the format that every release reads, and returns its path.
+    fn write_signing_key(&self, node: usize) -> Result<PathBuf> {
+        let path = self.get_path(Host::Node(node), "key");
+        crate::write_secret_file(&path, &hex::encode(get_secret(node)))?;
+        Ok(path)
+    }
+
+    /// Gives `command` the `sources` of a signer, a key that release 0.2.0 refuses.
+    pub(super) fn add_sources(&self, command: &mut Command, node: usize) {
+        let format_address =
+            |host: &Host| self.plan.format_peer_address(*host, self.get_link_address(node, *host));
+        let sources: Vec<_> = self.plan.list_sources(node).map(format_address).collect();
+        if !sources.is_empty() {
+            command.env("CHAINSYNC_SOURCES", sources.join(","));
+        }
+    }
+
     /// Writes the node's config, and the chain spec that it names.
     pub(super) fn write_node_config(&self, node: usize, execution_rate: Option<u64>) -> Result<()> {
         let scenario = &self.plan.scenario;
@@ -250,6 +268,11 @@ impl Layout<'_> {
             max_peers: Some(hosts.len()),
             execution_rate: execution_rate.map(ByteRate),
             anchor: Some(AnchorTable::from_anchor(&anchor, &*self.tree.rules().chain)),
+            signing_key_file: self
+                .plan
+                .is_signer(node)
+                .then(|| self.write_signing_key(node))
+                .transpose()?,
             sites: self.create_sites_table(),
             ..ConfigFile::default()
         })?;

@@ -112,6 +112,8 @@ pub struct NodeSettings {
     pub min_uplink: Option<ByteRate>,
     /// The form of the trust anchor.
     pub anchor: AnchorKind,
+    /// With a signed anchor, the first three nodes are its signers, and no peer speaks for them.
+    pub runs_signers: bool,
     /// Default: 90% of the chain's blocks.
     pub anchor_height: Option<u64>,
     /// If absent, the node is an archive.
@@ -150,6 +152,7 @@ impl Default for NodeSettings {
             min_downlink: None,
             min_uplink: None,
             anchor: AnchorKind::MinWork,
+            runs_signers: false,
             anchor_height: None,
             retain_blocks: None,
             pruned_count: None,
@@ -238,6 +241,12 @@ pub struct PeerGroup {
     /// The peers are members, such as ones that were taken over. Archives always are.
     #[serde(default)]
     pub has_fleet_key: bool,
+    /// With `node.runs_signers`, the signers list the peers in `sources`.
+    #[serde(default)]
+    pub is_source: bool,
+    /// With `node.runs_signers`, a peer with its own branch signs it with the third signer's key.
+    #[serde(default)]
+    pub has_stolen_key: bool,
 }
 
 impl PeerGroup {
@@ -260,7 +269,7 @@ impl PeerGroup {
             inbound,
             protocol,
             has_fleet_key: self.has_fleet_key || self.archive,
-            has_stolen_key: false,
+            has_stolen_key: self.has_stolen_key,
         }
     }
 }
@@ -399,7 +408,7 @@ impl Scenario {
             reorgs.extend(times.map(|at| Reorg { at, depth: event.depth.unwrap_or(0) }));
         }
         reorgs.sort_by_key(|reorg| reorg.at);
-        let has_signers = self.node.anchor == AnchorKind::Signed;
+        let has_signers = self.node.anchor == AnchorKind::Signed && !self.node.runs_signers;
         ChainPlan { seed: self.seed, chain: self.chain.clone(), reorgs, has_signers }
     }
 }

@@ -8,6 +8,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
 use super::{Action, Latency, NODE_TARGET, PeerGroup, Scenario};
+use crate::chain::signers::SIGNER_COUNT;
 
 /// A process that events can target.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -128,6 +129,21 @@ impl Plan {
         self.peer_lists[node].iter().filter(move |host| !is_inbound(host))
     }
 
+    /// Whether `node` is a signer. Its index is that of its key.
+    pub fn is_signer(&self, node: usize) -> bool {
+        self.scenario.node.runs_signers && node < SIGNER_COUNT
+    }
+
+    fn is_source(&self, host: Host) -> bool {
+        matches!(host, Host::Peer(index) if self.get_group(index).is_source)
+    }
+
+    /// Iterates over the configured hosts that `node` also lists in `sources`.
+    pub fn list_sources(&self, node: usize) -> impl Iterator<Item = &Host> {
+        self.list_configured_hosts(node)
+            .filter(move |host| self.is_signer(node) && self.is_source(**host))
+    }
+
     /// Iterates over the peers, then the nodes.
     pub fn list_hosts(&self) -> impl Iterator<Item = Host> + use<> {
         (0..self.peers.len()).map(Host::Peer).chain((0..self.scenario.node.count).map(Host::Node))
@@ -165,7 +181,13 @@ impl Plan {
             let mut hosts: Vec<Host> =
                 self.list_hosts().filter(|it| *it != Host::Node(node)).collect();
             hosts.shuffle(&mut rng);
-            hosts.truncate(settings.peer_count.unwrap_or(usize::MAX));
+            let unlisted =
+                hosts.split_off(settings.peer_count.unwrap_or(usize::MAX).min(hosts.len()));
+            // A signer lists every source and the other signers.
+            hosts.extend(unlisted.into_iter().filter(|host| {
+                let is_signer = matches!(*host, Host::Node(other) if self.is_signer(other));
+                self.is_signer(node) && (is_signer || self.is_source(*host))
+            }));
             self.peer_lists.push(hosts);
         }
         let is_honest = |peer: &usize| self.is_honest(Host::Peer(*peer));

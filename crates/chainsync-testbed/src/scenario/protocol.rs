@@ -16,6 +16,7 @@ impl Scenario {
         let mut groups: Vec<_> =
             self.peers.iter_mut().filter(|it| it.behavior.is_honest()).collect();
         if self.node.anchor == AnchorKind::Signed
+            && !self.node.runs_signers
             && self.chain.protocol != ProtocolKind::Native
             && groups.iter().all(|group| group.protocol == wire::ProtocolKind::Chain)
         {

@@ -8,6 +8,8 @@ use chainsync::units::ByteRate;
 
 use super::format::MAX_REORG_COUNT;
 use super::{Action, Event, NODE_TARGET, Outcome, PeerGroup, Scenario};
+use crate::chain::AnchorKind;
+use crate::chain::signers::SIGNER_COUNT;
 
 /// Most nodes, and most scripted peers, in one scenario.
 pub const MAX_HOST_COUNT: usize = 5000;
@@ -79,6 +81,13 @@ impl Scenario {
         ensure!(
             node.listens || (node.count == 1 && self.peers.iter().all(|group| !group.inbound)),
             "node.listens is false; a fleet and inbound peers need it to be true"
+        );
+        let has_source = self.peers.iter().any(|group| group.is_source && !group.inbound);
+        ensure!(
+            !node.runs_signers
+                || (node.anchor == AnchorKind::Signed && node.count >= SIGNER_COUNT && has_source),
+            "node.runs_signers needs node.anchor = \"signed\", a node.count of at least \
+             {SIGNER_COUNT}, and a peer group with is_source = true that is not inbound"
         );
         ensure!(node.cores != Some(0), "node.cores is 0; set it to at least 1");
         let (height, blocks) = (self.get_anchor_height(), self.chain.blocks);

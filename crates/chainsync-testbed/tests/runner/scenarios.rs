@@ -64,6 +64,7 @@ define_scenario_tests! {
     partition,
     partition_with_drip,
     pruned_and_lagging_peers,
+    real_signers,
     reorg_and_follow,
     signed_anchor,
     small_budget,
