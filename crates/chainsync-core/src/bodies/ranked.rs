@@ -13,8 +13,8 @@ use crate::wire::{MAX_PIPELINED_REQUESTS, MAX_RUN_BYTES};
 /// trip. More make each hop slower; fewer leave the downlink idle behind crowded uplinks.
 const MIN_REQUEST_COUNT: f64 = 12.0;
 const REQUEST_TIME: Seconds = 0.3;
-/// The requests to a peer below this part of the download rate are not counted.
-const MIN_RATE_FRACTION: f64 = 0.01;
+/// The requests to a peer below this part of a typical transfer's rate count in proportion.
+const FULL_RATE_FRACTION: f64 = 0.5;
 /// A pass ends after this many slots without a free holder, which bounds its cost.
 const MAX_MISS_COUNT: usize = 48;
 /// A run waits for a holder without credit if every other would be this much later.
@@ -105,14 +105,16 @@ fn compute_request_share(pass: &Pass, id: PeerId) -> f64 {
     1.0 / (time * pass.congestion.get_rate() / length).max(MIN_REQUEST_COUNT)
 }
 
-/// Returns the same for all its requests, unless they are stalled or very slow.
+/// Returns the same for all its requests, unless they are stalled.
 fn compute_load(pass: &Pass, id: PeerId) -> f64 {
     let (peer, source) = pass.get_peer(id);
-    let is_sending = !source.requests.is_empty()
-        && peer.link.get_state(pass.now()) == TransferState::Active
-        && (!peer.link.is_measured()
-            || peer.link.get_rate() > MIN_RATE_FRACTION * pass.congestion.get_rate());
-    if is_sending { source.requests.len() as f64 * compute_request_share(pass, id) } else { 0.0 }
+    if source.requests.is_empty() || peer.link.get_state(pass.now()) != TransferState::Active {
+        return 0.0;
+    }
+    let rate_ratio =
+        peer.link.get_rate() / (FULL_RATE_FRACTION * pass.congestion.get_transfer_rate());
+    let weight = if peer.link.is_measured() { rate_ratio.min(1.0) } else { 1.0 };
+    weight * source.requests.len() as f64 * compute_request_share(pass, id)
 }
 
 /// Returns the index of a random one of the holders that deliver `slot` in time, or else of the

@@ -47,6 +47,10 @@ const MIN_HOP_TIME: Seconds = 0.2;
 const MAX_HOP_TIME: Seconds = 1.5;
 /// Remote sources are probed only if no site has found a source of its own within this many hops.
 const REMOTE_PROBE_HOP_COUNT: f64 = 2.0;
+/// A request may wait behind an upload on its connection, and both share full links with others. So
+/// it is not duplicated before the link has carried these bytes, or the following time has passed.
+const DUPLICATE_DELAY_LENGTH: f64 = 6e6;
+const MAX_DUPLICATE_DELAY: Seconds = 2.5;
 /// The members of a site that look for other peers as soon as a lone node would.
 const SEARCHER_COUNT: f64 = 2.0;
 /// The head run may take this multiple of its time on the link, because it takes several hops.
@@ -186,6 +190,11 @@ impl Distribution {
         let role = neighbor.role;
         if !self.is_active() {
             return neighbor.is_local() || !self.is_site_sufficient;
+        }
+        let timeout =
+            (DUPLICATE_DELAY_LENGTH / self.link_rate.latest_value()).min(MAX_DUPLICATE_DELAY);
+        if slot.attempts.iter().any(|attempt| self.updated_at - attempt.sent_at < timeout) {
+            return false;
         }
         let stripe = self.horizon.find_stripe(slot);
         role == Role::LocalRelay
