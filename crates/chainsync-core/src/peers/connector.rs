@@ -193,6 +193,9 @@ impl Connector {
     /// Updates a peer and its account from each other, after its handshake and before its removal.
     pub(crate) fn apply_account(&mut self, id: PeerId, peers: &mut PeerTable) {
         self.waste.update_peer(id, peers);
+        if peers.get(&id).is_some_and(|peer| peer.capabilities.is_member()) {
+            self.inbound.add_member(id);
+        }
     }
 
     fn find_remote(&self, id: PeerId) -> Option<Remote> {

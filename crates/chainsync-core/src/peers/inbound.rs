@@ -31,6 +31,8 @@ pub(super) struct InboundSlots {
     connections: BTreeMap<PeerId, SocketAddr>,
     /// Those of `connections` that the sidecar listener accepted.
     sidecar_ids: BTreeSet<PeerId>,
+    /// Those that proved the fleet key.
+    member_ids: BTreeSet<PeerId>,
     /// When each host's ban ends.
     bans: BTreeMap<IpAddr, Seconds>,
 }
@@ -41,6 +43,7 @@ impl InboundSlots {
             slot_count,
             connections: BTreeMap::new(),
             sidecar_ids: BTreeSet::new(),
+            member_ids: BTreeSet::new(),
             bans: BTreeMap::new(),
         }
     }
@@ -51,7 +54,8 @@ impl InboundSlots {
 
     /// Registers a connection, unless its host is banned or no slot can be freed. It replaces an
     /// idle peer, or one of a host with more connections: first by the connection count of the
-    /// host, then by idle time. So a few hosts cannot keep the slots by reconnecting.
+    /// host, then by idle time. So a few hosts cannot keep the slots by reconnecting. Members count
+    /// for no host, and are replaced last.
     pub(super) fn admit(
         &mut self,
         now: Seconds,
@@ -62,7 +66,7 @@ impl InboundSlots {
         self.bans.retain(|_, until| *until > now);
         let host = identify_host(address.ip());
         let mut host_counts = BTreeMap::from([(host, 1)]);
-        for other in self.connections.values() {
+        for (_, other) in self.connections.iter().filter(|it| !self.member_ids.contains(it.0)) {
             *host_counts.entry(identify_host(other.ip())).or_insert(0) += 1;
         }
         let is_local = is_localhost(address.ip());
@@ -73,7 +77,12 @@ impl InboundSlots {
         if self.connections.len() - self.sidecar_ids.len() >= self.slot_count {
             let others = self.connections.iter().filter(|(id, _)| !self.sidecar_ids.contains(id));
             let candidates = others.map(|(id, other)| {
-                (*id, host_counts[&identify_host(other.ip())], get_idle_time(*id))
+                let count = host_counts.get(&identify_host(other.ip()));
+                (
+                    *id,
+                    count.filter(|_| !self.member_ids.contains(id)).map_or(0, |it| *it),
+                    get_idle_time(*id),
+                )
             });
             let worst = candidates
                 .filter(|(_, count, idle)| *count > host_counts[&host] || *idle > EVICTION_AGE)
@@ -95,7 +104,13 @@ impl InboundSlots {
         Admission::Admitted { evicted: None }
     }
 
+    /// Records that the connection `id` proved the fleet key, if it is inbound.
+    pub(super) fn add_member(&mut self, id: PeerId) {
+        self.member_ids.extend(self.connections.contains_key(&id).then_some(id));
+    }
+
     pub(super) fn remove(&mut self, id: PeerId) {
+        self.member_ids.remove(&id);
         self.connections.remove(&id);
         self.sidecar_ids.remove(&id);
     }
@@ -122,5 +137,20 @@ mod tests {
         };
         assert_eq!((1..=20).filter(|host| admit(1, *host)).count(), MAX_COUNT_PER_HOST);
         assert!(admit(2, 21));
+    }
+
+    #[test]
+    fn members_behind_one_address_exceed_the_host_limit_and_are_evicted_last() {
+        let mut slots = InboundSlots::new(13);
+        let address = SocketAddr::from(([192, 0, 2, 1], 9333));
+        for id in (0..13).map(PeerId) {
+            let admission = slots.admit(0.0, id, address, |_| 0.0);
+            assert_eq!(admission, Admission::Admitted { evicted: None });
+            if id != PeerId(5) {
+                slots.add_member(id);
+            }
+        }
+        let admission = slots.admit(0.0, PeerId(13), address, |id| 100.0 + id.0 as f64);
+        assert_eq!(admission, Admission::Admitted { evicted: Some(PeerId(5)) });
     }
 }
