@@ -19,6 +19,7 @@ use crate::executor::ExecutorContext;
 use crate::system::Clocks;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const FAILURE_DELAY: Duration = Duration::from_secs(2);
 /// Listing a large mempool takes at most one part in this many of the time.
 const IDLE_TIME_PER_LIST_TIME: u32 = 20;
 /// The delay until an unconfirmed transaction is announced again doubles between these values.
@@ -95,19 +96,19 @@ impl MempoolPoller {
     /// Polls until the node stops.
     pub(crate) fn run(mut self) {
         while !self.context.link.get_directive().is_stopping {
-            let (list_time, failure) = match self.poll_mempool() {
-                Ok(list_time) => (list_time, None),
-                Err(
-                    error @ (PollError::NoMemory(_) | PollError::Rpc(RpcError::Forbidden { .. })),
-                ) => {
-                    let address = self.rpc.address();
-                    (Duration::ZERO, Some(format!("the full node at {address} {error}")))
+            let delay = match self.poll_mempool() {
+                Err(PollError::Rpc(error)) if error.is_transient() => POLL_INTERVAL,
+                Err(error) => {
+                    let failure = format!("the full node at {} {error}", self.rpc.address());
+                    self.monitor.set_mempool_failure(Some(failure));
+                    FAILURE_DELAY
                 }
-                // The executor's thread reports a full node that is down.
-                Err(PollError::Rpc(_)) => (Duration::ZERO, None),
+                Ok(list_time) => {
+                    self.monitor.set_mempool_failure(None);
+                    POLL_INTERVAL.max(list_time * IDLE_TIME_PER_LIST_TIME)
+                }
             };
-            self.monitor.set_mempool_failure(failure);
-            thread::sleep(POLL_INTERVAL.max(list_time * IDLE_TIME_PER_LIST_TIME));
+            thread::sleep(delay);
         }
     }
 

@@ -208,12 +208,19 @@ mod tests {
     use super::*;
     use crate::Credentials;
 
-    /// Accepts one call, whose parameters must contain `expected`.
+    /// Accepts the next call whose request contains `expected`. Answers each check before it with
+    /// a running scan.
     fn accept_call(listener: &TcpListener, expected: &str) -> TcpStream {
-        let (stream, mut request) = (listener.accept().unwrap().0, Vec::new());
-        BufReader::new(&stream).read_until(b'}', &mut request).unwrap();
-        assert!(String::from_utf8(request).unwrap().contains(expected));
-        stream
+        loop {
+            let (stream, mut request) = (listener.accept().unwrap().0, Vec::new());
+            BufReader::new(&stream).read_until(b'}', &mut request).unwrap();
+            let request = String::from_utf8(request).unwrap();
+            if request.contains(expected) {
+                return stream;
+            }
+            assert!(request.contains("getrpcinfo"), "{request}");
+            send_result(stream, json!({ "active_commands": [{ "method": "scantxoutset" }] }));
+        }
     }
 
     fn send_result(mut stream: TcpStream, result: Value) {
@@ -226,7 +233,7 @@ mod tests {
     }
 
     #[test]
-    fn flush_aborts_its_scan_until_that_ends() {
+    fn long_flush_is_awaited_and_aborts_its_scan_until_that_ends() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let client = RpcClient::new(FullNode {
             rpc_address: listener.local_addr().unwrap().to_string(),
@@ -234,7 +241,8 @@ mod tests {
         });
         let flush = thread::spawn(move || client.flush_state());
         let scan = accept_call(&listener, "start");
-        (0..2).for_each(|_| send_result(accept_call(&listener, "abort"), json!(true)));
+        // This takes longer than a call that is not running would be awaited.
+        (0..16).for_each(|_| send_result(accept_call(&listener, "abort"), json!(true)));
         drop(listener);
         send_result(scan, json!({ "success": false, "height": 7, "bestblock": "ab" }));
         assert_eq!(

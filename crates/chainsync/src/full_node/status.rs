@@ -124,7 +124,7 @@ struct Observation {
     unanswered_since: Option<Instant>,
     /// Why the last of those polls failed.
     transient_failure: Option<String>,
-    /// Why the mempool cannot be read although the full node answers.
+    /// Why the mempool cannot be read.
     mempool_failure: Option<String>,
     /// The details that were logged last: of the full node, and of its transactions.
     logged_details: [Option<String>; 2],
@@ -231,7 +231,10 @@ impl FullNodeMonitor {
             (_, Some(StallReason::InvalidBlock { .. })) => status.state = FullNodeState::Rejecting,
             // The coordinator cannot tell why its executor makes no progress.
             (_, Some(StallReason::Executor { height, .. })) => {
-                let detail = status.detail.as_deref().unwrap_or("the full node is validating it");
+                let detail = status
+                    .detail
+                    .as_deref()
+                    .unwrap_or("the full node answers, but has not connected it");
                 sync.stall_reason =
                     Some(StallReason::Executor { height: *height, detail: detail.into() });
             }

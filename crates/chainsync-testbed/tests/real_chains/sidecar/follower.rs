@@ -51,9 +51,9 @@ impl Fleet {
     }
 }
 
-/// Returns 200 blocks. The fifth one after them will have the current time.
+/// Returns 200 blocks, of which the last has the current time.
 fn build_trunk() -> TestChain {
-    TestChain::new(BLOCK_LENGTH, 205).extend(200, Reward::Valid)
+    TestChain::new(BLOCK_LENGTH, 200).extend(200, Reward::Valid)
 }
 
 #[test]

@@ -2,13 +2,18 @@
 
 use std::net::SocketAddr;
 
+use bitcoin::consensus::encode::serialize_hex;
+use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness};
 use chainsync::FullNodeState;
 use serde_json::{Value, json};
 
 use super::fixture::Host;
+use crate::daemon::Daemon;
 use crate::full_node::FullNode;
 use crate::process::{draw_address, wait_until};
 
+/// `OP_TRUE`, which anyone can spend.
+const OPEN_SCRIPT: [u8; 1] = [0x51];
 const PEER_METRIC: &str = "chainsync_transaction_peers";
 
 /// Starts a node of the network with funds. Its wallet keeps its payments out of its mempool.
@@ -28,16 +33,19 @@ fn start_host(miner: &FullNode, peers: &[SocketAddr]) -> Host {
     host
 }
 
+fn build_output(value: u64) -> TxOut {
+    TxOut {
+        value: Amount::from_sat(value),
+        script_pubkey: ScriptBuf::from(OPEN_SCRIPT.to_vec()).to_p2wsh(),
+    }
+}
+
 /// Has the miner's wallet sign a payment with `output_count` outputs, and sends it through `host`.
-fn send_payment(miner: &FullNode, host: &Host, output_count: u32) -> String {
-    let build_output = |number: u32| {
-        let script = bitcoin::ScriptBuf::from(number.to_le_bytes().to_vec()).to_p2wsh();
-        bitcoin::TxOut { value: bitcoin::Amount::from_sat(100_000), script_pubkey: script }
-    };
-    let outputs: Vec<_> = (0..output_count).map(build_output).collect();
-    let unfunded =
-        format!("0200000000{}00000000", bitcoin::consensus::encode::serialize_hex(&outputs));
-    let options = json!({ "lockUnspents": true, "change_type": "bech32" });
+fn send_payment(miner: &FullNode, host: &Host, output_count: usize) -> String {
+    let outputs = vec![build_output(100_000); output_count];
+    let unfunded = format!("0200000000{}00000000", serialize_hex(&outputs));
+    let options =
+        json!({ "lockUnspents": true, "change_type": "bech32", "changePosition": output_count });
     let funded: Value = miner.call_rpc("fundrawtransaction", json!([unfunded, options, false]));
     let signed: Value = miner.call_rpc("signrawtransactionwithwallet", json!([funded["hex"]]));
     host.full_node.call_rpc("sendrawtransaction", json!([signed["hex"], 0]))
@@ -95,10 +103,8 @@ fn payment_waits_for_a_peer_that_accepts_it_and_the_sidecar_says_so() {
     assert!(!host.sidecar.fetch_text("/status").contains("no peer accepts transactions"));
 }
 
-#[test]
-#[ignore = "needs litecoind"]
-fn member_with_only_native_peers_sends_through_the_fleet() {
-    let miner = start_network();
+/// Starts a member with a Bitcoin peer, one that dials only that, and a host that dials only that.
+fn start_fleet(miner: &FullNode) -> (Daemon, Daemon, Host) {
     let mut peer = miner.listen_address.to_string();
     let [mut gateway, mut relay, member] = [(); 3].map(|()| {
         let (mut daemon, address) = (miner.create_daemon(&[miner.listen_address]), draw_address());
@@ -111,6 +117,14 @@ fn member_with_only_native_peers_sends_through_the_fleet() {
     [&mut gateway, &mut relay].into_iter().for_each(|daemon| daemon.restart());
     host.start();
     host.full_node.wait_for_height(120);
+    (gateway, relay, host)
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn member_with_only_native_peers_sends_through_the_fleet() {
+    let miner = start_network();
+    let (mut gateway, _relay, host) = start_fleet(&miner);
     let ids = [2200, 1].map(|output_count| send_payment(&miner, &host, output_count));
     wait_for_transactions(&miner, &ids);
     host.sidecar.wait_for_metric(PEER_METRIC, 1);
@@ -142,4 +156,35 @@ fn full_node_that_gets_ordinary_peers_broadcasts_by_itself_and_stays_synced() {
     host.wait_for_state(FullNodeState::Synced, "");
     assert_eq!(host.full_node.fetch_hash(151), miner.fetch_hash(151));
     host.sidecar.wait_for_metric("chainsync_sent_transactions_total", 0);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn backlog_beyond_the_relay_memory_arrives_whole_and_costs_no_connection() {
+    const COUNT: u32 = 1200;
+    let miner = start_network();
+    let (gateway, relay, mut host) = start_fleet(&miner);
+    let funding_id = send_payment(&miner, &host, COUNT as usize);
+    wait_for_transactions(&miner, std::slice::from_ref(&funding_id));
+    miner.mine_blocks(1);
+    host.full_node.wait_for_height(121);
+    host.sidecar.stop_and_verify();
+    let spend_output = |index| {
+        let previous_output = OutPoint::new(funding_id.parse().unwrap(), index);
+        let witness = Witness::from_slice(&[OPEN_SCRIPT]);
+        let transaction = Transaction {
+            version: bitcoin::transaction::Version::TWO,
+            lock_time: bitcoin::absolute::LockTime::ZERO,
+            input: vec![TxIn { previous_output, witness, ..TxIn::default() }],
+            output: vec![build_output(90_000)],
+        };
+        host.full_node.call_rpc("sendrawtransaction", json!([serialize_hex(&transaction)]))
+    };
+    let ids: Vec<String> = (0..COUNT).map(spend_output).collect();
+    host.sidecar.restart();
+    wait_for_transactions(&miner, &ids);
+    for daemon in [&gateway, &relay, &host.sidecar] {
+        let peers = daemon.fetch_text("/peers");
+        assert!(!peers.contains("floods"), "{peers}");
+    }
 }
