@@ -26,6 +26,8 @@ pub enum SyncState {
 pub enum StallReason {
     #[error("no peer is reachable; waiting for height {height}")]
     NoPeers { height: u64 },
+    #[error("none of this signer's sources is reachable; waiting for height {height}")]
+    NoSources { height: u64 },
     #[error(
         "no peer has proven a chain that meets the trust anchor; the best verified header is at \
          height {header_height}, waiting for height {height}"
@@ -121,7 +123,7 @@ impl StallReason {
     /// A stable name for metric labels and the runbook.
     pub fn code(&self) -> &'static str {
         match self {
-            Self::NoPeers { .. } => "no_peers",
+            Self::NoPeers { .. } | Self::NoSources { .. } => "no_peers",
             Self::BelowAnchor { .. } | Self::CheckpointMismatch { .. } => "below_anchor",
             Self::ClockBehind { .. } => "clock_behind",
             Self::BodyUnavailable { .. } => "body_unavailable",

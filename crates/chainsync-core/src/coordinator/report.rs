@@ -5,6 +5,7 @@ use crate::bodies::Bodies;
 use crate::meter::Seconds;
 use crate::peers::Peer;
 use crate::progress::{HeadSummary, HeaderSummary, LimitSummary, Observation, PeerSummary};
+use crate::tree::Role;
 use crate::{
     Bottleneck, Now, PeerId, PeerState, PeerStatus, StallReason, Status, Storage, SyncState,
 };
@@ -77,8 +78,9 @@ impl<S: Storage> Coordinator<S> {
             ..PeerSummary::default()
         };
         for (id, peer) in self.peers.iter() {
-            summary.has_committed_block |=
-                peer.common_height >= self.commit.durable().committed.height;
+            summary.has_committed_block |= (peer.is_source
+                || self.tree.trust.role == Role::Follower)
+                && peer.common_height >= self.commit.durable().committed.height;
             if let Some(header) = self.tree.find_future_header(self.tree.get_pin(*id))
                 && peer.is_source
             {

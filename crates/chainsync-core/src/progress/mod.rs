@@ -336,7 +336,7 @@ impl Progress {
             (observation, observation.get_tip_age());
         let stale_tip = (age_seconds > self.max_tip_age && !quorum.is_follower)
             .then_some(StallReason::StaleTip { height: headers.tip_height, age_seconds });
-        quorum.tip_fault.clone().or_else(|| quorum.signature_fault.clone()).or(stale_tip)
+        quorum.tip_fault.clone().or_else(|| quorum.limit_fault.clone()).or(stale_tip)
     }
 
     /// With `is_stalled`, a transfer in progress is reported too, so that it replaces the reason
@@ -389,7 +389,8 @@ impl Progress {
             StallReason::InvalidBlock { height: headers.tip_height + 1 }
         } else if !headers.has_anchored_chain {
             let reason = StallReason::BelowAnchor { height, header_height: headers.leader_height };
-            peers.checkpoint_mismatch.clone().unwrap_or(reason)
+            let no_sources = observation.quorum.limit_fault.clone().filter(|_| !self.is_follower);
+            peers.checkpoint_mismatch.clone().or(no_sources).unwrap_or(reason)
         } else if limit.unheld_height < height
             && let Some(reason) = self.explain_limit(observation)
         {

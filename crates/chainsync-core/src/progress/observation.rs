@@ -59,8 +59,8 @@ pub(crate) struct QuorumSummary {
     pub(crate) heartbeat_fault: Option<StallReason>,
     /// Why the node does not have the signers' tip.
     pub(crate) tip_fault: Option<StallReason>,
-    /// The signatures that are missing up to `committed_height`.
-    pub(crate) signature_fault: Option<StallReason>,
+    /// What else keeps the commit limit from rising: missing signatures, or missing sources.
+    pub(crate) limit_fault: Option<StallReason>,
 }
 
 /// The lowest unwritten run that the executor needs.
@@ -74,7 +74,7 @@ pub(crate) struct HeadSummary {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct PeerSummary {
     pub(crate) count: usize,
-    /// Whether the chain of some peer has the committed block.
+    /// Whether the chain of some peer, on a signer of some source, has the committed block.
     pub(crate) has_committed_block: bool,
     /// Whether the first dials may still connect.
     pub(crate) is_dialing: bool,

@@ -267,6 +267,7 @@ impl Signatures {
         if self.evaluated_version == Some(tree.version) {
             return Ok(());
         }
+        tree.remove_discarded_copies()?;
         let is_follower = tree.trust.role == Role::Follower;
         for history in self.histories.values_mut() {
             // A signer only compares the other tips with its own chain.

@@ -68,7 +68,17 @@ impl Signatures {
             let is_behind =
                 self.lacks_signed_block || find_nth_highest(heights, quorum) > Some(tip_height);
             let tip_fault = is_behind.then_some(missing_headers);
-            return QuorumSummary { heartbeat_fault, tip_fault, ..QuorumSummary::default() };
+            let limit_fault = tree
+                .trust
+                .sources
+                .is_empty()
+                .then_some(StallReason::NoSources { height: tip_height + 1 });
+            return QuorumSummary {
+                heartbeat_fault,
+                tip_fault,
+                limit_fault,
+                ..QuorumSummary::default()
+            };
         }
         let signer_count = self.count_signers(History::is_synced);
         let has_quorum_tip = tree.get_quorum_tip().is_some_and(|tip| tip.log == LogId::MAIN);
@@ -82,7 +92,7 @@ impl Signatures {
         let height = tree.get_trusted_height() + 1;
         let has_signed = |key: &&_| self.quorum.find_main_height(**key) >= Some(height);
         let signer_count = self.histories.keys().filter(has_signed).count();
-        let signature_fault = (height <= committed_height).then_some(StallReason::NoSignerQuorum {
+        let limit_fault = (height <= committed_height).then_some(StallReason::NoSignerQuorum {
             height,
             signer_count,
             quorum,
@@ -92,7 +102,7 @@ impl Signatures {
             committed_height,
             heartbeat_fault,
             tip_fault,
-            signature_fault,
+            limit_fault,
         }
     }
 

@@ -363,22 +363,24 @@ impl<S: Storage> Tree<S> {
         Ok(self.read_ancestor(self.get_main_tip(), id.height)?.is_some_and(|node| node.id == id))
     }
 
-    /// Finds `id` among `ancestor` and its descendants.
+    /// Finds `id` among `ancestor` and its descendants. A stored copy precedes a discarded tip.
     pub(crate) fn locate(&self, ancestor: HeaderNode, id: BlockId) -> Result<Option<HeaderNode>> {
         if id.height <= ancestor.id.height {
             return Ok((id == ancestor.id).then_some(ancestor));
         }
+        let mut discarded = None;
         for branch in self.branches.values() {
             let is_in_range =
                 branch.base.id.height < id.height && id.height <= branch.tip.id.height;
             if is_in_range && !branch.is_placeholder && self.is_ancestor(ancestor, branch.tip) {
-                let node = self.read_ancestor(branch.tip, id.height)?;
-                if node.is_some_and(|node| node.id == id) {
+                let node = self.read_ancestor(branch.tip, id.height)?.filter(|node| node.id == id);
+                if node.is_some_and(|node| self.is_stored(node)) {
                     return Ok(node);
                 }
+                discarded = discarded.or(node);
             }
         }
-        Ok(None)
+        Ok(discarded)
     }
 
     /// The tips of all branches that can be extended.

@@ -149,6 +149,26 @@ impl<S: Storage> Tree<S> {
         }))
     }
 
+    fn is_selected(&self, branch: &Branch) -> bool {
+        let nodes = [self.get_signed_node(), self.get_target()];
+        nodes.into_iter().flatten().any(|node| node.log == branch.tip.log)
+    }
+
+    /// Removes each branch whose first discarded header is in the main log by now. It would seem to
+    /// fork below the signed block, so none of its headers could ever be chosen.
+    pub(crate) fn remove_discarded_copies(&mut self) -> Result<()> {
+        let mut logs = Vec::new();
+        for branch in self.branches.values().filter(|it| it.is_truncated() && !self.is_selected(it))
+        {
+            if let Some(sample) = branch.samples.first()
+                && self.is_on_main(*sample)?
+            {
+                logs.push(branch.tip.log);
+            }
+        }
+        logs.into_iter().try_for_each(|log| self.remove_branch(log))
+    }
+
     /// Makes peers send again each branch that may have discarded a missing block unnoticed. The
     /// delay doubles, so a stolen key cannot keep restarting the download of the right branch.
     pub(crate) fn refetch_unchecked_branches(&mut self, now: Seconds) -> Result<()> {
@@ -157,13 +177,11 @@ impl<S: Storage> Tree<S> {
             (trust.refetch_at, trust.refetch_delay) =
                 (trust.refetch_at.min(now + MIN_REFETCH_DELAY), 0.0);
         }
-        let kept_logs =
-            [self.get_signed_node(), self.get_target()].map(|it| it.map(|node| node.log));
         let is_unchecked = |branch: &&Branch| {
             let heights = branch.stored_height + 1..=branch.tip.id.height;
             let mut blocks = self.trust.missing_blocks.iter();
             blocks.any(|id| heights.contains(&id.height) && !branch.checked_blocks.contains(id))
-                && !kept_logs.contains(&Some(branch.tip.log))
+                && !self.is_selected(branch)
         };
         let logs: Vec<_> =
             self.branches.values().filter(is_unchecked).map(|it| it.tip.log).collect();

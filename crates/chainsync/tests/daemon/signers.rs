@@ -84,6 +84,14 @@ impl Member {
         std::thread::sleep(Duration::from_secs(2));
     }
 
+    #[track_caller]
+    fn wait_for_header(&self, branch: &Branch, height: u64) {
+        let expected = Some(branch.format_hash(height));
+        wait_until(&format!("header {height} is offered"), || {
+            self.get_header_hash(height) == expected
+        });
+    }
+
     fn get_header_hash(&self, height: u64) -> Option<String> {
         let mut response = self.daemon.get_response(&format!("/unconfirmed/headers/{height}"));
         let header: Option<HeaderDocument> = response.body_mut().read_json().ok();
@@ -167,7 +175,7 @@ fn liar_behind_a_member_steers_no_signer() {
 
     signers.set_source(extended_source);
     signers.members.iter().chain([&follower]).for_each(|member| member.assert_synced(extended, 45));
-    assert_eq!(follower.get_header_hash(55), Some(extended.format_hash(55)));
+    follower.wait_for_header(extended, 55);
 }
 
 #[test]
@@ -242,7 +250,7 @@ fn follower_that_is_cut_off_shows_no_block_of_a_heavier_fork() {
     signers.set_source(extended_source);
     follower.set_peers([signers.list_addresses(), vec![liar.get_address()]].concat());
     follower.assert_synced(extended, 45);
-    assert_eq!(follower.get_header_hash(55), Some(extended.format_hash(55)));
+    follower.wait_for_header(extended, 55);
 }
 
 #[test]
@@ -284,7 +292,7 @@ fn follower_behind_another_sees_where_the_tips_of_two_signers_diverge() {
     let source = Archive::start(&winner);
     signers.set_source(&source);
     follower.assert_synced(&winner, 41);
-    assert_eq!(follower.get_header_hash(51), Some(winner.format_hash(51)));
+    follower.wait_for_header(&winner, 51);
 }
 
 #[test]
