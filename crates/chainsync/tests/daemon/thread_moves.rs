@@ -15,6 +15,8 @@ use crate::process::{Daemon, TIMEOUT};
 
 const CLIENT_COUNT: u64 = 8;
 const PIPELINE_DEPTH: u64 = 8;
+/// Header replies are loaded like bodies, but admission control does not refuse them.
+const HEADER_COUNT: u32 = 100;
 /// While nothing is served, the node starts to coalesce and moves every connection to one thread.
 const IDLE_DURATION: Duration = Duration::from_millis(3200);
 /// Serving ends the coalescing, and each connection moves back at its next tick.
@@ -45,11 +47,12 @@ impl Client {
         Self { stream, codec, input: Vec::new(), request_count: 0 }
     }
 
-    fn request_first_body(&mut self, branch: &Branch) {
+    fn request_headers(&mut self, branch: &Branch) {
         self.request_count += 1;
-        let (id, last) = (RequestId(self.request_count), branch.get_block_id(1).into());
+        let (id, locator) = (RequestId(self.request_count), vec![branch.get_block_id(1).into()]);
+        let request = Message::GetHeaders { id, locator, stop: None, max_count: HEADER_COUNT };
         let mut output = Vec::new();
-        self.codec.encode(&Message::GetBodies { id, last, count: 1 }, &mut output);
+        self.codec.encode(&request, &mut output);
         self.stream.write_all(&output).unwrap();
     }
 
@@ -60,8 +63,8 @@ impl Client {
         self.input.extend_from_slice(&buffer[..length]);
     }
 
-    /// Returns the payload of the next reply, or `None` for `Busy`.
-    fn receive_reply(&mut self) -> Option<Vec<u8>> {
+    /// Returns the payload of the next reply.
+    fn receive_reply(&mut self) -> Vec<u8> {
         let deadline = Instant::now() + TIMEOUT;
         loop {
             assert!(Instant::now() < deadline, "no reply up to request {}", self.request_count);
@@ -73,30 +76,24 @@ impl Client {
             };
             self.input.drain(..length);
             self.stream.write_all(&output).unwrap();
-            match decoded {
-                Decoded::Message(Message::Busy(_)) => return None,
-                Decoded::Payload { length, .. } => {
-                    while self.input.len() < length {
-                        self.read_input();
-                    }
-                    return Some(self.input.drain(..length).collect());
+            if let Decoded::Payload { length, .. } = decoded {
+                while self.input.len() < length {
+                    self.read_input();
                 }
-                _ => {}
+                return self.input.drain(..length).collect();
             }
         }
     }
 
-    /// Keeps loads in progress for [`LOAD_DURATION`], and returns the number of bodies received.
-    fn apply_load(&mut self, branch: &Branch) -> usize {
-        let (deadline, mut body_count) = (Instant::now() + LOAD_DURATION, 0);
+    /// Keeps loads in progress for [`LOAD_DURATION`].
+    fn apply_load(&mut self, branch: &Branch) {
+        let blocks = &branch.blocks[1..=HEADER_COUNT as usize];
+        let expected: Vec<u8> = blocks.iter().flat_map(|(header, _)| *header).collect();
+        let deadline = Instant::now() + LOAD_DURATION;
         while Instant::now() < deadline {
-            (0..PIPELINE_DEPTH).for_each(|_| self.request_first_body(branch));
-            for body in (0..PIPELINE_DEPTH).filter_map(|_| self.receive_reply()) {
-                assert!(body == branch.get_body(1));
-                body_count += 1;
-            }
+            (0..PIPELINE_DEPTH).for_each(|_| self.request_headers(branch));
+            (0..PIPELINE_DEPTH).for_each(|_| assert!(self.receive_reply() == expected));
         }
-        body_count
     }
 }
 
@@ -117,18 +114,18 @@ fn every_request_is_answered_while_connections_move_between_threads() {
     let mut installation = Installation::new(&branch, &[]);
     installation.config.peers = vec![source_address];
     let (daemon, address) = start_server(&mut installation);
-    daemon.wait_for_status("block 1 is committed", |status| status.committed_height > 0);
+    daemon.wait_for_status("the requested headers are committed", |status| {
+        status.committed_height > HEADER_COUNT.into()
+    });
 
     thread::scope(|scope| {
         for nonce in 1..=CLIENT_COUNT {
             let (branch, mut client) = (&branch, Client::connect(&branch, &address, nonce));
             scope.spawn(move || {
-                let mut body_count = 0;
                 for _ in 0..3 {
                     thread::sleep(IDLE_DURATION);
-                    body_count += client.apply_load(branch);
+                    client.apply_load(branch);
                 }
-                assert_ne!(body_count, 0);
             });
         }
     });
