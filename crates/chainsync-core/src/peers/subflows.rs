@@ -5,6 +5,7 @@
 //! windows than the link needs overflow its queue, so the count also follows the peer's rate.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use super::link::Link;
 use super::{Peer, PeerTable};
@@ -45,8 +46,8 @@ const MIN_GAIN: f64 = 1.1;
 /// The delay after a trial doubles with each one that fails.
 const MIN_TRIAL_DELAY: Seconds = 10.0;
 const MAX_TRIAL_DELAY: Seconds = 300.0;
-/// The delay ends once the rate falls below this part of what it was, as after a reconnect.
-const RETRY_RATE_FRACTION: f64 = 0.6;
+/// The delay ends once the rate leaves these multiples of what it was, as after a reconnect.
+const UNCHANGED_RATE_RATIOS: Range<f64> = 0.6..1.25;
 
 /// The rates of a byte counter in the latest periods, newest first.
 #[derive(Clone, Copy, Debug, Default)]
@@ -137,8 +138,8 @@ pub(crate) struct SubflowController {
     /// Consecutive trials without a gain.
     failure_count: i32,
     next_trial_at: Seconds,
-    /// Below this rate the next trial need not wait.
-    retry_rate: f64,
+    /// The higher of the rates before and at the end of the last trial.
+    tried_rate: f64,
 }
 
 fn can_have_subflows(peer: &Peer) -> bool {
@@ -158,7 +159,7 @@ impl SubflowController {
             trial: None,
             failure_count: 0,
             next_trial_at: 0.0,
-            retry_rate: 0.0,
+            tried_rate: 0.0,
         }
     }
 
@@ -213,7 +214,8 @@ impl SubflowController {
     fn start_trial(&mut self, now: Seconds, peers: &PeerTable) {
         let ([last_rate, previous_rate, ..], rate) =
             (self.history.rates, self.history.estimate_rate());
-        let is_due = (now >= self.next_trial_at || rate < self.retry_rate)
+        let has_changed = !UNCHANGED_RATE_RATIOS.contains(&(rate / self.tried_rate));
+        let is_due = (now >= self.next_trial_at || has_changed)
             && last_rate < MAX_STEADY_GROWTH * previous_rate;
         let is_growing = self.failure_count == 0;
         let initial_count = if self.failure_count == 1 { RETRY_COUNT } else { INITIAL_COUNT };
@@ -255,10 +257,10 @@ impl SubflowController {
                 path.count = count;
             }
         }
+        self.tried_rate = rate.max(trial.baseline_rate);
         self.trial = None;
         self.failure_count = if has_gain { 0 } else { self.failure_count.saturating_add(1) };
         self.next_trial_at =
             now + (MIN_TRIAL_DELAY * 2f64.powi(self.failure_count)).min(MAX_TRIAL_DELAY);
-        self.retry_rate = RETRY_RATE_FRACTION * rate;
     }
 }

@@ -18,3 +18,4 @@ mod search;
 mod slow_clock;
 mod stalls;
 mod states;
+mod subflows;

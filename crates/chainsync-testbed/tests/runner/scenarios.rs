@@ -73,6 +73,7 @@ define_scenario_tests! {
     starvation,
     store_corruption,
     switching_liar,
+    subflows,
     throttled_link,
     wipe,
 }
