@@ -72,7 +72,7 @@ pub use full_node::{
 pub use handle::{NodeHandle, StoredBody, StoredHeader};
 pub use memory_limit::MemoryCgroup;
 #[doc(hidden)]
-pub use net::{SubflowListener, SubflowSender, tune_serving_socket};
+pub use net::{SubflowListener, SubflowSender};
 pub use node::Node;
 pub use resolver::Resolver;
 pub use socket_executor::SocketExecutor;

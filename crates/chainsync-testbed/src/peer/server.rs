@@ -178,7 +178,6 @@ async fn accept_connections(link: Arc<Link>, listener: tokio::net::TcpListener) 
             counters.accept_count.fetch_add(1, Relaxed);
             counters.open_connection_count.fetch_add(1, Relaxed);
             counters.last_accept_nanoseconds.store(read_clock().as_nanos() as u64, Relaxed);
-            chainsync::tune_serving_socket(&stream);
             serve_connection(&link, stream, false).await;
             counters.open_connection_count.fetch_sub(1, Relaxed);
         });

@@ -28,7 +28,6 @@ use tokio::time::{sleep, timeout};
 use crate::input::{Input, InputSender};
 use connection::ConnectionTask;
 pub(crate) use context::{NetworkContext, Protocols, Service};
-pub use socket_options::tune_serving_socket;
 pub use subflows::{SubflowListener, SubflowSender};
 pub(crate) use threads::{NetworkHandle, NetworkThreads};
 
@@ -71,10 +70,7 @@ impl ConnectionHandle {
                     Origin::Dial(address) => {
                         (dial(address).await.map_err(DisconnectCause::closed)?, true)
                     }
-                    Origin::Accepted(stream) => {
-                        tune_serving_socket(&stream);
-                        (stream, false)
-                    }
+                    Origin::Accepted(stream) => (stream, false),
                 };
                 let task = ConnectionTask::new(
                     context,

@@ -34,12 +34,3 @@ pub(super) fn has_queueing_delay(stream: &TcpStream) -> io::Result<bool> {
     let delay = info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt);
     Ok(delay > MAX_JITTER_MICROSECONDS + info.tcpi_min_rtt / 20)
 }
-
-/// Selects BBR and a send buffer for 4 Gbit/s at 150 ms, as far as the process may. Without
-/// `CAP_NET_ADMIN`, BBR must be listed in `tcp_allowed_congestion_control` and the buffer is left
-/// to autotuning, because `wmem_max` would clamp a fixed size.
-pub fn tune_serving_socket(stream: &TcpStream) {
-    const SEND_BUFFER_LENGTH: usize = 64 << 20;
-    rustix::net::sockopt::set_tcp_congestion(stream, "bbr").ok();
-    rustix::net::sockopt::set_socket_send_buffer_size_force(stream, SEND_BUFFER_LENGTH).ok();
-}
