@@ -123,6 +123,7 @@ fn draw_strategy(draw: &mut Draw, chain: &Chain, anchor_height: f64) -> (&'stati
         ("break-off", String::new()),
         ("break-off", "stalls = true\n".into()),
         ("late-reply", String::new()),
+        ("repeat-headers", String::new()),
     ];
     strategies[draw.rng.random_range(0..strategies.len())].clone()
 }

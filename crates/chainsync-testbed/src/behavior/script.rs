@@ -123,6 +123,8 @@ pub enum Behavior {
     },
     /// Delivers every other body reply, and sends the rest once the node has given them up.
     LateReply {},
+    /// Claims like `fake-tip`, and answers a request for those headers with the chain's first ones.
+    RepeatHeaders {},
     /// Serves the honest chain in Zstandard frames that save nothing and are slow to decode.
     SlowFrames {},
     /// Poses as a syncing fleet member, and serves only the bodies that a node has announced.

@@ -143,7 +143,8 @@ impl ScriptedPeer {
         let blocks = self.tree.plan().chain.blocks;
         let claimed_height = match self.get_behavior(now) {
             Behavior::FakeTip { claimed_height } => claimed_height.unwrap_or(2 * blocks),
-            Behavior::Fork { inflate_claim: true, .. }
+            Behavior::RepeatHeaders {}
+            | Behavior::Fork { inflate_claim: true, .. }
             | Behavior::LowWork { inflate_claim: true, .. } => 2 * blocks,
             _ => return None,
         };

@@ -335,6 +335,10 @@ impl Session {
         let is_ignored = self.draw_fraction() < IGNORE_PROBABILITY;
         let view = self.peer.get_view(now);
         let mut heights = resolve_headers(&view, locator, stop, max_count);
+        if heights.is_empty() && self.peer.get_behavior(now) == (Behavior::RepeatHeaders {}) {
+            // A reply that is not full ends a proof without failing it.
+            heights = 1..u64::from(max_count).min(view.tip_height + 1);
+        }
         if heights.is_empty()
             && (locator.is_empty() || is_ignored && self.peer.get_inflated_view(now).is_some())
         {

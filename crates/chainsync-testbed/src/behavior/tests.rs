@@ -545,3 +545,13 @@ fn announce_keeps_its_rate_on_both_protocols() {
         assert!(bytes.abs_diff(3_200_000) < 40_000, "{protocol:?}: {bytes}");
     }
 }
+
+#[test]
+fn repeat_headers_answers_above_its_tip_with_the_first_headers() {
+    for protocol in PROTOCOLS {
+        let mut client = Client::new(protocol, "behavior = 'repeat-headers'");
+        assert_eq!(client.session.get_claim().height, 2 * BLOCKS);
+        let payload = get_payload(client.request_headers(BLOCKS, 100));
+        assert_eq!(payload.content, Content::Headers(1..100));
+    }
+}
