@@ -236,7 +236,7 @@ mod tests {
     fn bitcoin_peer_hears_only_of_blocks_that_it_may_lack() {
         let address = ([192, 0, 2, 1], 8333).into();
         let is_announced = |(is_discovered, common_height, body_height)| {
-            let remote = Remote { address, is_inbound: false, is_discovered, history: None };
+            let remote = Remote { address, is_inbound: false, is_discovered };
             let mut peer = Peer::with_remote(0.0, remote);
             peer.common_height = common_height;
             needs_claim(

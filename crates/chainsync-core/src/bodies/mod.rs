@@ -23,8 +23,7 @@ use self::head::{HeadMonitor, collect_progress};
 use self::hedge::duplicate_late_runs;
 use self::pass::{Pass, Transfers, describe_blocks, read_blocks};
 use self::ranked::assign_ranked_runs;
-pub(crate) use self::source::DeliveryRecord;
-use self::source::Source;
+use self::source::{DeliveryRecord, Source};
 use self::trim::Trimmer;
 pub(crate) use self::window::Window;
 use self::window::{MAX_SLOT_COUNT, Slot, SlotKey};
@@ -56,6 +55,8 @@ const MAX_REPAIR_COUNT: usize = 2048;
 const MAX_FAST_EXECUTOR_BACKLOG: Seconds = 0.5;
 /// A peer that loses a race is blamed if it would have been this much later than its estimate.
 const MAX_BLAMELESS_LATENESS: Seconds = 0.5;
+/// Covers every address that can be listed or discovered.
+const MAX_CLOSED_RECORD_COUNT: usize = 8192;
 /// Block counts of [`Policy::low_water_refill`].
 const LOW_WATER_MARK: u64 = 2000;
 const HIGH_WATER_MARK: u64 = 4000;
@@ -136,6 +137,8 @@ pub(crate) struct Bodies {
     trimmer: Trimmer,
     head: HeadMonitor,
     distribution: Distribution,
+    /// The records of outbound peers that have not reconnected.
+    closed_records: BTreeMap<PeerId, DeliveryRecord>,
     /// Heights that were reported lost and are not yet back in the window.
     lost_heights: BTreeSet<u64>,
     /// Pruned bodies that a client waits for.
@@ -169,6 +172,7 @@ impl Bodies {
             trimmer: Trimmer::default(),
             head: HeadMonitor::default(),
             distribution: Distribution::new(config),
+            closed_records: BTreeMap::new(),
             lost_heights: BTreeSet::new(),
             pruned_heights: Vec::new(),
             refill_height: 0,
@@ -221,14 +225,15 @@ impl Bodies {
         id: PeerId,
         peer: &Peer,
         node_id: u64,
-        record: DeliveryRecord,
+        previous_id: Option<PeerId>,
     ) {
         self.distribution.add_peer(id, peer, node_id);
-        self.transfers.sources.insert(id, Source::new(record));
+        let record = previous_id.and_then(|id| self.closed_records.remove(&id));
+        self.transfers.sources.insert(id, Source::new(record.unwrap_or_default()));
     }
 
-    /// Queues the peer's runs again, and returns the record for its next connection.
-    pub(crate) fn remove_peer(&mut self, now: Seconds, id: PeerId) -> DeliveryRecord {
+    /// Queues the peer's runs again, and keeps its record for its next connection.
+    pub(crate) fn remove_peer(&mut self, now: Seconds, id: PeerId, peer: &Peer) {
         self.distribution.remove_peer(id);
         let mut source = self.transfers.sources.remove(&id).unwrap_or_default();
         if !source.requests.is_empty() && !source.is_reliable() {
@@ -237,8 +242,12 @@ impl Bodies {
         for key in source.requests.into_values() {
             self.transfers.window.modify(key, |slot| slot.remove_attempt(id));
         }
-
-        source.record
+        if !peer.is_inbound {
+            self.closed_records.insert(id, source.record);
+        }
+        if self.closed_records.len() > MAX_CLOSED_RECORD_COUNT {
+            self.closed_records.pop_first();
+        }
     }
 
     pub(crate) fn set_staging_quota(&mut self, bytes: u64) {

@@ -25,7 +25,7 @@ const MIN_CREDITED_LENGTH: f64 = 16_384.0;
 
 /// A peer's failures. It outlives the connection, so that reconnecting gains a liar nothing.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct DeliveryRecord {
+pub(super) struct DeliveryRecord {
     /// Requests that failed since the last success.
     failure_count: u32,
     /// Whether any of its connections has delivered a body.

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use super::Coordinator;
 use crate::bodies::Failure;
 use crate::meter::Seconds;
-use crate::peers::{Demand, History, SyncPosition};
+use crate::peers::{Demand, SyncPosition};
 use crate::tree::Result;
 use crate::wire::{Claim, PayloadKind};
 use crate::{Bottleneck, ConnectionInfo, DisconnectCause, Now, PeerId, RequestId, Storage};
@@ -40,10 +40,9 @@ impl<S: Storage> Coordinator<S> {
         };
         self.peers.add_peer(self.clock.now(), id, remote, (info, round_trip), claim);
         self.connector.apply_account(id, &mut self.peers);
-        let deliveries = remote.history.map(|it| it.deliveries).unwrap_or_default();
-        self.bodies.add_peer(id, &self.peers[&id], info.node_id, deliveries);
+        let previous_id = self.connector.replace_previous_peer(id);
+        self.bodies.add_peer(id, &self.peers[&id], info.node_id, previous_id);
         self.update_sources();
-        let previous_id = remote.history.map(|history| history.peer);
         self.run_header_step(|headers, context| headers.add_peer(context, id, previous_id));
         self.handle_claim(id, claim);
         self.announcer.add_peer(id, &mut self.peers);
@@ -63,9 +62,8 @@ impl<S: Storage> Coordinator<S> {
         }
         if let Some(peer) = self.peers.remove(&id) {
             was_useful = peer.useful_at > peer.connected_at;
-            let deliveries = self.bodies.remove_peer(self.clock.now(), id);
+            self.bodies.remove_peer(self.clock.now(), id, &peer);
             self.headers.remove_peer(self.clock.now(), id, cause);
-            self.connector.set_history(History { peer: id, deliveries });
         }
         let banned = self.connector.handle_disconnect(
             self.clock.now(),

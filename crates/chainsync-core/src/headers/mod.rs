@@ -253,6 +253,9 @@ impl HeaderSync {
         for session in self.sessions.values_mut() {
             session.expire_jobs(context);
             session.poll_claim(context);
+            if self.has_anchored_chain {
+                session.defer_if_throttled(context);
+            }
         }
         if !self.sessions.values().any(|session| session.is_due(now)) {
             return Ok(());

@@ -69,7 +69,10 @@ impl HeaderSync {
             (JobKind::Linked | JobKind::Probe, None) if is_empty && !session.has_skeleton() => {
                 session.resolve_claim(context, job.sent_at);
             }
-            _ => session.fail_claim(context, "it did not send the requested headers"),
+            _ => {
+                session.charge_headers(context, batch.hashes().len());
+                session.fail_claim(context, "it did not send the requested headers");
+            }
         }
         Ok(())
     }
@@ -88,8 +91,14 @@ impl HeaderSync {
     ) -> Result<()> {
         let previous_height = context.tree.get_pin(id).id.height;
         let previous_leader = context.tree.find_leader();
+        // Known headers are the node's own duplicates only where it has asked for them.
+        let requested_count = match job.end {
+            _ if job.locator.first() != Some(&parent) => 0,
+            Some(end) => end.height.saturating_sub(parent.height) as usize,
+            None => usize::MAX,
+        };
         let last = loop {
-            match self.link_batch(context, id, parent, batch) {
+            match self.link_batch(context, id, parent, (batch, requested_count)) {
                 Ok(Some(last)) => break last,
                 Ok(None) => return Ok(()),
                 Err(StorageError::Corrupt { log, index }) => {
@@ -153,6 +162,7 @@ impl HeaderSync {
         let (session, last) = (self.get_session(segment.sender), segment.get_last());
         let is_full = segment.batch.hashes().len() == MAX_HEADER_COUNT as usize;
         if !job.end.is_none_or(|end| end == last || (is_full && last.height < end.height)) {
+            session.charge_headers(context, segment.batch.hashes().len());
             session.fail_claim(context, "its headers do not lead to the requested hash");
             return Ok(());
         }
@@ -170,19 +180,20 @@ impl HeaderSync {
     ) -> Result<()> {
         for _ in 0..MAX_LINKED_SEGMENT_COUNT {
             let Some(segment) = self.lookahead.pop_linkable() else { break };
-            self.link_batch(context, segment.sender, segment.parent, &segment.batch)?;
+            self.link_batch(context, segment.sender, segment.parent, (&segment.batch, usize::MAX))?;
         }
         Ok(())
     }
 
     /// Links a batch that follows `parent`, and moves the pin of its sender, which may have
-    /// disconnected. Returns the last header, unless a part could not be linked.
+    /// disconnected. Returns the last header, unless a part could not be linked. The sender is
+    /// charged for rejected headers, and for known ones beyond `requested_count`.
     fn link_batch<S: Storage>(
         &mut self,
         context: &mut Context<'_, S>,
         sender: PeerId,
         parent: BlockId,
-        batch: &HeaderBatch,
+        (batch, requested_count): (&HeaderBatch, usize),
     ) -> Result<Option<HeaderNode>> {
         let tree = &mut *context.tree;
         let Some(link) = tree.find_link(parent, batch)? else { return Ok(None) };
@@ -200,6 +211,10 @@ impl HeaderSync {
             return Ok(None);
         };
         (peer.link.timeout_count, session.has_refused) = (0, false);
+        let known_count = linked_count.saturating_sub(extension.new_count as usize);
+        let duplicate_count = known_count.min(requested_count);
+        let wasted_count = batch.hashes().len() - linked_count + known_count - duplicate_count;
+        peer.link.charge_headers(wasted_count * session.stride, duplicate_count * session.stride);
         if extension.new_count > 0 {
             let is_leading = tree.find_present(last).work > leader.work;
             // Endless headers of a hopeless fork must not keep an outbound slot.

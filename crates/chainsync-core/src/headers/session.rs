@@ -210,6 +210,22 @@ impl Session {
         (self.retry_at, self.has_refused) = (context.now + delay.min(MAX_RETRY_DELAY), true);
     }
 
+    /// Charges the peer for `count` headers that the node cannot use.
+    pub(super) fn charge_headers<S>(&self, context: &mut Context<'_, S>, count: usize) {
+        if let Some(peer) = context.peers.get_mut(&self.id) {
+            peer.link.charge_headers(count * self.stride, 0);
+        }
+    }
+
+    /// Skips this pass if the peer has wasted its share, unless a hold waits for it or its
+    /// challenge would expire meanwhile.
+    pub(super) fn defer_if_throttled<S>(&mut self, context: &Context<'_, S>) {
+        let is_expiring = self.has_refused && self.challenge_end.is_some();
+        if context.peers[&self.id].is_throttled() && !self.is_holding && !is_expiring {
+            self.retry_at = self.retry_at.max(context.now.next_up());
+        }
+    }
+
     /// Makes the peer prove its claim again, for a cause that is not its fault.
     pub(super) fn restart_claim<S>(&mut self, context: &mut Context<'_, S>) {
         self.cancel_plan(context);

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use super::slots::Demand;
 use super::subnet::{identify_subnet, is_public};
-use crate::bodies::DeliveryRecord;
 use crate::meter::Seconds;
 use crate::timeouts::{MAX_URGENT_BACKOFF, REDIAL_INTERVAL};
 use crate::wire::ProtocolKind;
@@ -70,13 +69,6 @@ pub(super) enum Origin {
     Removed,
 }
 
-/// What a connection leaves to the next one to the same address.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct History {
-    pub(crate) peer: PeerId,
-    pub(crate) deliveries: DeliveryRecord,
-}
-
 #[derive(Debug)]
 pub(super) struct Entry {
     pub(super) origin: Origin,
@@ -86,7 +78,8 @@ pub(super) struct Entry {
     /// When its last connection ended. Before the first, a random negative number, so that nodes
     /// with the same list dial it in different orders.
     pub(super) closed_at: Seconds,
-    pub(super) history: Option<History>,
+    /// Its last connection that finished a handshake.
+    pub(super) last_id: Option<PeerId>,
     /// Of the last handshake.
     pub(super) round_trip: Option<Seconds>,
     /// The end of the backoff, and the same while the node needs blocks.
@@ -105,7 +98,7 @@ impl Entry {
             state: PeerState::Disconnected,
             last_error: None,
             closed_at: -rng.random::<f64>(),
-            history: None,
+            last_id: None,
             round_trip: None,
             retry_at: 0.0,
             urgent_retry_at: 0.0,
@@ -276,8 +269,8 @@ impl AddressBook {
         }
     }
 
-    pub(super) fn set_history(&mut self, address: SocketAddr, history: History) {
-        self.entries.entry(address).and_modify(|entry| entry.history = Some(history));
+    pub(super) fn replace_last_id(&mut self, address: SocketAddr, id: PeerId) -> Option<PeerId> {
+        self.entries.get_mut(&address)?.last_id.replace(id)
     }
 
     /// Starts the backoff or the ban that follows a connection.

@@ -7,7 +7,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use super::PeerTable;
-use super::address_book::{AddressBook, AddressSource, Entry, History, Origin};
+use super::address_book::{AddressBook, AddressSource, Entry, Origin};
 use super::discovery::Discovery;
 use super::inbound::{Admission, InboundSlots};
 use super::names::{Name, Names, split_scheme};
@@ -34,7 +34,6 @@ pub(crate) struct Remote {
     pub(crate) is_inbound: bool,
     /// Whether a seed or a peer named the address, rather than the operator.
     pub(crate) is_discovered: bool,
-    pub(crate) history: Option<History>,
 }
 
 /// The state of the sync, as far as it decides which connections are needed.
@@ -200,12 +199,11 @@ impl Connector {
 
     fn find_remote(&self, id: PeerId) -> Option<Remote> {
         if let Some(&address) = self.inbound.connections().get(&id) {
-            return Some(Remote { address, is_inbound: true, is_discovered: false, history: None });
+            return Some(Remote { address, is_inbound: true, is_discovered: false });
         }
         let &(address, _) = self.outbound.get(&id)?;
         let is_discovered = self.book.get(&address).is_some_and(Entry::is_discovered);
-        let history = self.book.get(&address).and_then(|entry| entry.history);
-        Some(Remote { address, is_inbound: false, is_discovered, history })
+        Some(Remote { address, is_inbound: false, is_discovered })
     }
 
     /// Whether this node dialed the connection `id`, to one of its sources or a discovered address.
@@ -224,11 +222,9 @@ impl Connector {
         self.find_remote(id)
     }
 
-    /// Keeps `history` for the next connection to the address of an outbound peer.
-    pub(crate) fn set_history(&mut self, history: History) {
-        if let Some((address, _)) = self.outbound.get(&history.peer) {
-            self.book.set_history(*address, history);
-        }
+    /// Returns the peer that preceded the outbound peer `id` at its address, and records `id`.
+    pub(crate) fn replace_previous_peer(&mut self, id: PeerId) -> Option<PeerId> {
+        self.book.replace_last_id(self.outbound.get(&id)?.0, id)
     }
 
     /// Starts another first round, for the peers whose chain mattered little until now.

@@ -124,7 +124,7 @@ impl Average {
 pub(super) struct Usage {
     /// Bytes of complete body replies that were still needed.
     pub(super) delivered_bytes: usize,
-    /// Bytes of replies that the peer broke off, or sent after it had failed to.
+    /// Bytes of replies that the peer broke off, repeated, or sent after it had failed to.
     pub(super) wasted_bytes: usize,
     /// The longest part of a body reply that it failed to send. Requests that fail together count
     /// once, because one silence fails them all.
@@ -185,6 +185,8 @@ pub(crate) struct Link {
     /// The last request that was given up through the peer's fault.
     last_failed_id: RequestId,
     usage: Usage,
+    /// The longest reply of requested headers that the node had already. A reconnect repeats it.
+    duplicate_header_bytes: usize,
     pub(crate) active_at: Seconds,
     slow_start_until: Seconds,
     /// Consecutive timeouts.
@@ -208,6 +210,7 @@ impl Link {
             is_late: false,
             last_failed_id: RequestId(0),
             usage: Usage::default(),
+            duplicate_header_bytes: 0,
             active_at: now,
             slow_start_until: now,
             timeout_count: 0,
@@ -368,8 +371,15 @@ impl Link {
         }
     }
 
+    /// Charges for `wasted_bytes` of headers now, and for `duplicate_bytes` if the peer disconnects.
+    pub(crate) fn charge_headers(&mut self, wasted_bytes: usize, duplicate_bytes: usize) {
+        self.usage.wasted_bytes += wasted_bytes;
+        self.duplicate_header_bytes = self.duplicate_header_bytes.max(duplicate_bytes);
+    }
+
     /// Records that the node closes the connection, which is like a cancel.
     pub(super) fn cancel_first_reply(&mut self) {
+        self.duplicate_header_bytes = 0;
         self.mark_cancelled(0);
     }
 
@@ -380,7 +390,8 @@ impl Link {
             !pending.is_cancelled
                 && (pending.received > 0 || pending.kind == Some(PayloadKind::Bodies))
         };
-        self.usage.wasted_bytes += self.queue.front().filter(is_broken).map_or(0, |it| it.length);
+        self.usage.wasted_bytes += self.duplicate_header_bytes
+            + self.queue.front().filter(is_broken).map_or(0, |it| it.length);
     }
 
     /// Decides whose fault the cancels until the next call are.

@@ -15,7 +15,6 @@ mod table;
 mod tests;
 mod waste;
 
-pub(crate) use address_book::History;
 pub use address_book::{AddressSource, DiscoveredAddress};
 pub(crate) use connector::{Connector, Remote, SyncPosition};
 pub use names::{NATIVE_SCHEME, split_scheme};

@@ -49,6 +49,7 @@ pub(crate) struct Peer {
     /// It gets no ordinary body request before this time.
     pub(crate) resume_at: Seconds,
     is_in_debt: bool,
+    is_throttled: bool,
 }
 
 impl Peer {
@@ -79,6 +80,7 @@ impl Peer {
             useful_at: now,
             resume_at: now,
             is_in_debt: false,
+            is_throttled: false,
         }
     }
 
@@ -87,8 +89,13 @@ impl Peer {
         self.is_in_debt
     }
 
-    pub(super) fn set_in_debt(&mut self, is_in_debt: bool) {
-        self.is_in_debt = is_in_debt;
+    /// Whether it is in debt while the node catches up without it, so that its headers can wait.
+    pub(crate) fn is_throttled(&self) -> bool {
+        self.is_throttled
+    }
+
+    pub(super) fn set_in_debt(&mut self, is_in_debt: bool, is_node_advancing: bool) {
+        (self.is_in_debt, self.is_throttled) = (is_in_debt, is_in_debt && is_node_advancing);
     }
 
     /// Whether it is one of the node's paths to the signers.

@@ -5,7 +5,7 @@
 //!
 //! | State of the account | Effect |
 //! | --- | --- |
-//! | Owes for replies: broken off, withheld or slow to decode | Its peer is asked only for the head run |
+//! | Owes for replies: broken off, withheld, repeated or slow to decode | Its peer is asked only for the head run |
 //! | Negative balance | Its peer's requests wait |
 //! | [`MAX_OVERDRAFT`] more of unrequested input | It is disconnected until the balance recovers |
 //!
@@ -53,7 +53,7 @@ const FULL_LINK_FRACTION: f64 = 0.93;
 /// With this many senders the congestion controller finds a full link. With fewer it may not, so a
 /// link that is not known to be full counts as idle only by the following fraction.
 const MIN_SENDER_COUNT: usize = 12;
-const TRIAL_FRACTION: f64 = 0.02;
+const TRIAL_FRACTION: f64 = 0.01;
 /// The peak is that of an average, because a burst after a loss may exceed the link's rate.
 const RATE_TIME_CONSTANT: Seconds = 1.5;
 const PEAK_TIME_CONSTANT: Seconds = 15.0;
@@ -119,6 +119,11 @@ impl Account {
     }
 }
 
+/// Whether nothing shows that the link is full.
+fn is_peer_limited(demand: Demand) -> bool {
+    !matches!(demand, Demand::Behind { is_peer_limited: false, .. })
+}
+
 /// Divides `bytes` equally between `accounts`, and gives none more than `get_limit` of it.
 fn divide_bytes<'a>(
     mut bytes: f64,
@@ -146,8 +151,7 @@ pub(super) struct WasteLedger {
     peak_rate: DecayingMaximum,
     updated_at: Seconds,
     is_downloading: bool,
-    /// Whether nothing shows that the link is full.
-    is_peer_limited: bool,
+    demand: Demand,
     head_sender: Option<PeerId>,
     wasted_bytes: u64,
     flood_count: u64,
@@ -163,7 +167,7 @@ impl WasteLedger {
             peak_rate: DecayingMaximum::new(PEAK_TIME_CONSTANT),
             updated_at: now,
             is_downloading: true,
-            is_peer_limited: true,
+            demand: Demand::FreshTip,
             head_sender: None,
             wasted_bytes: 0,
             flood_count: 0,
@@ -253,7 +257,7 @@ impl WasteLedger {
         };
         account.is_member = peer.capabilities.is_member();
         let mut usage = peer.link.take_usage();
-        if self.is_peer_limited {
+        if is_peer_limited(self.demand) {
             // A request that gets no reply costs only the turn of another transfer.
             usage.withheld_bytes = 0;
         }
@@ -265,7 +269,9 @@ impl WasteLedger {
             self.debtor_meter.add(self.updated_at, usage.delivered_bytes as f64);
         }
         account.add_usage(usage);
-        peer.set_in_debt(account.debt > 0.0);
+        let is_advancing =
+            matches!(self.demand, Demand::Behind { .. }) && !self.demand.is_starved();
+        peer.set_in_debt(account.debt > 0.0, is_advancing);
         let is_paused = account.balance < 0.0;
         if std::mem::replace(was_paused, is_paused) != is_paused {
             peers.push_action(Action::PauseServing { peer: id, is_paused });
@@ -289,7 +295,7 @@ impl WasteLedger {
         let used_rate =
             download_rate.max(self.meter.get_rate(now)) - self.debtor_meter.get_rate(now);
         let sender_count = peers.values().filter(|it| it.link.has_recent_payload(now)).count();
-        let fraction = match self.is_peer_limited {
+        let fraction = match is_peer_limited(self.demand) {
             true if sender_count >= MIN_SENDER_COUNT => 1.0,
             true => TRIAL_FRACTION,
             false => 0.0,
@@ -306,8 +312,7 @@ impl WasteLedger {
         peers: &mut PeerTable,
     ) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
-        self.head_sender = head_sender;
-        self.is_peer_limited = matches!(demand, Demand::Behind { is_peer_limited: true, .. });
+        (self.demand, self.head_sender) = (demand, head_sender);
         self.is_downloading = peers.has_requests() || download_rate > MIN_POOL_RATE;
         self.meter.add(now, elapsed.min(RATE_TIME_CONSTANT / 10.0) * download_rate);
         self.peak_rate.add(now, self.meter.get_rate(now));

@@ -47,7 +47,7 @@ impl Fixture {
     fn connect(&mut self, owner: Owner, is_member: bool) -> PeerId {
         self.last_id += 1;
         let (id, address) = (PeerId(self.last_id), (Ipv4Addr::LOCALHOST, 1).into());
-        let remote = Remote { address, is_inbound: false, is_discovered: false, history: None };
+        let remote = Remote { address, is_inbound: false, is_discovered: false };
         let features = if is_member { Features::MEMBERSHIP } else { Features::empty() };
         let capabilities = Capabilities { features, ..Capabilities::default() };
         let info = ConnectionInfo { capabilities, node_id: id.0 };
