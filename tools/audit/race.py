@@ -15,7 +15,7 @@ from native import HEADER_LENGTH, Header
 from record import Recorder
 from reference import CONFIRMATION_DEPTH
 from session import PeerState, Session
-from signers import KEYS, encode_signatures
+from signers import KEYS, encode_heartbeats, encode_signatures
 from transport import Address
 from wire import FrameType
 
@@ -146,6 +146,7 @@ class SigningLiar(OtherBranch):
 
     async def send_unrequested(self) -> None:
         await self.send_bytes(encode_signatures([KEYS[0]] * 2, self.chain, len(self.chain) - 1))
+        await self.send_bytes(encode_heartbeats(KEYS[:1], self.chain, len(self.chain) - 1))
 
 
 class SlowSession(Session):
@@ -155,6 +156,7 @@ class SlowSession(Session):
         height = len(self.chain) - 1 - CONFIRMATION_DEPTH
         while True:
             await self.send_bytes(encode_signatures(KEYS, self.chain, height))
+            await self.send_bytes(encode_heartbeats(KEYS, self.chain, height))
             await asyncio.sleep(SIGNATURE_INTERVAL_SECONDS)
 
     async def write_chunk(self, chunk: bytes) -> None:

@@ -22,13 +22,15 @@ from native import Header, derive_body
 from native_generator import BLOCK_INTERVAL_SECONDS, extend_branch, generate_chain
 from reference import CONFIRMATION_DEPTH
 from session import Session
-from signers import KEYS, encode_signatures, generate_key
+from signers import KEYS, encode_heartbeats, encode_signatures, generate_key
 
 BLOCK_COUNT = 3000
 COMMIT_LIMIT = BLOCK_COUNT - CONFIRMATION_DEPTH
 CHECKPOINT_HEIGHT = BLOCK_COUNT // 2
 MEAN_BODY_LENGTH = 2000
 DAY_SECONDS = 86_400
+HEARTBEAT_INTERVAL_SECONDS = 3
+HEARTBEAT_LIFETIME_SECONDS = 60
 
 
 class SyncingSigners(Session):
@@ -37,15 +39,21 @@ class SyncingSigners(Session):
     async def send_unrequested(self) -> None:
         for height in (*range(2000, 2300, 2), COMMIT_LIMIT):
             await self.send_bytes(encode_signatures(KEYS[:2], self.chain, height))
+            if height % 50 == 0:
+                is_synced = height == COMMIT_LIMIT
+                await self.send_bytes(encode_heartbeats(KEYS[:2], self.chain, height, is_synced))
             await asyncio.sleep(0.03)
 
 
-def create_relay_class(key_count: int, height: int) -> type[Session]:
-    """Return a session that relays `key_count` signatures of its block at `height`."""
+def create_relay_class(key_count: int, height: int, has_heartbeats: bool = True) -> type[Session]:
+    """Return a session that relays `key_count` signers, which have committed up to `height`."""
 
     class Relay(Session):
         async def send_unrequested(self) -> None:
             await self.send_bytes(encode_signatures(KEYS[:key_count], self.chain, height))
+            while has_heartbeats:
+                await self.send_bytes(encode_heartbeats(KEYS[:key_count], self.chain, height))
+                await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
 
     return Relay
 
@@ -241,25 +249,59 @@ def check_corrupt_store(harness: Harness) -> None:
         raise ViolationError(f"expected OK, got {result.stdout}")
 
 
+def create_signed_fleet(harness: Harness, sources: list[str]) -> list[Node]:
+    """Return three signers and a follower that list each other. None has started."""
+    signers = [
+        harness.create_node(sources=sources, signing_key_file="signer.key") for _ in range(3)
+    ]
+    keys = [generate_key(harness.node_binary, node.directory / "signer.key") for node in signers]
+    nodes = [*signers, harness.create_node()]
+    for node in nodes:
+        node.write_config(peers=[member.address for member in nodes], **{"anchor.signers": keys})
+    return nodes
+
+
 def check_empty_signer_disk(harness: Harness) -> None:
     """Two of three signers are down, and one of them returns with an empty disk."""
-    source = harness.start_honest_peer(20)
-    signers = [harness.create_node(peers=[source], signing_key_file="signer.key") for _ in range(3)]
-    keys = [generate_key(harness.node_binary, node.directory / "signer.key") for node in signers]
-    for signer in signers:
-        signer.start_process()
-    members = [signer.address for signer in signers]
-    node = harness.start_node(peers=members, **{"anchor.signers": keys})
+    *signers, node = create_signed_fleet(harness, [harness.start_honest_peer(20)])
+    for member in (*signers, node):
+        member.start_process()
     node.wait_until_synced(COMMIT_LIMIT - 20)
     for signer in signers[1:]:
         signer.kill_process()
     source = harness.start_honest_peer()
-    signers[0].reload_config(peers=[source])
-    node.wait_for_status(0, stall_code="no_signer_quorum", committed_height=COMMIT_LIMIT - 20)
+    signers[0].reload_config(sources=[source])
+    node.expect_steady_status(HEARTBEAT_LIFETIME_SECONDS, committed_height=COMMIT_LIMIT - 20)
+    node.wait_for_status(stall_code="no_signer_quorum", committed_height=COMMIT_LIMIT - 20)
     shutil.rmtree(signers[1].data_directory)
-    signers[1].write_config(peers=[source])
+    signers[1].write_config(sources=[source])
     signers[1].start_process()
     node.wait_until_synced()
+
+
+def check_slow_signed_fleet_clock(harness: Harness) -> None:
+    """Signers and a follower share a wrong time source, and outnumber their one source."""
+    *signers, follower = create_signed_fleet(harness, [harness.start_honest_peer()])
+    for node in (*signers, follower):
+        node.set_clock_offset(-3 * DAY_SECONDS)
+        node.start_process()
+    for signer in signers:
+        signer.wait_for_status(stall_code="clock_behind")
+    follower.wait_for_status(stall_code="no_signer_quorum")
+    follower.expect_steady_status(12, stall_code="no_signer_quorum")
+
+
+def check_skewed_signer_clock(harness: Harness) -> None:
+    """One signer is two minutes ahead. It says so, and the other two are a quorum."""
+    skewed, *others = create_signed_fleet(harness, [harness.start_honest_peer()])
+    skewed.set_clock_offset(120)
+    for node in (skewed, *others):
+        node.start_process()
+    skewed.wait_for_status(stall_code="clock_skew")
+    for node in others:
+        node.wait_until_synced()
+    skewed.set_clock_offset(0)
+    skewed.wait_until_synced()
 
 
 def check_stopped_chain(harness: Harness) -> None:
@@ -342,14 +384,18 @@ def check_unsigned_tip(harness: Harness) -> None:
 
 def check_old_signatures(harness: Harness) -> None:
     """A recent tip with old signatures is not synced."""
-    relay = harness.start_peer(harness.honest_chain, create_relay_class(2, 2000))
+    relay = harness.start_peer(
+        harness.honest_chain, create_relay_class(2, 2000, has_heartbeats=False)
+    )
     node = harness.start_node(peers=[relay], anchor_file=get_signed_anchor(harness))
     node.wait_for_status(stall_code="no_signer_quorum", committed_height=2000)
 
 
 def check_stale_block(harness: Harness) -> None:
     """A peer stuck on a stale block does not hide that the signers stopped 50 blocks ago."""
-    relay = harness.start_peer(harness.honest_chain, create_relay_class(2, COMMIT_LIMIT - 50))
+    relay = harness.start_peer(
+        harness.honest_chain, create_relay_class(2, COMMIT_LIMIT - 50, has_heartbeats=False)
+    )
     peers = [relay, harness.start_peer(mine_fork(harness, COMMIT_LIMIT, 1))]
     node = harness.start_node(peers=peers, anchor_file=get_signed_anchor(harness))
     node.wait_for_status(stall_code="no_signer_quorum")
@@ -358,7 +404,9 @@ def check_stale_block(harness: Harness) -> None:
 def check_syncing_signers(harness: Harness) -> None:
     """A node that keeps pace with signers far below the tip is not synced."""
     peers = [harness.start_peer(harness.honest_chain, SyncingSigners)]
-    relay = harness.start_peer(harness.honest_chain, create_relay_class(2, 2000))
+    relay = harness.start_peer(
+        harness.honest_chain, create_relay_class(2, 2000, has_heartbeats=False)
+    )
     node = harness.start_node(peers=[relay], anchor_file=get_signed_anchor(harness))
     node.wait_for_status(committed_height=2000)
     # With the throttle, the next signatures arrive before each commit has finished.
@@ -418,6 +466,8 @@ CASES: dict[str, Callable[[Harness], None]] = {
     "forger_slow_clock": check_forger_with_slow_clock,
     "corrupt_store": check_corrupt_store,
     "empty_signer_disk": check_empty_signer_disk,
+    "slow_signed_fleet_clock": check_slow_signed_fleet_clock,
+    "skewed_signer_clock": check_skewed_signer_clock,
     "stopped_chain": check_stopped_chain,
     "lost_segments": check_lost_segments,
     "deep_fork": check_deep_fork,

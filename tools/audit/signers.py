@@ -1,8 +1,9 @@
-"""Three test signers, whose signatures follow docs/protocol.md."""
+"""Three test signers, whose signatures and heartbeats follow docs/protocol.md."""
 
 import json
 import struct
 import subprocess
+import time
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -25,9 +26,25 @@ def format_signers() -> str:
     return f"signers = {json.dumps([bytes(key.verify_key).hex() for key in KEYS])}\n"
 
 
+def encode_block(chain: list[Header], height: int) -> bytes:
+    return struct.pack("<Q", height) + chain[height].hash
+
+
+def encode_heartbeats(
+    keys: Sequence[SigningKey], chain: list[Header], committed_height: int, is_synced: bool = True
+) -> bytes:
+    """Return a frame in which each of `keys` names the tip of `chain`, as of now."""
+    unix_seconds, nanoseconds = divmod(time.time_ns(), 10**9)
+    blocks = encode_block(chain, committed_height) + encode_block(chain, len(chain) - 1)
+    state = struct.pack("<QI", unix_seconds, nanoseconds) + blocks + bytes([is_synced])
+    statement = b"chainsync heartbeat 1\n" + chain[0].hash + state
+    entries = (bytes(key.verify_key) + state + key.sign(statement).signature for key in keys)
+    return encode_frame(FrameType.HEARTBEATS, struct.pack("<I", len(keys)) + b"".join(entries))
+
+
 def encode_signatures(keys: Sequence[SigningKey], chain: list[Header], height: int) -> bytes:
     """Return a frame in which each of `keys` signs the block of `chain` at `height`."""
-    block = struct.pack("<Q", height) + chain[height].hash
+    block = encode_block(chain, height)
     statement = b"chainsync committed block 1\n" + chain[0].hash + block
     entries = (bytes(key.verify_key) + block + key.sign(statement).signature for key in keys)
     return encode_frame(FrameType.SIGNATURES, struct.pack("<I", len(keys)) + b"".join(entries))

@@ -70,11 +70,13 @@ def write_config(options: NodeOptions, rng: random.Random | None = None) -> Path
             addresses.remove(address)
         rng.shuffle(addresses)
     is_native, preset = reference.protocol == "native", f"{reference.protocol}-regtest"
+    peers = [f"{host}:{port}" for host, port in addresses]
     settings = {
         "chain": str(options.chain_directory / "chain.toml") if is_native else preset,
         "anchor_file": str(options.chain_directory / f"anchor-{options.anchor}.toml"),
         "data_directory": str(options.data_directory / "store"),
-        "peers": [f"{host}:{port}" for host, port in addresses] + options.members,
+        "peers": peers + options.members,
+        "sources": peers if options.signing_key_file else None,
         "native_listen_address": options.native_address,
         "anchor.signers": options.signers,
         "signing_key_file": options.signing_key_file,

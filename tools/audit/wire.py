@@ -31,6 +31,7 @@ class FrameType(IntEnum):
     NOT_FOUND = 12
     BUSY = 13
     SIGNATURES = 14
+    HEARTBEATS = 17
 
 
 REQUEST_TYPES = (FrameType.GET_HEADERS, FrameType.GET_SKELETON, FrameType.GET_BODIES)
