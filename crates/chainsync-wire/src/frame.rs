@@ -45,6 +45,9 @@ pub(crate) mod frame_type {
     pub(crate) const TRANSACTION_PART: u8 = 23;
     pub(crate) const IMPORTERS: u8 = 24;
     pub(crate) const BODY_LENGTHS: u8 = 32;
+    pub(crate) const KEY_OFFER: u8 = 33;
+    pub(crate) const KEY_ANSWER: u8 = 34;
+    pub(crate) const SEALED: u8 = 35;
     pub(crate) const REQUEST_SUBFLOWS: u8 = 36;
     pub(crate) const OFFER_SUBFLOW: u8 = 37;
     pub(crate) const CONFIRM_SUBFLOW: u8 = 38;

@@ -9,12 +9,9 @@ use chainsync_core::wire::WireError;
 use chainsync_core::{FleetKey, FleetKeys};
 use snow::{Builder, HandshakeState, TransportState};
 
-use crate::frame::{FRAME_HEADER_LENGTH, FrameWriter};
+use crate::frame::{FRAME_HEADER_LENGTH, FrameWriter, frame_type};
 
 const NOISE_PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
-const KEY_OFFER: u8 = 33;
-const KEY_ANSWER: u8 = 34;
-const SEALED: u8 = 35;
 const TAG_LENGTH: usize = 16;
 /// An ephemeral public key and a tag: a handshake message without its payload.
 const HANDSHAKE_LENGTH: usize = 32 + TAG_LENGTH;
@@ -58,7 +55,7 @@ impl Cipher {
     pub(crate) fn seal_frame(&mut self, output: &mut Vec<u8>, start: usize) {
         let frame = output.split_off(start);
         let sealed_length = frame.len() + TAG_LENGTH;
-        FrameWriter::new(output, SEALED).finish(sealed_length);
+        FrameWriter::new(output, frame_type::SEALED).finish(sealed_length);
         output.resize(output.len() + sealed_length, 0);
         let sealed = &mut output[start + FRAME_HEADER_LENGTH..];
         self.noise.write_message(&frame, sealed).expect("a control frame fits a Noise message");
@@ -71,7 +68,7 @@ impl Cipher {
     ) -> Result<Vec<u8>, WireError> {
         let mut frame = vec![0; sealed.len()];
         let length = self.noise.read_message(sealed, &mut frame).ok();
-        let length = length.filter(|_| frame_type == SEALED);
+        let length = length.filter(|_| frame_type == frame_type::SEALED);
         frame.truncate(length.ok_or_else(|| create_violation("a frame"))?);
         Ok(frame)
     }
@@ -107,7 +104,7 @@ impl KeyExchange {
         if !is_outbound {
             return Self::Listening { keys, local_hello };
         }
-        let (mut writer, mut offers) = (FrameWriter::new(output, KEY_OFFER), vec![]);
+        let (mut writer, mut offers) = (FrameWriter::new(output, frame_type::KEY_OFFER), vec![]);
         for key in keys.iter() {
             let noise = create_builder(&key, &local_hello).build_initiator();
             let mut noise = noise.expect("the pattern needs no static key");
@@ -126,8 +123,8 @@ impl KeyExchange {
         output: &mut Vec<u8>,
     ) -> Result<Step, WireError> {
         match (self, frame_type) {
-            (Self::Listening { keys, local_hello }, KEY_OFFER) => {
-                let mut writer = FrameWriter::new(output, KEY_ANSWER);
+            (Self::Listening { keys, local_hello }, frame_type::KEY_OFFER) => {
+                let mut writer = FrameWriter::new(output, frame_type::KEY_ANSWER);
                 let mut step = Step::Finished(None);
                 if let Some((index, key, mut noise)) = find_offer(keys, content, peer_hello) {
                     let answer = write_handshake(&mut noise, local_hello.as_bytes());
@@ -137,7 +134,7 @@ impl KeyExchange {
                 writer.finish(0);
                 Ok(step)
             }
-            (Self::Offered(offers), KEY_ANSWER) => {
+            (Self::Offered(offers), frame_type::KEY_ANSWER) => {
                 let Some((index, answer)) = content.split_first() else {
                     return Ok(Step::Finished(None));
                 };
