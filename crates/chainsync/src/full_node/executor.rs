@@ -363,7 +363,8 @@ impl FullNodeExecutor {
             Some((height, NO_PEER_DETAIL))
         } else {
             let is_idle = tip.is_initial_sync && !peers.iter().any(is_downloading);
-            (is_idle && self.prober.has_waited_long()).then_some((height, NO_REQUEST_DETAIL))
+            (is_idle && self.prober.has_waited_long(self.started_at.elapsed()))
+                .then_some((height, NO_REQUEST_DETAIL))
         };
         if peers.is_empty() {
             self.prober.end_sweep(self.started_at.elapsed());

@@ -11,12 +11,15 @@ use std::time::Duration;
 const PROBE_DELAY: Duration = Duration::from_millis(500);
 /// The delay doubles up to this value while the answers change nothing.
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(8);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Sweeps upward over the offered blocks that the full node has not connected.
 #[derive(Debug, Default)]
 pub(super) struct Prober {
     /// The lowest such block, while there is one.
     first_height: Option<u64>,
+    /// When that changed.
+    progress_at: Duration,
     next_height: u64,
     due_at: Duration,
     delay: Duration,
@@ -31,7 +34,7 @@ impl Prober {
     ) -> Option<u64> {
         let first_height = unconnected.clone().next();
         if first_height != self.first_height {
-            *self = Self { first_height, ..Self::default() };
+            *self = Self { first_height, progress_at: now, ..Self::default() };
         }
         if !unconnected.contains(&self.next_height) {
             self.end_sweep(now);
@@ -42,9 +45,9 @@ impl Prober {
         })
     }
 
-    /// Whether the full node has had several seconds to request the first block.
-    pub(super) fn has_waited_long(&self) -> bool {
-        self.delay >= MAX_PROBE_DELAY / 2
+    /// Whether the full node has had time to request the first block.
+    pub(super) fn has_waited_long(&self, now: Duration) -> bool {
+        now >= self.progress_at + REQUEST_TIMEOUT
     }
 
     /// Schedules the next sweep.
