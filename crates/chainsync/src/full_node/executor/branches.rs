@@ -1,0 +1,154 @@
+//! Handles a full node that is not on the offered chain: it rejects a block, or is on a fork.
+
+use chainsync_core::{BlockId, Budget, Event};
+
+use super::{FullNodeExecutor, PollError};
+use crate::Rejection;
+use crate::full_node::fork::Fork;
+use crate::full_node::prober::Prober;
+use crate::full_node::reply::{MARKED_INVALID_REASON, Verdict};
+use crate::full_node::rpc::{PeerInfo, Tip};
+use crate::full_node::status::Offer;
+use crate::reader::{Lease, LoadError};
+
+const NO_PEER_DETAIL: &str =
+    "the full node has no peer; it needs connect= with the sidecar's listen_address";
+const NO_REQUEST_DETAIL: &str = "the full node requests no block; the offered chain probably has \
+    less work than its minimumchainwork";
+
+impl FullNodeExecutor {
+    /// Makes the full node leave `fork` if signers overrule it. Otherwise describes a conflict.
+    pub(super) fn resolve_fork(
+        &mut self,
+        fork: Fork,
+        tip: &Tip,
+        offer: Offer,
+    ) -> Result<Option<String>, PollError> {
+        let Some(hash) = self.rpc.fetch_hash(fork.height)? else { return Ok(None) };
+        // Either chain may have changed since the poll began.
+        let format_offered_hash = || {
+            Ok::<_, LoadError>(
+                self.context.reader.chain.format_hash(&self.read_block_id(fork.height)?.hash),
+            )
+        };
+        if self.read_block_id(offer.tip.height)? != offer.tip
+            || (fork.is_conflict && format_offered_hash()? == hash)
+        {
+            return Ok(None);
+        }
+        let remedy = if !fork.is_overruled {
+            format!("if that is wrong, call invalidateblock {hash} on it")
+        } else if self.rpc.fetch_peers()?.iter().any(PeerInfo::is_ordinary) {
+            // It would disconnect every peer that has the marked block.
+            if !fork.is_conflict {
+                return Ok(None);
+            }
+            "it has peers of its own, so the sidecar does not roll it back".into()
+        } else {
+            match self.rpc.invalidate_block(&hash) {
+                Ok(()) => {
+                    tracing::warn!(
+                        height = fork.height,
+                        hash,
+                        "rolled the full node back to the signers' chain"
+                    );
+                    self.record_mark_change(None);
+                    "the sidecar is rolling it back".into()
+                }
+                Err(error) => format!("it cannot be rolled back, because it {error}"),
+            }
+        };
+        let (height, count) = (fork.height - 1, tip.height + 1 - fork.height);
+        Ok(Some(format!(
+            "the full node is on another fork, with {count} blocks above height {height}; {remedy}"
+        )))
+    }
+
+    fn record_mark_change(&mut self, reconsidered_block: Option<BlockId>) {
+        (self.reconsidered_block, self.prober) = (reconsidered_block, Prober::default());
+        self.monitor.update_position(|position| position.mark_count += 1);
+    }
+
+    /// Asks for the verdict on the block at `height`.
+    pub(super) fn probe_block(
+        &mut self,
+        height: u64,
+        tip: &Tip,
+        offer: Offer,
+    ) -> Result<(), PollError> {
+        let peers = self.rpc.fetch_peers()?;
+        let is_downloading = |peer: &PeerInfo| peer.has_sent_block() || peer.has_block_requests();
+        self.idle_cause = if peers.is_empty() {
+            Some((height, NO_PEER_DETAIL))
+        } else {
+            let is_idle = tip.is_initial_sync && !peers.iter().any(is_downloading);
+            (is_idle && self.prober.has_waited_long(self.started_at.elapsed()))
+                .then_some((height, NO_REQUEST_DETAIL))
+        };
+        if peers.is_empty() {
+            self.prober.end_sweep(self.started_at.elapsed());
+            return Ok(());
+        }
+        // A full node that takes no blocks from peers may be reindexing, and must not get any.
+        let result = self.fetch_verdict(height, peers.iter().any(PeerInfo::has_sent_block));
+        if !matches!(result, Ok((_, Verdict::NotRejected))) {
+            self.prober.end_sweep(self.started_at.elapsed());
+        }
+        if let Err(PollError::Store(LoadError::Missing { height })) = result {
+            // No executor reads the staged bodies, so nothing else would notice a lost index entry.
+            self.inputs.send(Event::BodyLost { height });
+        }
+        match result? {
+            (_, Verdict::NotRejected) => {}
+            (block, Verdict::Refused(reason)) => self.record_rejection(block, &reason, false),
+            // The mark may be from a rollback, even by an earlier process. If the block is invalid,
+            // the full node marks it again.
+            (block, Verdict::Invalid(reason))
+                if reason == MARKED_INVALID_REASON
+                    && offer.signed_height.is_some()
+                    && self.reconsidered_block != Some(block) =>
+            {
+                self.rpc.reconsider_block(&self.context.reader.chain.format_hash(&block.hash))?;
+                self.record_mark_change(Some(block));
+            }
+            (block, Verdict::Invalid(reason)) => {
+                self.record_rejection(block, &reason, true);
+                let event = Event::ExecutionRejected { block, reason };
+                self.context.link.interrupt_execution(&self.inputs, event);
+            }
+        }
+        Ok(())
+    }
+
+    fn fetch_verdict(
+        &self,
+        height: u64,
+        may_submit_body: bool,
+    ) -> Result<(BlockId, Verdict), PollError> {
+        let lease =
+            Lease::acquire(&self.context.reader, height, (1, 0), (&Budget::new(usize::MAX), 0))?;
+        let block = lease.bodies.get_block(height);
+        if let Some(feature) = self.context.reader.chain.find_unsupported_feature(block.body) {
+            let reason = format!("chainsync does not support {feature}, so its copy is incomplete");
+            return Ok((block.id(), Verdict::Refused(reason)));
+        }
+        let mut verdict = self.rpc.submit_header(block.header)?;
+        if verdict == Verdict::NotRejected && may_submit_body {
+            verdict = self.rpc.submit_block(block.body)?;
+        }
+        Ok((block.id(), verdict))
+    }
+
+    /// The coordinator drops an invalid block unless it is committed or below a checkpoint, so only
+    /// a refusal or a repeated verdict means that the full node is stuck.
+    fn record_rejection(&mut self, block: BlockId, reason: &str, is_invalid: bool) {
+        let is_new = self.rejected_block.replace(block) != Some(block);
+        let (height, hash) = (block.height, self.context.reader.chain.format_hash(&block.hash));
+        self.rejection_detail = (!is_new || !is_invalid)
+            .then(|| format!("the full node rejects block {hash} at height {height}: {reason}"));
+        self.monitor.update_status(|status| {
+            status.rejected_blocks += u64::from(is_new);
+            status.last_rejection = Some(Rejection { height, hash, reason: reason.into() });
+        });
+    }
+}
