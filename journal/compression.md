@@ -31,7 +31,7 @@ a malformed frame, and a relay that forwarded one could be banned for it.
 
 ## Cost where it does not pay
 
-`docs/compression.md` has the runs. On incompressible bodies the times differ by at most 0.2%. At
+`docs/reference/compression.md` has the runs. On incompressible bodies the times differ by at most 0.2%. At
 10 Gbit/s the aim of under 1% is missed:
 
 - On two cores it cost 1.1, 1.8 and 2.1%. Both runs use 98% of the cores, and the run with compression

@@ -1,7 +1,7 @@
 # The independent check of the work rule, signers, fleets and the sidecar
 
 A model that wrote none of the node read every state, warning and caveat in the docs, turned each suspect into a case
-on real processes, and extended the outside audit to fleets and sidecars. [docs/audit.md](../docs/audit.md) has the
+on real processes, and extended the outside audit to fleets and sidecars. [docs/contributing/audit.md](../docs/contributing/audit.md) has the
 cases and the current results.
 
 The audit's 29 existing cases passed on 0d42a39 at the first attempt. Every finding came from a new case, and nearly

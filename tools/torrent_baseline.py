@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Distributes as many bytes as a deployment's chain with libtorrent, for comparison.
 
-Uses the directory of `multi_host.py prepare`, and needs the `libtorrent` package. See docs/fleet.md.
+Uses the directory of `multi_host.py prepare`, and needs the `libtorrent` package. See docs/reference/fleet.md.
 There is no tracker, DHT or port mapping: each host dials only hosts of the deployment.
 """
 

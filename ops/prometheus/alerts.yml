@@ -1,5 +1,5 @@
 # Alert rules for nodes that are scraped as the job "chainsync". The remedies are in
-# docs/operations.md. Test them with: promtool test rules alerts_test.yml
+# docs/guide/monitoring.md. Test them with: promtool test rules alerts_test.yml
 groups:
   - name: chainsync
     rules:

@@ -1,4 +1,4 @@
-"""Checks chainsync's promises from outside. See docs/audit.md."""
+"""Checks chainsync's promises from outside. See docs/contributing/audit.md."""
 
 import argparse
 import json

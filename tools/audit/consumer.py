@@ -1,4 +1,4 @@
-"""An execution engine for the node's Unix socket, as docs/executor-protocol.md specifies it."""
+"""An execution engine for the node's Unix socket, as docs/reference/executor-protocol.md specifies it."""
 
 import json
 import os

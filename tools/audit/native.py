@@ -1,4 +1,4 @@
-"""The native chain's rules, as docs/protocol.md specifies them."""
+"""The native chain's rules, as docs/reference/protocol.md specifies them."""
 
 import struct
 from collections.abc import Sequence

@@ -1,4 +1,4 @@
-"""Runs the audit on one machine, over loopback. See docs/audit.md."""
+"""Runs the audit on one machine, over loopback. See docs/contributing/audit.md."""
 
 import argparse
 import random

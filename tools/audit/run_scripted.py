@@ -1,4 +1,4 @@
-"""Puts nodes into states that the docs describe, and checks what they report. See docs/audit.md."""
+"""Puts nodes into states that the docs describe, and checks what they report. See docs/contributing/audit.md."""
 
 import argparse
 import asyncio

@@ -1,4 +1,4 @@
-"""Three test signers, whose signatures and heartbeats follow docs/protocol.md."""
+"""Three test signers, whose signatures and heartbeats follow docs/reference/protocol.md."""
 
 import json
 import struct

@@ -1,4 +1,4 @@
-"""The audit's chain rules and frames agree with the test vectors in docs/protocol.md."""
+"""The audit's chain rules and frames agree with the test vectors in docs/reference/protocol.md."""
 
 import unittest
 

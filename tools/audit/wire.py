@@ -1,4 +1,4 @@
-"""Frames of the native wire protocol, as docs/protocol.md specifies them."""
+"""Frames of the native wire protocol, as docs/reference/protocol.md specifies them."""
 
 import struct
 from collections.abc import Sequence

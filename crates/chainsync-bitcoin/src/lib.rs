@@ -1,4 +1,4 @@
-//! Bitcoin-family rules and wire protocol for chainsync. See `docs/bitcoin.md`.
+//! Bitcoin-family rules and wire protocol for chainsync. See `docs/reference/bitcoin.md`.
 //!
 //! A *body* is a whole serialized block, including its 80-byte header.
 

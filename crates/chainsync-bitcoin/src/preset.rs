@@ -50,7 +50,7 @@ pub struct Preset {
 }
 
 impl Preset {
-    /// Bitcoin mainnet. `docs/bitcoin.md` names the sources of the anchor and the seeds.
+    /// Bitcoin mainnet. `docs/reference/bitcoin.md` names the sources of the anchor and the seeds.
     pub const BITCOIN: Self = Self {
         name: "bitcoin",
         default_port: 8333,

@@ -1,4 +1,4 @@
-//! Rules of the chainsync native chain. `docs/protocol.md` specifies them.
+//! Rules of the chainsync native chain. `docs/reference/protocol.md` specifies them.
 
 mod body;
 mod chain;

@@ -1,4 +1,4 @@
-//! Durable header and block storage for chainsync. `docs/store.md` specifies the format.
+//! Durable header and block storage. `docs/contributing/store.md` specifies the format.
 //!
 //! A [`Store`] is shared by four kinds of caller:
 //!

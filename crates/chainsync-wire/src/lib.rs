@@ -1,5 +1,5 @@
 //! The native wire protocol, which chainsync nodes speak to each other on any chain.
-//! `docs/protocol.md` specifies it.
+//! `docs/reference/protocol.md` specifies it.
 
 mod codec;
 mod frame;

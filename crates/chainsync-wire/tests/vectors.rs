@@ -1,4 +1,4 @@
-//! The test vectors of `docs/protocol.md`, which a separate implementation computed.
+//! The test vectors of `docs/reference/protocol.md`, which a separate implementation computed.
 
 use chainsync_core::codec_harness::Endpoint;
 use chainsync_core::wire::{Claim, Features, Hello, Message, PayloadKind};

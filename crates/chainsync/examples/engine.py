@@ -1,4 +1,4 @@
-"""The engine's side of the chainsync executor protocol, version 1 (see docs/executor-protocol.md)."""
+"""The engine's side of the chainsync executor protocol, version 1 (see docs/reference/executor-protocol.md)."""
 
 import contextlib
 import socket

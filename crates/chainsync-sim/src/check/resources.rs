@@ -8,7 +8,7 @@ use super::{Verdict, require};
 use crate::node::{ExecutorPosition, MemoryStore};
 use crate::oracle::Oracle;
 
-/// What `docs/operations.md` allows a pruned node beyond its retained bodies and its quotas.
+/// What `docs/guide/install.md` allows a pruned node beyond its retained bodies and its quotas.
 const PRUNING_ALLOWANCE_BYTES: u64 = 400_000_000;
 
 /// Checks that a body request is well-formed, and that its reservation covers its reply.

@@ -1,4 +1,4 @@
-//! The disk bound of a pruned node, as `docs/operations.md` gives it.
+//! The disk bound of a pruned node, as `docs/guide/install.md` gives it.
 
 use chainsync_core::{Anchor, Config};
 

@@ -5,10 +5,10 @@ use serde::Deserialize;
 
 use super::Report;
 
-/// The `[assertions]` table. `docs/testbed.md` defines each key.
+/// The `[assertions]` table. `docs/contributing/testbed.md` defines each key.
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-#[allow(missing_docs, reason = "docs/testbed.md is the reference for the scenario's keys")]
+#[allow(missing_docs, reason = "docs/contributing/testbed.md defines the fields")]
 pub struct Assertions {
     pub min_efficiency: Option<f64>,
     pub min_blocks_per_second: Option<f64>,

@@ -4,9 +4,9 @@ use serde::Serialize;
 
 use crate::check::{HonestChain, NodeRecord, Sample, Stall, compute_percentile};
 
-/// The measurements of one node. `docs/testbed.md` defines each field.
+/// The measurements of one node. `docs/contributing/testbed.md` defines each field.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
-#[allow(missing_docs, reason = "docs/testbed.md is the reference for the report's fields")]
+#[allow(missing_docs, reason = "docs/contributing/testbed.md defines the fields")]
 pub struct Figures {
     pub elapsed_seconds: f64,
     pub limit_seconds: f64,

@@ -46,9 +46,9 @@ pub struct Observations {
     pub errors: Vec<String>,
 }
 
-/// The report file. `docs/testbed.md` defines each field.
+/// The report file. `docs/contributing/testbed.md` defines each field.
 #[derive(Clone, Debug, Serialize)]
-#[allow(missing_docs, reason = "docs/testbed.md is the reference for the report's fields")]
+#[allow(missing_docs, reason = "docs/contributing/testbed.md defines the fields")]
 pub struct Report {
     pub seed: u64,
     pub expect: Outcome,
@@ -110,7 +110,7 @@ pub struct PeerTraffic {
 
 /// An entry of `nodes`.
 #[derive(Clone, Debug, Serialize)]
-#[allow(missing_docs, reason = "docs/testbed.md is the reference for the report's fields")]
+#[allow(missing_docs, reason = "docs/contributing/testbed.md defines the fields")]
 pub struct NodeReport {
     pub outcome: Outcome,
     #[serde(flatten)]

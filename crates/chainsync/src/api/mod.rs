@@ -1,4 +1,4 @@
-//! The HTTP API. `docs/api.md` lists the endpoints.
+//! The HTTP API. `docs/reference/api.md` lists the endpoints.
 
 mod blocks;
 mod documents;

@@ -1,4 +1,4 @@
-//! The node's config file. `docs/configuration.md` lists the keys.
+//! The node's config file. `docs/reference/configuration.md` lists the keys.
 
 mod anchor;
 mod chain;

@@ -1,4 +1,5 @@
-//! A Bitcoin-family full node as the executor. See `docs/bitcoin.md` and `journal/sidecar.md`.
+//! A Bitcoin-family full node as the executor. See `docs/reference/full-node.md` and
+//! `journal/sidecar.md`.
 //!
 //! The full node downloads blocks from the sidecar listener at its own pace. Its RPC interface
 //! tells which of them it has connected, flushed or rejected.

@@ -1,4 +1,4 @@
-//! An executor in another process. `docs/executor-protocol.md` specifies the protocol.
+//! An executor in another process. `docs/reference/executor-protocol.md` specifies the protocol.
 
 mod connection;
 mod frame;

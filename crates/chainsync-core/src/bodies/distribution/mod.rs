@@ -1,7 +1,7 @@
 //! A filter and a priority for the scheduler while this node syncs together with other members.
 //!
 //! A few elected nodes of each site import each body once, and all nodes of the site then fetch it
-//! from each other. See `docs/fleet.md` and `journal/fleet-distribution.md`.
+//! from each other. See `docs/reference/fleet.md` and `journal/fleet-distribution.md`.
 
 mod cache;
 mod election;

@@ -13,9 +13,9 @@ use crate::mock_peer::Reward;
 use crate::process::wait_until;
 use crate::rpc_proxy::RpcProxy;
 
-/// The methods that `docs/full-node.md` lists for `rpcwhitelist`.
+/// The methods that `docs/reference/full-node.md` lists for `rpcwhitelist`.
 fn read_documented_methods() -> String {
-    let page = include_str!("../../../../../docs/full-node.md");
+    let page = include_str!("../../../../../docs/reference/full-node.md");
     let line = page.lines().find_map(|line| line.strip_prefix("rpcwhitelist=chainsync:"));
     line.unwrap().into()
 }
@@ -101,7 +101,7 @@ fn commits_continue_after_a_half_open_connection() {
 fn documented_option_lets_the_group_read_each_new_cookie() {
     let (chain, _source, mut host) = create_network(200);
     let cookie_path = host.sidecar.config.full_node.clone().unwrap().cookie_file.unwrap();
-    let page = include_str!("../../../../../docs/full-node.md");
+    let page = include_str!("../../../../../docs/reference/full-node.md");
     let line = page.lines().find(|line| line.starts_with("startupnotify=")).unwrap();
     let option = format!("-{line}").replace("/run/bitcoind/.cookie", cookie_path.to_str().unwrap());
     host.sidecar.restart();
