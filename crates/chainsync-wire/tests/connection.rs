@@ -236,6 +236,19 @@ fn compressed_reply_must_be_accepted_shorter_and_within_its_request() {
 }
 
 #[test]
+fn reply_may_be_compressed_only_if_its_request_preceded_the_withdrawal() {
+    for is_withdrawn_first in [false, true] {
+        let mut pair = Pair::connect(ProtocolKind::Native);
+        pair.connection.accept_compression(true);
+        pair.connection.accept_compression(!is_withdrawn_first);
+        pair.request_run();
+        pair.connection.accept_compression(false);
+        pair.peer.send_message(&Message::Compressed { id: ID, expanded_length: 200 });
+        assert_eq!(pair.answer_run(&[], 100).is_err(), is_withdrawn_first);
+    }
+}
+
+#[test]
 fn partly_sent_reply_is_loaded_again_in_the_same_encoding() {
     for (expanded_length, expected) in [(Some(9), Encoding::Compressed), (None, Encoding::Raw)] {
         let mut pair = Pair::connect(ProtocolKind::Native);

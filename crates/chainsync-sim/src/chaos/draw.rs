@@ -351,10 +351,12 @@ impl Parameters {
             1 => Behavior::Silent {},
             2 => Behavior::Stall {},
             3 => Behavior::Drip { drip_rate: ByteRate(draw_logarithmic(rng, 100.0..=1e5) as u64) },
+            4 if fork_blocks.is_multiple_of(2) => Behavior::LateReply {},
             4 => Behavior::Withhold { probability },
             5 => Behavior::HoldHead {},
             6 => Behavior::NotFound { probability },
             7 => Behavior::CorruptBody { probability, is_transient: false },
+            8 if fork_blocks.is_multiple_of(2) => Behavior::BreakOff { stalls: probability > 0.1 },
             8 => Behavior::Truncate { probability },
             9 => {
                 let height = Some(rng.random_range(1..=blocks));
@@ -370,6 +372,10 @@ impl Parameters {
             10 | 11 => Behavior::create_fork(fork_height, fork_blocks, rng.random()),
             12 => Behavior::InvalidBlock { fork_height, fork_blocks },
             13 => Behavior::Flood {},
+            14 if fork_blocks.is_multiple_of(3) => Behavior::RepeatHeaders {},
+            14 if fork_blocks % 3 == 1 => {
+                Behavior::Announce { announce_rate: ByteRate((1e5 * probability) as u64 + 1) }
+            }
             14 => Behavior::Spam {},
             15 => Behavior::Tarpit {},
             16 => Behavior::FakeMember {

@@ -19,3 +19,4 @@ mod slow_clock;
 mod stalls;
 mod states;
 mod subflows;
+mod waste;
