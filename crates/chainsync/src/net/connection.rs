@@ -20,7 +20,7 @@ use super::socket_reader::SocketReader;
 use super::subflows::{SubflowReceiver, SubflowSender};
 use crate::coalescing::{COALESCING_INTERVAL, find_next_tick};
 use crate::input::InputSender;
-use crate::serving::{Client, Loaded};
+use crate::serving::{Client, HashSearch, Loaded};
 use crate::verifier::PayloadBuffer;
 
 /// Unsent bytes that the kernel may hold, which a request or a `Cancel` cannot overtake: what
@@ -54,7 +54,7 @@ pub(super) struct ConnectionTask {
     sent_bytes: usize,
     unsent_limit: usize,
     is_full_node: bool,
-    hint_height: Option<u64>,
+    hash_search: Arc<parking_lot::Mutex<HashSearch>>,
     failed_sequence: Option<u64>,
     _reservation: Reservation,
 }
@@ -106,7 +106,7 @@ impl ConnectionTask {
             sent_bytes: 0,
             unsent_limit: MIN_UNSENT_BYTES,
             is_full_node: service.is_sidecar,
-            hint_height: None,
+            hash_search: Arc::default(),
             failed_sequence: None,
             _reservation: reservation,
         })
@@ -235,20 +235,24 @@ impl ConnectionTask {
             return;
         }
         while let Some(load) = self.connection.serve_queue_mut().poll_load(now) {
-            let Self { is_full_node, hint_height, failed_sequence, .. } = *self;
+            let Self { is_full_node, failed_sequence, .. } = *self;
             let capabilities = self.connection.capabilities();
-            let client = Client { capabilities, is_full_node, hint_height, failed_sequence };
-            self.context.server.submit_load(load, client, self.load_sender.clone());
+            let client = Client { capabilities, is_full_node, failed_sequence };
+            self.context.server.submit_load(
+                load,
+                client,
+                self.hash_search.clone(),
+                self.load_sender.clone(),
+            );
         }
     }
 
     fn finish_load(&mut self, loaded: Loaded) -> ConnectionResult {
-        let Loaded { sequence, reply, hint_height, failed_sequence } = loaded;
+        let Loaded { sequence, reply, failed_sequence } = loaded;
         // A full node ignores `notfound`: only a new connection frees that request slot.
         if self.is_full_node && matches!(reply, Some(Reply::Message(Message::NotFound(_)))) {
             return Err(DisconnectCause::closed("a requested block is pruned or was replaced"));
         }
-        self.hint_height = hint_height;
         self.failed_sequence = failed_sequence.or(self.failed_sequence);
         let now = self.context.clocks.get_uptime();
         self.connection.serve_queue_mut().finish_load(now, sequence, reply);

@@ -1,5 +1,6 @@
 //! Loads the replies to the requests of peers.
 
+mod hash_search;
 mod pieces;
 mod reply;
 
@@ -9,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use chainsync_core::connection::{Load, LoadKind, Uplink};
 use chainsync_core::serve::{self, Reply, SideBranches};
-use chainsync_core::wire::{Capabilities, LocalClaims};
+use chainsync_core::wire::{Capabilities, LocalClaims, Message};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -17,6 +18,7 @@ use crate::compression::Compressor;
 use crate::reader::{BlockReader, LoadError};
 use crate::system::Clocks;
 use crate::worker_pool::WorkerPool;
+pub(crate) use hash_search::HashSearch;
 use reply::{ReplyError, Responder};
 
 /// A peer asks for an announced header only once, possibly before the full node is polled again.
@@ -28,8 +30,6 @@ pub(crate) struct Client {
     pub(crate) capabilities: Capabilities,
     /// Whether it connected to a sidecar listener.
     pub(crate) is_full_node: bool,
-    /// Where to start a search by hash: the last height that was served.
-    pub(crate) hint_height: Option<u64>,
     /// The last load that found stored data unusable. Its retries report nothing.
     pub(crate) failed_sequence: Option<u64>,
 }
@@ -40,7 +40,6 @@ pub(crate) struct Loaded {
     pub(crate) sequence: u64,
     /// `None` if the load is to be retried.
     pub(crate) reply: Option<Reply<Bytes>>,
-    pub(crate) hint_height: Option<u64>,
     pub(crate) failed_sequence: Option<u64>,
 }
 
@@ -89,16 +88,20 @@ impl Server {
         self: &Arc<Self>,
         load: Load,
         client: Client,
+        search: Arc<Mutex<HashSearch>>,
         results: UnboundedSender<Loaded>,
     ) {
         let server = self.clone();
         self.workers.submit(move || {
-            results.send(server.run_load(&load, client)).ok();
+            results.send(server.run_load(&load, client, &search)).ok();
         });
     }
 
-    fn run_load(&self, load: &Load, client: Client) -> Loaded {
-        let mut responder = self.create_responder(load.kind, client);
+    fn run_load(&self, load: &Load, client: Client, search: &Mutex<HashSearch>) -> Loaded {
+        if !client.is_full_node && search.lock().is_in_debt(self.clocks.get_uptime()) {
+            return Loaded { sequence: load.sequence, reply: None, failed_sequence: None };
+        }
+        let mut responder = self.create_responder(load, client, search);
         let mut failed_sequence = None;
         let quota = responder.quota;
         let side_branches = self.side_branches.lock().clone();
@@ -124,12 +127,7 @@ impl Server {
             Some(compressor) => compressor.encode_reply(load, quota, load_reply),
             None => load_reply(),
         };
-        Loaded {
-            sequence: load.sequence,
-            reply,
-            hint_height: responder.client.hint_height,
-            failed_sequence,
-        }
+        Loaded { sequence: load.sequence, reply, failed_sequence }
     }
 
     /// Whether the node is fetching the data again for a client that would not retry a refusal.
@@ -145,7 +143,12 @@ impl Server {
         is_being_fetched && !client.capabilities.answers_every_request
     }
 
-    fn create_responder(&self, kind: LoadKind, client: Client) -> Responder<'_> {
+    fn create_responder<'a>(
+        &'a self,
+        load: &Load,
+        client: Client,
+        search: &'a Mutex<HashSearch>,
+    ) -> Responder<'a> {
         let reader = &*self.reader;
         let mut tip_height = reader.store.with(|store| store.get_header_count() - 1).unwrap_or(0);
         let mut downloaded_height = u64::MAX;
@@ -162,9 +165,22 @@ impl Server {
                 downloaded_height = downloaded_height.min(connected_height);
             }
         }
-        let quota = self.uplink.select_quota(kind);
+        let quota = self.uplink.select_quota(load.kind);
         let refetch_height =
             if client.is_full_node { self.connected_height.load(Relaxed) } else { 0 };
-        Responder { reader, client, tip_height, downloaded_height, refetch_height, quota }
+        let hint_height = match *load.request {
+            Message::GetHeaders { .. } => search.lock().header_hint,
+            _ => search.lock().body_hint,
+        };
+        Responder {
+            reader,
+            client,
+            search,
+            hint_height,
+            tip_height,
+            downloaded_height,
+            refetch_height,
+            quota,
+        }
     }
 }

@@ -8,8 +8,9 @@ use chainsync_core::serve::{self, HeaderSource, LoadedRun, PayloadSource, RunPla
 use chainsync_core::wire::MAX_RUN_BYTES;
 use chainsync_core::{BlockHash, BlockId, Budget, HeaderRecords, MemoryClass, Reservation};
 use chainsync_store::Store;
+use parking_lot::Mutex;
 
-use super::Client;
+use super::{Client, HashSearch};
 use crate::input::Input;
 use crate::reader::{BlockReader, Lease, LoadError};
 
@@ -43,6 +44,9 @@ impl AsRef<[u8]> for Assembly {
 pub(super) struct Responder<'a> {
     pub(super) reader: &'a BlockReader,
     pub(super) client: Client,
+    pub(super) search: &'a Mutex<HashSearch>,
+    /// Where a search by hash starts.
+    pub(super) hint_height: Option<u64>,
     pub(super) tip_height: u64,
     /// A request for a body above this height waits until it is downloaded.
     pub(super) downloaded_height: u64,
@@ -62,11 +66,28 @@ impl HeaderSource for Responder<'_> {
         Some(records.inspect_err(|error| self.reader.report_error(error)).ok()?.get(0).hash)
     }
 
+    /// Only the first match is used, and the first entry of a locator usually is one.
     fn find_heights(&self, hashes: &[BlockHash]) -> Vec<Option<u64>> {
-        self.reader
-            .read_store(|store| Ok(store.find_heights(hashes, self.client.hint_height)?))
+        let (first, rest) = hashes.split_at(hashes.len().min(1));
+        let mut heights = self.search_store(first);
+        if !rest.is_empty() && heights.iter().flatten().all(|height| *height > self.tip_height) {
+            heights.extend(self.search_store(rest));
+        }
+        heights
+    }
+}
+
+impl Responder<'_> {
+    fn search_store(&self, hashes: &[BlockHash]) -> Vec<Option<u64>> {
+        let search = |store: &Store| {
+            let heights = store.find_heights(hashes, self.hint_height)?;
+            self.search.lock().charge(&heights, self.hint_height, store.get_header_count());
+            Ok(heights)
+        };
+        let result = self.reader.read_store(search);
+        result
             .inspect_err(|error| self.reader.report_error(error))
-            .unwrap_or_default()
+            .unwrap_or(vec![None; hashes.len()])
     }
 }
 
@@ -75,6 +96,7 @@ impl PayloadSource for Responder<'_> {
     type Error = ReplyError;
 
     fn load_headers(&mut self, heights: Range<u64>) -> Result<Bytes, ReplyError> {
+        self.search.lock().header_hint = Some(heights.end - 1);
         let (first_height, count) = (heights.start, heights.count());
         let (records, _reservations) = match self.read_records(first_height, count) {
             Err(error @ LoadError::CorruptHeader { height }) if height > first_height => {
@@ -107,7 +129,7 @@ impl PayloadSource for Responder<'_> {
         if height > self.downloaded_height || self.fetch_if_pruned(height) {
             return Err(ReplyError::NotDownloaded);
         }
-        self.client.hint_height = Some(height);
+        self.search.lock().body_hint = Some(height);
         if *heights.start() < height {
             return Ok(self.assemble_run(heights, last_hash)?);
         }
