@@ -304,6 +304,7 @@ impl Run {
         while is_synced.contains(&false) {
             let (now, due_height) = (self.world.now(), self.compute_due_height(self.world.now()));
             for index in 0..self.nodes.len() {
+                self.stop_wall_clock(index)?;
                 self.resolve_deep_fork(index)?;
                 self.resolve_advanced_executor(index, final_height)?;
                 let is_commit_due = self.reaches_reliable_peer(index);
@@ -334,6 +335,16 @@ impl Run {
             self.world.run_until(now + POLL_INTERVAL)?;
         }
         Ok(())
+    }
+
+    /// Keeps the honest tip recent after the generated chain has ended, as further blocks would.
+    fn stop_wall_clock(&mut self, index: usize) -> Verdict {
+        let (tree, config) = (&self.parameters.tree, &self.nodes[index].0.config);
+        let growth_duration = tree.plan().chain.growth_duration.unwrap_or_default().0;
+        let stop_at = growth_duration + config.get_max_tip_age(&*tree.rules().chain) / 2;
+        let Some(excess) = self.world.now().checked_sub(stop_at) else { return Ok(()) };
+        let fault = Fault::Node(NodeFault::SetClockOffset(-(excess.as_secs() as i64)));
+        self.world.apply_fault(self.peers.len() + index, fault)
     }
 
     /// Acts as the operator of a wiped node whose executor is above `final_height`, which the honest

@@ -201,6 +201,9 @@ impl Monitor {
                 status.counters.stored_bytes,
             )
         };
+        if self.status.as_ref().is_none_or(|previous| previous.state != status.state) {
+            tracing::debug!("{now:.3?} state {:?} {:?}", status.state, status.stall_reason);
+        }
         if self.status.as_ref().map(summarize) != Some(summarize(status)) {
             self.changed_at = now;
         }
