@@ -34,7 +34,8 @@ impl<S: Storage> Coordinator<S> {
         info: ConnectionInfo,
     ) {
         let is_new = !self.peers.contains_key(&id);
-        let Some(remote) = self.connector.handle_handshake(id, round_trip).filter(|_| is_new)
+        let Some(remote) =
+            self.connector.handle_handshake(self.clock.now(), id, round_trip).filter(|_| is_new)
         else {
             return;
         };

@@ -23,9 +23,10 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn update_progress(&mut self) {
+        let held_heights = self.limit.height()..self.limit.unheld_height();
         let limit = LimitSummary {
             height: self.limit.height(),
-            unheld_height: self.limit.unheld_height(),
+            unheld_height: self.progress.select_due_limit(self.clock.now(), held_heights),
             cause: self.limit.cause(),
             rival_header: self.limit.get_future_rival().map(|rival| rival.header),
         };

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use crate::PeerId;
 use crate::meter::Seconds;
 use crate::timeouts::{HOLD_DURATION, PROOF_DURATION};
+use crate::wire::Claim;
+use crate::{PeerId, Work};
 
 /// Records that are kept, which is more than the address book has addresses.
 const MAX_RECORD_COUNT: usize = 8192;
@@ -30,8 +31,9 @@ struct Record {
     expires_at: Seconds,
     /// Time for which it has had a challenge.
     used_time: Seconds,
-    /// Whether it has used up a full hold.
-    is_exhausted: bool,
+    claim: Claim,
+    /// The claim with which it has used up a full hold.
+    unproven_claim: Option<Claim>,
     /// Present while its challenge may displace a block that is not released.
     common_height: Option<u64>,
 }
@@ -46,11 +48,22 @@ pub(super) struct Challengers {
 
 impl Challengers {
     /// Starts or continues the challenge of `address`, whose connection is `id`.
-    pub(super) fn renew(&mut self, address: SocketAddr, id: PeerId, expires_at: Seconds) {
-        let new =
-            Record { id, expires_at, used_time: 0.0, is_exhausted: false, common_height: None };
+    pub(super) fn renew(
+        &mut self,
+        address: SocketAddr,
+        (id, claim): (PeerId, Claim),
+        expires_at: Seconds,
+    ) {
+        let new = Record {
+            id,
+            expires_at,
+            used_time: 0.0,
+            claim,
+            unproven_claim: None,
+            common_height: None,
+        };
         let record = self.records.entry(address).or_insert(new);
-        (record.id, record.expires_at) = (id, expires_at);
+        (record.id, record.claim, record.expires_at) = (id, claim, expires_at);
         if self.records.len() > MAX_RECORD_COUNT {
             let oldest = self.records.iter().min_by_key(|(_, it)| (it.common_height, it.id));
             let address = oldest.map_or(address, |(address, _)| *address);
@@ -63,9 +76,14 @@ impl Challengers {
         self.records.entry(address).and_modify(|it| it.expires_at = Seconds::NEG_INFINITY);
     }
 
-    /// Ends the challenge of `address`, which has proven its claim and may hold commits again.
-    pub(super) fn accept_proof(&mut self, address: SocketAddr) {
-        self.records.remove(&address);
+    /// Ends the challenge of `address`, whose whole chain is verified and the best. It may hold
+    /// commits again, unless that chain is less than what it has used up a hold for.
+    pub(super) fn accept_proof(&mut self, address: SocketAddr, height: u64, work: Work) {
+        let is_proven = |claim: Claim| claim.work.map_or(claim.height <= height, |it| it <= work);
+        self.withdraw(address);
+        if self.records.get(&address).is_some_and(|it| it.unproven_claim.is_none_or(is_proven)) {
+            self.records.remove(&address);
+        }
     }
 
     /// Returns the lowest height that the best chain shares with a challenger.
@@ -78,7 +96,7 @@ impl Challengers {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         for record in self.records.values_mut() {
             record.used_time += record.common_height.map_or(0.0, |_| elapsed);
-            record.common_height = (now < record.expires_at && !record.is_exhausted)
+            record.common_height = (now < record.expires_at && record.unproven_claim.is_none())
                 .then(|| find_divergence(record.id))
                 .filter(|it| !it.has_forked || it.common_height >= held_heights.start)
                 .map(|it| it.common_height);
@@ -90,8 +108,9 @@ impl Challengers {
     /// Denies further holds to the challengers that had the time for a proof before the deadline.
     pub(super) fn handle_deadline(&mut self) {
         for record in self.records.values_mut() {
-            record.is_exhausted |=
-                record.is_holding(&self.held_heights) && record.used_time >= PROOF_DURATION;
+            if record.is_holding(&self.held_heights) && record.used_time >= PROOF_DURATION {
+                record.unproven_claim = Some(record.claim);
+            }
         }
     }
 
@@ -136,6 +155,11 @@ mod tests {
         SocketAddr::from(([192, 0, 2, 1], port))
     }
 
+    /// Returns the connection `id`, and its claim of the height 500.
+    fn create_claim(id: u64) -> (PeerId, Claim) {
+        (PeerId(id), Claim { height: 500, work: None, ..Claim::default() })
+    }
+
     /// Each peer has left the best chain at the height that equals its id.
     fn update(challengers: &mut Challengers, now: Seconds) -> Option<u64> {
         challengers
@@ -146,7 +170,7 @@ mod tests {
     fn limit_is_the_lowest_fork_of_a_peer_that_is_not_silent() {
         let mut challengers = Challengers::default();
         for (height, expires_at) in [(5, 9.0), (20, 3.0), (30, 6.0)] {
-            challengers.renew(create_address(height), PeerId(height.into()), expires_at);
+            challengers.renew(create_address(height), create_claim(height.into()), expires_at);
         }
         let heights = [0.0, 3.0, 6.0].map(|now| update(&mut challengers, now));
         assert_eq!(heights, [Some(20), Some(30), None]);
@@ -156,25 +180,25 @@ mod tests {
     #[test]
     fn full_hold_is_the_last_until_a_proof_even_after_a_reconnect() {
         let (mut challengers, address) = (Challengers::default(), create_address(1));
-        challengers.renew(address, PeerId(20), 1000.0);
+        challengers.renew(address, create_claim(20), 1000.0);
         update(&mut challengers, 0.0);
         assert_eq!(update(&mut challengers, HOLD_DURATION), Some(20));
         challengers.handle_deadline();
-        challengers.withdraw(address);
-        challengers.renew(address, PeerId(21), 1000.0);
+        challengers.accept_proof(address, 499, Work::MAX);
+        challengers.renew(address, create_claim(21), 1000.0);
         assert_eq!(update(&mut challengers, 100.0), None);
         assert!(!challengers.is_protected(address));
-        challengers.accept_proof(address);
-        challengers.renew(address, PeerId(21), 1000.0);
+        challengers.accept_proof(address, 500, Work::MAX);
+        challengers.renew(address, create_claim(21), 1000.0);
         assert_eq!(update(&mut challengers, 101.0), Some(21));
     }
 
     #[test]
     fn deadline_spares_a_late_challenger_and_one_that_held_nothing() {
         let mut challengers = Challengers::default();
-        challengers.renew(create_address(1), PeerId(HELD_HEIGHTS.end), 1000.0);
+        challengers.renew(create_address(1), create_claim(HELD_HEIGHTS.end), 1000.0);
         update(&mut challengers, 0.0);
-        challengers.renew(create_address(2), PeerId(20), 1000.0);
+        challengers.renew(create_address(2), create_claim(20), 1000.0);
         update(&mut challengers, 10.0);
         update(&mut challengers, HOLD_DURATION);
         challengers.handle_deadline();

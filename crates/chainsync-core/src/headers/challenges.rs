@@ -30,7 +30,7 @@ impl HeaderSync {
             let Some(address) = closed.address else { continue };
             match closed.get_open_claim(context.now) {
                 Some((claim, expires_at)) if context.is_worth_proving(&claim, leader) => {
-                    self.challengers.renew(address, closed.id, expires_at);
+                    self.challengers.renew(address, (closed.id, claim), expires_at);
                 }
                 _ => self.challengers.withdraw(address),
             }
@@ -40,9 +40,9 @@ impl HeaderSync {
             let (peer, pin) = (&context.peers[&id], context.tree.get_pin(id));
             match session.get_challenge_end() {
                 _ if peer.is_inbound => {}
-                Some(expires_at) => self.challengers.renew(peer.address, id, expires_at),
+                Some(end) => self.challengers.renew(peer.address, (id, peer.claim), end),
                 None if session.is_resolved && pin.work >= leader.work => {
-                    self.challengers.accept_proof(peer.address);
+                    self.challengers.accept_proof(peer.address, pin.id.height, pin.work);
                 }
                 None => self.challengers.withdraw(peer.address),
             }
@@ -66,7 +66,7 @@ impl HeaderSync {
         self.challengers.handle_deadline();
     }
 
-    /// Reports if the corrupt records that were just dropped included a challenger's headers.
+    /// Reports if the corrupt records that a reorg has just dropped were a challenger's headers.
     pub(super) fn report_lost_proofs<S: Storage>(&mut self, tree: &Tree<S>) {
         if self.challengers.iter_protected().any(|(_, id)| tree.reset_peers.contains(&id)) {
             self.outcomes.push_back(Outcome::ProofLost);

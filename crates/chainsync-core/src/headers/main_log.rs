@@ -18,7 +18,10 @@ impl HeaderSync {
         for _ in 0..SELECTION_STEP_COUNT {
             match context.tree.advance_fork_choice(context.irreversible_height)? {
                 Selection::Incomplete => {}
-                Selection::Reorg(height) => self.handle_reorg(context.tree, height),
+                Selection::Reorg(height) => {
+                    self.report_lost_proofs(context.tree);
+                    self.handle_reorg(height);
+                }
                 Selection::Complete | Selection::DeepFork(_) => {
                     self.is_selection_complete = true;
                     break;
@@ -38,8 +41,7 @@ impl HeaderSync {
         self.is_selection_complete
     }
 
-    fn handle_reorg<S: Storage>(&mut self, tree: &Tree<S>, height: u64) {
-        self.report_lost_proofs(tree);
+    fn handle_reorg(&mut self, height: u64) {
         self.outcomes.push_back(Outcome::Reorg(height));
         self.outcomes.extend(self.repair.take().map(|_| Outcome::RepairEnded));
     }
@@ -53,7 +55,6 @@ impl HeaderSync {
         self.truncate_main_log(context, block.height - 1)?;
         // Their discarded headers may include the block.
         context.tree.remove_truncated_branches(None)?;
-        self.outcomes.push_back(Outcome::ProofLost);
         let invalid_blocks = &mut context.tree.invalid_blocks;
         invalid_blocks.push(block);
         invalid_blocks
@@ -68,9 +69,15 @@ impl HeaderSync {
         height: u64,
     ) -> Result<()> {
         if let Some(last) = context.tree.read_ancestor(context.tree.get_main_tip(), height)? {
-            context.tree.cut_branch(last)?;
-            self.handle_reorg(context.tree, height);
+            self.cut_main_log(context.tree, last)?;
         }
+        Ok(())
+    }
+
+    fn cut_main_log<S: Storage>(&mut self, tree: &mut Tree<S>, last: HeaderNode) -> Result<()> {
+        tree.cut_branch(last)?;
+        self.handle_reorg(last.id.height);
+        self.outcomes.push_back(Outcome::ProofLost);
         Ok(())
     }
 
@@ -92,8 +99,7 @@ impl HeaderSync {
         if id.height != min_height {
             return self.truncate_main_log(context, min_height);
         }
-        context.tree.cut_branch(HeaderNode { log: LogId::MAIN, id, work: Work::ZERO })?;
-        self.handle_reorg(context.tree, min_height);
+        self.cut_main_log(context.tree, HeaderNode { log: LogId::MAIN, id, work: Work::ZERO })?;
         self.start_repair(context, min_height)
     }
 

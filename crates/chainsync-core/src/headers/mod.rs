@@ -32,7 +32,7 @@ use self::repair::Repair;
 use self::session::{ClosedSession, Session};
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
-use crate::tree::{HeaderNode, Rejection, Result, Tree};
+use crate::tree::{Finder, HeaderNode, Rejection, Result, Tree};
 use crate::wire::Claim;
 use crate::{BlockId, Config, DisconnectCause, Memory, PeerId, RequestId, Storage};
 
@@ -105,7 +105,7 @@ pub(crate) enum Outcome {
     RepairEnded,
     /// Corrupt records were fetched again, or their spool was dropped.
     Repaired,
-    /// A corrupt record or a failed execution has voided headers that a challenge needs.
+    /// A corrupt record, a failed execution or a new anchor has voided headers that may be honest.
     ProofLost,
 }
 
@@ -218,6 +218,7 @@ impl HeaderSync {
     /// Challenges every claim again, after the rules for accepting a chain have changed.
     pub(crate) fn restart_claims<S>(&mut self, context: &mut Context<'_, S>) {
         self.sessions.values_mut().for_each(|session| session.restart_claim(context));
+        self.outcomes.push_back(Outcome::ProofLost);
     }
 
     /// Links lookahead segments, and moves each pin over the headers that others have delivered.
@@ -237,9 +238,11 @@ impl HeaderSync {
                 session.restart_claim(context);
             }
         }
+        self.link_blocked_replies(context)?;
         self.link_lookahead(context)?;
+        let finder = Finder::new(context.tree);
         for session in self.sessions.values_mut() {
-            session.follow_tree(context)?;
+            session.follow_tree(context, &finder)?;
         }
         self.lookahead.remove_unused(context, &mut self.sessions);
         Ok(())

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Time between two rounds of requests, and the number of peers that a round asks.
-pub(super) const ROUND_INTERVAL: Seconds = 0.5;
+const ROUND_INTERVAL: Seconds = 0.5;
 const FAN_OUT: FanOut = FanOut::new(1, ROUND_INTERVAL);
 /// A peer gets no body request until this long after a repair. The next corrupt record is found
 /// only then, and its repair would wait behind the body.
@@ -73,28 +73,40 @@ impl HeaderSync {
         if log == LogId::MAIN {
             return self.start_repair(context, index);
         }
-        // Fetching a whole winning branch again could take as long as the progress promise allows.
+        // Fetching a whole branch again could take as long as the progress promise or a hold allows.
         let tree = &mut *context.tree;
         let height = tree.get_record_height(log, index);
-        let tips = [tree.find_leader(), tree.find_front()].into_iter();
-        if tips
-            .flat_map(|it| tree.walk_path(it))
-            .any(|node| node.log == log && node.id.height >= height)
+        let needs_record =
+            |top| tree.walk_path(top).any(|node| node.log == log && node.id.height >= height);
+        let challengers = self.challengers.iter_protected().map(|(_, id)| id);
+        let owners: Vec<_> = challengers.filter(|id| needs_record(tree.get_pin(*id))).collect();
+        if !owners.is_empty()
+            || [tree.find_leader(), tree.find_front()].into_iter().any(needs_record)
         {
-            if self.repair.is_none() {
-                self.repair = Repair::find(tree, log, height)?.filter(Repair::fits_in_reply);
-            }
             if self.repair.is_some() {
                 return Ok(());
             }
+            self.repair = Repair::find(tree, log, height)?.filter(Repair::fits_in_reply);
+            for id in owners {
+                self.sessions.entry(id).and_modify(|it| it.repair_asked_at = Seconds::NEG_INFINITY);
+            }
+        }
+        if self.repair.is_some_and(|repair| repair.log == log) {
+            return Ok(());
         }
         self.drop_corrupt_spool(tree, log)
     }
 
+    /// A challenger that was asked for the record and did not send it earns no new deadline.
     fn drop_corrupt_spool<S: Storage>(&mut self, tree: &mut Tree<S>, log: LogId) -> Result<()> {
-        self.outcomes.push_back(Outcome::Repaired);
+        let work = tree.find_front().work;
         tree.remove_branch(log)?;
-        self.report_lost_proofs(tree);
+        let was_not_asked = |id: &PeerId| {
+            self.sessions.get(id).is_some_and(|it| it.repair_asked_at == Seconds::NEG_INFINITY)
+        };
+        let is_lost = tree.find_front().work < work || tree.reset_peers.iter().any(was_not_asked);
+        self.outcomes.push_back(Outcome::Repaired);
+        self.outcomes.extend(is_lost.then_some(Outcome::ProofLost));
         Ok(())
     }
 
@@ -217,7 +229,7 @@ impl HeaderSync {
             return Ok(());
         };
         self.outcomes.push_back(Outcome::RepairEnded);
-        self.sessions.entry(sender).and_modify(|it| it.repair_asked_at = Seconds::NEG_INFINITY);
+        self.sessions.entry(sender).and_modify(|it| it.repair_asked_at = Seconds::MIN);
         // A spool may have been cut or removed since the request.
         let first_height = repair.parent.id.height + 1;
         if repair.log != LogId::MAIN

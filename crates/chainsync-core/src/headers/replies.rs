@@ -1,10 +1,9 @@
 //! Applies skeletons and header replies.
 
 use super::lookahead::Segment;
-use super::repair::ROUND_INTERVAL;
 use super::requests::{Job, JobKind};
 use super::session::{Session, Strategy};
-use super::{Context, HeaderSync, Outcome};
+use super::{Context, HeaderSync};
 use crate::tree::{HeaderNode, Rejection, Result};
 use crate::wire::MAX_HEADER_COUNT;
 use crate::{
@@ -60,7 +59,7 @@ impl HeaderSync {
             (JobKind::Repair, _) => return self.finish_repair(context, id, &batch),
             (JobKind::Named, _) => return self.handle_named_reply(context, id, &job, &batch),
             (JobKind::Linked | JobKind::Probe, Some(parent)) => {
-                return self.handle_linked_reply(context, id, &job, parent, &batch);
+                return self.handle_linked_reply(context, id, job, parent, batch);
             }
             (JobKind::Lookahead, Some(parent)) => {
                 let segment = Segment { parent, batch, sender: id, received_at: context.now };
@@ -85,9 +84,9 @@ impl HeaderSync {
         &mut self,
         context: &mut Context<'_, S>,
         id: PeerId,
-        job: &Job,
+        job: Job,
         parent: BlockId,
-        batch: &HeaderBatch,
+        batch: HeaderBatch,
     ) -> Result<()> {
         let previous_height = context.tree.get_pin(id).id.height;
         let previous_leader = context.tree.find_leader();
@@ -98,7 +97,7 @@ impl HeaderSync {
             None => usize::MAX,
         };
         let last = loop {
-            match self.link_batch(context, id, parent, (batch, requested_count)) {
+            match self.link_batch(context, id, parent, (&batch, requested_count)) {
                 Ok(Some(last)) => break last,
                 Ok(None) => return Ok(()),
                 Err(StorageError::Corrupt { log, index }) => {
@@ -106,15 +105,11 @@ impl HeaderSync {
                     // A corrupt spool without a repair is gone, and the reply can be linked now.
                     if log == LogId::MAIN || self.repair.is_some() {
                         cov_mark::hit!(corrupt_record_blocks_a_reply);
-                        // The same request would fail again, and keep the peer from the repair.
-                        // It answers requests, so it is asked before the silent ones.
+                        // It answers requests, so it is asked for the repair before silent peers.
                         let session = self.get_session(id);
-                        session.restart_claim(context);
-                        session.retry_at += ROUND_INTERVAL;
                         session.repair_asked_at = session.repair_asked_at.min(0.0);
-                        if context.peers[&id].is_challenging {
-                            self.outcomes.push_back(Outcome::ProofLost);
-                        }
+                        session.has_refused = false;
+                        session.blocked_reply = Some((job, parent, batch));
                         return Ok(());
                     }
                 }
@@ -124,7 +119,7 @@ impl HeaderSync {
         let is_full = batch.hashes().len() == MAX_HEADER_COUNT as usize;
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
         if let Strategy::Locator(locator) = &mut session.strategy {
-            locator.record_reply(context.now, job, parent, last.id);
+            locator.record_reply(context.now, &job, parent, last.id);
             if let Some(time) =
                 locator.batch_time.filter(|_| is_full && parent == previous_leader.id)
             {
@@ -148,6 +143,22 @@ impl HeaderSync {
                 // The pinned header was discarded, so the request had to start below it.
                 session.cancel_plan(context);
                 session.advance_pin(context, last);
+            }
+        }
+        Ok(())
+    }
+
+    /// Links the replies that were waiting for a repair.
+    pub(super) fn link_blocked_replies<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+    ) -> Result<()> {
+        let blocked = self.sessions.values().filter(|session| session.blocked_reply.is_some());
+        for id in blocked.map(|session| session.id).collect::<Vec<_>>() {
+            if self.repair.is_none()
+                && let Some((job, parent, batch)) = self.get_session(id).blocked_reply.take()
+            {
+                self.handle_linked_reply(context, id, job, parent, batch)?;
             }
         }
         Ok(())

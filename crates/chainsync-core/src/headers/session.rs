@@ -9,9 +9,9 @@ use super::requests::{Job, get_header_share};
 use super::skeleton::Skeleton;
 use crate::meter::Seconds;
 use crate::timeouts::SILENCE_TIMEOUT;
-use crate::tree::{HeaderNode, Rejection, Result};
+use crate::tree::{Finder, HeaderNode, Rejection, Result};
 use crate::wire::Claim;
-use crate::{BlockId, Budget, DisconnectCause, PeerId, RequestId, Storage};
+use crate::{BlockId, Budget, DisconnectCause, HeaderBatch, PeerId, RequestId, Storage};
 
 /// Short enough that a peer which turns honest is used within the progress promise.
 const MAX_RETRY_DELAY: Seconds = 8.0;
@@ -80,6 +80,8 @@ pub(super) struct Session {
     pub(super) active_at: Seconds,
     /// Whether blocks are held for its claim, so that its replies may use the memory of bodies.
     pub(super) is_holding: bool,
+    /// A reply that a corrupt record keeps from being linked, and the parent of its first header.
+    pub(super) blocked_reply: Option<(Job, BlockId, HeaderBatch)>,
     /// The address, unless the connection is inbound.
     address: Option<SocketAddr>,
     /// Its unresolved claim while it is not silent, and the time without bytes that would make it so.
@@ -114,6 +116,7 @@ impl Session {
             has_refused: false,
             active_at: now,
             is_holding: false,
+            blocked_reply: None,
             address: (!peer.is_inbound).then_some(peer.address),
             open_claim: None,
             challenge_end: None,
@@ -126,7 +129,7 @@ impl Session {
 
     /// Whether it may get a request.
     pub(super) fn is_due(&self, now: Seconds) -> bool {
-        !self.is_resolved && self.retry_at <= now
+        !self.is_resolved && self.retry_at <= now && self.blocked_reply.is_none()
     }
 
     pub(super) fn get_challenge_end(&self) -> Option<Seconds> {
@@ -275,7 +278,11 @@ impl Session {
     }
 
     /// Moves the pin to the highest header of the tree that the peer has named.
-    pub(super) fn follow_tree<S: Storage>(&mut self, context: &mut Context<'_, S>) -> Result<()> {
+    pub(super) fn follow_tree<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        finder: &Finder,
+    ) -> Result<()> {
         let tree = &*context.tree;
         let version = std::mem::replace(&mut self.tree_version, tree.version);
         if version == tree.version || self.is_resolved {
@@ -283,17 +290,21 @@ impl Session {
         }
         let (Claim { height, hash, .. }, pin) =
             (context.peers[&self.id].claim, tree.get_pin(self.id));
-        let claimed = match (hash, &self.strategy) {
-            (None, _) => None,
-            (Some(hash), Strategy::Skeleton(_)) => {
-                tree.locate(tree.get_genesis(), BlockId { height, hash })?
+        // Without skeletons, the claimed height is only an estimate.
+        let is_claimed = |tip: &HeaderNode| {
+            Some(tip.id.hash) == hash && (tip.id.height == height || !self.has_skeleton())
+        };
+        let claimed = match (finder.iter_new_tips(version).find(is_claimed), hash) {
+            (None, Some(hash)) if self.has_skeleton() => {
+                finder.locate(tree, pin, BlockId { height, hash })?
             }
-            // The claimed height is only an estimate.
-            (Some(hash), Strategy::Locator(_)) => tree.iter_tips().find(|tip| tip.id.hash == hash),
+            (tip, _) => tip,
         };
         let claimed = claimed.filter(|_| !self.is_polled);
         let node = match (claimed, &self.strategy) {
-            (None, Strategy::Skeleton(skeleton)) => skeleton.find_last_known(tree, pin, version)?,
+            (None, Strategy::Skeleton(skeleton)) => {
+                skeleton.find_last_known((tree, finder), pin, version)?
+            }
             _ => claimed.unwrap_or(pin),
         };
         if node != pin {

@@ -12,7 +12,7 @@ use super::{Context, Pass};
 use crate::fan_out::FanOut;
 use crate::meter::Seconds;
 use crate::peers::Peer;
-use crate::tree::{HeaderNode, Result, Tree};
+use crate::tree::{Finder, HeaderNode, Result, Tree};
 use crate::wire::{MAX_PIPELINED_REQUESTS, MAX_SKELETON_LENGTH, Message};
 use crate::{Action, BlockHash, BlockId, MemoryClass, PeerId, Storage};
 
@@ -68,16 +68,16 @@ impl Skeleton {
     /// Returns the highest entry that is in the tree, or `pin`. The tree had none at `version`.
     pub(super) fn find_last_known<S: Storage>(
         &self,
-        tree: &Tree<S>,
+        (tree, finder): (&Tree<S>, &Finder),
         pin: HeaderNode,
         version: u64,
     ) -> Result<HeaderNode> {
-        let tips = tree.iter_tips().filter(|tip| tree.is_new_tip(*tip, version));
+        let tips = finder.iter_new_tips(version);
         let listed = tips.filter(|tip| self.entries.binary_search(&tip.id).is_ok());
         let mut last = listed.max_by_key(|tip| tip.id.height).unwrap_or(pin);
         let first_index = self.entries.partition_point(|entry| entry.height <= last.id.height);
         for entry in self.entries.range(first_index..) {
-            let Some(node) = tree.locate(last, *entry)? else { break };
+            let Some(node) = finder.locate(tree, last, *entry)? else { break };
             last = node;
         }
         Ok(last)

@@ -82,6 +82,8 @@ pub(super) struct Entry {
     pub(super) last_id: Option<PeerId>,
     /// Of the last handshake.
     pub(super) round_trip: Option<Seconds>,
+    /// The time of its last handshake.
+    connected_at: Seconds,
     /// The end of the backoff, and the same while the node needs blocks.
     retry_at: Seconds,
     urgent_retry_at: Seconds,
@@ -100,6 +102,7 @@ impl Entry {
             closed_at: -rng.random::<f64>(),
             last_id: None,
             round_trip: None,
+            connected_at: Seconds::NEG_INFINITY,
             retry_at: 0.0,
             urgent_retry_at: 0.0,
             redial_at: Seconds::INFINITY,
@@ -123,8 +126,13 @@ impl Entry {
     }
 
     /// Whether its last dial or connection ended in a way that a short outage would explain.
-    pub(super) fn is_interrupted(&self) -> bool {
+    fn is_interrupted(&self) -> bool {
         !self.is_active() && self.redial_at.is_finite() && self.origin != Origin::Removed
+    }
+
+    /// Whether it is such a listed address, and has not connected since `time`.
+    pub(super) fn is_missing_since(&self, time: Seconds) -> bool {
+        self.is_interrupted() && !self.is_discovered() && self.connected_at < time
     }
 
     /// Whether it may be dialed again, if commits wait for it.
@@ -263,9 +271,15 @@ impl AddressBook {
         self.entries.entry(address).and_modify(|entry| entry.state = PeerState::Connecting);
     }
 
-    pub(super) fn handle_handshake(&mut self, address: SocketAddr, round_trip: Seconds) {
+    pub(super) fn handle_handshake(
+        &mut self,
+        now: Seconds,
+        address: SocketAddr,
+        round_trip: Seconds,
+    ) {
         if let Some(entry) = self.entries.get_mut(&address) {
             (entry.state, entry.round_trip) = (PeerState::Connected, Some(round_trip));
+            entry.connected_at = now;
         }
     }
 
@@ -353,7 +367,7 @@ mod tests {
         for source in 0..100 {
             let addresses = (0..200).map(|index| create_address(200 * source + index, 1));
             discover(&mut book, create_address(source, 1).ip(), addresses);
-            book.handle_handshake(working, 0.1);
+            book.handle_handshake(0.0, working, 0.1);
             let cause = DisconnectCause::Closed(String::new());
             book.handle_disconnect(0.0, working, &cause, true, &mut create_rng());
             assert!(book.entries.len() <= MAX_DISCOVERED_COUNT);

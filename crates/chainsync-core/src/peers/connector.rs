@@ -215,9 +215,14 @@ impl Connector {
     }
 
     /// Returns `None` if the connection has been closed meanwhile.
-    pub(crate) fn handle_handshake(&mut self, id: PeerId, round_trip: Seconds) -> Option<Remote> {
+    pub(crate) fn handle_handshake(
+        &mut self,
+        now: Seconds,
+        id: PeerId,
+        round_trip: Seconds,
+    ) -> Option<Remote> {
         if let Some((address, _)) = self.outbound.get(&id) {
-            self.book.handle_handshake(*address, round_trip);
+            self.book.handle_handshake(now, *address, round_trip);
         }
         self.find_remote(id)
     }
@@ -230,36 +235,53 @@ impl Connector {
     /// Starts another first round, for the peers whose chain mattered little until now.
     pub(crate) fn restart_round(&mut self, now: Seconds) {
         self.round_started_at = now;
-        self.slots.start_trial(now);
     }
 
-    /// Whether a handshake may still complete that began with the round, or with the oldest
-    /// outbound connection. The latter follows an outage of this node's own network.
-    fn is_first_round(&self, now: Seconds, peers: &PeerTable) -> bool {
+    /// Returns the start of the first round, while a handshake from then may still complete. One
+    /// also starts with the oldest outbound connection, which follows an outage of this node.
+    fn find_round_start(&self, now: Seconds, peers: &PeerTable) -> Option<Seconds> {
         let outbound = peers.values().filter(|peer| !peer.is_inbound);
         let connected_at = outbound.map(|peer| peer.connected_at).reduce(f64::min);
-        now < connected_at.unwrap_or(0.0).max(self.round_started_at) + HANDSHAKE_DURATION
+        let start = connected_at.unwrap_or(0.0).max(self.round_started_at);
+        (now < start + HANDSHAKE_DURATION).then_some(start)
     }
 
     /// Whether a listed name or an address has yet to give its result in the first round of dials.
     pub(crate) fn is_dialing(&self, now: Seconds, peers: &PeerTable) -> bool {
-        self.is_first_round(now, peers)
+        self.find_round_start(now, peers).is_some()
             && (self.last_id == 0
                 || self.has_new_names
                 || self.outbound.values().any(|(address, _)| !is_connected(&self.book, address))
                 || self.names.iter().any(|(_, name)| name.is_pending && name.addresses.is_empty()))
     }
 
-    /// The same, or a listed address has failed in that round and may be back before its end.
+    /// The same, or a listed address that has failed may still connect in that round.
     pub(crate) fn is_awaiting_dials(&self, now: Seconds, peers: &PeerTable) -> bool {
-        self.is_dialing(now, peers)
-            || (self.is_first_round(now, peers)
-                && self.book.iter().any(|(_, it)| it.is_interrupted() && !it.is_discovered()))
+        self.is_dialing(now, peers) || self.iter_missing(now, peers).next().is_some()
     }
 
-    /// Dials `addresses`, for which commits wait, whatever their backoff and the free slots.
-    pub(crate) fn redial(&mut self, now: Seconds, addresses: &[SocketAddr], peers: &mut PeerTable) {
-        for &address in addresses {
+    fn iter_missing(
+        &self,
+        now: Seconds,
+        peers: &PeerTable,
+    ) -> impl Iterator<Item = (&SocketAddr, &Entry)> + use<'_> {
+        let filter = |start| self.book.iter().filter(move |(_, it)| it.is_missing_since(start));
+        self.find_round_start(now, peers).into_iter().flat_map(filter)
+    }
+
+    /// Dials the addresses for which commits wait, whatever their backoff: `challengers`, and
+    /// within the slots of a trial those that the first round is missing.
+    pub(crate) fn redial(
+        &mut self,
+        now: Seconds,
+        challengers: &[SocketAddr],
+        peers: &mut PeerTable,
+    ) {
+        let mut missing: Vec<_> = self.iter_missing(now, peers).collect();
+        missing.sort_by(|left, right| left.1.closed_at.total_cmp(&right.1.closed_at));
+        missing.truncate(self.slots.count_trial_slots().saturating_sub(self.outbound.len()));
+        let missing: Vec<_> = missing.into_iter().map(|(address, _)| *address).collect();
+        for &address in challengers.iter().chain(&missing) {
             if let Some(entry) = self.book.get(&address).filter(|it| it.is_redial_due(now)) {
                 self.dial(now, address, entry.protocol, peers);
             }
@@ -321,10 +343,8 @@ impl Connector {
         let slot_count = self.slots.update_slot_count(now, demand);
         let free_count = slot_count.saturating_sub(self.outbound.len());
         let needs_addresses = free_count > 0 || demand.is_starved();
-        let addresses = match needs_addresses {
-            true => self.order_addresses(now, config, demand, self.is_first_round(now, peers)),
-            false => Vec::new(),
-        };
+        let addresses =
+            if needs_addresses { self.order_addresses(now, config, demand) } else { Vec::new() };
         for &(address, protocol) in addresses.iter().take(free_count) {
             self.dial(now, address, protocol, peers);
         }
@@ -379,13 +399,11 @@ impl Connector {
         now: Seconds,
         config: &Config,
         demand: Demand,
-        is_first_round: bool,
     ) -> Vec<(SocketAddr, ProtocolKind)> {
         let mut token_count =
             self.discovery.as_mut().map_or(0, |it| it.refill_dial_tokens(now, demand));
-        let is_dialable = |(_, entry): &(_, &Entry)| match entry.is_discovered() {
-            true => token_count > 0 && entry.is_dialable(now, demand),
-            false => entry.is_dialable(now, demand) || (is_first_round && entry.is_redial_due(now)),
+        let is_dialable = |(_, entry): &(_, &Entry)| {
+            entry.is_dialable(now, demand) && (token_count > 0 || !entry.is_discovered())
         };
         let is_allowed = |(address, _): &(&SocketAddr, _)| {
             self.waste.allows_connection(now, Owner::Outbound(**address), demand.is_starved())

@@ -165,7 +165,7 @@ impl OutboundSlots {
         }
     }
 
-    fn count_trial_slots(&self) -> usize {
+    pub(super) fn count_trial_slots(&self) -> usize {
         self.max_connections.min(2 * self.max_peers)
     }
 
@@ -182,18 +182,13 @@ impl OutboundSlots {
         self.listed_count = count;
     }
 
-    /// Doubles the slots for [`TRIAL_DURATION`].
-    pub(super) fn start_trial(&mut self, now: Seconds) {
-        self.trial_ends_at = now + TRIAL_DURATION;
-    }
-
     /// Returns the number of connections and dials that the node may have now.
     pub(super) fn update_slot_count(&mut self, now: Seconds, demand: Demand) -> usize {
         let is_trial_due =
             matches!(demand, Demand::Behind { is_peer_limited: true, is_fed_by_relays: false, .. })
                 && now - self.trial_ends_at > TRIAL_INTERVAL;
         if demand.is_starved() || is_trial_due {
-            self.start_trial(now);
+            self.trial_ends_at = now + TRIAL_DURATION;
         }
         if demand.is_starved() && demand.get_wait() > SEARCH_WAIT {
             self.search_ends_at = now + TRIAL_DURATION;

@@ -64,7 +64,7 @@ impl Network {
         if let Some(cause) = (self.answer_dial)(address) {
             self.disconnect(id, &cause);
         } else {
-            let remote = self.connector.handle_handshake(id, 0.1).unwrap();
+            let remote = self.connector.handle_handshake(self.now, id, 0.1).unwrap();
             self.peers.insert(id, Peer::with_remote(self.now, remote));
             let first = (id.0 % 8) as u16 * 50;
             let addresses: Vec<_> = (first..first + 50).map(create_address).collect();

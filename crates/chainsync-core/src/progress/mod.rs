@@ -4,6 +4,7 @@ mod observation;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
 use std::time::Duration;
 
 pub(crate) use observation::{
@@ -12,6 +13,7 @@ pub(crate) use observation::{
 
 use crate::commit::ExecutorState;
 use crate::meter::{Meter, Seconds};
+use crate::timeouts::HOLD_DURATION;
 use crate::tree::FutureHeader;
 use crate::{BlockId, LimitCause, StallReason, SyncState};
 
@@ -47,6 +49,7 @@ pub(crate) struct Progress {
     /// The part of the way to the anchor, and the work, that last counted as progress.
     anchor_fraction: f64,
     anchor_work: f64,
+    is_anchored: bool,
     /// The height of the leading header, and when it last rose.
     leader: (u64, Seconds),
     /// A recent commit limit, and when it was the limit.
@@ -87,6 +90,7 @@ impl Progress {
             advanced_at: now,
             anchor_fraction: 0.0,
             anchor_work: 0.0,
+            is_anchored: false,
             leader: (0, now),
             target: None,
             synced_at: None,
@@ -118,6 +122,14 @@ impl Progress {
     /// Whether the node was at the tip within [`SYNCED_TIMEOUT`].
     pub(crate) fn is_synced(&self, now: Seconds) -> bool {
         self.synced_at.is_some_and(|at| now - at < SYNCED_TIMEOUT)
+    }
+
+    /// Returns the limit that the state is judged by, given the held blocks. A claim must not end
+    /// `synced`, so blocks that arrived during one hold of a synced node are not due.
+    pub(crate) fn select_due_limit(&self, now: Seconds, held_heights: Range<u64>) -> u64 {
+        let max_count = self.max_synced_lag * (1 + (HOLD_DURATION / SYNCED_TIMEOUT).ceil() as u64);
+        let is_excused = self.is_synced(now) && held_heights.end <= held_heights.start + max_count;
+        if is_excused { held_heights.start } else { held_heights.end }
     }
 
     /// Time for which the next commit, or the next body of the backfill, has been due.
@@ -278,11 +290,17 @@ impl Progress {
 
     fn record_anchor_progress(&mut self, observation: &Observation<'_>) {
         let Observation { now, anchor, headers, .. } = observation;
-        if std::mem::replace(&mut self.leader.0, headers.leader_height) < headers.leader_height {
+        let previous_height = std::mem::replace(&mut self.leader.0, headers.leader_height);
+        if previous_height < headers.leader_height {
             self.leader.1 = *now;
         }
         // With signers, further headers prove nothing until a source or a signer names them.
         if !anchor.signers.is_empty() && headers.has_anchored_chain {
+            return;
+        }
+        // Only what the status shows counts: neither a rival of equal height, nor one of a best chain.
+        let was_anchored = std::mem::replace(&mut self.is_anchored, headers.has_anchored_chain);
+        if previous_height == headers.leader_height || (was_anchored && self.is_anchored) {
             return;
         }
         let work = f64::from(headers.leader_work.min(anchor.min_chain_work));

@@ -5,6 +5,7 @@
 //! only once that is anchored, so everything in it is safe to serve and to trust after a restart.
 
 mod extend;
+mod finder;
 mod future;
 mod select;
 mod signed;
@@ -14,6 +15,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub(crate) use extend::Rejection;
+pub(crate) use finder::Finder;
 pub(crate) use future::{FutureHeader, FutureRival};
 pub(crate) use select::Selection;
 pub(crate) use signed::{NamedNodes, Role};
@@ -230,12 +232,6 @@ impl<S: Storage> Tree<S> {
         self.walk_path(node).any(|n| n.log == ancestor.log && n.id.height >= ancestor.id.height)
     }
 
-    /// Whether `node` is the tip of a branch that was extended after `version`.
-    pub(crate) fn is_new_tip(&self, node: HeaderNode, version: u64) -> bool {
-        let branch = &self.branches[&node.log];
-        branch.tip == node && branch.extended_version > version
-    }
-
     /// Whether a header reply can be linked to `node`.
     pub(crate) fn is_extendable(&self, node: HeaderNode) -> bool {
         let branch = &self.branches[&node.log];
@@ -363,12 +359,17 @@ impl<S: Storage> Tree<S> {
         Ok(self.read_ancestor(self.get_main_tip(), id.height)?.is_some_and(|node| node.id == id))
     }
 
-    /// Finds `id` among `ancestor` and its descendants. A stored copy precedes a discarded tip.
+    /// Finds `id` among `ancestor` and its descendants. Unless it is a tip or in the main log, that
+    /// may read from each of their branches, so what every pass repeats uses a [`Finder`]. A stored copy precedes a discarded tip.
     pub(crate) fn locate(&self, ancestor: HeaderNode, id: BlockId) -> Result<Option<HeaderNode>> {
         if id.height <= ancestor.id.height {
             return Ok((id == ancestor.id).then_some(ancestor));
         }
         let mut discarded = None;
+        let tip = self.iter_tips().find(|tip| tip.id == id && self.is_stored(*tip));
+        if let Some(tip) = tip.filter(|tip| self.is_ancestor(ancestor, *tip)) {
+            return Ok(Some(tip));
+        }
         for branch in self.branches.values() {
             let is_in_range =
                 branch.base.id.height < id.height && id.height <= branch.tip.id.height;

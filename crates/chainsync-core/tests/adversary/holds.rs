@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use chainsync_core::wire::{Claim, Message};
-use chainsync_core::{BlockHash, Work};
+use chainsync_core::{BlockHash, SyncState, Work};
 
 use crate::chain::{Branch, HEADER_LENGTH};
 use crate::harness::{
@@ -84,6 +84,36 @@ fn liar_that_has_used_up_a_hold_gets_no_other_after_a_reconnect() {
     harness.run_for(5.0);
     harness.send_message(0, Message::Claim(honest.create_claim()));
     harness.run_to_height(3002 - CONFIRMATION_DEPTH, 2.0);
+}
+
+/// The liar makes its claim once the node is synced, and then holds a new block until the deadline.
+#[test]
+fn hold_does_not_end_the_synced_state() {
+    let honest = Branch::new(302);
+    let (prefix, served) = (honest.create_fork(300, 0, 1, 0), honest.clone());
+    let source = Server::new(&prefix, 500e6).with_script(move |now, request| {
+        vec![(0.0, build_reply(if now < 10.0 { &prefix } else { &served }, request))]
+    });
+    let claim = honest.create_fork(0, 0, 1, 0).create_claim();
+    let liar = Server { claim, ..Server::new(&honest, 1e6) };
+    let mut harness = Harness::new(
+        Settings::default(),
+        &honest,
+        vec![source, liar.with_script(|_, _| Vec::new())],
+    );
+    harness.run_for(10.0);
+    let liar = create_reconnecting_liar(&honest, 0.02, 1.0);
+    let claim = liar.claim;
+    harness.servers[1] = liar;
+    harness.send_message(1, Message::Claim(claim));
+    harness.run_for(2.0);
+    harness.send_message(0, Message::Claim(honest.create_claim()));
+    for _ in 0..15 {
+        harness.run_for(1.0);
+        let status = harness.get_status();
+        assert_eq!((status.state, status.commit_limit), (SyncState::Synced, 290), "{status:?}");
+    }
+    harness.run_to_height(292, 15.0);
 }
 
 /// The first reply starts just after its request has timed out, and delays the second by 6 s.

@@ -1,4 +1,4 @@
-//! Liars try to grow the spools without bound.
+//! Liars try to grow the spools, or the reads from them, without bound.
 
 use chainsync_core::wire::{Claim, Message};
 use chainsync_core::{BlockHash, Work};
@@ -53,4 +53,25 @@ fn forking_from_its_own_branch_earns_a_liar_no_spool_quota() {
 fn spools_are_merged_as_fast_as_a_liar_creates_them() {
     let spool_count = run_forking_liar(u64::MAX).len();
     assert!((2..50).contains(&spool_count), "{spool_count} spools");
+}
+
+/// Returns the header reads in 5 s, while each of `liar_count` liars slowly sends a fork of its own.
+fn count_reads(liar_count: u64) -> u64 {
+    let honest = Branch::new(100);
+    let create_liar = |salt| {
+        let fork = honest.create_fork(10, 200 + 4 * salt, 1, salt);
+        Server::new(&fork, 20e3 + 200.0 * salt as f64)
+    };
+    let mut settings = Settings::default();
+    settings.config.anchor.min_chain_work = Work::from(200);
+    (settings.config.max_peers, settings.config.confirmation_depth) = (1000, 1 << 20);
+    let mut harness = Harness::new(settings, &honest, (1..=liar_count).map(create_liar).collect());
+    harness.run_for(5.0);
+    harness.coordinator.storage().get_read_count()
+}
+
+#[test]
+fn header_reads_grow_no_faster_than_the_forks() {
+    let [few, many] = [40, 160].map(count_reads);
+    assert!(many < 6 * few, "{few} reads with 40 forks, {many} with 160");
 }

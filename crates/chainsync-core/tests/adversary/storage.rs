@@ -1,5 +1,6 @@
 //! Header logs in memory, without faults.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use chainsync_core::{HeaderRecords, LogId, Storage, StorageError};
@@ -9,9 +10,13 @@ use crate::chain::HEADER_LENGTH;
 pub(crate) const RECORD_LENGTH: usize = HeaderRecords::PREFIX_LENGTH + HEADER_LENGTH;
 
 #[derive(Debug, Default)]
-pub(crate) struct HeaderLogs(BTreeMap<LogId, Vec<u8>>);
+pub(crate) struct HeaderLogs(BTreeMap<LogId, Vec<u8>>, Cell<u64>);
 
 impl HeaderLogs {
+    pub(crate) fn get_read_count(&self) -> u64 {
+        self.1.get()
+    }
+
     /// Returns the length of each spool in bytes.
     pub(crate) fn list_spool_lengths(&self) -> Vec<usize> {
         self.0.range(LogId(1)..).map(|(_, bytes)| bytes.len()).collect()
@@ -30,6 +35,7 @@ impl Storage for HeaderLogs {
         first_index: u64,
         count: usize,
     ) -> Result<HeaderRecords, StorageError> {
+        self.1.set(self.1.get() + 1);
         let bytes = &self.0[&log][first_index as usize * RECORD_LENGTH..][..count * RECORD_LENGTH];
         Ok(HeaderRecords::from_bytes(HEADER_LENGTH, bytes.to_vec()))
     }
