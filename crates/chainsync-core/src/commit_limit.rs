@@ -151,13 +151,18 @@ impl CommitLimit {
         self.hold.restart(now);
     }
 
+    /// See [`Hold::handle_rejection`].
+    pub(crate) fn handle_rejection(&mut self) {
+        self.hold.handle_rejection();
+    }
+
     /// Releases the blocks up to `challenge_height`. Returns whether the deadline released others.
     pub(crate) fn update_hold(
         &mut self,
         now: Seconds,
         committed_height: u64,
-        is_receiving_headers: bool,
         challenge_height: Option<u64>,
+        supplied_since: Option<Seconds>,
     ) -> bool {
         let (height, full_rate_height) = (self.passed_height, self.full_rate_height);
         let input = HoldInput {
@@ -166,7 +171,7 @@ impl CommitLimit {
             full_rate_height,
             challenge_height,
             committed_height,
-            is_receiving_headers,
+            supplied_since,
         };
         self.hold.update(now, input)
     }

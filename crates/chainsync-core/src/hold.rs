@@ -4,10 +4,7 @@
 //! lowers the commit limit, and all that it delays within one commit gap shares one deadline.
 
 use crate::meter::Seconds;
-use crate::timeouts::{HOLD_DURATION, MIN_HOLD_DURATION};
-
-/// A gap has not begun while the node has had nothing to fetch or commit for this long.
-const IDLE_TIMEOUT: Seconds = 3.0;
+use crate::timeouts::{HOLD_DURATION, MIN_HOLD_DURATION, SUPPLIER_HOLD_DURATION};
 
 /// The state of the node that the hold reads.
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,7 +18,42 @@ pub(crate) struct HoldInput {
     /// The lowest height that the best chain shares with a peer whose heavier claim is open.
     pub(crate) challenge_height: Option<u64>,
     pub(crate) committed_height: u64,
-    pub(crate) is_receiving_headers: bool,
+    /// The earliest time at which a peer that has the allowed blocks began to prove its claim.
+    pub(crate) supplied_since: Option<Seconds>,
+}
+
+/// What is known about the time since the last commit.
+#[derive(Clone, Copy, Debug)]
+struct Gap {
+    started_at: Seconds,
+    /// When a block was first held.
+    held_at: Option<Seconds>,
+    /// The least [`HoldInput::supplied_since`] from then on, and at most `held_at`.
+    supplied_since: Seconds,
+    has_expired: bool,
+    has_rejection: bool,
+}
+
+impl Gap {
+    fn new(now: Seconds) -> Self {
+        let supplied_since = Seconds::INFINITY;
+        Self {
+            started_at: now,
+            held_at: None,
+            supplied_since,
+            has_expired: false,
+            has_rejection: false,
+        }
+    }
+
+    /// The progress promise counts from the last commit, but only while a peer could deliver the
+    /// blocks. So time in which other peers sent other headers does not shorten the hold.
+    fn compute_deadline(&self) -> Seconds {
+        let least = self.held_at.unwrap_or(Seconds::INFINITY) + MIN_HOLD_DURATION;
+        (self.started_at + HOLD_DURATION)
+            .max(self.supplied_since + SUPPLIER_HOLD_DURATION)
+            .max(least)
+    }
 }
 
 #[derive(Debug)]
@@ -29,11 +61,10 @@ pub(crate) struct Hold {
     /// The blocks up to this height are not held, now or later.
     height: u64,
     committed_height: u64,
-    gap_started_at: Seconds,
-    /// When a block was first held in this gap.
-    held_at: Option<Seconds>,
+    gap: Gap,
     is_holding: bool,
-    active_at: Seconds,
+    /// Since when blocks have been allowed without a commit.
+    waiting_since: Option<Seconds>,
 }
 
 impl Hold {
@@ -41,10 +72,9 @@ impl Hold {
         Self {
             height,
             committed_height: 0,
-            gap_started_at: now,
-            held_at: None,
+            gap: Gap::new(now),
             is_holding: false,
-            active_at: now,
+            waiting_since: None,
         }
     }
 
@@ -52,9 +82,9 @@ impl Hold {
         self.height
     }
 
-    /// Whether blocks have been held for longer than [`MIN_HOLD_DURATION`].
+    /// Whether allowed blocks have waited for half of [`MIN_HOLD_DURATION`], held or not.
     pub(crate) fn is_prolonged(&self, now: Seconds) -> bool {
-        self.is_holding && self.held_at.is_some_and(|held_at| now - held_at > MIN_HOLD_DURATION)
+        self.waiting_since.is_some_and(|time| now - time > MIN_HOLD_DURATION / 2.0)
     }
 
     /// Makes the blocks above `height` subject to the hold again.
@@ -62,41 +92,43 @@ impl Hold {
         self.height = self.height.min(height);
     }
 
-    /// Sets a new deadline, after this node has voided a proof. No peer can cause that without a
-    /// chain that is heavier than the honest one.
+    /// Sets a new deadline, after a local cause has voided a proof.
     pub(crate) fn restart(&mut self, now: Seconds) {
-        (self.gap_started_at, self.held_at) = (now, None);
+        self.gap = Gap::new(now);
+    }
+
+    /// Gives the next best chain the least hold, once in a gap, after the best has failed execution.
+    pub(crate) fn handle_rejection(&mut self) {
+        if !std::mem::replace(&mut self.gap.has_rejection, true) {
+            self.gap.held_at = None;
+        }
     }
 
     /// Releases the blocks that need not wait any longer. Returns whether the deadline did.
     pub(crate) fn update(&mut self, now: Seconds, input: HoldInput) -> bool {
-        self.track_gap(now, input);
-        let held_at = self.held_at.unwrap_or(now);
-        let deadline = (self.gap_started_at + HOLD_DURATION).max(held_at + MIN_HOLD_DURATION);
+        let previous_height = std::mem::replace(&mut self.committed_height, input.committed_height);
+        let has_committed = input.committed_height > previous_height;
+        // The commits below a held block do not move its deadline.
+        if has_committed && (!self.is_holding || self.gap.has_expired) {
+            self.restart(now);
+        }
+        let waiting_since = self.waiting_since.filter(|_| !has_committed).unwrap_or(now);
+        self.waiting_since = (input.height > input.committed_height).then_some(waiting_since);
         let unchallenged_height =
             input.full_rate_height.min(input.challenge_height.unwrap_or(u64::MAX));
         self.height = self.height.max(unchallenged_height).max(input.base_height);
-        let has_expired = self.height < input.height && now >= deadline;
-        if has_expired {
-            tracing::debug!(now, ?input, "the deadline releases the held blocks");
-            self.height = input.height;
-        }
         self.is_holding = self.height < input.height;
-        if self.is_holding {
-            self.held_at = Some(held_at);
+        if !self.is_holding {
+            return false;
         }
-        has_expired
-    }
-
-    fn track_gap(&mut self, now: Seconds, input: HoldInput) {
-        let has_committed = input.committed_height > self.committed_height;
-        if !self.is_holding && (has_committed || now - self.active_at > IDLE_TIMEOUT) {
-            self.restart(now);
+        let gap = &mut self.gap;
+        gap.held_at.get_or_insert(now);
+        gap.supplied_since = gap.supplied_since.min(input.supplied_since.unwrap_or(now));
+        if now >= gap.compute_deadline() {
+            tracing::debug!(now, ?input, "the deadline releases the held blocks");
+            (self.height, self.is_holding, gap.has_expired) = (input.height, false, true);
         }
-        if input.is_receiving_headers || input.height > input.committed_height {
-            self.active_at = now;
-        }
-        self.committed_height = input.committed_height;
+        !self.is_holding
     }
 }
 
@@ -110,7 +142,7 @@ mod tests {
         full_rate_height: 100,
         challenge_height: None,
         committed_height: 0,
-        is_receiving_headers: false,
+        supplied_since: Some(0.0),
     };
     const LOW_RATE: HoldInput = HoldInput { full_rate_height: 0, ..FULL_RATE };
 
@@ -137,7 +169,7 @@ mod tests {
         let mut hold = Hold::new(0.0, 0);
         let results = [(0.0, 40), (1.0, 0), (24.0, 0), (25.0, 0)].map(|(now, height)| {
             let input = HoldInput { challenge_height: Some(height), ..FULL_RATE };
-            (hold.update(now, HoldInput { is_receiving_headers: true, ..input }), hold.height())
+            (hold.update(now, input), hold.height())
         });
         assert_eq!(results, [(false, 40), (false, 40), (true, 100), (false, 100)]);
     }
@@ -153,14 +185,24 @@ mod tests {
     }
 
     #[test]
-    fn header_sync_counts_toward_the_deadline_and_idle_time_does_not() {
-        for (seconds, is_receiving_headers, expected) in
-            [(10, true, 24), (22, true, 26), (100, false, 124)]
-        {
-            let mut hold = Hold::new(0.0, 0);
-            let input = HoldInput { is_receiving_headers, ..HoldInput::default() };
-            (0..seconds).for_each(|second| _ = hold.update(second.into(), input));
-            assert_eq!(find_release_time(&mut hold, seconds, LOW_RATE), expected);
+    fn only_the_time_of_the_held_chain_counts_toward_the_deadline() {
+        let cases =
+            [(10, Some(0.0), 24), (22, Some(0.0), 26), (26, Some(25.0), 46), (99, None, 120)];
+        for (start, supplied_since, expected) in cases {
+            let input = HoldInput { supplied_since, ..LOW_RATE };
+            assert_eq!(find_release_time(&mut Hold::new(0.0, 0), start, input), expected);
         }
+    }
+
+    #[test]
+    fn only_the_first_rejection_in_a_gap_earns_the_least_hold() {
+        let mut hold = Hold::new(0.0, 0);
+        let times = [0, 25, 30].map(|start| {
+            let time = find_release_time(&mut hold, start, LOW_RATE);
+            hold.lower_to(0);
+            hold.handle_rejection();
+            time
+        });
+        assert_eq!(times, [24, 29, 30]);
     }
 }

@@ -17,6 +17,8 @@ pub(crate) const MAX_URGENT_BACKOFF: Seconds = 2.0;
 
 /// Time from the start of a commit gap to the deadline of the hold.
 pub(crate) const HOLD_DURATION: Seconds = HANDSHAKE_DURATION + PROOF_DURATION;
+/// Least time to that deadline from the first claim of the held blocks, if that came late.
+pub(crate) const SUPPLIER_HOLD_DURATION: Seconds = PROOF_DURATION + 1.0;
 /// Least time from the first held block to that deadline, for a gap that header sync has used up.
 pub(crate) const MIN_HOLD_DURATION: Seconds = 4.0;
 /// The longest silence or reconnect of a peer that its hold survives.
@@ -39,6 +41,8 @@ mod tests {
         let paths = [
             ("search", SEARCH_WAIT + MAX_URGENT_BACKOFF + peer_time),
             ("search while fed by relays", FED_SEARCH_WAIT + peer_time),
+            ("hold after a search", SEARCH_WAIT + HANDSHAKE_DURATION + SUPPLIER_HOLD_DURATION),
+            ("hold after a rejection", HOLD_DURATION + MIN_HOLD_DURATION),
             ("hold after a slow header sync", HOLD_DURATION.max(peer_time + MIN_HOLD_DURATION)),
         ];
         for (name, duration) in paths {

@@ -31,6 +31,10 @@ impl<S: Storage> Coordinator<S> {
                 Outcome::Reorg(height) => self.handle_reorg(height),
                 Outcome::RepairEnded => self.commit.wake_executor(),
                 Outcome::Repaired => self.counters.repairs += 1,
+                Outcome::Rejected => {
+                    self.limit.handle_rejection();
+                    self.connector.restart_round(self.clock.now());
+                }
                 Outcome::ProofLost => {
                     self.limit.restart_hold(self.clock.now());
                     self.connector.restart_round(self.clock.now());
@@ -81,7 +85,8 @@ impl<S: Storage> Coordinator<S> {
         let height =
             if self.connector.is_awaiting_dials(now, &self.peers) { Some(0) } else { height };
         let committed_height = self.commit.durable().committed.height;
-        if self.limit.update_hold(now, committed_height, self.headers.is_receiving(), height) {
+        let supplied_since = self.headers.find_supply_time(&self.tree, self.limit.unheld_height());
+        if self.limit.update_hold(now, committed_height, height, supplied_since) {
             self.headers.handle_hold_deadline();
         }
     }

@@ -47,7 +47,7 @@ impl HeaderSync {
                 None => self.challengers.withdraw(peer.address),
             }
         }
-        let tree = &*context.tree;
+        let (tree, is_holding) = (&*context.tree, !held_heights.is_empty());
         let height = self.challengers.update(context.now, held_heights, |id| {
             let (pin, Some(best)) = (tree.get_pin(id), best) else { return Divergence::default() };
             let common = tree.find_common_ancestor(pin, best);
@@ -56,7 +56,7 @@ impl HeaderSync {
             Divergence { common_height: common.id.height, has_forked }
         });
         self.has_anchored_chain = best.is_some();
-        self.update_peers(context, leader);
+        self.update_peers(context, leader, is_holding);
         // A corrupt record can keep an honest peer's headers from being linked.
         self.repair.map(|_| 0).or(height)
     }
@@ -98,9 +98,21 @@ impl HeaderSync {
         }
     }
 
-    /// Whether an outbound peer is sending headers that could change what may be committed.
-    pub(crate) fn is_receiving(&self) -> bool {
-        self.sessions.values().any(|session| session.get_challenge_end().is_some())
+    /// Returns the earliest time at which a peer began to prove a claim that has brought the best
+    /// chain up to `height`, and is either still open or ends at its tip.
+    pub(crate) fn find_supply_time<S: Storage>(
+        &self,
+        tree: &Tree<S>,
+        height: u64,
+    ) -> Option<Seconds> {
+        let best = tree.find_best()?;
+        let suppliers = self.sessions.values().filter(|session| {
+            let common = tree.find_common_ancestor(tree.get_pin(session.id), best);
+            session.is_outbound()
+                && (common == best
+                    || (common.id.height >= height && session.get_challenge_end().is_some()))
+        });
+        suppliers.map(|session| session.opened_at).reduce(Seconds::min)
     }
 
     /// Returns the earliest time since which a peer has been proving a chain well above `height`.

@@ -54,7 +54,10 @@ impl HeaderSync {
     ) -> Result<()> {
         self.truncate_main_log(context, block.height - 1)?;
         // Their discarded headers may include the block.
+        let reset_count = context.tree.reset_peers.len();
         context.tree.remove_truncated_branches(None)?;
+        let is_lost = context.tree.reset_peers.len() > reset_count;
+        self.outcomes.push_back(if is_lost { Outcome::ProofLost } else { Outcome::Rejected });
         let invalid_blocks = &mut context.tree.invalid_blocks;
         invalid_blocks.push(block);
         invalid_blocks
@@ -77,7 +80,6 @@ impl HeaderSync {
     fn cut_main_log<S: Storage>(&mut self, tree: &mut Tree<S>, last: HeaderNode) -> Result<()> {
         tree.cut_branch(last)?;
         self.handle_reorg(last.id.height);
-        self.outcomes.push_back(Outcome::ProofLost);
         Ok(())
     }
 
@@ -89,6 +91,7 @@ impl HeaderSync {
         min_height: u64,
         end_height: u64,
     ) -> Result<()> {
+        self.outcomes.push_back(Outcome::ProofLost);
         for height in min_height..end_height {
             match self.truncate_main_log(context, height) {
                 Err(StorageError::Corrupt { .. }) => {}

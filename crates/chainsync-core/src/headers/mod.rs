@@ -53,7 +53,7 @@ pub(crate) struct Context<'a, S> {
     pub(crate) released: BlockId,
     /// Recent payload bytes per second from all peers.
     pub(crate) download_rate: f64,
-    /// Whether a long hold keeps the best chain from execution. It may fail that just before the
+    /// Whether the best chain has long waited for execution. It may fail that just before the
     /// deadline, so lighter chains are fetched meanwhile.
     pub(crate) is_hold_prolonged: bool,
 }
@@ -105,7 +105,9 @@ pub(crate) enum Outcome {
     RepairEnded,
     /// Corrupt records were fetched again, or their spool was dropped.
     Repaired,
-    /// A corrupt record, a failed execution or a new anchor has voided headers that may be honest.
+    /// The best chain has failed execution.
+    Rejected,
+    /// A corrupt record, a new anchor or the spool quota has voided headers that may be honest.
     ProofLost,
 }
 
@@ -155,15 +157,17 @@ impl HeaderSync {
         id: PeerId,
         previous_id: Option<PeerId>,
     ) {
+        let mut session = Session::new(context, id);
         let previous = self.closed_sessions.iter().find(|it| Some(it.id) == previous_id);
         if let Some(previous) = previous.filter(|it| it.awaits_reconnect(context.now)) {
             context.tree.set_pin(id, context.tree.get_pin(previous.id));
+            session.opened_at = previous.opened_at;
             // The slots are checked before the next update of the challenges.
             if let Some(peer) = context.peers.get_mut(&id) {
                 peer.is_challenging = self.challengers.is_protected(peer.address);
             }
         }
-        self.sessions.insert(id, Session::new(context, id));
+        self.sessions.insert(id, session);
     }
 
     pub(crate) fn remove_peer(&mut self, now: Seconds, id: PeerId, cause: &DisconnectCause) {

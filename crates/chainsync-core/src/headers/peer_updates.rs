@@ -18,6 +18,7 @@ impl HeaderSync {
         &mut self,
         context: &mut Context<'_, S>,
         leader: HeaderNode,
+        is_holding: bool,
     ) {
         let (now, tree) = (context.now, &*context.tree);
         let has_spare_peers = self.sessions.len() >= MIN_SPARE_PEER_COUNT;
@@ -43,7 +44,9 @@ impl HeaderSync {
                 && !session.has_skeleton()
                 && session.get_challenge_end().is_some()
                 && session.jobs.values().any(|job| job.kind == JobKind::Linked);
-            if peer.owes_headers && !is_at_tip && (is_serial || peer.is_challenging) {
+            // A claim that only extends the leading chain is in a race only while blocks are held.
+            let is_proving = peer.is_challenging && (pin != leader || is_holding);
+            if peer.owes_headers && !is_at_tip && (is_serial || is_proving) {
                 peer.resume_at = peer.resume_at.max(now + BODY_DELAY);
             }
         }

@@ -146,6 +146,7 @@ impl HeaderSync {
             return Ok(());
         }
         if parent_height >= context.irreversible_height {
+            self.outcomes.push_back(Outcome::ProofLost);
             return self.truncate_main_log(context, parent_height);
         }
         Err(StorageError::Io(std::io::Error::other(format!(

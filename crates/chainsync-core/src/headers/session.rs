@@ -32,6 +32,7 @@ pub(super) enum Strategy {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ClosedSession {
     pub(super) id: PeerId,
+    pub(super) opened_at: Seconds,
     pub(super) closed_at: Seconds,
     /// The address, unless the connection was inbound.
     pub(super) address: Option<SocketAddr>,
@@ -67,6 +68,8 @@ pub(super) struct Session {
     /// Whether it is asked without having claimed anything new.
     pub(super) is_polled: bool,
     claimed_at: Seconds,
+    /// When it last went from a verified claim to an open one.
+    pub(super) opened_at: Seconds,
     /// When the pin last advanced.
     pub(super) advanced_at: Seconds,
     /// The tree version that the claim was last compared with.
@@ -108,6 +111,7 @@ impl Session {
             is_resolved: false,
             is_polled: false,
             claimed_at: now,
+            opened_at: now,
             advanced_at: now,
             tree_version: 0,
             retry_at: now,
@@ -125,6 +129,10 @@ impl Session {
 
     pub(super) fn has_skeleton(&self) -> bool {
         matches!(self.strategy, Strategy::Skeleton(_))
+    }
+
+    pub(super) fn is_outbound(&self) -> bool {
+        self.address.is_some()
     }
 
     /// Whether it may get a request.
@@ -160,7 +168,13 @@ impl Session {
     pub(super) fn close(self, now: Seconds, cause: &DisconnectCause) -> ClosedSession {
         let open_claim = self.open_claim.filter(|_| matches!(cause, DisconnectCause::Closed(_)));
         let open_claim = open_claim.map(|(claim, timeout)| (claim, now + timeout));
-        ClosedSession { id: self.id, closed_at: now, address: self.address, open_claim }
+        ClosedSession {
+            id: self.id,
+            opened_at: self.opened_at,
+            closed_at: now,
+            address: self.address,
+            open_claim,
+        }
     }
 
     pub(super) fn replace_claim<S: Storage>(&mut self, context: &mut Context<'_, S>, claim: Claim) {
@@ -168,6 +182,9 @@ impl Session {
         let previous = std::mem::replace(&mut peer.claim, claim);
         if (previous.height, previous.hash) == (claim.height, claim.hash) {
             return;
+        }
+        if self.is_resolved || self.is_polled {
+            self.opened_at = context.now;
         }
         (self.is_resolved, self.is_polled) = (false, false);
         (self.claimed_at, self.tree_version) = (context.now, 0);

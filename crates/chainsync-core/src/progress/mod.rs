@@ -282,8 +282,10 @@ impl Progress {
         let suspect_count =
             if tip_lead > self.max_future_drift / 2 { peers.at_tip_count } else { 0 };
         let witness_count = peers.verified_count - suspect_count;
-        let is_uncontested =
-            witness_count == 0 || (peers.future_count > witness_count && tip_lead > 1);
+        // Anyone can mine a few headers, so against a witness it takes more than a synced node may lag.
+        let is_uncontested = peers.verified_count == 0
+            || (peers.future_block_count > MIN_SYNCED_LAG as f64
+                && (witness_count == 0 || (peers.future_count > witness_count && tip_lead > 1)));
         (lead_seconds > self.max_future_drift && is_continuous && is_uncontested)
             .then_some(StallReason::ClockBehind { height, lead_seconds })
     }
@@ -295,7 +297,8 @@ impl Progress {
             self.leader.1 = *now;
         }
         // With signers, further headers prove nothing until a source or a signer names them.
-        if !anchor.signers.is_empty() && headers.has_anchored_chain {
+        if headers.leader_height == 0 || (!anchor.signers.is_empty() && headers.has_anchored_chain)
+        {
             return;
         }
         // Only what the status shows counts: neither a rival of equal height, nor one of a best chain.

@@ -86,6 +86,8 @@ pub(crate) struct PeerSummary {
     pub(crate) at_tip_count: usize,
     /// Peers whose chain continues with a timestamp too far ahead of the local clock.
     pub(crate) future_count: usize,
+    /// The blocks' worth of work by which such a chain exceeds the best one.
+    pub(crate) future_block_count: f64,
     /// The highest such header.
     pub(crate) future_header: Option<FutureHeader>,
     /// The highest checkpoint that the chain of a peer contradicts.

@@ -142,6 +142,21 @@ fn create_future_header(parent_timestamp: u64) -> FutureHeader {
 }
 
 #[test]
+fn one_future_header_does_not_outweigh_peers_at_a_tip_that_is_dated_ahead() {
+    let mut fixture = Fixture::new(1);
+    fixture.headers.tip_timestamp = START_TIME + 5000;
+    fixture.peers = PeerSummary {
+        future_count: 9,
+        future_block_count: 1.0,
+        future_header: Some(create_future_header(START_TIME + 5000)),
+        verified_count: 5,
+        at_tip_count: 5,
+        ..fixture.peers
+    };
+    assert_eq!([1.0, 8.0].map(|it| fixture.run_for(it)), ["synced"; 2]);
+}
+
+#[test]
 fn future_headers_blame_the_clock_only_without_better_evidence() {
     let (blamed, synced) = (["syncing", "clock_behind"], ["synced"; 2]);
     for (name, [future_count, verified_count, at_tip_count], tip_lead, expected) in [
@@ -159,6 +174,7 @@ fn future_headers_blame_the_clock_only_without_better_evidence() {
         let future_header = (future_count > 0).then_some(create_future_header(timestamp));
         fixture.peers = PeerSummary {
             future_count,
+            future_block_count: 400.0,
             verified_count,
             at_tip_count,
             future_header,

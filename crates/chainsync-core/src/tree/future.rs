@@ -111,6 +111,13 @@ impl<S: Storage> Tree<S> {
         heavier.max_by_key(|tip| (tip.work, self.find_common_ancestor(*tip, best).id.height))
     }
 
+    /// Returns by how many blocks' worth of work the heaviest chain exceeds the best one.
+    pub(crate) fn count_future_blocks(&self) -> Option<f64> {
+        let (tip, best) = self.find_heaviest_future_tip().zip(self.find_best())?;
+        let parent = self.read_ancestor(best, best.id.height.checked_sub(1)?).ok()??;
+        Some(f64::from(tip.work - best.work) / f64::from(best.work.saturating_sub(parent.work)))
+    }
+
     /// Returns the heaviest chain, if it leaves the best chain below the tip of that.
     pub(crate) fn find_future_rival(&self) -> Result<Option<FutureRival>> {
         let Some((tip, best)) = self.find_heaviest_future_tip().zip(self.find_best()) else {

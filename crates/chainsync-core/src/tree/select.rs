@@ -183,7 +183,12 @@ impl<S: Storage> Tree<S> {
     fn convert_to_placeholder(&mut self, log: LogId) -> Result<()> {
         let branch = self.get_branch_mut(log);
         if std::mem::replace(&mut branch.is_placeholder, true) {
-            return Ok(());
+            // A copy is discarded too if it arrives while the clock is behind its headers.
+            let tip = branch.tip;
+            let copy = self.iter_tips().find(|it| {
+                it.id == tip.id && !self.is_stored(*it) && self.find_present(*it) == *it
+            });
+            return copy.map_or(Ok(()), |copy| self.remove_branch(copy.log));
         }
         let base = branch.base;
         // The named blocks stay where they are, so that the placeholder keeps winning.
