@@ -301,9 +301,10 @@ impl Progress {
         {
             return;
         }
-        // Only what the status shows counts: neither a rival of equal height, nor one of a best chain.
+        // A stall ends only with what the status shows: no rival of equal height, or of a best chain.
         let was_anchored = std::mem::replace(&mut self.is_anchored, headers.has_anchored_chain);
-        if previous_height == headers.leader_height || (was_anchored && self.is_anchored) {
+        let is_hidden = previous_height == headers.leader_height && self.timeout_reason.is_some();
+        if is_hidden || (was_anchored && self.is_anchored) {
             return;
         }
         let work = f64::from(headers.leader_work.min(anchor.min_chain_work));

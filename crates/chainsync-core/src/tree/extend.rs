@@ -113,6 +113,9 @@ impl<S: Storage> Tree<S> {
             self.copy_discarded_tip(parent)?;
         }
         let log = if is_tip { parent.log } else { self.create_branch(parent) };
+        if !is_tip {
+            self.get_branch_mut(log).first_hash = Some(records.get(0).hash);
+        }
         let tip = HeaderNode::from_record(log, parent.id.height + records.len() as u64, last);
         let (ancestors, added) = context.split_at(ancestor_count);
         self.get_branch_mut(log).record_timestamps(parent, ancestors.last(), added, is_future);
@@ -178,19 +181,42 @@ impl<S: Storage> Tree<S> {
         first_index: usize,
         batch: &HeaderBatch,
     ) -> Result<(usize, HeaderNode)> {
-        let (mut known_count, mut max_count, mut last) =
-            (first_index, batch.hashes().len(), parent);
-        // Most batches are entirely new, so the search tries the first header first.
-        let mut count = first_index + 1;
-        while known_count < max_count {
-            let height = parent.id.height + (count - first_index) as u64;
-            match self.locate(last, BlockId { height, hash: batch.hashes()[count - 1] })? {
-                Some(node) => (known_count, last) = (count, node),
-                None => max_count = count - 1,
+        let get_id = |count: usize| BlockId {
+            height: parent.id.height + (count - first_index) as u64,
+            hash: batch.hashes()[count - 1],
+        };
+        let (mut known_count, mut last) = (first_index, parent);
+        while known_count < batch.hashes().len()
+            && let Some(child) = self.find_child(last, get_id(known_count + 1))?
+        {
+            // The rest of that branch is bisected, and the batch may then go on in another.
+            let (tip, mut max_count) = (self.get_tip(child.log), batch.hashes().len());
+            (known_count, last) = (known_count + 1, child);
+            while known_count < max_count {
+                let count = (known_count + max_count).div_ceil(2);
+                let id = get_id(count);
+                match self.read_ancestor(tip, id.height)?.filter(|node| node.id == id) {
+                    Some(node) => (known_count, last) = (count, node),
+                    None => max_count = count - 1,
+                }
             }
-            count = (known_count + max_count).div_ceil(2);
         }
         Ok((known_count, last))
+    }
+
+    /// Finds `id` among the children of `parent`.
+    fn find_child(&self, parent: HeaderNode, id: BlockId) -> Result<Option<HeaderNode>> {
+        let may_have_child = |branch: &&Branch| {
+            let is_fork = branch.base == parent && branch.first_hash.is_none_or(|it| it == id.hash);
+            (branch.tip.log == parent.log || is_fork) && !branch.is_placeholder
+        };
+        for branch in self.branches.values().filter(may_have_child) {
+            let node = self.read_ancestor(branch.tip, id.height)?;
+            if node.is_some_and(|node| node.id == id) {
+                return Ok(node);
+            }
+        }
+        Ok(None)
     }
 
     /// Reads the ancestors that the child of the stored header `parent` is checked against.

@@ -21,7 +21,7 @@ pub(crate) use select::Selection;
 pub(crate) use signed::{NamedNodes, Role};
 
 use crate::{
-    Ancestor, Anchor, BlockId, Chain, DeepFork, HeaderChain, HeaderFields, HeaderRecord,
+    Ancestor, Anchor, BlockHash, BlockId, Chain, DeepFork, HeaderChain, HeaderFields, HeaderRecord,
     HeaderRecords, HeaderWork, LogId, PeerId, Storage, StorageError, Work,
 };
 
@@ -57,6 +57,8 @@ struct Branch {
     /// The header that the branch grows from. For the main log, genesis.
     base: HeaderNode,
     tip: HeaderNode,
+    /// The hash above `base` if it is known, so that many siblings are told apart without a read.
+    first_hash: Option<BlockHash>,
     /// Height of the record at index 0.
     origin: u64,
     /// Headers above this height were verified and discarded because of the quota.
@@ -79,6 +81,7 @@ impl Branch {
         Self {
             base,
             tip: HeaderNode { log, ..base },
+            first_hash: None,
             origin: base.id.height + 1,
             stored_height: base.id.height,
             context: Vec::new(),

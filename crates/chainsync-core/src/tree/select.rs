@@ -241,7 +241,8 @@ impl<S: Storage> Tree<S> {
         }
         (parent.tip, parent.stored_height) = (last, last_height);
         parent.context.clear();
-        self.get_branch_mut(log).base = last;
+        let branch = self.get_branch_mut(log);
+        (branch.base, branch.first_hash) = (last, None);
         self.relabel_nodes(log, base.log, |height| height <= last_height);
         if self.branches[&log].tip.id.height == last_height {
             self.remove_branch(log)?;

@@ -59,11 +59,11 @@ fn spools_are_merged_as_fast_as_a_liar_creates_them() {
 fn count_reads(liar_count: u64) -> u64 {
     let honest = Branch::new(100);
     let create_liar = |salt| {
-        let fork = honest.create_fork(10, 200 + 4 * salt, 1, salt);
-        Server::new(&fork, 20e3 + 200.0 * salt as f64)
+        let fork = honest.create_fork(10, 600, 1, salt);
+        Server::new(&fork, 20e3 + salt as f64)
     };
     let mut settings = Settings::default();
-    settings.config.anchor.min_chain_work = Work::from(200);
+    settings.config.anchor.min_chain_work = Work::from(550);
     (settings.config.max_peers, settings.config.confirmation_depth) = (1000, 1 << 20);
     let mut harness = Harness::new(settings, &honest, (1..=liar_count).map(create_liar).collect());
     harness.run_for(5.0);
