@@ -292,8 +292,7 @@ impl Progress {
 
     fn record_anchor_progress(&mut self, observation: &Observation<'_>) {
         let Observation { now, anchor, headers, .. } = observation;
-        let previous_height = std::mem::replace(&mut self.leader.0, headers.leader_height);
-        if previous_height < headers.leader_height {
+        if std::mem::replace(&mut self.leader.0, headers.leader_height) < headers.leader_height {
             self.leader.1 = *now;
         }
         // With signers, further headers prove nothing until a source or a signer names them.
@@ -301,10 +300,9 @@ impl Progress {
         {
             return;
         }
-        // A stall ends only with what the status shows: no rival of equal height, or of a best chain.
+        // The anchor is reached, so the headers of a lighter rival lead nowhere.
         let was_anchored = std::mem::replace(&mut self.is_anchored, headers.has_anchored_chain);
-        let is_hidden = previous_height == headers.leader_height && self.timeout_reason.is_some();
-        if is_hidden || (was_anchored && self.is_anchored) {
+        if was_anchored && self.is_anchored {
             return;
         }
         let work = f64::from(headers.leader_work.min(anchor.min_chain_work));

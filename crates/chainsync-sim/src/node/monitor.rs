@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use chainsync_core::wire::MAX_RUN_BYTES;
-use chainsync_core::{Counters, Now, Status, SyncState};
+use chainsync_core::{Counters, Now, Status, SyncState, Work};
 
 use super::Machine;
 use super::driver::Process;
@@ -57,6 +57,7 @@ pub(super) struct Monitor {
     /// The counters of the current process that `metrics` includes.
     counters: Counters,
     spool_bytes: u64,
+    header_work: Work,
     changed_at: Duration,
     connected_at: Duration,
     checked_at: Duration,
@@ -205,6 +206,11 @@ impl Monitor {
             tracing::debug!("{now:.3?} state {:?} {:?}", status.state, status.stall_reason);
         }
         if self.status.as_ref().map(summarize) != Some(summarize(status)) {
+            self.changed_at = now;
+        }
+        // A heavier branch may replace the leading one at the same height.
+        let work = process.coordinator.get_header_work();
+        if work > std::mem::replace(&mut self.header_work, work) {
             self.changed_at = now;
         }
         let metrics = &mut self.metrics;
