@@ -30,17 +30,9 @@ const MEMORY_LIMITED_CREDIT: (f64, Seconds) = (1.1, 0.01);
 const MAX_SCAN_COUNT: usize = 256;
 /// Ordinary requests leave this much of a connection's pipeline to headers and the head run.
 const RESERVED_REQUEST_COUNT: usize = 16;
-/// While a limit leaves peers idle, one of them is measured at this interval.
-const PROBE_INTERVAL: Seconds = 1.0;
-/// It has the first rank for this many round trips, which slow start needs, within the following times.
-const PROBE_ROUND_TRIPS: f64 = 12.0;
-const MIN_PROBE_TIME: Seconds = 0.4;
-const MAX_PROBE_TIME: Seconds = 3.0;
 /// A peer that is too slow for every run is assumed twice as fast after each such idle time. The time
 /// doubles with each failure.
 const MEASUREMENT_LIFETIME: Seconds = 10.0;
-/// A body whose header has no length must be in time at this multiple of the mean.
-const UNKNOWN_LENGTH_MARGIN: f64 = 1.5;
 /// Peers that hold only the first queued runs get those to themselves if they sum to this part of
 /// the rate, which bounds how much commits slow down meanwhile.
 const MIN_PARTIAL_RATE_FRACTION: f64 = 0.125;
@@ -51,11 +43,8 @@ const BOTTLENECK_TIMEOUT: Seconds = 0.5;
 pub(super) struct Assigner {
     /// The limit that last stopped a request, and when.
     bottleneck: Option<(Bottleneck, Seconds)>,
-    /// The idle peer that was last moved to the first rank, and when.
-    probe: Option<(PeerId, Seconds)>,
     /// Time for which the requested bytes occupy the link.
     queue_delay: Seconds,
-    transfer_count: f64,
     write_limit: WriteLimit,
 }
 
@@ -72,17 +61,12 @@ impl Assigner {
         self.queue_delay
     }
 
-    /// The admitted transfers at the start of the last pass.
-    pub(super) fn transfer_count(&self) -> f64 {
-        self.transfer_count
-    }
-
     pub(super) fn assign_runs(
         &mut self,
         pass: &mut Pass,
         distribution: &Distribution,
     ) -> Result<()> {
-        (self.queue_delay, self.transfer_count) = (0.0, 0.0);
+        self.queue_delay = 0.0;
         if pass.window().has_queued_runs()
             && let Some(bottleneck) = self.fill_credits(pass, distribution)?
         {
@@ -110,60 +94,17 @@ impl Assigner {
         let bottleneck = self.get_bottleneck(pass.now());
         let mut plan = Plan::new(pass, distribution, bottleneck);
         self.queue_delay = plan.load.bytes / plan.total_rate;
-        pass.is_memory_short =
-            bottleneck == Some(Bottleneck::Memory) && !pass.congestion.is_saturated();
-        let probe_index = bottleneck.and_then(|_| self.choose_probe(pass, &plan.offers));
         let mut bottleneck = None;
-        for index in probe_index
-            .into_iter()
-            .chain((0..plan.offers.len()).filter(|it| Some(*it) != probe_index))
-        {
-            bottleneck = plan.fill_credit(pass, index, Some(index) == probe_index)?;
+        for index in 0..plan.offers.len() {
+            bottleneck = plan.fill_credit(pass, index)?;
             if bottleneck.is_some() {
                 break;
             }
         }
-        self.transfer_count = plan.load.transfer_count;
         let is_held_by_disk = 2.0 * unwritten_bytes > pass.context.memory.budget().used() as f64;
         Ok(bottleneck.map(|it| {
             if it == Bottleneck::Memory && is_held_by_disk { Bottleneck::Disk } else { it }
         }))
-    }
-
-    /// Under a limit only the first peers get requests, and a faster one that was measured on a
-    /// busy link would never be found. Returns the index of the peer that has been idle longest.
-    fn choose_probe(&mut self, pass: &Pass, offers: &[Offer]) -> Option<usize> {
-        let now = pass.now();
-        let elapsed = self.probe.map_or(f64::INFINITY, |(_, started_at)| now - started_at);
-        if let Some(index) =
-            offers.iter().position(|it| self.probe.is_some_and(|(id, _)| id == it.peer))
-        {
-            let (peer, source) = pass.get_peer(offers[index].peer);
-            if elapsed
-                < (PROBE_ROUND_TRIPS * peer.link.round_trip).clamp(MIN_PROBE_TIME, MAX_PROBE_TIME)
-            {
-                return Some(index);
-            }
-            if !source.requests.is_empty()
-                && elapsed < MAX_PROBE_TIME
-                && pass.congestion.is_saturated()
-            {
-                return None;
-            }
-        }
-        if elapsed < PROBE_INTERVAL
-            || (pass.congestion.is_saturated() && self.queue_delay > PROBE_INTERVAL)
-        {
-            return None;
-        }
-        let sources = offers.iter().map(|offer| pass.get_peer(offer.peer).1).enumerate();
-        let idle = sources.filter(|(_, it)| it.requests.is_empty() && it.get_failure_count() <= 1);
-        let times = idle.map(|(index, source)| (index, source.requested_at.unwrap_or(f64::MIN)));
-        let (index, requested_at) = times.min_by(|left, right| left.1.total_cmp(&right.1))?;
-        (now - requested_at > MAX_PROBE_TIME).then(|| {
-            self.probe = Some((offers[index].peer, now));
-            index
-        })
     }
 }
 
@@ -196,11 +137,7 @@ impl<'a> Plan<'a> {
             distribution,
             offers,
             load: Load::default(),
-            total_rate: pass.congestion.get_rate().max(if pass.congestion.is_saturated() {
-                0.0
-            } else {
-                best_rate
-            }),
+            total_rate: pass.congestion.get_rate().max(best_rate),
             round_trip: round_trip_sum / rate_sum,
             shared_height: 0,
             bottleneck,
@@ -209,63 +146,32 @@ impl<'a> Plan<'a> {
             let id = plan.offers[index].peer;
             if is_sending(pass, id) {
                 plan.load.bytes += pass.get_peer(id).0.link.get_backlog();
-                // A transfer that is about to end competes with the idle peers for its continuation.
-                if !plan.is_ending(pass, id) {
-                    plan.load.transfer_count += plan.compute_weight(pass, id);
-                }
+                plan.load.transfer_count += compute_weight(pass, id);
             }
         }
-        if bottleneck != Some(Bottleneck::Memory) && !pass.congestion.is_saturated() {
+        if bottleneck.is_none() && pass.congestion.get_share().is_none() {
             plan.shared_height = plan.find_shared_height(pass);
         }
         plan
     }
 
-    /// The part of a transfer that the peer counts for: less than 1 if it is known to be slower than others.
-    fn compute_weight(&self, pass: &Pass, id: PeerId) -> f64 {
-        let (peer, source) = pass.get_peer(id);
-        if source.record.rate.is_some()
-            && peer.link.has_recent_payload(pass.now())
-            && !source.requests.is_empty()
-            && !peer.link.is_in_slow_start(pass.now())
-        {
-            (peer.link.get_recent_rate() / pass.congestion.get_transfer_rate()).min(1.0)
-        } else if pass.congestion.is_saturated() || pass.congestion.is_draining() {
-            1.0
-        } else {
-            source.record.rate_fraction.map_or(1.0, |fraction| (2.0 * fraction).min(1.0))
-        }
-    }
-
     /// Sends requests to the peer of the offer at `index`. Returns a limit that also stops later peers.
-    fn fill_credit(
-        &mut self,
-        pass: &mut Pass,
-        index: usize,
-        is_probe: bool,
-    ) -> Result<Option<Bottleneck>> {
+    fn fill_credit(&mut self, pass: &mut Pass, index: usize) -> Result<Option<Bottleneck>> {
         let id = self.offers[index].peer;
         let has_work = self.distribution.is_assignable(id)
             || pass.window().iter_background(0).next().is_some();
         if !has_work || !self.has_credit(pass, id) {
             return Ok(None);
         }
-        let is_counted = is_sending(pass, id) && !self.is_ending(pass, id);
-        let transfer_count =
-            self.load.transfer_count + if is_counted { 0.0 } else { self.compute_weight(pass, id) };
-        // A transfer that is far faster than the others replaces several of them.
-        let link = &pass.get_peer(id).0.link;
-        let is_exempt = is_probe
-            || (is_sending(pass, id)
-                && pass.congestion.is_dominant(link.get_rate().min(link.get_recent_rate())));
+        let transfer_count = self.load.transfer_count
+            + if is_sending(pass, id) { 0.0 } else { compute_weight(pass, id) };
         while self.has_credit(pass, id)
             && let Some(slot) = self.choose_run(pass, index)
         {
             let bytes = self.load.bytes + pass.estimate_request_length(&self.offers[index], slot);
             let is_prefetch = slot.run.first_height > pass.context.commit_limit;
             if (is_prefetch && pass.context.prefetch_window.is_some_and(|window| bytes > window))
-                || !(is_exempt
-                    || pass.congestion.allows(Load { transfer_count, bytes }, self.round_trip))
+                || !pass.congestion.allows(Load { transfer_count, bytes }, self.round_trip)
             {
                 return Ok(Some(Bottleneck::Link));
             }
@@ -318,10 +224,6 @@ impl<'a> Plan<'a> {
         if rate > MIN_PARTIAL_RATE_FRACTION * self.total_rate { height } else { 0 }
     }
 
-    fn is_ending(&self, pass: &Pass, id: PeerId) -> bool {
-        pass.get_peer(id).0.link.is_receiving() && self.has_credit(pass, id)
-    }
-
     fn has_credit(&self, pass: &Pass, id: PeerId) -> bool {
         let (now, (peer, source)) = (pass.now(), pass.get_peer(id));
         let link = &peer.link;
@@ -339,9 +241,6 @@ impl<'a> Plan<'a> {
             TransferState::Stalled => false,
             TransferState::Active => {
                 let (round_trip_count, delay) = match self.bottleneck {
-                    _ if link.is_in_slow_start(now) && !pass.congestion.is_saturated() => {
-                        PEER_LIMITED_CREDIT
-                    }
                     None => PEER_LIMITED_CREDIT,
                     Some(Bottleneck::Memory) => MEMORY_LIMITED_CREDIT,
                     Some(_) => LINK_LIMITED_CREDIT,
@@ -412,9 +311,6 @@ impl<'a> Plan<'a> {
                 - ARRIVAL_MARGIN
                     * offer.estimate_first_arrival(pass.estimate_request_length(offer, slot))
         };
-        if pass.is_memory_short {
-            return choices.min_by_key(|slot| slot.key());
-        }
         choices.min_by(|left, right| compute_laxity(left).total_cmp(&compute_laxity(right)))
     }
 
@@ -460,11 +356,24 @@ impl<'a> Plan<'a> {
 
     /// Whether the peer would deliver `slot` before the others have delivered all queued runs.
     fn is_before_deadline(&self, pass: &Pass, offer: &Offer, slot: &Slot) -> bool {
-        let margin = if slot.length.is_some() { 1.0 } else { UNKNOWN_LENGTH_MARGIN };
         let bytes = pass.window().estimate_queued_bytes() + self.load.bytes;
-        offer.estimate_first_arrival(margin * pass.estimate_request_length(offer, slot))
+        offer.estimate_first_arrival(pass.estimate_request_length(offer, slot))
             < pass.executor_backlog + ARRIVAL_SLACK + bytes / self.total_rate
     }
+}
+
+/// The part of a transfer that the peer counts for: less than 1 if it is known to be slower than others.
+fn compute_weight(pass: &Pass, id: PeerId) -> f64 {
+    let (now, (peer, source)) = (pass.now(), pass.get_peer(id));
+    let is_measured = source.record.rate.is_some()
+        && peer.link.has_recent_payload(now)
+        && !source.requests.is_empty()
+        && !peer.link.is_in_slow_start(now);
+    let fraction = match is_measured {
+        true => peer.link.get_recent_rate() / pass.congestion.get_transfer_rate(),
+        false => source.record.rate_fraction.map_or(1.0, |fraction| 2.0 * fraction),
+    };
+    fraction.min(1.0)
 }
 
 /// Whether the peer's bodies, cancelled ones included, occupy the link or are about to.
@@ -479,4 +388,59 @@ fn is_sending(pass: &Pass, id: PeerId) -> bool {
         TransferState::Idle | TransferState::Stalled => false,
     };
     is_expected && link.has_body_request()
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::bodies::fixture::Fixture;
+    use crate::{Bottleneck, PeerId};
+
+    const BUDGET: usize = 2 << 30;
+
+    #[test]
+    fn every_peer_is_kept_busy_and_each_run_is_requested_once() {
+        let mut fixture = Fixture::new(320, BUDGET);
+        for rate in [25e6, 5e6, 1e6, 1e6] {
+            fixture.add_peer(rate, rate);
+        }
+        let seconds = fixture.run_to_height(320);
+        assert!(seconds < 10.5, "{seconds} s for 10 s of transfer");
+        assert_eq!(fixture.counters.duplicate_requests, 0);
+    }
+
+    #[test]
+    fn slow_peer_gets_a_run_that_is_due_after_its_arrival() {
+        let mut fixture = Fixture::new(1000, BUDGET);
+        let [fast, slow] = [10e6, 500e3].map(|rate| fixture.add_peer(rate, rate));
+        fixture.run_step();
+        assert_eq!(fixture.servers[fast].heights[0], 1);
+        assert!((20..100).contains(&fixture.servers[slow].heights[0]), "{:?}", fixture.servers);
+    }
+
+    #[test]
+    fn peer_that_would_finish_after_all_others_gets_no_run() {
+        let mut fixture = Fixture::new(20, BUDGET);
+        let [_, slow] = [10e6, 100e3].map(|rate| fixture.add_peer(rate, rate));
+        fixture.run_to_height(20);
+        assert_eq!(fixture.servers[slow].heights, []);
+    }
+
+    #[test]
+    fn runs_that_a_lagging_peer_holds_are_left_to_it() {
+        let mut fixture = Fixture::new(200, BUDGET);
+        let [_, lagging] = [10e6; 2].map(|rate| fixture.add_peer(rate, rate));
+        fixture.peers.get_mut(&PeerId(lagging as u64)).unwrap().common_height = 100;
+        fixture.run_to_height(200);
+        assert!(fixture.servers[lagging].heights.len() > 90, "{:?}", fixture.servers);
+    }
+
+    #[test]
+    fn short_memory_goes_to_the_fastest_peers() {
+        let mut fixture = Fixture::new(1000, 5 << 20);
+        let [slow, fast, _] = [2e6, 25e6, 25e6].map(|rate| fixture.add_peer(rate, rate));
+        fixture.run_for(2.0);
+        assert_eq!(fixture.bodies.get_bottleneck(fixture.now), Bottleneck::Memory);
+        assert!(fixture.servers[slow].heights.len() <= 2, "{:?}", fixture.servers);
+        assert!(fixture.servers[fast].heights.len() > 20, "{:?}", fixture.servers);
+    }
 }

@@ -2,8 +2,11 @@
 //!
 //! A full link gives each transfer an equal part, so transfers beyond those that fill it only make
 //! every body slower. The controller tracks the *saturation point*: the fewest concurrent transfers
-//! that reached the highest rate. It allows twice as many. If the peers are the limit, the rate
-//! then doubles and the point moves up; if the link is, both stay. See `journal/congestion.md`.
+//! that reached the highest rate. Once bodies queue for long, it allows twice as many. If the peers
+//! are the limit, the rate then doubles and the point moves up; if the link is, both stay.
+//!
+//! It has two outputs: [`CongestionController::allows`] and [`CongestionController::get_share`].
+//! See `journal/congestion.md`.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +14,7 @@ use crate::PeerId;
 use crate::meter::{DecayingMaximum, Meter, Seconds};
 
 /// A sample spans several progress reports of each transfer, and on a slow link several packets.
-const MIN_SAMPLE_TIME: Seconds = 0.2;
+const MIN_SAMPLE_TIME: Seconds = 0.25;
 const MAX_SAMPLE_TIME: Seconds = 1.0;
 const MIN_SAMPLE_BYTES: f64 = 50e3;
 /// Rates that differ by less than this part count as equal.
@@ -19,30 +22,25 @@ const RATE_TOLERANCE: f64 = 0.12;
 const INITIAL_TRANSFER_COUNT: f64 = 3.0;
 /// Fewer low samples are ignored: transfers of equal length end together, and the next start slowly.
 const MIN_LOW_SAMPLE_COUNT: u64 = 3;
-/// Growth of an expiring saturation point with each sample.
-const EXPIRY_FACTOR: f64 = 1.03;
+/// The link is full when this multiple of the saturation point gains nothing.
+const SATURATION_RATIO: f64 = 1.5;
+/// The limit on transfers as a multiple of the saturation point, or during a drain of their number.
+const PROBE_GAIN: f64 = 2.0;
+const DRAIN_GAIN: f64 = 0.7;
 /// Allows one transfer besides much slower ones.
 const MIN_TRANSFER_LIMIT: f64 = 1.3;
 /// A transfer below this part of a typical one's rate is limited by its peer.
 const MIN_FAIR_SHARE: f64 = 0.4;
-/// A lower saturation point leaves nothing to drain.
-const MIN_DRAINED_COUNT: f64 = 1.7;
-/// The link counts as saturated when this multiple of the saturation point gains nothing.
-const SATURATION_RATIO: f64 = 1.5;
-/// Bytes in flight up to the bandwidth-delay product plus this delay need no limit on transfers.
-const TARGET_DELAY: Seconds = 0.1;
-/// Above this delay, the controller tests whether fewer transfers fill the link.
-const DRAIN_DELAY: Seconds = 4.0;
-/// The same once the link is known to be full, where the test costs next to nothing.
-const SATURATED_DRAIN_DELAY: Seconds = 1.2;
-/// Above this delay it gives up some of the rate, to keep the progress promise.
+/// Requests that occupy the link for less than this, plus two round trips, need no limit.
+const FREE_DELAY: Seconds = 2.0;
+/// From this delay until [`FREE_DELAY`], a *drain* tests whether fewer transfers fill the link.
+const DRAIN_DELAY: Seconds = 3.0;
+/// Above this delay it drains regardless of the backoff, to keep the progress promise.
 const CRITICAL_DELAY: Seconds = 20.0;
-/// Time from a drain that lowered the rate to the next one. It quadruples each time, unless
-/// the rate has fallen by itself since.
+/// Time from a drain that lowered the rate to the next one. It quadruples each time, until the rate
+/// falls by itself.
 const MIN_DRAIN_BACKOFF: Seconds = 5.0;
 const MAX_DRAIN_BACKOFF: Seconds = 60.0;
-/// For this long after a drain, the limit follows the current number of transfers.
-const RECOVERY_TIME: Seconds = 2.0;
 /// The rate estimate is a maximum that decays with this time constant.
 const RATE_DECAY_TIME: Seconds = 2.0;
 
@@ -54,27 +52,33 @@ struct Sample {
     transfer_count: f64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Mode {
-    /// Tests whether more transfers raise the rate.
-    Probe,
-    /// Adds few transfers, because the link is full, or because slow start would be taken for a gain.
-    Hold,
-    /// Tests whether fewer transfers keep the rate.
-    Drain,
-    /// Leaves the link to the head run.
-    Critical,
+/// Collects the next [`Sample`].
+#[derive(Debug, Default)]
+struct Sampler {
+    started_at: Seconds,
+    /// All payload bytes, and each peer's body bytes and busy time.
+    bytes: f64,
+    transfers: BTreeMap<PeerId, (f64, Seconds)>,
 }
 
-impl Mode {
-    /// The limit on transfers as a multiple of the saturation point.
-    fn get_gain(self) -> f64 {
-        match self {
-            Self::Probe => 2.0,
-            Self::Hold => 1.5,
-            Self::Drain => 0.7,
-            Self::Critical => 0.0,
+impl Sampler {
+    fn poll_sample(&mut self, now: Seconds) -> Option<Sample> {
+        let duration = now - self.started_at;
+        let is_slow = self.bytes < MIN_SAMPLE_BYTES && !self.transfers.is_empty();
+        if duration < if is_slow { MAX_SAMPLE_TIME } else { MIN_SAMPLE_TIME } {
+            return None;
         }
+        let Self { bytes, transfers, .. } =
+            std::mem::replace(self, Self { started_at: now, ..Self::default() });
+        let (mut body_bytes, mut weighted_rate) = (0.0, 0.0);
+        for (bytes, busy_time) in transfers.into_values() {
+            body_bytes += bytes;
+            // A burst after a retransmission must not look like a faster transfer.
+            weighted_rate += bytes * bytes / busy_time.max(duration);
+        }
+        let rate = bytes / duration;
+        let transfer_count = (rate * body_bytes / weighted_rate).max(1.0);
+        (body_bytes > 0.0).then_some(Sample { rate, transfer_count })
     }
 }
 
@@ -89,31 +93,16 @@ pub(super) struct Load {
 pub(super) struct CongestionController {
     meter: Meter,
     peak_rate: DecayingMaximum,
-    updated_at: Seconds,
-    /// The open sample: its start, all payload bytes, and each peer's body bytes and busy time.
-    sampled_at: Seconds,
-    sample_bytes: f64,
-    transfers: BTreeMap<PeerId, (f64, Seconds)>,
-    /// The sum of the admitted transfer counts, and the number of its terms.
-    admitted: (f64, f64),
+    sampler: Sampler,
     latest: Sample,
-    /// The transfers that the latest sample measured or that were admitted, whichever are more.
-    latest_count: f64,
     saturation: Sample,
-    /// Among the samples at about that rate: the rate with the fewest transfers, and one with many.
-    narrow_rate: f64,
-    widest: Sample,
-    /// Consecutive samples below the rate of the saturation point.
+    /// Consecutive samples at a low rate that fewer transfers do not explain. Enough of them show
+    /// that the link or the peers have slowed down.
     low_count: u64,
-    /// When the rate last rose by far more than noise.
-    grown_at: Seconds,
     /// The rate at which more transfers last gained nothing.
     link_rate: f64,
-    mode: Mode,
-    /// Whether each transfer is becoming faster, as in slow start.
-    is_accelerating: bool,
-    /// When it last drained, and when it may drain again.
-    drained_at: Option<Seconds>,
+    is_draining: bool,
+    /// When it may drain again, and the time from the next failed drain to that.
     drain_at: Seconds,
     drain_backoff: Seconds,
 }
@@ -123,22 +112,12 @@ impl CongestionController {
         Self {
             meter: Meter::new(0.4),
             peak_rate: DecayingMaximum::new(RATE_DECAY_TIME),
-            updated_at: now,
-            sampled_at: now,
-            sample_bytes: 0.0,
-            transfers: BTreeMap::new(),
-            admitted: (0.0, 0.0),
-            latest: Sample::default(),
-            latest_count: INITIAL_TRANSFER_COUNT,
+            sampler: Sampler { started_at: now, ..Sampler::default() },
+            latest: Sample { rate: 0.0, transfer_count: 1.0 },
             saturation: Sample { rate: 0.0, transfer_count: INITIAL_TRANSFER_COUNT },
-            narrow_rate: 0.0,
-            widest: Sample::default(),
             low_count: 0,
-            grown_at: now,
             link_rate: 0.0,
-            mode: Mode::Probe,
-            is_accelerating: false,
-            drained_at: None,
+            is_draining: false,
             drain_at: now,
             drain_backoff: MIN_DRAIN_BACKOFF,
         }
@@ -147,163 +126,81 @@ impl CongestionController {
     /// Records payload bytes of any kind.
     pub(super) fn add_bytes(&mut self, now: Seconds, bytes: f64) {
         self.meter.add(now, bytes);
-        self.sample_bytes += bytes;
+        self.sampler.bytes += bytes;
     }
 
     /// Records that `bytes` of them were bodies, which `peer` sent in `busy_time`.
     pub(super) fn add_transfer(&mut self, peer: PeerId, bytes: f64, busy_time: Seconds) {
-        let transfer = self.transfers.entry(peer).or_default();
+        let transfer = self.sampler.transfers.entry(peer).or_default();
         *transfer = (transfer.0 + bytes, transfer.1 + busy_time);
     }
 
     /// `delay` is the time for which concurrent transfers may keep a commit waiting.
     pub(super) fn update(&mut self, now: Seconds, delay: Seconds) {
         self.peak_rate.add(now, self.meter.get_rate(now));
-        self.updated_at = now;
-        let duration = now - self.sampled_at;
-        let is_long = self.sample_bytes < MIN_SAMPLE_BYTES && !self.transfers.is_empty();
-        // Long transfers end rarely, so a longer sample loses no time and has less noise.
-        let steady_time =
-            (delay.min(now - self.grown_at) / 4.0).clamp(MIN_SAMPLE_TIME, MAX_SAMPLE_TIME / 2.0);
-        if duration >= if is_long { MAX_SAMPLE_TIME } else { steady_time } {
-            if let Some(sample) = self.compute_sample(duration) {
-                self.apply_sample(now, sample);
-                // Without a delay to avoid, the point expires, in case a noisy sample has set it.
-                if delay < SATURATED_DRAIN_DELAY / 2.0
-                    && self.saturation.transfer_count < sample.transfer_count
-                {
-                    self.saturation.transfer_count *= EXPIRY_FACTOR;
-                }
-            }
-            self.transfers.clear();
-            (self.sampled_at, self.sample_bytes, self.admitted) = (now, 0.0, (0.0, 0.0));
+        if let Some(sample) = self.sampler.poll_sample(now) {
+            self.apply_sample(now, sample);
         }
-        let max_delay = if self.is_saturated() { SATURATED_DRAIN_DELAY } else { DRAIN_DELAY };
-        let may_drain = now >= self.drain_at && self.saturation.transfer_count > MIN_DRAINED_COUNT;
-        self.mode = match delay {
-            CRITICAL_DELAY.. if self.is_saturated() => Mode::Critical,
-            CRITICAL_DELAY..
-                if self.low_count == 0 || self.latest_count >= self.saturation.transfer_count =>
-            {
-                Mode::Drain
-            }
-            _ if delay > max_delay && may_drain => Mode::Drain,
-            _ if delay > SATURATED_DRAIN_DELAY && (self.is_accelerating || self.is_saturated()) => {
-                Mode::Hold
-            }
-            _ => Mode::Probe,
-        };
-        if self.is_draining() {
-            self.drained_at = Some(now);
-        }
-    }
-
-    /// Records how many transfers are admitted, in the unit of [`Load::transfer_count`].
-    pub(super) fn add_admitted_count(&mut self, transfer_count: f64) {
-        self.admitted = (self.admitted.0 + transfer_count, self.admitted.1 + 1.0);
-    }
-
-    fn compute_sample(&self, duration: Seconds) -> Option<Sample> {
-        let transfers = self.transfers.values();
-        let (bytes, weighted_rate) = transfers.fold((0.0, 0.0), |sums, (bytes, busy_time)| {
-            (sums.0 + bytes, sums.1 + bytes * bytes / busy_time.max(duration / 4.0))
-        });
-        let transfer_count =
-            self.sample_bytes.min(2.0 * bytes) / duration / (weighted_rate / bytes);
-        (bytes > 0.0).then_some(Sample { rate: self.sample_bytes / duration, transfer_count })
+        let (latest, point) = (self.latest, self.saturation);
+        let is_starved = latest.transfer_count < point.transfer_count
+            && latest.rate < (1.0 - RATE_TOLERANCE) * point.rate;
+        let is_critical = delay > CRITICAL_DELAY && !is_starved;
+        let max_delay = if self.is_draining { FREE_DELAY } else { DRAIN_DELAY };
+        self.is_draining = is_critical || (delay >= max_delay && now >= self.drain_at);
     }
 
     fn apply_sample(&mut self, now: Seconds, sample: Sample) {
-        tracing::trace!(now, ?sample, ?self.saturation, ?self.mode, "rate sample");
-        let (previous_rate, was_saturated) = (self.get_transfer_rate(), self.is_saturated());
+        tracing::trace!(now, ?sample, ?self.saturation, self.is_draining, "rate sample");
         self.latest = sample;
         self.peak_rate.add(now, sample.rate);
-        self.is_accelerating = self.get_transfer_rate() > (1.0 + RATE_TOLERANCE) * previous_rate;
-        let count = sample.transfer_count.max(self.admitted.0 / self.admitted.1).max(1.0);
-        self.latest_count = count;
+        let point = &mut self.saturation;
         let (rate_ratio, count_ratio) =
-            (sample.rate / self.saturation.rate, count / self.saturation.transfer_count);
+            (sample.rate / point.rate, sample.transfer_count / point.transfer_count);
         let has_kept_rate = rate_ratio > 1.0 - RATE_TOLERANCE / 2.0;
-        let was_draining = self.drained_at.is_some_and(|at| now - at < MAX_SAMPLE_TIME);
-        if was_draining && !has_kept_rate && count_ratio < 1.0 && now >= self.drain_at {
+        if self.is_draining && !has_kept_rate && count_ratio < 1.0 && now >= self.drain_at {
             self.drain_at = now + self.drain_backoff;
             self.drain_backoff = (4.0 * self.drain_backoff).min(MAX_DRAIN_BACKOFF);
         }
-        self.low_count = if rate_ratio < 1.0 - RATE_TOLERANCE { self.low_count + 1 } else { 0 };
+        let is_low = rate_ratio < (1.0 - RATE_TOLERANCE) * count_ratio.min(1.0);
+        self.low_count = if is_low { self.low_count + 1 } else { 0 };
         if rate_ratio > 1.0 + RATE_TOLERANCE {
-            if rate_ratio > SATURATION_RATIO {
-                self.grown_at = now;
-            }
-            if !was_saturated {
-                self.drain_at = self.drain_at.max(now + MAX_SAMPLE_TIME);
-            }
             // Transfers that did not raise the rate in proportion are not needed for it.
             let growth = count_ratio.min(rate_ratio * (1.0 + RATE_TOLERANCE)).max(1.0);
-            self.set_saturation(Sample {
-                transfer_count: growth * self.saturation.transfer_count,
-                ..sample
-            });
-        } else if self.low_count == 0 {
-            self.apply_equal_rate(sample, has_kept_rate.then_some(count));
-        } else if self.low_count >= MIN_LOW_SAMPLE_COUNT {
-            (self.link_rate, self.widest) = (0.0, Sample::default());
-            // Fewer transfers do not explain this rate, so the link or the peers have slowed down.
-            if rate_ratio < (1.0 - RATE_TOLERANCE) * count_ratio.min(1.0) {
-                self.set_saturation(Sample { transfer_count: count, ..sample });
-                if rate_ratio * SATURATION_RATIO < count_ratio.min(1.0) {
-                    (self.drain_at, self.drain_backoff) = (now, MIN_DRAIN_BACKOFF);
-                }
-            }
-        }
-    }
-
-    /// Applies a sample at about the rate of the saturation point. `count` is its number of transfers,
-    /// if the rate is close enough to lower the point.
-    fn apply_equal_rate(&mut self, sample: Sample, count: Option<f64>) {
-        let (is_draining, point) = (self.is_draining(), &mut self.saturation);
-        if let Some(count) = count.filter(|count| *count < point.transfer_count) {
-            (point.transfer_count, self.narrow_rate) = (count, sample.rate);
-        } else if !is_draining && sample.transfer_count >= point.transfer_count {
+            *point = Sample { transfer_count: growth * point.transfer_count, ..sample };
+            self.drain_at = self.drain_at.max(now + MAX_SAMPLE_TIME);
+        } else if has_kept_rate && count_ratio < 1.0 {
+            point.transfer_count = point.transfer_count.midpoint(sample.transfer_count);
+        } else if self.low_count == 0 && count_ratio >= 1.0 {
             // A noisy sample may have set the rate too high.
             point.rate += (sample.rate - point.rate).min(0.0) / 4.0;
+            if count_ratio > SATURATION_RATIO {
+                self.link_rate = sample.rate;
+            }
+        } else if self.low_count >= MIN_LOW_SAMPLE_COUNT {
+            (*point, self.link_rate) = (sample, 0.0);
+            if SATURATION_RATIO * rate_ratio < count_ratio.min(1.0) {
+                (self.drain_at, self.drain_backoff) = (now, MIN_DRAIN_BACKOFF);
+            }
         }
-        let wide_count = SATURATION_RATIO * point.transfer_count;
-        if sample.transfer_count > self.widest.transfer_count.min(wide_count) {
-            self.widest = sample;
-        }
-        let min_rate = (1.0 - RATE_TOLERANCE / 2.0) * point.rate.max(self.widest.rate);
-        if self.widest.transfer_count > wide_count
-            && self.widest.rate.min(self.narrow_rate) > min_rate
-        {
-            self.link_rate = sample.rate;
-        }
-    }
-
-    fn set_saturation(&mut self, point: Sample) {
-        (self.saturation, self.narrow_rate, self.widest) = (point, point.rate, Sample::default());
     }
 
     /// Whether a request may be sent that brings the total to `load`. `round_trip` is the mean of
     /// the sending peers.
     pub(super) fn allows(&self, load: Load, round_trip: Seconds) -> bool {
-        let window = self.get_rate() * (Mode::Probe.get_gain() * round_trip + TARGET_DELAY);
-        // Growing back step by step after a drain finds a saturation point that the drain skipped.
-        let is_recovering = !self.is_draining()
-            && self.drained_at.is_some_and(|at| self.updated_at - at < RECOVERY_TIME);
-        let base_count = self.saturation.transfer_count.min(if is_recovering {
-            self.latest_count
-        } else {
-            f64::INFINITY
-        });
-        let max_count = (self.mode.get_gain() * base_count
-            + if self.is_draining() { 0.0 } else { 0.5 })
-        .max(MIN_TRANSFER_LIMIT);
-        load.transfer_count <= max_count
-            || (load.bytes < window && self.mode == Mode::Probe && !self.is_saturated())
+        if self.is_draining {
+            let max_count = DRAIN_GAIN * self.latest.transfer_count;
+            return load.transfer_count <= max_count.max(MIN_TRANSFER_LIMIT);
+        }
+        load.transfer_count <= PROBE_GAIN * self.saturation.transfer_count + 0.5
+            || load.bytes < self.get_rate() * (2.0 * round_trip + FREE_DELAY)
     }
 
-    pub(super) fn is_draining(&self) -> bool {
-        matches!(self.mode, Mode::Drain | Mode::Critical)
+    /// The expected rate of a transfer if the link is full, which is when the rate is about one at
+    /// which more transfers have gained nothing.
+    pub(super) fn get_share(&self) -> Option<f64> {
+        let is_full = self.get_rate() > (1.0 - RATE_TOLERANCE / 2.0) * self.link_rate
+            && (self.latest.rate - self.link_rate).abs() < 2.0 * RATE_TOLERANCE * self.link_rate;
+        is_full.then(|| self.get_transfer_rate())
     }
 
     /// The payload rate over the last few tenths of a second.
@@ -318,7 +215,7 @@ impl CongestionController {
 
     /// The rate of a typical transfer in the last sample.
     pub(super) fn get_transfer_rate(&self) -> f64 {
-        self.latest.rate / self.latest.transfer_count.max(1.0)
+        self.latest.rate / self.latest.transfer_count
     }
 
     /// Whether a transfer at `rate` is about as fast as the others, so that the link may be its limit.
@@ -328,30 +225,7 @@ impl CongestionController {
 
     /// Whether a transfer at `rate` has its share of a full link, so that no other would be faster.
     pub(super) fn is_link_limited(&self, rate: f64) -> bool {
-        self.is_saturated() && self.has_fair_share(rate)
-    }
-
-    /// Whether a transfer at `rate` may take the link from one at `other_rate`. A far faster transfer
-    /// shows that the link is not what limits the other.
-    pub(super) fn may_share_link(&self, rate: f64, other_rate: f64) -> bool {
-        self.is_saturated() || rate < 4.0 * other_rate
-    }
-
-    /// Whether a transfer at `rate` is so much faster than the others that it should never wait.
-    pub(super) fn is_dominant(&self, rate: f64) -> bool {
-        self.mode != Mode::Critical
-            && !self.is_saturated()
-            && rate > SATURATION_RATIO * self.get_transfer_rate()
-    }
-
-    /// Whether the rate is about one at which more transfers have gained nothing.
-    pub(super) fn is_saturated(&self) -> bool {
-        (self.latest.rate - self.link_rate).abs() < 2.0 * RATE_TOLERANCE * self.link_rate
-    }
-
-    /// Whether the link has recently carried clearly more than in the last sample.
-    pub(super) fn has_spare_capacity(&self) -> bool {
-        self.latest.rate < (1.0 - 2.0 * RATE_TOLERANCE) * self.saturation.rate
+        self.get_share().is_some() && self.has_fair_share(rate)
     }
 }
 
@@ -397,7 +271,6 @@ mod tests {
                         STEP,
                     );
                 }
-                controller.add_admitted_count(count.into());
                 controller.update(self.now, f64::from(count) * length / rate);
                 if step >= 200 {
                     (rate_sum, max_count) = (rate_sum + rate, max_count.max(count));
@@ -412,7 +285,7 @@ mod tests {
         let mut network = Network::new();
         let (rate, count) = network.run(1e6, 10e6, 1e6);
         assert!(rate == 1e6 && count <= 2, "{rate} B/s from {count} transfers");
-        assert!(network.controller.is_saturated());
+        assert!(network.controller.get_share().is_some());
     }
 
     #[test]
@@ -420,7 +293,7 @@ mod tests {
         let mut network = Network::new();
         let (rate, count) = network.run(1e9, 100e3, 1e6);
         assert!(rate > 0.97 * 20e6 && count == PEER_COUNT, "{rate} B/s from {count} transfers");
-        assert!(!network.controller.is_saturated());
+        assert!(network.controller.get_share().is_none());
     }
 
     #[test]

@@ -192,3 +192,48 @@ fn collect_late_runs(pass: &Pass) -> BTreeMap<SlotKey, (usize, Transfer)> {
     }
     runs
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::PeerId;
+
+    const OFFER: Offer =
+        Offer { peer: PeerId(0), start: 0.1, rate: 10e6, latency: 0.2, has_pieces: false };
+    /// A full link of 1 Gbit/s, with much other work.
+    const DEADLINE: Deadline =
+        Deadline { gap_start: 0.0, idle_start: 30.0, other_waste: 0.0, total_rate: 125e6 };
+
+    /// Returns a body of 2 MB that is half received.
+    fn create_transfer(arrival: Seconds) -> Transfer {
+        let rate = 1e6 / arrival;
+        Transfer { received_bytes: 1e6, rate, drain_time: 1.0, ..Transfer::absent(2e6, arrival) }
+    }
+
+    #[test]
+    fn progressing_transfer_is_duplicated_only_for_a_long_gap_or_an_idle_link() {
+        assert!(!DEADLINE.is_worth_duplicating(&create_transfer(2.9), &OFFER));
+        assert!(DEADLINE.is_worth_duplicating(&create_transfer(4.0), &OFFER));
+        let deadline = Deadline { idle_start: 0.5, ..DEADLINE };
+        assert!(deadline.is_worth_duplicating(&create_transfer(1.0), &OFFER));
+    }
+
+    #[test]
+    fn withheld_reply_is_duplicated_at_once() {
+        assert!(DEADLINE.is_worth_duplicating(&Transfer::absent(2e6, f64::INFINITY), &OFFER));
+    }
+
+    #[test]
+    fn one_delay_pays_only_once_for_many_duplicates() {
+        let deadline = Deadline { idle_start: 0.5, other_waste: 100e6, ..DEADLINE };
+        assert!(!deadline.is_worth_duplicating(&create_transfer(1.0), &OFFER));
+    }
+
+    #[test]
+    fn queued_reply_is_wasted_only_if_no_cancel_can_stop_it() {
+        let queued = Transfer { rate: 1e6, drain_time: 1.0, ..Transfer::absent(1e6, 5.0) };
+        assert_eq!(queued.estimate_waste(0.5), 0.0);
+        assert_eq!(Transfer { is_revocable: false, ..queued }.estimate_waste(0.5), 1e6);
+        assert_eq!(Transfer { arrival: 2.0, ..queued }.estimate_waste(0.5), 1e6);
+    }
+}

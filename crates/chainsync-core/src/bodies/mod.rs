@@ -3,6 +3,8 @@
 mod assignment;
 mod congestion;
 mod distribution;
+#[cfg(test)]
+mod fixture;
 mod head;
 mod hedge;
 mod pass;
@@ -209,8 +211,11 @@ impl Bodies {
 
     /// What limits the download: the disk, memory, the link or the peers.
     pub(crate) fn get_bottleneck(&self, now: Seconds) -> Bottleneck {
-        let network =
-            if self.congestion.is_saturated() { Bottleneck::Link } else { Bottleneck::Peers };
+        let network = if self.congestion.get_share().is_some() {
+            Bottleneck::Link
+        } else {
+            Bottleneck::Peers
+        };
         self.assigner.get_bottleneck(now).unwrap_or(network)
     }
 
@@ -261,7 +266,6 @@ impl Bodies {
         self.congestion.add_bytes(now, bytes);
         if delivery.kind == Some(PayloadKind::Bodies) {
             self.distribution.add_received_bytes(now, id, delivery.new_bytes as u64);
-            tracing::trace!(?id, bytes, delivery.is_cancelled, "body progress");
             self.congestion.add_transfer(id, bytes, delivery.busy_time);
             if let Some((source, rate)) = self.transfers.sources.get_mut(&id).zip(delivery.rate) {
                 source.record.rate = Some(rate);
@@ -498,7 +502,6 @@ impl Bodies {
         context: Context,
     ) -> Result<Vec<(PeerId, Reconnect)>> {
         let (now, window) = (context.now, &self.transfers.window);
-        self.congestion.add_admitted_count(self.assigner.transfer_count());
         self.congestion.update(
             now,
             self.head.delay().max(self.assigner.queue_delay().min(MAX_QUEUE_DELAY) / 2.0),
@@ -521,7 +524,6 @@ impl Bodies {
             transfers: &mut self.transfers,
             congestion: &self.congestion,
             max_part_length: f64::INFINITY,
-            is_memory_short: false,
             piece_offset: 0.0,
             executor_backlog,
         };

@@ -27,10 +27,18 @@ const MAX_HEADER_DELAY: Seconds = 1.0;
 /// a constant, and round trips for TCP's slow start.
 const UNPROVEN_DELAY: Seconds = 0.2;
 const SLOW_START_ROUND_TRIPS: f64 = 3.0;
+/// A body of unknown length first reserves this multiple of the mean.
+const RESERVATION_MARGIN: f64 = 1.1;
 /// A peer that reached this part of a typical transfer's rate may have been limited by the link.
 const FULL_SHARE_FRACTION: f64 = 0.75;
 /// A peer without a current measurement is assumed to reach this part of a typical transfer's rate.
 const UNMEASURED_RATE_FRACTION: f64 = 0.5;
+
+#[cfg(test)]
+thread_local! {
+    /// Counts offers, which are the unit of a pass's work.
+    pub(super) static OFFER_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
 
 /// The window and the requests for its runs, which change together.
 #[derive(Debug)]
@@ -104,8 +112,6 @@ pub(super) struct Pass<'a> {
     pub(super) executor_backlog: Seconds,
     /// Time after `executor_backlog` from which a late run leaves the link or the executor idle.
     pub(super) idle_start: Seconds,
-    /// Whether memory, and not the link, limits the number of transfers.
-    pub(super) is_memory_short: bool,
     /// A body of more than twice this length is requested in pieces even from a fast peer.
     pub(super) max_part_length: f64,
     /// The part of the available pieces that a request skips, from 0 to below 1. Members that take
@@ -142,11 +148,12 @@ impl Pass<'_> {
     }
 
     pub(super) fn create_offer(&self, id: PeerId, peer: &Peer, source: &Source) -> Offer {
+        #[cfg(test)]
+        OFFER_COUNT.set(OFFER_COUNT.get() + 1);
         let link = &peer.link;
         let mut rate = self.find_assumed_rate(peer, source).unwrap_or_else(|| link.get_rate());
         // On a full link, a peer that got its share before gets the current share.
-        if self.congestion.is_saturated() {
-            let share = self.congestion.get_transfer_rate();
+        if let Some(share) = self.congestion.get_share() {
             let had_share = source.record.rate_fraction.is_some_and(|it| it > FULL_SHARE_FRACTION);
             rate = if had_share { share } else { rate.min(share) };
         }
@@ -230,8 +237,7 @@ impl Pass<'_> {
         let length = if slot.length.is_some() || slot.needs_full_reservation || is_head() {
             max_length
         } else {
-            let factor = if self.is_memory_short { 1.1 } else { 2.0 };
-            max_length.min((factor * self.window().estimate_length(slot)) as usize)
+            max_length.min((RESERVATION_MARGIN * self.window().estimate_length(slot)) as usize)
         };
         let record_length = HeaderRecords::PREFIX_LENGTH + self.chain.header_length();
         let header_bytes = slot.run.block_count() * record_length;

@@ -22,8 +22,6 @@ const MAX_WHOLE_RELAY_DURATION: Seconds = 6.0;
 /// A request for pieces is sized to take this long, and at least the following round trips.
 const PART_DURATION: Seconds = 0.25;
 const PART_ROUND_TRIPS: f64 = 2.0;
-/// While memory is short, a body of this many bandwidth-delay products is always divided.
-const MIN_SHARED_PART_COUNT: f64 = 16.0;
 
 pub(super) fn supports_pieces(peer: &Peer) -> bool {
     peer.capabilities.features.contains(Features::PIECES) && peer.disputed_height.is_none()
@@ -122,23 +120,17 @@ impl Pass<'_> {
         let held = if peer.has_run(slot.run) { u128::MAX } else { peer.get_pieces(key.height) };
         let rate = self.create_offer(id, peer, source).rate;
         let duration = PART_DURATION.max(PART_ROUND_TRIPS * peer.link.round_trip);
-        // Peers that share one body's memory each need little more than a bandwidth-delay product.
-        let min_length = (rate * peer.link.round_trip).max(MAX_RUN_BYTES as f64);
-        let body_length = slot.part().map_or(slot.length, |part| part.assembly.find_body_length());
-        let is_shared = self.is_memory_short
-            && body_length.is_some_and(|length| length as f64 > MIN_SHARED_PART_COUNT * min_length);
         let max_length = match slot.length {
             None if self.max_part_length.is_finite() => rate * MAX_WHOLE_RELAY_DURATION,
             _ => (rate * MAX_WHOLE_DURATION).min(2.0 * self.max_part_length),
         };
         if slot.part().is_none()
-            && !is_shared
             && held == u128::MAX
             && self.window().estimate_length(slot) <= max_length
         {
             return Ok(Some(key));
         }
-        let length = if is_shared { min_length } else { rate * duration }.min(self.max_part_length);
+        let length = (rate * duration).min(self.max_part_length);
         let count = (length / PieceLayout::new(self.chain).piece_length() as f64).round() as u8;
         let held = skip_pieces(held & create_mask(&all), count.max(1), self.piece_offset);
         let pieces = choose_pieces(&all, held, count.max(1));
@@ -147,7 +139,7 @@ impl Pass<'_> {
         }
         // Without a length in the header, the first reply tells how many pieces follow.
         let end = if slot.length.is_none() && slot.part().is_none() { 0 } else { all.end };
-        let is_long = is_shared || self.window().estimate_length(slot) > rate * MAX_WHOLE_DURATION;
+        let is_long = self.window().estimate_length(slot) > rate * MAX_WHOLE_DURATION;
         let ranges = [pieces.clone(), all.start..pieces.start, pieces.end..end];
         let part_key = self.divide_slot(key, &ranges)?;
         Ok(part_key.or((class == MemoryClass::Head || !is_long).then_some(key)))

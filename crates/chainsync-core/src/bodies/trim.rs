@@ -59,7 +59,7 @@ impl Trimmer {
             cancels.extend(deep.map(|reply| (id, reply.id)));
         }
         cancels.into_iter().for_each(|(id, request)| pass.cancel(id, request));
-        let is_cheap = !pass.congestion.is_saturated()
+        let is_cheap = pass.congestion.get_share().is_none()
             && cancelled_rate < MAX_DRAINED_FRACTION * pass.congestion.get_rate();
         if is_cheap || pass.window().slots().is_empty() { Vec::new() } else { reconnects }
     }

@@ -149,7 +149,6 @@ pub(crate) struct Delivery {
     /// The recent rate, if it rests on more than one burst.
     pub(crate) rate: Option<f64>,
     pub(crate) kind: Option<PayloadKind>,
-    pub(crate) is_cancelled: bool,
     /// Earlier requests of the same kind, which an ordered server will never answer.
     pub(crate) skipped: Vec<RequestId>,
 }
@@ -301,7 +300,7 @@ impl Link {
             !is_skipped && (pending.id != id || received < length)
         });
         let rate = self.is_measured().then(|| self.get_recent_rate());
-        Delivery { new_bytes, busy_time, rate, kind, is_cancelled, skipped }
+        Delivery { new_bytes, busy_time, rate, kind, skipped }
     }
 
     /// Lets the round trip estimate rise. It is too low after a route change, or after a late reply
@@ -462,11 +461,6 @@ impl Link {
             Some(_) if silence > MAX_SENDING_SILENCE => TransferState::Stalled,
             Some(_) => TransferState::Active,
         }
-    }
-
-    /// Whether bytes have arrived since the first outstanding request was sent.
-    pub(crate) fn is_receiving(&self) -> bool {
-        self.queue.front().is_some_and(|front| front.received > 0 || self.active_at > front.sent_at)
     }
 
     /// Whether a body reply is outstanding, even a cancelled one.

@@ -6,6 +6,8 @@
 mod estimate;
 mod revocation;
 mod shedding;
+#[cfg(test)]
+mod tests;
 
 use self::estimate::HeadEstimate;
 pub(super) use self::estimate::{Progress, collect_progress};

@@ -50,12 +50,8 @@ pub(super) fn shed_transfers<'a>(
     let now = pass.now();
     let mut spared: BTreeSet<_> = copies.map(|it| it.attempt.peer).collect();
     spared.extend(&body.senders);
-    let sender_rate = body.rate / body.senders.len() as f64;
     let others = pass.iter_peers().filter(|(id, peer, _)| {
-        !spared.contains(id)
-            && pass.congestion.may_share_link(peer.link.get_rate(), sender_rate)
-            && peer.link.has_recent_payload(now)
-            && peer.link.has_body_request()
+        !spared.contains(id) && peer.link.has_recent_payload(now) && peer.link.has_body_request()
     });
     // The bytes that each other transfer takes from the link before the run is complete.
     let mut others: Vec<_> = others
@@ -64,7 +60,7 @@ pub(super) fn shed_transfers<'a>(
     others.sort_by(|left, right| right.1.total_cmp(&left.1));
     let rate = pass.congestion.get_current_rate(now);
     let other_bytes: f64 = others.iter().map(|(_, bytes)| bytes).sum();
-    if other_bytes < rate * RECONNECT_TIME || pass.congestion.has_spare_capacity() {
+    if other_bytes < rate * RECONNECT_TIME {
         return Vec::new();
     }
     let mut excess_bytes =

@@ -1,0 +1,235 @@
+//! A scheduler with scripted peers, for the unit tests of its policies.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Bodies, Context, MainLog, Reconnect, pass};
+use crate::meter::Seconds;
+use crate::peers::link::Link;
+use crate::peers::{Peer, PeerTable, Remote};
+use crate::tree::Result;
+use crate::wire::{Capabilities, Claim, PayloadKind};
+use crate::{
+    Action, Ancestor, Anchor, BlockHash, BodyError, BodyRequest, Budget, Chain, Config, Counters,
+    HeaderError, HeaderFields, HeaderRecord, HeaderRecords, Memory, PeerId, RequestId, Work,
+};
+
+pub(super) const BODY_LENGTH: usize = 1_000_000;
+const ROUND_TRIP: Seconds = 0.02;
+const STEP: Seconds = 0.02;
+
+/// A chain of equal headers and bodies, which is also its own log.
+#[derive(Debug)]
+struct UniformChain;
+
+impl Chain for UniformChain {
+    fn genesis_header(&self) -> &[u8] {
+        &[0; 8]
+    }
+
+    fn max_body_length(&self) -> usize {
+        BODY_LENGTH
+    }
+
+    fn block_interval(&self) -> Duration {
+        Duration::from_secs(1)
+    }
+
+    fn context_depth(&self) -> usize {
+        1
+    }
+
+    fn parse_header(&self, _: &[u8]) -> HeaderFields {
+        let body_length = Some(BODY_LENGTH as u32);
+        HeaderFields { parent: BlockHash::default(), difficulty: 1, timestamp: 0, body_length }
+    }
+
+    fn hash_header(&self, _: &[u8]) -> BlockHash {
+        BlockHash::default()
+    }
+
+    fn check_header(&self, _: &[u8], _: &BlockHash) -> std::result::Result<(), HeaderError> {
+        Ok(())
+    }
+
+    fn check_context(
+        &self,
+        _: u64,
+        _: &[u8],
+        _: &[Ancestor],
+    ) -> std::result::Result<(), HeaderError> {
+        Ok(())
+    }
+
+    fn compute_work(&self, _: u64) -> Work {
+        Work::from(1)
+    }
+
+    fn verify_body(&self, _: u64, _: &[u8], _: &[u8]) -> std::result::Result<(), BodyError> {
+        Ok(())
+    }
+}
+
+impl MainLog for UniformChain {
+    fn read_headers(&mut self, _: u64, count: usize) -> Result<HeaderRecords> {
+        let (hash, header) = (BlockHash::default(), self.genesis_header());
+        let mut records = HeaderRecords::with_capacity(header.len(), count);
+        (0..count)
+            .for_each(|_| records.push(HeaderRecord { hash, total_work: Work::from(1), header }));
+        Ok(records)
+    }
+
+    fn find_bodies(&mut self, _: u64, records: &HeaderRecords) -> Result<Vec<Option<u32>>> {
+        Ok(vec![None; records.len()])
+    }
+}
+
+/// A peer that answers in order.
+#[derive(Debug, Default)]
+pub(super) struct Server {
+    pub(super) bytes_per_second: f64,
+    /// The first height of each request that it has had.
+    pub(super) heights: Vec<u64>,
+    /// Open requests, with the time of the first byte and the bytes sent.
+    queue: Vec<(RequestId, BodyRequest, Seconds, usize)>,
+}
+
+/// Bodies are written and consumed as soon as they can be.
+pub(super) struct Fixture {
+    pub(super) now: Seconds,
+    pub(super) bodies: Bodies,
+    pub(super) peers: PeerTable,
+    /// Indexed by peer id.
+    pub(super) servers: Vec<Server>,
+    pub(super) counters: Counters,
+    pub(super) reconnects: Vec<(PeerId, Reconnect)>,
+    memory: Memory,
+}
+
+impl Fixture {
+    pub(super) fn new(block_count: usize, budget: usize) -> Self {
+        let memory = Memory::new(Budget::new(budget), &UniformChain);
+        let config = Config::new(Anchor::default(), Vec::new());
+        let mut bodies = Bodies::new(0.0, &config, Arc::new(UniformChain), &memory, 0);
+        let blocks = pass::read_blocks(&mut UniformChain, &UniformChain, 1, block_count).unwrap();
+        bodies.transfers.window.append(&blocks);
+        let (peers, counters) = Default::default();
+        Self {
+            now: 1.0,
+            bodies,
+            peers,
+            servers: Vec::new(),
+            counters,
+            reconnects: Vec::new(),
+            memory,
+        }
+    }
+
+    /// Adds a peer that holds every body and was measured at `measured_rate`. Returns its index.
+    pub(super) fn add_peer(&mut self, measured_rate: f64, bytes_per_second: f64) -> usize {
+        let id = PeerId(self.servers.len() as u64);
+        let address = ([192, 0, 2, 1], id.0 as u16).into();
+        let remote = Remote { address, is_inbound: false, is_discovered: false };
+        let capabilities = Capabilities {
+            body_runs: true,
+            answers_every_request: true,
+            ..Capabilities::default()
+        };
+        let mut link = Link::new(0.0, ROUND_TRIP);
+        let length = measured_rate as usize;
+        let request = link.push(-ROUND_TRIP, Some(PayloadKind::Headers), length);
+        link.handle_progress(1.0, request, length, length);
+        let mut peer = Peer::new(0.0, remote, capabilities, link, Claim::default());
+        peer.common_height = self.bodies.window().end_height();
+        self.bodies.add_peer(id, &peer, id.0, None);
+        self.peers.insert(id, peer);
+        self.servers.push(Server { bytes_per_second, ..Server::default() });
+        self.servers.len() - 1
+    }
+
+    pub(super) fn get_written_height(&self) -> u64 {
+        self.bodies.window().get_written_height(0)
+    }
+
+    pub(super) fn run_for(&mut self, seconds: Seconds) {
+        (0..(seconds / STEP).round() as u64).for_each(|_| self.run_step());
+    }
+
+    /// Returns the seconds until `height` is written.
+    pub(super) fn run_to_height(&mut self, height: u64) -> Seconds {
+        let start = self.now;
+        while self.get_written_height() < height {
+            assert!(self.now < start + 100.0, "stuck at height {}", self.get_written_height());
+            self.run_step();
+        }
+        self.now - start
+    }
+
+    fn with_context<T>(&mut self, run: impl FnOnce(&mut Bodies, Context) -> T) -> T {
+        let Self { now, bodies, peers, counters, memory, .. } = self;
+        let (now, log) = (*now, &mut UniformChain);
+        run(
+            bodies,
+            Context {
+                now,
+                peers,
+                log,
+                memory,
+                counters,
+                commit_limit: u64::MAX,
+                prefetch_window: None,
+            },
+        )
+    }
+
+    /// Runs one scheduling pass, and then lets each peer send for one step.
+    pub(super) fn run_step(&mut self) {
+        self.bodies.set_consumed_height(self.now, self.get_written_height());
+        self.bodies.transfers.window.update_limit(u64::MAX);
+        let reconnects = self.with_context(Bodies::schedule_requests).unwrap();
+        self.reconnects.extend(reconnects);
+        self.bodies.check_invariants(u64::MAX).unwrap();
+        while let Some(action) = self.peers.poll_action() {
+            match action {
+                Action::RequestBodies { peer, id, request } => {
+                    let server = &mut self.servers[peer.0 as usize];
+                    server.heights.push(request.run.first_height);
+                    server.queue.push((id, request, self.now + ROUND_TRIP, 0));
+                }
+                Action::Cancel { peer, id } => {
+                    self.servers[peer.0 as usize].queue.retain(|it| it.0 != id);
+                    self.peers.get_mut(&peer).unwrap().link.remove(id);
+                }
+                _ => {}
+            }
+        }
+        self.now += STEP;
+        (0..self.servers.len()).for_each(|index| self.send_bytes(index));
+    }
+
+    fn send_bytes(&mut self, index: usize) {
+        let (id, now, server) = (PeerId(index as u64), self.now, &mut self.servers[index]);
+        let is_sending = server.bytes_per_second > 0.0;
+        let Some((request, body, _, sent)) =
+            server.queue.first_mut().filter(|it| is_sending && it.2 < now)
+        else {
+            return;
+        };
+        *sent = BODY_LENGTH.min(*sent + (server.bytes_per_second * STEP) as usize);
+        let (request, run, sent) = (*request, body.run, *sent);
+        let link = &mut self.peers.get_mut(&id).unwrap().link;
+        self.bodies.handle_progress(
+            now,
+            id,
+            &link.handle_progress(now, request, sent, BODY_LENGTH),
+        );
+        if sent == BODY_LENGTH {
+            server.queue.remove(0);
+            self.with_context(|bodies, context| {
+                bodies.handle_verified(context, (id, request), run)
+            })
+            .unwrap();
+            self.bodies.handle_written(now, &mut self.peers, run, BODY_LENGTH);
+        }
+    }
+}
