@@ -149,7 +149,6 @@ impl<S: Storage> Coordinator<S> {
     }
 
     /// Returns the work of the header at [`Status::header_height`].
-    #[cfg(feature = "test-utils")]
     pub fn get_header_work(&self) -> crate::Work {
         self.tree.find_best().unwrap_or_else(|| self.tree.find_leader()).work
     }
