@@ -188,8 +188,8 @@ impl UnconfirmedDocument {
         Self {
             committed_height: status.committed.height,
             commit_limit: status.commit_limit,
-            downloaded_height: status.downloaded_height,
-            tip: BlockReference::new(&status.main_tip, chain),
+            downloaded_height: status.downloaded_height.min(status.offered_tip.height),
+            tip: BlockReference::new(&status.offered_tip, chain),
         }
     }
 }

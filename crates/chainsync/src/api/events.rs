@@ -48,9 +48,7 @@ impl Subscription {
                     };
                     // The current snapshot may still show the old branch.
                     self.statuses.mark_unchanged();
-                    self.last_tip = None;
-                    let document = ReorgDocument { fork_height };
-                    return Some(Event::default().event("reorg").json_data(document));
+                    return Some(self.create_reorg_event(fork_height));
                 }
                 change = self.statuses.changed() => change.ok()?,
             }
@@ -58,10 +56,21 @@ impl Subscription {
             let chain = &**self.node.chain();
             let tip = UnconfirmedDocument::new(&self.statuses.borrow_and_update().sync, chain);
             // The notice of a reorg precedes the first tip of the new branch.
-            if self.reorgs.is_empty() && self.last_tip.as_ref() != Some(&tip) {
-                self.safe_height = tip.committed_height;
-                return Some(Event::default().event("tip").json_data(self.last_tip.insert(tip)));
+            if !self.reorgs.is_empty() || self.last_tip.as_ref() == Some(&tip) {
+                continue;
             }
+            // A follower's quorum tip is withdrawn without a change of its main log.
+            if self.last_tip.as_ref().is_some_and(|last| tip.tip.height < last.tip.height) {
+                self.statuses.mark_changed();
+                return Some(self.create_reorg_event(tip.tip.height));
+            }
+            self.safe_height = tip.committed_height;
+            return Some(Event::default().event("tip").json_data(self.last_tip.insert(tip)));
         }
+    }
+
+    fn create_reorg_event(&mut self, fork_height: u64) -> Result<Event, axum::Error> {
+        self.last_tip = None;
+        Event::default().event("reorg").json_data(ReorgDocument { fork_height })
     }
 }
