@@ -134,17 +134,12 @@ pub(super) fn list_warnings(settings: &Settings) -> impl Iterator<Item = String>
         (
             signing_key
                 .is_some_and(|key| !signers.is_empty() && !signers.contains(&key.public_key())),
-            "signing_key_file is not one of anchor.signers, so its signatures do not count, yet it \
+            "signing_key_file is not one of anchor.signers, so this node signs nothing, yet it \
              commits by the work rule",
         ),
         (
             settings.overrides_signers,
             "anchor_file has other signers or another quorum than [anchor], whose values apply",
-        ),
-        (
-            settings.anchor.get_quorum() <= signers.len() / 2,
-            "signer_quorum is not a majority, so two groups of signers can approve different \
-             chains",
         ),
         (
             settings.anchor.last_checkpoint_height() == 0

@@ -72,6 +72,12 @@ pub enum AnchorError {
     SignerCount { count: usize },
     #[error("anchor.signer_quorum is {quorum}, but anchor.signers has only {count} keys")]
     Quorum { quorum: usize, count: usize },
+    #[error(
+        "anchor.signer_quorum is {quorum}, so two groups of the {count} signers could approve \
+         different chains; remove it, or set it to at least {}",
+        count / 2 + 1
+    )]
+    MinorityQuorum { quorum: usize, count: usize },
 }
 
 impl AnchorTable {
@@ -153,6 +159,9 @@ pub(super) fn check_signers(anchor: &Anchor) -> Result<(), AnchorError> {
     }
     if quorum > count {
         return Err(AnchorError::Quorum { quorum, count });
+    }
+    if (1..=count / 2).contains(&quorum) {
+        return Err(AnchorError::MinorityQuorum { quorum, count });
     }
     anchor.signers.iter().try_for_each(|key| check_secret_is_unlisted(anchor, *key))
 }
