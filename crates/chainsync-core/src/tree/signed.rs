@@ -67,6 +67,13 @@ impl Trust {
     }
 }
 
+impl Branch {
+    /// Whether `id` is one of its discarded headers that it can still identify.
+    fn has_sample(&self, id: BlockId) -> bool {
+        self.is_truncated() && (self.tip.id == id || self.samples.binary_search(&id).is_ok())
+    }
+}
+
 impl<S: Storage> Tree<S> {
     /// Sets the role, and forgets every named block.
     pub(crate) fn set_role(&mut self, role: Role) {
@@ -136,14 +143,10 @@ impl<S: Storage> Tree<S> {
     /// Finds `id`, also if it was discarded while it was one of the missing blocks. The work of a
     /// discarded header is only a lower bound.
     pub(crate) fn locate_named(&self, id: BlockId) -> Result<Option<HeaderNode>> {
-        let has_sample = |branch: &&Branch| {
-            branch.is_truncated()
-                && (branch.tip.id == id || branch.samples.binary_search(&id).is_ok())
-        };
         Ok(self.locate(self.get_genesis(), id)?.or_else(|| {
             // Moving on to a newer copy would abandon the placeholder that is being fetched again.
-            let branch =
-                self.branches.values().filter(has_sample).max_by_key(|it| it.is_placeholder)?;
+            let branches = self.branches.values().filter(|branch| branch.has_sample(id));
+            let branch = branches.max_by_key(|it| it.is_placeholder)?;
             cov_mark::hit!(signed_block_was_discarded);
             Some(HeaderNode { log: branch.tip.log, id, work: branch.base.work })
         }))
@@ -154,15 +157,19 @@ impl<S: Storage> Tree<S> {
         nodes.into_iter().flatten().any(|node| node.log == branch.tip.log)
     }
 
-    /// Removes each branch whose first discarded header is in the main log by now. It would seem to
-    /// fork below the signed block, so none of its headers could ever be chosen.
+    /// Removes the branches of discarded headers that duplicate the chain to follow, so that their
+    /// peers send them again.
     pub(crate) fn remove_discarded_copies(&mut self) -> Result<()> {
+        let named = [self.get_signed_node(), self.get_target()].into_iter().flatten();
+        let awaited = named.filter(|node| self.branches[&node.log].is_placeholder);
         let mut logs = Vec::new();
         for branch in self.branches.values().filter(|it| it.is_truncated() && !self.is_selected(it))
         {
-            if let Some(sample) = branch.samples.first()
-                && self.is_on_main(*sample)?
-            {
+            // Headers ahead of the clock are discarded even if a placeholder awaits them.
+            let is_awaited =
+                branch.future.is_none() && awaited.clone().any(|node| branch.has_sample(node.id));
+            // A copy of the main log seems to fork below the signed block, and is never chosen.
+            if is_awaited || branch.samples.first().map_or(Ok(false), |id| self.is_on_main(*id))? {
                 logs.push(branch.tip.log);
             }
         }
