@@ -123,6 +123,8 @@ impl Default for Settings {
 pub(crate) struct Harness {
     pub coordinator: Coordinator<HeaderLogs>,
     pub servers: Vec<Server>,
+    /// The wall clock, which starts at the timestamp of the honest tip and never runs by itself.
+    pub unix_seconds: u64,
     honest: Rc<Branch>,
     capabilities: Capabilities,
     connections: BTreeMap<PeerId, Connection>,
@@ -152,14 +154,15 @@ impl Harness {
             (Arc::new(TestChain), Budget::new(memory_budget), Now::default());
         let coordinator = Coordinator::new(config, chain, budget, storage, recovered, now).unwrap();
         let (honest, connections, time) = (honest.clone(), BTreeMap::new(), Duration::ZERO);
-        let mut harness = Self { coordinator, servers, honest, capabilities, connections, time };
+        let unix_seconds = honest.get_tip_height();
+        let mut harness =
+            Self { coordinator, servers, unix_seconds, honest, capabilities, connections, time };
         harness.emit(Event::ExecutorReady { position: genesis });
         harness
     }
 
-    /// The wall clock stays at the timestamp of the honest tip.
     pub(crate) fn read_clocks(&self) -> Now {
-        Now { monotonic: self.time, unix_seconds: self.honest.get_tip_height() }
+        Now { monotonic: self.time, unix_seconds: self.unix_seconds }
     }
 
     pub(crate) fn get_status(&self) -> Status {

@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::chain::Branch;
-use crate::harness::{Harness, Server, Settings};
+use crate::harness::{Harness, Reply, Server, Settings, build_reply};
 
 /// Keys 0 to 2 are the anchor's signers.
 fn sign_block(key: u8, branch: &Branch, height: u64) -> BlockSignature {
@@ -32,13 +32,47 @@ fn start_harness(branches: &[&Rc<Branch>]) -> Harness {
     start_with_settings(branches, Settings::default())
 }
 
-fn start_with_settings(branches: &[&Rc<Branch>], mut settings: Settings) -> Harness {
+fn start_with_settings(branches: &[&Rc<Branch>], settings: Settings) -> Harness {
+    let servers = branches.iter().map(|branch| Server::new(branch, 1e8)).collect();
+    start_with_servers(branches[0], servers, settings)
+}
+
+fn start_with_servers(
+    honest: &Rc<Branch>,
+    servers: Vec<Server>,
+    mut settings: Settings,
+) -> Harness {
     let keys = (0..3).map(|key| SigningKey::from_secret(&[key; 32]).public_key());
     settings.config.anchor.signers = keys.collect();
-    let servers = branches.iter().map(|branch| Server::new(branch, 1e8)).collect();
-    let mut harness = Harness::new(settings, branches[0], servers);
+    let mut harness = Harness::new(settings, honest, servers);
     harness.run_for(1.0);
     harness
+}
+
+/// Returns the settings of signer 2, whose source is server 0.
+fn create_signer_settings() -> Settings {
+    let mut settings = Settings::default();
+    settings.config.signing_key = Some(SigningKey::from_secret(&[2; 32]));
+    settings.config.sources = vec!["192.0.2.255:0".into()];
+    settings
+}
+
+/// Makes server 0 relay that signers 0 and 1 are synced at the tip of `branch`.
+fn relay_quorum(harness: &mut Harness, branch: &Branch) {
+    let heights = [branch.get_tip_height() - 10, branch.get_tip_height()];
+    for key in 0..2 {
+        harness.send_message(0, Message::Signatures(vec![sign_block(key, branch, heights[0])]));
+        harness.send_message(0, sign_heartbeat(key, harness, branch, heights));
+    }
+}
+
+/// Advances both clocks. With `branch`, a quorum names its tip every second.
+fn run_with_clock(harness: &mut Harness, seconds: u64, branch: Option<&Branch>) {
+    for _ in 0..seconds {
+        branch.inspect(|branch| relay_quorum(harness, branch));
+        harness.run_for(1.0);
+        harness.unix_seconds += 1;
+    }
 }
 
 #[test]
@@ -146,4 +180,103 @@ fn signed_chain_is_committed_although_it_exceeds_the_spool_quota() {
         harness.send_message(0, Message::Signatures(signatures));
         harness.run_to_height(587, 20.0);
     }
+}
+
+#[test]
+fn dripped_unsigned_fork_does_not_keep_a_follower_unready() {
+    let honest = Branch::new(100);
+    let fork = honest.create_fork(95, 5000, 4, 1);
+    let servers = vec![Server::new(&honest, 1e8), Server::new(&fork, 3e3)];
+    let mut harness = start_with_servers(&honest, servers, Settings::default());
+    run_with_clock(&mut harness, 4, Some(&honest));
+    for _ in 0..40 {
+        run_with_clock(&mut harness, 1, Some(&honest));
+        let status = harness.get_status();
+        assert_eq!((status.state, status.offered_tip.height), (SyncState::Synced, 100));
+    }
+}
+
+#[test]
+fn lighter_fork_does_not_keep_a_follower_ready_without_its_quorum() {
+    let honest = Branch::new(90).create_fork(90, 100, 100, 0);
+    let fork = honest.create_fork(90, 400, 1, 1);
+    let mut harness = start_harness(&[&honest, &fork]);
+    run_with_clock(&mut harness, 5, Some(&honest));
+    assert_eq!(harness.get_status().state, SyncState::Synced);
+    run_with_clock(&mut harness, 60, None);
+    assert_ne!(harness.get_status().state, SyncState::Synced);
+    run_with_clock(&mut harness, 9, None);
+    let status = harness.get_status();
+    assert!(matches!(status.stall_reason, Some(StallReason::NoHeartbeats { .. })), "{status:?}");
+    assert_eq!(status.offered_tip, status.committed);
+}
+
+#[test]
+fn node_that_is_behind_its_fleet_is_unready() {
+    let honest = Branch::new(100);
+    let extended = honest.create_fork(100, 346, 1, 0);
+    for settings in [Settings::default(), create_signer_settings()] {
+        let mut harness = start_with_settings(&[&honest], settings);
+        run_with_clock(&mut harness, 8, Some(&honest));
+        assert_eq!(harness.get_status().state, SyncState::Synced);
+        run_with_clock(&mut harness, 20, Some(&extended));
+        let expected = StallReason::BehindSigners { height: 100 };
+        assert_eq!(harness.get_status().stall_reason, Some(expected));
+    }
+}
+
+#[test]
+fn follower_with_a_wrong_clock_commits_and_reports_the_skew() {
+    let honest = Branch::new(100);
+    let mut harness = start_harness(&[&honest]);
+    let heartbeats = [0, 1].map(|key| sign_heartbeat(key, &harness, &honest, [90, 100]));
+    harness.unix_seconds += 3 * 86_400;
+    heartbeats.into_iter().for_each(|message| harness.send_message(0, message));
+    harness
+        .send_message(0, Message::Signatures([0, 1].map(|it| sign_block(it, &honest, 90)).into()));
+    harness.run_for(12.0);
+    let status = harness.get_status();
+    assert_eq!((status.committed.height, status.offered_tip.height), (90, 90));
+    assert!(matches!(status.stall_reason, Some(StallReason::ClockSkew { .. })), "{status:?}");
+}
+
+#[test]
+fn signer_signs_only_what_a_fresh_heartbeat_of_another_names() {
+    let honest = Branch::new(100);
+    let fork = honest.create_fork(20, 100, 1, 1);
+    let mut harness = start_with_settings(&[&honest], create_signer_settings());
+    let stale = sign_heartbeat(0, &harness, &honest, [90, 100]);
+    harness.unix_seconds += 60;
+    harness.run_to_height(90, 20.0);
+    let on_fork = sign_heartbeat(1, &harness, &fork, [90, 100]);
+    let unlisted = sign_heartbeat(9, &harness, &honest, [90, 100]);
+    let fresh = sign_heartbeat(0, &harness, &honest, [70, 100]);
+    for (message, expected) in [(stale, 0), (on_fork, 0), (unlisted, 0), (fresh, 70)] {
+        harness.send_message(0, message);
+        harness.run_for(4.0);
+        let signers = harness.get_status().signers.signers;
+        assert_eq!(signers.iter().map(|it| it.signed_height).max(), Some(expected));
+    }
+}
+
+#[test]
+fn follower_fetches_tips_that_no_peer_claims() {
+    cov_mark::check!(named_block_is_fetched);
+    let honest = Branch::new(100);
+    let tips = [1, 2].map(|salt| honest.create_fork(97, 103, 1, salt));
+    let branches = [honest.clone(), tips[0].clone(), tips[1].clone()];
+    let server = Server::new(&honest, 1e8).with_script(move |_, request| match *request {
+        Message::GetHeaders { id, ref locator, stop, .. } if Some(locator[0].hash) == stop => {
+            let branch = branches.iter().find(|it| it.hashes.last().copied() == stop).unwrap();
+            vec![(0.0, Reply::Headers(id, branch.encode_headers(95..branch.hashes.len() as u64)))]
+        }
+        _ => vec![(0.0, build_reply(&branches[0], request))],
+    });
+    let mut harness = start_with_servers(&honest, vec![server], Settings::default());
+    for (key, branch) in (0..).zip(&tips) {
+        harness.send_message(0, Message::Signatures(vec![sign_block(key, branch, 93)]));
+        harness.send_message(0, sign_heartbeat(key, &harness, branch, [93, 103]));
+    }
+    harness.run_for(3.0);
+    assert_eq!(harness.get_status().offered_tip.height, 97);
 }

@@ -1,6 +1,7 @@
 //! Signed anchors, with every signer and follower in its own process.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
@@ -12,7 +13,8 @@ use chainsync::wire::Heartbeat;
 
 use crate::fixture::{Archive, Branch, Installation};
 use crate::process::{
-    Daemon, assert_contains, create_command, expect_failure, expect_success, wait_until,
+    Daemon, TIMEOUT, assert_contains, create_agent, create_command, expect_failure, expect_success,
+    wait_until,
 };
 
 /// Writes a key into `installation`, makes it the signing key, and returns its public key.
@@ -296,6 +298,21 @@ fn follower_behind_another_sees_where_the_tips_of_two_signers_diverge() {
 }
 
 #[test]
+fn node_relays_signatures_only_once_it_lists_their_keys() {
+    let ([honest, _, _], [source, _, _]) = &mine_contest();
+    let signers = Signers::start(honest, &[source; 3]);
+    let mut relay = Member::start(Installation::new(honest, &[]));
+    relay.set_peers(signers.list_addresses());
+    relay.assert_synced(honest, 40);
+    let follower = signers.start_follower(honest, vec![relay.address.clone()]);
+    assert_eq!(follower.daemon.wait_until_stalled("no_signer_quorum").committed_height, 1);
+
+    get_anchor(&mut relay.installation).signers.clone_from(&signers.public_keys);
+    relay.daemon.reload(&relay.installation);
+    follower.assert_synced(honest, 40);
+}
+
+#[test]
 fn follower_survives_one_lost_signer_and_stalls_on_two_until_keys_rotate() {
     let ([honest, extended, _], [source, extended_source, _]) = &mine_contest();
     let mut signers = Signers::start(honest, &[source; 3]);
@@ -310,10 +327,16 @@ fn follower_survives_one_lost_signer_and_stalls_on_two_until_keys_rotate() {
     let branch = extended.clone().extend(1, 4);
     let source = Archive::start(&branch);
     signers.set_source(&source);
+    let url = format!("http://{}/unconfirmed/events", follower.daemon.api_address);
+    let request = create_agent().get(url).config().timeout_global(Some(3 * TIMEOUT)).build();
+    let stream = BufReader::new(request.call().unwrap().into_body().into_reader());
     std::thread::sleep(Duration::from_secs(Heartbeat::MAX_AGE_SECONDS));
     assert_eq!(follower.daemon.get_response("/readyz").status(), 503);
     let status = follower.daemon.wait_until_stalled("no_signer_quorum");
     assert_eq!(status.committed_height, 45);
+    let lines = stream.lines().map(Result::unwrap).take(100);
+    let events: Vec<_> = lines.skip_while(|line| line != "event: reorg").take(5).collect();
+    assert_contains(&events.concat(), &["\"fork_height\":45", &branch.format_hash(45)]);
     assert_contains(&status.stall_reason.unwrap(), &["1 signers have a fresh heartbeat", "is 2"]);
     let metrics = follower.daemon.get_response("/metrics").body_mut().read_to_string().unwrap();
     assert_contains(&metrics, &[&format!("signer=\"{}\"}} 45\n", signers.public_keys[0])]);
@@ -336,13 +359,19 @@ fn conflicting_quorums_stall_with_both_hashes_until_a_key_is_removed() {
     let trunk = Branch::mine(20);
     let branches = [trunk.clone().extend(30, 1), trunk.extend(28, 2)];
     let sources = branches.each_ref().map(Archive::start);
-    let [first, second] = [0, 1].map(|index| Signers::start(&branches[index], &[&sources[index]]));
+    let first = Signers::start(&branches[0], &[&sources[0]; 2]);
+    // Two majorities share a key, so one signer of the second group has a copy of it.
+    let second = Signers::start_with(&branches[1], &[&sources[1]; 2], |installation| {
+        get_anchor(installation).signers[0].clone_from(&first.public_keys[0]);
+        if installation.config.peers.is_empty() {
+            let key_path = first.members[0].installation.get_path("signer.key");
+            installation.config.signing_key_file = Some(key_path);
+        }
+    });
     second.members[0].daemon.wait_until_synced(38);
     let mut installation = Installation::new(&branches[0], &[]);
     installation.config.peers = first.list_addresses();
-    let anchor = get_anchor(&mut installation);
-    anchor.signers = [&first.public_keys[..], &second.public_keys].concat();
-    anchor.signer_quorum = 1.try_into().ok();
+    get_anchor(&mut installation).signers = [&first.public_keys, &second.public_keys[1..]].concat();
     let mut follower = Member::start(installation);
     follower.assert_synced(&branches[0], 40);
 
@@ -350,6 +379,7 @@ fn conflicting_quorums_stall_with_both_hashes_until_a_key_is_removed() {
     let reason = follower.daemon.wait_until_stalled("signer_conflict").stall_reason.unwrap();
     assert_contains(&reason, &[&branches[0].format_hash(40), &branches[1].format_hash(38)]);
 
+    drop(second);
     get_anchor(&mut follower.installation).signers.pop();
     follower.daemon.reload(&follower.installation);
     follower.assert_synced(&branches[0], 40);
@@ -412,6 +442,7 @@ fn keygen_and_init_set_up_a_signer_and_bad_keys_are_refused() {
         (vec![keys[0].clone(); 2], 1, &*secret, "twice"),
         (vec![keys[0].clone(), "12ab".into()], 1, &secret, "key 2 is invalid"),
         (keys.to_vec(), 3, &secret, "has only 2 keys"),
+        (keys.to_vec(), 1, &secret, "set it to at least 2"),
         (keys.to_vec(), 2, &secret[1..], "expected 64 hex digits"),
     ] {
         let anchor = get_anchor(&mut installation);
