@@ -187,7 +187,11 @@ fn future_headers_blame_the_clock_only_without_better_evidence() {
 #[test]
 fn headers_far_below_the_anchor_are_progress_only_while_their_work_multiplies() {
     let mut fixture = Fixture::new(1);
-    fixture.headers = HeaderSummary { leader_work: Work::from(1000), ..HeaderSummary::default() };
+    fixture.headers = HeaderSummary {
+        leader_height: 1,
+        leader_work: Work::from(1000),
+        ..HeaderSummary::default()
+    };
     for _ in 0..40 {
         fixture.headers.leader_work += fixture.headers.leader_work / Work::from(4);
         assert_eq!(fixture.run_for(5.0), "syncing");
