@@ -145,9 +145,10 @@ impl<S: Storage> Coordinator<S> {
             (self.get_tip_age() as f64, self.chain.block_interval().as_secs_f64());
         let tip_demand = self.tip_timer.update_demand(self.clock.now(), tip, tip_age, interval);
         let commit_wait = self.get_commit_wait();
-        let demand = if self.progress.is_synced(self.clock.now()) && commit_wait < 1.0 {
-            let is_silent = self.signatures.is_quorum_silent(self.clock.now());
-            if is_silent { Demand::OverdueTip } else { tip_demand }
+        let demand = if self.is_cut_off_from_signers() {
+            Demand::OverdueTip
+        } else if self.progress.is_synced(self.clock.now()) && commit_wait < 1.0 {
+            tip_demand
         } else {
             let grace_time = self.bodies.get_search_grace_time(self.clock.now());
             Demand::Behind {

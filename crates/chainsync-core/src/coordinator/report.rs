@@ -106,7 +106,12 @@ impl<S: Storage> Coordinator<S> {
     fn summarize_head(&self) -> Option<HeadSummary> {
         let head = self.bodies.window().get_head(self.commit.get_consumed_height())?;
         let remaining_time = Bodies::estimate_arrival(self.clock.now(), &self.peers, head);
-        Some(HeadSummary { height: head.run.first_height, remaining_time })
+        let height = head.run.first_height;
+        let is_due = self.tree.get_quorum_tip().is_some()
+            && self.bodies.window().get_requestable_head().is_some();
+        let offered_count =
+            if is_due { (self.offered_tip.height + 1).saturating_sub(height) } else { 0 };
+        Some(HeadSummary { height, remaining_time, offered_count })
     }
 
     fn find_chain_conflict(&self) -> Option<StallReason> {

@@ -41,6 +41,18 @@ impl<S: Storage> Coordinator<S> {
         self.signatures.update(local, &mut self.tree, &mut self.peers)
     }
 
+    /// Whether the node needs other peers although commit signatures may keep it committing: a
+    /// signer whose sources lack the quorum's tip, or any node that hears no quorum of heartbeats.
+    pub(super) fn is_cut_off_from_signers(&self) -> bool {
+        let now = self.clock.now();
+        let is_behind = || self.signatures.summarize_quorum(now, &self.tree).tip_fault.is_some();
+        let has_settled = self.progress.is_synced(now) || self.progress.stall_reason().is_some();
+        (has_settled && self.signatures.is_quorum_silent(now))
+            || (self.tree.trust.role == Role::Signer
+                && self.commit.durable().committed.height >= self.limit.unheld_height()
+                && is_behind())
+    }
+
     pub(super) fn update_offered_tip(&mut self) -> Result<()> {
         let tree = &self.tree;
         let tip = match tree.trust.role {

@@ -52,6 +52,8 @@ pub(crate) struct Progress {
     is_anchored: bool,
     /// The height of the leading header, and when it last rose.
     leader: (u64, Seconds),
+    /// On a follower, the height of the first missing body up to the quorum tip, and since when.
+    offered_head: Option<(u64, Seconds)>,
     /// A recent commit limit, and when it was the limit.
     target: Option<(u64, Seconds)>,
     synced_at: Option<Seconds>,
@@ -92,6 +94,7 @@ impl Progress {
             anchor_work: 0.0,
             is_anchored: false,
             leader: (0, now),
+            offered_head: None,
             target: None,
             synced_at: None,
             caught_up_at: None,
@@ -215,7 +218,8 @@ impl Progress {
                 || (headers.is_tip_anchored
                     && observation.get_tip_age() <= self.max_tip_age
                     && clock_fault.is_none()));
-        self.record_synced(observation, is_tip_recent);
+        let has_bodies = self.record_offered_head(observation);
+        self.record_synced(observation, is_tip_recent && has_bodies);
 
         // A stall ends with progress, not with a transfer that looks promising.
         let is_timed_out = now - self.advanced_at >= STALL_TIMEOUT && !is_replaying(observation);
@@ -320,11 +324,25 @@ impl Progress {
         }
     }
 
-    fn record_synced(&mut self, observation: &Observation<'_>, is_tip_recent: bool) {
+    /// Returns whether a follower has caught up with the bodies of the quorum tip.
+    fn record_offered_head(&mut self, observation: &Observation<'_>) -> bool {
+        let (now, head) = (observation.now, observation.head.filter(|it| it.offered_count > 0));
+        let previous = self.offered_head.take();
+        let Some(head) = head else { return true };
+        let since = previous.filter(|(height, _)| *height >= head.height).map(|(_, at)| at);
+        self.offered_head = Some((head.height, since.unwrap_or(now)));
+        if since.is_none() && observation.get_committed_height() >= observation.get_due_height() {
+            self.handle_commit(now);
+        }
+        head.offered_count <= self.max_synced_lag
+            && since.is_none_or(|at| now - at < TRANSFER_TIMEOUT)
+    }
+
+    fn record_synced(&mut self, observation: &Observation<'_>, has_tip: bool) {
         let Observation { now, committer, headers, limit, quorum, peers, .. } = observation;
         let (committed_height, due_height) =
             (observation.get_committed_height(), observation.get_due_height());
-        let is_limit_current = is_tip_recent
+        let is_limit_current = has_tip
             && headers.is_tip_best
             && !headers.is_blocked_by_invalid_block
             && (quorum.is_follower || limit.cause == Some(LimitCause::Depth));
@@ -366,7 +384,7 @@ impl Progress {
         observation: &Observation<'_>,
         is_stalled: bool,
     ) -> Option<StallReason> {
-        let Observation { now, committer, headers, limit, peers, head, .. } = observation;
+        let Observation { now, committer, headers, limit, peers, .. } = observation;
         let height = observation.get_committed_height() + 1;
         let executor_detail = match committer.executor() {
             ExecutorState::Unavailable(reason) | ExecutorState::Retrying { reason, .. } => {
@@ -384,8 +402,6 @@ impl Progress {
             _ if now - committer.executed_at() < STALL_TIMEOUT / 2.0 => return None,
             _ => Some("it is not responding"),
         };
-        // With earlier bodies written, it is a hold or the disk that delays the commit.
-        let head = head.filter(|head| head.height <= limit.unheld_height.clamp(height - 1, height));
         let remaining_time =
             if is_stalled { 0.0 } else { self.advanced_at + TRANSFER_TIMEOUT - now };
         let pending_since = committer.get_pending_since();
@@ -397,7 +413,7 @@ impl Progress {
             StallReason::DiskError { height, detail: "a sync has not returned".into() }
         } else if peers.count == 0 {
             StallReason::NoPeers { height }
-        } else if let Some(head) = head {
+        } else if let Some(head) = observation.get_blocking_head() {
             if head.remaining_time < remaining_time {
                 return None;
             }

@@ -69,6 +69,8 @@ pub(crate) struct HeadSummary {
     pub(crate) height: u64,
     /// The time until it is complete; infinite unless a peer is sending it.
     pub(crate) remaining_time: Seconds,
+    /// On a follower, the blocks from it to the quorum tip; 0 if the staging quota excludes it.
+    pub(crate) offered_count: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -124,6 +126,15 @@ impl Observation<'_> {
     /// The height that a synced node has committed.
     pub(super) fn get_due_height(&self) -> u64 {
         self.limit.unheld_height.max(self.quorum.committed_height)
+    }
+
+    /// The head, unless it is a hold or the disk that delays the commit of earlier bodies.
+    pub(super) fn get_blocking_head(&self) -> Option<HeadSummary> {
+        let height = self.get_committed_height();
+        self.head.filter(|head| {
+            head.height <= self.limit.unheld_height.clamp(height, height + 1)
+                || (head.offered_count > 0 && self.get_due_height() <= height)
+        })
     }
 
     pub(super) fn get_tip_age(&self) -> u64 {

@@ -280,3 +280,21 @@ fn follower_fetches_tips_that_no_peer_claims() {
     harness.run_for(3.0);
     assert_eq!(harness.get_status().offered_tip.height, 97);
 }
+
+#[test]
+fn follower_without_the_bodies_of_the_quorum_tip_is_unready() {
+    let honest = Branch::new(100);
+    let branch = honest.clone();
+    let server = Server::new(&honest, 1e8).with_script(move |now, request| match *request {
+        Message::GetBodies { id, last, .. } if last.height > Some(95) && now < 45.0 => {
+            vec![(0.0, Reply::Message(Message::NotFound(id)))]
+        }
+        _ => vec![(0.0, build_reply(&branch, request))],
+    });
+    let mut harness = start_with_servers(&honest, vec![server], Settings::default());
+    run_with_clock(&mut harness, 40, Some(&honest));
+    let expected = StallReason::BodyUnavailable { height: 96 };
+    assert_eq!(harness.get_status().stall_reason, Some(expected));
+    run_with_clock(&mut harness, 20, Some(&honest));
+    assert_eq!(harness.get_status().state, SyncState::Synced);
+}

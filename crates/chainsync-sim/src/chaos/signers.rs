@@ -171,7 +171,7 @@ impl Run {
     pub(super) fn run_signed_liveness_phase(&mut self) -> Verdict {
         let start = self.world.now();
         let final_height = self.compute_due_height(start);
-        // For each node, since when it has had no reason not to be synced, and its backfill.
+        // For each node, since when it has had no reason not to be synced, and its missing bodies.
         let mut finished = vec![(None, 0); self.nodes.len()];
         loop {
             let (now, due_height) = (self.world.now(), self.compute_due_height(self.world.now()));
@@ -190,7 +190,7 @@ impl Run {
             let has_quorum =
                 is_synced[..SIGNER_COUNT].iter().filter(|it| **it).count() > SIGNER_COUNT / 2;
             let is_fast = self.nodes.iter().all(|(settings, _)| has_full_throughput(settings));
-            for (index, (finished_at, backfill_count)) in finished.iter_mut().enumerate() {
+            for (index, (finished_at, missing_count)) in finished.iter_mut().enumerate() {
                 let is_signer = index < SIGNER_COUNT;
                 let due_height = match is_signer {
                     true if self.reaches_reliable_peer(index) => due_height,
@@ -206,8 +206,11 @@ impl Run {
                     Progress,
                     "not synced within {LIVENESS_TIMEOUT:?}: {status:?}"
                 );
-                let count = status.map_or(0, |it| it.count_backfill_blocks());
-                let is_waiting = count < std::mem::replace(backfill_count, count)
+                let count = status.map_or(0, |it| {
+                    let offered_count = it.offered_tip.height.saturating_sub(it.downloaded_height);
+                    it.count_backfill_blocks() + if is_signer { 0 } else { offered_count.max(16) }
+                });
+                let is_waiting = count < std::mem::replace(missing_count, count)
                     || node.get_committed().height + 16 < due_height
                     || node.get_committed().height < final_height
                     || !(is_signer || has_quorum);

@@ -147,7 +147,7 @@ impl Window {
     }
 
     /// The slot that the executor needs next, if it may be requested.
-    pub(super) fn get_requestable_head(&self) -> Option<&Slot> {
+    pub(crate) fn get_requestable_head(&self) -> Option<&Slot> {
         let head = self.get_head(self.queue.consumed_height);
         head.filter(|slot| slot.run.first_height <= self.queue.max_height)
     }
