@@ -57,7 +57,7 @@ impl<S: Storage> Coordinator<S> {
         let tree = &self.tree;
         let tip = match tree.trust.role {
             Role::Follower => tree.get_quorum_tip().map(|tip| tree.find_fork(tip).id),
-            _ => Some(tree.get_main_tip().id),
+            _ => Some(tree.get_chosen_tip().id),
         };
         let limit_height = self.limit.height();
         match tip.filter(|tip| tip.height >= limit_height) {

@@ -178,7 +178,7 @@ impl Signatures {
         let genesis = tree.get_genesis().id;
         let (committed, tip) = match is_disputed {
             true => (genesis, genesis),
-            false => (local.durable.committed, tree.get_main_tip().id),
+            false => (local.durable.committed, tree.get_chosen_tip().id),
         };
         let state = SignerState { committed, tip, is_synced: local.is_synced && !is_disputed };
         let heartbeat = self.create_heartbeat((local.now, local.unix_seconds), genesis, state);

@@ -46,9 +46,9 @@ impl<S: Storage> Tree<S> {
     /// of them.
     pub(super) fn iter_candidates(&self) -> impl Iterator<Item = HeaderNode> {
         let is_signer = self.trust.role == Role::Signer;
-        let tips = self.branches.values().map(|branch| branch.tip);
-        let tips = tips.filter(move |tip| !is_signer || tip.log == LogId::MAIN);
-        tips.chain(self.iter_source_nodes().filter(move |_| is_signer))
+        let tips = self.branches.values().map(|branch| branch.tip).filter(move |_| !is_signer);
+        let sourced = [self.get_chosen_tip()].into_iter().chain(self.iter_source_nodes());
+        tips.chain(sourced.filter(move |_| is_signer))
     }
 
     /// The last header of the chain to follow, if that satisfies the anchor. On a tie in work, the
@@ -69,17 +69,22 @@ impl<S: Storage> Tree<S> {
     /// The extendable header with the most work, anchored or not, without any headers ahead of the
     /// clock. On a follower it only schedules requests.
     pub(crate) fn find_leader(&self) -> HeaderNode {
-        self.select_leader(|node| self.find_present(node))
+        self.select_leader(self.get_chosen_tip(), |node| self.find_present(node))
     }
 
     /// The same with those headers. Most peers' next headers follow it.
     pub(crate) fn find_front(&self) -> HeaderNode {
-        self.select_leader(|node| node)
+        self.select_leader(self.get_main_tip(), |node| node)
     }
 
-    fn select_leader(&self, shorten: impl Fn(HeaderNode) -> HeaderNode) -> HeaderNode {
-        let (role, main_tip) = (self.trust.role, self.get_main_tip());
-        let tips = self.iter_tips().filter(|tip| match role {
+    fn select_leader(
+        &self,
+        main_tip: HeaderNode,
+        shorten: impl Fn(HeaderNode) -> HeaderNode,
+    ) -> HeaderNode {
+        let role = self.trust.role;
+        let tips = self.iter_tips().map(|tip| if tip.log == LogId::MAIN { main_tip } else { tip });
+        let tips = tips.filter(|tip| match role {
             Role::Standalone => true,
             // Up to the last checkpoint, a signer takes headers from any peer.
             Role::Signer => {
@@ -124,6 +129,7 @@ impl<S: Storage> Tree<S> {
 
     /// Takes one bounded step toward the winning chain. Never replaces `irreversible_height`.
     pub(crate) fn advance_fork_choice(&mut self, irreversible_height: u64) -> Result<Selection> {
+        self.confirm_main_log(irreversible_height)?;
         self.keep_source_nodes();
         let mut copy = self.suffix_copy.take();
         let selection = self.move_toward_target(irreversible_height, &mut copy);

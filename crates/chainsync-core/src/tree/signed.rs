@@ -47,6 +47,9 @@ pub(crate) struct Trust {
     pub(crate) role: Role,
     /// On a signer, the connections to its sources.
     pub(crate) sources: BTreeSet<PeerId>,
+    /// On a signer, the last irreversible or trusted header, until a source has had the main tip.
+    /// The main log may have been written in another role, which takes headers from any peer.
+    confirmed_tip: Option<HeaderNode>,
     /// The named blocks that a quorum depends on, and whose headers are not stored. A branch that
     /// discards one of them keeps it as a sample.
     pub(super) missing_blocks: Vec<BlockId>,
@@ -78,8 +81,26 @@ impl<S: Storage> Tree<S> {
     /// Sets the role, and forgets every named block.
     pub(crate) fn set_role(&mut self, role: Role) {
         self.pins.retain(|id, _| !NAMED_PINS.contains(id));
-        self.trust =
-            Trust { role, sources: std::mem::take(&mut self.trust.sources), ..Trust::default() };
+        let sources = std::mem::take(&mut self.trust.sources);
+        let confirmed_tip = (role == Role::Signer).then(|| self.get_genesis());
+        self.trust = Trust { role, sources, confirmed_tip, ..Trust::default() };
+    }
+
+    /// The main tip, unless this is a signer whose sources have yet to confirm its stored headers.
+    pub(crate) fn get_chosen_tip(&self) -> HeaderNode {
+        self.trust.confirmed_tip.unwrap_or(self.get_main_tip())
+    }
+
+    pub(super) fn confirm_main_log(&mut self, irreversible_height: u64) -> Result<()> {
+        let Some(confirmed_tip) = self.trust.confirmed_tip else { return Ok(()) };
+        let (tip, height) =
+            (self.get_main_tip(), irreversible_height.max(self.get_trusted_height()));
+        if height >= tip.id.height || self.iter_source_nodes().any(|it| self.is_ancestor(tip, it)) {
+            self.trust.confirmed_tip = None;
+        } else if height != confirmed_tip.id.height {
+            self.trust.confirmed_tip = self.read_ancestor(tip, height)?;
+        }
+        Ok(())
     }
 
     pub(crate) fn set_named_nodes(

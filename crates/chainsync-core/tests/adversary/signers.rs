@@ -1,9 +1,12 @@
 //! Peers that forge, replay and flood signatures.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use chainsync_core::wire::{HeartbeatTime, Message, SignerState};
-use chainsync_core::{BlockId, BlockSignature, Now, SigningKey, StallReason, SyncState};
+use chainsync_core::{
+    BlockId, BlockSignature, Config, Event, Now, SigningKey, StallReason, SyncState,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -200,7 +203,9 @@ fn dripped_unsigned_fork_does_not_keep_a_follower_unready() {
 fn lighter_fork_does_not_keep_a_follower_ready_without_its_quorum() {
     let honest = Branch::new(90).create_fork(90, 100, 100, 0);
     let fork = honest.create_fork(90, 400, 1, 1);
-    let mut harness = start_harness(&[&honest, &fork]);
+    let mut settings = Settings::default();
+    settings.config.max_tip_age = Some(Duration::from_secs(3600));
+    let mut harness = start_with_settings(&[&honest, &fork], settings);
     run_with_clock(&mut harness, 5, Some(&honest));
     assert_eq!(harness.get_status().state, SyncState::Synced);
     run_with_clock(&mut harness, 60, None);
@@ -297,4 +302,24 @@ fn follower_without_the_bodies_of_the_quorum_tip_is_unready() {
     assert_eq!(harness.get_status().stall_reason, Some(expected));
     run_with_clock(&mut harness, 20, Some(&honest));
     assert_eq!(harness.get_status().state, SyncState::Synced);
+}
+
+#[test]
+fn follower_that_becomes_a_signer_takes_no_stored_header_that_its_source_lacks() {
+    let honest = Branch::new(100);
+    let fork = honest.create_fork(90, 500, 1, 1);
+    let settings = create_signer_settings();
+    let config = Config { signing_key: None, ..settings.config.clone() };
+    let mut harness = start_with_settings(&[&honest, &fork], Settings { config, ..settings });
+    harness.send_message(1, Message::Signatures(vec![sign_block(1, &fork, 500)]));
+    harness.send_message(0, Message::Signatures(vec![sign_block(0, &honest, 90)]));
+    harness.run_to_height(90, 10.0);
+    harness.run_for(2.0);
+    assert_eq!(harness.get_status().main_tip.height, 500);
+
+    let event = Event::SetSigningKey(Some(SigningKey::from_secret(&[2; 32])));
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    harness.run_for(30.0);
+    let status = harness.get_status();
+    assert_eq!((status.state, status.main_tip.hash), (SyncState::Synced, honest.hashes[100]));
 }
