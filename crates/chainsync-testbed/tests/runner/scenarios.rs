@@ -72,8 +72,8 @@ define_scenario_tests! {
     small_budget_cgroup,
     starvation,
     store_corruption,
-    switching_liar,
     subflows,
+    switching_liar,
     throttled_link,
     wipe,
 }
