@@ -105,6 +105,7 @@ def create_deployment(
             create_signing_key(binary_directory, directory / f"signer-{host}.key")
             for host in signer_hosts
         ]
+        text += "" if "[anchor]\n" in text else "\n[anchor]\n"
         text = text.replace("[anchor]\n", f"[anchor]\nsigners = {json.dumps(keys)}\n")
     config.write_text(text)
     return read_deployment(directory)

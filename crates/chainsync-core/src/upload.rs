@@ -31,8 +31,9 @@ const REPEAT_BACKLOG_FRACTION: f64 = 0.25;
 const REPEAT_SECONDS: f64 = 0.6;
 const MAX_RECENT_COUNT: usize = 512;
 /// A fleet's uplinks add up to its demand, so every byte for another peer delays all members. Other
-/// peers yield while several members together take this part of the measured rate.
-const MEMBER_RATE_FRACTION: f64 = 0.5;
+/// peers yield while several members together take this part of the measured rate, which is a
+/// peak. At a half, the others took 10% of the uplinks.
+const MEMBER_RATE_FRACTION: f64 = 0.15;
 const MEMBER_RATE_SECONDS: f64 = 2.0;
 /// Meanwhile one of them gets a turn at this interval, which shows an uplink that has more capacity.
 const NON_MEMBER_TURN_INTERVAL: Duration = Duration::from_secs(4);
