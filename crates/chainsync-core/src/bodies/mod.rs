@@ -400,6 +400,11 @@ impl Bodies {
         self.distribution.get_search_grace_time(now)
     }
 
+    /// Whether other members are downloading too.
+    pub(crate) fn is_in_fleet(&self) -> bool {
+        self.distribution.is_active()
+    }
+
     pub(crate) fn set_sites(&mut self, sites: SiteMap) {
         self.distribution.set_sites(sites);
     }
@@ -478,6 +483,7 @@ impl Bodies {
         let window = &mut self.transfers.window;
         let is_limit_final =
             max_height < context.commit_limit.saturating_add(MAX_UNCONFIRMED_COUNT);
+        let limit_height = context.commit_limit.max(self.distribution.get_min_limit(max_height));
         if self.policy.low_water_refill {
             if self.refill_height <= window.consumed_height() + LOW_WATER_MARK {
                 self.refill_height = window.consumed_height() + HIGH_WATER_MARK;
@@ -485,7 +491,7 @@ impl Bodies {
             max_height = max_height.min(self.refill_height);
         }
         for _ in 0..FILL_STEP_COUNT {
-            window.update_limit(if is_limit_final { context.commit_limit } else { u64::MAX });
+            window.update_limit(if is_limit_final { limit_height } else { u64::MAX });
             let end_height = window.end_height();
             if end_height >= max_height || !committer.needs_new_bodies() || !window.has_capacity() {
                 return Ok(false);

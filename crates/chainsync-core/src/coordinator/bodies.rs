@@ -41,6 +41,8 @@ impl<S: Storage> Coordinator<S> {
         let now = self.clock.now();
         if self.subflows.is_due(now) {
             let is_peer_limited = self.find_bottleneck() == Bottleneck::Peers;
+            // Members share full links, where a trial would only take rate from the others.
+            let is_peer_limited = is_peer_limited && !self.bodies.is_in_fleet();
             self.subflows.update(now, &mut self.peers, self.counters.stored_bytes, is_peer_limited);
         }
         Ok(())

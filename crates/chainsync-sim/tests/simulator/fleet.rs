@@ -87,3 +87,39 @@ fn late_node_catches_up_from_the_relay_caches_of_pruned_members() {
     let report = run_fleet("native", 6, "", events);
     assert!(report.source_egress_ratio < 1.5 && report.tight_efficiency > 0.8, "{report}");
 }
+
+/// Runs a fleet without liars on equal links of `rate`, with three archives in its first site.
+fn run_sites(rate: &str, chain_keys: &str, node_keys: &str, site_count: usize) -> Report {
+    let text = format!(
+        "seed = 12
+        peers = [{{ behavior = 'honest', count = 3, bandwidth = '{rate}', latency = '2ms' }}]
+        chain = {{ confirmation_depth = 6, {chain_keys} }}
+        node = {{ latency = '2ms', downlink = '{rate}', uplink = '{rate}', {node_keys} }}
+        sites = {{ count = {site_count}, latency = '50ms' }}"
+    );
+    let report = run_scenario(toml::from_str(&text).unwrap(), Duration::from_millis(40)).unwrap();
+    assert!(report.outcome == Outcome::Tip && report.violation.is_none(), "{report}");
+    report
+}
+
+const SHORT_CHAIN: &str =
+    "blocks = 150, body_size = { distribution = 'lognormal', mean = '500kB' }";
+
+#[test]
+fn body_that_takes_the_link_ten_seconds_keeps_the_progress_promise() {
+    let chain = "blocks = 10, body_size = { distribution = 'fixed', mean = '8MB' }";
+    let report = run_sites("6Mbit/s", chain, "count = 18", 3);
+    assert!(report.cross_site_copies < 2.0, "{report}");
+}
+
+#[test]
+fn sites_of_one_member_supply_each_other() {
+    let report = run_sites("20Mbit/s", SHORT_CHAIN, "count = 12", 12);
+    assert!(report.efficiency > 0.65, "{report}");
+}
+
+#[test]
+fn nodes_without_a_fleet_key_fetch_from_each_other() {
+    let report = run_sites("20Mbit/s", SHORT_CHAIN, "count = 9, has_fleet_key = false", 1);
+    assert!(report.source_egress_ratio < 5.0 && report.efficiency > 0.6, "{report}");
+}

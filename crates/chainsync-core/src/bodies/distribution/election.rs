@@ -59,7 +59,7 @@ pub(super) struct Election {
 }
 
 /// The finalizer of SplitMix64. It is part of the protocol, because all nodes must agree on it.
-fn compute_weight(id: u64, height: u64) -> u64 {
+pub(super) fn compute_weight(id: u64, height: u64) -> u64 {
     let value = id ^ height.wrapping_mul(0x9e37_79b9_7f4a_7c15);
     let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

@@ -12,6 +12,11 @@ const MIN_SUPPLY_FRACTION: f64 = 0.25;
 const RECOVERED_SUPPLY_FRACTION: f64 = 0.6;
 /// It also ends unless it raises the download rate by this factor.
 const MIN_GAIN: f64 = 1.25;
+/// A node resumes a fallback if members then supply less than this part of the rate that it ended
+/// with. That must gain the following factor, and lasts longer each time, up to the following hops.
+const RESUMPTION_FRACTION: f64 = 0.88;
+const MIN_RESUMPTION_GAIN: f64 = 1.1;
+const MAX_FALLBACK_HOP_COUNT: f64 = 300.0;
 /// The following are multiples of [`Observation::hop_time`]. The first node of a site falls back
 /// after this long, and twice as many do with each further hop.
 const TIMEOUT_HOP_COUNT: f64 = 3.0;
@@ -37,26 +42,42 @@ pub(super) struct Observation {
     pub(super) turn: f64,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Attempt {
+    hop_count: f64,
+    /// The download rate that it must exceed.
+    min_rate: f64,
+    /// Whether it is limited to one request at a time, because it has shown no gain yet.
+    is_trial: bool,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Fallback {
-    /// The hops since the fallback began, and the download rate that it must exceed.
-    active: Option<(f64, f64)>,
-    /// The hops for which members have been failing, and those since the last fallback.
+    attempt: Option<Attempt>,
+    is_failing: bool,
+    /// The hops for which members have supplied too little, and those since the last attempt.
     failing_hop_count: f64,
     idle_hop_count: f64,
-    has_tried: bool,
-    is_failing: bool,
-    has_gain: bool,
+    /// The download rate with which the last attempt ended if it was of use, else 0.
+    last_rate: Option<f64>,
+    /// The hops that the next attempt lasts beyond the minimum, if it is of use.
+    extra_hop_count: f64,
 }
 
 impl Fallback {
     /// A node that `is_downloading` by itself goes on until members supply it.
     pub(super) fn new(is_downloading: bool) -> Self {
-        Self { active: is_downloading.then_some((0.0, 0.0)), ..Self::default() }
+        let attempt = Attempt { hop_count: 0.0, min_rate: 0.0, is_trial: false };
+        Self { attempt: is_downloading.then_some(attempt), ..Self::default() }
     }
 
     pub(super) fn is_active(&self) -> bool {
-        self.active.is_some()
+        self.attempt.is_some()
+    }
+
+    /// Whether it is active, and more than a trial.
+    pub(super) fn is_confirmed(&self) -> bool {
+        self.attempt.is_some_and(|attempt| !attempt.is_trial)
     }
 
     /// Whether it is active, and members deliver next to nothing.
@@ -64,39 +85,112 @@ impl Fallback {
         self.is_active() && self.is_failing
     }
 
-    /// Whether it is active, and more than a trial of one request at a time.
-    pub(super) fn is_confirmed(&self) -> bool {
-        self.is_active() && (self.is_failing || self.has_gain)
-    }
-
     /// Accounts for `elapsed` time in which the node had runs to request.
     pub(super) fn update(&mut self, elapsed: Seconds, observation: Observation) {
-        let Observation { link_rate, download_rate, supply_rate, turn, .. } = observation;
-        let elapsed_hop_count = elapsed / observation.hop_time;
-        let is_failing = supply_rate < MIN_SUPPLY_FRACTION * link_rate;
-        self.is_failing = is_failing;
-        if let Some((hop_count, min_rate)) = &mut self.active {
-            *hop_count += elapsed_hop_count;
-            self.has_gain = download_rate > *min_rate;
-            let is_useless = supply_rate > RECOVERED_SUPPLY_FRACTION * download_rate
-                || !(is_failing || self.has_gain);
-            if is_useless && *hop_count > MIN_FALLBACK_HOP_COUNT {
-                *self = Self { has_tried: true, ..Self::default() };
-            }
-            return;
+        let hop_count = elapsed / observation.hop_time;
+        self.is_failing = observation.supply_rate < MIN_SUPPLY_FRACTION * observation.link_rate;
+        self.attempt = match self.attempt {
+            Some(attempt) => self.continue_attempt(attempt, hop_count, observation),
+            None => self.start_attempt(hop_count, observation),
+        };
+    }
+
+    fn continue_attempt(
+        &mut self,
+        mut attempt: Attempt,
+        elapsed_hop_count: f64,
+        Observation { link_rate, download_rate, supply_rate, .. }: Observation,
+    ) -> Option<Attempt> {
+        let is_useful = self.is_failing || download_rate > attempt.min_rate;
+        attempt.hop_count += elapsed_hop_count;
+        attempt.is_trial &= !is_useful;
+        let is_recovered = supply_rate > RECOVERED_SUPPLY_FRACTION * download_rate
+            && attempt.hop_count > MIN_FALLBACK_HOP_COUNT + self.extra_hop_count;
+        if attempt.hop_count <= MIN_FALLBACK_HOP_COUNT || (is_useful && !is_recovered) {
+            return Some(attempt);
         }
+        let extra_hop_count = (4.0 * attempt.hop_count).min(MAX_FALLBACK_HOP_COUNT);
+        *self = Self {
+            last_rate: Some(if is_useful { download_rate.max(link_rate) } else { 0.0 }),
+            extra_hop_count: if is_useful && attempt.min_rate > 0.0 {
+                extra_hop_count
+            } else {
+                0.0
+            },
+            ..Self::default()
+        };
+        None
+    }
+
+    fn start_attempt(
+        &mut self,
+        elapsed_hop_count: f64,
+        observation: Observation,
+    ) -> Option<Attempt> {
+        let Observation { link_rate, download_rate, member_count, turn, .. } = observation;
+        let has_slowed =
+            download_rate < RESUMPTION_FRACTION * self.last_rate.unwrap_or(0.0).min(link_rate);
+        let sign = if self.is_failing || has_slowed { 1.0 } else { -1.0 };
+        self.failing_hop_count = (self.failing_hop_count + sign * elapsed_hop_count).max(0.0);
         self.idle_hop_count += elapsed_hop_count;
-        let change = if is_failing { elapsed_hop_count } else { -elapsed_hop_count };
-        self.failing_hop_count = (self.failing_hop_count + change).max(0.0);
-        let trial_hop_count = FIRST_TRIAL_HOP_COUNT
-            + match self.has_tried {
-                true => TRIAL_HOP_COUNT_PER_MEMBER * observation.member_count,
-                false => turn * turn / TURN_DIVISOR,
+        let trial_hop_count = match self.last_rate {
+            Some(_) => TRIAL_HOP_COUNT_PER_MEMBER * member_count,
+            None => turn * turn / TURN_DIVISOR,
+        };
+        let (min_rate, is_trial) =
+            if self.failing_hop_count > TIMEOUT_HOP_COUNT + (1.0 + turn).log2() {
+                (if self.is_failing { 0.0 } else { MIN_RESUMPTION_GAIN * download_rate }, false)
+            } else if self.idle_hop_count > FIRST_TRIAL_HOP_COUNT + trial_hop_count {
+                (MIN_GAIN * link_rate, true)
+            } else {
+                return None;
             };
-        if self.failing_hop_count > TIMEOUT_HOP_COUNT + (1.0 + turn).log2() {
-            self.active = Some((0.0, 0.0));
-        } else if self.idle_hop_count > trial_hop_count {
-            self.active = Some((0.0, MIN_GAIN * link_rate));
-        }
+        Some(Attempt { hop_count: 0.0, min_rate, is_trial })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs for `hop_count` hops on a link of 100, and returns those spent in fallback. Members
+    /// supply `supply_rate`, and a fallback downloads at `fallback_rate`.
+    fn count_active_hops(
+        fallback: &mut Fallback,
+        hop_count: usize,
+        (supply_rate, fallback_rate, turn): (f64, f64, f64),
+    ) -> usize {
+        let is_active = |_: &usize| {
+            let download_rate = if fallback.is_active() { fallback_rate } else { supply_rate };
+            let observation = Observation {
+                link_rate: 100.0,
+                download_rate,
+                supply_rate,
+                hop_time: 1.0,
+                member_count: 60.0,
+                turn,
+            };
+            fallback.update(1.0, observation);
+            fallback.is_active()
+        };
+        (0..hop_count).filter(is_active).count()
+    }
+
+    #[test]
+    fn unsupplied_members_fall_back_in_turns_and_stop_once_supplied() {
+        let counts = [0.0, 3.0, 63.0].map(|turn| {
+            let mut fallback = Fallback::default();
+            let count = count_active_hops(&mut fallback, 10, (0.0, 100.0, turn));
+            count_active_hops(&mut fallback, 5, (100.0, 100.0, turn));
+            (count, fallback.is_active())
+        });
+        assert_eq!(counts, [(7, false), (5, false), (1, false)]);
+    }
+
+    #[test]
+    fn fallback_is_resumed_only_while_it_raises_the_rate() {
+        let [useless, useful] = [70.0, 100.0]
+            .map(|rate| count_active_hops(&mut Fallback::new(true), 1000, (70.0, rate, 0.0)));
+        assert!(useless < 10 && useful > 970, "{useless} and {useful} hops");
     }
 }

@@ -9,6 +9,7 @@ mod fallback;
 mod horizon;
 mod neighbors;
 mod ranking;
+mod spread;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -20,6 +21,7 @@ use self::horizon::{Horizon, compute_cohort, find_body_length};
 pub(super) use self::neighbors::Role;
 use self::neighbors::{Neighbor, Neighbors, is_downloading};
 pub(super) use self::ranking::{Lane, RankedRun};
+use self::spread::Spread;
 use super::pass::Pass;
 use super::pieces::supports_pieces;
 use super::window::Slot;
@@ -40,6 +42,7 @@ const ELECTION_TIME: Seconds = 0.15;
 const STRIPE_LENGTH: f64 = 1e6;
 /// A stripe of the pieces of one body should take the link about this long.
 const STRIPE_TIME: Seconds = 0.5;
+const MAX_EXPONENT_SHORTFALL: u8 = 2;
 /// One request takes the link at most about this long.
 const PART_TIME: Seconds = 0.015;
 /// A hop takes this long besides its transfer, and at most the following time in all.
@@ -48,9 +51,9 @@ const MAX_HOP_TIME: Seconds = 1.5;
 /// Remote sources are probed only if no site has found a source of its own within this many hops.
 const REMOTE_PROBE_HOP_COUNT: f64 = 2.0;
 /// A request may wait behind an upload on its connection, and both share full links with others. So
-/// it is not duplicated before the link has carried these bytes, or the following time has passed.
+/// it is not duplicated before the link has carried these bytes, within the following times.
 const DUPLICATE_DELAY_LENGTH: f64 = 6e6;
-const MAX_DUPLICATE_DELAY: Seconds = 2.5;
+const DUPLICATE_DELAYS: (Seconds, Seconds) = (1.2, 2.5);
 /// The members of a site that look for other peers as soon as a lone node would.
 const SEARCHER_COUNT: f64 = 2.0;
 /// The head run may take this multiple of its time on the link, because it takes several hops.
@@ -65,11 +68,13 @@ const RATE_TIME: Seconds = 0.7;
 #[derive(Debug)]
 pub(super) struct Distribution {
     is_serving: bool,
+    confirmation_depth: u64,
     rng: SmallRng,
     neighbors: Neighbors,
     election: Election,
     horizon: Horizon,
     fallback: Fallback,
+    spread: Spread,
     cache: RelayCache,
     /// Since when other members are downloading too, and since when this node is an importer.
     active_since: Option<Seconds>,
@@ -96,8 +101,10 @@ impl Distribution {
         let mut rng = SmallRng::seed_from_u64(config.seed);
         Self {
             is_serving: config.is_serving,
+            confirmation_depth: config.confirmation_depth,
             neighbors: Neighbors::new(config.sites.clone()),
             election: Election::new(rng.random()),
+            spread: Spread::new(config.seed),
             rng,
             horizon: Horizon::default(),
             fallback: Fallback::default(),
@@ -189,10 +196,11 @@ impl Distribution {
         let Some(neighbor) = self.neighbors.get(id) else { return false };
         let role = neighbor.role;
         if !self.is_active() {
-            return neighbor.is_local() || !self.is_site_sufficient;
+            let is_spread = role.is_relay() || self.spread.is_included(slot);
+            return is_spread && (neighbor.is_local() || !self.is_site_sufficient);
         }
-        let timeout =
-            (DUPLICATE_DELAY_LENGTH / self.link_rate.latest_value()).min(MAX_DUPLICATE_DELAY);
+        let timeout = (DUPLICATE_DELAY_LENGTH / self.link_rate.latest_value())
+            .clamp(DUPLICATE_DELAYS.0, DUPLICATE_DELAYS.1);
         if slot.attempts.iter().any(|attempt| self.updated_at - attempt.sent_at < timeout) {
             return false;
         }
@@ -229,7 +237,11 @@ impl Distribution {
 
     /// The age from which the head run may be requested from any peer.
     pub(super) fn get_hedge_delay(&self) -> Seconds {
-        if self.is_active() { FED_SEARCH_WAIT + self.grace_times.0 } else { 0.0 }
+        if self.is_active() {
+            FED_SEARCH_WAIT + self.grace_times.0
+        } else {
+            self.spread.get_head_delay()
+        }
     }
 
     /// Returns the part of a wait for a commit that is no reason to look for other peers, or `None`
@@ -238,6 +250,12 @@ impl Distribution {
         let is_first = self.estimate_turn() < SEARCHER_COUNT
             && 2.0 * self.supply_meter.get_rate(now) < self.link_rate.latest_value();
         (self.neighbors.has_partner() && !is_first).then_some(self.grace_times.1)
+    }
+
+    /// Returns the height up to which requests do not pause at the commit limit. A follower's limit
+    /// waits for signers, which get their bodies from it.
+    pub(super) fn get_min_limit(&self, tip_height: u64) -> u64 {
+        if self.is_active() { tip_height.saturating_sub(self.confirmation_depth) } else { 0 }
     }
 
     /// Returns a random number from 0 to below 1.
@@ -277,10 +295,14 @@ impl Distribution {
             self.update_fallback(pass, elapsed);
             self.update_election(pass);
             let exponent = self.election.find_stripe_exponent().unwrap_or(self.stripe_exponent);
+            // Far shorter stripes than this node proposes would divide every body, and exhaust memory.
+            let exponent =
+                exponent.max(self.stripe_exponent.saturating_sub(MAX_EXPONENT_SHORTFALL));
             self.horizon.advance(pass, elapsed, &self.election, exponent);
         } else {
             (self.active_since, self.horizon) = (None, Horizon::default());
             self.election.update(now, None, 0);
+            self.spread.update(pass, self.neighbors.level_count());
         }
         self.grace_times = self.compute_grace_times(pass).unwrap_or_default();
         self.send_list(pass);

@@ -97,6 +97,7 @@ pub(super) struct Neighbors {
     /// Body bytes received from each site, and from addresses in none.
     received_bytes: BTreeMap<Option<SiteId>, u64>,
     cohort_count: usize,
+    level_count: usize,
     has_partner: bool,
     has_downloading_member: bool,
 }
@@ -109,6 +110,7 @@ impl Neighbors {
             max_local_round_trip: LOCAL_ROUND_TRIP_MARGIN,
             received_bytes: BTreeMap::new(),
             cohort_count: 0,
+            level_count: 0,
             has_partner: false,
             has_downloading_member: false,
         }
@@ -168,6 +170,11 @@ impl Neighbors {
         self.cohort_count
     }
 
+    /// The connections to other peers that do.
+    pub(super) fn level_count(&self) -> usize {
+        self.level_count
+    }
+
     pub(super) fn has_configured_site(&self) -> bool {
         self.sites.own_site().is_some()
     }
@@ -223,11 +230,13 @@ impl Neighbors {
         let get_height = |peer: &Peer| peer.claim.last_body_height.unwrap_or(peer.claim.height);
         let is_ahead = |peer: &Peer| peer.relayed_at.is_none() || get_height(peer) > *cohort.end();
         let [mut ahead, mut level, mut dialed] = [const { BTreeSet::new() }; 3];
-        (self.has_downloading_member, self.has_partner) = (false, false);
+        (self.has_downloading_member, self.has_partner, self.level_count) = (false, false, 0);
         for (id, neighbor) in &self.neighbors {
             let peer = &pass.context.peers[id];
             let (is_downloading, is_behind) =
                 (is_downloading(pass.now(), peer), get_height(peer) < *cohort.start());
+            self.level_count +=
+                usize::from(is_downloading && !is_behind && !is_ahead(peer) && !neighbor.is_member);
             if neighbor.is_member && peer.relayed_at.is_some() {
                 self.has_downloading_member |= is_downloading;
                 self.has_partner |= is_downloading && !is_behind;

@@ -58,8 +58,9 @@ impl Distribution {
             (self.fallback.is_active(), self.fallback.is_unsupplied());
         let link_rate = self.link_rate.latest_value();
         let delay = ORIGIN_DELAY + ORIGIN_DELAY_LENGTH / link_rate;
+        let is_delayed = stripe.offered_at.is_some_and(|at| self.updated_at - at > delay);
         let is_urgent = match self.election.has_remote_origin() {
-            true => stripe.offered_at.is_some_and(|at| self.updated_at - at > delay),
+            true => is_delayed,
             false => {
                 stripe.distance - 2.0 * LENGTH_LEAD_FACTOR * stripe.length < SOURCE_LEAD * link_rate
             }
@@ -76,7 +77,10 @@ impl Distribution {
         } else {
             Role::RemoteSource
         };
-        let cheapest_role = stripe.holders.import_role.filter(|_| !is_unsupplied);
+        // One member that is ahead is a source too, but may be too slow for a whole site.
+        let cheapest_role = stripe.holders.import_role;
+        let cheapest_role = cheapest_role
+            .filter(|role| !(is_unsupplied || (is_delayed && *role == Role::LocalSource)));
         cheapest_role.map_or(max_role, |role| role.min(max_role))
     }
 

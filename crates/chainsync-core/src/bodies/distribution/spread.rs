@@ -1,0 +1,74 @@
+//! Makes nodes without a common fleet key request different runs from their shared sources.
+//!
+//! Nodes that all download in height order never have a body that another lacks. So while peers limit
+//! the rate and some of them are downloading too, each node defers each run by a random distance of
+//! its own. That changes only the order: the sources always have runs to send.
+
+use std::collections::BTreeSet;
+
+use super::election::compute_weight;
+use crate::bodies::pass::Pass;
+use crate::bodies::window::Slot;
+use crate::meter::Seconds;
+
+/// A run is deferred by up to this many runs for each downloading peer, within the following counts.
+const RUN_COUNT_PER_PEER: usize = 4;
+const RUN_COUNTS: (usize, usize) = (32, 512);
+/// The sources may be asked for the first runs in that order: at least this many, and as many as take
+/// them the following time.
+const MIN_INCLUDED_COUNT: usize = 4;
+const INCLUDED_TIME: Seconds = 0.5;
+/// The head run is left to its turn, and to the downloading peers, for this long.
+const HEAD_DELAY: Seconds = 4.0;
+
+#[derive(Debug)]
+pub(super) struct Spread {
+    seed: u64,
+    /// The first heights of the runs that sources may be asked for, unless that holds for all.
+    included_heights: Option<BTreeSet<u64>>,
+}
+
+impl Spread {
+    pub(super) fn new(seed: u64) -> Self {
+        Self { seed: compute_weight(seed, 1), included_heights: None }
+    }
+
+    pub(super) fn is_included(&self, slot: &Slot) -> bool {
+        !slot.attempts.is_empty()
+            || self.included_heights.as_ref().is_none_or(|it| it.contains(&slot.run.first_height))
+    }
+
+    pub(super) fn get_head_delay(&self) -> Seconds {
+        if self.included_heights.is_some() { HEAD_DELAY } else { 0.0 }
+    }
+
+    /// `peer_count` connections are to peers that download the same bodies.
+    pub(super) fn update(&mut self, pass: &Pass, peer_count: usize) {
+        self.included_heights = None;
+        if peer_count == 0 || pass.congestion.get_share().is_some() {
+            return;
+        }
+        let window = pass.window();
+        let range = (RUN_COUNT_PER_PEER * peer_count).clamp(RUN_COUNTS.0, RUN_COUNTS.1) as f64;
+        let count = INCLUDED_TIME * pass.congestion.get_rate() / window.mean_length();
+        let count = MIN_INCLUDED_COUNT.max(count as usize);
+        let slots = window.iter_requestable(window.consumed_height() + 1..u64::MAX);
+        let mut runs: Vec<_> = (slots.filter(|slot| slot.is_queued()))
+            .take(2 * range as usize + count)
+            .map(|slot| {
+                let height = slot.run.first_height;
+                let fraction = compute_weight(self.seed, height) as f64 / u64::MAX as f64;
+                let is_held = pass
+                    .context
+                    .peers
+                    .values()
+                    .any(|it| it.is_downloading() && it.has_run(slot.run));
+                let deferral = range * (fraction + f64::from(is_held));
+                (window.estimate_distance(slot) / window.mean_length() + deferral, height)
+            })
+            .collect();
+        runs.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
+        runs.dedup_by_key(|run| run.1);
+        self.included_heights = Some(runs.iter().take(count).map(|run| run.1).collect());
+    }
+}
