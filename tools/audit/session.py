@@ -107,6 +107,11 @@ class Session:
                 last_id = request_id
                 self.peer.counters["requests"] += 1
                 self.requests.put_nowait((frame_type, request_id, content[8:]))
+            else:
+                self.handle_other_frame(frame_type, content)
+
+    def handle_other_frame(self, frame_type: int, content: bytes) -> None:
+        """A peer with a static chain ignores announcements."""
 
     async def answer_requests(self) -> None:
         while True:
