@@ -209,13 +209,13 @@ impl Pass<'_> {
         let is_idle =
             link.get_request_count() == 0 && self.now() - link.active_at > link.round_trip;
         // While it owes headers, bodies may fill only the round trips between them.
-        let max_delay = if peer.owes_headers {
+        let max_delay = if peer.has_pending_headers {
             MAX_HEADER_DELAY.min(2.0 * link.get_credit() / link.get_rate())
         } else {
             MAX_HEADER_DELAY
         };
         slot.run.first_height > self.context.commit_limit
-            && (peer.owes_headers || !is_idle)
+            && (peer.has_pending_headers || !is_idle)
             && link.get_backlog() + self.window().estimate_length(slot)
                 > max_delay * link.get_rate()
     }

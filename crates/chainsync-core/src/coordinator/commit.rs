@@ -64,9 +64,8 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn clear_invalid_blocks(&mut self) {
-        self.tree.invalid_blocks.clear();
         self.commit.cancel_rejection();
-        self.run_header_step(HeaderSync::restart_claims);
+        self.run_header_step(HeaderSync::clear_invalid_blocks);
     }
 
     pub(super) fn handle_committed(&mut self) {

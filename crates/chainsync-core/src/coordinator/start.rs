@@ -85,10 +85,8 @@ impl<S: Storage> Coordinator<S> {
         config.max_outbound_connections = count_search_slots(&config, actual - minimum);
         let mut storage = storage;
         let main_tip = recover_main_tip(&mut storage, &recovered)?;
-        let mut tree = Tree::new(chain.clone(), storage, &config, main_tip);
+        let mut tree = Tree::new(chain.clone(), storage, &config, main_tip, &recovered.state);
         let mut state = recovered.state;
-        tree.invalid_blocks.clone_from(&state.invalid_blocks);
-        tree.deep_fork = state.deep_fork;
         for id in [&mut state.released, &mut state.limit] {
             if id.height < state.committed.height || matches!(tree.is_on_main(*id), Ok(false)) {
                 *id = state.committed;

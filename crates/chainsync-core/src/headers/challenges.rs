@@ -41,7 +41,7 @@ impl HeaderSync {
             match session.get_challenge_end() {
                 _ if peer.is_inbound => {}
                 Some(end) => self.challengers.renew(peer.address, (id, peer.claim), end),
-                None if session.is_resolved && pin.work >= leader.work => {
+                None if session.is_resolved() && pin.work >= leader.work => {
                     self.challengers.accept_proof(peer.address, pin.id.height, pin.work);
                 }
                 None => self.challengers.withdraw(peer.address),
@@ -107,12 +107,12 @@ impl HeaderSync {
     ) -> Option<Seconds> {
         let best = tree.find_best()?;
         let suppliers = self.sessions.values().filter(|session| {
-            let common = tree.find_common_ancestor(tree.get_pin(session.id), best);
+            let common = tree.find_common_ancestor(tree.get_pin(session.id()), best);
             session.is_outbound()
                 && (common == best
                     || (common.id.height >= height && session.get_challenge_end().is_some()))
         });
-        suppliers.map(|session| session.opened_at).reduce(Seconds::min)
+        suppliers.map(|session| session.opened_at()).reduce(Seconds::min)
     }
 
     /// Returns the earliest time since which a peer has been proving a chain well above `height`.

@@ -7,8 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::low_work_branches::Throttle;
-use super::requests::{Job, JobKind, build_locator};
-use super::session::{Session, Strategy};
+use super::session::{Job, JobKind, Session, Strategy, build_locator};
 use super::{Context, Pass};
 use crate::fan_out::FanOut;
 use crate::meter::Seconds;
@@ -168,24 +167,24 @@ impl LocatorScheduler {
         pass: &Pass<'_>,
     ) -> Result<()> {
         let now = context.now;
-        let is_idle = |it: &Session| !it.has_skeleton() && it.is_due(now) && it.jobs.is_empty();
+        let is_idle = |it: &Session| !it.has_skeleton() && it.is_due(now) && it.jobs().is_empty();
         if !sessions.values().any(is_idle) || pass.lookahead.has_linkable_segment() {
             return Ok(());
         }
         let mut front = self.measure_front(now, sessions, pass.leader.id);
-        let stride = sessions.values().find(|it| is_idle(it)).map_or(1, |session| session.stride);
+        let stride = sessions.values().find(|it| is_idle(it)).map_or(1, |session| session.stride());
         let batch_rate = context.download_rate / (BATCH_COUNT as f64 * stride as f64);
         front.carried_count = (batch_rate * TRANSFER_DURATION) as usize;
         let mut gaps =
             find_gaps(context, sessions, pass, 2 + (batch_rate * LOOKAHEAD_DURATION) as usize);
         let mut order = Vec::new();
         for session in sessions.values_mut().filter(|session| is_idle(session)) {
-            let Strategy::Locator(locator) = &session.strategy else { continue };
+            let Strategy::Locator(locator) = session.strategy() else { continue };
             let batch_time = locator.estimate_batch_time(now);
-            let link = &context.peers[&session.id].link;
+            let link = &context.peers[&session.id()].link;
             let transfer_time = match batch_time {
                 Some(time) => (time - link.round_trip).max(0.0),
-                None => estimate_transfer_time(link, session.stride)
+                None => estimate_transfer_time(link, session.stride())
                     .unwrap_or((FIRST_BATCH_ROUND_TRIPS - 1.0) * link.round_trip),
             };
             order.push((batch_time.is_none(), link.estimate_start(now) + transfer_time, session));
@@ -213,12 +212,12 @@ impl LocatorScheduler {
         // Skeleton peers pass each request at once, and every peer would be asked in turn.
         let counts_passed = self.skeleton_advanced_at.is_some_and(|at| now - at < SKELETON_TIMEOUT);
         let mut front = Front::EMPTY;
-        for session in sessions.values().filter(|session| session.failure_count == 0) {
-            let Strategy::Locator(locator) = &session.strategy else { continue };
+        for session in sessions.values().filter(|session| !session.has_failed()) {
+            let Strategy::Locator(locator) = session.strategy() else { continue };
             let is_at_front = |job: &&Job| {
                 job.locator.first() == Some(&tip) || (counts_passed && job.kind == JobKind::Linked)
             };
-            for job in session.jobs.values().filter(is_at_front) {
+            for job in session.jobs().values().filter(is_at_front) {
                 front.add_request(
                     locator.estimate_batch_time(now),
                     now - job.sent_at,
@@ -237,9 +236,10 @@ impl LocatorScheduler {
         (front, arrival): (&mut Front, Seconds),
         gaps: &mut VecDeque<Gap>,
     ) -> Result<()> {
-        let Strategy::Locator(locator) = &mut session.strategy else { return Ok(()) };
-        let (now, pin, leader) = (context.now, context.tree.get_pin(session.id), pass.leader);
-        let claimed_height = context.peers[&session.id].claim.height;
+        let (id, stride) = (session.id(), session.stride());
+        let Strategy::Locator(locator) = session.strategy_mut() else { return Ok(()) };
+        let (now, pin, leader) = (context.now, context.tree.get_pin(id), pass.leader);
+        let claimed_height = context.peers[&id].claim.height;
         // The claimed height is that of the handshake, so it says nothing once the pin is above it.
         let tip_height = if pin.id.height > claimed_height { u64::MAX } else { claimed_height };
         if !context.tree.is_ancestor(pin, leader) {
@@ -256,7 +256,7 @@ impl LocatorScheduler {
             gap.end.is_some_and(|end| end.height - gap.start.height <= BATCH_COUNT)
         });
         let wait_time = now - locator.deferred_at.get_or_insert(now).max(self.advanced_at);
-        let link = &context.peers[&session.id].link;
+        let link = &context.peers[&id].link;
         let interval = (2.0 * link.round_trip).clamp(MIN_FAN_OUT_INTERVAL, MAX_FAN_OUT_INTERVAL);
         let is_on_time = front.arrival.is_finite() && wait_time < interval;
         let is_trial = is_on_time && locator.batch_count < 2;
@@ -264,7 +264,7 @@ impl LocatorScheduler {
             true => self.allows_trial(
                 front,
                 link.estimate_start(now)
-                    + estimate_transfer_time(link, session.stride).unwrap_or(0.0) / 2.0,
+                    + estimate_transfer_time(link, stride).unwrap_or(0.0) / 2.0,
             ),
             false => front.needs_request(arrival, wait_time, interval),
         };
@@ -276,13 +276,13 @@ impl LocatorScheduler {
             }
             return Ok(());
         }
-        let is_probe_due = pin.id.height == 0 || now - session.advanced_at > PROBE_INTERVAL;
+        let is_probe_due = pin.id.height == 0 || now - session.advanced_at() > PROBE_INTERVAL;
         if !is_finishing && is_probe_due && pin.id.height < leader.id.height {
             return request_probe(context, session, pass);
         }
         let is_eligible = |gap: &mut Gap| {
             gap.end.map_or(gap.start.height + 1, |end| end.height) <= tip_height
-                && session.failure_count == 0
+                && !session.has_failed()
         };
         if (own_gap.is_some() || !gaps.is_empty())
             && let Some(buffer) = session.reserve_reply(context, JobKind::Lookahead, BATCH_COUNT)
@@ -303,8 +303,8 @@ fn find_gaps<S>(
 ) -> VecDeque<Gap> {
     let mut begun = BTreeSet::new();
     for session in sessions.values() {
-        let Strategy::Locator(locator) = &session.strategy else { continue };
-        let jobs = session.jobs.values().filter(|job| job.kind == JobKind::Lookahead);
+        let Strategy::Locator(locator) = session.strategy() else { continue };
+        let jobs = session.jobs().values().filter(|job| job.kind == JobKind::Lookahead);
         begun.extend(jobs.map(|job| job.end).chain(locator.gap.map(|gap| gap.end)));
     }
     let leader_height = pass.leader.id.height;
@@ -326,16 +326,16 @@ fn request_linked<S: Storage>(
     pass: &Pass<'_>,
     max_height: u64,
 ) -> Result<bool> {
-    let throttle = pass.low_work_peers.get_throttle(session.id);
+    let throttle = pass.low_work_peers.get_throttle(session.id());
     let buffer = session.reserve_reply(context, JobKind::Linked, BATCH_COUNT);
     let Some(buffer) = buffer.filter(|_| throttle != Some(Throttle::Paused)) else {
         return Ok(false);
     };
     if let Some(Throttle::Rate(rate)) = throttle {
-        session.retry_at = context.now + BATCH_COUNT as f64 * session.stride as f64 / rate;
+        session.defer_until(context.now + BATCH_COUNT as f64 * session.stride() as f64 / rate);
     }
     let tree = &*context.tree;
-    let locator = build_locator(tree, tree.get_pin(session.id), pass.leader, max_height)?;
+    let locator = build_locator(tree, tree.get_pin(session.id()), pass.leader, max_height)?;
     // The headers above the next checkpoint are left to lookahead, if that has begun with them.
     let end = locator.first().and_then(|top| find_checkpoint_above(&tree.anchor, top.height));
     let end = end.filter(|end| pass.lookahead.has_child(*end));
@@ -355,7 +355,7 @@ fn request_probe<S: Storage>(
         return request_linked(context, session, pass, u64::MAX).map(drop);
     }
     if let Some(buffer) = session.reserve_reply(context, JobKind::Probe, BATCH_COUNT) {
-        let locator = build_locator(tree, tree.get_pin(session.id), tip, tip.id.height - 1)?;
+        let locator = build_locator(tree, tree.get_pin(session.id()), tip, tip.id.height - 1)?;
         session.send_request(context, buffer, locator, Some(tip.id));
     }
     Ok(())

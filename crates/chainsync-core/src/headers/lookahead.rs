@@ -79,9 +79,9 @@ impl Lookahead {
         let is_recent = |time: Seconds| context.now - time < SEGMENT_TIMEOUT;
         self.segments.retain(|key, segment| {
             let is_approaching = |sender: &Session| {
-                is_recent(sender.advanced_at)
-                    && sender.failure_count == 0
-                    && context.tree.get_pin(sender.id).id.height < segment.parent.height
+                is_recent(sender.advanced_at())
+                    && !sender.has_failed()
+                    && context.tree.get_pin(sender.id()).id.height < segment.parent.height
             };
             is_recent(segment.received_at)
                 || self.linkable.contains(key)
@@ -89,7 +89,7 @@ impl Lookahead {
         });
         if self.segments.len() < segment_count {
             for session in sessions.values_mut() {
-                if let Strategy::Skeleton(skeleton) = &mut session.strategy {
+                if let Strategy::Skeleton(skeleton) = session.strategy_mut() {
                     skeleton.restart_lookahead();
                 }
             }

@@ -65,14 +65,14 @@ impl LowWorkPeers {
         leader: HeaderNode,
     ) -> Self {
         let (now, tree) = (context.now, &*context.tree);
-        let open = sessions.values().filter(|session| !session.is_resolved);
-        let pins = open.map(|session| (session, tree.get_pin(session.id)));
+        let open = sessions.values().filter(|session| !session.is_resolved());
+        let pins = open.map(|session| (session, tree.get_pin(session.id())));
         // A chain that lacks the signed blocks is not the one to commit, whatever its work.
         let is_anchored = tree.find_best().is_some() && tree.trust.get_missing_heights().is_none();
         let reference_density = if is_anchored {
             f64::from(leader.work) / leader.id.height as f64
         } else {
-            let growing = pins.clone().filter(|(it, _)| now - it.advanced_at < TURN_DURATION);
+            let growing = pins.clone().filter(|(it, _)| now - it.advanced_at() < TURN_DURATION);
             growing.filter_map(|(_, pin)| tree.compute_density(pin)).fold(0.0, f64::max)
         };
         // Without skeletons, only its headers show which chain a peer has.
@@ -86,13 +86,13 @@ impl LowWorkPeers {
         let low_work = pins.filter(|(session, pin)| {
             let is_sparse =
                 tree.compute_density(*pin).is_some_and(|it| DENSITY_RATIO * it < reference_density);
-            is_unneeded(session.id, *pin)
+            is_unneeded(session.id(), *pin)
                 || (is_sparse
                     && !(is_anchored && tree.is_ancestor(*pin, leader))
-                    && !is_exempt(challengers, &context.peers[&session.id], *pin, is_anchored))
+                    && !is_exempt(challengers, &context.peers[&session.id()], *pin, is_anchored))
         });
         let (mut ids, logs): (BTreeSet<_>, BTreeSet<_>) =
-            low_work.map(|(session, pin)| (session.id, pin.log)).unzip();
+            low_work.map(|(session, pin)| (session.id(), pin.log)).unzip();
         let throttle = if is_anchored {
             let rate = SHARED_RATE_FRACTION * context.download_rate;
             Throttle::Rate(rate.max(MIN_SHARED_RATE) / ids.len().max(1) as f64)

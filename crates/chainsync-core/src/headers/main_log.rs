@@ -65,6 +65,12 @@ impl HeaderSync {
         Ok(())
     }
 
+    /// Accepts the blocks that failed execution again.
+    pub(crate) fn clear_invalid_blocks<S>(&mut self, context: &mut Context<'_, S>) {
+        context.tree.invalid_blocks.clear();
+        self.restart_claims(context);
+    }
+
     /// Drops the main log above `height` together with the branches that grow from there.
     pub(super) fn truncate_main_log<S: Storage>(
         &mut self,

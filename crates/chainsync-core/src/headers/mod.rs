@@ -14,7 +14,6 @@ mod peer_updates;
 mod prefetch;
 mod repair;
 mod replies;
-mod requests;
 mod session;
 mod skeleton;
 
@@ -157,17 +156,13 @@ impl HeaderSync {
         id: PeerId,
         previous_id: Option<PeerId>,
     ) {
-        let mut session = Session::new(context, id);
         let previous = self.closed_sessions.iter().find(|it| Some(it.id) == previous_id);
-        if let Some(previous) = previous.filter(|it| it.awaits_reconnect(context.now)) {
-            context.tree.set_pin(id, context.tree.get_pin(previous.id));
-            session.opened_at = previous.opened_at;
-            // The slots are checked before the next update of the challenges.
-            if let Some(peer) = context.peers.get_mut(&id) {
-                peer.is_challenging = self.challengers.is_protected(peer.address);
-            }
+        let previous = previous.filter(|it| it.awaits_reconnect(context.now));
+        self.sessions.insert(id, Session::new(context, id, previous));
+        // The slots are checked before its claim is, and must not close it meanwhile.
+        if let Some(peer) = context.peers.get_mut(&id) {
+            peer.is_challenging = self.has_anchored_chain && !peer.is_inbound;
         }
-        self.sessions.insert(id, session);
     }
 
     pub(crate) fn remove_peer(&mut self, now: Seconds, id: PeerId, cause: &DisconnectCause) {
@@ -195,14 +190,8 @@ impl HeaderSync {
         request: RequestId,
         received_length: usize,
     ) {
-        let Some(session) = self.sessions.get_mut(&id) else { return };
-        if let Some((job_id, job)) = session.jobs.range_mut(request..).next() {
-            session.active_at = now;
-            if *job_id == request {
-                job.received_length = received_length;
-            } else {
-                cov_mark::hit!(earlier_reply_delays_a_proof);
-            }
+        if let Some(session) = self.sessions.get_mut(&id) {
+            session.record_progress(now, request, received_length);
         }
     }
 
@@ -220,7 +209,7 @@ impl HeaderSync {
     }
 
     /// Challenges every claim again, after the rules for accepting a chain have changed.
-    pub(crate) fn restart_claims<S>(&mut self, context: &mut Context<'_, S>) {
+    fn restart_claims<S>(&mut self, context: &mut Context<'_, S>) {
         self.sessions.values_mut().for_each(|session| session.restart_claim(context));
         self.outcomes.push_back(Outcome::ProofLost);
     }
@@ -290,17 +279,17 @@ impl HeaderSync {
 
     /// Whether the peer's pin is the tip that it claims.
     pub(crate) fn is_resolved(&self, id: PeerId) -> bool {
-        self.sessions.get(&id).is_some_and(|session| session.is_resolved)
+        self.sessions.get(&id).is_some_and(|session| session.is_resolved())
     }
 
     /// Returns whether the peer's chain was last verified to its end, or why it was refused.
     pub(crate) fn get_outcome(&self, id: PeerId) -> Option<&std::result::Result<(), Rejection>> {
-        self.sessions.get(&id)?.outcome.as_ref()
+        self.sessions.get(&id)?.outcome()
     }
 
     /// Iterates over the peer's unanswered header and skeleton requests.
     pub(crate) fn iter_requests(&self, id: PeerId) -> impl Iterator<Item = RequestId> {
-        self.sessions.get(&id).into_iter().flat_map(|session| session.jobs.keys().copied())
+        self.sessions.get(&id).into_iter().flat_map(|session| session.jobs().keys().copied())
     }
 }
 

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::requests::{Job, JobKind};
+use super::session::{Job, JobKind};
 use super::{Context, HeaderSync};
 use crate::meter::Seconds;
 use crate::serve::{SideBranch, SideBranches};
@@ -78,7 +78,7 @@ impl HeaderSync {
                 fetch.last_peer = id;
                 for &block in &blocks {
                     let count = block.height.saturating_sub(tip_height) + (8 << fetch.round);
-                    if session.jobs.values().all(|job| job.end != Some(block))
+                    if session.jobs().values().all(|job| job.end != Some(block))
                         && let Some(buffer) = session.reserve_reply(
                             context,
                             JobKind::Named,

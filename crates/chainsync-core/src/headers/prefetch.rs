@@ -84,7 +84,7 @@ impl HeaderSync {
         // The headers of another chain may be the honest ones, and must not be slowed.
         let mut proving = self.sessions.values().filter(|it| it.get_challenge_end().is_some());
         self.prefetch.is_active = self.prefetch.is_allowed(context.now)
-            && proving.all(|session| tree.is_ancestor(tree.get_pin(session.id), leader));
+            && proving.all(|session| tree.is_ancestor(tree.get_pin(session.id()), leader));
         if !self.prefetch.is_active || tree.find_best().is_some() {
             return;
         }

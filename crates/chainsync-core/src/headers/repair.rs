@@ -1,7 +1,6 @@
 //! Fetches stored headers again after they failed their checksum.
 
-use super::requests::JobKind;
-use super::session::Session;
+use super::session::{JobKind, Session};
 use super::{Context, HeaderSync, Outcome};
 use crate::fan_out::FanOut;
 use crate::meter::Seconds;
@@ -19,6 +18,11 @@ const FAN_OUT: FanOut = FanOut::new(1, ROUND_INTERVAL);
 const BODY_DELAY: Seconds = 0.5;
 /// Rounds after which the records are taken to be on a branch that every peer has left.
 const MAX_ROUND_COUNT: u32 = 8;
+
+/// Peers are asked in the order of their last turn. These come first: a challenger whose branch has
+/// the record and that has not been asked yet, and the peer that answered the last repair.
+const OWNER_TURN: Seconds = Seconds::NEG_INFINITY;
+const LAST_SENDER_TURN: Seconds = Seconds::MIN;
 
 /// Corrupt records between two known hashes.
 #[derive(Clone, Copy, Debug)]
@@ -54,7 +58,7 @@ impl Repair {
 }
 
 fn has_repair_job(session: &Session) -> bool {
-    session.jobs.values().any(|job| job.kind == JobKind::Repair)
+    session.jobs().values().any(|job| job.kind == JobKind::Repair)
 }
 
 impl HeaderSync {
@@ -88,7 +92,7 @@ impl HeaderSync {
             }
             self.repair = Repair::find(tree, log, height)?.filter(Repair::fits_in_reply);
             for id in owners {
-                self.sessions.entry(id).and_modify(|it| it.repair_asked_at = Seconds::NEG_INFINITY);
+                self.sessions.entry(id).and_modify(|it| it.set_repair_asked_at(OWNER_TURN));
             }
         }
         if self.repair.is_some_and(|repair| repair.log == log) {
@@ -102,7 +106,7 @@ impl HeaderSync {
         let work = tree.find_front().work;
         tree.remove_branch(log)?;
         let was_not_asked = |id: &PeerId| {
-            self.sessions.get(id).is_some_and(|it| it.repair_asked_at == Seconds::NEG_INFINITY)
+            self.sessions.get(id).is_some_and(|it| it.repair_asked_at() == OWNER_TURN)
         };
         let is_lost = tree.find_front().work < work || tree.reset_peers.iter().any(was_not_asked);
         self.outcomes.push_back(Outcome::Repaired);
@@ -176,18 +180,17 @@ impl HeaderSync {
             return self.abandon_repair(context, repair);
         }
         let available = self.sessions.values_mut().filter(|session| {
-            session.jobs.is_empty() || (session.has_skeleton() && !has_repair_job(session))
+            session.jobs().is_empty() || (session.has_skeleton() && !has_repair_job(session))
         });
-        // Every peer gets its turn, and the last one that answered goes first.
         let mut available: Vec<_> = available.collect();
-        available.sort_by(|left, right| left.repair_asked_at.total_cmp(&right.repair_asked_at));
+        available.sort_by(|left, right| left.repair_asked_at().total_cmp(&right.repair_asked_at()));
         let peer_count = FAN_OUT.compute_limit(f64::from(repair.round_count) * ROUND_INTERVAL);
         for session in available.into_iter().take(peer_count) {
             if let Some(buffer) =
                 session.reserve_reply(context, JobKind::Repair, repair.count_headers())
             {
                 session.send_request(context, buffer, vec![repair.parent.id], Some(repair.last));
-                session.repair_asked_at = now;
+                session.set_repair_asked_at(now);
             }
         }
         Ok(())
@@ -230,7 +233,7 @@ impl HeaderSync {
             return Ok(());
         };
         self.outcomes.push_back(Outcome::RepairEnded);
-        self.sessions.entry(sender).and_modify(|it| it.repair_asked_at = Seconds::MIN);
+        self.sessions.entry(sender).and_modify(|it| it.set_repair_asked_at(LAST_SENDER_TURN));
         // A spool may have been cut or removed since the request.
         let first_height = repair.parent.id.height + 1;
         if repair.log != LogId::MAIN

@@ -1,8 +1,7 @@
 //! Applies skeletons and header replies.
 
 use super::lookahead::Segment;
-use super::requests::{Job, JobKind};
-use super::session::{Session, Strategy};
+use super::session::{Job, JobKind, Session, Strategy};
 use super::{Context, HeaderSync};
 use crate::tree::{HeaderNode, Rejection, Result};
 use crate::wire::MAX_HEADER_COUNT;
@@ -29,8 +28,7 @@ impl HeaderSync {
         };
         let is_skeleton =
             |job: &Job| matches!(job.kind, JobKind::Skeleton | JobKind::SkeletonRefill);
-        let job = session.jobs.extract_if(request..=request, |_, job| is_skeleton(job)).next();
-        let Some((_, job)) = job else { return Ok(()) };
+        let Some(job) = session.take_job(request, is_skeleton) else { return Ok(()) };
         peer.link.remove(request);
         session.apply_skeleton(context, &job, base_height, hashes)
     }
@@ -50,7 +48,7 @@ impl HeaderSync {
             }
         };
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
-        let Some(job) = session.jobs.remove(&request) else { return Ok(()) };
+        let Some(job) = session.take_job(request, |_| true) else { return Ok(()) };
         let is_empty = batch.hashes().is_empty();
         let fields = (!is_empty).then(|| context.tree.chain().parse_header(batch.header(0)));
         let parent =
@@ -105,11 +103,7 @@ impl HeaderSync {
                     // A corrupt spool without a repair is gone, and the reply can be linked now.
                     if log == LogId::MAIN || self.repair.is_some() {
                         cov_mark::hit!(corrupt_record_blocks_a_reply);
-                        // It answers requests, so it is asked for the repair before silent peers.
-                        let session = self.get_session(id);
-                        session.repair_asked_at = session.repair_asked_at.min(0.0);
-                        session.has_refused = false;
-                        session.blocked_reply = Some((job, parent, batch));
+                        self.get_session(id).block_reply(job, parent, batch);
                         return Ok(());
                     }
                 }
@@ -118,7 +112,7 @@ impl HeaderSync {
         };
         let is_full = batch.hashes().len() == MAX_HEADER_COUNT as usize;
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
-        if let Strategy::Locator(locator) = &mut session.strategy {
+        if let Strategy::Locator(locator) = session.strategy_mut() {
             locator.record_reply(context.now, &job, parent, last.id);
             if let Some(time) =
                 locator.batch_time.filter(|_| is_full && parent == previous_leader.id)
@@ -153,10 +147,9 @@ impl HeaderSync {
         &mut self,
         context: &mut Context<'_, S>,
     ) -> Result<()> {
-        let blocked = self.sessions.values().filter(|session| session.blocked_reply.is_some());
-        for id in blocked.map(|session| session.id).collect::<Vec<_>>() {
+        for id in self.sessions.keys().copied().collect::<Vec<_>>() {
             if self.repair.is_none()
-                && let Some((job, parent, batch)) = self.get_session(id).blocked_reply.take()
+                && let Some((job, parent, batch)) = self.get_session(id).take_blocked_reply()
             {
                 self.handle_linked_reply(context, id, job, parent, batch)?;
             }
@@ -177,7 +170,7 @@ impl HeaderSync {
             session.fail_claim(context, "its headers do not lead to the requested hash");
             return Ok(());
         }
-        if let Strategy::Locator(locator) = &mut session.strategy {
+        if let Strategy::Locator(locator) = session.strategy_mut() {
             locator.record_reply(context.now, job, segment.parent, last);
         }
         let is_linkable = context.tree.find_link(segment.parent, &segment.batch)?.is_some();
@@ -221,39 +214,33 @@ impl HeaderSync {
         else {
             return Ok(None);
         };
-        (peer.link.timeout_count, session.has_refused) = (0, false);
+        peer.link.timeout_count = 0;
         let known_count = linked_count.saturating_sub(extension.new_count as usize);
         let duplicate_count = known_count.min(requested_count);
         let wasted_count = batch.hashes().len() - linked_count + known_count - duplicate_count;
-        peer.link.charge_headers(wasted_count * session.stride, duplicate_count * session.stride);
-        if extension.new_count > 0 {
-            let is_leading = tree.find_present(last).work > leader.work;
-            // Endless headers of a hopeless fork must not keep an outbound slot.
-            if is_leading || peer.is_challenging || tree.find_best().is_none() {
-                (peer.useful_at, session.failure_count) = (context.now, 0);
-            }
-            if last.work > front.work {
-                self.locators.record_growth(
-                    context.now,
-                    extension.new_count,
-                    session.has_skeleton(),
-                );
-            }
-            session.is_polled = false;
-            session.linked_bytes += batch.hashes().len() * session.stride;
+        peer.link
+            .charge_headers(wasted_count * session.stride(), duplicate_count * session.stride());
+        // Endless headers of a hopeless fork must not keep an outbound slot.
+        let is_useful = extension.new_count > 0
+            && (tree.find_present(last).work > leader.work
+                || peer.is_challenging
+                || tree.find_best().is_none());
+        if is_useful {
+            peer.useful_at = context.now;
         }
+        if last.work > front.work {
+            self.locators.record_growth(context.now, extension.new_count, session.has_skeleton());
+        }
+        session.record_link(batch.hashes().len(), extension.new_count, is_useful);
         // The sender of a lookahead segment may have moved to another chain since.
-        if session.is_resolved {
+        if session.is_resolved() {
             return Ok(None);
         }
         if !tree.is_ancestor(last, tree.get_pin(sender)) {
             session.advance_pin(context, last);
         }
         let Some(rejection) = extension.rejection else { return Ok(Some(last)) };
-        session.fail_claim(context, &rejection.to_string());
-        session.outcome = Some(Err(rejection));
-        // No retry avoids the rejected header, so its challenge ends now.
-        session.active_at = f64::NEG_INFINITY;
+        session.reject_claim(context, rejection);
         Ok(None)
     }
 }

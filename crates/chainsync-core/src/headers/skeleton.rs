@@ -6,15 +6,14 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::low_work_branches::Throttle;
-use super::requests::{Job, JobKind, REQUEST_ROUND_TRIPS, build_locator};
-use super::session::{RETRY_DELAY, Session, Strategy};
+use super::session::{Job, JobKind, REQUEST_ROUND_TRIPS, Session, Strategy, build_locator};
 use super::{Context, Pass};
 use crate::fan_out::FanOut;
 use crate::meter::Seconds;
 use crate::peers::Peer;
 use crate::tree::{Finder, HeaderNode, Result, Tree};
-use crate::wire::{MAX_PIPELINED_REQUESTS, MAX_SKELETON_LENGTH, Message};
-use crate::{Action, BlockHash, BlockId, MemoryClass, PeerId, Storage};
+use crate::wire::{MAX_PIPELINED_REQUESTS, MAX_SKELETON_LENGTH};
+use crate::{BlockHash, BlockId, MemoryClass, PeerId, Storage};
 
 /// Distance between entries. One segment for each of 50 peers fits in a 64 MiB budget.
 pub(super) const STRIDE: u64 = 1024;
@@ -44,6 +43,10 @@ impl Skeleton {
         self.entries.is_empty()
     }
 
+    pub(super) fn refill_base(&self) -> Option<BlockId> {
+        self.refill_base
+    }
+
     pub(super) fn remove_up_to(&mut self, height: u64) {
         self.entries.drain(..self.entries.partition_point(|entry| entry.height <= height));
     }
@@ -53,7 +56,7 @@ impl Skeleton {
     }
 
     /// Appends `hashes`, which follow `base`, and the claimed tip if they lead to it.
-    fn extend(&mut self, base: BlockId, hashes: &[BlockHash], claimed: Option<BlockId>) {
+    pub(super) fn extend(&mut self, base: BlockId, hashes: &[BlockHash], claimed: Option<BlockId>) {
         let heights = (base.height / STRIDE + 1..).map(|index| index * STRIDE);
         self.entries.reserve_exact(hashes.len() + 1);
         self.entries.extend(heights.zip(hashes).map(|(height, &hash)| BlockId { height, hash }));
@@ -84,72 +87,29 @@ impl Skeleton {
     }
 }
 
-impl Session {
-    /// Applies the reply to the skeleton request `job`.
-    pub(super) fn apply_skeleton<S: Storage>(
-        &mut self,
-        context: &mut Context<'_, S>,
-        job: &Job,
-        base_height: u64,
-        hashes: &[BlockHash],
-    ) -> Result<()> {
-        let Strategy::Skeleton(skeleton) = &mut self.strategy else { return Ok(()) };
-        let base = job.locator.iter().find(|entry| entry.height == base_height);
-        let Some(&base) = base.filter(|_| hashes.len() <= MAX_SKELETON_LENGTH as usize) else {
-            self.fail_claim(context, "its skeleton does not match the request");
-            return Ok(());
-        };
-        let tree = &mut *context.tree;
-        if job.kind == JobKind::Skeleton {
-            let Some(node) = tree.locate(tree.get_genesis(), base)? else { return Ok(()) };
-            // Each skeleton request reads a locator from the disk, so repeating them takes time.
-            if !tree.is_ancestor(tree.get_pin(self.id), node) {
-                self.retry_at = self.retry_at.max(context.now + RETRY_DELAY);
-            }
-            tree.set_pin(self.id, node);
-            (*skeleton, self.advanced_at) = (Skeleton::default(), context.now);
-        } else if skeleton.refill_base != Some(base) {
-            return Ok(());
-        }
-        let claim = context.peers[&self.id].claim;
-        let claimed = claim.hash.map(|hash| BlockId { height: claim.height, hash });
-        skeleton.extend(base, hashes, claimed);
-        self.tree_version = 0;
-        if skeleton.is_empty() && claimed != Some(base) {
-            self.fail_claim(context, "its skeleton does not lead to its claimed tip");
-        }
-        Ok(())
+/// Asks for the start of the peer's skeleton, or for more of it, if that is needed.
+fn request_skeleton<S: Storage>(
+    context: &mut Context<'_, S>,
+    session: &mut Session,
+    leader: HeaderNode,
+) -> Result<()> {
+    let Strategy::Skeleton(skeleton) = session.strategy() else { return Ok(()) };
+    if session.jobs().values().any(|job| job.end.is_none()) {
+        return Ok(());
     }
-
-    fn request_skeleton<S: Storage>(
-        &mut self,
-        context: &mut Context<'_, S>,
-        leader: HeaderNode,
-    ) -> Result<()> {
-        let Strategy::Skeleton(skeleton) = &self.strategy else { return Ok(()) };
-        if self.jobs.values().any(|job| job.end.is_none()) {
-            return Ok(());
+    let (kind, locator) = match skeleton.refill_base {
+        _ if skeleton.is_empty() => {
+            let (pin, claim) =
+                (context.tree.get_pin(session.id()), context.peers[&session.id()].claim);
+            (JobKind::Skeleton, build_locator(context.tree, pin, leader, claim.height)?)
         }
-        let (peer, sent_at) = (self.id, context.now);
-        let (kind, locator) = match skeleton.refill_base {
-            _ if skeleton.is_empty() => {
-                let (pin, height) = (context.tree.get_pin(peer), context.peers[&peer].claim.height);
-                (JobKind::Skeleton, build_locator(context.tree, pin, leader, height)?)
-            }
-            Some(base) if skeleton.entries.len() < MIN_ENTRY_COUNT => {
-                (JobKind::SkeletonRefill, vec![base])
-            }
-            _ => return Ok(()),
-        };
-        let references = locator.iter().map(|&entry| entry.into()).collect();
-        let request = context.peers.send_request(sent_at, peer, None, 0, |id| {
-            let message = Message::GetSkeleton { id, locator: references, stride: STRIDE as u32 };
-            Action::Send { peer, message }
-        });
-        let job = Job { kind, locator, end: None, count: 0, sent_at, received_length: 0 };
-        self.jobs.insert(request, job);
-        Ok(())
-    }
+        Some(base) if skeleton.entries.len() < MIN_ENTRY_COUNT => {
+            (JobKind::SkeletonRefill, vec![base])
+        }
+        _ => return Ok(()),
+    };
+    session.send_skeleton_request(context, kind, locator);
+    Ok(())
 }
 
 /// The requests in flight toward one entry.
@@ -173,9 +133,9 @@ pub(super) fn request_headers<S: Storage>(
 ) -> Result<()> {
     let mut scheduler = Scheduler { pass, coverage: BTreeMap::new() };
     let mut order = Vec::new();
-    for session in sessions.values_mut().filter(|it| it.has_skeleton() && !it.is_resolved) {
-        let peer = &context.peers[&session.id];
-        if session.failure_count == 0 {
+    for session in sessions.values_mut().filter(|it| it.has_skeleton() && !it.is_resolved()) {
+        let peer = &context.peers[&session.id()];
+        if !session.has_failed() {
             scheduler.cover_jobs(context.now, session, peer);
         }
         if session.is_due(context.now) {
@@ -206,7 +166,7 @@ impl Scheduler<'_> {
 
     fn cover_jobs(&mut self, now: Seconds, session: &Session, peer: &Peer) {
         let leader_height = self.pass.leader.id.height;
-        for (request, job) in session.jobs.iter().filter(|(_, job)| job.kind.is_for_claim()) {
+        for (request, job) in session.jobs().iter().filter(|(_, job)| job.kind.is_for_claim()) {
             let Some((end, top)) = job.end.zip(job.locator.first()) else { continue };
             // A request that the leading chain has passed brings nothing to wait for.
             if !(top.height + job.count..end.height).contains(&leader_height) {
@@ -221,10 +181,10 @@ impl Scheduler<'_> {
         session: &mut Session,
     ) -> Result<()> {
         let Pass { leader, present_leader, ref low_work_peers, .. } = *self.pass;
-        session.request_skeleton(context, leader)?;
-        let throttle = low_work_peers.get_throttle(session.id);
-        let peer = &context.peers[&session.id];
-        let is_needed = context.needs_headers(session.id, &peer.claim, present_leader)
+        request_skeleton(context, session, leader)?;
+        let throttle = low_work_peers.get_throttle(session.id());
+        let peer = &context.peers[&session.id()];
+        let is_needed = context.needs_headers(session.id(), &peer.claim, present_leader)
             || (context.is_hold_prolonged && !peer.is_inbound && peer.is_source);
         if throttle == Some(Throttle::Paused) || !is_needed {
             return Ok(());
@@ -233,7 +193,7 @@ impl Scheduler<'_> {
         let share = context.memory.get_share(MemoryClass::Headers);
         let max_used = match throttle {
             Some(Throttle::Rate(rate)) => {
-                session.retry_at = context.now + length as f64 / rate;
+                session.defer_until(context.now + length as f64 / rate);
                 0
             }
             Some(_) => share.limit() / 8,
@@ -250,16 +210,16 @@ impl Scheduler<'_> {
         context: &mut Context<'_, S>,
         session: &mut Session,
     ) -> Result<usize> {
-        let Strategy::Skeleton(skeleton) = &session.strategy else { return Ok(0) };
+        let Strategy::Skeleton(skeleton) = session.strategy() else { return Ok(0) };
         let Some(&end) = skeleton.entries.front() else { return Ok(0) };
         let is_duplicate = |job: &Job| job.kind == JobKind::Linked || job.end == Some(end);
-        if session.jobs.values().any(is_duplicate) || self.pass.lookahead.has_linkable_segment() {
+        if session.jobs().values().any(is_duplicate) || self.pass.lookahead.has_linkable_segment() {
             return Ok(0);
         }
-        let (peer, pin) = (&context.peers[&session.id], context.tree.get_pin(session.id));
+        let (peer, pin) = (&context.peers[&session.id()], context.tree.get_pin(session.id()));
         let gap = end.height.saturating_sub(pin.id.height).clamp(1, STRIDE);
         let count = compute_header_count(peer).min(gap);
-        let length = count as usize * session.stride;
+        let length = count as usize * session.stride();
         let arrival = peer.link.estimate_start(context.now) + length as f64 / peer.link.get_rate();
         if peer.link.received_bytes > 0 && self.is_covered(context, session, end, arrival) {
             return Ok(0);
@@ -283,11 +243,11 @@ impl Scheduler<'_> {
     ) -> bool {
         let Some(coverage) = self.coverage.get(&end.hash) else { return false };
         let (tree, leader) = (&*context.tree, self.pass.leader);
-        let wait_time = context.now - session.advanced_at;
+        let wait_time = context.now - session.advanced_at();
         // A challenge to an anchored chain has a deadline, which no other peer may run down.
         let is_challenge = tree.anchor.is_satisfied_by(leader.id.height, leader.work)
             && (end.height <= leader.id.height
-                || !tree.is_ancestor(tree.get_pin(session.id), leader));
+                || !tree.is_ancestor(tree.get_pin(session.id()), leader));
         let is_faster = coverage.arrival > 1.5 * arrival + 0.05
             && FAN_OUT.allows_attempt(coverage.request_count, wait_time);
         !is_faster && wait_time < if is_challenge { 0.2 } else { 1.5 }
@@ -299,16 +259,16 @@ impl Scheduler<'_> {
         context: &mut Context<'_, S>,
         session: &mut Session,
     ) -> bool {
-        let peer = &context.peers[&session.id];
+        let peer = &context.peers[&session.id()];
         let link = &peer.link;
         let has_credit = link.received_bytes > 0
             && link.get_backlog() < link.get_credit()
             && link.get_request_count() < MAX_PIPELINED_REQUESTS / 2;
         // A whole segment would delay the rest of the one that this peer is linking in parts.
         let is_linking = compute_header_count(peer) < STRIDE
-            && (!context.tree.is_ancestor(context.tree.get_pin(session.id), self.pass.leader)
-                || session.jobs.values().any(|job| job.kind == JobKind::Linked));
-        let Strategy::Skeleton(skeleton) = &mut session.strategy else { return false };
+            && (!context.tree.is_ancestor(context.tree.get_pin(session.id()), self.pass.leader)
+                || session.jobs().values().any(|job| job.kind == JobKind::Linked));
+        let Strategy::Skeleton(skeleton) = session.strategy_mut() else { return false };
         if !has_credit || is_linking {
             return false;
         }
@@ -328,7 +288,7 @@ impl Scheduler<'_> {
         let request = session.send_request(context, buffer, vec![start], Some(end));
         self.add_coverage(
             end,
-            context.peers[&session.id].link.estimate_arrival(context.now, request),
+            context.peers[&session.id()].link.estimate_arrival(context.now, request),
         );
         true
     }

@@ -28,7 +28,7 @@ pub(crate) struct Peer {
     pub(crate) link: Link,
     pub(crate) claim: Claim,
     /// Whether a body request could delay headers that the node expects from it.
-    pub(crate) owes_headers: bool,
+    pub(crate) has_pending_headers: bool,
     /// Whether the hold waits for its headers, or soon may, so that scheduling must not close it.
     pub(crate) is_challenging: bool,
     /// Highest height of the download chain that is verified to be on the peer's chain.
@@ -69,7 +69,7 @@ impl Peer {
             connected_at: now,
             link,
             claim,
-            owes_headers: true,
+            has_pending_headers: true,
             is_challenging: false,
             common_height: 0,
             announced: HeightSet::default(),

@@ -9,6 +9,8 @@ mod finder;
 mod future;
 mod select;
 mod signed;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -143,12 +145,13 @@ impl<S: Storage> HeaderChain for TreeChain<'_, S> {
 }
 
 impl<S: Storage> Tree<S> {
-    /// Creates a tree whose main log ends at `main_tip`.
+    /// Creates a tree whose main log ends at `main_tip`, with the verdicts of the recovered `state`.
     pub(crate) fn new(
         chain: Arc<dyn Chain>,
         storage: S,
         config: &crate::Config,
         main_tip: HeaderNode,
+        state: &crate::CommitState,
     ) -> Self {
         let header = chain.genesis_header();
         let id = BlockId { height: 0, hash: chain.hash_header(header) };
@@ -161,8 +164,8 @@ impl<S: Storage> Tree<S> {
             storage,
             chain,
             anchor: config.anchor.clone(),
-            invalid_blocks: Vec::new(),
-            deep_fork: None,
+            invalid_blocks: state.invalid_blocks.clone(),
+            deep_fork: state.deep_fork,
             trust: signed::Trust::default(),
             branches: BTreeMap::from([(LogId::MAIN, main)]),
             pins: BTreeMap::new(),

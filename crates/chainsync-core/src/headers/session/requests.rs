@@ -1,7 +1,8 @@
 //! Sends and withdraws the header requests of one connection, each with memory for its reply.
 
-use super::Context;
-use super::session::Session;
+use super::Session;
+use crate::headers::Context;
+use crate::headers::skeleton::STRIDE;
 use crate::meter::Seconds;
 use crate::peers::Peer;
 use crate::timeouts::HOLD_DURATION;
@@ -13,12 +14,12 @@ use crate::{
 };
 
 /// A request takes about this many round trips, because the link idles for one between two.
-pub(super) const REQUEST_ROUND_TRIPS: f64 = 10.0;
+pub(in crate::headers) const REQUEST_ROUND_TRIPS: f64 = 10.0;
 /// While header memory is short, a reply may take this much longer than it was sized for.
 const SHORT_TIMEOUT: Seconds = 3.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum JobKind {
+pub(in crate::headers) enum JobKind {
     /// Starts a skeleton.
     Skeleton,
     /// Continues a skeleton from its last entry.
@@ -37,22 +38,22 @@ pub(super) enum JobKind {
 
 impl JobKind {
     /// Whether the request is part of the proof of its peer's claim.
-    pub(super) fn is_for_claim(self) -> bool {
+    pub(in crate::headers) fn is_for_claim(self) -> bool {
         !matches!(self, Self::Repair | Self::Named)
     }
 }
 
 /// An unanswered request for a skeleton or for headers.
 #[derive(Debug)]
-pub(super) struct Job {
-    pub(super) kind: JobKind,
-    pub(super) locator: Vec<BlockId>,
+pub(in crate::headers) struct Job {
+    pub(in crate::headers) kind: JobKind,
+    pub(in crate::headers) locator: Vec<BlockId>,
     /// The header at which the reply stops.
-    pub(super) end: Option<BlockId>,
+    pub(in crate::headers) end: Option<BlockId>,
     /// Most headers in the reply.
-    pub(super) count: u64,
-    pub(super) sent_at: Seconds,
-    pub(super) received_length: usize,
+    pub(in crate::headers) count: u64,
+    pub(in crate::headers) sent_at: Seconds,
+    pub(in crate::headers) received_length: usize,
 }
 
 pub(super) fn get_header_share<'a>(memory: &'a Memory, peer: &Peer) -> &'a Budget {
@@ -65,7 +66,7 @@ pub(super) fn get_header_share<'a>(memory: &'a Memory, peer: &Peer) -> &'a Budge
 
 /// Lists blocks that may be on the chain of the peer at `pin`, from `max_height` down. Entries are
 /// dense just above `pin`, so that a reply starts near the fork and repeats few known headers.
-pub(super) fn build_locator<S: Storage>(
+pub(in crate::headers) fn build_locator<S: Storage>(
     tree: &Tree<S>,
     pin: HeaderNode,
     leader: HeaderNode,
@@ -91,7 +92,7 @@ pub(super) fn build_locator<S: Storage>(
 
 /// Memory for the reply to a request that is about to be sent.
 #[derive(Debug)]
-pub(super) struct ReplyBuffer {
+pub(in crate::headers) struct ReplyBuffer {
     kind: JobKind,
     count: u64,
     reservation: Reservation,
@@ -99,7 +100,7 @@ pub(super) struct ReplyBuffer {
 
 impl Session {
     /// Reserves memory for `count` headers. Without skeletons a server ignores that count.
-    pub(super) fn reserve_reply<S>(
+    pub(in crate::headers) fn reserve_reply<S>(
         &self,
         context: &Context<'_, S>,
         kind: JobKind,
@@ -131,7 +132,7 @@ impl Session {
         reservation.map(|reservation| ReplyBuffer { kind, count, reservation })
     }
 
-    pub(super) fn send_request<S>(
+    pub(in crate::headers) fn send_request<S>(
         &mut self,
         context: &mut Context<'_, S>,
         ReplyBuffer { kind, count, reservation }: ReplyBuffer,
@@ -157,6 +158,50 @@ impl Session {
         request
     }
 
+    pub(in crate::headers) fn send_skeleton_request<S>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        kind: JobKind,
+        locator: Vec<BlockId>,
+    ) {
+        let (peer, sent_at) = (self.id, context.now);
+        let references = locator.iter().map(|&entry| entry.into()).collect();
+        let request = context.peers.send_request(sent_at, peer, None, 0, |id| {
+            let message = Message::GetSkeleton { id, locator: references, stride: STRIDE as u32 };
+            Action::Send { peer, message }
+        });
+        let job = Job { kind, locator, end: None, count: 0, sent_at, received_length: 0 };
+        self.jobs.insert(request, job);
+    }
+
+    /// Records that more bytes of a payload have arrived, `received_length` in all.
+    pub(in crate::headers) fn record_progress(
+        &mut self,
+        now: Seconds,
+        request: RequestId,
+        received_length: usize,
+    ) {
+        let Some((job_id, job)) = self.jobs.range_mut(request..).next() else { return };
+        self.active_at = now;
+        if *job_id == request {
+            job.received_length = received_length;
+        } else {
+            cov_mark::hit!(earlier_reply_delays_a_proof);
+        }
+    }
+
+    /// Removes and returns the job that `request` has answered, if `is_expected` accepts it.
+    pub(in crate::headers) fn take_job(
+        &mut self,
+        request: RequestId,
+        is_expected: impl Fn(&Job) -> bool,
+    ) -> Option<Job> {
+        self.jobs
+            .extract_if(request..=request, |_, job| is_expected(job))
+            .next()
+            .map(|(_, job)| job)
+    }
+
     /// Withdraws requests that are no longer needed for the claim.
     pub(super) fn cancel_jobs<S>(
         &mut self,
@@ -173,7 +218,7 @@ impl Session {
     }
 
     /// Withdraws requests that trickle in, sooner when others are waiting for their memory.
-    pub(super) fn expire_jobs<S>(&mut self, context: &mut Context<'_, S>) {
+    pub(in crate::headers) fn expire_jobs<S>(&mut self, context: &mut Context<'_, S>) {
         let Some((&request, oldest)) = self.jobs.first_key_value() else { return };
         let (peer, share) =
             (&context.peers[&self.id], context.memory.get_share(MemoryClass::Headers));

@@ -1,17 +1,20 @@
 //! The life of one peer's claim: made, verified, failed or challenged again.
 
+mod requests;
+
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use self::requests::get_header_share;
+pub(super) use self::requests::{Job, JobKind, REQUEST_ROUND_TRIPS, build_locator};
 use super::Context;
 use super::locator::Locator;
-use super::requests::{Job, get_header_share};
 use super::skeleton::Skeleton;
 use crate::meter::Seconds;
 use crate::timeouts::SILENCE_TIMEOUT;
 use crate::tree::{Finder, HeaderNode, Rejection, Result};
-use crate::wire::Claim;
-use crate::{BlockId, Budget, DisconnectCause, HeaderBatch, PeerId, RequestId, Storage};
+use crate::wire::{Claim, MAX_SKELETON_LENGTH};
+use crate::{BlockHash, BlockId, Budget, DisconnectCause, HeaderBatch, PeerId, RequestId, Storage};
 
 /// Short enough that a peer which turns honest is used within the progress promise.
 const MAX_RETRY_DELAY: Seconds = 8.0;
@@ -32,7 +35,7 @@ pub(super) enum Strategy {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ClosedSession {
     pub(super) id: PeerId,
-    pub(super) opened_at: Seconds,
+    opened_at: Seconds,
     pub(super) closed_at: Seconds,
     /// The address, unless the connection was inbound.
     pub(super) address: Option<SocketAddr>,
@@ -53,38 +56,38 @@ impl ClosedSession {
 /// Progress toward verifying the claim of one connected peer.
 #[derive(Debug)]
 pub(super) struct Session {
-    pub(super) id: PeerId,
-    pub(super) strategy: Strategy,
+    id: PeerId,
+    strategy: Strategy,
     /// Distance between the headers of a reply.
-    pub(super) stride: usize,
-    pub(super) jobs: BTreeMap<RequestId, Job>,
-    pub(super) lookahead_share: Budget,
+    stride: usize,
+    jobs: BTreeMap<RequestId, Job>,
+    lookahead_share: Budget,
     /// Bytes of its headers that were linked, which earn lookahead memory.
-    pub(super) linked_bytes: usize,
+    linked_bytes: usize,
     /// Whether its chain was last verified to its end, or refused.
-    pub(super) outcome: Option<std::result::Result<(), Rejection>>,
+    outcome: Option<std::result::Result<(), Rejection>>,
     /// Whether the pin is the claimed tip.
-    pub(super) is_resolved: bool,
+    is_resolved: bool,
     /// Whether it is asked without having claimed anything new.
-    pub(super) is_polled: bool,
+    is_polled: bool,
     claimed_at: Seconds,
     /// When it last went from a verified claim to an open one.
-    pub(super) opened_at: Seconds,
+    opened_at: Seconds,
     /// When the pin last advanced.
-    pub(super) advanced_at: Seconds,
+    advanced_at: Seconds,
     /// The tree version that the claim was last compared with.
-    pub(super) tree_version: u64,
-    pub(super) retry_at: Seconds,
-    pub(super) repair_asked_at: Seconds,
-    pub(super) failure_count: u32,
+    tree_version: u64,
+    retry_at: Seconds,
+    repair_asked_at: Seconds,
+    failure_count: u32,
     /// Whether a request has failed since the last reply that was linked.
-    pub(super) has_refused: bool,
+    has_refused: bool,
     /// When it last sent bytes toward a header reply, or owed none.
-    pub(super) active_at: Seconds,
+    active_at: Seconds,
     /// Whether blocks are held for its claim, so that its replies may use the memory of bodies.
-    pub(super) is_holding: bool,
+    is_holding: bool,
     /// A reply that a corrupt record keeps from being linked, and the parent of its first header.
-    pub(super) blocked_reply: Option<(Job, BlockId, HeaderBatch)>,
+    blocked_reply: Option<(Job, BlockId, HeaderBatch)>,
     /// The address, unless the connection is inbound.
     address: Option<SocketAddr>,
     /// Its unresolved claim while it is not silent, and the time without bytes that would make it so.
@@ -94,7 +97,15 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub(super) fn new<S>(context: &Context<'_, S>, id: PeerId) -> Self {
+    /// Continues the proof of `previous`, if given.
+    pub(super) fn new<S: Storage>(
+        context: &mut Context<'_, S>,
+        id: PeerId,
+        previous: Option<&ClosedSession>,
+    ) -> Self {
+        if let Some(previous) = previous {
+            context.tree.set_pin(id, context.tree.get_pin(previous.id));
+        }
         let (now, peer) = (context.now, &context.peers[&id]);
         let share = get_header_share(context.memory, peer);
         Self {
@@ -111,7 +122,7 @@ impl Session {
             is_resolved: false,
             is_polled: false,
             claimed_at: now,
-            opened_at: now,
+            opened_at: previous.map_or(now, |it| it.opened_at),
             advanced_at: now,
             tree_version: 0,
             retry_at: now,
@@ -125,6 +136,64 @@ impl Session {
             open_claim: None,
             challenge_end: None,
         }
+    }
+
+    pub(super) fn id(&self) -> PeerId {
+        self.id
+    }
+
+    pub(super) fn stride(&self) -> usize {
+        self.stride
+    }
+
+    pub(super) fn strategy(&self) -> &Strategy {
+        &self.strategy
+    }
+
+    pub(super) fn jobs(&self) -> &BTreeMap<RequestId, Job> {
+        &self.jobs
+    }
+
+    pub(super) fn is_resolved(&self) -> bool {
+        self.is_resolved
+    }
+
+    pub(super) fn opened_at(&self) -> Seconds {
+        self.opened_at
+    }
+
+    pub(super) fn advanced_at(&self) -> Seconds {
+        self.advanced_at
+    }
+
+    pub(super) fn repair_asked_at(&self) -> Seconds {
+        self.repair_asked_at
+    }
+
+    pub(super) fn strategy_mut(&mut self) -> &mut Strategy {
+        &mut self.strategy
+    }
+
+    pub(super) fn outcome(&self) -> Option<&std::result::Result<(), Rejection>> {
+        self.outcome.as_ref()
+    }
+
+    /// Whether its claim has failed since it last brought anything.
+    pub(super) fn has_failed(&self) -> bool {
+        self.failure_count > 0
+    }
+
+    pub(super) fn set_holding(&mut self, is_holding: bool) {
+        self.is_holding = is_holding;
+    }
+
+    pub(super) fn set_repair_asked_at(&mut self, time: Seconds) {
+        self.repair_asked_at = time;
+    }
+
+    /// Sends it no request for its claim before `time`.
+    pub(super) fn defer_until(&mut self, time: Seconds) {
+        self.retry_at = self.retry_at.max(time);
     }
 
     pub(super) fn has_skeleton(&self) -> bool {
@@ -246,6 +315,34 @@ impl Session {
         }
     }
 
+    /// Fails the claim for a header that the tree refuses. No retry avoids it, so the challenge ends.
+    pub(super) fn reject_claim<S>(&mut self, context: &mut Context<'_, S>, rejection: Rejection) {
+        self.fail_claim(context, &rejection.to_string());
+        (self.outcome, self.active_at) = (Some(Err(rejection)), Seconds::NEG_INFINITY);
+    }
+
+    /// Records a linked reply of `header_count`, with `new_count` headers that the tree lacked.
+    pub(super) fn record_link(&mut self, header_count: usize, new_count: u64, is_useful: bool) {
+        self.has_refused = false;
+        if new_count > 0 {
+            self.is_polled = false;
+            self.linked_bytes += header_count * self.stride;
+        }
+        if is_useful {
+            self.failure_count = 0;
+        }
+    }
+
+    /// Keeps a reply until a repair ends. The peer answers, so it is asked before the silent ones.
+    pub(super) fn block_reply(&mut self, job: Job, parent: BlockId, batch: HeaderBatch) {
+        (self.has_refused, self.repair_asked_at) = (false, self.repair_asked_at.min(0.0));
+        self.blocked_reply = Some((job, parent, batch));
+    }
+
+    pub(super) fn take_blocked_reply(&mut self) -> Option<(Job, BlockId, HeaderBatch)> {
+        self.blocked_reply.take()
+    }
+
     /// Makes the peer prove its claim again, for a cause that is not its fault.
     pub(super) fn restart_claim<S>(&mut self, context: &mut Context<'_, S>) {
         self.cancel_plan(context);
@@ -292,6 +389,42 @@ impl Session {
             skeleton.remove_up_to(node.id.height);
         }
         self.cancel_jobs(context, |job| job.end.is_some_and(|end| end.height <= node.id.height));
+    }
+
+    /// Applies the reply to the skeleton request `job`.
+    pub(super) fn apply_skeleton<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        job: &Job,
+        base_height: u64,
+        hashes: &[BlockHash],
+    ) -> Result<()> {
+        let Strategy::Skeleton(skeleton) = &mut self.strategy else { return Ok(()) };
+        let base = job.locator.iter().find(|entry| entry.height == base_height);
+        let Some(&base) = base.filter(|_| hashes.len() <= MAX_SKELETON_LENGTH as usize) else {
+            self.fail_claim(context, "its skeleton does not match the request");
+            return Ok(());
+        };
+        let tree = &mut *context.tree;
+        if job.kind == JobKind::Skeleton {
+            let Some(node) = tree.locate(tree.get_genesis(), base)? else { return Ok(()) };
+            // Each skeleton request reads a locator from the disk, so repeating them takes time.
+            if !tree.is_ancestor(tree.get_pin(self.id), node) {
+                self.retry_at = self.retry_at.max(context.now + RETRY_DELAY);
+            }
+            tree.set_pin(self.id, node);
+            (*skeleton, self.advanced_at) = (Skeleton::default(), context.now);
+        } else if skeleton.refill_base() != Some(base) {
+            return Ok(());
+        }
+        let claim = context.peers[&self.id].claim;
+        let claimed = claim.hash.map(|hash| BlockId { height: claim.height, hash });
+        skeleton.extend(base, hashes, claimed);
+        self.tree_version = 0;
+        if skeleton.is_empty() && claimed != Some(base) {
+            self.fail_claim(context, "its skeleton does not lead to its claimed tip");
+        }
+        Ok(())
     }
 
     /// Moves the pin to the highest header of the tree that the peer has named.

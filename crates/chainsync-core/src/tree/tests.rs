@@ -1,0 +1,280 @@
+use std::cell::Cell;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
+
+use super::*;
+use crate::{BodyError, Budget, CommitState, Config, HeaderBatch, HeaderError};
+
+/// A header holds the parent's hash, its work, its timestamp and a salt.
+const HEADER_LENGTH: usize = 56;
+const RECORD_LENGTH: usize = HeaderRecords::PREFIX_LENGTH + HEADER_LENGTH;
+const GENESIS: [u8; HEADER_LENGTH] = [0; HEADER_LENGTH];
+const MAX_DRIFT: u64 = 10;
+/// No header of a test is ahead of this time.
+const LATE_TIME: u64 = 1_000_000;
+
+#[derive(Debug)]
+struct TestChain;
+
+impl Chain for TestChain {
+    fn genesis_header(&self) -> &[u8] {
+        &GENESIS
+    }
+
+    fn max_body_length(&self) -> usize {
+        0
+    }
+
+    fn block_interval(&self) -> Duration {
+        Duration::from_secs(1)
+    }
+
+    fn max_future_drift(&self) -> Duration {
+        Duration::from_secs(MAX_DRIFT)
+    }
+
+    fn context_depth(&self) -> usize {
+        2
+    }
+
+    fn parse_header(&self, header: &[u8]) -> HeaderFields {
+        let read_field =
+            |offset: usize| u64::from_le_bytes(*header[offset..].first_chunk().unwrap());
+        let parent = BlockHash(*header.first_chunk().unwrap());
+        HeaderFields {
+            parent,
+            difficulty: read_field(32),
+            timestamp: read_field(40),
+            body_length: None,
+        }
+    }
+
+    fn hash_header(&self, header: &[u8]) -> BlockHash {
+        let mut hasher = DefaultHasher::new();
+        header.hash(&mut hasher);
+        BlockHash([hasher.finish().to_le_bytes(); 4].concat().try_into().unwrap())
+    }
+
+    fn check_header(&self, _: &[u8], _: &BlockHash) -> std::result::Result<(), HeaderError> {
+        Ok(())
+    }
+
+    fn check_context(
+        &self,
+        _: u64,
+        _: &[u8],
+        _: &[Ancestor],
+    ) -> std::result::Result<(), HeaderError> {
+        Ok(())
+    }
+
+    fn compute_work(&self, difficulty: u64) -> Work {
+        Work::from(difficulty)
+    }
+
+    fn verify_body(&self, _: u64, _: &[u8], _: &[u8]) -> std::result::Result<(), BodyError> {
+        Ok(())
+    }
+}
+
+#[derive(Debug, Default)]
+struct Logs {
+    bytes: BTreeMap<LogId, Vec<u8>>,
+    read_count: Cell<u64>,
+}
+
+impl Storage for Logs {
+    fn append_headers(&mut self, log: LogId, records: &HeaderRecords) -> Result<()> {
+        self.bytes.entry(log).or_default().extend(records.as_bytes());
+        Ok(())
+    }
+
+    fn read_headers(&self, log: LogId, first_index: u64, count: usize) -> Result<HeaderRecords> {
+        self.read_count.set(self.read_count.get() + 1);
+        let bytes = &self.bytes[&log][first_index as usize * RECORD_LENGTH..];
+        Ok(HeaderRecords::from_bytes(HEADER_LENGTH, bytes[..count * RECORD_LENGTH].to_vec()))
+    }
+
+    fn repair_headers(&mut self, _: LogId, index: u64, _: &HeaderRecords) -> Result<()> {
+        panic!("the record at index {index} is intact")
+    }
+
+    fn truncate_headers(&mut self, log: LogId, count: u64) -> Result<()> {
+        self.bytes.entry(log).or_default().truncate(count as usize * RECORD_LENGTH);
+        Ok(())
+    }
+
+    fn find_bodies(&self, _: u64, records: &HeaderRecords) -> Result<Vec<Option<u32>>> {
+        Ok(vec![None; records.len()])
+    }
+}
+
+/// The headers from genesis to one tip, each with one unit of work.
+#[derive(Clone)]
+struct Headers(Vec<[u8; HEADER_LENGTH]>);
+
+impl Headers {
+    /// Returns a chain in which each header's timestamp is its height.
+    fn new(height: u64) -> Self {
+        Self(vec![GENESIS]).create_fork(0, 1..=height, 0)
+    }
+
+    /// Returns the headers up to `fork_height`, and one more for each of `timestamps`.
+    fn create_fork(
+        &self,
+        fork_height: u64,
+        timestamps: impl IntoIterator<Item = u64>,
+        salt: u64,
+    ) -> Self {
+        let mut headers = self.0[..=fork_height as usize].to_vec();
+        for timestamp in timestamps {
+            let parent = TestChain.hash_header(&headers[headers.len() - 1]);
+            let fields = [1, timestamp, salt].map(u64::to_le_bytes);
+            headers.push([&parent.0, fields.as_flattened()].concat().try_into().unwrap());
+        }
+        Self(headers)
+    }
+
+    fn get_id(&self, height: u64) -> BlockId {
+        BlockId { height, hash: TestChain.hash_header(&self.0[height as usize]) }
+    }
+}
+
+/// Creates a tree in which a chain is anchored from height 5 on.
+fn create_tree(header_spool_quota: u64) -> Tree<Logs> {
+    let anchor = Anchor { min_chain_work: Work::from(5), ..Anchor::default() };
+    let config = Config { header_spool_quota, ..Config::new(anchor, Vec::new()) };
+    let (id, mut logs) = (Headers::new(0).get_id(0), Logs::default());
+    logs.bytes.insert(LogId::MAIN, vec![0; RECORD_LENGTH]);
+    let genesis = HeaderNode { log: LogId::MAIN, id, work: Work::ZERO };
+    Tree::new(Arc::new(TestChain), logs, &config, genesis, &CommitState::at_genesis(id))
+}
+
+impl Tree<Logs> {
+    /// Links all of `headers` for `peer`, and returns how many were new.
+    fn add_chain(&mut self, peer: u64, headers: &Headers, unix_seconds: u64) -> u64 {
+        let (payload, reservation) = (headers.0[1..].concat(), Budget::new(1).try_reserve(0, 0));
+        let batch =
+            HeaderBatch::verify(&TestChain, payload, HEADER_LENGTH, reservation.unwrap()).unwrap();
+        let extension = self.extend((self.get_genesis(), 0), &batch, unix_seconds).unwrap();
+        self.set_pin(PeerId(peer), extension.last);
+        extension.new_count
+    }
+
+    /// Runs fork choice to its end, and returns the main tip.
+    fn select_chain(&mut self, unix_seconds: u64) -> BlockId {
+        self.advance_clock(unix_seconds).unwrap();
+        let is_done = |it| matches!(it, Selection::Complete | Selection::DeepFork(_));
+        while !is_done(self.advance_fork_choice(0).unwrap()) {}
+        self.collect_garbage().unwrap();
+        self.check_invariants().unwrap();
+        self.get_main_tip().id
+    }
+
+    fn find_rival_height(&self) -> Option<u64> {
+        self.find_future_rival().unwrap().map(|rival| rival.fork_height)
+    }
+}
+
+#[test]
+fn main_log_takes_the_heaviest_anchored_chain_and_keeps_it_on_a_tie() {
+    let (mut tree, first) = (create_tree(u64::MAX), Headers::new(20));
+    tree.add_chain(1, &Headers::new(4), LATE_TIME);
+    assert_eq!(tree.select_chain(LATE_TIME).height, 0);
+    for (peer, tip_height, has_won) in [(1, 20, true), (2, 20, false), (3, 21, true)] {
+        let (previous, chain) =
+            (tree.get_main_tip().id, first.create_fork(10, 11..=tip_height, peer));
+        tree.add_chain(peer, &chain, LATE_TIME);
+        let expected = if has_won { chain.get_id(tip_height) } else { previous };
+        assert_eq!(tree.select_chain(LATE_TIME), expected);
+    }
+    assert_eq!(tree.find_fork(tree.get_pin(PeerId(1))).id, first.get_id(10));
+}
+
+#[test]
+fn known_headers_are_skipped_across_branches() {
+    let (mut tree, trunk) = (create_tree(u64::MAX), Headers::new(30));
+    let fork = trunk.create_fork(10, 11..=25, 1);
+    let nested = fork.create_fork(15, 16..=22, 2);
+    let chains = [&trunk, &fork, &nested, &nested.create_fork(22, 23..=24, 2), &fork];
+    assert_eq!(chains.map(|chain| tree.add_chain(1, chain, LATE_TIME)), [30, 15, 7, 2, 0]);
+}
+
+#[test]
+fn fork_below_the_irreversible_height_never_enters_the_main_log() {
+    let (mut tree, trunk) = (create_tree(u64::MAX), Headers::new(20));
+    tree.add_chain(1, &trunk, LATE_TIME);
+    tree.select_chain(LATE_TIME);
+    tree.add_chain(2, &trunk.create_fork(10, 11..=30, 1), LATE_TIME);
+    assert_eq!(tree.advance_fork_choice(11).unwrap(), Selection::DeepFork(10));
+    assert_eq!(tree.get_main_tip().id, trunk.get_id(20));
+}
+
+#[test]
+fn branch_without_a_pin_is_removed_unless_it_wins() {
+    let (mut tree, trunk) = (create_tree(u64::MAX), Headers::new(20));
+    tree.add_chain(1, &trunk, LATE_TIME);
+    tree.add_chain(2, &trunk.create_fork(10, 11..=15, 1), LATE_TIME);
+    tree.pins.clear();
+    assert_eq!(tree.select_chain(LATE_TIME), trunk.get_id(20));
+    assert_eq!(tree.branches.len(), 1);
+}
+
+#[test]
+fn headers_enter_the_main_log_as_the_clock_reaches_them() {
+    let (mut tree, chain) = (create_tree(u64::MAX), Headers::new(100));
+    tree.add_chain(1, &chain, 20);
+    let heights = [20, 21, 50, 40, 1000].map(|time| tree.select_chain(time).height);
+    assert_eq!(heights, [30, 31, 60, 60, 100]);
+    assert_eq!(tree.find_future_header(tree.get_pin(PeerId(1))), None);
+}
+
+#[test]
+fn header_after_one_that_is_ahead_of_the_clock_waits_for_it() {
+    let mut tree = create_tree(u64::MAX);
+    tree.add_chain(1, &Headers::new(10).create_fork(10, [500, 12, 13], 0), 20);
+    assert_eq!((tree.select_chain(20).height, tree.find_leader().id.height), (10, 10));
+    assert_eq!(tree.find_rival_height(), None);
+    assert_eq!(tree.select_chain(500).height, 13);
+}
+
+#[test]
+fn future_work_counts_against_a_lighter_rival_even_if_discarded_or_its_peer_has_left() {
+    for quota in [u64::MAX, 0] {
+        let (mut tree, honest) = (create_tree(quota), Headers::new(100));
+        let fork = honest.create_fork(10, [20; 50], 1);
+        tree.add_chain(1, &fork, 20);
+        tree.add_chain(2, &honest, 20);
+        tree.remove_pin(PeerId(2));
+        assert_eq!(tree.select_chain(20), fork.get_id(60));
+        assert_eq!(tree.find_rival_height(), Some(10));
+        // With its own future headers, the fork is no longer the lighter one.
+        tree.add_chain(1, &fork.create_fork(60, [900; 40], 1), 20);
+        assert_eq!(tree.find_rival_height(), None);
+    }
+}
+
+#[test]
+fn future_headers_of_a_winning_branch_stay_within_the_quota() {
+    let mut tree = create_tree(0);
+    tree.add_chain(1, &Headers::new(1000), 20);
+    assert_eq!(tree.storage.bytes[&LogId(1)].len(), 30 * RECORD_LENGTH);
+}
+
+#[test]
+fn finder_reads_at_most_three_headers_among_many_forks() {
+    let (mut tree, trunk) = (create_tree(u64::MAX), Headers::new(30));
+    let forks: Vec<_> = (1..100).map(|salt| trunk.create_fork(10, 11..=25, salt)).collect();
+    for (peer, chain) in (0..).zip([&trunk].into_iter().chain(&forks)) {
+        tree.add_chain(peer, chain, LATE_TIME);
+    }
+    tree.select_chain(LATE_TIME);
+    let (finder, pin) = (Finder::new(&tree), tree.get_pin(PeerId(1)));
+    for (id, is_found) in
+        [(trunk.get_id(20), true), (forks[0].get_id(20), true), (forks[1].get_id(20), false)]
+    {
+        tree.storage.read_count.set(0);
+        assert_eq!(finder.locate(&tree, pin, id).unwrap().map(|it| it.id), is_found.then_some(id));
+        assert!(tree.storage.read_count.get() <= 3);
+    }
+}
