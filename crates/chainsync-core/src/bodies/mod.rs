@@ -321,6 +321,9 @@ impl Bodies {
         for progress in collect_progress(now, peers, slot) {
             let (attempt, overdue) = (progress.attempt, now - progress.attempt.expected_at);
             transfers.cancel(peers, attempt.peer, attempt.id);
+            if let Some(winner) = peers.get_mut(&id) {
+                winner.link.charge_duplicate(length as usize);
+            }
             let source = transfers.sources.get_mut(&attempt.peer);
             let lateness = overdue + progress.transfer.arrival;
             // A peer that sends at the usual rate is late only because its queue was misjudged.

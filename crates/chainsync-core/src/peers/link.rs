@@ -179,8 +179,9 @@ pub(crate) struct Link {
     withdrawn_headers: VecDeque<RequestId>,
     /// When the latest reply started to arrive.
     reply_started_at: Seconds,
-    /// Whether the first reply is withheld or broken off, so that a cancel is the peer's fault.
-    is_late: bool,
+    /// The last request that was outstanding while a reply was withheld or broken off. Up to here,
+    /// a duplicate or a cancel is the peer's fault, even if it has resumed since.
+    last_late_id: RequestId,
     /// The last request that was given up through the peer's fault.
     last_failed_id: RequestId,
     usage: Usage,
@@ -206,7 +207,7 @@ impl Link {
             recent_average: Average::new(INITIAL_RATE, 0.0),
             withdrawn_headers: VecDeque::new(),
             reply_started_at: now,
-            is_late: false,
+            last_late_id: RequestId(0),
             last_failed_id: RequestId(0),
             usage: Usage::default(),
             duplicate_header_bytes: 0,
@@ -393,13 +394,22 @@ impl Link {
             + self.queue.front().filter(is_broken).map_or(0, |it| it.length);
     }
 
-    /// Decides whose fault the cancels until the next call are.
+    /// Notes if the first reply is withheld or broken off.
     pub(super) fn update_lateness(&mut self, now: Seconds) {
         let (received, age) =
             (self.queue.front().map_or(0, |it| it.received), now - self.reply_started_at);
         let has_slowed = age > MAX_START_DELAY
             && self.get_recent_rate() < BROKEN_RATE_RATIO * received as f64 / age;
-        self.is_late = has_slowed || self.get_silence(now) > self.get_max_start_delay();
+        if has_slowed || self.get_silence(now) > self.get_max_start_delay() {
+            self.last_late_id = RequestId(self.next_id - 1);
+        }
+    }
+
+    /// Charges for `bytes` of another peer's copy of the last reply, if that reply was late.
+    pub(crate) fn charge_duplicate(&mut self, bytes: usize) {
+        if self.active_id <= self.last_late_id {
+            self.usage.wasted_bytes += bytes;
+        }
     }
 
     pub(super) fn take_usage(&mut self) -> Usage {
@@ -408,7 +418,7 @@ impl Link {
 
     fn mark_cancelled(&mut self, index: usize) {
         let Some(pending) = self.queue.get_mut(index) else { return };
-        if !std::mem::replace(&mut pending.is_cancelled, true) && self.is_late {
+        if !std::mem::replace(&mut pending.is_cancelled, true) && pending.id <= self.last_late_id {
             self.last_failed_id = self.last_failed_id.max(pending.id);
             self.usage.add_failure(pending);
         }
@@ -721,6 +731,19 @@ mod tests {
         assert_eq!(cancel_reply(&[], 1.0), (1000, 1000));
         assert_eq!(cancel_reply(&[(0.2, 900)], 1.0), (1000, 100));
         assert_eq!(cancel_reply(&list_times(|index| 900 + index), 2.1), (1000, 80));
+    }
+
+    #[test]
+    fn reply_that_resumes_after_a_silence_pays_for_its_duplicate() {
+        for (silence, expected_bytes) in [(0.2, 0), (0.6, 1000)] {
+            let mut link = Link::new(0.0, 0.1);
+            let id = link.push(0.0, BODIES, 1000);
+            link.handle_progress(0.2, id, 500, 1000);
+            link.update_lateness(0.2 + silence);
+            link.handle_progress(0.25 + silence, id, 1000, 1000);
+            link.charge_duplicate(1000);
+            assert_eq!(link.take_usage().wasted_bytes, expected_bytes);
+        }
     }
 
     #[test]

@@ -44,13 +44,23 @@ pub(super) fn draw_workload(draw: &mut Draw, max_downlink: f64) -> (String, Stri
         if is_listening { ", listening" } else { "" },
     );
     let mut liar_count = (honest_count / 2.0).floor();
+    let mut events = String::new();
     let is_mixed = draw.rng.random_bool(0.4);
     while liar_count > 0.0 {
         let count = match is_mixed {
             true => draw.rng.random_range(0.0..liar_count / 2.0).floor() + 1.0,
             false => liar_count,
         };
-        let (behavior, keys) = draw_strategy(draw, &chain, anchor_height);
+        let (behavior, mut keys) = draw_strategy(draw, &chain, anchor_height);
+        let mut label = behavior.to_string();
+        if behavior == "honest" {
+            keys += &format!("name = \"pulsing-{liar_count}\"\n");
+            events += &draw_pulses(draw, &format!("pulsing-{liar_count}"));
+            label = "pulsing".into();
+        } else if draw.rng.random_bool(0.25) {
+            keys += &format!("honest_until = {}\n", draw.draw_time(0.05..=0.6));
+            label += " later";
+        }
         let is_inbound = is_listening && draw.rng.random_bool(0.2);
         tables += &format!(
             "\n[[peers]]\ncount = {count}\nbehavior = \"{behavior}\"\n{keys}collude = {}\n\
@@ -60,10 +70,25 @@ pub(super) fn draw_workload(draw: &mut Draw, max_downlink: f64) -> (String, Stri
             format_seconds((min_latency / 2.0).max(0.001)),
             format_seconds(max_latency),
         );
-        description += &format!(", {count} {}{behavior}", if is_inbound { "inbound " } else { "" });
+        description += &format!(", {count} {}{label}", if is_inbound { "inbound " } else { "" });
         liar_count -= count;
     }
-    (description, tables)
+    (description, tables + &events)
+}
+
+/// Returns an event that stops or slows every peer of `group` at once, for half of the time.
+fn draw_pulses(draw: &mut Draw, group: &str) -> String {
+    let seconds = draw.draw_log_uniform(0.3..=5.0);
+    let action = draw.choose_item(&[
+        "action = \"pause\"",
+        "action = \"partition\"",
+        "action = \"set-bandwidth\"\nrate = \"2kB/s\"",
+    ]);
+    let [duration, period] = [seconds, 2.0 * seconds].map(format_seconds);
+    format!(
+        "\n[[events]]\nat = \"3s\"\n{action}\ntarget = \"{group}\"\nduration = {duration}\n\
+         every = {period}\n"
+    )
 }
 
 /// Draws a chain whose committed blocks take the bound at `rate`.
@@ -95,7 +120,7 @@ fn draw_chain(draw: &mut Draw, rate: f64) -> Chain {
     }
 }
 
-/// Returns a hostile behavior and its keys.
+/// Returns a hostile behavior and its keys. An `honest` one is to pulse.
 fn draw_strategy(draw: &mut Draw, chain: &Chain, anchor_height: f64) -> (&'static str, String) {
     let probability = format!("probability = {:.3}\n", draw.draw_log_uniform(0.01..=0.5));
     let rate = format_rate(draw.draw_log_uniform(2e3..=2e6));
@@ -124,6 +149,7 @@ fn draw_strategy(draw: &mut Draw, chain: &Chain, anchor_height: f64) -> (&'stati
         ("break-off", "stalls = true\n".into()),
         ("late-reply", String::new()),
         ("repeat-headers", String::new()),
+        ("honest", String::new()),
     ];
     strategies[draw.rng.random_range(0..strategies.len())].clone()
 }
