@@ -46,7 +46,7 @@ and 104 workloads below 0.90. The worst had causes outside the controller:
 | 3322 | A drain began again after each recovery, so the link stayed just below full | 0.89 | 0.97 |
 
 The search also drew chains far shorter than its bound when all peers were slow. It now draws those seeds again.
-[performance.md](../docs/performance.md) has the final distribution.
+[earlier-figures.md](earlier-figures.md#random-workloads) has the final distribution.
 
 ## Constants
 

@@ -49,7 +49,7 @@ The fake member first announced and withheld bodies but never volunteered as an 
 nodes in three sites fell from efficiency 0.94 to 0.17 with three such liars per site, and to 0.18 with one that invents 16 ids (`227f9fd`).
 At `c9d3aaa` the first case has recovered to 0.73, and `mixed` 1007643 below passes.
 
-The sweep of `dfb2e45` in [the simulator's figures](../docs/contributing/simulator.md#figures) left these open:
+The sweep of `dfb2e45` in [the simulator's figures](earlier-figures.md#simulator-sweeps) left these open:
 
 | Failure | Seeds |
 | --- | --- |

@@ -1,4 +1,4 @@
-"""Runs nodes on a growing chain, against liars that change their behavior. See docs/audit.md."""
+"""Runs nodes on a growing chain, against liars that change their behavior. See docs/contributing/audit.md."""
 
 import argparse
 import sys
