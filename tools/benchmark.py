@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Runs the workloads in scenarios/performance/ and prints the table of docs/performance.md.
+"""Runs testbed scenarios on several seeds, and prints a table for docs/performance.md.
 
-Each figure is the worst over the seeds. The exit code is 1 if a run with default settings misses
-a target of its scenario's [assertions], and 2 if any run breaks a promise or does not finish.
+Times and efficiencies are listed by seed, and each other figure is the worst over the seeds.
+Stores go to $TMPDIR, or /var/tmp. The exit code is 1 if a run with default settings misses a
+target of its scenario's [assertions], and 2 if any run breaks a promise or does not finish.
 """
 
 import argparse
@@ -11,6 +12,7 @@ import os
 import re
 import subprocess
 import sys
+import tomllib
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -25,11 +27,8 @@ DEFAULT_VARIANT = "default"
 BASELINE_VARIANT = "baseline"
 # Selects the workloads that have a target, except for the 2 TB run.
 DEFAULT_FILTER = "^(?!full_scale|policy_|ten_times_)"
-# Workloads that write at most 0.5 GB/s, so that --jobs of them may share the disk.
-CONCURRENT_WORKLOADS = re.compile(
-    "fastest_peer_dies|headers_.*|hold_head|liars_with_top_score|link_1gbit|one_honest_peer"
-    "|peer_limited.*|policy_(hold_head|main|small_blocks)|restart_at_height|small_budget"
-)
+# At these rates, --jobs runs may share the disk.
+SHAREABLE_DOWNLINK = re.compile(r"(\d{1,3}|1000)Mbit/s|1Gbit/s")
 
 Report = dict[str, Any]
 
@@ -56,7 +55,6 @@ class Column:
 
 
 COLUMNS = (
-    Column("Efficiency", "efficiency", 3, is_higher_better=True),
     Column("MB/s", "goodput_bytes_per_second", 0, 1e6, is_higher_better=True),
     Column("Blocks/s", "blocks_per_second", 0, is_higher_better=True),
     Column("First commit, s", "first_commit_seconds", 2),
@@ -72,10 +70,20 @@ COLUMNS = (
 class Run:
     """One execution of a workload. `variant` is "default", "baseline" or a policy's name."""
 
-    workload: str
+    scenario_path: Path
     variant: str
     seed: int
     output_directory: Path
+
+    @property
+    def workload(self) -> str:
+        """The name of the scenario."""
+        return self.scenario_path.stem
+
+    def can_share_machine(self) -> bool:
+        """Returns whether a link of at most 1 Gbit/s limits the run, instead of the disk."""
+        node = tomllib.loads(self.scenario_path.read_text()).get("node", {})
+        return SHAREABLE_DOWNLINK.fullmatch(node.get("downlink", "")) is not None
 
     @property
     def directory(self) -> Path:
@@ -94,7 +102,7 @@ class Run:
 def execute_run(run: Run, baseline_binary: Path | None) -> None:
     """Runs the testbed once and logs the seed's own figures to stderr."""
     run.directory.mkdir(parents=True, exist_ok=True)
-    scenario = (SCENARIO_DIRECTORY / f"{run.workload}.toml").read_text()
+    scenario = run.scenario_path.read_text()
     if run.variant in POLICIES:
         scenario += f"\n[node.config.policy]\n{run.variant} = true\n"
     scenario_path = run.directory / "scenario.toml"
@@ -117,14 +125,14 @@ def execute_run(run: Run, baseline_binary: Path | None) -> None:
 def execute_runs(
     runs: Sequence[Run], job_count: int, baseline_binary: Path | None
 ) -> None:
-    """Runs the concurrent workloads in batches of `job_count`, and every other one alone.
+    """Runs the workloads that can share the machine in batches of `job_count`, and every other one alone.
 
     A batch starts only after the previous one has ended: a finished run verifies and deletes its
     store, which saturates the disk and would slow down a run that is still being timed.
     """
 
     def compute_concurrency(run: Run) -> int:
-        return job_count if CONCURRENT_WORKLOADS.fullmatch(run.workload) else 1
+        return job_count if run.can_share_machine() else 1
 
     for concurrency in sorted({compute_concurrency(run) for run in runs}):
         group = [run for run in runs if compute_concurrency(run) == concurrency]
@@ -149,14 +157,15 @@ def list_errors(report: Report | None) -> list[str]:
 
 
 def format_figures(runs: Sequence[Run]) -> list[str]:
-    """Returns the cells of one row: time per seed, worst figures, and the result."""
+    """Returns the cells of one row: time and efficiency per seed, worst figures, and the result."""
     all_reports = [run.read_report() for run in runs]
     reports = [report for report in all_reports if report is not None]
     errors = sorted({error for report in all_reports for error in list_errors(report)})
     miss_count = sum(1 for report in reports if report["failed_assertions"])
     result = f"missed {miss_count}/{len(runs)}" if miss_count else "met"
     return [
-        " ".join(f"{report['elapsed_seconds']:.1f}" for report in reports),
+        ", ".join(f"{report['elapsed_seconds']:.1f}" for report in reports),
+        ", ".join(f"{report['efficiency']:.3f}" for report in reports),
         *(column.format_worst(reports) for column in COLUMNS),
         f"FAILED: {', '.join(errors)}" if errors else result,
     ]
@@ -170,7 +179,8 @@ def format_table(runs: Sequence[Run]) -> str:
         groups.setdefault(run.workload + suffix, []).append(run)
     titles = [
         "Workload",
-        "Time per seed, s",
+        "Time, s",
+        "Efficiency",
         *(column.title for column in COLUMNS),
         "Target",
     ]
@@ -193,9 +203,16 @@ def compute_exit_code(runs: Sequence[Run]) -> int:
 
 
 def parse_arguments() -> argparse.Namespace:
-    """Parses and validates the command line, and resolves --filter to `workloads`."""
+    """Parses and validates the command line, and resolves --filter to `scenarios`."""
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
+    add(
+        "scenarios",
+        type=Path,
+        nargs="*",
+        metavar="SCENARIO",
+        help="default: the files in scenarios/performance/ that --filter selects",
+    )
     add(
         "--seeds",
         type=int,
@@ -212,7 +229,7 @@ def parse_arguments() -> argparse.Namespace:
         type=int,
         default=1,
         metavar="N",
-        help="concurrent 1 Gbit/s runs; each needs 11 GB of disk and 2 cores (default: 1)",
+        help="concurrent runs of at most 1 Gbit/s; each needs up to 11 GB and 2 cores (default: 1)",
     )
     add(
         "--policy",
@@ -240,19 +257,25 @@ def parse_arguments() -> argparse.Namespace:
         help="prints the table from existing reports",
     )
     arguments = parser.parse_args()
-    names = sorted(path.stem for path in SCENARIO_DIRECTORY.glob("*.toml"))
+    paths = sorted(SCENARIO_DIRECTORY.glob("*.toml"))
     try:
-        arguments.workloads = [
-            name for name in names if re.search(arguments.filter, name)
+        arguments.scenarios = arguments.scenarios or [
+            path for path in paths if re.search(arguments.filter, path.stem)
         ]
     except re.error as error:
         parser.error(
             f"--filter {arguments.filter!r} is not a regular expression: {error}"
         )
-    if not arguments.workloads:
-        parser.error(
-            f"--filter {arguments.filter!r} matches none of: {', '.join(names)}"
-        )
+    if not arguments.scenarios:
+        names = ", ".join(path.stem for path in paths)
+        parser.error(f"--filter {arguments.filter!r} matches none of: {names}")
+    for path in arguments.scenarios:
+        if not path.is_file():
+            parser.error(f"scenario {path} is not a file")
+        if sum(other.stem == path.stem for other in arguments.scenarios) > 1:
+            parser.error(
+                f"two scenarios have the name {path.stem}; run them separately"
+            )
     if arguments.jobs < 1:
         parser.error(f"--jobs is {arguments.jobs}; it must be at least 1")
     if not arguments.table_only and not os.access(TESTBED, os.X_OK):
@@ -271,9 +294,9 @@ def main() -> int:
     if arguments.baseline_binary:
         variants.append(BASELINE_VARIANT)
     runs = [
-        Run(workload, variant, seed, arguments.output_directory)
-        for workload in arguments.workloads
+        Run(scenario_path, variant, seed, arguments.output_directory)
         for seed in dict.fromkeys(arguments.seeds)
+        for scenario_path in arguments.scenarios
         for variant in variants
     ]
     if not arguments.table_only:
