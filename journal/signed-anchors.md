@@ -2,6 +2,8 @@
 
 The work rule protects nothing where work is cheap. Signatures of the operator's own nodes do, but they
 arrive through untrusted peers, out of step with the headers, and each signer is at another height.
+[Signers choose, followers follow](signers-and-followers.md) has since replaced the fork choice of followers, the
+relaying of unlisted keys, and the inference of lateness.
 
 ## What a quorum means for fork choice
 
