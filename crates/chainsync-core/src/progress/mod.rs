@@ -331,7 +331,8 @@ impl Progress {
         let Some(head) = head else { return true };
         let since = previous.filter(|(height, _)| *height >= head.height).map(|(_, at)| at);
         self.offered_head = Some((head.height, since.unwrap_or(now)));
-        if since.is_none() && observation.get_committed_height() >= observation.get_due_height() {
+        let has_advanced = previous.is_some() && since.is_none();
+        if has_advanced && observation.get_committed_height() >= observation.get_due_height() {
             self.handle_commit(now);
         }
         head.offered_count <= self.max_synced_lag
