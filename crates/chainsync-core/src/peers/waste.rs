@@ -16,7 +16,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use super::link::Usage;
 use super::subnet::{identify_host, is_localhost};
-use super::{Demand, PeerTable, SyncPosition};
+use super::{Demand, Peer, PeerTable, SyncPosition};
 use crate::meter::{DecayingMaximum, Meter, Seconds};
 use crate::{Action, Counters, DisconnectCause, PeerId, WasteKind};
 
@@ -38,6 +38,10 @@ const RESERVE: f64 = 16_000.0;
 const MAX_BALANCE: f64 = 4_100_000.0;
 /// Covers what an honest peer announces on a new connection.
 const MAX_OVERDRAFT: f64 = 24_000.0;
+/// On a slow link the allowances of many peers add up to its rate. They are void while a commit has
+/// waited this long for an arriving block, and unrequested input exceeds this fraction of payloads.
+const CROWDED_WAIT: Seconds = 4.0;
+const CROWDED_FRACTION: f64 = 0.2;
 /// The charge for a first flood, whose bytes in flight and in socket buffers are never read. It
 /// doubles with each further flood, up to the following count.
 const FLOOD_COST: f64 = 256_000.0;
@@ -146,6 +150,7 @@ pub(super) struct WasteLedger {
     /// Each with whether serving it is paused.
     connections: BTreeMap<PeerId, (Owner, bool)>,
     meter: Meter,
+    unrequested_meter: Meter,
     /// The part of the download that comes from peers in debt.
     debtor_meter: Meter,
     peak_rate: DecayingMaximum,
@@ -164,6 +169,7 @@ impl WasteLedger {
             connections: BTreeMap::new(),
             meter: Meter::new(RATE_TIME_CONSTANT),
             debtor_meter: Meter::new(RATE_TIME_CONSTANT),
+            unrequested_meter: Meter::new(RATE_TIME_CONSTANT),
             peak_rate: DecayingMaximum::new(PEAK_TIME_CONSTANT),
             updated_at: now,
             is_downloading: true,
@@ -206,6 +212,22 @@ impl WasteLedger {
         }
     }
 
+    /// Returns the overdraft at which the connection `id` is closed.
+    fn compute_max_overdraft(&self, now: Seconds, id: PeerId, peers: &PeerTable) -> f64 {
+        let is_crowded = self.head_sender.is_some()
+            && matches!(self.demand, Demand::Behind { commit_wait, .. } if commit_wait > CROWDED_WAIT)
+            && self.unrequested_meter.get_rate(now) > CROWDED_FRACTION * self.meter.get_rate(now);
+        let is_idle_stranger =
+            |peer: &Peer| !peer.capabilities.is_member() && !peer.link.has_recent_payload(now);
+        if self.head_sender == Some(id) {
+            f64::INFINITY
+        } else if is_crowded && peers.get(&id).is_some_and(is_idle_stranger) {
+            0.0
+        } else {
+            MAX_OVERDRAFT
+        }
+    }
+
     /// Charges `bytes` to the connection `id`, and closes its owner's connections after a flood.
     pub(super) fn charge_waste(
         &mut self,
@@ -214,6 +236,10 @@ impl WasteLedger {
         (kind, bytes): (WasteKind, f64),
         peers: &mut PeerTable,
     ) {
+        if kind == WasteKind::Unrequested {
+            self.unrequested_meter.add(now, bytes);
+        }
+        let max_overdraft = self.compute_max_overdraft(now, id, peers);
         let Some(&(owner, _)) = self.connections.get(&id) else { return };
         let Some(account) = self.accounts.get_mut(&owner) else { return };
         self.wasted_bytes += bytes as u64;
@@ -222,9 +248,7 @@ impl WasteLedger {
             WasteKind::Requests if !self.is_downloading => {}
             WasteKind::Requests => account.balance -= bytes,
             WasteKind::Decoding => account.debt += bytes,
-            WasteKind::Unrequested
-                if account.overdraft + unpaid <= MAX_OVERDRAFT || self.head_sender == Some(id) =>
-            {
+            WasteKind::Unrequested if account.overdraft + unpaid < max_overdraft => {
                 account.balance -= bytes;
                 account.overdraft += unpaid;
             }

@@ -47,3 +47,17 @@ fn many_flooders_on_a_slow_link_do_not_stop_commits() {
         assert_eq!((report.outcome, &report.violation), (Outcome::Tip, &None), "{report}");
     });
 }
+
+#[test]
+fn allowances_of_many_peers_do_not_crowd_out_the_head_block() {
+    let scenario = "seed = 2
+        timeout = '10m'
+        chain = { blocks = 30, confirmation_depth = 5, body_size = { distribution = 'lognormal', mean = '100kB', max = '1MB' } }
+        node = { downlink = '80kB/s', anchor = 'checkpoint' }
+        peers = [
+            { behavior = 'honest', bandwidth = '70kB/s', latency = '100ms' },
+            { count = 120, behavior = 'fake-member', announces_ahead = true, forged_importer_count = 12, latency = '1ms' },
+        ]";
+    let report = run_scenario(toml::from_str(scenario).unwrap(), Duration::from_millis(5)).unwrap();
+    assert_eq!((report.outcome, &report.violation), (Outcome::Tip, &None), "{report}");
+}

@@ -1,0 +1,85 @@
+# Charging every byte to someone
+
+At `0248ade` each connection had a token bucket of 2 MB/s for unrequested input, and each peer a failure count that any
+delivery reset. Neither knew the link's rate, and the bucket was full again after a reconnect. Sixteen liars that picked one
+cheap strategy took a third of a 100 Mbit/s link, and thirty flooders stopped all commits
+(`search --workload hostile` 880155, 880206, 880290).
+
+Figures are from the simulator unless they say otherwise. The scenarios are in `scenarios/waste/`.
+
+## Pause or disconnect
+
+| Option | Result |
+| --- | --- |
+| Stop reading until the coordinator grants more input | Designed, not built. The link is used by what a peer sends, not by what the node reads: each paused connection still fills a socket buffer, which for 155 connections is 14 s of 11 Mbit/s. It also needs a grant for every few kilobytes |
+| Disconnect after 40 kB, and refuse the peer until it has repaid | Kept. On processes, 16 flooders with 6 inbound connections each sent 4.5 MB in 73 s. The three seeds have gaps of 4, 12 and 6 s |
+
+A client that fetches tiny blocks is over any limit for as long as it syncs, and must not be disconnected. So its requests are a kind
+of their own, which only delays its replies, and only while the node downloads.
+
+The design allows all peers 2% of the link. Liars always spend all that is offered, and 2% on top of a start of 1% is the whole margin
+to 0.97. The pool is therefore 0.5%. The 1% of its own deliveries goes only to a peer that delivers.
+
+## Wasted replies
+
+A reply is requested, so the remedy is to stop asking. That needs no disconnect, and the head run's fan-out still reaches a debtor,
+which keeps the progress promise independent of the accounts.
+
+| Step, each on top of the last | Scenario | Before | After |
+| --- | --- | --- | --- |
+| A debtor gets no ordinary request | `break_off_bitcoin`, `break_off_native` | 0.54, 0.78 | 0.95, 0.97 |
+| A withheld reply is charged at its length | `late_reply`, three seeds | 0.953 to 0.964 | 0.967 to 0.985 |
+| Known or rejected headers are charged, and a debtor's headers wait | `repeat_headers_bitcoin` | 0.85 | 0.98 |
+| Lateness lasts until the reply ends, instead of being judged at the cancel | `pulse` | 0.938 | 0.977 |
+| A late reply that wins pays for the copy that loses | `pulse` | 0.977 | 0.984 |
+
+The last bytes before a disconnect are never reported, and a reset discards them unread, so a disconnect costs the whole first reply.
+
+Each liar can always waste one body before anything is known about it. With sixteen liars, 1 MB bodies and a chain of 875 MB that is
+1.8%. Trying proven peers first does not help, because a liar can deliver any number of bodies first.
+
+## When waste costs nothing
+
+A peer that restarts looks like one that breaks off. It must be used again at once if the link has room.
+
+| Debts are repaid by | Restarting peers that limit the rate (`single` 1088; 0.856 without debts) | 3 `late-reply` among 6 honest peers (`operator` 15; 0.834 without) |
+| --- | --- | --- |
+| What the rate lacks of its recent peak | 0.69 to 0.72 | 0.985 |
+| The whole rate, while the congestion controller has not found the link full | 0.856 | 0.919 |
+| Nothing, but they count only on a link that is known full | 0.856 | 0.814 |
+| The first; and the second with 12 or more senders, else 2% of the rate | 0.856 | 0.964 |
+
+I expected the peak alone to do. But many small peers drop out one at a time, and the peak decays with them. The controller alone fails
+the other way: with few peers it cannot add transfers, so it never finds the link full. The last row is kept, with 1%.
+
+Charging withheld replies on any link was wrong too. A useful peer that skips a few bodies stayed in debt while the link idled
+(94 s instead of 61 s), and two simulator tests failed. They are now charged only on a full link. This is also why the scheduler's
+failure counts remain: a silent peer costs time and memory on any link, and bytes do not measure that.
+
+## Zstandard frames
+
+The output's length does not bound the decoder's work. A 15-byte block can define a Huffman table of 2,048 entries and produce nothing,
+and a liar fills the quarter that compression saves with those: about 5 ms for each megabyte.
+
+| Option | Result |
+| --- | --- |
+| Time each frame | Not built. A slow machine, or the first touch of a page, would put honest peers in debt |
+| Ban above a block count | Not built. Protocol 1 allows any frame |
+| Count the blocks, and charge those beyond one for 16 KiB | Kept. On processes with 4 GB of real transactions, the liars sent 0.12 GB instead of 1.74 GB, and the node took 15 CPU seconds instead of 24 |
+
+A busy node withdraws its acceptance of frames, but `0248ade` still took them. That is now a violation.
+
+## Allowances on a very slow link
+
+120 peers within their 2 kB/s exceed a link of 80 kB/s. The node cannot tell that from the same traffic on an idle fast link, except
+that its next block arrives slowly meanwhile. Only then does it void the allowance of strangers that send no reply. The first commit
+came after 23 to 24 s instead of 29 s or never. A first backoff of 16 s instead of 1 s passed more seeds, and was rejected: a liar can cause
+the condition, and would then keep an honest peer away.
+
+It is not enough when the honest peer needs five sixths of 67 kB/s. Each redial costs a handshake and a header request, and 120 first header requests
+alone take that link 27 s.
+
+## The checker
+
+`idle_link` must hold for every existing scenario, on a loaded machine too, so it is coarse: a tenth of the supply, over 30 s, which a hold
+does not reach. It finds a collapse that commits steadily. Smaller losses show in `efficiency`.
