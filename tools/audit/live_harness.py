@@ -20,10 +20,12 @@ from live_peers import LivePeer
 from native import ChainSpec
 from record import Event
 from reference import CONFIRMATION_DEPTH, Reference
+from supervisor import read_peak_rss
 from transport import parse_address
 
 SAMPLE_INTERVAL_SECONDS = 0.05
 CHECKPOINT_HEIGHT = 100
+RSS_ALLOWANCE = 64 << 20
 
 
 def create_spec(block_interval_ms: int) -> ChainSpec:
@@ -80,11 +82,11 @@ class LiveNode(Node):
                     log = (self.directory / "node.log").read_text()
                     raise ViolationError(f"it has exited: {log[-600:]}")
                 with self.sample_lock, suppress(OSError, http.client.HTTPException):
-                    self.take_sample()
+                    self.take_sample(process.pid)
             except ViolationError as error:
                 self.harness.violations.append(f"{self.directory.name}: {error}")
 
-    def take_sample(self) -> None:
+    def take_sample(self, process_id: int) -> None:
         replies = [self.fetch_path(path) for path in ("/status", "/unconfirmed")]
         if any(status_code != 200 for status_code, _ in replies):
             return
@@ -101,6 +103,8 @@ class LiveNode(Node):
             raise ViolationError(f"it offered a forged tip at height {tip['height']}")
         if status["peak_buffered_bytes"] > status["memory_budget_bytes"]:
             raise ViolationError(f"peak_buffered_bytes is {status['peak_buffered_bytes']}")
+        if (rss := read_peak_rss(process_id)) > status["memory_budget_bytes"] + RSS_ALLOWANCE:
+            raise ViolationError(f"its peak RSS is {rss}")
         if height > self.max_height:
             self.commit_times.append(time.monotonic())
         self.max_height, self.status, self.offered_tip = height, status, tip
@@ -191,7 +195,8 @@ class LiveHarness(Harness):
 
     def add_node(self, *peers: LivePeer, **settings: object) -> LiveNode:
         """Return a node that is not started. On Bitcoin it also listens on the native protocol."""
-        node = LiveNode(self, {"peers": [peer.address for peer in peers]} | settings)
+        addresses = [peer.address for peer in peers]
+        node = LiveNode(self, {"peers": addresses, "memory_budget": "128MiB"} | settings)
         if not self.is_native:
             node.write_config(
                 chain=self.network_name, native_listen_address=f"{node.host}:{API_PORT + 1}"

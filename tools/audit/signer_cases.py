@@ -7,6 +7,8 @@ import time
 from collections.abc import Callable
 from functools import partial
 
+from nacl.signing import SigningKey
+
 from full_node import TIP_PATTERN, start_full_node
 from harness import PROMISED_SECONDS, ViolationError
 from hold_cases import Case, add_dripping_liar
@@ -473,6 +475,62 @@ def check_lying_sources(harness: LiveHarness) -> None:
     fleet.check_signatures()
 
 
+def check_conflict_restart(harness: LiveHarness) -> None:
+    """A deceived signer has seen the quorum contradict it, and restarts without the members."""
+    start_growing_chain(harness)
+    fleet = Fleet(harness, 0)
+    signer, liar = fleet.signers[0], harness.add_peer(mine_heavier_fork(harness, 600))
+    signer.may_commit_fork = signer.may_offer_fork = True
+    signer.write_config(sources=[liar.address], peers=[])
+    signer.start_process()
+    harness.wait_until(signer.is_synced)
+    for node in fleet.signers[1:]:
+        node.start_process()
+    harness.wait_until(lambda: signer.status["stall_code"] == "signer_conflict")
+    harness.observe_nodes(2)
+    for node in fleet.signers:
+        node.kill_process()
+    harness.start_mining(liar.chain)
+    signer.start_process()
+    harness.expect_always(lambda: not signer.is_synced(), 12)
+
+
+def check_key_rotation(harness: LiveHarness) -> None:
+    """A stolen key is replaced by reloads, one node at a time, while its thief goes on."""
+    start_growing_chain(harness)
+    fleet, fork = Fleet(harness, 2), mine_heavier_fork(harness, 50)
+    thief = add_relay(harness, fork, create_thief(harness, fork, "fork"), frame_interval=0.35)
+    for node in fleet.nodes:
+        node.write_config(peers=[*fleet.addresses, thief.address])
+    fleet.start_nodes()
+    harness.wait_until_synced(*fleet.nodes)
+    key = SigningKey.generate()
+    write_key_file(fleet.signers[2], key)
+    for node in (fleet.signers[2], *harness.rng.sample(fleet.nodes, len(fleet.nodes))):
+        node.reload_config(**{"anchor.signers": [*PUBLIC_KEYS[:2], bytes(key.verify_key).hex()]})
+        harness.expect_always(lambda: all(it.status["state"] != "stalled" for it in fleet.nodes), 2)
+        expect_following(harness, fleet.followers, 1)
+    fleet.signers[0].kill_process()
+    expect_following(harness, fleet.followers, 20)
+    fleet.check_signatures(PUBLIC_KEYS[2:])
+
+
+def check_relay_line(harness: LiveHarness) -> None:
+    """Statements pass through four followers in series, and ten thieves flood the first."""
+    start_growing_chain(harness)
+    fork = mine_heavier_fork(harness, 50)
+    create_frames = create_thief(harness, fork, "random")
+    thieves = [add_relay(harness, fork, create_frames, frame_interval=0.2) for _ in range(10)]
+    nodes = [start_follower(harness, add_honest_relay(harness), *thieves)]
+    for _ in range(3):
+        node = add_follower(harness)
+        node.write_config(peers=[harness.get_member_address(nodes[-1])])
+        node.start_process()
+        nodes.append(node)
+    harness.wait_until_synced(*nodes)
+    expect_following(harness, nodes, 40)
+
+
 def inject_fault(harness: LiveHarness, node: LiveNode) -> None:
     """Take `node` out of service for up to 4 s."""
     fault = harness.rng.choice(("kill", "pause", "wipe", "old_disk"))
@@ -495,8 +553,10 @@ def inject_fault(harness: LiveHarness, node: LiveNode) -> None:
 
 def check_faults_under_attack(harness: LiveHarness) -> None:
     """Kills, pauses, wipes and old disks hit a fleet whose peers include a thief with a fork."""
+    harness.miner.body_length = 50_000
     start_growing_chain(harness)
     fleet, fork = Fleet(harness, 3), mine_heavier_fork(harness, 700)
+    fleet.followers[0].write_config(retain_blocks=10)
     thief = add_relay(harness, fork, create_thief(harness, fork, "random"), frame_interval=0.35)
     liars: list[LivePeer] = [thief, harness.add_peer(mine_heavier_fork(harness, 10))]
     for node in fleet.nodes:
@@ -541,5 +601,8 @@ SIGNER_CASES: dict[str, Case] = {
     "slow_fleet_clock": partial(check_slow_fleet_clock, is_fleet_wide=True),
     "distant_follower_clock": partial(check_slow_fleet_clock, is_fleet_wide=False),
     "promoted_follower": check_promoted_follower,
+    "conflict_restart": check_conflict_restart,
+    "key_rotation": check_key_rotation,
+    "relay_line": check_relay_line,
     "faults_under_attack": check_faults_under_attack,
 }
