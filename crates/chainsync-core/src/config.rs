@@ -33,6 +33,8 @@ pub struct Config {
     pub discovery: Option<bool>,
     /// The last [`crate::Action::SaveAddresses`].
     pub saved_addresses: Vec<DiscoveredAddress>,
+    /// The last [`crate::Action::SaveHoldCharges`]: the seconds that commits have waited, by cause.
+    pub saved_hold_charges: Vec<(crate::Awaited, f64)>,
     /// Outbound connections to keep. A search for better peers opens more for a while.
     pub max_peers: usize,
     /// Most outbound connections during a search, and most lookups at once. The memory budget may
@@ -76,6 +78,7 @@ impl Config {
             dns_seeds: Vec::new(),
             discovery: None,
             saved_addresses: Vec::new(),
+            saved_hold_charges: Vec::new(),
             max_peers: 50,
             max_outbound_connections: usize::MAX,
             max_inbound_peers: 100,

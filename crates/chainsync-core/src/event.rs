@@ -309,6 +309,8 @@ pub enum Action {
     Resolve { name: String },
     /// Stores [`crate::Config::saved_addresses`] for the next start. It need not be durable.
     SaveAddresses(Vec<DiscoveredAddress>),
+    /// Stores [`crate::Config::saved_hold_charges`] for the next start. It need not be durable.
+    SaveHoldCharges(Vec<(crate::Awaited, f64)>),
     /// Closes the connection at once. The coordinator has already forgotten `peer`.
     Disconnect { peer: PeerId },
     /// Sends a message that expects no payload.

@@ -55,6 +55,7 @@ pub use event::{
     Recovered, Run, WasteKind,
 };
 pub use fleet_key::{FleetKey, FleetKeys};
+pub use headers::Awaited;
 pub use headers_batch::HeaderBatch;
 pub use memory::{Memory, MemoryClass};
 pub use peers::{AddressSource, DiscoveredAddress, NATIVE_SCHEME, split_scheme};

@@ -21,6 +21,9 @@ pub(crate) const HOLD_DURATION: Seconds = HANDSHAKE_DURATION + PROOF_DURATION;
 pub(crate) const SUPPLIER_HOLD_DURATION: Seconds = PROOF_DURATION + 1.0;
 /// Least time from the first held block to that deadline, for a gap that header sync has used up.
 pub(crate) const MIN_HOLD_DURATION: Seconds = 4.0;
+/// The held time, beyond what its headers are worth, that an address gets across restarts. The rest
+/// of the gap is for the starts themselves.
+pub(crate) const MAX_HOLD_CHARGE: Seconds = 16.0;
 /// The longest silence or reconnect of a peer that its hold survives.
 pub(crate) const MAX_OUTAGE_DURATION: Seconds = 2.5;
 /// Time between the dials of an address for which commits wait.

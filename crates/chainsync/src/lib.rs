@@ -8,12 +8,12 @@
 #[cfg(feature = "cli")]
 extern crate self as chainsync;
 
-mod address_file;
 #[cfg(feature = "api")]
 pub mod api;
 mod bodies;
 mod buffer_pool;
 mod cache;
+mod cache_file;
 #[cfg(feature = "cli")]
 pub mod cli;
 mod coalescing;

@@ -71,6 +71,9 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn handle_committed(&mut self) {
         if self.commit.handle_committed(self.clock.now()) {
             self.progress.handle_commit(self.clock.now());
+            if self.limit.height() == self.limit.unheld_height() {
+                self.headers.end_commit_gap();
+            }
         }
     }
 

@@ -79,11 +79,11 @@ impl<S: Storage> Coordinator<S> {
     fn update_hold(&mut self) {
         let (now, held_heights) =
             (self.clock.now(), self.limit.height()..self.limit.unheld_height());
-        let height =
-            self.run_header_step(|it, context| it.update_challenges(context, held_heights));
-        // An address that has not connected yet may have any chain.
-        let height =
-            if self.connector.is_awaiting_dials(now, &self.peers) { Some(0) } else { height };
+        let dialed = self.connector.list_awaited_addresses(now, &self.peers);
+        let height = self
+            .run_header_step(|it, context| it.update_challenges(context, held_heights, &dialed));
+        let height = if self.connector.is_resolving(now, &self.peers) { Some(0) } else { height };
+        self.actions.extend(self.headers.poll_hold_charges(now).map(Action::SaveHoldCharges));
         let committed_height = self.commit.durable().committed.height;
         let supplied_since = self.headers.find_supply_time(&self.tree, self.limit.unheld_height());
         if self.limit.update_hold(now, committed_height, height, supplied_since) {

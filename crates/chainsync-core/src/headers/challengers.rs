@@ -132,6 +132,12 @@ impl Challengers {
             || self.is_holding(address)
     }
 
+    /// Iterates over the addresses that blocks are held for, with their latest connections and claims.
+    pub(super) fn iter_holding(&self) -> impl Iterator<Item = (SocketAddr, PeerId, Claim)> {
+        let holding = self.records.iter().filter(|(_, it)| it.is_holding(&self.held_heights));
+        holding.map(|(address, record)| (*address, record.id, record.claim))
+    }
+
     /// Iterates over the protected addresses and their latest connections.
     pub(super) fn iter_protected(&self) -> impl Iterator<Item = (SocketAddr, PeerId)> {
         let records = self.records.iter().map(|(address, record)| (*address, record.id));

@@ -4,11 +4,13 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use super::challengers::Divergence;
-use super::{Context, HeaderSync, Outcome};
+use super::session::Session;
+use super::{Awaited, Context, HeaderSync, Outcome};
 use crate::meter::Seconds;
 use crate::peers::{Peer, PeerTable};
 use crate::timeouts::SILENCE_TIMEOUT;
-use crate::tree::Tree;
+use crate::tree::{HeaderNode, Tree};
+use crate::wire::MAX_HEADER_COUNT;
 use crate::{DisconnectCause, PeerId, Storage};
 
 /// A connection is replaced if withdrawn bodies would delay its proof for longer than this, which is
@@ -17,19 +19,31 @@ const MAX_BACKLOG_DURATION: Seconds = 5.0;
 /// The first `synced` waits this long for a claim that holds no block, since its proof is short.
 const MAX_PENDING_CLAIM_DURATION: Seconds = 5.0;
 
+fn find_divergence<S: Storage>(tree: &Tree<S>, best: Option<HeaderNode>, id: PeerId) -> Divergence {
+    let (pin, Some(best)) = (tree.get_pin(id), best) else { return Divergence::default() };
+    let common = tree.find_common_ancestor(pin, best);
+    // Discarded headers may equal those of the best chain.
+    Divergence { common_height: common.id.height, has_forked: common != pin && tree.is_stored(pin) }
+}
+
 impl HeaderSync {
     /// Returns the lowest height that the best chain shares with a challenger. `held_heights` goes
-    /// from the commit limit to what that would be without the hold.
+    /// from the commit limit to what that would be without the hold. The `dialed` addresses have not
+    /// connected yet, and may have any chain.
     pub(crate) fn update_challenges<S: Storage>(
         &mut self,
         context: &mut Context<'_, S>,
         held_heights: Range<u64>,
+        dialed: &[SocketAddr],
     ) -> Option<u64> {
         let (best, leader) = (context.tree.find_best(), context.tree.find_leader());
+        let may_hold = |address| !self.charges.is_exhausted(Awaited::Proof(address));
         for closed in &self.closed_sessions {
             let Some(address) = closed.address else { continue };
             match closed.get_open_claim(context.now) {
-                Some((claim, expires_at)) if context.is_worth_proving(&claim, leader) => {
+                Some((claim, expires_at))
+                    if may_hold(address) && context.is_worth_proving(&claim, leader) =>
+                {
                     self.challengers.renew(address, (closed.id, claim), expires_at);
                 }
                 _ => self.challengers.withdraw(address),
@@ -40,25 +54,56 @@ impl HeaderSync {
             let (peer, pin) = (&context.peers[&id], context.tree.get_pin(id));
             match session.get_challenge_end() {
                 _ if peer.is_inbound => {}
-                Some(end) => self.challengers.renew(peer.address, (id, peer.claim), end),
+                Some(end) if may_hold(peer.address) => {
+                    self.challengers.renew(peer.address, (id, peer.claim), end)
+                }
                 None if session.is_resolved() && pin.work >= leader.work => {
                     self.challengers.accept_proof(peer.address, pin.id.height, pin.work);
                 }
-                None => self.challengers.withdraw(peer.address),
+                _ => self.challengers.withdraw(peer.address),
             }
         }
         let (tree, is_holding) = (&*context.tree, !held_heights.is_empty());
-        let height = self.challengers.update(context.now, held_heights, |id| {
-            let (pin, Some(best)) = (tree.get_pin(id), best) else { return Divergence::default() };
-            let common = tree.find_common_ancestor(pin, best);
-            // Discarded headers may equal those of the best chain.
-            let has_forked = common != pin && tree.is_stored(pin);
-            Divergence { common_height: common.id.height, has_forked }
-        });
+        let height = self
+            .challengers
+            .update(context.now, held_heights, |id| find_divergence(tree, best, id));
+        let mut dials: Vec<_> = dialed.iter().copied().map(Awaited::Dial).collect();
+        dials.retain(|dial| !self.charges.is_exhausted(*dial));
+        self.charge_holders(context, best, if is_holding { &dials } else { &[] });
         self.has_anchored_chain = best.is_some();
         self.update_peers(context, leader, is_holding);
         // A corrupt record can keep an honest peer's headers from being linked.
-        self.repair.map(|_| 0).or(height)
+        if self.repair.is_some() || !dials.is_empty() { Some(0) } else { height }
+    }
+
+    fn charge_holders<S: Storage>(
+        &mut self,
+        context: &Context<'_, S>,
+        best: Option<HeaderNode>,
+        dials: &[Awaited],
+    ) {
+        let duration = context.now - std::mem::replace(&mut self.charged_at, context.now);
+        dials.iter().for_each(|dial| self.charges.charge(*dial, duration, 0.0));
+        for (address, id, claim) in self.challengers.iter_holding() {
+            let Divergence { common_height, has_forked } = find_divergence(context.tree, best, id);
+            // Until its fork is located, the whole proof may be one reply.
+            let max_count = if has_forked { u64::MAX } else { MAX_HEADER_COUNT.into() };
+            let count = claim.height.saturating_sub(common_height).clamp(1, max_count);
+            let new_count = self.sessions.get_mut(&id).map_or(0.0, Session::take_new_header_count);
+            self.charges.charge(Awaited::Proof(address), duration, new_count / count as f64);
+        }
+        // Headers that arrive while nothing is held earn nothing for later.
+        self.sessions.values_mut().for_each(|session| _ = session.take_new_header_count());
+    }
+
+    /// Records a commit that no held block is waiting behind.
+    pub(crate) fn end_commit_gap(&mut self) {
+        self.charges.clear();
+    }
+
+    /// Returns [`crate::Config::saved_hold_charges`], if they are due to be saved.
+    pub(crate) fn poll_hold_charges(&mut self, now: Seconds) -> Option<Vec<(Awaited, Seconds)>> {
+        self.charges.poll_save(now)
     }
 
     /// Records that the deadline has released the blocks that were held at the last update.

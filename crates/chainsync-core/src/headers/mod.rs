@@ -5,6 +5,7 @@
 
 mod challengers;
 mod challenges;
+mod hold_charges;
 mod locator;
 mod lookahead;
 mod low_work_branches;
@@ -19,9 +20,11 @@ mod skeleton;
 
 use std::collections::{BTreeMap, VecDeque};
 
+pub use hold_charges::Awaited;
 pub(crate) use main_log::recover_main_tip;
 
 use self::challengers::Challengers;
+use self::hold_charges::HoldCharges;
 use self::locator::LocatorScheduler;
 use self::lookahead::Lookahead;
 use self::low_work_branches::LowWorkPeers;
@@ -117,6 +120,8 @@ pub(crate) struct HeaderSync {
     /// The closed connections whose pins are kept, the oldest first.
     closed_sessions: VecDeque<ClosedSession>,
     challengers: Challengers,
+    charges: HoldCharges,
+    charged_at: Seconds,
     lookahead: Lookahead,
     locators: LocatorScheduler,
     named: NamedBlocks,
@@ -135,6 +140,8 @@ impl HeaderSync {
             sessions: BTreeMap::new(),
             closed_sessions: VecDeque::new(),
             challengers: Challengers::default(),
+            charges: HoldCharges::new(&config.saved_hold_charges),
+            charged_at: now,
             lookahead: Lookahead::default(),
             locators: LocatorScheduler::default(),
             named: NamedBlocks::default(),

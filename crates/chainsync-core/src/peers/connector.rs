@@ -246,18 +246,37 @@ impl Connector {
         (now < start + HANDSHAKE_DURATION).then_some(start)
     }
 
-    /// Whether a listed name or an address has yet to give its result in the first round of dials.
-    pub(crate) fn is_dialing(&self, now: Seconds, peers: &PeerTable) -> bool {
+    /// Whether the first round has yet to learn or to dial some of its addresses.
+    pub(crate) fn is_resolving(&self, now: Seconds, peers: &PeerTable) -> bool {
         self.find_round_start(now, peers).is_some()
             && (self.last_id == 0
                 || self.has_new_names
-                || self.outbound.values().any(|(address, _)| !is_connected(&self.book, address))
                 || self.names.iter().any(|(_, name)| name.is_pending && name.addresses.is_empty()))
     }
 
-    /// The same, or a listed address that has failed may still connect in that round.
-    pub(crate) fn is_awaiting_dials(&self, now: Seconds, peers: &PeerTable) -> bool {
-        self.is_dialing(now, peers) || self.iter_missing(now, peers).next().is_some()
+    fn iter_pending(
+        &self,
+        now: Seconds,
+        peers: &PeerTable,
+    ) -> impl Iterator<Item = SocketAddr> + use<'_> {
+        let outbound =
+            self.find_round_start(now, peers).into_iter().flat_map(|_| self.outbound.values());
+        outbound.map(|(address, _)| *address).filter(|address| !is_connected(&self.book, address))
+    }
+
+    /// Whether a listed name or an address has yet to give its result in the first round of dials.
+    pub(crate) fn is_dialing(&self, now: Seconds, peers: &PeerTable) -> bool {
+        self.is_resolving(now, peers) || self.iter_pending(now, peers).next().is_some()
+    }
+
+    /// Returns the addresses that may still connect in that round, also after a failed dial.
+    pub(crate) fn list_awaited_addresses(
+        &self,
+        now: Seconds,
+        peers: &PeerTable,
+    ) -> Vec<SocketAddr> {
+        let missing = self.iter_missing(now, peers).map(|(address, _)| *address);
+        self.iter_pending(now, peers).chain(missing).collect()
     }
 
     fn iter_missing(

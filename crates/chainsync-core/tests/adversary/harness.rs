@@ -272,6 +272,7 @@ impl Harness {
             Action::Abort { reason } => panic!("{reason}"),
             Action::Resolve { .. }
             | Action::SaveAddresses(_)
+            | Action::SaveHoldCharges(_)
             | Action::Send { .. }
             | Action::PauseServing { .. }
             | Action::Reorg { .. } => {}

@@ -270,6 +270,9 @@ impl Driver<'_> {
                     self.dial(peer, parse_address(&address.to_string()), protocol)?
                 }
                 Action::Resolve { .. } | Action::SaveAddresses(_) => {}
+                Action::SaveHoldCharges(charges) => {
+                    self.machine.settings.config.saved_hold_charges = charges;
+                }
                 Action::Disconnect { peer } => {
                     if let Some(&id) = self.process.connection_ids.get(&peer) {
                         self.remove_connection(id);

@@ -387,6 +387,7 @@ impl Node {
             *position = ExecutorPosition::at_genesis(store.get_main_tip());
         }
         (self.machine.safety, self.monitor.status) = (SafetyChecker::default(), None);
+        self.machine.settings.config.saved_hold_charges.clear();
         *self.store_mut() = store;
         Ok(())
     }

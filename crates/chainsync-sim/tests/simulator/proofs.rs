@@ -193,6 +193,35 @@ fn liar_that_leaves_the_honest_branch_does_not_end_the_hold() {
     }
 }
 
+/// Restarts the node every 3 s, `count` times.
+fn restart_repeatedly(fixture: &mut Fixture, count: usize) {
+    for _ in 0..count {
+        fixture.run_for(3.0);
+        fixture.apply_fault(fixture.node_host, Fault::SetDown(true));
+        fixture.apply_fault(fixture.node_host, Fault::SetDown(false));
+    }
+}
+
+#[test]
+fn restarts_earn_a_slow_liar_or_a_dead_address_no_endless_hold() {
+    let liar = "behavior = 'fork', fork_height = 1, fork_blocks = 2300, inflate_claim = true, \
+                bandwidth = '500B/s'";
+    for (protocol, _) in BANDWIDTHS {
+        let groups = ["behavior = 'honest'", liar, "behavior = 'honest', start_at = '1000s'"];
+        let mut fixture = Fixture::new(&describe_chain(protocol, 2400, "200B"), "", &groups);
+        restart_repeatedly(&mut fixture, 5);
+        assert!(fixture.world.nodes()[0].get_committed().height <= 1);
+        restart_repeatedly(&mut fixture, 4);
+        assert!(fixture.world.nodes()[0].get_committed().height > 1, "{protocol}");
+    }
+}
+
+/// Each process ends before the honest proof of 6 s does.
+#[test]
+fn restarts_never_use_up_the_hold_of_an_honest_proof() {
+    check_races(90, 0, |fixture| restart_repeatedly(fixture, 12));
+}
+
 /// In these seeds, earlier designs voided the honest proof or stopped waiting for it.
 #[test]
 fn races_that_once_committed_a_fork_keep_the_hold() {

@@ -17,7 +17,7 @@ use tokio::sync::broadcast;
 use super::sidecar::{ClientAction, SidecarClients};
 use super::{Components, describe_panic};
 use crate::NodeError;
-use crate::address_file::save_addresses;
+use crate::cache_file::{ADDRESSES_FILE_NAME, HOLD_FILE_NAME, save_cache_file};
 use crate::input::{Input, InputSender};
 use crate::net::{ConnectionHandle, NetworkHandle, Origin};
 use crate::resolver::start_lookup;
@@ -217,10 +217,12 @@ impl Session {
                     start_lookup(self.components.resolver.clone(), name, self.inputs.clone());
                 }
                 Action::SaveAddresses(addresses) => {
-                    let directory = self.components.data_directory.clone();
-                    self.components
-                        .committer
-                        .submit(move || save_addresses(&directory, &addresses));
+                    let path = self.components.data_directory.join(ADDRESSES_FILE_NAME);
+                    self.components.committer.submit(move || save_cache_file(&path, &addresses));
+                }
+                Action::SaveHoldCharges(charges) => {
+                    let path = self.components.data_directory.join(HOLD_FILE_NAME);
+                    self.components.committer.submit(move || save_cache_file(&path, &charges));
                 }
                 Action::Disconnect { peer } => self.close_connection(peer),
                 Action::Send { peer, message: Message::Claim(_) }

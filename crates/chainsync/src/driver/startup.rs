@@ -14,7 +14,7 @@ use tokio::sync::{broadcast, watch};
 use super::memory::MemoryBalancer;
 use super::session::{Interruption, Session};
 use super::{Components, Control, Driver, MIN_REOPEN_DELAY, build_status, describe_panic};
-use crate::address_file::load_addresses;
+use crate::cache_file::{ADDRESSES_FILE_NAME, HOLD_FILE_NAME, load_cache_file};
 use crate::descriptors::fit_connection_limits;
 use crate::executor::run_executor;
 #[cfg(feature = "full-node")]
@@ -191,7 +191,8 @@ pub(super) fn open_coordinator(
     store.set_staging_quota(node.config.staging_quota);
     let (mut config, chain, budget) =
         (node.config.clone(), node.chain.clone(), components.budget.clone());
-    config.saved_addresses = load_addresses(&node.data_directory);
+    config.saved_addresses = load_cache_file(&node.data_directory.join(ADDRESSES_FILE_NAME));
+    config.saved_hold_charges = load_cache_file(&node.data_directory.join(HOLD_FILE_NAME));
     let now = components.clocks.read();
     Coordinator::new(config, chain, budget, store, recovered, now).map_err(|error| match error {
         StartError::Storage(StorageError::Io(error)) => Interruption::Fault(error),

@@ -62,6 +62,8 @@ pub(super) struct Session {
     stride: usize,
     jobs: BTreeMap<RequestId, Job>,
     lookahead_share: Budget,
+    /// Header bytes that have arrived since [`Session::take_new_header_count`].
+    new_bytes: usize,
     /// Bytes of its headers that were linked, which earn lookahead memory.
     linked_bytes: usize,
     /// Whether its chain was last verified to its end, or refused.
@@ -117,6 +119,7 @@ impl Session {
             stride: peer.capabilities.header_stride,
             jobs: BTreeMap::new(),
             lookahead_share: share.create_share(share.limit() / 2),
+            new_bytes: 0,
             linked_bytes: 0,
             outcome: None,
             is_resolved: false,
@@ -181,6 +184,11 @@ impl Session {
     /// Whether its claim has failed since it last brought anything.
     pub(super) fn has_failed(&self) -> bool {
         self.failure_count > 0
+    }
+
+    /// Returns how many headers have arrived since the last call, even in part.
+    pub(super) fn take_new_header_count(&mut self) -> f64 {
+        std::mem::take(&mut self.new_bytes) as f64 / self.stride as f64
     }
 
     pub(super) fn set_holding(&mut self, is_holding: bool) {

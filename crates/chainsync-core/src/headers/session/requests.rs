@@ -184,6 +184,7 @@ impl Session {
         let Some((job_id, job)) = self.jobs.range_mut(request..).next() else { return };
         self.active_at = now;
         if *job_id == request {
+            self.new_bytes += received_length.saturating_sub(job.received_length);
             job.received_length = received_length;
         } else {
             cov_mark::hit!(earlier_reply_delays_a_proof);

@@ -1,0 +1,108 @@
+//! What each address has cost in held time since the last commit, kept across restarts.
+//!
+//! A restart drops every partial proof, so it sets a new deadline. A liar could then stop a node that
+//! restarts often from ever committing. An address is therefore charged for the time that it holds
+//! blocks, less the time that its headers are worth to a peer that proves its claim in time. Such a
+//! peer pays almost nothing, however often its proof is dropped.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::meter::Seconds;
+use crate::timeouts::{MAX_HOLD_CHARGE, PROOF_DURATION};
+
+/// Time between saves while the charges change, of which a kill loses half on average.
+const SAVE_INTERVAL: Seconds = 0.25;
+
+/// What commits have waited for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Awaited {
+    /// The handshake of an address.
+    Dial(SocketAddr),
+    /// The headers of its claim.
+    Proof(SocketAddr),
+}
+
+#[derive(Debug)]
+pub(super) struct HoldCharges {
+    charges: BTreeMap<Awaited, Seconds>,
+    /// What was charged before the restart. Within one process, only the deadline ends a hold.
+    restored: BTreeSet<Awaited>,
+    has_changed: bool,
+    saved_at: Seconds,
+}
+
+impl HoldCharges {
+    pub(super) fn new(saved: &[(Awaited, Seconds)]) -> Self {
+        let charges: BTreeMap<_, _> = saved.iter().copied().collect();
+        let restored = charges.keys().copied().collect();
+        Self { charges, restored, has_changed: false, saved_at: Seconds::NEG_INFINITY }
+    }
+
+    /// Charges `duration`, in which `proof_fraction` of the headers of a claim have arrived.
+    pub(super) fn charge(&mut self, awaited: Awaited, duration: Seconds, proof_fraction: f64) {
+        let charge = self.charges.entry(awaited).or_default();
+        *charge = (*charge + duration - proof_fraction * PROOF_DURATION).max(0.0);
+        self.has_changed = true;
+    }
+
+    /// Whether commits no longer wait for it.
+    pub(super) fn is_exhausted(&self, awaited: Awaited) -> bool {
+        self.restored.contains(&awaited) && self.charges[&awaited] >= MAX_HOLD_CHARGE
+    }
+
+    /// Forgets the charges, once a commit has ended their gap.
+    pub(super) fn clear(&mut self) {
+        self.has_changed |= !self.charges.is_empty();
+        self.charges.clear();
+        self.restored.clear();
+    }
+
+    /// Returns the charges if they are due to be saved.
+    pub(super) fn poll_save(&mut self, now: Seconds) -> Option<Vec<(Awaited, Seconds)>> {
+        (self.has_changed && now >= self.saved_at + SAVE_INTERVAL).then(|| {
+            (self.has_changed, self.saved_at) = (false, now);
+            self.charges.iter().map(|(awaited, charge)| (*awaited, *charge)).collect()
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PROOF: Awaited =
+        Awaited::Proof(SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1));
+
+    /// Returns how many processes of 3 s a peer holds, if its proof needs `proof_duration`.
+    fn count_held_processes(proof_duration: Seconds) -> usize {
+        let mut saved = Vec::new();
+        let is_held = |_: &u32| {
+            let mut charges = HoldCharges::new(&saved);
+            charges.charge(PROOF, 3.0, 3.0 / proof_duration);
+            saved = charges.poll_save(0.0).unwrap();
+            !charges.is_exhausted(PROOF)
+        };
+        (0..1000).take_while(is_held).count()
+    }
+
+    #[test]
+    fn restarts_exhaust_only_a_peer_that_is_too_slow_for_its_claim() {
+        assert_eq!([10.0, 20.0, 1000.0].map(count_held_processes), [1000, 1000, 5]);
+    }
+
+    #[test]
+    fn charges_end_no_hold_within_one_process_or_after_a_commit() {
+        let mut charges = HoldCharges::new(&[]);
+        charges.charge(PROOF, 100.0, 0.0);
+        assert!(!charges.is_exhausted(PROOF));
+        let mut charges = HoldCharges::new(&charges.poll_save(0.0).unwrap());
+        assert!(charges.is_exhausted(PROOF));
+        charges.clear();
+        assert!(!charges.is_exhausted(PROOF));
+        assert_eq!(charges.poll_save(0.0), Some(Vec::new()));
+    }
+}
