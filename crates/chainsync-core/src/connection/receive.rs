@@ -251,7 +251,10 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             Message::Subflow(message) => {
                 self.waste.add_item(length);
                 match message {
-                    SubflowMessage::MapPayloads(is_mapped) => self.is_input_mapped = is_mapped,
+                    SubflowMessage::MapPayloads(is_mapped) => {
+                        self.is_input_mapped = is_mapped;
+                        self.forward_message(Message::Subflow(message));
+                    }
                     message => self.subflow_message = Some(message),
                 }
             }

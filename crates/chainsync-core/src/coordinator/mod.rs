@@ -27,7 +27,7 @@ use crate::peers::{Connector, PeerTable, SubflowController, TipTimer};
 use crate::progress::Progress;
 use crate::signatures::{Signatures, Statement};
 use crate::tree::{Result, Tree};
-use crate::wire::Message;
+use crate::wire::{Message, SubflowMessage};
 use crate::{
     Action, BlockId, Chain, Config, Counters, Event, Memory, Now, PeerId, Storage, StorageError,
 };
@@ -163,6 +163,11 @@ impl<S: Storage> Coordinator<S> {
                 return self.run_header_step(|headers, context| {
                     headers.handle_skeleton(context, id, request, base_height, &hashes)
                 });
+            }
+            Message::Subflow(SubflowMessage::MapPayloads(is_mapped)) => {
+                if let Some(peer) = self.peers.get_mut(&id) {
+                    peer.link.set_mapped(is_mapped);
+                }
             }
             Message::NotFound(request) => self.handle_refusal(id, request, false),
             Message::Busy(request) => self.handle_refusal(id, request, true),

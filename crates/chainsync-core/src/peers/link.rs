@@ -173,6 +173,8 @@ pub(crate) struct Link {
     pub(crate) round_trip: Seconds,
     /// The number of subflows that the peer was last asked for.
     subflow_count: usize,
+    /// Whether the peer says that it sends on subflows.
+    is_mapped: bool,
     long_delays: Option<LongDelays>,
     average: Average,
     recent_average: Average,
@@ -202,6 +204,7 @@ impl Link {
             active_id: RequestId(0),
             round_trip: round_trip.min(MAX_ROUND_TRIP),
             subflow_count: 0,
+            is_mapped: false,
             long_delays: None,
             average: Average::new(INITIAL_RATE, 0.0),
             recent_average: Average::new(INITIAL_RATE, 0.0),
@@ -520,13 +523,22 @@ impl Link {
     /// Time for which bytes that have arrived on subflows may wait for earlier ones. A credit must
     /// last that much longer, and so much silence is normal.
     pub(crate) fn get_reordering_delay(&self) -> Seconds {
-        match self.subflow_count {
-            0 => 0.0,
-            _ => {
+        match self.has_subflows() {
+            false => 0.0,
+            true => {
                 SUBFLOW_RETRANSMISSION_COUNT * self.round_trip.min(MAX_RETRANSMISSION_TIME)
                     + SUBFLOW_PAUSE
             }
         }
+    }
+
+    /// Whether subflows were both requested and granted.
+    pub(crate) fn has_subflows(&self) -> bool {
+        self.subflow_count > 0 && self.is_mapped
+    }
+
+    pub(crate) fn set_mapped(&mut self, is_mapped: bool) {
+        self.is_mapped = is_mapped;
     }
 
     pub(crate) fn subflow_count(&self) -> usize {

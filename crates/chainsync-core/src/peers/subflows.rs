@@ -18,6 +18,9 @@ const MIN_ROUND_TRIP: Seconds = 0.004;
 /// A connection that carries fewer bytes per round trip is not limited by its window, unless over
 /// 1% of its packets are lost.
 const MIN_WINDOW: f64 = 16e3;
+/// With more bytes per round trip, socket buffers are the likely limit, and a trial starts as soon
+/// as slow start ends. Other peers wait until the node's rate is level, which takes longer.
+const MIN_BUFFER_WINDOW: f64 = 1.5e6;
 /// A peer that has requests for a smaller part of the time is not limited by its window.
 const MIN_BUSY_FRACTION: f64 = 0.6;
 /// A peer gets one subflow for each this many bytes per second that it delivers. Subflows finish
@@ -29,8 +32,8 @@ const RETRY_COUNT: usize = 3;
 /// The *utilization* is a subflow's rate over that of the single connection. Above the first value
 /// the count is quadrupled at once. Below the second, it is lowered to reach the third.
 const FULL_UTILIZATION: f64 = 0.7;
-const MIN_UTILIZATION: f64 = 0.3;
-const TARGET_UTILIZATION: f64 = 0.5;
+const MIN_UTILIZATION: f64 = 0.15;
+const TARGET_UTILIZATION: f64 = 0.4;
 /// Rates are sampled once in this many round trips, within the following bounds.
 const PERIOD_ROUND_TRIPS: f64 = 3.0;
 const MIN_PERIOD: Seconds = 0.5;
@@ -63,6 +66,12 @@ impl RateHistory {
         self.total_bytes = total_bytes;
     }
 
+    /// Whether the later half of the history is about as fast as the earlier half.
+    fn is_level(&self) -> bool {
+        let [later, earlier] = [0, 2].map(|index| self.rates[index] + self.rates[index + 1]);
+        later < MIN_GAIN * earlier
+    }
+
     /// The mean, or that of the last two periods if the rate has risen.
     fn estimate_rate(&self) -> f64 {
         let mean = self.rates.iter().sum::<f64>() / HISTORY_LENGTH as f64;
@@ -90,9 +99,9 @@ impl Path {
         self.count > 0 && self.compute_speedup() >= FULL_UTILIZATION * self.count as f64
     }
 
-    fn remove_excess(&mut self) {
+    fn remove_excess(&mut self, link: &Link) {
         let speedup = self.compute_speedup();
-        if speedup < MIN_GAIN {
+        if speedup < MIN_GAIN || !link.has_subflows() {
             self.count = 0;
         } else if speedup < MIN_UTILIZATION * self.count as f64 {
             self.count = (speedup / TARGET_UTILIZATION).ceil() as usize;
@@ -100,12 +109,16 @@ impl Path {
     }
 
     /// Returns the count to try next, if the peer's windows may be its limit.
-    fn propose_count(&self, link: &Link, initial_count: usize) -> Option<usize> {
+    fn propose_count(
+        &self,
+        link: &Link,
+        initial_count: usize,
+        growth_factor: usize,
+    ) -> Option<usize> {
         let rate = self.history.estimate_rate();
         let count = match self.count {
             0 => initial_count,
-            count if self.is_fully_utilized() => 4 * count,
-            count => 2 * count,
+            count => growth_factor * count,
         };
         let count = count.min(MAX_SUBFLOW_COUNT).min((rate / RATE_PER_SUBFLOW) as usize);
         let is_limited =
@@ -180,8 +193,11 @@ impl SubflowController {
         self.sample_rates(now, peers, stored_bytes);
         self.advance_trial(now);
         if self.trial.is_none() {
-            self.paths.values_mut().filter(|path| path.count > 0).for_each(Path::remove_excess);
-            if is_peer_limited {
+            for (id, path) in self.paths.iter_mut().filter(|(_, path)| path.count > 0) {
+                path.remove_excess(&peers[id].link);
+            }
+            // A steady rate that windows limit can be mistaken for a full link.
+            if is_peer_limited || now > self.next_trial_at + MAX_TRIAL_DELAY {
                 self.start_trial(now, peers);
             }
         }
@@ -217,12 +233,24 @@ impl SubflowController {
         let has_changed = !UNCHANGED_RATE_RATIOS.contains(&(rate / self.tried_rate));
         let is_due = (now >= self.next_trial_at || has_changed)
             && last_rate < MAX_STEADY_GROWTH * previous_rate;
-        let is_growing = self.failure_count == 0;
+        let (speedup_sum, count_sum) = (self.paths.values().filter(|path| path.count > 0))
+            .fold((0.0, 0), |sums, path| (sums.0 + path.compute_speedup(), sums.1 + path.count));
+        let is_growing =
+            self.failure_count == 0 && speedup_sum > FULL_UTILIZATION * count_sum as f64;
+        let (growth_factor, is_level) = (if is_growing { 4 } else { 2 }, self.history.is_level());
+        let is_ready = |path: &Path, link: &Link| match path.count {
+            0 => {
+                is_due && (is_level || path.history.rates[0] * link.round_trip >= MIN_BUFFER_WINDOW)
+            }
+            _ => is_due || is_growing,
+        };
         let initial_count = if self.failure_count == 1 { RETRY_COUNT } else { INITIAL_COUNT };
-        let free_count = self.max_count - self.paths.values().map(|path| path.count).sum::<usize>();
+        let free_count = self.max_count - count_sum;
         let proposals: Vec<_> = (self.paths.iter_mut())
-            .filter(|(_, path)| is_due || (is_growing && path.is_fully_utilized()))
-            .filter_map(|(id, it)| Some((it.propose_count(&peers[id].link, initial_count)?, it)))
+            .filter(|(id, path)| is_ready(path, &peers[id].link))
+            .filter_map(|(id, it)| {
+                Some((it.propose_count(&peers[id].link, initial_count, growth_factor)?, it))
+            })
             .collect();
         let share = free_count.checked_div(proposals.len()).unwrap_or(0);
         for (count, path) in proposals {

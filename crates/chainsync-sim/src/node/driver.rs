@@ -317,7 +317,8 @@ impl Driver<'_> {
         let Some(&id) = self.process.connection_ids.get(&peer) else { return Ok(()) };
         if let Command::Send(Message::Subflow(SubflowMessage::Request(count))) = command {
             self.port.set_subflow_count(id, count);
-            return Ok(());
+            let message = Message::Subflow(SubflowMessage::MapPayloads(count > 0));
+            return self.emit(Event::Message { peer, message });
         }
         let Environment { chain, oracle, .. } = self.environment;
         let run_command = |Connection { state, .. }: &mut Connection| -> Outcome {

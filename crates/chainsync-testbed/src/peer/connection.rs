@@ -138,6 +138,7 @@ impl Connection<'_> {
             self.decode_input(now, elapsed)?;
             if self.tick_at.is_some_and(|tick_at| tick_at <= now) {
                 self.tick_at = Some(now + TICK_INTERVAL);
+                self.subflows.measure_path(&self.stream);
                 self.subflows.handle_tick(None)?;
             }
             if pause == Pause::NoOutput {
@@ -203,6 +204,7 @@ impl Connection<'_> {
                 Decoded::Message(Message::Subflow(message)) => {
                     self.tick_at.get_or_insert(now + TICK_INTERVAL);
                     self.subflows.handle_message(message)?;
+                    self.subflows.measure_path(&self.stream);
                 }
                 Decoded::Message(message) => self.session.handle_message(elapsed, message),
                 Decoded::Payload { length, .. } | Decoded::Skip { length } => {

@@ -279,6 +279,7 @@ impl ConnectionTask {
         let result = self.subflow_receiver.handle_tick(self.connection.count_expected_bytes());
         result.map_err(DisconnectCause::closed)?;
         let backlogged_rate = self.outbox.release_at().map(|_| self.sent_bytes);
+        self.subflow_sender.measure_path(&self.stream);
         self.subflow_sender.handle_tick(backlogged_rate).map_err(DisconnectCause::closed)?;
         let limit =
             (std::mem::take(&mut self.sent_bytes) / 100).clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES);

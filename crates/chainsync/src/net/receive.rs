@@ -69,7 +69,11 @@ impl ConnectionTask {
         let result = match self.connection.take_subflow_message() {
             Some(SubflowMessage::Offer { id, token }) => (self.stream.peer_addr())
                 .map(|address| self.subflow_receiver.handle_offer(address, id, token)),
-            Some(message) if !self.is_outbound => self.subflow_sender.handle_message(message),
+            Some(message) if !self.is_outbound => {
+                let result = self.subflow_sender.handle_message(message);
+                self.subflow_sender.measure_path(&self.stream);
+                result
+            }
             _ => Ok(()),
         };
         result.map_err(DisconnectCause::closed)

@@ -5,8 +5,10 @@ use std::os::fd::AsRawFd;
 
 use tokio::net::TcpStream;
 
-/// A round trip above its minimum by this time plus a twentieth is due to a queue.
+/// A round trip above its minimum by this time plus a tenth is due to a queue.
 const MAX_JITTER_MICROSECONDS: u32 = 2000;
+/// A shorter round trip ends at a proxy, and says nothing about the path.
+const MIN_ROUND_TRIP_MICROSECONDS: u32 = 1000;
 
 #[expect(unsafe_code, reason = "no library has SO_RCVLOWAT")]
 pub(super) fn set_receive_low_water_mark(stream: &TcpStream, mark: libc::c_int) -> io::Result<()> {
@@ -32,5 +34,6 @@ pub(super) fn has_queueing_delay(stream: &TcpStream) -> io::Result<bool> {
         return Err(io::Error::last_os_error());
     }
     let delay = info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt);
-    Ok(delay > MAX_JITTER_MICROSECONDS + info.tcpi_min_rtt / 20)
+    Ok(info.tcpi_min_rtt >= MIN_ROUND_TRIP_MICROSECONDS
+        && delay > MAX_JITTER_MICROSECONDS + info.tcpi_min_rtt / 10)
 }

@@ -55,6 +55,8 @@ pub struct SubflowSender {
     /// A request that is not yet met, and is retried at each tick.
     requested_count: Option<usize>,
     is_update_due: bool,
+    /// A queue on the path shows that a link is full, so that more subflows would gain nothing.
+    pub(super) is_queueing: bool,
     last_subflow_id: u32,
     offers: Vec<Offer>,
     subflows: Vec<Subflow>,
@@ -74,6 +76,7 @@ impl SubflowSender {
             remote_ip: remote_ip.to_canonical(),
             requested_count: None,
             is_update_due: false,
+            is_queueing: false,
             last_subflow_id: 0,
             offers: Vec::new(),
             subflows: Vec::new(),
@@ -81,6 +84,14 @@ impl SubflowSender {
             next_index: 0,
             is_mapping: false,
             messages: VecDeque::new(),
+        }
+    }
+
+    /// Measures the path. Call it after each message and before each tick.
+    pub fn measure_path(&mut self, primary: &TcpStream) {
+        if self.requested_count.is_some() || !self.subflows.is_empty() {
+            let stream = self.subflows.first().map_or(primary, |subflow| &subflow.stream);
+            self.is_queueing = has_queueing_delay(stream).unwrap_or(false);
         }
     }
 
@@ -122,9 +133,11 @@ impl SubflowSender {
     /// Offers or closes subflows. The kernel still delivers what was written to a closed one.
     fn update_count(&mut self) {
         let current_count = self.subflows.len() + self.offers.len();
-        let (count, is_incomplete) =
-            self.listener.resize_share(self.id, self.requested_count.unwrap_or(current_count));
-        self.requested_count = self.requested_count.filter(|_| is_incomplete);
+        let requested_count = self.requested_count.unwrap_or(current_count);
+        let is_deferred = self.is_queueing && requested_count > current_count;
+        let target_count = if is_deferred { current_count } else { requested_count };
+        let (count, is_incomplete) = self.listener.resize_share(self.id, target_count);
+        self.requested_count = self.requested_count.filter(|_| is_incomplete || is_deferred);
         self.subflows.truncate(count);
         self.truncate_offers(count - self.subflows.len());
         for _ in current_count..count {
@@ -190,12 +203,11 @@ impl SubflowSender {
             let sent_bytes = std::mem::take(&mut subflow.sent_bytes);
             subflow.set_write_length(sent_bytes / WRITES_PER_TICK)?;
         }
-        // TCP divides a full link by connections. A queue on the path shows that it is full.
+        // TCP divides a full link by connections.
         let lowest_rate = self.listener.report_backlog(self.id, backlogged_rate);
         let is_unfair = (backlogged_rate.zip(lowest_rate))
             .is_some_and(|(rate, lowest)| rate as f64 > MAX_FAIR_RATE_RATIO * lowest as f64);
-        let is_queueing = |subflow: &Subflow| has_queueing_delay(&subflow.stream).unwrap_or(false);
-        let active_count = match is_unfair && self.subflows.first().is_some_and(is_queueing) {
+        let active_count = match is_unfair && self.is_queueing {
             true => self.count_active() * 2 / 3,
             false => self.count_active() + 1,
         };

@@ -190,3 +190,24 @@ async fn unrequested_bytes_and_invalid_mappings_are_errors() {
     receiver.decode_mapping(&Mapping { id: 3, length: 100 }.encode(), 100).unwrap();
     assert!(receiver.read(&mut [0; 100]).is_err());
 }
+
+#[tokio::test]
+async fn full_path_gets_no_offer_and_yields_to_a_slower_client() {
+    let server = Server::start(512).await;
+    let (mut sender, mut slow_sender) = (server.create_sender(), server.create_sender());
+    let _receiver = server.open_subflows(&mut sender, 9).await;
+    slow_sender.handle_tick(Some(1000)).unwrap();
+    let mut count_after_tick = |is_queueing, rate| {
+        sender.is_queueing = is_queueing;
+        sender.handle_tick(Some(rate)).unwrap();
+        sender.count_active()
+    };
+    assert_eq!([count_after_tick(false, 9000), count_after_tick(true, 1100)], [9, 9]);
+    assert_eq!([(); 5].map(|()| count_after_tick(true, 9000)), [6, 4, 2, 1, 1]);
+    assert_eq!(count_after_tick(true, 1100), 2);
+
+    assert_eq!(request_offers(&mut sender, 12).len(), 0);
+    sender.is_queueing = false;
+    sender.handle_tick(None).unwrap();
+    assert_eq!(collect_offers(&mut sender).len(), 3);
+}
