@@ -17,7 +17,8 @@ impl<S: Storage> Coordinator<S> {
         id: PeerId,
         statements: impl Iterator<Item = Statement>,
     ) {
-        self.signatures.handle_statements(self.clock.now(), &mut self.peers, id, statements);
+        let times = (self.clock.now(), self.clock.unix_seconds());
+        self.signatures.handle_statements(times, &mut self.peers, id, statements);
     }
 
     /// Marks the peers whose chain may be chosen for its work.

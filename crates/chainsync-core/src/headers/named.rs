@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::session::{Job, JobKind};
+use super::skeleton::compute_header_count;
 use super::{Context, HeaderSync};
 use crate::meter::Seconds;
 use crate::serve::{SideBranch, SideBranches};
@@ -76,8 +77,13 @@ impl HeaderSync {
             for id in ids.into_iter().take(1 << fetch.round) {
                 let Some(session) = self.sessions.get_mut(&id) else { continue };
                 fetch.last_peer = id;
+                // A reply may be useless, so it must leave a slow peer's link to other requests.
+                if session.jobs().values().any(|job| job.count > 0 && job.sent_at < now) {
+                    continue;
+                }
+                let overlap = compute_header_count(&context.peers[&id]).min(8 << fetch.round);
                 for &block in &blocks {
-                    let count = block.height.saturating_sub(tip_height) + (8 << fetch.round);
+                    let count = block.height.saturating_sub(tip_height) + overlap;
                     if session.jobs().values().all(|job| job.end != Some(block))
                         && let Some(buffer) = session.reserve_reply(
                             context,

@@ -147,7 +147,7 @@ pub(super) fn request_headers<S: Storage>(
 }
 
 /// Returns how many headers one linked request may ask of `peer`.
-fn compute_header_count(peer: &Peer) -> u64 {
+pub(super) fn compute_header_count(peer: &Peer) -> u64 {
     if peer.link.received_bytes == 0 {
         return FIRST_HEADER_COUNT;
     }

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 
 pub use heartbeat::{Heartbeat, HeartbeatTime, SignerState};
 use history::History;
-use inbox::Inbox;
+use inbox::{Class, Inbox, Received};
 pub use key::{BlockSignature, KeyError, PublicKey, SigningKey};
 use quorum::{Quorum, Vote};
 use relay::Relay;
@@ -140,17 +140,24 @@ impl Signatures {
     /// Queues the statements of listed signers. Anyone can make other keys, so theirs are dropped.
     pub(crate) fn handle_statements(
         &mut self,
-        now: Seconds,
+        (now, unix_seconds): (Seconds, u64),
         peers: &mut PeerTable,
         id: PeerId,
         statements: impl Iterator<Item = Statement>,
     ) {
         let Some(peer) = peers.get_mut(&id) else { return };
         for statement in statements.filter(|it| self.histories.contains_key(&it.get_signer())) {
-            match statement {
-                _ if !self.relay.contains(&statement) => self.inbox.push(id, statement),
-                Statement::Heartbeat(_) => peer.heartbeat_at = Some(now),
-                Statement::Commit(_) => {}
+            let key = statement.get_signer();
+            let is_highest = |height| self.quorum.iter_key_heights(key).all(|it| it < height);
+            let class = match statement {
+                Statement::Heartbeat(_) => Class::Heartbeat(key),
+                Statement::Commit(it) if is_highest(it.block.height) => Class::HighestCommit(key),
+                Statement::Commit(_) => Class::Other,
+            };
+            if !self.relay.contains(&statement) {
+                self.inbox.push(class, Received { peer: id, statement, unix_seconds });
+            } else if class == Class::Heartbeat(key) {
+                peer.heartbeat_at = Some(now);
             }
         }
     }
@@ -167,6 +174,8 @@ impl Signatures {
         }
         for history in self.histories.values_mut() {
             if history.remove_expired(local.unix_seconds) {
+                // The evaluation that restores it may fail on a corrupt record.
+                tree.withdraw_quorum_tip();
                 self.evaluated_version = None;
             }
         }
@@ -184,7 +193,7 @@ impl Signatures {
         let heartbeat = self.create_heartbeat((local.now, local.unix_seconds), genesis, state);
         let result = result.and_then(|()| self.create_signature(local.now, committed, tree));
         for statement in heartbeat.iter().chain(result.iter().flatten()) {
-            self.insert_statement(local, *statement, None, tree)?;
+            self.insert_statement((local.now, local.unix_seconds), *statement, None, tree)?;
         }
         self.relay.retain(|statement| match statement {
             Statement::Commit(signature) => self.quorum.contains(signature),
@@ -203,27 +212,29 @@ impl Signatures {
         tree: &Tree<impl Storage>,
         peers: &mut PeerTable,
     ) -> Result<()> {
-        let LocalState { now, unix_seconds, .. } = local;
-        let genesis_hash = tree.get_genesis().id.hash;
+        let (now, genesis_hash) = (local.now, tree.get_genesis().id.hash);
         self.inbox.retain_peers(|peer| peers.contains_key(peer));
         if self.evaluated_version != Some(tree.version) {
             self.quorum.locate_votes(tree)?;
         }
-        while let Some((id, statement)) = self.inbox.pop(now, |statement| {
-            self.histories.get(&statement.get_signer()).is_some_and(|history| match statement {
-                Statement::Commit(signature) => !self.quorum.contains(signature),
-                Statement::Heartbeat(heartbeat) => history.is_new(now, unix_seconds, heartbeat),
+        while let Some(received) =
+            self.inbox.pop(now, |Received { statement, unix_seconds, .. }| {
+                self.histories.get(&statement.get_signer()).is_some_and(|history| match statement {
+                    Statement::Commit(signature) => !self.quorum.contains(signature),
+                    Statement::Heartbeat(heartbeat) => {
+                        history.is_new(now, *unix_seconds, heartbeat)
+                    }
+                })
             })
-        }) {
+        {
+            let Received { peer: id, statement, unix_seconds } = received;
             let is_valid = match statement {
                 Statement::Heartbeat(heartbeat) => heartbeat.is_valid(genesis_hash),
                 Statement::Commit(signature) => {
                     // A corrupt header is repaired, and the signature is then checked again.
-                    let vote = Vote::locate(signature, tree);
-                    if !self
-                        .quorum
-                        .is_improved_by(&vote.inspect_err(|_| self.inbox.push(id, statement))?)
-                    {
+                    let vote = Vote::locate(signature, tree)
+                        .inspect_err(|_| self.inbox.push(Class::Other, received))?;
+                    if !self.quorum.is_improved_by(&vote) {
                         continue;
                     }
                     signature.is_valid(genesis_hash)
@@ -233,8 +244,8 @@ impl Signatures {
                 let reason = format!("invalid signature of signer {}", statement.get_signer());
                 peers.close(id, DisconnectCause::Violation(reason));
                 self.inbox.retain_peers(|other| *other != id);
-            } else if self.insert_statement(local, statement, Some(id), tree)? {
-                self.handle_statements(now, peers, id, [statement].into_iter());
+            } else if self.insert_statement((now, unix_seconds), statement, Some(id), tree)? {
+                self.handle_statements((now, unix_seconds), peers, id, [statement].into_iter());
             }
         }
         Ok(())
@@ -243,7 +254,7 @@ impl Signatures {
     /// Adds a valid statement of a listed signer. Returns whether it counts.
     fn insert_statement(
         &mut self,
-        LocalState { now, unix_seconds, .. }: LocalState<'_>,
+        (now, unix_seconds): (Seconds, u64),
         statement: Statement,
         origin: Option<PeerId>,
         tree: &Tree<impl Storage>,

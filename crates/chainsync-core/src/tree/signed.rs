@@ -88,7 +88,9 @@ impl<S: Storage> Tree<S> {
 
     /// The main tip, unless this is a signer whose sources have yet to confirm its stored headers.
     pub(crate) fn get_chosen_tip(&self) -> HeaderNode {
-        self.trust.confirmed_tip.unwrap_or(self.get_main_tip())
+        let tip = self.get_main_tip();
+        // A repair may have cut the main log below it.
+        self.trust.confirmed_tip.filter(|it| it.id.height < tip.id.height).unwrap_or(tip)
     }
 
     pub(super) fn confirm_main_log(&mut self, irreversible_height: u64) -> Result<()> {
@@ -127,6 +129,10 @@ impl<S: Storage> Tree<S> {
 
     pub(crate) fn get_quorum_tip(&self) -> Option<HeaderNode> {
         self.pins.get(&QUORUM_TIP_PIN).copied()
+    }
+
+    pub(crate) fn withdraw_quorum_tip(&mut self) {
+        self.pins.remove(&QUORUM_TIP_PIN);
     }
 
     pub(super) fn get_target(&self) -> Option<HeaderNode> {
