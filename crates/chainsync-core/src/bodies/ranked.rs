@@ -13,6 +13,9 @@ use crate::wire::{MAX_PIPELINED_REQUESTS, MAX_RUN_BYTES};
 /// trip. More make each hop slower; fewer leave the downlink idle behind crowded uplinks.
 const MIN_REQUEST_COUNT: f64 = 12.0;
 const REQUEST_TIME: Seconds = 0.3;
+/// On a link that would need longer than this for them, the following number is enough.
+const MAX_QUEUE_TIME: Seconds = 5.0;
+const SLOW_REQUEST_COUNT: f64 = 3.0;
 /// The requests to a peer below this part of a typical transfer's rate count in proportion.
 const FULL_RATE_FRACTION: f64 = 0.5;
 /// A pass ends after this many slots without a free holder, which bounds its cost.
@@ -102,7 +105,10 @@ pub(super) fn assign_ranked_runs(
 fn compute_request_share(pass: &Pass, id: PeerId) -> f64 {
     let length = pass.window().mean_length().min(pass.max_part_length.max(MAX_RUN_BYTES as f64));
     let time = REQUEST_TIME + pass.get_peer(id).0.link.round_trip;
-    1.0 / (time * pass.congestion.get_rate() / length).max(MIN_REQUEST_COUNT)
+    let count_per_second = pass.congestion.get_rate() / length;
+    let min_count =
+        (MAX_QUEUE_TIME * count_per_second).clamp(SLOW_REQUEST_COUNT, MIN_REQUEST_COUNT);
+    1.0 / (time * count_per_second).max(min_count)
 }
 
 /// Returns the same for all its requests, unless they are stalled.

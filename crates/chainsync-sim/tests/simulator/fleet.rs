@@ -123,3 +123,15 @@ fn nodes_without_a_fleet_key_fetch_from_each_other() {
     let report = run_sites("20Mbit/s", SHORT_CHAIN, "count = 9, has_fleet_key = false", 1);
     assert!(report.source_egress_ratio < 5.0 && report.efficiency > 0.6, "{report}");
 }
+
+#[test]
+fn member_that_was_taken_over_leaves_the_link_to_a_barely_adequate_peer() {
+    let text = "peers = [
+            { behavior = 'honest', bandwidth = '1730kB/s', latency = '100ms' },
+            { behavior = 'fake-member', has_fleet_key = true, latency = '1ms' },
+        ]
+        chain = { blocks = 12, confirmation_depth = 5, body_size = { distribution = 'fixed', mean = '32MB' } }
+        node = { downlink = '2MB/s' }";
+    let report = run_scenario(toml::from_str(text).unwrap(), Duration::from_millis(10)).unwrap();
+    assert!(report.outcome == Outcome::Tip && report.violation.is_none(), "{report}");
+}

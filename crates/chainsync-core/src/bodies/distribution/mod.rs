@@ -4,6 +4,7 @@
 //! from each other. See `docs/reference/fleet.md` and `journal/fleet-distribution.md`.
 
 mod cache;
+mod deadline;
 mod election;
 mod fallback;
 mod horizon;
@@ -15,20 +16,19 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::cache::RelayCache;
+use self::deadline::HeadDeadline;
 use self::election::{Election, IMPORTER_COUNT};
 use self::fallback::{Fallback, Observation};
-use self::horizon::{Horizon, compute_cohort, find_body_length};
+use self::horizon::{Horizon, compute_cohort};
 pub(super) use self::neighbors::Role;
 use self::neighbors::{Neighbor, Neighbors, is_downloading};
 pub(super) use self::ranking::{Lane, RankedRun};
 use self::spread::Spread;
 use super::pass::Pass;
-use super::pieces::supports_pieces;
 use super::window::Slot;
 use crate::meter::{DecayingMaximum, Meter, Seconds};
 use crate::peers::Peer;
 use crate::pieces::PieceLayout;
-use crate::timeouts::{FED_SEARCH_WAIT, PROOF_DURATION};
 use crate::wire::{MAX_RUN_BYTES, MAX_RUN_COUNT, Message, SourceAccess};
 use crate::{Config, PeerId, SiteMap, SitesStatus};
 
@@ -56,10 +56,6 @@ const DUPLICATE_DELAY_LENGTH: f64 = 6e6;
 const DUPLICATE_DELAYS: (Seconds, Seconds) = (1.2, 2.5);
 /// The members of a site that look for other peers as soon as a lone node would.
 const SEARCHER_COUNT: f64 = 2.0;
-/// The head run may take this multiple of its time on the link, because it takes several hops.
-const HEAD_TIME_FACTOR: f64 = 3.0;
-/// The part of the progress promise's spare time that members may use up.
-const MAX_GRACE_FRACTION: f64 = 0.7;
 /// The estimate of the link's rate is a maximum that decays with this time constant.
 const LINK_RATE_DECAY_TIME: Seconds = 60.0;
 /// Time constant of the rates that the failure detector compares.
@@ -84,9 +80,7 @@ pub(super) struct Distribution {
     /// Whether the peers of the configured site can fill the link.
     is_site_sufficient: bool,
     stripe_exponent: u8,
-    /// Time beyond [`FED_SEARCH_WAIT`] for which the head run is left to the members: before any
-    /// connected peer is asked, and before other addresses are dialed.
-    grace_times: (Seconds, Seconds),
+    deadline: HeadDeadline,
     link_rate: DecayingMaximum,
     /// Body bytes from all peers, and those that members supplied in their roles.
     download_meter: Meter,
@@ -114,7 +108,7 @@ impl Distribution {
             probed_role: Role::LocalRelay,
             is_site_sufficient: false,
             stripe_exponent: 0,
-            grace_times: (0.0, 0.0),
+            deadline: HeadDeadline::default(),
             link_rate: DecayingMaximum::new(LINK_RATE_DECAY_TIME),
             download_meter: Meter::new(RATE_TIME),
             supply_meter: Meter::new(RATE_TIME),
@@ -191,6 +185,11 @@ impl Distribution {
         self.active_since.is_some()
     }
 
+    /// Whether the ranking applies. Without a supply, it yields to the ordinary order for a late head run.
+    fn is_ranking(&self) -> bool {
+        self.is_active() && !(self.deadline.is_missed() && self.fallback.is_unsupplied())
+    }
+
     /// Whether the peer `id` may be asked for `slot`.
     pub(super) fn is_eligible(&self, id: PeerId, slot: &Slot) -> bool {
         let Some(neighbor) = self.neighbors.get(id) else { return false };
@@ -198,6 +197,10 @@ impl Distribution {
         if !self.is_active() {
             let is_spread = role.is_relay() || self.spread.is_included(slot);
             return is_spread && (neighbor.is_local() || !self.is_site_sufficient);
+        }
+        if self.deadline.is_missed() {
+            let is_head = self.horizon.find_stripe(slot).is_some_and(|it| it.distance <= 0.0);
+            return role != Role::Unused && (is_head || !self.is_ranking());
         }
         let timeout = (DUPLICATE_DELAY_LENGTH / self.link_rate.latest_value())
             .clamp(DUPLICATE_DELAYS.0, DUPLICATE_DELAYS.1);
@@ -219,29 +222,26 @@ impl Distribution {
     /// Whether ordinary assignment may have a run for the peer `id`. In a fleet it only probes
     /// sources, and the other peers get ranked runs.
     pub(super) fn is_assignable(&self, id: PeerId) -> bool {
-        !self.is_active() || self.neighbors.get(id).is_some_and(|it| self.is_probed(it))
+        !self.is_ranking() || self.neighbors.get(id).is_some_and(|it| self.is_probed(it))
     }
 
     /// Whether that holds for any peer.
     pub(super) fn has_assignable_peer(&self) -> bool {
-        !self.is_active() || self.neighbors.iter().any(|(_, it)| self.is_probed(it))
+        !self.is_ranking() || self.neighbors.iter().any(|(_, it)| self.is_probed(it))
     }
 
     fn is_probed(&self, neighbor: &Neighbor) -> bool {
         matches!(neighbor.role, Role::LocalSource | Role::RemoteSource)
             && !neighbor.is_working
             && (self.fallback.is_unsupplied()
+                || self.deadline.is_missed()
                 || (neighbor.is_untried
                     && (neighbor.role <= self.probed_role || self.fallback.is_active())))
     }
 
     /// The age from which the head run may be requested from any peer.
     pub(super) fn get_hedge_delay(&self) -> Seconds {
-        if self.is_active() {
-            FED_SEARCH_WAIT + self.grace_times.0
-        } else {
-            self.spread.get_head_delay()
-        }
+        if self.is_active() { self.deadline.hedge_delay() } else { self.spread.get_head_delay() }
     }
 
     /// Returns the part of a wait for a commit that is no reason to look for other peers, or `None`
@@ -249,7 +249,7 @@ impl Distribution {
     pub(super) fn get_search_grace_time(&self, now: Seconds) -> Option<Seconds> {
         let is_first = self.estimate_turn() < SEARCHER_COUNT
             && 2.0 * self.supply_meter.get_rate(now) < self.link_rate.latest_value();
-        (self.neighbors.has_partner() && !is_first).then_some(self.grace_times.1)
+        (self.neighbors.has_partner() && !is_first).then_some(self.deadline.search_grace_time())
     }
 
     /// Returns the height up to which requests do not pause at the commit limit. A follower's limit
@@ -273,6 +273,7 @@ impl Distribution {
             self.update_roles(pass);
         }
         if self.is_active() {
+            pass.piece_offset = self.rng.random();
             pass.max_part_length = PART_TIME * self.link_rate.latest_value();
             self.horizon.count_holders(pass, &self.neighbors);
         }
@@ -304,23 +305,10 @@ impl Distribution {
             self.election.update(now, None, 0);
             self.spread.update(pass, self.neighbors.level_count());
         }
-        self.grace_times = self.compute_grace_times(pass).unwrap_or_default();
+        let turn_time = self.estimate_turn() * self.estimate_hop_time();
+        let head = self.horizon.iter().next();
+        self.deadline.update(pass, head, (link_rate, turn_time), self.fallback.is_unsupplied());
         self.send_list(pass);
-    }
-
-    /// All members of a site wait for the same run, so they act in turns, and later for a long run.
-    /// What an adequately fast peer needs for that run limits the wait.
-    fn compute_grace_times(&self, pass: &Pass) -> Option<(Seconds, Seconds)> {
-        let (window, stripe) = (pass.window(), self.horizon.iter().next()?);
-        let length = find_body_length(window.get_requestable_head()?)? as f64;
-        let has_pieces = pass.context.peers.values().all(supports_pieces);
-        let time = HEAD_TIME_FACTOR * length / self.link_rate.latest_value()
-            + self.estimate_turn() * self.estimate_hop_time();
-        let limit_time = |length: f64| {
-            let spare_fraction = (1.0 - length / pass.chain.max_body_length() as f64).max(0.0);
-            time.min(MAX_GRACE_FRACTION * spare_fraction * PROOF_DURATION)
-        };
-        Some((limit_time(if has_pieces { stripe.length } else { length }), limit_time(length)))
     }
 
     /// Returns the total rate of the working peers in this site that hold the head run.

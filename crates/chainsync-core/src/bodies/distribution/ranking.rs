@@ -10,6 +10,8 @@ use crate::meter::Seconds;
 
 /// A stripe that one member holds precedes a common one that is due up to this much sooner.
 const RARITY_LEAD: Seconds = 10.0;
+/// The stripes of the head run precede all others.
+const HEAD_LEAD: Seconds = 1e9;
 /// A random part of that lead, which makes members fetch different stripes.
 const RARITY_JITTER: f64 = 0.5;
 /// A stripe is requested earlier by this multiple of the time that it takes the link, and
@@ -87,9 +89,9 @@ impl Distribution {
     /// Returns the part of the link that the requests of `lane` may take.
     pub(in crate::bodies) fn get_link_share(&self, lane: Lane) -> f64 {
         match lane {
-            _ if !self.is_active() => 0.0,
+            _ if !self.is_ranking() => 0.0,
             Lane::Site => 1.0,
-            Lane::Import if self.fallback.is_confirmed() => 1.0,
+            Lane::Import if self.fallback.is_confirmed() || self.deadline.is_missed() => 1.0,
             Lane::Import if !self.is_importing() => 0.0,
             Lane::Import if self.elected_at.is_none() => TRIAL_SHARE,
             Lane::Import => (IMPORT_SHARE_FACTOR / self.election.iter_importers().count() as f64)
@@ -112,7 +114,10 @@ impl Distribution {
         let rate = pass.congestion.get_rate();
         let share = 1.0 / self.election.iter_importers().count().max(1) as f64;
         let mut runs = Vec::new();
-        for stripe in self.horizon.iter() {
+        // A late head run gets the whole link.
+        for stripe in
+            self.horizon.iter().take_while(|it| it.distance <= 0.0 || !self.deadline.is_missed())
+        {
             let (holders, length_lead) =
                 (stripe.holders, LENGTH_LEAD_FACTOR * stripe.length / rate);
             let (max_role, due, lead) = match lane {
@@ -129,6 +134,17 @@ impl Distribution {
                 }
                 Lane::Import => {
                     // The fewer importers a site has, the more they are relays of the other sites.
+                    if self.deadline.is_missed() {
+                        // Every member may be importing now, so each takes other pieces.
+                        let order = f64::from(holders.local_count) + self.rng.random::<f64>();
+                        let run = RankedRun {
+                            extent: stripe.extent.clone(),
+                            due: 0.0,
+                            max_role: Role::RemoteSource,
+                        };
+                        runs.push((order, run));
+                        continue;
+                    }
                     let rarity = match holders.remote_count {
                         0 => 0.0,
                         _ if holders.import_role == Some(Role::LocalSource) => 0.0,
@@ -148,7 +164,7 @@ impl Distribution {
             };
             // Commits wait for the head stripe, however common it is.
             let order = if stripe.distance <= 0.0 && (lane == Lane::Site || stripe.is_own()) {
-                f64::MIN
+                -HEAD_LEAD - lead
             } else {
                 stripe.distance / rate - lead
             };
