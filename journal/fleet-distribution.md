@@ -1,5 +1,7 @@
 # Fleet distribution: elected importers, and a mesh inside each site
 
+[Fleet membership](fleet-membership.md) has replaced the defenses against false importers and the upload ledger.
+
 ## Problem
 
 The [earlier policy](relay-policy.md) knew no sites, and each node chose at random what to fetch from

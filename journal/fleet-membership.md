@@ -31,6 +31,7 @@ Unless noted, figures are from the simulator, one seed each, taken during develo
 | A random order without a key (`spread.rs`) | 12 nodes, 3 archives | 0.25 | 0.74 |
 | No takeover of a stripe that a working member holds | 12 nodes; copies from the archives | 1.64 | 1.11 |
 | Waiting for another site's importer by time, not by distance | 96 nodes in 8 sites | 0.69 | 0.74 |
+| Importers through other sites stay elected against a false claim to a source | 30 nodes, 6 key holders taken over; copies into a site | 2.1 | 1.3 |
 
 ## What failed
 

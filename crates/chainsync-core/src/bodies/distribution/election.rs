@@ -56,6 +56,7 @@ pub(super) struct Election {
     local: Candidates,
     /// The importers of other sites.
     remote: Candidates,
+    is_source_refuted: bool,
 }
 
 /// The finalizer of SplitMix64. It is part of the protocol, because all nodes must agree on it.
@@ -69,7 +70,7 @@ pub(super) fn compute_weight(id: u64, height: u64) -> u64 {
 impl Election {
     pub(super) fn new(own_id: u64) -> Self {
         let (local, remote) = Default::default();
-        Self { own_id, local, remote, own: None }
+        Self { own_id, local, remote, own: None, is_source_refuted: false }
     }
 
     /// Returns about how many of `member_count` members have a lower id than this node.
@@ -81,12 +82,15 @@ impl Election {
     /// only those who reach it are.
     pub(super) fn has_vacancy(&self, access: SourceAccess) -> bool {
         let is_local = |access| access == SourceAccess::InOwnSite;
-        let others = self.local.0.iter().filter(|it| it.is_elected && it.id != self.own_id);
-        let preceding = others
-            .clone()
-            .filter(|it| is_local(it.access) == is_local(access) && it.id < self.own_id);
-        preceding.count() < IMPORTER_COUNT
-            && (is_local(access) || !others.clone().any(|it| is_local(it.access)))
+        let mut others = self.local.0.iter().filter(|it| it.is_elected && it.id != self.own_id);
+        let rivals = others.clone().filter(|it| is_local(it.access) == is_local(access));
+        rivals.filter(|it| it.id < self.own_id).count() < IMPORTER_COUNT
+            && (is_local(access) || self.is_source_refuted || !others.any(|it| is_local(it.access)))
+    }
+
+    /// Sets whether other sites supply what this one lacks, whatever source its importers claim.
+    pub(super) fn set_source_refuted(&mut self, is_refuted: bool) {
+        self.is_source_refuted = is_refuted;
     }
 
     /// Forgets old statements, and volunteers if this node has `access`.
@@ -157,7 +161,9 @@ impl Election {
     }
 
     fn iter_elected(&self) -> impl Iterator<Item = &ImporterCandidate> {
-        let others = self.local.0.iter().filter(|it| it.id != self.own_id);
+        let is_refuted =
+            |it: &ImporterCandidate| self.is_source_refuted && it.access == SourceAccess::InOwnSite;
+        let others = self.local.0.iter().filter(move |it| it.id != self.own_id && !is_refuted(it));
         others.chain(&self.own).filter(|it| it.is_elected)
     }
 

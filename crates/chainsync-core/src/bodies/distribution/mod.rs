@@ -60,6 +60,10 @@ const SEARCHER_COUNT: f64 = 2.0;
 const LINK_RATE_DECAY_TIME: Seconds = 60.0;
 /// Time constant of the rates that the failure detector compares.
 const RATE_TIME: Seconds = 0.7;
+/// A node that other sites supply with this part of its link, over about the following time, stays an
+/// importer although a member claims to have a source.
+const MIN_REMOTE_RATE_FRACTION: f64 = 0.02;
+const REMOTE_RATE_TIME: Seconds = 3.0;
 
 #[derive(Debug)]
 pub(super) struct Distribution {
@@ -85,6 +89,8 @@ pub(super) struct Distribution {
     /// Body bytes from all peers, and those that members supplied in their roles.
     download_meter: Meter,
     supply_meter: Meter,
+    /// Those from members of other sites.
+    remote_meter: Meter,
     updated_at: Seconds,
     /// When the list was last sent, and its importers.
     gossip: (Seconds, Vec<u64>),
@@ -112,6 +118,7 @@ impl Distribution {
             link_rate: DecayingMaximum::new(LINK_RATE_DECAY_TIME),
             download_meter: Meter::new(RATE_TIME),
             supply_meter: Meter::new(RATE_TIME),
+            remote_meter: Meter::new(REMOTE_RATE_TIME),
             updated_at: f64::MIN,
             gossip: (f64::MIN, Vec::new()),
         }
@@ -131,6 +138,9 @@ impl Distribution {
                 && (it.role == Role::LocalRelay
                     || (it.role.is_relay() && self.election.is_elected()))
         });
+        if self.neighbors.get(id).is_some_and(|it| it.role.is_relay() && !it.is_local()) {
+            self.remote_meter.add(now, bytes as f64);
+        }
         self.download_meter.add(now, bytes as f64);
         self.supply_meter.add(now, if is_supply { bytes as f64 } else { 0.0 });
         self.neighbors.add_received_bytes(id, bytes);
@@ -364,7 +374,14 @@ impl Distribution {
         if (ideal_exponent - f64::from(self.stripe_exponent)).abs() > 1.5 {
             self.stripe_exponent = ideal_exponent.round() as u8;
         }
-        self.election.update(now, self.find_access(pass), self.stripe_exponent);
+        let is_importing = self.remote_meter.get_rate(now) > MIN_REMOTE_RATE_FRACTION * link_rate;
+        let access = self.find_access(pass);
+        self.election.set_source_refuted(
+            is_importing
+                && access != Some(SourceAccess::InOwnSite)
+                && (self.fallback.is_confirmed() || self.election.is_elected()),
+        );
+        self.election.update(now, access, self.stripe_exponent);
         self.elected_at = self.election.is_elected().then(|| self.elected_at.unwrap_or(now));
         // The members that look for a source double with each hop, until enough have found one.
         let hop_count = (now - self.active_since.unwrap_or(now)) / self.estimate_hop_time()

@@ -109,70 +109,61 @@ impl Distribution {
         neighbors.map(|(id, neighbor)| (id, neighbor.role)).collect()
     }
 
-    /// Returns the stripes of `lane` in the order in which to request them.
+    /// Returns the stripes of `lane` in the order in which to request them. A late head run gets
+    /// the whole link.
     pub(in crate::bodies) fn rank_runs(&mut self, pass: &Pass, lane: Lane) -> Vec<RankedRun> {
-        let rate = pass.congestion.get_rate();
-        let share = 1.0 / self.election.iter_importers().count().max(1) as f64;
-        let mut runs = Vec::new();
-        // A late head run gets the whole link.
-        for stripe in
-            self.horizon.iter().take_while(|it| it.distance <= 0.0 || !self.deadline.is_missed())
-        {
-            let (holders, length_lead) =
-                (stripe.holders, LENGTH_LEAD_FACTOR * stripe.length / rate);
-            let (max_role, due, lead) = match lane {
-                Lane::Site if holders.local_count == 0 => continue,
+        let (rate, mut runs) = (pass.congestion.get_rate(), Vec::new());
+        let is_missed = self.deadline.is_missed();
+        for stripe in self.horizon.iter().take_while(|it| it.distance <= 0.0 || !is_missed) {
+            let (due, jitter) = (stripe.distance / rate, self.rng.random::<f64>());
+            let (order, due, max_role) = match lane {
+                Lane::Site if stripe.holders.local_count == 0 => continue,
                 Lane::Site => {
-                    // A stripe that only slow or failing members hold is not worth an early request.
-                    let rarity =
-                        f64::from(holders.is_arriving) / f64::from(holders.local_count).sqrt();
-                    let lead = RARITY_LEAD * (rarity + RARITY_JITTER * self.rng.random::<f64>());
-                    (Role::LocalRelay, stripe.distance / rate, lead + length_lead)
+                    (due - compute_site_lead(stripe, rate, jitter), due, Role::LocalRelay)
                 }
-                Lane::Import if holders.remote_count == 0 && holders.import_role.is_none() => {
+                // Every member may be importing now, so each takes other pieces.
+                Lane::Import if is_missed => {
+                    (f64::from(stripe.holders.local_count) + jitter, 0.0, Role::RemoteSource)
+                }
+                Lane::Import
+                    if stripe.holders.remote_count == 0 && stripe.holders.import_role.is_none() =>
+                {
                     continue;
                 }
-                Lane::Import => {
-                    // The fewer importers a site has, the more they are relays of the other sites.
-                    if self.deadline.is_missed() {
-                        // Every member may be importing now, so each takes other pieces.
-                        let order = f64::from(holders.local_count) + self.rng.random::<f64>();
-                        let run = RankedRun {
-                            extent: stripe.extent.clone(),
-                            due: 0.0,
-                            max_role: Role::RemoteSource,
-                        };
-                        runs.push((order, run));
-                        continue;
-                    }
-                    let rarity = match holders.remote_count {
-                        0 => 0.0,
-                        _ if holders.import_role == Some(Role::LocalSource) => 0.0,
-                        count => {
-                            1.0 / f64::from(count).sqrt()
-                                + RARITY_JITTER * self.rng.random::<f64>()
-                                + f64::from(stripe.is_first_import)
-                        }
-                    };
-                    (
-                        self.find_max_role(stripe),
-                        0.0,
-                        RARITY_LEAD * rarity * share + 2.0 * length_lead
-                            - self.horizon.compute_lead(stripe) / rate,
-                    )
-                }
+                Lane::Import => match self.find_max_role(stripe) {
+                    Role::LocalRelay => continue,
+                    role => (due - self.compute_import_lead(stripe, rate, jitter), 0.0, role),
+                },
             };
-            // Commits wait for the head stripe, however common it is.
-            let order = if stripe.distance <= 0.0 && (lane == Lane::Site || stripe.is_own()) {
-                -HEAD_LEAD - lead
-            } else {
-                stripe.distance / rate - lead
-            };
-            if lane == Lane::Site || max_role > Role::LocalRelay {
-                runs.push((order, RankedRun { extent: stripe.extent.clone(), due, max_role }));
-            }
+            runs.push((order, RankedRun { extent: stripe.extent.clone(), due, max_role }));
         }
         runs.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
         runs.into_iter().map(|(_, run)| run).collect()
     }
+
+    /// Returns how long before it is due `stripe` is imported. The fewer importers a site has, the
+    /// more they are relays of the other sites, and prefer what those lack.
+    fn compute_import_lead(&self, stripe: &Stripe, rate: f64, jitter: f64) -> Seconds {
+        let rarity = match stripe.holders.remote_count {
+            count if count == 0 || stripe.holders.import_role == Some(Role::LocalSource) => 0.0,
+            count => {
+                f64::from(count).sqrt().recip()
+                    + RARITY_JITTER * jitter
+                    + f64::from(stripe.is_first_import)
+            }
+        };
+        RARITY_LEAD * rarity / self.election.iter_importers().count().max(1) as f64
+            + (2.0 * LENGTH_LEAD_FACTOR * stripe.length - self.horizon.compute_lead(stripe)) / rate
+            + HEAD_LEAD * f64::from(stripe.distance <= 0.0 && stripe.is_own())
+    }
+}
+
+/// Returns how long before it is due `stripe` is requested from the site. One that only slow or
+/// failing members hold is not worth an early request.
+fn compute_site_lead(stripe: &Stripe, rate: f64, jitter: f64) -> Seconds {
+    let rarity =
+        f64::from(stripe.holders.is_arriving) / f64::from(stripe.holders.local_count).sqrt();
+    RARITY_LEAD * (rarity + RARITY_JITTER * jitter)
+        + LENGTH_LEAD_FACTOR * stripe.length / rate
+        + HEAD_LEAD * f64::from(stripe.distance <= 0.0)
 }
