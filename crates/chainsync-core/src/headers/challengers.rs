@@ -31,7 +31,10 @@ struct Record {
     expires_at: Seconds,
     /// Time for which it has had a challenge.
     used_time: Seconds,
+    /// The greatest height and work that it has claimed.
     claim: Claim,
+    /// Whether it has held blocks, and some have been held ever since.
+    has_held: bool,
     /// The claim with which it has used up a full hold.
     unproven_claim: Option<Claim>,
     /// Present while its challenge may displace a block that is not released.
@@ -59,11 +62,15 @@ impl Challengers {
             expires_at,
             used_time: 0.0,
             claim,
+            has_held: false,
             unproven_claim: None,
             common_height: None,
         };
         let record = self.records.entry(address).or_insert(new);
-        (record.id, record.claim, record.expires_at) = (id, claim, expires_at);
+        let (height, work) =
+            (record.claim.height.max(claim.height), record.claim.work.max(claim.work));
+        (record.id, record.claim, record.expires_at) =
+            (id, Claim { height, work, ..claim }, expires_at);
         if self.records.len() > MAX_RECORD_COUNT {
             let oldest = self.records.iter().min_by_key(|(_, it)| (it.common_height, it.id));
             let address = oldest.map_or(address, |(address, _)| *address);
@@ -100,6 +107,8 @@ impl Challengers {
                 .then(|| find_divergence(record.id))
                 .filter(|it| !it.has_forked || it.common_height >= held_heights.start)
                 .map(|it| it.common_height);
+            record.has_held =
+                record.is_holding(&held_heights) || (record.has_held && !held_heights.is_empty());
         }
         self.held_heights = held_heights;
         self.records.values().filter_map(|record| record.common_height).min()
@@ -132,9 +141,10 @@ impl Challengers {
             || self.is_holding(address)
     }
 
-    /// Iterates over the addresses that blocks are held for, with their latest connections and claims.
-    pub(super) fn iter_holding(&self) -> impl Iterator<Item = (SocketAddr, PeerId, Claim)> {
-        let holding = self.records.iter().filter(|(_, it)| it.is_holding(&self.held_heights));
+    /// Iterates over the addresses that have taken part in the current hold and proven nothing, with their
+    /// latest connections and greatest claims. Liars gain nothing by taking turns.
+    pub(super) fn iter_holders(&self) -> impl Iterator<Item = (SocketAddr, PeerId, Claim)> {
+        let holding = self.records.iter().filter(|(_, it)| it.has_held);
         holding.map(|(address, record)| (*address, record.id, record.claim))
     }
 

@@ -84,7 +84,7 @@ impl HeaderSync {
     ) {
         let duration = context.now - std::mem::replace(&mut self.charged_at, context.now);
         dials.iter().for_each(|dial| self.charges.charge(*dial, duration, 0.0));
-        for (address, id, claim) in self.challengers.iter_holding() {
+        for (address, id, claim) in self.challengers.iter_holders() {
             let Divergence { common_height, has_forked } = find_divergence(context.tree, best, id);
             // Until its fork is located, the whole proof may be one reply.
             let max_count = if has_forked { u64::MAX } else { MAX_HEADER_COUNT.into() };

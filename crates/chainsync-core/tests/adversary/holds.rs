@@ -116,6 +116,25 @@ fn hold_does_not_end_the_synced_state() {
     harness.run_to_height(292, 15.0);
 }
 
+/// A second liar of the same kind has the heavier claim whenever the first does not.
+#[test]
+fn withdrawing_a_claim_does_not_end_a_silence() {
+    let honest = Branch::new(3000);
+    let heavier = create_reconnecting_liar(&honest, 0.02, 0.0).claim;
+    let claims = [heavier, Claim { height: 5000, work: Some(Work::ZERO), ..heavier }];
+    let create_liar =
+        |claim| Server { claim, ..Server::new(&honest, 1e6) }.with_script(|_, _| Vec::new());
+    let servers = claims.map(create_liar).into_iter().chain([Server::new(&honest, 5e6)]);
+    let mut harness = Harness::new(Settings::default(), &honest, servers.collect());
+    for step in 1..=10 {
+        harness.run_for(0.5);
+        for index in 0..2 {
+            harness.send_message(index, Message::Claim(claims[(index + step) % 2]));
+        }
+    }
+    assert!(harness.get_status().commit_limit > 0);
+}
+
 /// The first reply starts just after its request has timed out, and delays the second by 6 s.
 #[test]
 fn withdrawn_reply_ahead_of_a_proof_is_no_silence() {

@@ -73,6 +73,8 @@ pub(super) struct Session {
     /// Whether it is asked without having claimed anything new.
     is_polled: bool,
     claimed_at: Seconds,
+    /// The claim with the most work since it last had a verified one.
+    heaviest_claim: Claim,
     /// When it last went from a verified claim to an open one.
     opened_at: Seconds,
     /// When the pin last advanced.
@@ -125,6 +127,7 @@ impl Session {
             is_resolved: false,
             is_polled: false,
             claimed_at: now,
+            heaviest_claim: context.peers[&id].claim,
             opened_at: previous.map_or(now, |it| it.opened_at),
             advanced_at: now,
             tree_version: 0,
@@ -231,8 +234,10 @@ impl Session {
         let is_claimed = !self.is_polled || self.jobs.values().any(|job| job.received_length > 0);
         let is_open = is_claimed && !self.is_resolved && !peer.is_inbound && peer.is_source;
         let is_heavier = is_open && context.is_worth_proving(&peer.claim, leader);
-        // It has nothing to prove, or this node has left its headers to other peers.
-        if !is_heavier || (self.jobs.is_empty() && !self.has_refused) {
+        // It has nothing to prove, or this node has left its headers to other peers. Withdrawing a
+        // claim and making it again does not end a silence.
+        let owes_proof = is_open && context.is_worth_proving(&self.heaviest_claim, leader);
+        if !(is_heavier || owes_proof) || (self.jobs.is_empty() && !self.has_refused) {
             self.active_at = context.now;
         }
         let timeout = SILENCE_TIMEOUT + RECONNECT_ROUND_TRIPS * peer.link.round_trip;
@@ -261,7 +266,9 @@ impl Session {
             return;
         }
         if self.is_resolved || self.is_polled {
-            self.opened_at = context.now;
+            (self.opened_at, self.heaviest_claim) = (context.now, claim);
+        } else if claim.work > self.heaviest_claim.work {
+            self.heaviest_claim = claim;
         }
         (self.is_resolved, self.is_polled) = (false, false);
         (self.claimed_at, self.tree_version) = (context.now, 0);
