@@ -241,8 +241,11 @@ impl Bodies {
     pub(crate) fn remove_peer(&mut self, now: Seconds, id: PeerId, peer: &Peer) {
         self.distribution.remove_peer(id);
         let mut source = self.transfers.sources.remove(&id).unwrap_or_default();
-        if !source.requests.is_empty() && !source.is_reliable() {
-            source.add_failure(now, Failure::Missing);
+        if !source.requests.is_empty() && !source.is_replaced {
+            source.record.failed_at = Some(now);
+            if !source.is_reliable() {
+                source.add_failure(now, Failure::Missing);
+            }
         }
         for key in source.requests.into_values() {
             self.transfers.window.modify(key, |slot| slot.remove_attempt(id));
@@ -557,6 +560,10 @@ impl Bodies {
             || pass.window().iter_background(0).next().is_some()
         {
             self.assigner.assign_runs(pass, &self.distribution)?;
+        }
+        let replaced_ids: BTreeSet<_> = reconnects.iter().map(|it| it.0).collect();
+        for (id, source) in &mut self.transfers.sources {
+            source.is_replaced = replaced_ids.contains(id);
         }
         Ok(reconnects)
     }

@@ -195,7 +195,12 @@ fn choose_pieces(all: &PieceRange, held: u128, count: u8) -> PieceRange {
     let available = held & create_mask(all);
     let start = available.trailing_zeros();
     let available_count = available.unbounded_shr(start).trailing_ones() as u8;
-    let count = if available_count <= count.saturating_mul(2) { available_count } else { count };
+    // A peer that gets one piece is slow, and a liar could waste both of two.
+    let count = if count > 1 && available_count <= count.saturating_mul(2) {
+        available_count
+    } else {
+        count.min(available_count)
+    };
     start as u8..start as u8 + count
 }
 
@@ -296,6 +301,7 @@ mod tests {
         assert_eq!(choose_pieces(&(0..128), u128::MAX, 200), 0..128);
         assert_eq!(choose_pieces(&(3..11), u128::MAX, 4), 3..11);
         assert_eq!(choose_pieces(&(2..11), 0b1011_0011, 4), 4..6);
+        assert_eq!(choose_pieces(&(2..4), u128::MAX, 1), 2..3);
         assert!(choose_pieces(&(2..4), 0b1011_0011, 4).is_empty());
     }
 }

@@ -23,6 +23,31 @@ const CREDIT_GROWTH: f64 = 8.0;
 /// A shorter reply, or none, earns as much credit as one of this length.
 const MIN_CREDITED_LENGTH: f64 = 16_384.0;
 
+/// A failure costs a peer its [`Trust::STEADY`] for this long, which spans any commit gap.
+const DISTRUST_TIME: Seconds = 60.0;
+
+/// The reasons to believe that a peer will finish a reply, as a set. A liar can have either one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Trust(usize);
+
+impl Trust {
+    pub(super) const NONE: Self = Self(0);
+    /// It has delivered a body.
+    pub(super) const PROVEN: Self = Self(1);
+    /// It has not failed recently.
+    pub(super) const STEADY: Self = Self(2);
+    pub(super) const ALL: [Self; 4] = [Self::NONE, Self::PROVEN, Self::STEADY, Self(3)];
+
+    pub(super) fn contains(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
+
+    /// Its position in [`Trust::ALL`].
+    pub(super) fn index(self) -> usize {
+        self.0
+    }
+}
+
 /// A peer's failures. It outlives the connection, so that reconnecting gains a liar nothing.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct DeliveryRecord {
@@ -30,6 +55,8 @@ pub(super) struct DeliveryRecord {
     failure_count: u32,
     /// Whether any of its connections has delivered a body.
     pub(super) is_proven: bool,
+    /// When it last failed a request or ended a connection with requests.
+    pub(super) failed_at: Option<Seconds>,
     lateness: Seconds,
     late_at: Seconds,
     /// Time for which it has refused every request, and the time of the last refusal.
@@ -49,6 +76,8 @@ pub(super) struct Source {
     pub(super) requests: BTreeMap<RequestId, SlotKey>,
     pub(super) record: DeliveryRecord,
     pub(super) requested_at: Option<Seconds>,
+    /// Whether the scheduler has asked to replace its connection, which is not its fault.
+    pub(super) is_replaced: bool,
     verified_bytes: f64,
 }
 
@@ -68,6 +97,11 @@ impl Source {
     /// Whether it has delivered a body, and has failed no request since.
     pub(super) fn is_reliable(&self) -> bool {
         self.has_delivered() && self.record.failure_count == 0
+    }
+
+    pub(super) fn get_trust(&self, now: Seconds) -> Trust {
+        let is_steady = self.record.failed_at.is_none_or(|at| now - at > DISTRUST_TIME);
+        Trust(usize::from(self.record.is_proven) | usize::from(is_steady) << 1)
     }
 
     pub(super) fn is_backing_off(&self, now: Seconds) -> bool {
@@ -136,6 +170,7 @@ impl Source {
     /// a peer that withholds a few blocks is still useful.
     pub(super) fn start_backoff(&mut self, now: Seconds, lateness: Seconds) {
         let record = &mut self.record;
+        record.failed_at = Some(now);
         if record.resume_at < now {
             let exponent = if record.is_proven {
                 record.failure_count.min(8)

@@ -136,3 +136,18 @@ fn duplicate_to_another_liar_does_not_restart_the_wait() {
         assert!(gap.as_secs_f64() < max_gap_seconds, "{gap:?} with {staging_quota}");
     }
 }
+
+/// The tarpits deliver the short bodies, and then look faster than the honest peer until they break off.
+#[test]
+fn tarpits_that_have_delivered_do_not_displace_a_slow_honest_peer() {
+    let peers = [
+        "behavior = 'honest', bandwidth = '69kB/s'",
+        "behavior = 'tarpit', count = 4, collude = true, bandwidth = '2MB/s', honest_until = '1s'",
+    ];
+    let chain = "protocol = 'native', blocks = 30, confirmation_depth = 5, \
+                 body_size = { distribution = 'step', mean = '500kB', max = '1MB' }";
+    for downlink in [150, 208, 300] {
+        let node = format!("anchor = 'checkpoint', downlink = '{downlink}kB/s'");
+        Fixture::new(chain, &node, &peers).run_to_height(25);
+    }
+}

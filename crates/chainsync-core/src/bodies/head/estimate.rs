@@ -3,6 +3,7 @@
 use super::{CRITICAL_GAP, LONG_GAP, RECONNECT_TIME};
 use crate::bodies::hedge::{DUPLICATE_MARGIN, Deadline, Transfer};
 use crate::bodies::pass::{Offer, Pass};
+use crate::bodies::source::Trust;
 use crate::bodies::window::{Attempt, Slot};
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
@@ -21,6 +22,10 @@ pub(in crate::bodies) struct Progress {
 }
 
 impl Progress {
+    pub(super) fn get_trust(&self, pass: &Pass) -> Trust {
+        pass.get_peer(self.attempt.peer).1.get_trust(pass.now())
+    }
+
     /// An overdue reply is trusted less, however close it seems.
     pub(super) fn new(now: Seconds, peers: &PeerTable, attempt: Attempt) -> Self {
         let peer = &peers[&attempt.peer];
@@ -53,13 +58,12 @@ pub(super) struct HeadEstimate {
     /// Whether only copies that are arriving count. Otherwise each new staller would postpone the
     /// next request.
     is_fanning_out: bool,
-    /// The earliest copy that counts, of all peers and of those that have delivered a body.
-    best: Transfer,
-    proven: Transfer,
+    /// For each [`Trust`], the earliest copy that counts from a peer that has at least that.
+    best: [Transfer; 4],
     /// Whether a peer that has delivered a body has a request.
     has_proven_attempt: bool,
-    /// Whether further copies would only slow down one that a full link delays.
-    is_link_limited: bool,
+    /// The same for whether further copies would only slow down one that a full link delays.
+    is_link_limited: [bool; 4],
 }
 
 impl HeadEstimate {
@@ -72,17 +76,20 @@ impl HeadEstimate {
     ) -> Self {
         let length = pass.window().estimate_length(slot);
         let absent = Transfer::absent(length, f64::INFINITY);
-        let is_link_limited = progress.iter().find(|it| it.is_delivering).is_some_and(|best| {
-            let remaining_bytes = best.transfer.length - best.transfer.received_bytes;
-            pass.congestion.is_link_limited(pass.get_peer(best.attempt.peer).0.link.get_rate())
-                && remaining_bytes / pass.congestion.get_rate()
-                    < (CRITICAL_GAP - age).max(RECONNECT_TIME)
+        let is_link_limited = Trust::ALL.map(|trust| {
+            let is_counted =
+                |it: &&Progress| it.is_delivering && it.get_trust(pass).contains(trust);
+            progress.iter().find(is_counted).is_some_and(|best| {
+                let remaining_bytes = best.transfer.length - best.transfer.received_bytes;
+                pass.congestion.is_link_limited(pass.get_peer(best.attempt.peer).0.link.get_rate())
+                    && remaining_bytes / pass.congestion.get_rate()
+                        < (CRITICAL_GAP - age).max(RECONNECT_TIME)
+            })
         });
         let mut estimate = Self {
             age,
             is_fanning_out,
-            best: absent,
-            proven: absent,
+            best: [absent; 4],
             has_proven_attempt: false,
             is_link_limited,
         };
@@ -91,20 +98,24 @@ impl HeadEstimate {
     }
 
     pub(super) fn add_progress(&mut self, pass: &Pass, progress: &Progress) {
-        let is_proven = pass.get_peer(progress.attempt.peer).1.record.is_proven;
-        self.has_proven_attempt |= is_proven;
+        let trust = progress.get_trust(pass);
+        self.has_proven_attempt |= trust.contains(Trust::PROVEN);
         if self.is_fanning_out && !progress.is_delivering {
             return;
         }
-        for (best, is_included) in [(&mut self.best, true), (&mut self.proven, is_proven)] {
-            if is_included && progress.transfer.arrival < best.arrival {
+        for (best, min_trust) in self.best.iter_mut().zip(Trust::ALL) {
+            if trust.contains(min_trust) && progress.transfer.arrival < best.arrival {
                 *best = progress.transfer;
             }
         }
     }
 
+    pub(super) fn age(&self) -> Seconds {
+        self.age
+    }
+
     pub(super) fn best(&self) -> &Transfer {
-        &self.best
+        &self.best[Trust::NONE.index()]
     }
 
     pub(super) fn has_proven_attempt(&self) -> bool {
@@ -113,7 +124,7 @@ impl HeadEstimate {
 
     /// Whether the commit gap will be so long that the promise counts for more than waste.
     pub(super) fn is_gap_long(&self) -> bool {
-        self.age + self.best.arrival > LONG_GAP
+        self.age + self.best().arrival > LONG_GAP
     }
 
     fn create_deadline(&self, pass: &Pass) -> Deadline {
@@ -128,28 +139,32 @@ impl HeadEstimate {
 
     /// Whether no offer can be worth requesting.
     pub(super) fn is_on_time(&self, pass: &Pass) -> bool {
-        self.proven.arrival <= self.create_deadline(pass).get_free_time()
+        self.best[Trust::PROVEN.index()].arrival <= self.create_deadline(pass).get_free_time()
     }
 
     /// Whether to request the run from the peer of `offer`. This is the rule for all duplicates,
     /// except that a long gap makes waste free, and replaces the estimates that liars can distort.
     pub(super) fn is_worth_requesting(&self, pass: &Pass, offer: &Offer) -> bool {
-        let record = &pass.get_peer(offer.peer).1.record;
-        // A liar's copy can look fine until its last byte. By then a slow peer would be too late.
-        let is_last_chance = self.age + 2.0 * self.best.length / offer.rate > CRITICAL_GAP;
-        let is_insurance =
-            record.is_proven && !self.is_link_limited && (is_last_chance || self.is_gap_long());
-        let best = if is_insurance { &self.proven } else { &self.best };
+        // A liar's copy can look fine until its last byte, when a slow peer would be too late. So
+        // a peer then competes only with the copies of peers that are trusted as much.
+        let is_last_chance = self.age + 2.0 * self.best().length / offer.rate > CRITICAL_GAP;
+        let trust = match is_last_chance || self.is_gap_long() {
+            true => pass.get_peer(offer.peer).1.get_trust(pass.now()),
+            false => Trust::NONE,
+        };
+        let (best, is_link_limited) =
+            (&self.best[trust.index()], self.is_link_limited[trust.index()]);
         let gap = self.age + best.arrival;
         let mut deadline = self.create_deadline(pass);
         let mut offer = *offer;
         if self.is_fanning_out && (gap > LONG_GAP || !pass.window().has_queued_runs()) {
-            offer.rate *= self.find_rate_multiplier(pass, &offer, gap);
+            offer.rate *=
+                self.find_rate_multiplier(pass, &offer, if is_link_limited { 0.0 } else { gap });
         }
-        if gap > LONG_GAP && !self.is_link_limited {
+        if gap > LONG_GAP && !is_link_limited {
             deadline.total_rate = f64::INFINITY;
         }
-        if gap > CRITICAL_GAP && !self.is_link_limited {
+        if gap > CRITICAL_GAP && !is_link_limited {
             // A new connection skips the peer's queue, and any gain may keep the promise.
             offer.start = offer.start.min(RECONNECT_TIME) / DUPLICATE_MARGIN;
             offer.rate *= DUPLICATE_MARGIN;
@@ -157,7 +172,8 @@ impl HeadEstimate {
         deadline.is_worth_duplicating(best, &offer)
     }
 
-    /// An idle peer may be faster than it was measured, which only a trial can show.
+    /// An idle peer may be faster than it was measured, which only a trial can show. `gap` is the
+    /// commit gap that a faster peer could shorten.
     fn find_rate_multiplier(&self, pass: &Pass, offer: &Offer, gap: Seconds) -> f64 {
         let (now, (peer, source)) = (pass.now(), pass.get_peer(offer.peer));
         let is_sending = peer.link.has_recent_payload(now) && !source.requests.is_empty();
@@ -166,7 +182,7 @@ impl HeadEstimate {
             1.0
         } else if source.record.rate.is_none() && trial_age.is_none() {
             f64::INFINITY
-        } else if self.is_link_limited || gap <= LONG_GAP {
+        } else if gap <= LONG_GAP {
             1.0
         } else if gap.min(2.0 * self.age) > CRITICAL_GAP {
             f64::INFINITY

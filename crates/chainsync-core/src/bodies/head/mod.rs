@@ -9,6 +9,9 @@ mod shedding;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
 use self::estimate::HeadEstimate;
 pub(super) use self::estimate::{Progress, collect_progress};
 use self::revocation::revoke_reservations;
@@ -18,6 +21,7 @@ use super::distribution::Distribution;
 use super::hedge::MAX_ATTEMPT_COUNT;
 use super::pass::{Offer, Pass};
 use super::pieces::supports_pieces;
+use super::source::Trust;
 use super::window::{Slot, SlotKey};
 use crate::fan_out::FanOut;
 use crate::meter::Seconds;
@@ -31,6 +35,8 @@ const FAN_OUT_AGE: Seconds = 1.5;
 /// A commit gap that justifies any waste, and one that threatens the promise.
 const LONG_GAP: Seconds = 10.0;
 const CRITICAL_GAP: Seconds = 23.0;
+/// A copy that is complete after a longer gap does not keep the promise.
+const MAX_GAP: Seconds = 30.0;
 /// A peer that cannot send pieces must start from the first byte, so it gets the whole body once
 /// the pieces have been the head for this long, or for [`FAN_OUT_AGE`] if their gap will be long.
 const PIECES_TIMEOUT: Seconds = 4.0;
@@ -41,6 +47,8 @@ const TRIAL_ROUND_TRIPS: f64 = 3.0;
 const OVERDUE_DELAY: Seconds = 1.0;
 /// An upper estimate of what replacing a connection costs.
 const RECONNECT_TIME: Seconds = 3.0;
+/// Other transfers are closed to keep the gap below this, which leaves time for a second copy.
+const SHEDDING_GAP: Seconds = 15.0;
 /// Time for the rates to settle after connections were closed.
 const SHEDDING_INTERVAL: Seconds = 1.0;
 /// The driver frees memory asynchronously, within this time.
@@ -99,7 +107,7 @@ impl HeadMonitor {
         for Target { key, .. } in &self.targets {
             let slot = &pass.window().slots()[key];
             let mut progress = collect_progress(pass.now(), pass.context.peers, slot);
-            cancel_slow_copies(pass, &mut progress);
+            cancel_slow_copies(pass, &mut progress, self.since + MAX_GAP - pass.now());
             copies.push(progress);
         }
         Ok(self.find_delaying_peers(pass, &copies))
@@ -128,11 +136,12 @@ impl HeadMonitor {
             return Vec::new();
         }
         let blocked = copies.iter().filter_map(|copies| {
-            let proven = copies.iter().filter(|copy| is_proven(pass, copy));
             // The length of a reply that has not started may be unknown, so this leaves a margin.
             let max_arrival = self.since + LONG_GAP - now;
-            find_blocked_sender(pass, copies.iter(), max_arrival)
-                .or_else(|| find_blocked_sender(pass, proven, max_arrival))
+            Trust::ALL.into_iter().find_map(|trust| {
+                let trusted = copies.iter().filter(|copy| copy.get_trust(pass).contains(trust));
+                find_blocked_sender(pass, trusted, max_arrival)
+            })
         });
         let mut reconnects: Vec<_> = blocked.map(|id| (id, Reconnect::HeadOfLine)).collect();
         if reconnects.is_empty() && self.delay > 0.0 && body.arrival > remaining_time {
@@ -176,7 +185,7 @@ impl HeadMonitor {
 
     /// When the run must be complete. Commits may already have waited for its header.
     fn get_deadline(&self) -> Seconds {
-        self.completed_at.max(self.since - LONG_GAP) + CRITICAL_GAP - RECONNECT_TIME
+        self.completed_at.max(self.since - LONG_GAP) + SHEDDING_GAP
     }
 
     /// Requests the target at `index` from each further peer that it needs.
@@ -216,17 +225,7 @@ impl HeadMonitor {
         if offers.is_empty() && attempt_count == 0 && slot.part().is_none() {
             return split_for_partial_holder(pass, slot.run);
         }
-        // Liars that refuse keep good estimates. With memory for few attempts they would exclude a
-        // distant peer, so the fan-out takes the peers in turn.
-        offers.sort_by_cached_key(|offer| {
-            let tried_at = pass.get_peer(offer.peer).1.record.tried_at;
-            let turn =
-                tried_at.filter(|at| is_fanning_out && estimate.is_gap_long() && *at >= self.since);
-            let has_failed = pass.get_peer(offer.peer).0.is_in_debt()
-                || (is_fanning_out && slot.has_peer_failed(offer.peer));
-            let arrival = offer.estimate_arrival(estimate.best().length);
-            (has_failed, turn.map(f64::to_bits), arrival.to_bits())
-        });
+        offers.sort_by_cached_key(|offer| compute_rank(pass, slot, &estimate, offer));
         for offer in offers {
             // Liars that fill the fan-out must not keep out every peer that has delivered.
             let is_exempt =
@@ -310,6 +309,26 @@ fn split_for_partial_holder(pass: &mut Pass, run: Run) -> Result<()> {
     pass.split(run.first_height, (end + 1 - run.first_height) as usize)
 }
 
+/// Returns the order in which to ask for `slot`. Liars that refuse keep good estimates. With memory
+/// for few attempts they would exclude a distant peer, so a long gap takes the peers in turn.
+fn compute_rank(
+    pass: &Pass,
+    slot: &Slot,
+    estimate: &HeadEstimate,
+    offer: &Offer,
+) -> impl Ord + use<> {
+    let (now, (peer, source)) = (pass.now(), pass.get_peer(offer.peer));
+    let is_old = estimate.age() > FAN_OUT_AGE;
+    let has_failed = peer.is_in_debt() || (is_old && slot.has_peer_failed(offer.peer));
+    let tried_at = source
+        .record
+        .tried_at
+        .filter(|at| is_old && estimate.is_gap_long() && now - at <= estimate.age());
+    let is_unsteady = is_old && !source.get_trust(now).contains(Trust::STEADY);
+    let arrival = offer.estimate_arrival(estimate.best().length);
+    (has_failed, tried_at.map(f64::to_bits), is_unsteady, arrival.to_bits())
+}
+
 /// Whether the peer `id` may be asked for the head run, which `is_urgent` if it has no copy in time.
 /// The backoffs that failures and waste earn must not break the promise.
 fn may_ask(pass: &Pass, id: PeerId, is_urgent: bool) -> bool {
@@ -317,10 +336,6 @@ fn may_ask(pass: &Pass, id: PeerId, is_urgent: bool) -> bool {
         (peer, _) if peer.is_in_debt() => is_urgent,
         (_, source) => source.get_failure_count() > 0 || pass.is_ready(id),
     }
-}
-
-fn is_proven(pass: &Pass, copy: &Progress) -> bool {
-    pass.get_peer(copy.attempt.peer).1.record.is_proven
 }
 
 fn has_fair_share(pass: &Pass, copy: &Progress) -> bool {
@@ -334,18 +349,27 @@ fn has_had_trial(pass: &Pass, copy: &Progress) -> bool {
     pass.now() - copy.attempt.sent_at > TRIAL_TIME + round_trip_count * round_trip
 }
 
-/// Cancels the arriving `copies` except for the first two to complete, or the first on a full link. A
-/// liar can look fastest and never finish, so the first from a peer that has delivered a body stays too.
-fn cancel_slow_copies(pass: &mut Pass, copies: &mut Vec<Progress>) {
-    let (mut free_count, mut has_proven_copy) = (2, false);
+/// Cancels the arriving `copies` except for the first two to complete, or the first on a full link.
+/// A liar can look fastest and never finish. So a copy also stays if no earlier one is trusted as
+/// much, or if it is the oldest of the most trusted that are complete within `remaining_time`.
+fn cancel_slow_copies(pass: &mut Pass, copies: &mut Vec<Progress>, remaining_time: Seconds) {
+    let timely =
+        copies.iter().filter(|it| it.is_delivering && it.transfer.arrival < remaining_time);
+    let oldest =
+        timely.max_by_key(|it| (it.get_trust(pass), Reverse(it.attempt.sent_at.to_bits())));
+    let oldest = oldest.map(|it| it.attempt);
+    let (mut free_count, mut kept_trusts) = (2, BTreeSet::<Trust>::new());
     copies.retain(|copy| {
         let link = &pass.get_peer(copy.attempt.peer).0.link;
         let is_measured = has_had_trial(pass, copy) && !link.is_in_slow_start(pass.now());
         if !(copy.is_delivering && copy.transfer.received_bytes > 0.0 && is_measured) {
             return true;
         }
-        let is_kept = free_count > 0 || (is_proven(pass, copy) && !has_proven_copy);
-        has_proven_copy |= is_proven(pass, copy);
+        let trust = copy.get_trust(pass);
+        let is_kept = free_count > 0
+            || Some(copy.attempt) == oldest
+            || !kept_trusts.iter().any(|it| it.contains(trust));
+        kept_trusts.insert(trust);
         free_count -= if pass.congestion.is_link_limited(link.get_rate()) { 2 } else { 1 };
         if !is_kept {
             pass.cancel(copy.attempt.peer, copy.attempt.id);
