@@ -37,7 +37,7 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
     }
 
     fn list_signatures(&self) -> Vec<BlockSignature> {
-        self.signatures.list_main_signatures()
+        self.signatures.list_stored_signatures()
     }
 
     fn read_block_id(&self, height: u64) -> Result<BlockId> {

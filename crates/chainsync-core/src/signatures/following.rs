@@ -46,7 +46,8 @@ impl Signatures {
         let (quorum_tip, staging_tip) = (find_tip(History::is_synced_at_node), find_tip(|_| true));
         let extend = |from, to| if tree.is_ancestor(from, to) { to } else { from };
         let target = quorum_tip.into_iter().chain(staging_tip).fold(base, extend);
-        if staging_tip.is_some() || self.quorum.get_signed_height() == 0 {
+        let fresh_count = self.histories.values().filter_map(History::get_latest).count();
+        if fresh_count >= self.quorum_size || self.quorum.get_signed_height() == 0 {
             return (quorum_tip, target);
         }
         // Without heartbeats, a peer needs these headers to see which block the signatures share.

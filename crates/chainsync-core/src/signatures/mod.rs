@@ -132,9 +132,11 @@ impl Signatures {
             && self.quorum.get_conflict().is_none()
     }
 
-    /// The highest signature of each signer on the main log, for the commit record.
-    pub(crate) fn list_main_signatures(&self) -> Vec<BlockSignature> {
-        self.quorum.list_main_signatures()
+    /// The highest signature of each signer on the main log, for the commit record. A signer whose
+    /// chain a quorum contradicts stores that evidence instead, so that a restart does not clear it.
+    pub(crate) fn list_stored_signatures(&self) -> Vec<BlockSignature> {
+        let is_contradicted = self.quorum.get_conflict().is_some() || self.lacks_signed_block;
+        self.quorum.select_signatures(self.signer.is_some() && is_contradicted)
     }
 
     /// Queues the statements of listed signers. Anyone can make other keys, so theirs are dropped.
@@ -187,6 +189,7 @@ impl Signatures {
         let genesis = tree.get_genesis().id;
         let (committed, tip) = match is_disputed {
             true => (genesis, genesis),
+            false if self.lacks_signed_block => (genesis, tree.get_chosen_tip().id),
             false => (local.durable.committed, tree.get_chosen_tip().id),
         };
         let state = SignerState { committed, tip, is_synced: local.is_synced && !is_disputed };

@@ -1,5 +1,6 @@
 //! The signatures of the anchor's signers, and the highest block that a quorum of them covers.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use crate::tree::{HeaderNode, Result, Tree};
@@ -79,11 +80,17 @@ impl Quorum {
         self.votes.iter().filter_map(|vote| Some((vote.signature.signer, vote.node?)))
     }
 
-    pub(super) fn list_main_signatures(&self) -> Vec<BlockSignature> {
-        let votes = self.votes.iter().filter(|vote| vote.position == Position::MainLog);
-        let mut signatures: Vec<_> = votes.map(|vote| vote.signature).collect();
-        signatures.sort_unstable_by_key(|signature| signature.signer);
-        signatures
+    /// One signature of each signer: the highest on the main log, or with `prefers_evidence` the
+    /// highest of a block that the main log lacks.
+    pub(super) fn select_signatures(&self, prefers_evidence: bool) -> Vec<BlockSignature> {
+        let is_off_main = |vote: &Vote| vote.position != Position::MainLog;
+        let mut votes =
+            Vec::from_iter(self.votes.iter().filter(|it| prefers_evidence || !is_off_main(it)));
+        votes.sort_unstable_by_key(|it| {
+            (it.signature.signer, Reverse((is_off_main(it), it.get_height())))
+        });
+        votes.dedup_by_key(|vote| vote.signature.signer);
+        votes.into_iter().map(|vote| vote.signature).collect()
     }
 
     pub(super) fn iter_key_heights(&self, signer: PublicKey) -> impl Iterator<Item = u64> {

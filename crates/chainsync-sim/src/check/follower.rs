@@ -20,6 +20,8 @@ const MAX_LAG_COUNT: u64 = 16;
 pub(crate) struct FollowerChecker {
     /// The fresh heartbeats of each key, each with the time of its arrival.
     heartbeats: BTreeMap<PublicKey, VecDeque<(Heartbeat, Duration)>>,
+    /// Those that have expired, since the clock may step back before the node has run a pass.
+    expired: Vec<(Heartbeat, Duration)>,
     /// When the last check ran, and for how long the checks have failed while the node was running.
     checked_at: Duration,
     failing_time: Duration,
@@ -50,13 +52,21 @@ impl FollowerChecker {
         status: &Status,
     ) -> Verdict {
         let (now, offered) = (clocks.monotonic, status.offered_tip);
-        self.heartbeats.values_mut().for_each(|known| known.retain(|(it, _)| is_fresh(it, clocks)));
+        self.expired.retain(|(it, at)| is_fresh(it, clocks) || now - *at <= STATUS_DELAY);
+        for known in self.heartbeats.values_mut() {
+            let expired = known.iter().filter(|(it, _)| !is_fresh(it, clocks));
+            self.expired.extend(expired.map(|(it, _)| (*it, now)));
+            known.retain(|(it, _)| is_fresh(it, clocks));
+        }
         let is_honest = oracle.get(&offered.hash).is_some_and(|facts| facts.is_honest);
         require!(is_honest, ForgedCommit, "offered {offered:?}, which is not honest");
         let histories = || anchor.signers.iter().filter_map(|key| self.heartbeats.get(key));
         let has_quorum = |is_match: &dyn Fn(SignerState) -> bool| {
-            let is_usable = |(it, _): &(Heartbeat, _)| it.state.is_synced && is_match(it.state);
-            histories().filter(|known| known.iter().any(is_usable)).count() >= anchor.get_quorum()
+            let all = self.heartbeats.values().flatten().chain(&self.expired).map(|(it, _)| it);
+            let usable =
+                all.filter(|it| is_fresh(it, clocks) && it.state.is_synced && is_match(it.state));
+            let is_counted = |key: &&PublicKey| usable.clone().any(|it| it.signer == **key);
+            anchor.signers.iter().filter(is_counted).count() >= anchor.get_quorum()
         };
         let has_offered_tip = |state: SignerState| {
             oracle.get(&state.tip.hash).is_some_and(|tip| {

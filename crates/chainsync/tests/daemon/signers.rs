@@ -235,6 +235,22 @@ fn signers_that_are_wiped_and_eclipsed_at_different_times_sign_nothing() {
 }
 
 #[test]
+fn deceived_signer_remembers_the_conflict_after_a_restart() {
+    let trunk = Branch::mine(20);
+    let honest = &trunk.clone().extend(30, 1);
+    let (source, liar) = (&Archive::start(honest), Archive::start(&trunk.extend(70, 2)));
+    let mut signers = Signers::start(honest, &[source; 3]);
+    signers.members[0].assert_synced(honest, 40);
+    let mut deceived = signers.members.pop().unwrap().wipe(&liar, Vec::new());
+    deceived.daemon.wait_until_synced(80);
+    deceived.set_peers(signers.list_addresses());
+    deceived.daemon.wait_until_stalled("signer_conflict");
+    deceived.set_peers(Vec::new());
+    deceived.daemon.stop();
+    Daemon::start(&deceived.installation).wait_until_stalled("signer_conflict");
+}
+
+#[test]
 fn follower_that_is_cut_off_shows_no_block_of_a_heavier_fork() {
     let ([honest, extended, _], [source, extended_source, liar]) = &mine_contest();
     let mut signers = Signers::start(honest, &[source; 3]);
