@@ -135,6 +135,14 @@ def mine_branches(rng: random.Random, honest: list[Header]) -> dict[str, list[He
         branches[name] = extend_branch(
             rng, [*prefix, header], FORGERY_LENGTH, timestamp + 1, spacing=1
         )
+    # Work ahead of the clock stops the commits of a lighter rival, so that branch has its own cases.
+    # The one that must stop nothing continues the honest tip, and is lighter than `invalid_block`.
+    branches["future_rival"] = branches["future_timestamp"]
+    template = build_template(honest, 0, b"\0" + rng.randbytes(157), 600)
+    future_chain = [*honest, FORGERIES["future_timestamp"](template, honest)]
+    branches["future_timestamp"] = extend_branch(
+        rng, future_chain, FORGERY_DEPTH, honest[-1].timestamp + 1, spacing=1
+    )
     return branches
 
 

@@ -19,7 +19,7 @@ import bitcoin
 from behaviors import BodyAttack, Silent
 from harness import Harness, Node, ViolationError
 from native import Header, derive_body
-from native_generator import BLOCK_INTERVAL_SECONDS, extend_branch, generate_chain
+from native_generator import BLOCK_INTERVAL_SECONDS, FORGERY_DEPTH, extend_branch, generate_chain
 from reference import CONFIRMATION_DEPTH
 from session import Session
 from signers import KEYS, encode_heartbeats, encode_signatures, generate_key
@@ -183,8 +183,8 @@ def check_slow_fleet_clock(harness: Harness) -> None:
 
 
 def check_lone_future_header(harness: Harness) -> None:
-    """The same liar is the only peer."""
-    node = harness.start_node(peers=[harness.start_peer(harness.branches["future_timestamp"])])
+    """The only peer has an old chain that continues with a header from the future."""
+    node = harness.start_node(peers=[harness.start_peer(harness.branches["future_rival"])])
     node.wait_for_status(stall_code="stale_tip")
 
 
@@ -194,11 +194,21 @@ def check_tiny_staging_quota(harness: Harness) -> None:
 
 
 def check_future_header(harness: Harness) -> None:
-    """One liar's header from the future does not make a correct clock suspect."""
-    chains = [harness.honest_chain, harness.branches["future_timestamp"]]
+    """Future headers above the tip, or on a lighter fork, do not make a correct clock suspect."""
+    lighter_rival = harness.branches["future_rival"][: len(harness.honest_chain) - 1]
+    chains = [harness.honest_chain, harness.branches["future_timestamp"], lighter_rival]
     node = harness.start_node(peers=[harness.start_peer(chain) for chain in chains])
     node.wait_until_synced()
     node.expect_steady_status(12, state="synced")
+
+
+def check_future_rival(harness: Harness) -> None:
+    """A heavier fork from the future stops commits at its fork, and is not committed itself."""
+    chains = [harness.honest_chain, harness.branches["future_rival"]]
+    fork_height = len(harness.honest_chain) - FORGERY_DEPTH - 1
+    node = harness.start_node(peers=[harness.start_peer(chain) for chain in chains])
+    node.wait_for_status(stall_code="clock_behind")
+    node.expect_steady_status(12, stall_code="clock_behind", committed_height=fork_height)
 
 
 def check_stale_anchor(harness: Harness, fork_blocks: int) -> None:
@@ -461,6 +471,7 @@ CASES: dict[str, Callable[[Harness], None]] = {
     "tiny_staging_quota": check_tiny_staging_quota,
     "unsigned_tip": check_unsigned_tip,
     "future_header": check_future_header,
+    "future_rival": check_future_rival,
     "stale_anchor_short_fork": partial(check_stale_anchor, fork_blocks=110),
     "stale_anchor_long_fork": partial(check_stale_anchor, fork_blocks=500),
     "forger_slow_clock": check_forger_with_slow_clock,

@@ -40,7 +40,8 @@ pub enum StallReason {
     CheckpointMismatch { height: u64, expected: String, actual: String },
     #[error(
         "the local clock appears to be behind: the header at height {height} has a timestamp \
-         {lead_seconds} s in its future; correct the clock"
+         {lead_seconds} s in its future; correct the clock, or if it is right, add a newer \
+         checkpoint"
     )]
     ClockBehind { height: u64, lead_seconds: u64 },
     #[error("no peer supplies the body at height {height} of the most-work chain")]
