@@ -19,6 +19,7 @@ chain = { blocks = 400, body_size = { distribution = "fixed", mean = "10kB" } }
 peers = [
     { name = "honest", count = 2, behavior = "honest", bandwidth = "1MB/s" },
     { name = "flood", behavior = "flood", bandwidth = "1MB/s" },
+    { name = "corrupt-body", behavior = "corrupt-body", bandwidth = "1MB/s" },
 ]
 """
 
@@ -81,9 +82,16 @@ class MultiHostTest(unittest.TestCase):
         ]
         return copy.deepcopy(statuses[index]) | changes
 
-    def test_correct_node_finishes_and_bans_the_flooding_peer(self) -> None:
+    def test_correct_node_finishes_and_bans_the_forging_peer(self) -> None:
         summary = self.checker.summarize_trace("node", self.recorded_trace, [])
-        self.assertEqual((summary.violations, summary.hostile_peers_banned), ([], 1))
+        peers = [it for it in self.recorded_trace if it["kind"] == "peers"][-1]["peers"]
+        banned_addresses = {it["address"] for it in peers if it["state"] == "banned"}
+        # The flooding peer is disconnected, and banned only if it also breaks the protocol.
+        self.assertEqual(banned_addresses - {"127.0.0.1:10002"}, {"127.0.0.1:10003"})
+        self.assertEqual(
+            (summary.violations, summary.hostile_peers_banned),
+            ([], len(banned_addresses)),
+        )
         self.assertIsNotNone(summary.finish_seconds)
         self.assertEqual(len(summary.milestone_seconds), 2)
 
