@@ -37,7 +37,7 @@ be filled by enough connections, so the feature is removed, with an upgrade step
 
 ## What the simulator found
 
-`chaos --profile signers` runs three real signers. No seed forged a commit; these broke progress or the state.
+`chaos --profile signers` runs three real signers. No seed forged a commit; these broke another rule.
 
 | Cause | Seeds | Fix |
 | --- | --- | --- |
@@ -47,12 +47,22 @@ be filled by enough connections, so the feature is removed, with an upgrade step
 | The second copy of a discarded signed branch was discarded too, and its peers had nothing left to send | 7148, 8692, 10778, 12424 | Remove a copy that has the awaited block |
 | A signer's source lost its slot. The others' signatures kept it committing, so it never searched | 8661 | Search while a signer is behind the quorum's tips |
 | The repair of the genesis record counted as progress | 10559 | It does not |
+| Under a clock 70 s slow, replayed heartbeats of two signers that were deceived 70 s apart were both fresh. The follower offered their tip, and committed nothing | 55643 | A quorum's tips must be named within a minute of each other |
 
-An independent check on real processes found the two faults of the main log above, and a follower that was
-`synced` without the bodies of the quorum tip.
+`follower` has scripted signers, and up to 1,000 peers. It failed in 29 of 16,000 seeds:
+
+| Cause | Fix |
+| --- | --- |
+| 600 peers replayed signatures. The honest peer's turn came once a second, and its newest statement was always a heartbeat | Serve each key's heartbeats, each key's highest signatures, and all other statements in turn |
+| Requests for named blocks, of 512 headers each, filled a slow honest peer's link | Size them by its rate, and send none while it owes headers |
+| A corrupt header record stopped the evaluation that withdraws an expired quorum tip | Withdraw it first |
+
+An independent check on real processes found the two faults of the main log above, a follower that was
+`synced` without the bodies of the quorum tip, and a deceived signer that forgot its conflict on a restart.
 
 ## Left as it is
 
 - A withdrawn quorum tip lowers the offered tip, but stays in the main log until another replaces it.
+- A reload that changes `signers` withdraws the quorum tip for up to half a second.
 - A signer requests no named blocks. It compares the other tips with its own chain only.
 - A commit record with 16 signatures has room for the newest 41 invalid blocks.

@@ -1,7 +1,7 @@
 //! What the signers' tips tell a follower: the quorum tip, and the chain for its main log.
 
 use super::history::History;
-use super::{Signatures, find_nth_highest};
+use super::{Heartbeat, Signatures, find_nth_highest};
 use crate::tree::{HeaderNode, Tree};
 use crate::{BlockId, LogId, Storage};
 
@@ -18,6 +18,24 @@ fn find_shared_node(
         ancestors.get(count - 1).copied()
     };
     nodes.iter().filter_map(find_ancestor).max_by_key(|it| (it.id.height, it.log == LogId::MAIN))
+}
+
+/// The same for `tips` that were named within a minute of each other, each with its Unix time.
+/// Under a slow local clock, the heartbeats of signers that were deceived in turn are all fresh.
+fn find_concurrent_node(
+    tree: &Tree<impl Storage>,
+    mut tips: Vec<(u64, HeaderNode)>,
+    count: usize,
+) -> Option<HeaderNode> {
+    tips.sort_unstable_by_key(|(time, _)| *time);
+    let nodes: Vec<_> = tips.iter().map(|(_, node)| *node).collect();
+    let find_end =
+        |start: u64| tips.partition_point(|(it, _)| *it < start + Heartbeat::MAX_AGE_SECONDS);
+    let mut windows: Vec<_> =
+        tips.iter().enumerate().map(|(index, it)| index..find_end(it.0)).collect();
+    windows.dedup_by_key(|window| window.end);
+    let shared = windows.into_iter().filter_map(|it| find_shared_node(tree, &nodes[it], count));
+    shared.max_by_key(|it| (it.id.height, it.log == LogId::MAIN))
 }
 
 impl Signatures {
@@ -40,7 +58,8 @@ impl Signatures {
     ) -> (Option<HeaderNode>, HeaderNode) {
         let find_tip = |is_eligible: fn(&History) -> bool| {
             let tips = self.iter_consistent_tips(tree, base).filter(|(it, _)| is_eligible(it));
-            find_shared_node(tree, &Vec::from_iter(tips.map(|(_, tip)| tip)), self.quorum_size)
+            let tips = tips.filter_map(|(it, tip)| Some((it.get_node_time()?, tip)));
+            find_concurrent_node(tree, tips.collect(), self.quorum_size)
         };
         // Signers that are still syncing get their bodies from followers that stage them.
         let (quorum_tip, staging_tip) = (find_tip(History::is_synced_at_node), find_tip(|_| true));

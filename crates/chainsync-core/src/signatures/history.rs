@@ -113,6 +113,11 @@ impl History {
         self.node
     }
 
+    /// When the signer last named that tip, by its own clock.
+    pub(super) fn get_node_time(&self) -> Option<u64> {
+        self.entries.front().map(|entry| entry.heartbeat.time.unix_seconds)
+    }
+
     /// Whether the signer is synced, and was so at that tip.
     pub(super) fn is_synced_at_node(&self) -> bool {
         self.is_synced() && self.entries.front().is_some_and(|it| it.heartbeat.state.is_synced)

@@ -323,3 +323,18 @@ fn follower_that_becomes_a_signer_takes_no_stored_header_that_its_source_lacks()
     let status = harness.get_status();
     assert_eq!((status.state, status.main_tip.hash), (SyncState::Synced, honest.hashes[100]));
 }
+
+#[test]
+fn tips_that_are_named_a_minute_apart_make_no_quorum_tip() {
+    let honest = Branch::new(100);
+    for (distance, expected) in [(59, Some(100)), (60, None)] {
+        let mut harness = start_harness(&[&honest]);
+        let first = sign_heartbeat(0, &harness, &honest, [0, 100]);
+        harness.unix_seconds += distance;
+        let second = sign_heartbeat(1, &harness, &honest, [0, 100]);
+        harness.unix_seconds -= distance / 2;
+        [first, second].into_iter().for_each(|message| harness.send_message(0, message));
+        harness.run_for(3.0);
+        assert_eq!(harness.get_status().signers.quorum_tip_height, expected);
+    }
+}
