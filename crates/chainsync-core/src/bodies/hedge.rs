@@ -26,6 +26,9 @@ pub(super) const DUPLICATE_MARGIN: f64 = 1.5;
 const DUPLICATE_DELAY: Seconds = 0.05;
 /// Estimates err by this much, so a run is late only if it is expected this long after it is due.
 const MIN_LATENESS: Seconds = 0.5;
+/// TCP pauses for most of this time after a timeout or to probe the round trip, and then delivers
+/// what is in its send buffer. So a peer that has delivered may be this late while waiting is free.
+pub(super) const GRACE_TIME: Seconds = 1.5;
 /// A late run may recover, so it is duplicated only once it is due within this time plus twice a
 /// typical transfer, and only by a peer that can start within this time.
 const HEDGE_HORIZON: Seconds = 1.5;
@@ -147,7 +150,12 @@ pub(super) fn duplicate_late_runs(
             total_rate,
         };
         previous_arrival = previous_arrival.max(best.arrival.min(2.0 * transfer_time));
-        if count >= MAX_ATTEMPT_COUNT || head.is_target(key) {
+        let may_recover = deadline.idle_start > GRACE_TIME
+            && slot.attempts.iter().any(|it| {
+                pass.get_peer(it.peer).1.record.is_proven
+                    && pass.now() < it.expected_at + GRACE_TIME
+            });
+        if may_recover || count >= MAX_ATTEMPT_COUNT || head.is_target(key) {
             continue;
         }
         let offers = offers.get_or_insert_with(|| collect_candidates(pass));

@@ -1,7 +1,7 @@
 //! What the requests for the head run promise, and which further request is worth sending.
 
 use super::{CRITICAL_GAP, LONG_GAP, RECONNECT_TIME};
-use crate::bodies::hedge::{DUPLICATE_MARGIN, Deadline, Transfer};
+use crate::bodies::hedge::{DUPLICATE_MARGIN, Deadline, GRACE_TIME, Transfer};
 use crate::bodies::pass::{Offer, Pass};
 use crate::bodies::source::Trust;
 use crate::bodies::window::{Attempt, Slot};
@@ -137,9 +137,12 @@ impl HeadEstimate {
         }
     }
 
-    /// Whether no offer can be worth requesting.
+    /// Whether no offer is worth requesting yet.
     pub(super) fn is_on_time(&self, pass: &Pass) -> bool {
-        self.best[Trust::PROVEN.index()].arrival <= self.create_deadline(pass).get_free_time()
+        let deadline = self.create_deadline(pass);
+        let may_recover =
+            self.has_proven_attempt && self.age < GRACE_TIME && deadline.idle_start > GRACE_TIME;
+        may_recover || self.best[Trust::PROVEN.index()].arrival <= deadline.get_free_time()
     }
 
     /// Whether to request the run from the peer of `offer`. This is the rule for all duplicates,
