@@ -34,6 +34,8 @@ pub enum Workload {
     /// One node with its defaults and an exported anchor, 3 to 50 honest peers that can fill its
     /// link, and half as many liars.
     Operator,
+    /// The same with native peers on long paths, where buffers or loss limit each connection.
+    Distant,
 }
 
 /// The parameters of one search.
@@ -103,7 +105,10 @@ impl Search {
             Workload::Hostile => ("hostile", single::draw_workload(&mut draw, true)),
             Workload::Fleet => ("fleet", fleet::draw_workload(&mut draw)),
             Workload::Operator => {
-                ("operator", operator::draw_workload(&mut draw, self.max_downlink.0 as f64))
+                ("operator", operator::draw_workload(&mut draw, self.max_downlink.0 as f64, false))
+            }
+            Workload::Distant => {
+                ("distant", operator::draw_workload(&mut draw, self.max_downlink.0 as f64, true))
             }
         };
         let timeout = TimeSpan(5 * self.bound.0 + Duration::from_secs(60));

@@ -5,6 +5,7 @@ use rand::Rng;
 use super::draw::{Chain, Draw, MEGABIT, format_rate, format_seconds};
 
 pub(super) const MIN_DOWNLINK: f64 = 100.0 * MEGABIT;
+const MAX_DISTANT_DOWNLINK: f64 = 5000.0 * MEGABIT;
 const BLOCK_COUNTS: (f64, f64) = (400.0, 300_000.0);
 /// The default of a node.
 const CONFIRMATION_DEPTH: f64 = 100.0;
@@ -12,14 +13,19 @@ const CONFIRMATION_DEPTH: f64 = 100.0;
 const RETAINED_BYTES: f64 = 500e6;
 
 /// Returns a description, and the tables of the scenario file.
-pub(super) fn draw_workload(draw: &mut Draw, max_downlink: f64) -> (String, String) {
+pub(super) fn draw_workload(
+    draw: &mut Draw,
+    max_downlink: f64,
+    is_distant: bool,
+) -> (String, String) {
+    let max_downlink = max_downlink.min(if is_distant { MAX_DISTANT_DOWNLINK } else { f64::MAX });
     let downlink = draw.draw_log_uniform(MIN_DOWNLINK..=max_downlink);
     let honest_count = draw.draw_log_uniform(3.0..=50.0).round();
     let supply_factor = draw.draw_log_uniform(1.5..=8.0);
-    let max_latency = draw.draw_log_uniform(0.005..=0.15);
+    let max_latency = draw.draw_log_uniform(if is_distant { 0.05 } else { 0.005 }..=0.15);
     let min_latency = (max_latency / draw.draw_log_uniform(1.0..=10.0)).max(0.001);
     let is_listening = draw.rng.random_bool(0.5);
-    let chain = draw_chain(draw, downlink);
+    let chain = draw_chain(draw, downlink, is_distant);
     let anchor_height =
         ((chain.block_count - CONFIRMATION_DEPTH) * draw.rng.random_range(0.9..=1.0)).floor();
 
@@ -73,7 +79,19 @@ pub(super) fn draw_workload(draw: &mut Draw, max_downlink: f64) -> (String, Stri
         description += &format!(", {count} {}{label}", if is_inbound { "inbound " } else { "" });
         liar_count -= count;
     }
+    if is_distant {
+        let loss = draw_loss(draw, downlink * max_latency, honest_count);
+        tables += &format!("\n[tcp]\nwindow = \"3MB\"\nloss = {loss:.9}\n");
+        description += &format!(", loss {loss:.1e}");
+    }
     (description, tables + &events)
+}
+
+/// Draws a loss rate at which 8 subflows of each of `peer_count` peers still carry twice
+/// `link_bytes` per round trip.
+fn draw_loss(draw: &mut Draw, link_bytes: f64, peer_count: f64) -> f64 {
+    let segment_count = 2.0 * link_bytes / (8.0 * peer_count) / 1448.0;
+    (1.5 / segment_count.powi(2)).min(0.001) * draw.draw_log_uniform(0.05..=1.0)
 }
 
 /// Returns an event that stops or slows every peer of `group` at once, for half of the time.
@@ -92,9 +110,10 @@ fn draw_pulses(draw: &mut Draw, group: &str) -> String {
 }
 
 /// Draws a chain whose committed blocks take the bound at `rate`.
-fn draw_chain(draw: &mut Draw, rate: f64) -> Chain {
+fn draw_chain(draw: &mut Draw, rate: f64, is_native: bool) -> Chain {
     let bytes = rate * draw.bound_seconds;
-    let (protocol, limit) = draw.choose_item(&[("native", 32e6), ("bitcoin", 1e6)]);
+    let protocols = [("native", 32e6), ("bitcoin", 1e6)];
+    let (protocol, limit) = draw.choose_item(&protocols[..if is_native { 1 } else { 2 }]);
     let (distribution, factor) = draw.choose_item(&[
         ("fixed", 1.0),
         ("lognormal", 8.0),

@@ -32,6 +32,11 @@ fn random_operator_nodes_keep_the_promises_and_never_beat_the_bound() {
 }
 
 #[test]
+fn random_distant_peers_keep_the_promises_and_never_beat_the_bound() {
+    check_workloads(Workload::Distant, 10);
+}
+
+#[test]
 fn random_fleets_keep_the_promises_and_never_beat_the_bound() {
     check_workloads(Workload::Fleet, 4);
 }
