@@ -146,6 +146,11 @@ impl CommitLimit {
         self.hold.is_prolonged(now)
     }
 
+    /// See [`Hold::get_held_time`].
+    pub(crate) fn get_held_time(&self, now: Seconds) -> Option<Seconds> {
+        self.hold.get_held_time(now)
+    }
+
     /// See [`Hold::restart`].
     pub(crate) fn restart_hold(&mut self, now: Seconds) {
         self.hold.restart(now);

@@ -82,6 +82,11 @@ impl Hold {
         self.height
     }
 
+    /// Returns the time since a block was first held in this gap, while one is.
+    pub(crate) fn get_held_time(&self, now: Seconds) -> Option<Seconds> {
+        self.gap.held_at.filter(|_| self.is_holding).map(|time| now - time)
+    }
+
     /// Whether allowed blocks have waited for half of [`MIN_HOLD_DURATION`], held or not.
     pub(crate) fn is_prolonged(&self, now: Seconds) -> bool {
         self.waiting_since.is_some_and(|time| now - time > MIN_HOLD_DURATION / 2.0)

@@ -128,6 +128,9 @@ impl<S: Storage> Coordinator<S> {
             self.headers.reconnect_delayed_peers(&mut self.peers);
             let addresses = self.headers.list_interrupted_challengers();
             self.connector.redial(self.clock.now(), &addresses, &mut self.peers);
+            if let Some(time) = self.limit.get_held_time(self.clock.now()) {
+                self.connector.dial_untried(self.clock.now(), &self.config, time, &mut self.peers);
+            }
             let position = self.get_sync_position();
             self.connector.maintain_connections(
                 self.clock.now(),

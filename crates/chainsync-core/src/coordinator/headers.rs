@@ -79,7 +79,10 @@ impl<S: Storage> Coordinator<S> {
     fn update_hold(&mut self) {
         let (now, held_heights) =
             (self.clock.now(), self.limit.height()..self.limit.unheld_height());
-        let dialed = self.connector.list_awaited_addresses(now, &self.peers);
+        let dialed = match held_heights.is_empty() {
+            true => Vec::new(),
+            false => self.connector.list_awaited_addresses(now, &self.config, &self.peers),
+        };
         let height = self
             .run_header_step(|it, context| it.update_challenges(context, held_heights, &dialed));
         let height = if self.connector.is_resolving(now, &self.peers) { Some(0) } else { height };

@@ -130,6 +130,13 @@ impl Entry {
         !self.is_active() && self.redial_at.is_finite() && self.origin != Origin::Removed
     }
 
+    /// Whether it is listed, and its first dial has had no result yet.
+    pub(super) fn is_untried(&self) -> bool {
+        matches!(self.origin, Origin::Listed(_))
+            && self.last_error.is_none()
+            && self.round_trip.is_none()
+    }
+
     /// Whether it is such a listed address, and has not connected since `time`.
     pub(super) fn is_missing_since(&self, time: Seconds) -> bool {
         self.is_interrupted() && !self.is_discovered() && self.connected_at < time

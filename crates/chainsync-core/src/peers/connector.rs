@@ -14,12 +14,16 @@ use super::names::{Name, Names, split_scheme};
 use super::slots::{Candidate, Demand, Group, GroupCounts, OutboundSlots, Rank, TRIAL_DURATION};
 use super::subnet::identify_subnet;
 use super::waste::{Owner, WasteLedger};
+use crate::fan_out::FanOut;
 use crate::meter::Seconds;
 use crate::timeouts::{HANDSHAKE_DURATION, PROOF_DURATION};
 use crate::wire::ProtocolKind;
 use crate::{Action, Config, Counters, DisconnectCause, PeerId, PeerState, PeerStatus, WasteKind};
 
 const POLL_INTERVAL: Seconds = 0.1;
+/// The connections beyond the slots while held blocks wait for untried addresses. It reaches the
+/// longest list in a second.
+const UNTRIED_FAN_OUT: FanOut = FanOut::new(32, 0.2);
 /// Closed connections whose address is remembered, because verification may end after the close.
 const MAX_CLOSED_COUNT: usize = 2048;
 /// Connections to discovered addresses of one subnet.
@@ -269,14 +273,47 @@ impl Connector {
         self.is_resolving(now, peers) || self.iter_pending(now, peers).next().is_some()
     }
 
-    /// Returns the addresses that may still connect in that round, also after a failed dial.
+    /// Returns the addresses that may still connect in that round, also after a failed dial, and
+    /// those that were never tried.
     pub(crate) fn list_awaited_addresses(
         &self,
         now: Seconds,
+        config: &Config,
         peers: &PeerTable,
     ) -> Vec<SocketAddr> {
-        let missing = self.iter_missing(now, peers).map(|(address, _)| *address);
-        self.iter_pending(now, peers).chain(missing).collect()
+        let others = self.iter_missing(now, peers).chain(self.iter_untried(config));
+        let addresses = self.iter_pending(now, peers).chain(others.map(|(address, _)| *address));
+        BTreeSet::from_iter(addresses).into_iter().collect()
+    }
+
+    /// Iterates over the listed addresses whose chain could be chosen, before their first result.
+    fn iter_untried(
+        &self,
+        config: &Config,
+    ) -> impl Iterator<Item = (&SocketAddr, &Entry)> + use<'_> {
+        let is_signer = config.signing_key.is_some();
+        self.book.iter().filter(move |(address, entry)| {
+            entry.is_untried() && (!is_signer || self.source_addresses.contains(address))
+        })
+    }
+
+    /// Dials the untried addresses beyond the slots, for blocks that have been held for `wait_time`.
+    pub(crate) fn dial_untried(
+        &mut self,
+        now: Seconds,
+        config: &Config,
+        wait_time: Seconds,
+        peers: &mut PeerTable,
+    ) {
+        let limit = UNTRIED_FAN_OUT.compute_limit(wait_time).saturating_add(config.max_peers);
+        let free_count =
+            limit.min(self.slots.max_connections()).saturating_sub(self.outbound.len());
+        let untried = self.iter_untried(config).filter(|(_, entry)| !entry.is_active());
+        let dials: Vec<_> =
+            untried.take(free_count).map(|(address, it)| (*address, it.protocol)).collect();
+        for (address, protocol) in dials {
+            self.dial(now, address, protocol, peers);
+        }
     }
 
     fn iter_missing(

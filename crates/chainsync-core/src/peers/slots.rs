@@ -165,6 +165,10 @@ impl OutboundSlots {
         }
     }
 
+    pub(super) fn max_connections(&self) -> usize {
+        self.max_connections
+    }
+
     pub(super) fn count_trial_slots(&self) -> usize {
         self.max_connections.min(2 * self.max_peers)
     }

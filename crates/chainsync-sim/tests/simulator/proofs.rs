@@ -193,6 +193,29 @@ fn liar_that_leaves_the_honest_branch_does_not_end_the_hold() {
     }
 }
 
+/// The honest peer is one of 201 addresses, for 50 slots. Some of the others never answer a dial.
+#[test]
+fn every_listed_address_is_tried_before_the_work_rule_commits() {
+    for (protocol, _) in BANDWIDTHS {
+        let groups = [
+            "count = 40, behavior = 'fork', fork_height = 1, fork_blocks = 450",
+            "count = 160, behavior = 'honest', last_height = 0",
+            "behavior = 'honest'",
+        ];
+        let chain = describe_chain(protocol, 500, "200B");
+        for seed in 0..4 {
+            let mut fixture =
+                Fixture::with_setup(&chain, "anchor_height = 100", &groups, |setup| {
+                    let config = &mut setup.nodes[0].0.config;
+                    (config.max_peers, config.seed) = (50, seed);
+                });
+            (40..40 + 50 * seed as usize)
+                .for_each(|host| fixture.apply_fault(host, Fault::SetPaused(true)));
+            fixture.run_to_height(2);
+        }
+    }
+}
+
 /// Restarts the node every 3 s, `count` times.
 fn restart_repeatedly(fixture: &mut Fixture, count: usize) {
     for _ in 0..count {
