@@ -1,76 +1,24 @@
 //! A scheduler with scripted peers, for the unit tests of its policies.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use super::{Bodies, Context, MainLog, Reconnect, pass};
 use crate::meter::Seconds;
 use crate::peers::link::Link;
 use crate::peers::{Peer, PeerTable, Remote};
+use crate::test_chain::{BODY_LENGTH, TestChain};
 use crate::tree::Result;
 use crate::wire::{Capabilities, Claim, PayloadKind};
 use crate::{
-    Action, Ancestor, Anchor, BlockHash, BodyError, BodyRequest, Budget, Chain, Config, Counters,
-    HeaderError, HeaderFields, HeaderRecord, HeaderRecords, Memory, PeerId, RequestId, Work,
+    Action, Anchor, BlockHash, BodyRequest, Budget, Chain, Config, Counters, HeaderRecord,
+    HeaderRecords, Memory, PeerId, RequestId, Work,
 };
 
-pub(super) const BODY_LENGTH: usize = 1_000_000;
 const ROUND_TRIP: Seconds = 0.02;
 const STEP: Seconds = 0.02;
 
-/// A chain of equal headers and bodies, which is also its own log.
-#[derive(Debug)]
-struct UniformChain;
-
-impl Chain for UniformChain {
-    fn genesis_header(&self) -> &[u8] {
-        &[0; 8]
-    }
-
-    fn max_body_length(&self) -> usize {
-        BODY_LENGTH
-    }
-
-    fn block_interval(&self) -> Duration {
-        Duration::from_secs(1)
-    }
-
-    fn context_depth(&self) -> usize {
-        1
-    }
-
-    fn parse_header(&self, _: &[u8]) -> HeaderFields {
-        let body_length = Some(BODY_LENGTH as u32);
-        HeaderFields { parent: BlockHash::default(), difficulty: 1, timestamp: 0, body_length }
-    }
-
-    fn hash_header(&self, _: &[u8]) -> BlockHash {
-        BlockHash::default()
-    }
-
-    fn check_header(&self, _: &[u8], _: &BlockHash) -> std::result::Result<(), HeaderError> {
-        Ok(())
-    }
-
-    fn check_context(
-        &self,
-        _: u64,
-        _: &[u8],
-        _: &[Ancestor],
-    ) -> std::result::Result<(), HeaderError> {
-        Ok(())
-    }
-
-    fn compute_work(&self, _: u64) -> Work {
-        Work::from(1)
-    }
-
-    fn verify_body(&self, _: u64, _: &[u8], _: &[u8]) -> std::result::Result<(), BodyError> {
-        Ok(())
-    }
-}
-
-impl MainLog for UniformChain {
+/// Its log repeats the genesis header.
+impl MainLog for TestChain {
     fn read_headers(&mut self, _: u64, count: usize) -> Result<HeaderRecords> {
         let (hash, header) = (BlockHash::default(), self.genesis_header());
         let mut records = HeaderRecords::with_capacity(header.len(), count);
@@ -108,10 +56,10 @@ pub(super) struct Fixture {
 
 impl Fixture {
     pub(super) fn new(block_count: usize, budget: usize) -> Self {
-        let memory = Memory::new(Budget::new(budget), &UniformChain);
+        let memory = Memory::new(Budget::new(budget), &TestChain);
         let config = Config::new(Anchor::default(), Vec::new());
-        let mut bodies = Bodies::new(0.0, &config, Arc::new(UniformChain), &memory, 0);
-        let blocks = pass::read_blocks(&mut UniformChain, &UniformChain, 1, block_count).unwrap();
+        let mut bodies = Bodies::new(0.0, &config, Arc::new(TestChain), &memory, 0);
+        let blocks = pass::read_blocks(&mut TestChain, &TestChain, 1, block_count).unwrap();
         bodies.transfers.window.append(&blocks);
         let (peers, counters) = Default::default();
         Self {
@@ -167,7 +115,7 @@ impl Fixture {
 
     fn with_context<T>(&mut self, run: impl FnOnce(&mut Bodies, Context) -> T) -> T {
         let Self { now, bodies, peers, counters, memory, .. } = self;
-        let (now, log) = (*now, &mut UniformChain);
+        let (now, log) = (*now, &mut TestChain);
         run(
             bodies,
             Context {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::Failure;
 use super::window::SlotKey;
-use crate::meter::Seconds;
+use crate::meter::{DecayingMaximum, Seconds};
 use crate::{MemoryClass, RequestId};
 
 const LATENESS_HALF_LIFE: Seconds = 20.0;
@@ -57,8 +57,7 @@ pub(super) struct DeliveryRecord {
     pub(super) is_proven: bool,
     /// When it last failed a request or ended a connection with requests.
     pub(super) failed_at: Option<Seconds>,
-    lateness: Seconds,
-    late_at: Seconds,
+    lateness: Option<DecayingMaximum>,
     /// Time for which it has refused every request, and the time of the last refusal.
     refusals: Option<(Seconds, Seconds)>,
     /// It gets no ordinary request before this time.
@@ -113,16 +112,10 @@ impl Source {
         self.record.refusals.map_or(0.0, |(duration, _)| (duration - REFUSAL_TOLERANCE).max(0.0))
     }
 
-    fn get_lateness(&self, now: Seconds) -> Seconds {
-        match self.record.lateness {
-            0.0 => 0.0,
-            lateness => lateness * ((self.record.late_at - now) / LATENESS_HALF_LIFE).exp2(),
-        }
-    }
-
     /// Delay to add to every arrival estimate because of its record.
     pub(super) fn get_penalty(&self, now: Seconds) -> Seconds {
-        self.get_lateness(now) + self.get_refusal_time().min(MAX_LATENESS)
+        self.record.lateness.map_or(0.0, |it| it.get_value(now))
+            + self.get_refusal_time().min(MAX_LATENESS)
     }
 
     /// Most body bytes that it may have in flight, besides one request.
@@ -149,8 +142,11 @@ impl Source {
     }
 
     pub(super) fn add_lateness(&mut self, now: Seconds, lateness: Seconds) {
-        self.record.lateness = self.get_lateness(now).max(lateness).min(MAX_LATENESS);
-        self.record.late_at = now;
+        let maximum = self
+            .record
+            .lateness
+            .get_or_insert(DecayingMaximum::new(LATENESS_HALF_LIFE / std::f64::consts::LN_2));
+        maximum.add(now, lateness.min(MAX_LATENESS));
     }
 
     pub(super) fn add_failure(&mut self, now: Seconds, failure: Failure) {
