@@ -92,3 +92,54 @@ of plain TCP in six runs, and 1% gave 0.954 to 0.970 in four, with gaps no longe
 - **A hundred peers of a few kB/s each.** The bound counts all of them for the whole run, but one block or piece takes such a peer tens of seconds.
 - **Kills and churn on slow peers**, which discard partial transfers. That is also most of the redundancy above 0.05 that I traced.
 - **Slow start at 200 to 300 ms**, which costs 3 to 4 s after each start and is not in the bound.
+
+## Reduced to a limit and a share
+
+Everything above describes `0248ade`. Its controller had 20 fields and four modes, and `is_saturated` was read in 26 places. Once
+gaps of a few seconds were acceptable, I switched each rule off by itself. The workloads are those below 600 Mbit/s (`operator`:
+1.5 Gbit/s) among seeds 5000 to 5199: 89 `single`, 89 `hostile` and 52 `operator`. The figures are the change in mean tight efficiency,
+in thousandths, with each workload's change capped at 0.1. One unlucky seed moves them by about 1.
+
+| Change | `single` | `hostile` | `operator` |
+| --- | --- | --- | --- |
+| No earlier drain on a full link | -0.6 | -0.4 | +0.5 |
+| No limit below a delay of 1 s | -0.1 | 0.0 | +0.3 |
+| No limit below 2 s (kept; the medians rise by 0.003, 0.002 and 0) | +0.6 | +0.2 | +0.4 |
+| No hold mode | 0.0 | -2.7 | 0.0 |
+| No recovery after a drain | -0.3 | -3.1 | -0.3 |
+| No critical mode | 0.0 | -0.3 | 0.0 |
+| No exemption for a dominant transfer | +0.1 | +0.9 | -0.1 |
+| No count of admitted transfers | -0.4 | -1.2 | +0.1 |
+| A fixed sample time | +2.4 | -1.3 | +0.3 |
+| No comparison of narrow and wide samples | +0.7 | -0.3 | +0.4 |
+| No probes of idle peers | +1.0 | -2.0 | +0.5 |
+| The new controller without those modes and counts, against the old | +1.7 | -0.8 | +1.0 |
+| The same with hold, recovery and backoff reset added back, against it | +0.6 | +0.5 | +0.2 |
+
+So hold and recovery had only repaired the limit's own damage at short delays. The special cases for short memory were worth 0.012 on 45
+workloads with budgets under 200 MB, and went too, except for the lower credit. Reserving 1.1 times the mean always, instead of only while
+memory was short, took `small_budget_bitcoin` from 0.84 to 0.94. `single` seed 5119 (47 MB at 2 Gbit/s) fell from 0.99 to 0.84.
+
+Wrong guesses:
+
+- That one sample can set the saturation point. A first sample that counted 3.8 of 6 window-limited peers marked the link as full for
+  good, which suppressed subflows. Transfers now count by their share of the bytes, and the point falls by half the difference.
+- That a drain may go straight to 0.7 of the point. That costs 30% of the rate whenever the point is right. It now lowers the current count.
+- That pulsing liars (0.7 s on, 0.7 s off) should lose rank when their rate collapses. The mean of 18 such workloads was 0.974 with a penalty of 0 or 1 s, and 0.975 with 3 s.
+
+## A step in body length
+
+Headers without lengths made Bitcoin's `step` chains the worst `operator` seeds. Each peer had 944 requests when the bodies became
+3,000 times longer. Seeds 5088, 5113, 5119 and 5018:
+
+| Rule | Efficiency |
+| --- | --- |
+| Before | 0.747, 0.872, 0.927, 0.961 |
+| No blame for a lost race at the usual rate; a deep queue that cannot be cancelled is closed | 0.992, 0.860, 0.886, 0.982 |
+| Also: short bodies that liars held back keep their neighbors' length; a queue is deep at a quarter of the quota | 0.988, 0.986, 0.971, 0.982 |
+
+## A pause of the disk
+
+Removing the limit on unwritten bodies was rejected on paper: a steadily slower disk would then hold the whole budget for no gain, and
+displace the cache and serving. Lifting it only during the pause would idle the link while the disk catches up. So the limit follows
+the queue while the disk writes below half of the download rate, and decays over 20 s.

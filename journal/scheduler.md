@@ -1,6 +1,7 @@
 # Scheduling of body requests
 
-This entry and [assignment.md](assignment.md) describe the scheduler up to `168a85a`. [congestion.md](congestion.md) replaced its limits.
+This entry and [assignment.md](assignment.md) describe the scheduler up to `168a85a`. [congestion.md](congestion.md) replaced its limits,
+and [duplicates.md](duplicates.md) its hedging.
 
 ## Measurements
 
