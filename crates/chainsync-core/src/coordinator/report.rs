@@ -94,7 +94,6 @@ impl<S: Storage> Coordinator<S> {
                     if peer.is_source && peer.common_height >= self.limit.unheld_height() =>
                 {
                     summary.verified_count += 1;
-                    summary.at_tip_count += usize::from(peer.common_height == tip_height);
                 }
                 Some(Err(rejection)) => summary.add_rejection(&*self.chain, rejection),
                 _ => {}

@@ -282,14 +282,13 @@ impl Progress {
         // Genesis may be much older than its child.
         let is_continuous =
             height == 1 || unix_seconds.saturating_sub(parent_timestamp) <= self.max_tip_age;
-        // Peers that share a slow clock all stop at the same header, far ahead of that clock.
-        let suspect_count =
-            if tip_lead > self.max_future_drift / 2 { peers.at_tip_count } else { 0 };
-        let witness_count = peers.verified_count - suspect_count;
+        // A slow clock stops a chain far ahead of itself. Peers that share that clock are then at or
+        // below the tip, so they are no witnesses of the time.
+        let is_outvoted = tip_lead > self.max_future_drift / 2
+            || (peers.future_count > peers.verified_count && tip_lead > 1);
         // Anyone can mine a few headers, so against a witness it takes more than a synced node may lag.
         let is_uncontested = peers.verified_count == 0
-            || (peers.future_block_count > MIN_SYNCED_LAG as f64
-                && (witness_count == 0 || (peers.future_count > witness_count && tip_lead > 1)));
+            || (peers.future_block_count > MIN_SYNCED_LAG as f64 && is_outvoted);
         (lead_seconds > self.max_future_drift && is_continuous && is_uncontested)
             .then_some(StallReason::ClockBehind { height, lead_seconds })
     }

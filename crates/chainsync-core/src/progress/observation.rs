@@ -84,8 +84,6 @@ pub(crate) struct PeerSummary {
     pub(crate) pending_claimed_at: Option<Seconds>,
     /// Peers whose whole chain is verified, and reaches the commit limit.
     pub(crate) verified_count: usize,
-    /// Those of them whose chain ends at the main tip.
-    pub(crate) at_tip_count: usize,
     /// Peers whose chain continues with a timestamp too far ahead of the local clock.
     pub(crate) future_count: usize,
     /// The blocks' worth of work by which such a chain exceeds the best one.

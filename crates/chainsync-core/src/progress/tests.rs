@@ -150,7 +150,6 @@ fn one_future_header_does_not_outweigh_peers_at_a_tip_that_is_dated_ahead() {
         future_block_count: 1.0,
         future_header: Some(create_future_header(START_TIME + 5000)),
         verified_count: 5,
-        at_tip_count: 5,
         ..fixture.peers
     };
     assert_eq!([1.0, 8.0].map(|it| fixture.run_for(it)), ["synced"; 2]);
@@ -159,14 +158,15 @@ fn one_future_header_does_not_outweigh_peers_at_a_tip_that_is_dated_ahead() {
 #[test]
 fn future_headers_blame_the_clock_only_without_better_evidence() {
     let (blamed, synced) = (["syncing", "clock_behind"], ["synced"; 2]);
-    for (name, [future_count, verified_count, at_tip_count], tip_lead, expected) in [
-        ("one source", [1, 0, 0], 0, blamed),
-        ("one lagging peer", [2, 1, 0], 7000, blamed),
-        ("a fleet with one clock", [2, 3, 3], 7000, blamed),
-        ("a step below the stored tip", [0, 1, 1], 200_000, blamed),
-        ("a liar that mined the tip", [1, 1, 0], 7000, synced),
-        ("many liars", [49, 1, 1], 0, synced),
-        ("a lone liar on an old tip", [1, 0, 0], -90_000, ["syncing", "stale_tip"]),
+    for (name, [future_count, verified_count, block_count], tip_lead, expected) in [
+        ("one source", [1, 0, 400], 0, blamed),
+        ("one lagging peer", [2, 1, 400], 7000, blamed),
+        ("a fleet with one clock", [2, 3, 400], 7000, blamed),
+        ("a step below the stored tip", [0, 1, 400], 200_000, blamed),
+        ("a fleet that is still downloading", [2, 6, 400], 7000, blamed),
+        ("a liar that mined the tip", [1, 1, 16], 7000, synced),
+        ("many liars", [49, 1, 400], 0, synced),
+        ("a lone liar on an old tip", [1, 0, 400], -90_000, ["syncing", "stale_tip"]),
     ] {
         let (mut fixture, timestamp) =
             (Fixture::new(1), START_TIME.saturating_add_signed(tip_lead));
@@ -174,9 +174,8 @@ fn future_headers_blame_the_clock_only_without_better_evidence() {
         let future_header = (future_count > 0).then_some(create_future_header(timestamp));
         fixture.peers = PeerSummary {
             future_count,
-            future_block_count: 400.0,
+            future_block_count: block_count as f64,
             verified_count,
-            at_tip_count,
             future_header,
             ..fixture.peers
         };
