@@ -91,3 +91,4 @@ At `dfb2e45`, `third-rate` forged 1 of 100,000 seeds, `forks` 9 of 38,750, and `
 
 Two ways to lose the hold are known from reading the code. An honest peer that shared a branch loses its pace when the main supplier leaves.
 A heavier Bitcoin chain that is not longer gets no time to locate its fork. The pace test has more special cases than one mechanism should.
+[hold-without-pace.md](hold-without-pace.md) replaced it, and traces the `forks` seeds.

@@ -32,6 +32,8 @@ Two limits remain.
 
 ## The hold
 
+[hold-without-pace.md](hold-without-pace.md) replaced the pace, and links the headers that are ahead of the clock.
+
 Leases, their clock, interruptions and dial rounds became `hold.rs`: one deadline per commit gap, and one
 formula for pace. The 22 adversary tests of the old design passed unchanged at the first run.
 

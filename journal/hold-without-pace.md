@@ -1,0 +1,80 @@
+# A hold without a pace, and headers ahead of the clock
+
+## Problem
+
+In 0.2.0 a challenger kept its hold only while its proof was "on pace". The estimate had seven special cases
+([forgers.md](forgers.md)), and a lighter fork that passed the work rule was still committed:
+
+| Situation | Cause |
+| --- | --- |
+| 36,000 honest headers of work 1, then 4,000 of work 1,000 | Work says nothing about the remaining bytes. Forged after 4 s of a 12 s proof |
+| A liar supplies most of the honest branch, then switches to the fork | The honest peer was credited only with its own share. 15 of 18 runs on processes, with the switch after 4 to 4.6 s |
+| The honest peer reconnects after 1.7 s | The backoff had reached 1.6 s, or a spare address had its slot. The tests had been given signers |
+| The clock is 420 s slow | The honest chain was cut off at the clock, which made it the lighter one |
+
+## The hold
+
+A challenge is now a height and an expiry time, kept by address. The estimate, its excuses and its counters are gone.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Does a reconnect end a silence? | No: a liar that only reconnects would cost 3 s. But an honest peer that returns after a long outage must get its hold | Yes. Such a liar delays the first commit to the deadline |
+| What restores an exhausted peer? | Any verified claim was the first form. A liar then claimed the known tip for free, and held again | Its chain must reach the claim that it held with |
+| When does the deadline start? | At the last commit, with idle time excluded: a dripper kept the gap open, so a late honest proof got 4 s, and a search before the first handshake made a gap of 31.8 s. At the first held block: 20 s of headers and 21 s of hold exceed 30 s | At the last commit, or when a peer that has the held blocks began its claim, if that is later. The idle timer went |
+| A rejected branch | A new deadline: 48 s with one invalid fork, 72 s with two | 4 s more, once in a gap. Lighter chains are fetched after 2 s of waiting |
+| Restarts | A new deadline at each start: with a kill every 3 s and a liar that sends two headers a second, the audit never committed. One stored deadline would release the fork while each restart drops the honest proof | Each address is charged its held time, less 20 s for each whole proof's worth of headers. At 16 s it holds no more, but only after a restart |
+| Addresses without a slot | Not waiting for them forged 4 of 4 runs with 201 addresses | All are dialed once while blocks are held |
+
+The wait for a block below three quarters of the work rate stays. It reads the chain, not a peer.
+
+### Throttling of sparse branches
+
+The throttle halved a sparse honest proof while a dense fork stayed below the anchor. Exempting every challenger broke
+promise 4 in `cheap_header_flood`: no commit in 30 s, against 8.7 s. On a full link the two cases cannot be told apart.
+A challenger is now exempt if its claimed headers fit in 20 s at twice its rate, and before the anchor only after its first 6 s.
+That scenario commits at the deadline, 24.0 s, and ends after 24.0 s instead of 22.6 s. Liars that size their claims to
+their share of the link can use it for one hold.
+
+### What the sweeps found
+
+Seeds are of `forks` or `outages`. The first 300,000 seeds had 27 failures, 10 of them forged commits.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 3004470, 3031129 | The pace | None further |
+| 3011587 | The honest peer led for a while and was asked for bodies, which took 6 s. The fork then won, and one corrupt record dropped the whole honest suffix of the main log at 16.7 s | No bodies from a challenger while blocks are held. A voided proof restarts the deadline |
+| 3031506, 5000649 | A corrupt record dropped the honest spool at 14.5 s, because only the leading one was repaired | A challenger's spool is repaired |
+| 2007050 | An invalid branch was held to the deadline. Its rejection dropped the discarded honest headers, and the next fork was released at once | That restarts the deadline |
+| 5000106, 5011384 | The honest claim was lighter than an invalid best chain when its peer went down | A lighter claim outlives its connection too, and a rejection opens a round of dials |
+| 6013368, 6022332, 6038937, 6050281 and five more | A new anchor or a truncation forgot the heavier chain, often while its peer was away | Both restart the deadline and the dials |
+| 6041281 | The honest peer was evicted in the pass of its handshake | A new connection is kept until its claim is judged |
+| 6018378, 6068178 and four more: gaps | My first fix for corruption restarted the deadline for any challenger, a dripping liar included | A blocked reply waits for the repair, and a peer that was asked for the record earns nothing |
+
+## Headers ahead of the clock
+
+| Option | Result |
+| --- | --- |
+| Verify them in passing, and remember only their work | Not built. It needs a second way to request, continue and share headers |
+| Link them in spools, and let fork choice see each branch up to the first of them | **Chosen.** Scheduling is unchanged, and the limit stops at the fork of the chain that is heaviest with them |
+
+They get no part of the winning branch's unlimited quota. Discarded ones keep only their latest timestamp, and wait for it together.
+One such header first outweighed five peers at a tip that was itself dated ahead, and blamed the clock. That now takes 16 blocks' worth of work.
+
+## Header sync
+
+| Change | Alone |
+| --- | --- |
+| No least rate for a lookahead segment. It was a third of the fastest peer's, and the fastest were liars | `header_forgers`: first commit after 6.1 to 6.9 s, instead of 21 s to never. A third of the median gave the same, so the rule went |
+| Pins follow the tree on three chains and the new tips, and sibling branches keep their first hash | Reads grow with the forks, not with their square. The first half alone still left 12 times the reads for 4 times the forks |
+| A budget of 8,000,000 scanned heights a second for each client | A table by hash needs memory that grows with the chain, or a random write for each header. Filters for each chunk still scan most of it for a locator of 101 hashes |
+
+`header_forgers` reaches an efficiency of 0.87 to 0.92 on a bound of 36 s. The fork's own headers cost 1.5 s. Until the honest branch
+leads, peers that were measured as slow take no whole segment of it, so one peer fetches it for 3 s.
+
+Simulated `main_1gbit`, seeds 1 to 5: 78.6, 77.9, 81.3, 81.3 and 81.2 s, against 78.8, 77.9, 81.6, 81.3 and 81.5 s in 0.2.0.
+
+## Open
+
+- A forger that itself sends its fork for over 20 s looks like a slow honest peer. An honest peer that connects at the end of that time gets 4 s.
+- A liar that withdraws its claim before 20 s gets another hold. Gaps stay below 30 s, and a synced node stays synced.
+- With a full spool quota, the restart after a rejection can stretch a gap beyond 30 s.
