@@ -54,3 +54,10 @@ Unless noted, figures are from the simulator, one seed each, taken during develo
   signers that were waiting for their bodies.
 - On those machines, half as many requests in flight gave 255 Mbit/s, the default 267, and twice as many with twice the server queue 263.
   Plain TCP between all of them carried 295.
+
+## What remains
+
+- With key holders that were taken over, links of a few Mbit/s and one barely adequate honest peer, random workloads still break the progress
+  promise: 7 of 111. Members that trickle pieces of the head run keep it, and a wait for headers does not count toward its deadline.
+  Requiring a pace of 10% in 5 s made honest fleets with maximum-size bodies stampede.
+- A member that was taken over can download from every other member without uploading. Nothing limits that but its share of each uplink.

@@ -195,9 +195,9 @@ impl Distribution {
         self.active_since.is_some()
     }
 
-    /// Whether the ranking applies. Without a supply, it yields to the ordinary order for a late head run.
+    /// Whether the ranking applies. It yields to the ordinary order for a late head run.
     fn is_ranking(&self) -> bool {
-        self.is_active() && !(self.deadline.is_missed() && self.fallback.is_unsupplied())
+        self.is_active() && !self.deadline.is_missed()
     }
 
     /// Whether the peer `id` may be asked for `slot`.
@@ -209,8 +209,9 @@ impl Distribution {
             return is_spread && (neighbor.is_local() || !self.is_site_sufficient);
         }
         if self.deadline.is_missed() {
+            // The late head run gets the whole link.
             let is_head = self.horizon.find_stripe(slot).is_some_and(|it| it.distance <= 0.0);
-            return role != Role::Unused && (is_head || !self.is_ranking());
+            return role != Role::Unused && (is_head || self.fallback.is_unsupplied());
         }
         let timeout = (DUPLICATE_DELAY_LENGTH / self.link_rate.latest_value())
             .clamp(DUPLICATE_DELAYS.0, DUPLICATE_DELAYS.1);
@@ -244,7 +245,6 @@ impl Distribution {
         matches!(neighbor.role, Role::LocalSource | Role::RemoteSource)
             && !neighbor.is_working
             && (self.fallback.is_unsupplied()
-                || self.deadline.is_missed()
                 || (neighbor.is_untried
                     && (neighbor.role <= self.probed_role || self.fallback.is_active())))
     }

@@ -91,7 +91,7 @@ impl Distribution {
         match lane {
             _ if !self.is_ranking() => 0.0,
             Lane::Site => 1.0,
-            Lane::Import if self.fallback.is_confirmed() || self.deadline.is_missed() => 1.0,
+            Lane::Import if self.fallback.is_confirmed() => 1.0,
             Lane::Import if !self.is_importing() => 0.0,
             Lane::Import if self.elected_at.is_none() => TRIAL_SHARE,
             Lane::Import => (IMPORT_SHARE_FACTOR / self.election.iter_importers().count() as f64)
@@ -109,21 +109,16 @@ impl Distribution {
         neighbors.map(|(id, neighbor)| (id, neighbor.role)).collect()
     }
 
-    /// Returns the stripes of `lane` in the order in which to request them. A late head run gets
-    /// the whole link.
+    /// Returns the stripes of `lane` in the order in which to request them.
     pub(in crate::bodies) fn rank_runs(&mut self, pass: &Pass, lane: Lane) -> Vec<RankedRun> {
         let (rate, mut runs) = (pass.congestion.get_rate(), Vec::new());
-        let is_missed = self.deadline.is_missed();
-        for stripe in self.horizon.iter().take_while(|it| it.distance <= 0.0 || !is_missed) {
+
+        for stripe in self.horizon.iter() {
             let (due, jitter) = (stripe.distance / rate, self.rng.random::<f64>());
             let (order, due, max_role) = match lane {
                 Lane::Site if stripe.holders.local_count == 0 => continue,
                 Lane::Site => {
                     (due - compute_site_lead(stripe, rate, jitter), due, Role::LocalRelay)
-                }
-                // Every member may be importing now, so each takes other pieces.
-                Lane::Import if is_missed => {
-                    (f64::from(stripe.holders.local_count) + jitter, 0.0, Role::RemoteSource)
                 }
                 Lane::Import
                     if stripe.holders.remote_count == 0 && stripe.holders.import_role.is_none() =>
