@@ -48,9 +48,13 @@ A peer that restarts looks like one that breaks off. It must be used again at on
 | The whole rate, while the congestion controller has not found the link full | 0.856 | 0.919 |
 | Nothing, but they count only on a link that is known full | 0.856 | 0.814 |
 | The first; and the second with 12 or more senders, else 2% of the rate | 0.856 | 0.964 |
+| The first on a link that is known full. Otherwise 1% of the rate, or all once it is 3% below a peak that decays in 200 s | 0.859 | 0.988 |
 
 I expected the peak alone to do. But many small peers drop out one at a time, and the peak decays with them. The controller alone fails
-the other way: with few peers it cannot add transfers, so it never finds the link full. The last row is kept, with 1%.
+the other way: with few peers it cannot add transfers, so it never finds the link full. I then trusted it with 12 or more senders.
+A run on processes showed that wrong: with 100 kB bodies it used all 50 peers, and reported the peers as the limit of a full link for the
+whole sync. The last row is kept. Its measurement includes later scheduler changes, with which the row before it gives 0.986.
+Its cost: after a link slows for good, and until the controller finds it full, debts are forgiven for minutes.
 
 Charging withheld replies on any link was wrong too. A useful peer that skips a few bodies stayed in debt while the link idled
 (94 s instead of 61 s), and two simulator tests failed. They are now charged only on a full link. This is also why the scheduler's
@@ -83,3 +87,28 @@ alone take that link 27 s.
 
 `idle_link` must hold for every existing scenario, on a loaded machine too, so it is coarse: a tenth of the supply, over 30 s, which a hold
 does not reach. It finds a collapse that commits steadily. Smaller losses show in `efficiency`.
+
+## On processes
+
+Efficiency at `0248ade` and at `8af3ead`, run alternately on seeds 1 to 3, with all scenarios at once on 32 cores. No run had a violation, and the longest gap
+at `8af3ead` was 5.4 s. The link is 100 Mbit/s unless the name says otherwise.
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| No liars, Bitcoin and native | 0.954 to 0.978 | 0.976 to 0.980 |
+| `flood_bitcoin_1gbit` | 0.625 to 0.712 | 0.986 to 0.988 |
+| `flood_bitcoin_100mbit` | 0.472 to 0.494 | 0.969 to 0.976 |
+| `spam` | 0.679 to 0.680 | 0.976 to 0.981 |
+| `announce_100mbit` | 0.632 to 0.653 | 0.977 to 0.981 |
+| `announce_1gbit` | 0.931 to 0.964 | 0.986 to 0.988 |
+| `break_off_native` | 0.798 to 0.818 | 0.974 to 0.977 |
+| `break_off_bitcoin` | 0.619 to 0.681 | 0.946 to 0.964 |
+| `break_off_stall` | 0.902 to 0.911 | 0.939 to 0.964 |
+| `late_reply` | 0.931 to 0.961 | 0.973 to 0.982 |
+| `pulse`, at 1 Gbit/s | 0.977 to 0.979 | 0.988 to 0.990 |
+| `repeat_headers_bitcoin` | 0.844 to 0.847 | 0.982 to 0.983 |
+| `repeat_headers_native` | 0.943 to 0.955 | 0.944 to 0.956 |
+
+Whole bodies broken off miss 0.97 by the 1.8% of first offences, on top of the 2.2% that the start and the end cost without liars. The same holds for
+liars that break off only after 30 honest seconds, from inbound connections, by `truncate`, or by restarting every 2 s. The lowest values, and the
+last row, came from the rule of 12 senders.

@@ -54,13 +54,16 @@ const FLOOD_RECORD_LIFETIME: Seconds = 600.0;
 /// The link is idle while peers without a debt deliver less than this fraction of its recent peak.
 /// The difference repays debts, because a peer that wastes an idle link costs nothing.
 const FULL_LINK_FRACTION: f64 = 0.93;
-/// With this many senders the congestion controller finds a full link. With fewer it may not, so a
-/// link that is not known to be full counts as idle only by the following fraction.
-const MIN_SENDER_COUNT: usize = 12;
+/// A link may be full although the congestion controller has not found that, as when it uses every
+/// peer. Such a link counts as idle below the first fraction of its peak, and otherwise as idle by
+/// the second fraction of its rate.
+const STEADY_FRACTION: f64 = 0.97;
 const TRIAL_FRACTION: f64 = 0.01;
 /// The peak is that of an average, because a burst after a loss may exceed the link's rate.
 const RATE_TIME_CONSTANT: Seconds = 1.5;
-const PEAK_TIME_CONSTANT: Seconds = 15.0;
+/// The decay of the peak for each of the two fractions. It must be slow enough for the average to
+/// fall below that fraction first.
+const PEAK_TIME_CONSTANTS: [Seconds; 2] = [15.0, 200.0];
 /// Beyond this many accounts, an inbound one ends with its last connection; beyond twice as many, any.
 const MAX_ACCOUNT_COUNT: usize = 4096;
 
@@ -153,7 +156,7 @@ pub(super) struct WasteLedger {
     unrequested_meter: Meter,
     /// The part of the download that comes from peers in debt.
     debtor_meter: Meter,
-    peak_rate: DecayingMaximum,
+    peak_rates: [DecayingMaximum; 2],
     updated_at: Seconds,
     is_downloading: bool,
     demand: Demand,
@@ -170,7 +173,7 @@ impl WasteLedger {
             meter: Meter::new(RATE_TIME_CONSTANT),
             debtor_meter: Meter::new(RATE_TIME_CONSTANT),
             unrequested_meter: Meter::new(RATE_TIME_CONSTANT),
-            peak_rate: DecayingMaximum::new(PEAK_TIME_CONSTANT),
+            peak_rates: PEAK_TIME_CONSTANTS.map(DecayingMaximum::new),
             updated_at: now,
             is_downloading: true,
             demand: Demand::FreshTip,
@@ -315,17 +318,15 @@ impl WasteLedger {
     }
 
     /// Returns the part of the link that peers without a debt leave unused, in bytes per second.
-    fn estimate_idle_rate(&self, now: Seconds, download_rate: f64, peers: &PeerTable) -> f64 {
+    fn estimate_idle_rate(&self, now: Seconds, download_rate: f64) -> f64 {
         let used_rate =
             download_rate.max(self.meter.get_rate(now)) - self.debtor_meter.get_rate(now);
-        let sender_count = peers.values().filter(|it| it.link.has_recent_payload(now)).count();
-        let fraction = match is_peer_limited(self.demand) {
-            true if sender_count >= MIN_SENDER_COUNT => 1.0,
-            true => TRIAL_FRACTION,
-            false => 0.0,
-        };
-        (FULL_LINK_FRACTION * self.peak_rate.get_value(now) - used_rate)
-            .max(fraction * download_rate)
+        let [peak_rate, lasting_peak_rate] = self.peak_rates.each_ref().map(|it| it.get_value(now));
+        match is_peer_limited(self.demand) {
+            true if used_rate < STEADY_FRACTION * lasting_peak_rate => lasting_peak_rate,
+            true => TRIAL_FRACTION * download_rate,
+            false => (FULL_LINK_FRACTION * peak_rate - used_rate).max(0.0),
+        }
     }
 
     /// Pays the income since the last call.
@@ -339,8 +340,8 @@ impl WasteLedger {
         (self.demand, self.head_sender) = (demand, head_sender);
         self.is_downloading = peers.has_requests() || download_rate > MIN_POOL_RATE;
         self.meter.add(now, elapsed.min(RATE_TIME_CONSTANT / 10.0) * download_rate);
-        self.peak_rate.add(now, self.meter.get_rate(now));
-        let idle_bytes = elapsed * self.estimate_idle_rate(now, download_rate, peers);
+        self.peak_rates.iter_mut().for_each(|peak| peak.add(now, self.meter.get_rate(now)));
+        let idle_bytes = elapsed * self.estimate_idle_rate(now, download_rate);
         let mut strangers = Vec::new();
         for (owner, account) in &mut self.accounts {
             match owner {

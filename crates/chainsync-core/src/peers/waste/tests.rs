@@ -219,15 +219,16 @@ fn debt_survives_a_reconnect_and_a_delivery_and_ends_soon_on_an_idle_link() {
 }
 
 #[test]
-fn link_that_many_senders_do_not_fill_repays_debts_at_once() {
-    for (sender_count, expected_debt) in [(3, true), (20, false)] {
+fn small_loss_of_rate_repays_debts_only_on_a_link_that_is_not_known_to_be_full() {
+    for (is_peer_limited, rate_fraction, expected_debt) in
+        [(true, 1.0, true), (true, 0.94, false), (false, 0.94, true)]
+    {
         let mut fixture = Fixture::new();
-        fixture.is_peer_limited = true;
-        let ids: Vec<_> =
-            (0..sender_count).map(|it| fixture.connect(create_outbound(it), false)).collect();
-        fixture.charge(ids[0], WasteKind::Decoding, 1e6);
-        fixture.advance(0.5);
-        assert_eq!(fixture.peers[&ids[0]].is_in_debt(), expected_debt);
+        let id = fixture.connect(create_outbound(1), false);
+        (fixture.is_peer_limited, fixture.rate) = (is_peer_limited, rate_fraction * LINK_RATE);
+        fixture.charge(id, WasteKind::Decoding, 3e6);
+        fixture.advance(4.0);
+        assert_eq!(fixture.peers[&id].is_in_debt(), expected_debt);
     }
 }
 
