@@ -57,6 +57,9 @@ be filled by enough connections, so the feature is removed, with an upgrade step
 | Requests for named blocks, of 512 headers each, filled a slow honest peer's link | Size them by its rate, and send none while it owes headers |
 | A corrupt header record stopped the evaluation that withdraws an expired quorum tip | Withdraw it first |
 
+A follower fetched only claims that reach a missing tip. A relay claims just the block that the tips share, so the tips that it
+served on request did not link. I first saw this in a core test and changed the test; a process test then failed under load.
+
 An independent check on real processes found the two faults of the main log above, a follower that was
 `synced` without the bodies of the quorum tip, and a deceived signer that forgot its conflict on a restart.
 

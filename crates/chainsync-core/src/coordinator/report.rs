@@ -5,6 +5,7 @@ use crate::bodies::Bodies;
 use crate::meter::Seconds;
 use crate::peers::Peer;
 use crate::progress::{HeadSummary, HeaderSummary, LimitSummary, Observation, PeerSummary};
+use crate::tree::HeaderNode;
 use crate::tree::Role;
 use crate::{
     Bottleneck, Now, PeerId, PeerState, PeerStatus, StallReason, Status, Storage, SyncState,
@@ -154,7 +155,16 @@ impl<S: Storage> Coordinator<S> {
 
     /// Returns the work of the header at [`Status::header_height`].
     pub fn get_header_work(&self) -> crate::Work {
-        self.tree.find_best().unwrap_or_else(|| self.tree.find_leader()).work
+        self.find_reported_header().work
+    }
+
+    /// The best header, or on a signer the stored one that its sources have yet to confirm.
+    fn find_reported_header(&self) -> HeaderNode {
+        let (tree, main_tip) = (&self.tree, self.tree.get_main_tip());
+        match tree.get_chosen_tip() == main_tip {
+            true => tree.find_best().unwrap_or_else(|| tree.find_leader()),
+            false => main_tip,
+        }
     }
 
     /// Returns a snapshot as of the last `handle_*` call.
@@ -176,12 +186,7 @@ impl<S: Storage> Coordinator<S> {
             commit_limit: self.limit.height().max(committed.height),
             executed_height: self.commit.executed_height(),
             downloaded_height: written_height.max(committed.height),
-            header_height: self
-                .tree
-                .find_best()
-                .unwrap_or_else(|| self.tree.find_leader())
-                .id
-                .height,
+            header_height: self.find_reported_header().id.height,
             main_tip: main_tip.id,
             offered_tip: self.offered_tip,
             tip_age_seconds: self.get_tip_age(),

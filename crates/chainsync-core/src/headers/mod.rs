@@ -28,13 +28,13 @@ use self::hold_charges::HoldCharges;
 use self::locator::LocatorScheduler;
 use self::lookahead::Lookahead;
 use self::low_work_branches::LowWorkPeers;
-use self::named::NamedBlocks;
+use self::named::{MAX_BRANCH_LENGTH, NamedBlocks};
 use self::prefetch::Prefetch;
 use self::repair::Repair;
 use self::session::{ClosedSession, Session};
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
-use crate::tree::{Finder, HeaderNode, Rejection, Result, Tree};
+use crate::tree::{Finder, HeaderNode, Rejection, Result, Role, Tree};
 use crate::wire::Claim;
 use crate::{BlockId, Config, DisconnectCause, Memory, PeerId, RequestId, Storage};
 
@@ -70,8 +70,11 @@ impl<S: Storage> Context<'_, S> {
         }
         // Without work in the claim, its height is only that of the handshake.
         let claimed_height = if claim.work.is_some() { claim.height } else { u64::MAX };
+        // A follower claims only the block that the signers' tips share, and serves those on request.
+        let reach = if tree.trust.role == Role::Follower { MAX_BRANCH_LENGTH } else { 0 };
         let may_have_named_block = tree.trust.get_missing_heights().is_some_and(|heights| {
-            claimed_height >= *heights.start() && tree.get_pin(id).id.height < *heights.end()
+            claimed_height.saturating_add(reach) >= *heights.start()
+                && tree.get_pin(id).id.height < *heights.end()
         });
         let checkpoint_height = tree.anchor.find_checkpoint_height(claimed_height);
         may_have_named_block

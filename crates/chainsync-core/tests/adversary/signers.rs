@@ -279,8 +279,7 @@ fn follower_fetches_tips_that_no_peer_claims() {
     });
     let mut harness = start_with_servers(&honest, vec![server], Settings::default());
     for (key, branch) in (0..).zip(&tips) {
-        harness.send_message(0, Message::Signatures(vec![sign_block(key, branch, 93)]));
-        harness.send_message(0, sign_heartbeat(key, &harness, branch, [93, 103]));
+        harness.send_message(0, sign_heartbeat(key, &harness, branch, [0, 103]));
     }
     harness.run_for(3.0);
     assert_eq!(harness.get_status().offered_tip.height, 97);
