@@ -58,19 +58,19 @@ fn create_claim(
 /// network only at the tip.
 fn needs_claim(peer: &Peer, claims: &LocalClaims) -> bool {
     let height = claims.body_tip.height;
-    peer.capabilities.answers_every_request
-        || (peer.common_height < height
-            && (!peer.is_discovered || height >= claims.header_tip.height))
+    peer.capabilities().answers_every_request
+        || (peer.common_height() < height
+            && (!peer.is_discovered() || height >= claims.header_tip.height))
 }
 
 /// Announces `pieces` of the bodies that the peer `id` lacks.
 fn send_pieces(pieces: &BTreeMap<u64, u128>, id: PeerId, peers: &mut PeerTable) {
     let peer = &peers[&id];
-    let held_height = peer.claim.last_body_height.unwrap_or(peer.claim.height);
+    let held_height = peer.claim().last_body_height.unwrap_or(peer.claim().height);
     let needed = pieces.iter().map(|(height, mask)| (*height, *mask)).filter(|&(height, _)| {
-        peer.capabilities.features.contains(Features::PIECES)
+        peer.capabilities().features.contains(Features::PIECES)
             && height > held_height
-            && !peer.announced.contains(height, height)
+            && !peer.announced().contains(height, height)
     });
     for bodies in needed.collect::<Vec<_>>().chunks(MAX_PARTIAL_BODY_COUNT) {
         peers.send(id, Message::HavePieces(bodies.to_vec()));
@@ -125,7 +125,7 @@ impl Announcer {
     /// Sends a new peer what has changed since its handshake began, and the scattered bodies.
     pub(crate) fn add_peer(&self, id: PeerId, peers: &mut PeerTable) {
         let Some(peer) = peers.get(&id).filter(|_| self.is_serving) else { return };
-        peers.send(id, Message::Claim(self.claims.select_claim(peer.capabilities)));
+        peers.send(id, Message::Claim(self.claims.select_claim(peer.capabilities())));
         let ranges: Vec<_> = self.written.iter().take(MAX_HAVE_RANGES).cloned().collect();
         if !ranges.is_empty() {
             peers.send(id, Message::Have(ranges));
@@ -149,7 +149,7 @@ impl Announcer {
         if changes[0] != changes[1] {
             peers.broadcast(|peer| {
                 let [previous, claim] =
-                    changes.map(|claims| claims.select_claim(peer.capabilities));
+                    changes.map(|claims| claims.select_claim(peer.capabilities()));
                 (claim != previous && needs_claim(peer, &changes[1]))
                     .then_some(Message::Claim(claim))
             });
@@ -165,11 +165,11 @@ impl Announcer {
             return;
         }
         peers.broadcast(|peer| {
-            let held_height = peer.claim.last_body_height.unwrap_or(peer.claim.height);
+            let held_height = peer.claim().last_body_height.unwrap_or(peer.claim().height);
             let is_needed = |range: &&RangeInclusive<u64>| {
-                peer.capabilities.answers_every_request
+                peer.capabilities().answers_every_request
                     && *range.end() > held_height
-                    && !peer.announced.contains(*range.start(), *range.end())
+                    && !peer.announced().contains(*range.start(), *range.end())
             };
             let ranges = unannounced.iter().filter(is_needed).take(MAX_HAVE_RANGES);
             let ranges: Vec<_> = ranges.cloned().collect();
@@ -238,7 +238,7 @@ mod tests {
         let is_announced = |(is_discovered, common_height, body_height)| {
             let remote = Remote { address, is_inbound: false, is_discovered };
             let mut peer = Peer::with_remote(0.0, remote);
-            peer.common_height = common_height;
+            peer.set_common_height(common_height);
             needs_claim(
                 &peer,
                 &create_announcer(false).update_claims(0.0, create_inventory(90, body_height)),

@@ -127,7 +127,7 @@ impl<'a> Plan<'a> {
         let offers = pass.collect_offers();
         let (mut rate_sum, mut round_trip_sum) = (f64::MIN_POSITIVE, 0.0);
         for offer in offers.iter().filter(|offer| is_sending(pass, offer.peer)) {
-            let link = &pass.get_peer(offer.peer).0.link;
+            let link = pass.get_peer(offer.peer).0.link();
             rate_sum += link.get_rate();
             round_trip_sum += link.get_rate() * link.round_trip;
         }
@@ -145,7 +145,7 @@ impl<'a> Plan<'a> {
         for index in 0..plan.offers.len() {
             let id = plan.offers[index].peer;
             if is_sending(pass, id) {
-                plan.load.bytes += pass.get_peer(id).0.link.get_backlog();
+                plan.load.bytes += pass.get_peer(id).0.link().get_backlog();
                 plan.load.transfer_count += compute_weight(pass, id);
             }
         }
@@ -176,7 +176,7 @@ impl<'a> Plan<'a> {
                 return Ok(Some(Bottleneck::Link));
             }
             let (peer, source) = pass.get_peer(id);
-            let other_bytes = self.load.bytes - peer.link.get_backlog();
+            let other_bytes = self.load.bytes - peer.link().get_backlog();
             // The share of failing peers may be smaller than one body. Without a head run, only the
             // lowest background run can then show that such a peer works again.
             let is_lowest_background = slot.run.first_height <= pass.window().consumed_height()
@@ -189,7 +189,7 @@ impl<'a> Plan<'a> {
                 return Ok((class == MemoryClass::Body).then_some(Bottleneck::Memory));
             }
             let (peer, source) = pass.get_peer(id);
-            self.load = Load { transfer_count, bytes: other_bytes + peer.link.get_backlog() };
+            self.load = Load { transfer_count, bytes: other_bytes + peer.link().get_backlog() };
             self.offers[index] = pass.create_offer(id, peer, source);
         }
         Ok(None)
@@ -214,11 +214,11 @@ impl<'a> Plan<'a> {
         let (mut rate, mut height) = (0.0, u64::MAX);
         for offer in &self.offers {
             let (peer, source) = pass.get_peer(offer.peer);
-            if peer.common_height < end_height
+            if peer.common_height() < end_height
                 && source.is_reliable()
                 && !source.requests.is_empty()
             {
-                (rate, height) = (rate + offer.rate, height.min(peer.common_height + 1));
+                (rate, height) = (rate + offer.rate, height.min(peer.common_height() + 1));
             }
         }
         if rate > MIN_PARTIAL_RATE_FRACTION * self.total_rate { height } else { 0 }
@@ -226,11 +226,11 @@ impl<'a> Plan<'a> {
 
     fn has_credit(&self, pass: &Pass, id: PeerId) -> bool {
         let (now, (peer, source)) = (pass.now(), pass.get_peer(id));
-        let link = &peer.link;
+        let link = peer.link();
         if !pass.is_ready(id) {
             return false;
         }
-        let max_count = peer.capabilities.get_max_request_count() - RESERVED_REQUEST_COUNT;
+        let max_count = peer.capabilities().get_max_request_count() - RESERVED_REQUEST_COUNT;
         match link.get_state(now) {
             TransferState::Idle => true,
             _ if link.is_draining(now) || link.get_request_count() >= max_count => false,
@@ -262,8 +262,8 @@ impl<'a> Plan<'a> {
     fn choose_run<'p>(&self, pass: &'p Pass, index: usize) -> Option<&'p Slot> {
         let (offer, window) = (&self.offers[index], pass.window());
         let peer = pass.get_peer(offer.peer).0;
-        let min_height = peer.claim.first_body_height;
-        let end = window.find_distance(peer.common_height + 1);
+        let min_height = peer.claim().first_body_height;
+        let end = window.find_distance(peer.common_height() + 1);
         let choose_from = |height| {
             let distances = (window.find_distance(height), end);
             let timely = self.choose_timely_run(pass, index, distances);
@@ -334,7 +334,7 @@ impl<'a> Plan<'a> {
     ) -> Option<&'p Slot> {
         let window = pass.window();
         let (peer, source) = pass.get_peer(offer.peer);
-        let idle_time = pass.now() - peer.link.active_at.max(source.requested_at.unwrap_or(0.0));
+        let idle_time = pass.now() - peer.link().active_at.max(source.requested_at.unwrap_or(0.0));
         let lifetime = MEASUREMENT_LIFETIME * f64::from(1 << source.get_failure_count().min(6));
         // Only a request can show that an idle peer has become faster.
         let rate_multiplier = if source.requests.is_empty() {
@@ -366,11 +366,11 @@ impl<'a> Plan<'a> {
 fn compute_weight(pass: &Pass, id: PeerId) -> f64 {
     let (now, (peer, source)) = (pass.now(), pass.get_peer(id));
     let is_measured = source.record.rate.is_some()
-        && peer.link.has_recent_payload(now)
+        && peer.link().has_recent_payload(now)
         && !source.requests.is_empty()
-        && !peer.link.is_in_slow_start(now);
+        && !peer.link().is_in_slow_start(now);
     let fraction = match is_measured {
-        true => peer.link.get_recent_rate() / pass.congestion.get_transfer_rate(),
+        true => peer.link().get_recent_rate() / pass.congestion.get_transfer_rate(),
         false => source.record.rate_fraction.map_or(1.0, |fraction| 2.0 * fraction),
     };
     fraction.min(1.0)
@@ -378,7 +378,7 @@ fn compute_weight(pass: &Pass, id: PeerId) -> f64 {
 
 /// Whether the peer's bodies, cancelled ones included, occupy the link or are about to.
 fn is_sending(pass: &Pass, id: PeerId) -> bool {
-    let link = &pass.context.peers[&id].link;
+    let link = pass.context.peers[&id].link();
     let is_expected = match link.get_state(pass.now()) {
         TransferState::Active => true,
         // The queue of a full link delays the first byte.
@@ -429,7 +429,7 @@ mod tests {
     fn runs_that_a_lagging_peer_holds_are_left_to_it() {
         let mut fixture = Fixture::new(200, BUDGET);
         let [_, lagging] = [10e6; 2].map(|rate| fixture.add_peer(rate, rate));
-        fixture.peers.get_mut(&PeerId(lagging as u64)).unwrap().common_height = 100;
+        fixture.peers.get_mut(&PeerId(lagging as u64)).unwrap().set_common_height(100);
         fixture.run_to_height(200);
         assert!(fixture.servers[lagging].heights.len() > 90, "{:?}", fixture.servers);
     }

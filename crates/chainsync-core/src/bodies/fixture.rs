@@ -88,7 +88,7 @@ impl Fixture {
         let request = link.push(-ROUND_TRIP, Some(PayloadKind::Headers), length);
         link.handle_progress(1.0, request, length, length);
         let mut peer = Peer::new(0.0, remote, capabilities, link, Claim::default());
-        peer.common_height = self.bodies.window().end_height();
+        peer.set_common_height(self.bodies.window().end_height());
         self.bodies.add_peer(id, &peer, id.0, None);
         self.peers.insert(id, peer);
         self.servers.push(Server { bytes_per_second, ..Server::default() });
@@ -146,7 +146,7 @@ impl Fixture {
                 }
                 Action::Cancel { peer, id } => {
                     self.servers[peer.0 as usize].queue.retain(|it| it.0 != id);
-                    self.peers.get_mut(&peer).unwrap().link.remove(id);
+                    self.peers.get_mut(&peer).unwrap().link_mut().remove(id);
                 }
                 _ => {}
             }
@@ -165,7 +165,7 @@ impl Fixture {
         };
         *sent = BODY_LENGTH.min(*sent + (server.bytes_per_second * STEP) as usize);
         let (request, run, sent) = (*request, body.run, *sent);
-        let link = &mut self.peers.get_mut(&id).unwrap().link;
+        let link = self.peers.get_mut(&id).unwrap().link_mut();
         self.bodies.handle_progress(
             now,
             id,

@@ -68,9 +68,9 @@ impl Transfer {
             arrival: reply.arrival,
             length: reply.length as f64,
             received_bytes: reply.received as f64,
-            rate: if reply.arrival.is_finite() { peer.link.get_recent_rate() } else { 0.0 },
-            drain_time: compute_drain_time(&peer.link),
-            is_revocable: peer.capabilities.answers_every_request,
+            rate: if reply.arrival.is_finite() { peer.link().get_recent_rate() } else { 0.0 },
+            drain_time: compute_drain_time(peer.link()),
+            is_revocable: peer.capabilities().answers_every_request,
         }
     }
 
@@ -162,7 +162,7 @@ pub(super) fn duplicate_late_runs(
         let compute_arrival = |offer: &Offer| offer.estimate_arrival(best.length);
         let useful = offers.iter_mut().filter(|offer| {
             deadline.is_worth_duplicating(&best, offer)
-                && pass.get_peer(offer.peer).0.link.estimate_start(pass.now()) < HEDGE_HORIZON
+                && pass.get_peer(offer.peer).0.link().estimate_start(pass.now()) < HEDGE_HORIZON
                 && pass.is_available(offer.peer, slot)
                 && distribution.is_eligible(offer.peer, slot)
         });
@@ -188,7 +188,7 @@ fn collect_late_runs(pass: &Pass) -> BTreeMap<SlotKey, (usize, Transfer)> {
     let min_arrival = MIN_LATENESS.min(pass.executor_backlog + pass.idle_start);
     let mut runs = BTreeMap::new();
     for (_, peer, source) in pass.iter_peers().filter(|it| !it.2.requests.is_empty()) {
-        for reply in peer.link.iter_replies(pass.now()).filter(|it| it.arrival > min_arrival) {
+        for reply in peer.link().iter_replies(pass.now()).filter(|it| it.arrival > min_arrival) {
             let Some(key) = source.requests.get(&reply.id) else { continue };
             let transfer = Transfer::new(peer, reply);
             let (count, best) = runs.entry(*key).or_insert((0, transfer));

@@ -206,7 +206,9 @@ impl Bodies {
             && matches!(self.get_bottleneck(now), Bottleneck::Link | Bottleneck::Peers)
             && bytes_per_second < window.quota() as f64
             && bytes_per_second / 2.0 < memory.budget().available() as f64
-            && peers.values().all(|peer| peer.link.get_request_count() < MAX_PIPELINED_REQUESTS / 2)
+            && peers
+                .values()
+                .all(|peer| peer.link().get_request_count() < MAX_PIPELINED_REQUESTS / 2)
     }
 
     /// What limits the download: the disk, memory, the link or the peers.
@@ -250,7 +252,7 @@ impl Bodies {
         for key in source.requests.into_values() {
             self.transfers.window.modify(key, |slot| slot.remove_attempt(id));
         }
-        if !peer.is_inbound {
+        if !peer.is_inbound() {
             self.closed_records.insert(id, source.record);
         }
         if self.closed_records.len() > MAX_CLOSED_RECORD_COUNT {
@@ -325,12 +327,12 @@ impl Bodies {
             let (attempt, overdue) = (progress.attempt, now - progress.attempt.expected_at);
             transfers.cancel(peers, attempt.peer, attempt.id);
             if let Some(winner) = peers.get_mut(&id) {
-                winner.link.charge_duplicate(length as usize);
+                winner.link_mut().charge_duplicate(length as usize);
             }
             let source = transfers.sources.get_mut(&attempt.peer);
             let lateness = overdue + progress.transfer.arrival;
             // A peer that sends at the usual rate is late only because its queue was misjudged.
-            let rate = peers[&attempt.peer].link.get_recent_rate();
+            let rate = peers[&attempt.peer].link().get_recent_rate();
             let is_slow = !(progress.is_delivering && self.congestion.has_fair_share(rate));
             if let Some(source) = source.filter(|_| is_slow && lateness > MAX_BLAMELESS_LATENESS) {
                 source.start_backoff(now, lateness.min(2.0 * (now - attempt.sent_at)));

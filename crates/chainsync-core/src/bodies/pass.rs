@@ -142,15 +142,15 @@ impl Pass<'_> {
         let rate = UNMEASURED_RATE_FRACTION * self.congestion.get_transfer_rate();
         match source.record.rate {
             Some(previous_rate) => source.requested_at.is_none().then_some(previous_rate),
-            None if peer.link.received_bytes == 0 => (rate > 0.0).then_some(rate),
-            None => (!peer.link.is_measured() && rate > peer.link.get_rate()).then_some(rate),
+            None if peer.link().received_bytes == 0 => (rate > 0.0).then_some(rate),
+            None => (!peer.link().is_measured() && rate > peer.link().get_rate()).then_some(rate),
         }
     }
 
     pub(super) fn create_offer(&self, id: PeerId, peer: &Peer, source: &Source) -> Offer {
         #[cfg(test)]
         OFFER_COUNT.set(OFFER_COUNT.get() + 1);
-        let link = &peer.link;
+        let link = peer.link();
         let mut rate = self.find_assumed_rate(peer, source).unwrap_or_else(|| link.get_rate());
         // On a full link, a peer that got its share before gets the current share.
         if let Some(share) = self.congestion.get_share() {
@@ -176,7 +176,7 @@ impl Pass<'_> {
 
     /// The offers of all peers that may hold bodies.
     pub(super) fn iter_offers(&self) -> impl Iterator<Item = Offer> {
-        let peers = self.iter_peers().filter(|(_, peer, _)| peer.common_height > 0);
+        let peers = self.iter_peers().filter(|(_, peer, _)| peer.common_height() > 0);
         peers.map(|(id, peer, source)| self.create_offer(id, peer, source))
     }
 
@@ -190,32 +190,32 @@ impl Pass<'_> {
     /// Whether the peer may get requests other than for the head run.
     pub(super) fn is_ready(&self, id: PeerId) -> bool {
         let (peer, source) = self.get_peer(id);
-        peer.resume_at <= self.now() && !peer.is_in_debt() && !source.is_backing_off(self.now())
+        peer.resume_at() <= self.now() && !peer.is_in_debt() && !source.is_backing_off(self.now())
     }
 
     /// Whether the peer holds the run of `slot` and may be asked for it.
     pub(super) fn is_available(&self, id: PeerId, slot: &Slot) -> bool {
         let peer = &self.context.peers[&id];
         self.is_held_by(peer, slot)
-            && peer.link.get_request_count()
-                < peer.capabilities.get_max_request_count() - RESERVED_REQUEST_COUNT
+            && peer.link().get_request_count()
+                < peer.capabilities().get_max_request_count() - RESERVED_REQUEST_COUNT
             && slot.is_peer_eligible(self.now(), id)
             && !self.would_delay_headers(peer, slot)
     }
 
     fn would_delay_headers(&self, peer: &Peer, slot: &Slot) -> bool {
-        let link = &peer.link;
+        let link = peer.link();
         // A claim may be queued behind the last reply.
         let is_idle =
             link.get_request_count() == 0 && self.now() - link.active_at > link.round_trip;
         // While it owes headers, bodies may fill only the round trips between them.
-        let max_delay = if peer.has_pending_headers {
+        let max_delay = if peer.has_pending_headers() {
             MAX_HEADER_DELAY.min(2.0 * link.get_credit() / link.get_rate())
         } else {
             MAX_HEADER_DELAY
         };
         slot.run.first_height > self.context.commit_limit
-            && (peer.has_pending_headers || !is_idle)
+            && (peer.has_pending_headers() || !is_idle)
             && link.get_backlog() + self.window().estimate_length(slot)
                 > max_delay * link.get_rate()
     }
@@ -252,7 +252,7 @@ impl Pass<'_> {
         }
         let Some(key) = self.select_pieces(id, key, class)? else { return Ok(false) };
         let peer = &self.context.peers[&id];
-        if peer.capabilities.body_runs && key == key.height.into() {
+        if peer.capabilities().body_runs && key == key.height.into() {
             self.transfers.window.extend(key.height, |run| peer.has_run(run));
         }
         let (now, slot) = (self.now(), &self.window().slots()[&key]);
@@ -281,13 +281,13 @@ impl Pass<'_> {
         let assumed_rate = self.find_assumed_rate(peer, source);
         let peers = &mut *self.context.peers;
         if let Some((peer, rate)) = peers.get_mut(&id).zip(assumed_rate) {
-            peer.link.assume_rate(rate);
+            peer.link_mut().assume_rate(rate);
         }
         let create_action =
             |request_id| Action::RequestBodies { peer: id, id: request_id, request };
         let kind = Some(PayloadKind::Bodies);
         let request = peers.send_request(now, id, kind, length as usize, create_action);
-        let expected_at = now + peers[&id].link.estimate_start(now);
+        let expected_at = now + peers[&id].link().estimate_start(now);
         self.transfers.sources.entry(id).and_modify(|source| {
             source.requests.insert(request, key);
             source.requested_at = Some(now);
@@ -303,11 +303,11 @@ impl Pass<'_> {
     /// promise allows for.
     fn find_shorter_count(&self, id: PeerId, key: SlotKey) -> Option<usize> {
         let (peer, slot) = (&self.context.peers[&id], &self.window().slots()[&key]);
-        let rate = if peer.link.received_bytes > 0 { peer.link.get_rate() } else { 0.0 };
+        let rate = if peer.link().received_bytes > 0 { peer.link().get_rate() } else { 0.0 };
         let max_length = self.chain.max_body_length().max((rate * MAX_RUN_DURATION) as usize);
         match slot.run.block_count() {
             1 => None,
-            _ if !peer.capabilities.body_runs => Some(1),
+            _ if !peer.capabilities().body_runs => Some(1),
             count => (slot.length? > max_length).then_some(count / 2),
         }
     }

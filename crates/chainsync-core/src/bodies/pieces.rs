@@ -24,7 +24,7 @@ const PART_DURATION: Seconds = 0.25;
 const PART_ROUND_TRIPS: f64 = 2.0;
 
 pub(super) fn supports_pieces(peer: &Peer) -> bool {
-    peer.capabilities.features.contains(Features::PIECES) && peer.disputed_height.is_none()
+    peer.capabilities().features.contains(Features::PIECES) && peer.disputed_height().is_none()
 }
 
 impl Offer {
@@ -119,7 +119,7 @@ impl Pass<'_> {
         };
         let held = if peer.has_run(slot.run) { u128::MAX } else { peer.get_pieces(key.height) };
         let rate = self.create_offer(id, peer, source).rate;
-        let duration = PART_DURATION.max(PART_ROUND_TRIPS * peer.link.round_trip);
+        let duration = PART_DURATION.max(PART_ROUND_TRIPS * peer.link().round_trip);
         let max_length = match slot.length {
             None if self.max_part_length.is_finite() => rate * MAX_WHOLE_RELAY_DURATION,
             _ => (rate * MAX_WHOLE_DURATION).min(2.0 * self.max_part_length),
@@ -243,7 +243,7 @@ impl Bodies {
             AssemblyState::Disputed => {
                 for sender in assembly.list_senders().into_iter().filter(|_| key.is_some()) {
                     if let Some(peer) = peers.get_mut(&sender) {
-                        peer.disputed_height = Some(run.first_height);
+                        peer.start_dispute(run.first_height);
                     }
                 }
                 self.transfers.join_pieces(peers, run);
@@ -283,7 +283,7 @@ impl Bodies {
             peers.close(liar, DisconnectCause::Violation(reason));
         }
         for peer in peers.values_mut().filter(|_| is_valid) {
-            peer.disputed_height.take_if(|height| *height == run.first_height);
+            peer.end_dispute(run.first_height);
         }
         if is_valid || assembly.get_state() == AssemblyState::Complete(request.0, request.1) {
             self.transfers.join_pieces(peers, run);

@@ -41,7 +41,7 @@ struct Supplier {
 impl Supplier {
     fn new(pass: &Pass, id: PeerId, role: Role) -> Self {
         let (now, (peer, source)) = (pass.now(), pass.get_peer(id));
-        let link = &peer.link;
+        let link = peer.link();
         let has_capacity = match link.get_state(now) {
             TransferState::Idle => true,
             TransferState::Overdue => source.requests.is_empty(),
@@ -53,7 +53,7 @@ impl Supplier {
         };
         let has_credit = has_capacity
             && !peer.is_in_debt()
-            && peer.resume_at <= now
+            && peer.resume_at() <= now
             && !source.is_backing_off(now);
         Self { offer: pass.create_offer(id, peer, source), role, has_credit }
     }
@@ -104,7 +104,7 @@ pub(super) fn assign_ranked_runs(
 /// Returns the part of the link that one request to the peer `id` stands for.
 fn compute_request_share(pass: &Pass, id: PeerId) -> f64 {
     let length = pass.window().mean_length().min(pass.max_part_length.max(MAX_RUN_BYTES as f64));
-    let time = REQUEST_TIME + pass.get_peer(id).0.link.round_trip;
+    let time = REQUEST_TIME + pass.get_peer(id).0.link().round_trip;
     let count_per_second = pass.congestion.get_rate() / length;
     let min_count =
         (MAX_QUEUE_TIME * count_per_second).clamp(SLOW_REQUEST_COUNT, MIN_REQUEST_COUNT);
@@ -114,12 +114,12 @@ fn compute_request_share(pass: &Pass, id: PeerId) -> f64 {
 /// Returns the same for all its requests, unless they are stalled.
 fn compute_load(pass: &Pass, id: PeerId) -> f64 {
     let (peer, source) = pass.get_peer(id);
-    if source.requests.is_empty() || peer.link.get_state(pass.now()) != TransferState::Active {
+    if source.requests.is_empty() || peer.link().get_state(pass.now()) != TransferState::Active {
         return 0.0;
     }
     let rate_ratio =
-        peer.link.get_rate() / (FULL_RATE_FRACTION * pass.congestion.get_transfer_rate());
-    let weight = if peer.link.is_measured() { rate_ratio.min(1.0) } else { 1.0 };
+        peer.link().get_rate() / (FULL_RATE_FRACTION * pass.congestion.get_transfer_rate());
+    let weight = if peer.link().is_measured() { rate_ratio.min(1.0) } else { 1.0 };
     weight * source.requests.len() as f64 * compute_request_share(pass, id)
 }
 

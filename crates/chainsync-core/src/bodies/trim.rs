@@ -38,7 +38,7 @@ impl Trimmer {
         // Bodies beyond the staging quota would be discarded.
         let quota_time = pass.window().quota() as f64 / 4.0 / pass.congestion.get_rate();
         for (id, peer, _) in pass.iter_peers() {
-            let link = &peer.link;
+            let link = peer.link();
             if link.get_state(now) != TransferState::Active
                 || !link.has_recent_payload(now)
                 || link.is_in_slow_start(now)
@@ -49,8 +49,8 @@ impl Trimmer {
             let replies = link.iter_replies(now).filter(|reply| reply.arrival.is_finite());
             let mut deep = replies.skip_while(|it| it.arrival < max_time).skip(2).peekable();
             // Without a cancel message, only a new connection empties the queue.
-            let is_stuck = !peer.capabilities.answers_every_request
-                && !peer.is_inbound
+            let is_stuck = !peer.capabilities().answers_every_request
+                && !peer.is_inbound()
                 && deep.peek().is_some();
             if is_stuck || link.estimate_cancelled_time() > compute_drain_time(link) {
                 reconnects.push((id, Reconnect::CancelledReplies));
@@ -74,7 +74,7 @@ impl Trimmer {
         for (id, source) in &pass.transfers.sources {
             let find_slot = |request| window.slots().get(source.requests.get(&request)?);
             if let Some(peer) = pass.context.peers.get_mut(id) {
-                peer.link
+                peer.link_mut()
                     .update_lengths(|it| Some(window.estimate_length(find_slot(it)?) as usize));
             }
         }

@@ -59,10 +59,9 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn handle_have(&mut self, id: PeerId, ranges: Vec<RangeInclusive<u64>>) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         if peer.is_downloading() {
-            peer.relayed_at = Some(self.clock.now());
+            peer.record_relaying(self.clock.now());
         }
-        peer.announced.raise_floor(self.commit.get_consumed_height());
-        peer.announced.insert_ranges(ranges);
+        peer.add_announced(ranges, self.commit.get_consumed_height());
     }
 
     pub(super) fn handle_bodies_verified(
@@ -94,7 +93,8 @@ impl<S: Storage> Coordinator<S> {
 
     fn record_delivery(&mut self, id: PeerId) {
         if let Some(peer) = self.peers.get_mut(&id) {
-            (peer.useful_at, peer.link.timeout_count) = (self.clock.now(), 0);
+            peer.record_delivery(self.clock.now());
+            peer.link_mut().timeout_count = 0;
         }
     }
 

@@ -58,11 +58,11 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn remove_peer(&mut self, id: PeerId, cause: &DisconnectCause) {
         let mut was_useful = false;
         if let Some(peer) = self.peers.get_mut(&id) {
-            peer.link.handle_close();
+            peer.link_mut().handle_close();
             self.connector.apply_account(id, &mut self.peers);
         }
         if let Some(peer) = self.peers.remove(&id) {
-            was_useful = peer.useful_at > peer.connected_at;
+            was_useful = peer.useful_at() > peer.connected_at();
             self.bodies.remove_peer(self.clock.now(), id, &peer);
             self.headers.remove_peer(self.clock.now(), id, cause);
         }
@@ -87,7 +87,7 @@ impl<S: Storage> Coordinator<S> {
         length: usize,
     ) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
-        let delivery = peer.link.handle_progress(self.clock.now(), request, received, length);
+        let delivery = peer.link_mut().handle_progress(self.clock.now(), request, received, length);
         self.bodies.handle_progress(self.clock.now(), id, &delivery);
         if delivery.new_bytes > 0 {
             self.headers.handle_progress(self.clock.now(), id, request, received);
@@ -103,7 +103,7 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn handle_refusal(&mut self, id: PeerId, request: RequestId, is_busy: bool) {
         if let Some(peer) = self.peers.get_mut(&id) {
-            peer.link.remove(request);
+            peer.link_mut().remove(request);
             self.fail_request(id, request, if is_busy { Failure::Busy } else { Failure::Missing });
         }
     }
@@ -162,13 +162,14 @@ impl<S: Storage> Coordinator<S> {
         };
         let head = self.bodies.window().get_head(self.commit.get_consumed_height());
         let senders = head.into_iter().flat_map(|head| &head.attempts).map(|it| it.peer);
-        let senders = senders.filter(|id| self.peers[id].link.has_recent_payload(self.clock.now()));
+        let senders =
+            senders.filter(|id| self.peers[id].link().has_recent_payload(self.clock.now()));
         SyncPosition {
             demand,
             committed_height: self.commit.durable().committed.height,
             tip_height: tip.height,
             download_rate: self.bodies.get_download_rate(self.clock.now()),
-            head_sender: senders.max_by_key(|id| self.peers[id].link.get_rate() as u64),
+            head_sender: senders.max_by_key(|id| self.peers[id].link().get_rate() as u64),
         }
     }
 }

@@ -60,7 +60,7 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn handle_claim(&mut self, id: PeerId, claim: Claim) {
         self.run_header_step(|headers, context| headers.handle_claim(context, id, claim));
         if let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.is_downloading()) {
-            peer.relayed_at = Some(self.clock.now());
+            peer.record_relaying(self.clock.now());
         }
     }
 

@@ -166,7 +166,7 @@ impl<S: Storage> Coordinator<S> {
             }
             Message::Subflow(SubflowMessage::MapPayloads(is_mapped)) => {
                 if let Some(peer) = self.peers.get_mut(&id) {
-                    peer.link.set_mapped(is_mapped);
+                    peer.link_mut().set_mapped(is_mapped);
                 }
             }
             Message::NotFound(request) => self.handle_refusal(id, request, false),

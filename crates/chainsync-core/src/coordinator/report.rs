@@ -81,18 +81,18 @@ impl<S: Storage> Coordinator<S> {
             ..PeerSummary::default()
         };
         for (id, peer) in self.peers.iter() {
-            summary.has_committed_block |= (peer.is_source
+            summary.has_committed_block |= (peer.is_source()
                 || self.tree.trust.role == Role::Follower)
-                && peer.common_height >= self.commit.durable().committed.height;
+                && peer.common_height() >= self.commit.durable().committed.height;
             if let Some(header) = self.tree.find_future_header(self.tree.get_pin(*id))
-                && peer.is_source
+                && peer.is_source()
             {
                 summary.add_future_header(header);
                 continue;
             }
             match self.headers.get_outcome(*id) {
                 Some(Ok(()))
-                    if peer.is_source && peer.common_height >= self.limit.unheld_height() =>
+                    if peer.is_source() && peer.common_height() >= self.limit.unheld_height() =>
                 {
                     summary.verified_count += 1;
                 }
@@ -126,8 +126,8 @@ impl<S: Storage> Coordinator<S> {
     fn is_blocked_by_invalid_block(&self) -> bool {
         let tip = self.tree.get_main_tip();
         let is_at_tip = |(id, peer): (&PeerId, &Peer)| {
-            !peer.is_inbound
-                && peer.is_source
+            !peer.is_inbound()
+                && peer.is_source()
                 && self.headers.is_resolved(*id)
                 && self.tree.get_pin(*id) == tip
         };
@@ -210,16 +210,16 @@ impl<S: Storage> Coordinator<S> {
                 return status;
             };
             PeerStatus {
-                resolved_address: Some(peer.address),
-                member: peer.capabilities.is_member(),
+                resolved_address: Some(peer.address()),
+                member: peer.capabilities().is_member(),
                 state: PeerState::Connected,
-                claimed_height: peer.claim.height,
+                claimed_height: peer.claim().height,
                 verified_height: self.tree.get_pin(*id).id.height,
-                bytes_per_second: peer.link.get_rate(),
-                round_trip_seconds: peer.link.round_trip,
-                subflow_count: peer.link.subflow_count(),
-                in_flight_bytes: peer.link.get_backlog() as u64,
-                received_bytes: peer.link.received_bytes,
+                bytes_per_second: peer.link().get_rate(),
+                round_trip_seconds: peer.link().round_trip,
+                subflow_count: peer.link().subflow_count(),
+                in_flight_bytes: peer.link().get_backlog() as u64,
+                received_bytes: peer.link().received_bytes,
                 ..status
             }
         };

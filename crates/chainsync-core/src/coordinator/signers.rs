@@ -27,7 +27,7 @@ impl<S: Storage> Coordinator<S> {
         let is_source = |id: &PeerId| role == Role::Signer && self.connector.is_source(*id);
         self.tree.trust.sources = self.peers.keys().copied().filter(is_source).collect();
         for (id, peer) in self.peers.iter_mut() {
-            peer.is_source = role == Role::Standalone || self.tree.trust.sources.contains(id);
+            peer.set_source(role == Role::Standalone || self.tree.trust.sources.contains(id));
         }
     }
 

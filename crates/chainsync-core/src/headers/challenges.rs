@@ -53,14 +53,14 @@ impl HeaderSync {
             session.update_challenge(context, leader);
             let (peer, pin) = (&context.peers[&id], context.tree.get_pin(id));
             match session.get_challenge_end() {
-                _ if peer.is_inbound => {}
-                Some(end) if may_hold(peer.address) => {
-                    self.challengers.renew(peer.address, (id, peer.claim), end)
+                _ if peer.is_inbound() => {}
+                Some(end) if may_hold(peer.address()) => {
+                    self.challengers.renew(peer.address(), (id, peer.claim()), end)
                 }
                 None if session.is_resolved() && pin.work >= leader.work => {
-                    self.challengers.accept_proof(peer.address, pin.id.height, pin.work);
+                    self.challengers.accept_proof(peer.address(), pin.id.height, pin.work);
                 }
-                _ => self.challengers.withdraw(peer.address),
+                _ => self.challengers.withdraw(peer.address()),
             }
         }
         let (tree, is_holding) = (&*context.tree, !held_heights.is_empty());
@@ -133,9 +133,9 @@ impl HeaderSync {
     /// challenge outlives the connection.
     pub(crate) fn reconnect_delayed_peers(&self, peers: &mut PeerTable) {
         let is_blocked = |(id, peer): &(&PeerId, &Peer)| {
-            let is_delayed = |id| peer.link.estimate_queue_delay(id) > MAX_BACKLOG_DURATION;
-            peer.is_challenging
-                && peer.link.estimate_cancelled_time() > MAX_BACKLOG_DURATION
+            let is_delayed = |id| peer.link().estimate_queue_delay(id) > MAX_BACKLOG_DURATION;
+            peer.is_challenging()
+                && peer.link().estimate_cancelled_time() > MAX_BACKLOG_DURATION
                 && self.iter_requests(**id).any(is_delayed)
         };
         for id in peers.iter().filter(is_blocked).map(|(id, _)| *id).collect::<Vec<_>>() {
@@ -167,8 +167,9 @@ impl HeaderSync {
         peers: &PeerTable,
         height: u64,
     ) -> Option<Seconds> {
-        let longer = peers.values().filter(|it| it.is_challenging && it.claim.height > height + 2);
-        let times = longer.filter_map(|peer| self.challengers.get_used_time(peer.address));
+        let longer =
+            peers.values().filter(|it| it.is_challenging() && it.claim().height > height + 2);
+        let times = longer.filter_map(|peer| self.challengers.get_used_time(peer.address()));
         times.filter(|time| *time < MAX_PENDING_CLAIM_DURATION).reduce(f64::max).map(|it| now - it)
     }
 }

@@ -181,7 +181,7 @@ impl LocatorScheduler {
         for session in sessions.values_mut().filter(|session| is_idle(session)) {
             let Strategy::Locator(locator) = session.strategy() else { continue };
             let batch_time = locator.estimate_batch_time(now);
-            let link = &context.peers[&session.id()].link;
+            let link = context.peers[&session.id()].link();
             let transfer_time = match batch_time {
                 Some(time) => (time - link.round_trip).max(0.0),
                 None => estimate_transfer_time(link, session.stride())
@@ -239,7 +239,7 @@ impl LocatorScheduler {
         let (id, stride) = (session.id(), session.stride());
         let Strategy::Locator(locator) = session.strategy_mut() else { return Ok(()) };
         let (now, pin, leader) = (context.now, context.tree.get_pin(id), pass.leader);
-        let claimed_height = context.peers[&id].claim.height;
+        let claimed_height = context.peers[&id].claim().height;
         // The claimed height is that of the handshake, so it says nothing once the pin is above it.
         let tip_height = if pin.id.height > claimed_height { u64::MAX } else { claimed_height };
         if !context.tree.is_ancestor(pin, leader) {
@@ -256,7 +256,7 @@ impl LocatorScheduler {
             gap.end.is_some_and(|end| end.height - gap.start.height <= BATCH_COUNT)
         });
         let wait_time = now - locator.deferred_at.get_or_insert(now).max(self.advanced_at);
-        let link = &context.peers[&id].link;
+        let link = context.peers[&id].link();
         let interval = (2.0 * link.round_trip).clamp(MIN_FAN_OUT_INTERVAL, MAX_FAN_OUT_INTERVAL);
         let is_on_time = front.arrival.is_finite() && wait_time < interval;
         let is_trial = is_on_time && locator.batch_count < 2;

@@ -50,11 +50,11 @@ pub(super) struct LowWorkPeers {
 /// not slow down. Its claim tells how many headers that takes. Before a chain is anchored, its first
 /// two turns count regardless: the hold has that much slack, and a dense honest chain may need it.
 fn is_exempt(challengers: &Challengers, peer: &Peer, pin: HeaderNode, is_anchored: bool) -> bool {
-    let header_count = peer.claim.height.saturating_sub(pin.id.height);
-    let length = header_count as f64 * peer.capabilities.header_stride as f64;
-    challengers.is_protected(peer.address)
-        && length <= RATE_ERROR_FACTOR * peer.link.get_rate() * PROOF_DURATION
-        && (is_anchored || challengers.get_used_time(peer.address) > Some(2.0 * TURN_DURATION))
+    let header_count = peer.claim().height.saturating_sub(pin.id.height);
+    let length = header_count as f64 * peer.capabilities().header_stride as f64;
+    challengers.is_protected(peer.address())
+        && length <= RATE_ERROR_FACTOR * peer.link().get_rate() * PROOF_DURATION
+        && (is_anchored || challengers.get_used_time(peer.address()) > Some(2.0 * TURN_DURATION))
 }
 
 impl LowWorkPeers {
@@ -80,8 +80,8 @@ impl LowWorkPeers {
             let peer = &context.peers[&id];
             is_anchored
                 && pin.log != LogId::MAIN
-                && !context.needs_headers(id, &peer.claim, leader)
-                && !peer.is_source
+                && !context.needs_headers(id, &peer.claim(), leader)
+                && !peer.is_source()
         };
         let low_work = pins.filter(|(session, pin)| {
             let is_sparse =

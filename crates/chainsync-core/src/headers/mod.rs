@@ -65,7 +65,7 @@ impl<S: Storage> Context<'_, S> {
     /// a checkpoint or to a block that signers name, but only a source's work counts.
     fn needs_headers(&self, id: PeerId, claim: &Claim, leader: HeaderNode) -> bool {
         let (tree, peer) = (&*self.tree, &self.peers[&id]);
-        if peer.is_source && self.is_worth_proving(claim, leader) {
+        if peer.is_source() && self.is_worth_proving(claim, leader) {
             return true;
         }
         // Without work in the claim, its height is only that of the handshake.
@@ -78,7 +78,7 @@ impl<S: Storage> Context<'_, S> {
         });
         let checkpoint_height = tree.anchor.find_checkpoint_height(claimed_height);
         may_have_named_block
-            || (!peer.is_source && checkpoint_height > tree.get_main_tip().id.height)
+            || (!peer.is_source() && checkpoint_height > tree.get_main_tip().id.height)
     }
 
     /// Whether the claim of a source, if true, would change what can be committed.
@@ -171,7 +171,7 @@ impl HeaderSync {
         self.sessions.insert(id, Session::new(context, id, previous));
         // The slots are checked before its claim is, and must not close it meanwhile.
         if let Some(peer) = context.peers.get_mut(&id) {
-            peer.is_challenging = self.has_anchored_chain && !peer.is_inbound;
+            peer.set_challenging(self.has_anchored_chain && !peer.is_inbound());
         }
     }
 

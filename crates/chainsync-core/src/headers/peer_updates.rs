@@ -28,26 +28,29 @@ impl HeaderSync {
             let (pin, Some(peer)) = (tree.get_pin(*id), context.peers.get_mut(id)) else {
                 continue;
             };
-            peer.common_height = tree.find_common_ancestor(pin, body_tip).id.height;
-            peer.is_challenging = self.has_anchored_chain
-                && !peer.is_inbound
-                && self.challengers.is_protected(peer.address);
-            session.set_holding(peer.is_challenging && self.challengers.is_holding(peer.address));
+            peer.set_common_height(tree.find_common_ancestor(pin, body_tip).id.height);
+            peer.set_challenging(
+                self.has_anchored_chain
+                    && !peer.is_inbound()
+                    && self.challengers.is_protected(peer.address()),
+            );
+            session
+                .set_holding(peer.is_challenging() && self.challengers.is_holding(peer.address()));
             let is_probed = !session.has_skeleton()
                 && tree.is_ancestor(pin, leader)
                 && session.jobs().values().all(|job| job.kind == JobKind::Probe);
-            peer.has_pending_headers = !session.is_resolved() && !is_probed;
-            let is_at_tip = peer.claim.height <= pin.id.height + MAX_FOLLOWER_LAG
-                && peer.common_height.saturating_add(self.confirmation_depth) >= leader.id.height;
+            peer.set_pending_headers(!session.is_resolved() && !is_probed);
+            let is_at_tip = peer.claim().height <= pin.id.height + MAX_FOLLOWER_LAG
+                && peer.common_height().saturating_add(self.confirmation_depth) >= leader.id.height;
             // Serial headers are only as fast as this one connection.
             let is_serial = has_spare_peers
                 && !session.has_skeleton()
                 && session.get_challenge_end().is_some()
                 && session.jobs().values().any(|job| job.kind == JobKind::Linked);
             // A claim that only extends the leading chain is in a race only while blocks are held.
-            let is_proving = peer.is_challenging && (pin != leader || is_holding);
-            if peer.has_pending_headers && !is_at_tip && (is_serial || is_proving) {
-                peer.resume_at = peer.resume_at.max(now + BODY_DELAY);
+            let is_proving = peer.is_challenging() && (pin != leader || is_holding);
+            if peer.has_pending_headers() && !is_at_tip && (is_serial || is_proving) {
+                peer.delay_bodies(now + BODY_DELAY);
             }
         }
     }

@@ -88,7 +88,7 @@ impl HeaderSync {
         if !self.prefetch.is_active || tree.find_best().is_some() {
             return;
         }
-        let outbound = context.peers.iter().filter(|(_, peer)| !peer.is_inbound);
+        let outbound = context.peers.iter().filter(|(_, peer)| !peer.is_inbound());
         let mut shared: Vec<HeaderNode> =
             outbound.map(|(id, _)| tree.find_common_ancestor(tree.get_pin(*id), leader)).collect();
         shared.sort_unstable_by_key(|node| std::cmp::Reverse(node.id.height));

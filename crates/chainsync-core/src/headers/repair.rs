@@ -168,7 +168,7 @@ impl HeaderSync {
         let Some(repair) = &mut self.repair else { return Ok(()) };
         for (id, _) in self.sessions.iter().filter(|(_, session)| has_repair_job(session)) {
             if let Some(peer) = context.peers.get_mut(id) {
-                peer.resume_at = peer.resume_at.max(now + BODY_DELAY);
+                peer.delay_bodies(now + BODY_DELAY);
             }
         }
         if now < repair.next_round_at || self.sessions.is_empty() {

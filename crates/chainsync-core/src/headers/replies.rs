@@ -29,7 +29,7 @@ impl HeaderSync {
         let is_skeleton =
             |job: &Job| matches!(job.kind, JobKind::Skeleton | JobKind::SkeletonRefill);
         let Some(job) = session.take_job(request, is_skeleton) else { return Ok(()) };
-        peer.link.remove(request);
+        peer.link_mut().remove(request);
         session.apply_skeleton(context, &job, base_height, hashes)
     }
 
@@ -117,7 +117,7 @@ impl HeaderSync {
             if let Some(time) =
                 locator.batch_time.filter(|_| is_full && parent == previous_leader.id)
             {
-                let links = context.peers.values().map(|peer| &peer.link);
+                let links = context.peers.values().map(|peer| peer.link());
                 let sending = links.filter(|link| link.has_body_request());
                 self.prefetch.record_batch(time, sending.map(|link| link.get_backlog()).sum());
             }
@@ -214,19 +214,19 @@ impl HeaderSync {
         else {
             return Ok(None);
         };
-        peer.link.timeout_count = 0;
+        peer.link_mut().timeout_count = 0;
         let known_count = linked_count.saturating_sub(extension.new_count as usize);
         let duplicate_count = known_count.min(requested_count);
         let wasted_count = batch.hashes().len() - linked_count + known_count - duplicate_count;
-        peer.link
+        peer.link_mut()
             .charge_headers(wasted_count * session.stride(), duplicate_count * session.stride());
         // Endless headers of a hopeless fork must not keep an outbound slot.
         let is_useful = extension.new_count > 0
             && (tree.find_present(last).work > leader.work
-                || peer.is_challenging
+                || peer.is_challenging()
                 || tree.find_best().is_none());
         if is_useful {
-            peer.useful_at = context.now;
+            peer.record_delivery(context.now);
         }
         if last.work > front.work {
             self.locators.record_growth(context.now, extension.new_count, session.has_skeleton());

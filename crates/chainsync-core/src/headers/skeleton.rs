@@ -100,7 +100,7 @@ fn request_skeleton<S: Storage>(
     let (kind, locator) = match skeleton.refill_base {
         _ if skeleton.is_empty() => {
             let (pin, claim) =
-                (context.tree.get_pin(session.id()), context.peers[&session.id()].claim);
+                (context.tree.get_pin(session.id()), context.peers[&session.id()].claim());
             (JobKind::Skeleton, build_locator(context.tree, pin, leader, claim.height)?)
         }
         Some(base) if skeleton.entries.len() < MIN_ENTRY_COUNT => {
@@ -139,7 +139,7 @@ pub(super) fn request_headers<S: Storage>(
             scheduler.cover_jobs(context.now, session, peer);
         }
         if session.is_due(context.now) {
-            order.push((peer.link.get_rate(), session));
+            order.push((peer.link().get_rate(), session));
         }
     }
     order.sort_by(|left, right| right.0.total_cmp(&left.0));
@@ -148,12 +148,12 @@ pub(super) fn request_headers<S: Storage>(
 
 /// Returns how many headers one linked request may ask of `peer`.
 pub(super) fn compute_header_count(peer: &Peer) -> u64 {
-    if peer.link.received_bytes == 0 {
+    if peer.link().received_bytes == 0 {
         return FIRST_HEADER_COUNT;
     }
-    let duration = REQUEST_DURATION.max(REQUEST_ROUND_TRIPS * peer.link.round_trip);
-    let length = peer.link.get_rate() * duration;
-    (length as u64 / peer.capabilities.header_stride as u64).max(MIN_HEADER_COUNT)
+    let duration = REQUEST_DURATION.max(REQUEST_ROUND_TRIPS * peer.link().round_trip);
+    let length = peer.link().get_rate() * duration;
+    (length as u64 / peer.capabilities().header_stride as u64).max(MIN_HEADER_COUNT)
 }
 
 impl Scheduler<'_> {
@@ -170,7 +170,7 @@ impl Scheduler<'_> {
             let Some((end, top)) = job.end.zip(job.locator.first()) else { continue };
             // A request that the leading chain has passed brings nothing to wait for.
             if !(top.height + job.count..end.height).contains(&leader_height) {
-                self.add_coverage(end, peer.link.estimate_arrival(now, *request));
+                self.add_coverage(end, peer.link().estimate_arrival(now, *request));
             }
         }
     }
@@ -184,8 +184,8 @@ impl Scheduler<'_> {
         request_skeleton(context, session, leader)?;
         let throttle = low_work_peers.get_throttle(session.id());
         let peer = &context.peers[&session.id()];
-        let is_needed = context.needs_headers(session.id(), &peer.claim, present_leader)
-            || (context.is_hold_prolonged && !peer.is_inbound && peer.is_source);
+        let is_needed = context.needs_headers(session.id(), &peer.claim(), present_leader)
+            || (context.is_hold_prolonged && !peer.is_inbound() && peer.is_source());
         if throttle == Some(Throttle::Paused) || !is_needed {
             return Ok(());
         }
@@ -220,8 +220,9 @@ impl Scheduler<'_> {
         let gap = end.height.saturating_sub(pin.id.height).clamp(1, STRIDE);
         let count = compute_header_count(peer).min(gap);
         let length = count as usize * session.stride();
-        let arrival = peer.link.estimate_start(context.now) + length as f64 / peer.link.get_rate();
-        if peer.link.received_bytes > 0 && self.is_covered(context, session, end, arrival) {
+        let arrival =
+            peer.link().estimate_start(context.now) + length as f64 / peer.link().get_rate();
+        if peer.link().received_bytes > 0 && self.is_covered(context, session, end, arrival) {
             return Ok(0);
         }
         let Some(buffer) = session.reserve_reply(context, JobKind::Linked, count) else {
@@ -260,7 +261,7 @@ impl Scheduler<'_> {
         session: &mut Session,
     ) -> bool {
         let peer = &context.peers[&session.id()];
-        let link = &peer.link;
+        let link = peer.link();
         let has_credit = link.received_bytes > 0
             && link.get_backlog() < link.get_credit()
             && link.get_request_count() < MAX_PIPELINED_REQUESTS / 2;
@@ -288,7 +289,7 @@ impl Scheduler<'_> {
         let request = session.send_request(context, buffer, vec![start], Some(end));
         self.add_coverage(
             end,
-            context.peers[&session.id()].link.estimate_arrival(context.now, request),
+            context.peers[&session.id()].link().estimate_arrival(context.now, request),
         );
         true
     }

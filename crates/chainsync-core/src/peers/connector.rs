@@ -159,7 +159,7 @@ impl Connector {
         self.last_id += 1;
         let id = PeerId(self.last_id);
         let owner = Owner::identify_inbound(id, address.ip());
-        let get_idle_time = |id| peers.get(&id).map_or(0.0, |peer| now - peer.useful_at);
+        let get_idle_time = |id| peers.get(&id).map_or(0.0, |peer| now - peer.useful_at());
         let admission = match is_sidecar {
             true => self.inbound.admit_sidecar(id, address),
             false if !self.waste.allows_connection(now, owner, false) => Admission::Refused,
@@ -196,7 +196,7 @@ impl Connector {
     /// Updates a peer and its account from each other, after its handshake and before its removal.
     pub(crate) fn apply_account(&mut self, id: PeerId, peers: &mut PeerTable) {
         self.waste.update_peer(id, peers);
-        if peers.get(&id).is_some_and(|peer| peer.capabilities.is_member()) {
+        if peers.get(&id).is_some_and(|peer| peer.capabilities().is_member()) {
             self.inbound.add_member(id);
         }
     }
@@ -244,8 +244,8 @@ impl Connector {
     /// Returns the start of the first round, while a handshake from then may still complete. One
     /// also starts with the oldest outbound connection, which follows an outage of this node.
     fn find_round_start(&self, now: Seconds, peers: &PeerTable) -> Option<Seconds> {
-        let outbound = peers.values().filter(|peer| !peer.is_inbound);
-        let connected_at = outbound.map(|peer| peer.connected_at).reduce(f64::min);
+        let outbound = peers.values().filter(|peer| !peer.is_inbound());
+        let connected_at = outbound.map(|peer| peer.connected_at()).reduce(f64::min);
         let start = connected_at.unwrap_or(0.0).max(self.round_started_at);
         (now < start + HANDSHAKE_DURATION).then_some(start)
     }
@@ -425,7 +425,7 @@ impl Connector {
         if discovery.poll_save(now) {
             peers.push_action(Action::SaveAddresses(self.book.list_discovered()));
         }
-        let peer_count = peers.values().filter(|peer| peer.is_discovered).count();
+        let peer_count = peers.values().filter(|peer| peer.is_discovered()).count();
         for name in discovery.poll_lookups(now, demand, peer_count) {
             peers.push_action(Action::Resolve { name });
         }
@@ -529,23 +529,24 @@ impl Connector {
                 }
                 continue;
             };
-            let (idle_time, has_sent) = (now - peer.useful_at, peer.link.received_bytes > 0);
+            let (idle_time, has_sent) = (now - peer.useful_at(), peer.link().received_bytes > 0);
             let rank = Rank {
                 is_reserved: false,
-                is_challenging: peer.is_challenging,
-                is_active: (peer.useful_at > peer.connected_at && idle_time < 2.0 * TRIAL_DURATION)
+                is_challenging: peer.is_challenging(),
+                is_active: (peer.useful_at() > peer.connected_at()
+                    && idle_time < 2.0 * TRIAL_DURATION)
                     || (has_sent
-                        && peer.link.has_recent_payload(now)
+                        && peer.link().has_recent_payload(now)
                         && idle_time < PROOF_DURATION),
                 is_head_sender: position.head_sender == Some(id),
                 has_tip: position.demand == Demand::FreshTip
-                    && peer.common_height >= position.tip_height,
-                has_committed_block: peer.common_height >= position.committed_height,
+                    && peer.common_height() >= position.tip_height,
+                has_committed_block: peer.common_height() >= position.committed_height,
             };
-            let bytes_per_second = if has_sent { peer.link.get_rate() as u64 } else { 0 };
-            let (group, age) = (self.find_group(config, address, entry), now - peer.connected_at);
+            let bytes_per_second = if has_sent { peer.link().get_rate() as u64 } else { 0 };
+            let (group, age) = (self.find_group(config, address, entry), now - peer.connected_at());
             let supplies =
-                [config.signing_key.is_some() && peer.is_source, peer.relays_heartbeats(now)];
+                [config.signing_key.is_some() && peer.is_source(), peer.relays_heartbeats(now)];
             candidates.push(Candidate { id, group, supplies, rank, bytes_per_second, age });
         }
         evicted.extend(self.slots.select_evicted_peers(candidates, slot_count, waiting_count));

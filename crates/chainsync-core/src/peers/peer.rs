@@ -1,8 +1,8 @@
 //! What the coordinator knows about one connected peer.
 
 use std::collections::BTreeMap;
-
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 
 use crate::Run;
 use crate::height_set::HeightSet;
@@ -16,38 +16,38 @@ pub(crate) const MAX_FOLLOWER_LAG: u64 = 16;
 
 #[derive(Debug)]
 pub(crate) struct Peer {
-    pub(crate) address: SocketAddr,
-    pub(crate) is_inbound: bool,
+    address: SocketAddr,
+    is_inbound: bool,
     /// Whether a seed or a peer named the address, rather than the operator.
-    pub(crate) is_discovered: bool,
+    is_discovered: bool,
     /// Whether its chain may be chosen for its work. On a signer that holds only for its sources,
     /// and on a follower for no peer.
-    pub(crate) is_source: bool,
-    pub(crate) capabilities: Capabilities,
-    pub(crate) connected_at: Seconds,
-    pub(crate) link: Link,
-    pub(crate) claim: Claim,
+    is_source: bool,
+    capabilities: Capabilities,
+    connected_at: Seconds,
+    link: Link,
+    claim: Claim,
     /// Whether a body request could delay headers that the node expects from it.
-    pub(crate) has_pending_headers: bool,
+    has_pending_headers: bool,
     /// Whether the hold waits for its headers, or soon may, so that scheduling must not close it.
-    pub(crate) is_challenging: bool,
+    is_challenging: bool,
     /// Highest height of the download chain that is verified to be on the peer's chain.
-    pub(crate) common_height: u64,
+    common_height: u64,
     /// Bodies that it announced beyond its contiguous range.
-    pub(crate) announced: HeightSet,
+    announced: HeightSet,
     /// A body on whose content it disagrees with another peer. Until that is settled it gets no
     /// request for pieces, so a liar spoils few bodies.
-    pub(crate) disputed_height: Option<u64>,
+    disputed_height: Option<u64>,
     /// The pieces that it announced of incomplete bodies, by height.
     announced_pieces: BTreeMap<u64, u128>,
     /// When it last showed that it is itself downloading.
-    pub(crate) relayed_at: Option<Seconds>,
+    relayed_at: Option<Seconds>,
     /// When it last relayed a signer's latest heartbeat.
-    pub(crate) heartbeat_at: Option<Seconds>,
+    heartbeat_at: Option<Seconds>,
     /// When it last delivered something valid and needed.
-    pub(crate) useful_at: Seconds,
+    useful_at: Seconds,
     /// It gets no ordinary body request before this time.
-    pub(crate) resume_at: Seconds,
+    resume_at: Seconds,
     is_in_debt: bool,
     is_throttled: bool,
 }
@@ -82,6 +82,126 @@ impl Peer {
             is_in_debt: false,
             is_throttled: false,
         }
+    }
+
+    pub(crate) fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub(crate) fn is_inbound(&self) -> bool {
+        self.is_inbound
+    }
+
+    pub(crate) fn is_discovered(&self) -> bool {
+        self.is_discovered
+    }
+
+    pub(crate) fn is_source(&self) -> bool {
+        self.is_source
+    }
+
+    pub(crate) fn capabilities(&self) -> Capabilities {
+        self.capabilities
+    }
+
+    pub(crate) fn connected_at(&self) -> Seconds {
+        self.connected_at
+    }
+
+    pub(crate) fn link(&self) -> &Link {
+        &self.link
+    }
+
+    pub(crate) fn claim(&self) -> Claim {
+        self.claim
+    }
+
+    pub(crate) fn has_pending_headers(&self) -> bool {
+        self.has_pending_headers
+    }
+
+    pub(crate) fn is_challenging(&self) -> bool {
+        self.is_challenging
+    }
+
+    pub(crate) fn common_height(&self) -> u64 {
+        self.common_height
+    }
+
+    pub(crate) fn announced(&self) -> &HeightSet {
+        &self.announced
+    }
+
+    pub(crate) fn disputed_height(&self) -> Option<u64> {
+        self.disputed_height
+    }
+
+    pub(crate) fn relayed_at(&self) -> Option<Seconds> {
+        self.relayed_at
+    }
+
+    pub(crate) fn useful_at(&self) -> Seconds {
+        self.useful_at
+    }
+
+    pub(crate) fn link_mut(&mut self) -> &mut Link {
+        &mut self.link
+    }
+
+    pub(crate) fn set_source(&mut self, is_source: bool) {
+        self.is_source = is_source;
+    }
+
+    /// Returns the previous claim.
+    pub(crate) fn replace_claim(&mut self, claim: Claim) -> Claim {
+        std::mem::replace(&mut self.claim, claim)
+    }
+
+    pub(crate) fn set_pending_headers(&mut self, has_pending_headers: bool) {
+        self.has_pending_headers = has_pending_headers;
+    }
+
+    pub(crate) fn set_challenging(&mut self, is_challenging: bool) {
+        self.is_challenging = is_challenging;
+    }
+
+    pub(crate) fn set_common_height(&mut self, height: u64) {
+        self.common_height = height;
+    }
+
+    /// Adds announced bodies, and forgets those up to `floor_height`.
+    pub(crate) fn add_announced(&mut self, ranges: Vec<RangeInclusive<u64>>, floor_height: u64) {
+        self.announced.raise_floor(floor_height);
+        self.announced.insert_ranges(ranges);
+    }
+
+    pub(crate) fn start_dispute(&mut self, height: u64) {
+        self.disputed_height = Some(height);
+    }
+
+    pub(crate) fn end_dispute(&mut self, height: u64) {
+        self.disputed_height.take_if(|it| *it == height);
+    }
+
+    pub(crate) fn record_relaying(&mut self, now: Seconds) {
+        self.relayed_at = Some(now);
+    }
+
+    pub(crate) fn record_heartbeat(&mut self, now: Seconds) {
+        self.heartbeat_at = Some(now);
+    }
+
+    pub(crate) fn record_delivery(&mut self, now: Seconds) {
+        self.useful_at = now;
+    }
+
+    /// Sends it no ordinary body request before `time`.
+    pub(crate) fn delay_bodies(&mut self, time: Seconds) {
+        self.resume_at = self.resume_at.max(time);
+    }
+
+    pub(crate) fn resume_at(&self) -> Seconds {
+        self.resume_at
     }
 
     /// Whether it has wasted more replies than its share, and so may be asked only for the head run.

@@ -156,9 +156,9 @@ pub(crate) struct SubflowController {
 }
 
 fn can_have_subflows(peer: &Peer) -> bool {
-    !peer.is_inbound
-        && peer.capabilities.features.contains(Features::SUBFLOWS)
-        && peer.link.round_trip >= MIN_ROUND_TRIP
+    !peer.is_inbound()
+        && peer.capabilities().features.contains(Features::SUBFLOWS)
+        && peer.link().round_trip >= MIN_ROUND_TRIP
 }
 
 impl SubflowController {
@@ -194,7 +194,7 @@ impl SubflowController {
         self.advance_trial(now);
         if self.trial.is_none() {
             for (id, path) in self.paths.iter_mut().filter(|(_, path)| path.count > 0) {
-                path.remove_excess(&peers[id].link);
+                path.remove_excess(peers[id].link());
             }
             // A steady rate that windows limit can be mistaken for a full link.
             if is_peer_limited || now > self.next_trial_at + MAX_TRIAL_DELAY {
@@ -202,8 +202,9 @@ impl SubflowController {
             }
         }
         for (&id, path) in &self.paths {
-            if peers.get_mut(&id).is_some_and(|peer| peer.link.set_subflow_count(path.count)) {
-                tracing::debug!(address = %peers[&id].address, path.count, "requesting subflows");
+            if peers.get_mut(&id).is_some_and(|peer| peer.link_mut().set_subflow_count(path.count))
+            {
+                tracing::debug!(address = %peers[&id].address(), path.count, "requesting subflows");
                 peers.send(id, Message::Subflow(SubflowMessage::Request(path.count as u8)));
             }
         }
@@ -217,9 +218,9 @@ impl SubflowController {
         for (id, peer) in peers.iter() {
             if can_have_subflows(peer) || self.paths.contains_key(id) {
                 let history = &mut self.paths.entry(*id).or_default().history;
-                history.add_period(peer.link.received_bytes, period);
+                history.add_period(peer.link().received_bytes, period);
                 if history.rates[0] >= RATE_PER_SUBFLOW {
-                    round_trip = round_trip.max(peer.link.round_trip);
+                    round_trip = round_trip.max(peer.link().round_trip);
                 }
             }
         }
@@ -247,9 +248,9 @@ impl SubflowController {
         let initial_count = if self.failure_count == 1 { RETRY_COUNT } else { INITIAL_COUNT };
         let free_count = self.max_count - count_sum;
         let proposals: Vec<_> = (self.paths.iter_mut())
-            .filter(|(id, path)| is_ready(path, &peers[id].link))
+            .filter(|(id, path)| is_ready(path, peers[id].link()))
             .filter_map(|(id, it)| {
-                Some((it.propose_count(&peers[id].link, initial_count, growth_factor)?, it))
+                Some((it.propose_count(peers[id].link(), initial_count, growth_factor)?, it))
             })
             .collect();
         let share = free_count.checked_div(proposals.len()).unwrap_or(0);

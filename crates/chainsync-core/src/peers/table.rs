@@ -93,7 +93,7 @@ impl PeerTable {
         create_action: impl FnOnce(RequestId) -> Action,
     ) -> RequestId {
         let peer = self.peers.get_mut(&id).expect("requests go only to connected peers");
-        let request = peer.link.push(now, kind, length);
+        let request = peer.link_mut().push(now, kind, length);
         self.has_requests = true;
         self.actions.push_back(create_action(request));
         request
@@ -102,7 +102,8 @@ impl PeerTable {
     /// Frees a request's memory. Its bytes still occupy the link if the protocol has no cancel.
     pub(crate) fn cancel_request(&mut self, id: PeerId, request: RequestId) {
         if let Some(peer) = self.peers.get_mut(&id) {
-            peer.link.cancel(request, peer.capabilities.answers_every_request);
+            let is_revocable = peer.capabilities().answers_every_request;
+            peer.link_mut().cancel(request, is_revocable);
             self.actions.push_back(Action::Cancel { peer: id, id: request });
         }
     }
@@ -115,7 +116,7 @@ impl PeerTable {
 
     /// Closes a connection for a scheduling `reason`, unless commits wait for its headers.
     pub(crate) fn reconnect(&mut self, id: PeerId, reason: &str) {
-        if self.peers.get(&id).is_some_and(|peer| !peer.is_challenging) {
+        if self.peers.get(&id).is_some_and(|peer| !peer.is_challenging()) {
             self.close(id, DisconnectCause::closed(reason));
         }
     }
@@ -133,12 +134,13 @@ impl PeerTable {
     ) -> Vec<(PeerId, RequestId)> {
         let mut timeouts = Vec::new();
         self.has_requests = false;
-        for (&id, peer) in self.peers.iter_mut().filter(|(_, it)| it.link.get_request_count() > 0) {
-            peer.link.update_lateness(now);
-            if peer.link.get_silence(now) >= get_min_silence(id) {
-                timeouts.extend(peer.link.poll_timeout(now).into_iter().map(|it| (id, it)));
+        for (&id, peer) in self.peers.iter_mut().filter(|(_, it)| it.link().get_request_count() > 0)
+        {
+            peer.link_mut().update_lateness(now);
+            if peer.link().get_silence(now) >= get_min_silence(id) {
+                timeouts.extend(peer.link_mut().poll_timeout(now).into_iter().map(|it| (id, it)));
             }
-            self.has_requests |= peer.link.get_request_count() > 0;
+            self.has_requests |= peer.link().get_request_count() > 0;
         }
         timeouts
     }
@@ -146,7 +148,7 @@ impl PeerTable {
     /// Returns the next connection that every component must forget.
     pub(crate) fn poll_close(&mut self) -> Option<(PeerId, DisconnectCause)> {
         let (peer, cause) = self.closes.pop_front()?;
-        self.peers.entry(peer).and_modify(|it| it.link.cancel_first_reply());
+        self.peers.entry(peer).and_modify(|it| it.link_mut().cancel_first_reply());
         self.actions.push_back(Action::Disconnect { peer });
         Some((peer, cause))
     }

@@ -221,7 +221,7 @@ impl WasteLedger {
             && matches!(self.demand, Demand::Behind { commit_wait, .. } if commit_wait > CROWDED_WAIT)
             && self.unrequested_meter.get_rate(now) > CROWDED_FRACTION * self.meter.get_rate(now);
         let is_idle_stranger =
-            |peer: &Peer| !peer.capabilities.is_member() && !peer.link.has_recent_payload(now);
+            |peer: &Peer| !peer.capabilities().is_member() && !peer.link().has_recent_payload(now);
         if self.head_sender == Some(id) {
             f64::INFINITY
         } else if is_crowded && peers.get(&id).is_some_and(is_idle_stranger) {
@@ -274,7 +274,7 @@ impl WasteLedger {
     /// Charges what the peer's link has measured, and applies its account to it.
     pub(super) fn update_peer(&mut self, id: PeerId, peers: &mut PeerTable) {
         if let Some(&(Owner::InboundHost(host), _)) = self.connections.get(&id)
-            && peers.get(&id).is_some_and(|peer| peer.capabilities.is_member())
+            && peers.get(&id).is_some_and(|peer| peer.capabilities().is_member())
         {
             self.move_member(id, host, peers);
         }
@@ -282,8 +282,8 @@ impl WasteLedger {
         let (Some(account), Some(peer)) = (self.accounts.get_mut(owner), peers.get_mut(&id)) else {
             return;
         };
-        account.is_member = peer.capabilities.is_member();
-        let mut usage = peer.link.take_usage();
+        account.is_member = peer.capabilities().is_member();
+        let mut usage = peer.link_mut().take_usage();
         if is_peer_limited(self.demand) {
             // A request that gets no reply costs only the turn of another transfer.
             usage.withheld_bytes = 0;

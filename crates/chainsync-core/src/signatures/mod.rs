@@ -159,7 +159,7 @@ impl Signatures {
             if !self.relay.contains(&statement) {
                 self.inbox.push(class, Received { peer: id, statement, unix_seconds });
             } else if class == Class::Heartbeat(key) {
-                peer.heartbeat_at = Some(now);
+                peer.record_heartbeat(now);
             }
         }
     }

@@ -59,7 +59,8 @@ impl Relay {
     pub(super) fn send_statements(&mut self, now: Seconds, peers: &mut PeerTable) {
         self.recipients.retain(|id, _| peers.contains_key(id));
         let mut messages = Vec::new();
-        for (&id, peer) in peers.iter().filter(|(_, peer)| peer.capabilities.answers_every_request)
+        for (&id, peer) in
+            peers.iter().filter(|(_, peer)| peer.capabilities().answers_every_request)
         {
             let recipient = self.recipients.entry(id).or_default();
             let has_output = recipient.sent_version < self.version || now >= recipient.repeat_at;
@@ -85,7 +86,7 @@ impl Recipient {
         if is_repeat_due {
             self.repeat_at = now + REPEAT_INTERVAL;
         }
-        let has_feature = peer.capabilities.features.contains(Features::HEARTBEATS);
+        let has_feature = peer.capabilities().features.contains(Features::HEARTBEATS);
         let (mut signatures, mut heartbeats) = (Vec::new(), Vec::new());
         for entry in entries {
             let is_new = entry.version > self.sent_version;
@@ -100,7 +101,7 @@ impl Recipient {
             }
         }
         let length = size_of_val(&signatures[..]) + size_of_val(&heartbeats[..]);
-        let rate = if peer.capabilities.is_member() { MEMBER_RATE } else { DEFAULT_RATE };
+        let rate = if peer.capabilities().is_member() { MEMBER_RATE } else { DEFAULT_RATE };
         self.send_at = self.send_at.max(now - BURST_DURATION) + length as f64 / rate;
         let signatures = signatures.chunks(MAX_SIGNATURE_COUNT).map(<[_]>::to_vec);
         let heartbeats = heartbeats.chunks(MAX_HEARTBEAT_COUNT).map(<[_]>::to_vec);

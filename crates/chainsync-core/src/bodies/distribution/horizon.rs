@@ -274,7 +274,7 @@ impl Horizon {
                 }
                 if role == Role::LocalRelay {
                     holders.local_count += 1;
-                    holders.is_arriving |= neighbor.is_working && peer.link.get_rate() > min_rate;
+                    holders.is_arriving |= neighbor.is_working && peer.link().get_rate() > min_rate;
                     full_count += usize::from(neighbor.is_working && has_run);
                 } else {
                     holders.remote_count += u32::from(role.is_relay());

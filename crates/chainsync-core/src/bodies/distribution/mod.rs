@@ -326,7 +326,7 @@ impl Distribution {
         let Some(head) = pass.window().get_requestable_head() else { return 0.0 };
         let local = self.neighbors.iter().filter(|(_, it)| it.is_local() && it.is_working);
         let peers = local.map(|(id, _)| &pass.context.peers[&id]);
-        peers.filter(|peer| peer.has_run(head.run)).map(|peer| peer.link.get_rate()).sum()
+        peers.filter(|peer| peer.has_run(head.run)).map(|peer| peer.link().get_rate()).sum()
     }
 
     fn estimate_hop_time(&self) -> Seconds {
@@ -422,7 +422,7 @@ impl Distribution {
             self.gossip = (now, importers);
             let list = self.election.create_list(now);
             pass.context.peers.broadcast(|peer| {
-                (peer.capabilities.is_member() && is_downloading(now, peer))
+                (peer.capabilities().is_member() && is_downloading(now, peer))
                     .then(|| Message::Importers(list.clone()))
             });
         }

@@ -118,15 +118,15 @@ impl Neighbors {
 
     pub(super) fn insert(&mut self, id: PeerId, peer: &Peer, node_id: u64) {
         // The handshake of an inbound connection does not wait for a round trip.
-        let round_trip = if peer.is_inbound { f64::INFINITY } else { peer.link.round_trip };
-        let site = self.sites.find_site(peer.address.ip());
+        let round_trip = if peer.is_inbound() { f64::INFINITY } else { peer.link().round_trip };
+        let site = self.sites.find_site(peer.address().ip());
         let is_local = is_local(&self.sites, site, round_trip <= self.max_local_round_trip);
         let role = if is_local { Role::LocalSource } else { Role::RemoteSource };
         let neighbor = Neighbor {
             role,
             is_local,
-            identity: (peer.address.ip(), node_id),
-            is_member: peer.capabilities.is_member(),
+            identity: (peer.address().ip(), node_id),
+            is_member: peer.capabilities().is_member(),
             is_working: false,
             is_untried: true,
             is_near_source: false,
@@ -210,7 +210,7 @@ impl Neighbors {
             let interval = f64::from(1 << neighbor.probe_count) / 4.0;
             if neighbor.probe_count < PROBE_COUNT
                 && neighbor.probe.is_none_or(|(_, sent_at)| now - sent_at > interval)
-                && peers[&peer].capabilities.skeletons
+                && peers[&peer].capabilities().skeletons
                 && neighbor.is_member
             {
                 let create_action = |id| {
@@ -227,8 +227,9 @@ impl Neighbors {
     /// same bodies as this node.
     pub(super) fn update(&mut self, pass: &Pass, cohort: RangeInclusive<u64>) {
         self.update_locations(pass);
-        let get_height = |peer: &Peer| peer.claim.last_body_height.unwrap_or(peer.claim.height);
-        let is_ahead = |peer: &Peer| peer.relayed_at.is_none() || get_height(peer) > *cohort.end();
+        let get_height = |peer: &Peer| peer.claim().last_body_height.unwrap_or(peer.claim().height);
+        let is_ahead =
+            |peer: &Peer| peer.relayed_at().is_none() || get_height(peer) > *cohort.end();
         let [mut ahead, mut level, mut dialed] = [const { BTreeSet::new() }; 3];
         (self.has_downloading_member, self.has_partner, self.level_count) = (false, false, 0);
         for (id, neighbor) in &self.neighbors {
@@ -237,25 +238,25 @@ impl Neighbors {
                 (is_downloading(pass.now(), peer), get_height(peer) < *cohort.start());
             self.level_count +=
                 usize::from(is_downloading && !is_behind && !is_ahead(peer) && !neighbor.is_member);
-            if neighbor.is_member && peer.relayed_at.is_some() {
+            if neighbor.is_member && peer.relayed_at().is_some() {
                 self.has_downloading_member |= is_downloading;
                 self.has_partner |= is_downloading && !is_behind;
                 if neighbor.is_local && !is_behind {
                     if is_ahead(peer) { &mut ahead } else { &mut level }.insert(neighbor.identity);
                 }
 
-                dialed.extend((!peer.is_inbound).then_some(neighbor.identity));
+                dialed.extend((!peer.is_inbound()).then_some(neighbor.identity));
             }
         }
         self.cohort_count = level.len();
         let head_height = pass.window().consumed_height() + 1;
         for (id, neighbor) in &mut self.neighbors {
             let (peer, source) = pass.get_peer(*id);
-            let is_member_relay = neighbor.is_member && peer.relayed_at.is_some();
+            let is_member_relay = neighbor.is_member && peer.relayed_at().is_some();
             // A few members that are far ahead are as scarce as archives.
             let is_relay = !is_ahead(peer) || (is_member_relay && ahead.len() > level.len());
             neighbor.role = match neighbor.is_local {
-                _ if peer.is_inbound && dialed.contains(&neighbor.identity) => Role::Unused,
+                _ if peer.is_inbound() && dialed.contains(&neighbor.identity) => Role::Unused,
                 true if is_relay => Role::LocalRelay,
                 true => Role::LocalSource,
                 false if is_member_relay && neighbor.is_near_source => Role::OriginRelay,
@@ -266,13 +267,13 @@ impl Neighbors {
             neighbor.is_working = source.has_delivered()
                 && source.get_failure_count() <= MAX_FAILURE_COUNT
                 && (!neighbor.role.is_relay() || source.get_penalty(pass.now()) < MAX_PENALTY)
-                && peer.link.get_rate() > MIN_RATE_FRACTION * pass.congestion.get_rate();
+                && peer.link().get_rate() > MIN_RATE_FRACTION * pass.congestion.get_rate();
             neighbor.has_relevant_list = neighbor.is_member
                 && (self.sites.own_site().is_some() || neighbor.round_trip.is_finite())
                 && get_height(peer) >= *cohort.start()
                 && match neighbor.is_local {
                     true => !is_ahead(peer),
-                    false => peer.claim.first_body_height <= head_height,
+                    false => peer.claim().first_body_height <= head_height,
                 };
         }
     }
@@ -299,7 +300,7 @@ impl Neighbors {
 }
 
 pub(super) fn is_downloading(now: Seconds, peer: &Peer) -> bool {
-    peer.relayed_at.is_some_and(|at| now - at < RELAY_TIMEOUT)
+    peer.relayed_at().is_some_and(|at| now - at < RELAY_TIMEOUT)
 }
 
 fn is_local(sites: &SiteMap, site: Option<SiteId>, is_near: bool) -> bool {

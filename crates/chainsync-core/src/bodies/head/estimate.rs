@@ -29,12 +29,12 @@ impl Progress {
     /// An overdue reply is trusted less, however close it seems.
     pub(super) fn new(now: Seconds, peers: &PeerTable, attempt: Attempt) -> Self {
         let peer = &peers[&attempt.peer];
-        let Some(reply) = peer.link.iter_replies(now).find(|reply| reply.id == attempt.id) else {
+        let Some(reply) = peer.link().iter_replies(now).find(|reply| reply.id == attempt.id) else {
             return Self { attempt, transfer: Transfer::absent(0.0, 0.0), is_delivering: true };
         };
         let arrival = reply.arrival.max(now - attempt.expected_at);
         let transfer = Transfer::new(peer, Reply { arrival, ..reply });
-        Self { attempt, transfer, is_delivering: peer.link.is_delivering(now, attempt.id) }
+        Self { attempt, transfer, is_delivering: peer.link().is_delivering(now, attempt.id) }
     }
 }
 
@@ -81,7 +81,8 @@ impl HeadEstimate {
                 |it: &&Progress| it.is_delivering && it.get_trust(pass).contains(trust);
             progress.iter().find(is_counted).is_some_and(|best| {
                 let remaining_bytes = best.transfer.length - best.transfer.received_bytes;
-                pass.congestion.is_link_limited(pass.get_peer(best.attempt.peer).0.link.get_rate())
+                pass.congestion
+                    .is_link_limited(pass.get_peer(best.attempt.peer).0.link().get_rate())
                     && remaining_bytes / pass.congestion.get_rate()
                         < (CRITICAL_GAP - age).max(RECONNECT_TIME)
             })
@@ -179,7 +180,7 @@ impl HeadEstimate {
     /// commit gap that a faster peer could shorten.
     fn find_rate_multiplier(&self, pass: &Pass, offer: &Offer, gap: Seconds) -> f64 {
         let (now, (peer, source)) = (pass.now(), pass.get_peer(offer.peer));
-        let is_sending = peer.link.has_recent_payload(now) && !source.requests.is_empty();
+        let is_sending = peer.link().has_recent_payload(now) && !source.requests.is_empty();
         let trial_age = source.record.tried_at.map(|at| now - at);
         if is_sending || trial_age.is_some_and(|it| it < self.age.min(RETRY_INTERVAL)) {
             1.0

@@ -268,7 +268,7 @@ impl HeadMonitor {
     fn update_expected_times(&self, pass: &mut Pass, key: SlotKey) {
         let now = pass.now();
         for attempt in pass.window().slots()[&key].attempts.clone() {
-            let link = &pass.get_peer(attempt.peer).0.link;
+            let link = pass.get_peer(attempt.peer).0.link();
             let arrival = link.estimate_arrival(now, attempt.id);
             let is_new = now == self.since || now - attempt.sent_at < FAN_OUT_AGE;
             let is_excused = (is_new && pass.congestion.has_fair_share(link.get_recent_rate()))
@@ -302,8 +302,8 @@ fn split_for_partial_holder(pass: &mut Pass, run: Run) -> Result<()> {
     let first = Run { last: BlockId { height: run.first_height, ..run.last }, ..run };
     let holders = pass.context.peers.values().filter(|it| it.has_run(first) && !it.has_run(run));
     let ends = holders.map(|peer| {
-        let contiguous_height = peer.claim.last_body_height.unwrap_or(u64::MAX);
-        contiguous_height.min(peer.common_height).max(run.first_height)
+        let contiguous_height = peer.claim().last_body_height.unwrap_or(u64::MAX);
+        contiguous_height.min(peer.common_height()).max(run.first_height)
     });
     let Some(end) = ends.max() else { return Ok(()) };
     pass.split(run.first_height, (end + 1 - run.first_height) as usize)
@@ -340,11 +340,11 @@ fn may_ask(pass: &Pass, id: PeerId, is_urgent: bool) -> bool {
 
 fn has_fair_share(pass: &Pass, copy: &Progress) -> bool {
     copy.is_delivering
-        && pass.congestion.has_fair_share(pass.get_peer(copy.attempt.peer).0.link.get_rate())
+        && pass.congestion.has_fair_share(pass.get_peer(copy.attempt.peer).0.link().get_rate())
 }
 
 fn has_had_trial(pass: &Pass, copy: &Progress) -> bool {
-    let round_trip = pass.get_peer(copy.attempt.peer).0.link.round_trip;
+    let round_trip = pass.get_peer(copy.attempt.peer).0.link().round_trip;
     let round_trip_count = if copy.transfer.received_bytes > 0.0 { TRIAL_ROUND_TRIPS } else { 1.0 };
     pass.now() - copy.attempt.sent_at > TRIAL_TIME + round_trip_count * round_trip
 }
@@ -360,7 +360,7 @@ fn cancel_slow_copies(pass: &mut Pass, copies: &mut Vec<Progress>, remaining_tim
     let oldest = oldest.map(|it| it.attempt);
     let (mut free_count, mut kept_trusts) = (2, BTreeSet::<Trust>::new());
     copies.retain(|copy| {
-        let link = &pass.get_peer(copy.attempt.peer).0.link;
+        let link = pass.get_peer(copy.attempt.peer).0.link();
         let is_measured = has_had_trial(pass, copy) && !link.is_in_slow_start(pass.now());
         if !(copy.is_delivering && copy.transfer.received_bytes > 0.0 && is_measured) {
             return true;

@@ -34,7 +34,7 @@ impl BodyProgress {
                 - best.map_or(0.0, |it| it.transfer.received_bytes);
             senders.extend(best.map(|it| it.attempt.peer));
         }
-        let rate: f64 = senders.iter().map(|id| pass.get_peer(*id).0.link.get_rate()).sum();
+        let rate: f64 = senders.iter().map(|id| pass.get_peer(*id).0.link().get_rate()).sum();
         Self { senders, rate, arrival: first.transfer.arrival.max(missing_bytes / rate) }
     }
 }
@@ -51,11 +51,15 @@ pub(super) fn shed_transfers<'a>(
     let mut spared: BTreeSet<_> = copies.map(|it| it.attempt.peer).collect();
     spared.extend(&body.senders);
     let others = pass.iter_peers().filter(|(id, peer, _)| {
-        !spared.contains(id) && peer.link.has_recent_payload(now) && peer.link.has_body_request()
+        !spared.contains(id)
+            && peer.link().has_recent_payload(now)
+            && peer.link().has_body_request()
     });
     // The bytes that each other transfer takes from the link before the run is complete.
     let mut others: Vec<_> = others
-        .map(|(id, peer, _)| (id, peer.link.get_backlog().min(peer.link.get_rate() * body.arrival)))
+        .map(|(id, peer, _)| {
+            (id, peer.link().get_backlog().min(peer.link().get_rate() * body.arrival))
+        })
         .collect();
     others.sort_by(|left, right| right.1.total_cmp(&left.1));
     let rate = pass.congestion.get_current_rate(now);
@@ -80,7 +84,7 @@ pub(super) fn find_blocked_sender<'a>(
     max_arrival: Seconds,
 ) -> Option<PeerId> {
     let arrivals = copies.filter(|it| it.is_delivering).map(|copy| {
-        let is_inbound = pass.get_peer(copy.attempt.peer).0.is_inbound;
+        let is_inbound = pass.get_peer(copy.attempt.peer).0.is_inbound();
         let gain = (estimate_queue_delay(pass, copy) - RECONNECT_TIME).max(0.0);
         (copy.transfer.arrival - if is_inbound { 0.0 } else { gain }, copy)
     });
@@ -89,5 +93,5 @@ pub(super) fn find_blocked_sender<'a>(
 }
 
 fn estimate_queue_delay(pass: &Pass, copy: &Progress) -> Seconds {
-    pass.get_peer(copy.attempt.peer).0.link.estimate_queue_delay(copy.attempt.id)
+    pass.get_peer(copy.attempt.peer).0.link().estimate_queue_delay(copy.attempt.id)
 }

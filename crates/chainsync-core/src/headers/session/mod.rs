@@ -114,11 +114,11 @@ impl Session {
         let share = get_header_share(context.memory, peer);
         Self {
             id,
-            strategy: match peer.capabilities.skeletons {
+            strategy: match peer.capabilities().skeletons {
                 true => Strategy::Skeleton(Skeleton::default()),
                 false => Strategy::Locator(Locator::default()),
             },
-            stride: peer.capabilities.header_stride,
+            stride: peer.capabilities().header_stride,
             jobs: BTreeMap::new(),
             lookahead_share: share.create_share(share.limit() / 2),
             new_bytes: 0,
@@ -127,7 +127,7 @@ impl Session {
             is_resolved: false,
             is_polled: false,
             claimed_at: now,
-            heaviest_claim: context.peers[&id].claim,
+            heaviest_claim: context.peers[&id].claim(),
             opened_at: previous.map_or(now, |it| it.opened_at),
             advanced_at: now,
             tree_version: 0,
@@ -138,7 +138,7 @@ impl Session {
             active_at: now,
             is_holding: false,
             blocked_reply: None,
-            address: (!peer.is_inbound).then_some(peer.address),
+            address: (!peer.is_inbound()).then_some(peer.address()),
             open_claim: None,
             challenge_end: None,
         }
@@ -232,17 +232,17 @@ impl Session {
         let peer = &context.peers[&self.id];
         // A poll is no claim until its reply brings headers.
         let is_claimed = !self.is_polled || self.jobs.values().any(|job| job.received_length > 0);
-        let is_open = is_claimed && !self.is_resolved && !peer.is_inbound && peer.is_source;
-        let is_heavier = is_open && context.is_worth_proving(&peer.claim, leader);
+        let is_open = is_claimed && !self.is_resolved && !peer.is_inbound() && peer.is_source();
+        let is_heavier = is_open && context.is_worth_proving(&peer.claim(), leader);
         // It has nothing to prove, or this node has left its headers to other peers. Withdrawing a
         // claim and making it again does not end a silence.
         let owes_proof = is_open && context.is_worth_proving(&self.heaviest_claim, leader);
         if !(is_heavier || owes_proof) || (self.jobs.is_empty() && !self.has_refused) {
             self.active_at = context.now;
         }
-        let timeout = SILENCE_TIMEOUT + RECONNECT_ROUND_TRIPS * peer.link.round_trip;
+        let timeout = SILENCE_TIMEOUT + RECONNECT_ROUND_TRIPS * peer.link().round_trip;
         let end = Some(self.active_at + timeout).filter(|end| is_open && context.now < *end);
-        self.open_claim = end.map(|_| (peer.claim, timeout));
+        self.open_claim = end.map(|_| (peer.claim(), timeout));
         self.challenge_end = end.filter(|_| is_heavier);
     }
 
@@ -261,7 +261,7 @@ impl Session {
 
     pub(super) fn replace_claim<S: Storage>(&mut self, context: &mut Context<'_, S>, claim: Claim) {
         let Some(peer) = context.peers.get_mut(&self.id) else { return };
-        let previous = std::mem::replace(&mut peer.claim, claim);
+        let previous = peer.replace_claim(claim);
         if (previous.height, previous.hash) == (claim.height, claim.hash) {
             return;
         }
@@ -286,7 +286,7 @@ impl Session {
         if self.is_resolved
             && !self.has_skeleton()
             && context.now - self.advanced_at > POLL_INTERVAL
-            && context.peers[&self.id].claim.first_body_height != u64::MAX
+            && context.peers[&self.id].claim().first_body_height != u64::MAX
         {
             (self.is_resolved, self.is_polled, self.advanced_at) = (false, true, context.now);
         }
@@ -317,7 +317,7 @@ impl Session {
     /// Charges the peer for `count` headers that the node cannot use.
     pub(super) fn charge_headers<S>(&self, context: &mut Context<'_, S>, count: usize) {
         if let Some(peer) = context.peers.get_mut(&self.id) {
-            peer.link.charge_headers(count * self.stride, 0);
+            peer.link_mut().charge_headers(count * self.stride, 0);
         }
     }
 
@@ -432,7 +432,7 @@ impl Session {
         } else if skeleton.refill_base() != Some(base) {
             return Ok(());
         }
-        let claim = context.peers[&self.id].claim;
+        let claim = context.peers[&self.id].claim();
         let claimed = claim.hash.map(|hash| BlockId { height: claim.height, hash });
         skeleton.extend(base, hashes, claimed);
         self.tree_version = 0;
@@ -454,7 +454,7 @@ impl Session {
             return Ok(());
         }
         let (Claim { height, hash, .. }, pin) =
-            (context.peers[&self.id].claim, tree.get_pin(self.id));
+            (context.peers[&self.id].claim(), tree.get_pin(self.id));
         // Without skeletons, the claimed height is only an estimate.
         let is_claimed = |tip: &HeaderNode| {
             Some(tip.id.hash) == hash && (tip.id.height == height || !self.has_skeleton())

@@ -57,7 +57,7 @@ pub(in crate::headers) struct Job {
 }
 
 pub(super) fn get_header_share<'a>(memory: &'a Memory, peer: &Peer) -> &'a Budget {
-    memory.get_share(if peer.is_inbound {
+    memory.get_share(if peer.is_inbound() {
         MemoryClass::InboundHeaders
     } else {
         MemoryClass::Headers
@@ -125,7 +125,7 @@ impl Session {
             _ => get_header_share(memory, peer).try_reserve(capacity, 0).or_else(|| {
                 let class =
                     if self.is_holding { MemoryClass::Auxiliary } else { MemoryClass::Body };
-                let is_allowed = self.is_holding || !(peer.is_inbound || self.has_refused);
+                let is_allowed = self.is_holding || !(peer.is_inbound() || self.has_refused);
                 is_allowed.then(|| memory.try_reserve(class, capacity)).flatten()
             }),
         };
@@ -224,9 +224,9 @@ impl Session {
         let (peer, share) =
             (&context.peers[&self.id], context.memory.get_share(MemoryClass::Headers));
         // Without skeletons a reply cannot be made shorter, so a slow peer needs all its time.
-        let needs_time = !self.has_skeleton() && !peer.is_inbound && self.failure_count <= 1;
+        let needs_time = !self.has_skeleton() && !peer.is_inbound() && self.failure_count <= 1;
         let timeout = if share.available() < share.limit() / 8 && !self.is_holding && !needs_time {
-            SHORT_TIMEOUT + (REQUEST_ROUND_TRIPS * peer.link.round_trip).min(SHORT_TIMEOUT)
+            SHORT_TIMEOUT + (REQUEST_ROUND_TRIPS * peer.link().round_trip).min(SHORT_TIMEOUT)
         } else {
             HOLD_DURATION
         };

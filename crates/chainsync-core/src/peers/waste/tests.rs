@@ -58,7 +58,7 @@ impl Fixture {
     }
 
     fn disconnect(&mut self, id: PeerId) {
-        self.peers.get_mut(&id).unwrap().link.handle_close();
+        self.peers.get_mut(&id).unwrap().link_mut().handle_close();
         self.ledger.update_peer(id, &mut self.peers);
         self.ledger.remove_connection(id);
         self.peers.remove(&id);
@@ -91,7 +91,7 @@ impl Fixture {
 
     /// Sends `received` bytes of a body of 1 MB.
     fn send_body(&mut self, id: PeerId, received: usize) {
-        let link = &mut self.peers.get_mut(&id).unwrap().link;
+        let link = self.peers.get_mut(&id).unwrap().link_mut();
         let request = link.push(self.now, Some(PayloadKind::Bodies), 1_000_000);
         link.handle_progress(self.now, request, received, 1_000_000);
         self.ledger.update_peer(id, &mut self.peers);
