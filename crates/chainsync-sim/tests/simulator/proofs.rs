@@ -245,6 +245,14 @@ fn restarts_never_use_up_the_hold_of_an_honest_proof() {
     check_races(90, 0, |fixture| restart_repeatedly(fixture, 12));
 }
 
+/// In these seeds, the honest peer connects and disconnects between two passes.
+#[test]
+fn connection_that_closes_before_the_first_pass_keeps_the_hold() {
+    for seed in [8_005_539, 8_071_037] {
+        run_profile_seed(Profile::Outages, seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    }
+}
+
 /// In these seeds, earlier designs voided the honest proof or stopped waiting for it.
 #[test]
 fn races_that_once_committed_a_fork_keep_the_hold() {

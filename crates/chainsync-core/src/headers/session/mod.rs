@@ -100,6 +100,10 @@ pub(super) struct Session {
     challenge_end: Option<Seconds>,
 }
 
+fn compute_silence_timeout(round_trip: Seconds) -> Seconds {
+    SILENCE_TIMEOUT + RECONNECT_ROUND_TRIPS * round_trip
+}
+
 impl Session {
     /// Continues the proof of `previous`, if given.
     pub(super) fn new<S: Storage>(
@@ -139,7 +143,9 @@ impl Session {
             is_holding: false,
             blocked_reply: None,
             address: (!peer.is_inbound()).then_some(peer.address()),
-            open_claim: None,
+            // The connection may close before the first call of `update_challenge`.
+            open_claim: (!peer.is_inbound() && peer.is_source())
+                .then(|| (peer.claim(), compute_silence_timeout(peer.link().round_trip))),
             challenge_end: None,
         }
     }
@@ -240,7 +246,7 @@ impl Session {
         if !(is_heavier || owes_proof) || (self.jobs.is_empty() && !self.has_refused) {
             self.active_at = context.now;
         }
-        let timeout = SILENCE_TIMEOUT + RECONNECT_ROUND_TRIPS * peer.link().round_trip;
+        let timeout = compute_silence_timeout(peer.link().round_trip);
         let end = Some(self.active_at + timeout).filter(|end| is_open && context.now < *end);
         self.open_claim = end.map(|_| (peer.claim(), timeout));
         self.challenge_end = end.filter(|_| is_heavier);
