@@ -40,3 +40,16 @@ fn blocks_are_committed_as_the_clock_reaches_their_confirmations() {
     let height = run_with_slow_clock(&[HONEST]);
     assert!((2500..2540).contains(&height), "{height}");
 }
+
+/// The clock is right, and the liar's chain is heavier only with its headers from the future.
+#[test]
+fn checkpoint_above_the_fork_ends_the_stall_of_a_heavier_future_chain() {
+    let liar = "behavior = 'fork', fork_height = 2450, work_rate = 3.0, strategy = 'future'";
+    let mut fixture = Fixture::new(CHAIN, NODE, &[HONEST, liar]);
+    fixture.run_for(30.0);
+    assert_eq!(fixture.get_stall_code(), Some("clock_behind"), "{:?}", fixture.status());
+    assert_eq!(fixture.status().committed.height, 2450);
+    let checkpoint = fixture.tree.honest_branches()[0].get_id(2451);
+    fixture.apply_node_fault(NodeFault::AddCheckpoint(checkpoint));
+    fixture.run_to_tip();
+}
