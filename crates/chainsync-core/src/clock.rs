@@ -9,25 +9,36 @@ use crate::meter::Seconds;
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(500);
 /// What a pause counts for. Above 0, so that timers still expire in a process that is always slow.
 const COUNTED_PAUSE: Duration = Duration::from_millis(100);
+/// A longer gap between readings has delayed a pass, because even an idle node makes one every 100 ms.
+const DELAY_THRESHOLD: Duration = Duration::from_millis(150);
 
 /// Wall time, and a monotonic time that stops while the process is paused, as of the last input.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Clock {
     reading: Now,
     paused_time: Duration,
+    delay: Option<Seconds>,
 }
 
 impl Clock {
     pub(crate) fn new(reading: Now) -> Self {
-        Self { reading, paused_time: Duration::ZERO }
+        Self { reading, paused_time: Duration::ZERO, delay: None }
     }
 
     pub(crate) fn advance(&mut self, reading: Now) {
         let gap = reading.monotonic.saturating_sub(self.reading.monotonic);
         if gap > PAUSE_THRESHOLD {
             self.paused_time += gap - COUNTED_PAUSE;
+            self.delay = Some(Seconds::INFINITY);
+        } else if gap > DELAY_THRESHOLD {
+            *self.delay.get_or_insert(0.0) += gap.as_secs_f64();
         }
         self.reading = reading;
+    }
+
+    /// Returns for how long this process was delayed since the last call, or infinity after a pause.
+    pub(crate) fn take_delay(&mut self) -> Option<Seconds> {
+        self.delay.take()
     }
 
     pub(crate) fn now(&self) -> Seconds {
@@ -57,5 +68,15 @@ mod tests {
         }
         assert_eq!((clock.now(), clock.unix_seconds()), (0.5, 10));
         assert_eq!(clock.convert_to_monotonic(1.0), Duration::from_millis(10_900));
+    }
+
+    #[test]
+    fn delay_is_reported_once_and_is_infinite_for_a_pause() {
+        let mut clock = Clock::new(Now::default());
+        let delays = [100, 350, 450, 2000].map(|milliseconds| {
+            clock.advance(Now { monotonic: Duration::from_millis(milliseconds), unix_seconds: 10 });
+            clock.take_delay()
+        });
+        assert_eq!(delays, [None, Some(0.25), None, Some(Seconds::INFINITY)]);
     }
 }

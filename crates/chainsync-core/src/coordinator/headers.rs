@@ -36,12 +36,23 @@ impl<S: Storage> Coordinator<S> {
                     self.connector.restart_round(self.clock.now());
                 }
                 Outcome::ProofLost => {
+                    tracing::debug!(now = self.clock.now(), "a voided proof restarts the hold");
                     self.limit.restart_hold(self.clock.now());
                     self.connector.restart_round(self.clock.now());
                 }
             }
         }
         result
+    }
+
+    /// Keeps a delay of this process from ending a challenge or the first round of dials. A pause
+    /// may hide all the time between two outages of a peer, so those timeouts start again.
+    pub(super) fn excuse_delay(&mut self) {
+        let (now, Some(delay)) = (self.clock.now(), self.clock.take_delay()) else { return };
+        self.headers.excuse_silences(self.passed_at..now, delay);
+        if delay.is_infinite() && self.connector.is_in_round(self.passed_at, &self.peers) {
+            self.connector.restart_round(now);
+        }
     }
 
     fn handle_reorg(&mut self, height: u64) {

@@ -194,6 +194,7 @@ impl<S: Storage> Coordinator<S> {
         if now.monotonic < self.next_deadline() {
             return Ok(());
         }
+        self.excuse_delay();
         (self.passed_at, self.has_pending_work) = (self.clock.now(), false);
         // A corrupt record aborts only the step that read it; the others go on during the repair.
         let steps: [fn(&mut Self) -> Result<()>; _] = [

@@ -96,6 +96,16 @@ impl HeaderSync {
         self.sessions.values_mut().for_each(|session| _ = session.take_new_header_count());
     }
 
+    /// Deducts `delay` from each silence that had not timed out at the start of `times`, which goes
+    /// from the last pass to now.
+    pub(crate) fn excuse_silences(&mut self, times: Range<Seconds>, delay: Seconds) {
+        self.sessions.values_mut().for_each(|it| it.excuse_silence(times.end, delay));
+        for closed in self.closed_sessions.iter_mut().filter(|it| it.awaits_reconnect(times.start))
+        {
+            closed.closed_at = times.end.min(closed.closed_at + delay);
+        }
+    }
+
     /// Records a commit that no held block is waiting behind.
     pub(crate) fn end_commit_gap(&mut self) {
         self.charges.clear();

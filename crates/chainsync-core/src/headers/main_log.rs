@@ -53,9 +53,8 @@ impl HeaderSync {
         block: BlockId,
     ) -> Result<()> {
         self.truncate_main_log(context, block.height - 1)?;
-        // Their discarded headers may include the block.
         let reset_count = context.tree.reset_peers.len();
-        context.tree.remove_truncated_branches(None)?;
+        context.tree.remove_possible_descendants(block)?;
         let is_lost = context.tree.reset_peers.len() > reset_count;
         self.outcomes.push_back(if is_lost { Outcome::ProofLost } else { Outcome::Rejected });
         let invalid_blocks = &mut context.tree.invalid_blocks;

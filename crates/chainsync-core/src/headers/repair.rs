@@ -42,7 +42,7 @@ impl Repair {
             return Ok(None);
         }
         let read = |height| tree.read_intact_node(log, height).transpose();
-        let parent = (base.id.height + 1..height).rev().find_map(read).transpose()?.unwrap_or(base);
+        let parent = tree.find_intact_node(log, height)?.unwrap_or(base);
         let tip = Some(tree.get_tip(log)).filter(|tip| tip.id.height == stored_height);
         let last = (height + 1..=stored_height).find_map(read).transpose()?.or(tip);
         Ok(last.map(|last| Self { log, parent, last: last.id, round_count: 0, next_round_at: 0.0 }))
@@ -67,7 +67,7 @@ impl HeaderSync {
         self.repair.map(|repair| repair.parent.id.height + 1)
     }
 
-    /// Repairs the record `index` of `log`, or drops that spool.
+    /// Repairs the record `index` of `log`, or cuts that spool below it.
     pub(crate) fn handle_corruption<S: Storage>(
         &mut self,
         context: &mut Context<'_, S>,
@@ -98,17 +98,28 @@ impl HeaderSync {
         if self.repair.is_some_and(|repair| repair.log == log) {
             return Ok(());
         }
-        self.drop_corrupt_spool(tree, log)
+        self.cut_corrupt_spool(tree, log, height)
     }
 
-    /// A challenger that was asked for the record and did not send it earns no new deadline.
-    fn drop_corrupt_spool<S: Storage>(&mut self, tree: &mut Tree<S>, log: LogId) -> Result<()> {
+    /// Drops the headers of `log` from `height` on. Those below may be a challenger's proof so far.
+    /// One that was asked for the record and did not send it earns no new deadline.
+    fn cut_corrupt_spool<S: Storage>(
+        &mut self,
+        tree: &mut Tree<S>,
+        log: LogId,
+        height: u64,
+    ) -> Result<()> {
         let work = tree.find_front().work;
-        tree.remove_branch(log)?;
-        let was_not_asked = |id: &PeerId| {
-            self.sessions.get(id).is_some_and(|it| it.repair_asked_at() == OWNER_TURN)
+        match tree.find_intact_node(log, height)? {
+            Some(last) => tree.cut_branch(last)?,
+            None => tree.remove_branch(log)?,
+        }
+        let is_voided = |(_, id)| {
+            tree.reset_peers.contains(&id)
+                && self.sessions.get(&id).is_none_or(|it| it.repair_asked_at() == OWNER_TURN)
         };
-        let is_lost = tree.find_front().work < work || tree.reset_peers.iter().any(was_not_asked);
+        let is_lost =
+            tree.find_front().work < work || self.challengers.iter_protected().any(is_voided);
         self.outcomes.push_back(Outcome::Repaired);
         self.outcomes.extend(is_lost.then_some(Outcome::ProofLost));
         Ok(())
@@ -204,7 +215,7 @@ impl HeaderSync {
         self.repair = None;
         self.outcomes.push_back(Outcome::RepairEnded);
         if repair.log != LogId::MAIN {
-            return self.drop_corrupt_spool(context.tree, repair.log);
+            return self.cut_corrupt_spool(context.tree, repair.log, repair.parent.id.height + 1);
         }
         let parent_height = repair.parent.id.height;
         if parent_height < context.irreversible_height {

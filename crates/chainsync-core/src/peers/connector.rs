@@ -250,9 +250,14 @@ impl Connector {
         (now < start + HANDSHAKE_DURATION).then_some(start)
     }
 
+    /// Whether a first round was in progress at `time`.
+    pub(crate) fn is_in_round(&self, time: Seconds, peers: &PeerTable) -> bool {
+        self.find_round_start(time, peers).is_some()
+    }
+
     /// Whether the first round has yet to learn or to dial some of its addresses.
     pub(crate) fn is_resolving(&self, now: Seconds, peers: &PeerTable) -> bool {
-        self.find_round_start(now, peers).is_some()
+        self.is_in_round(now, peers)
             && (self.last_id == 0
                 || self.has_new_names
                 || self.names.iter().any(|(_, name)| name.is_pending && name.addresses.is_empty()))

@@ -410,6 +410,13 @@ impl<S: Storage> Tree<S> {
         Ok(records.map(|records| HeaderNode::from_record(log, height, records.get(0))))
     }
 
+    /// The highest intact header of `log` above its base and below `height`.
+    pub(crate) fn find_intact_node(&self, log: LogId, height: u64) -> Result<Option<HeaderNode>> {
+        let Some((base, stored_height)) = self.get_stored_range(log) else { return Ok(None) };
+        let heights = base.id.height + 1..height.min(stored_height + 1);
+        heights.rev().find_map(|height| self.read_intact_node(log, height).transpose()).transpose()
+    }
+
     pub(crate) fn get_tip(&self, log: LogId) -> HeaderNode {
         self.branches[&log].tip
     }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::signed::NAMED_PINS;
 use super::{Branch, HeaderNode, Result, Role, Tree};
 use crate::deep_fork::MainChain;
-use crate::{DeepFork, LogId, Storage};
+use crate::{BlockId, DeepFork, LogId, Storage};
 
 /// Records copied in one step, which bounds both memory and the time between events.
 const COPY_COUNT: u64 = 4096;
@@ -203,14 +203,32 @@ impl<S: Storage> Tree<S> {
         self.pins.extend(named);
         // Discarded headers cannot be compared, so another such branch may be a copy of this one.
         // Peers would extend that copy and discard the headers again.
-        self.remove_truncated_branches(Some(log))
+        let copies = self.iter_truncated_branches().map(|it| it.tip.log).filter(|it| *it != log);
+        copies.collect::<Vec<_>>().into_iter().try_for_each(|log| self.remove_branch(log))
     }
 
-    /// Removes the branches whose headers were discarded, except `kept`.
-    pub(crate) fn remove_truncated_branches(&mut self, kept: Option<LogId>) -> Result<()> {
-        let truncated = self.branches.iter().filter(|(_, branch)| branch.is_truncated());
-        let logs: Vec<_> =
-            truncated.map(|(log, _)| *log).filter(|log| Some(*log) != kept).collect();
+    fn iter_truncated_branches(&self) -> impl Iterator<Item = &Branch> {
+        self.branches.values().filter(|branch| branch.is_truncated())
+    }
+
+    /// Removes the branches whose discarded headers may include `block`, which was cut from the main
+    /// log. A branch that is known to leave the main log below it or at it keeps its work.
+    pub(crate) fn remove_possible_descendants(&mut self, block: BlockId) -> Result<()> {
+        let mut logs = Vec::new();
+        for Branch { base, tip, stored_height, first_hash, .. } in self.iter_truncated_branches() {
+            let height = base.id.height + 1;
+            let has_stored_header = base.log != LogId::MAIN || *stored_height >= height;
+            if has_stored_header || tip.id.height < block.height {
+                continue;
+            }
+            let main_hash = match height == block.height {
+                true => Some(block.hash),
+                false => self.read_intact_node(LogId::MAIN, height)?.map(|node| node.id.hash),
+            };
+            if first_hash.zip(main_hash).is_none_or(|(first, main)| first == main) {
+                logs.push(tip.log);
+            }
+        }
         logs.into_iter().try_for_each(|log| self.remove_branch(log))
     }
 

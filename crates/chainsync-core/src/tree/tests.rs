@@ -142,6 +142,26 @@ fn fork_below_the_irreversible_height_never_enters_the_main_log() {
 }
 
 #[test]
+fn invalid_block_removes_only_the_discarded_branches_that_may_have_it() {
+    let invalid = Headers::new(50);
+    // The last two branches are dropped, because their first header is one of the invalid chain.
+    for (fork_height, is_kept) in [(10, true), (11, false), (12, false)] {
+        let mut tree = create_tree(0);
+        let decoy = invalid.create_fork(10, 11..=40, 1);
+        tree.add_chain(1, &decoy, LATE_TIME);
+        tree.select_chain(LATE_TIME);
+        tree.add_chain(2, &invalid.create_fork(fork_height, fork_height + 1..=30, 2), LATE_TIME);
+        tree.add_chain(1, &invalid, LATE_TIME);
+        tree.select_chain(LATE_TIME);
+        assert!(!tree.is_stored(tree.get_pin(PeerId(2))));
+        let parent = tree.read_ancestor(tree.get_main_tip(), 11).unwrap().unwrap();
+        tree.cut_branch(parent).unwrap();
+        tree.remove_possible_descendants(invalid.get_id(12)).unwrap();
+        assert_eq!(tree.get_pin(PeerId(2)).id.height == 30, is_kept, "fork at {fork_height}");
+    }
+}
+
+#[test]
 fn branch_without_a_pin_is_removed_unless_it_wins() {
     let (mut tree, trunk) = (create_tree(u64::MAX), Headers::new(20));
     tree.add_chain(1, &trunk, LATE_TIME);

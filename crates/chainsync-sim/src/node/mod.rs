@@ -362,6 +362,9 @@ impl Node {
             NodeFault::CorruptBody { height } => self.store_mut().corrupt_body(height),
             NodeFault::CorruptHeader { height } => self.store_mut().corrupt_header(height),
             NodeFault::CorruptSpool => self.store_mut().corrupt_spool(&mut rng),
+            NodeFault::CorruptSpoolSuffixes { first_index } => {
+                self.store_mut().corrupt_spool_suffixes(first_index);
+            }
             NodeFault::SetDiskFull(is_full) => self.store_mut().is_full = is_full,
             NodeFault::Wipe { keeps_executor } => self.wipe(keeps_executor, environment, port)?,
         }

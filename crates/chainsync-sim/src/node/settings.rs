@@ -96,6 +96,11 @@ pub enum NodeFault {
     },
     /// Corrupts a random record of a random spool.
     CorruptSpool,
+    /// Corrupts the end of every spool.
+    CorruptSpoolSuffixes {
+        /// The index of the first corrupt record.
+        first_index: u64,
+    },
     /// Makes every header append fail, after which the driver reopens the store.
     SetDiskFull(bool),
     /// The operator reloads the config with one more checkpoint.

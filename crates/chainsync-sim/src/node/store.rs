@@ -264,6 +264,13 @@ impl MemoryStore {
         }
     }
 
+    pub(crate) fn corrupt_spool_suffixes(&mut self, first_index: u64) {
+        for &log in self.logs.keys().filter(|log| **log != LogId::MAIN) {
+            let indices = first_index..self.count_headers(log);
+            self.corrupt_headers.extend(indices.map(|index| (log, index)));
+        }
+    }
+
     fn truncate_log(&mut self, log: LogId, count: u64) {
         let length = count as usize * self.get_record_length();
         if log == LogId::MAIN {

@@ -53,9 +53,7 @@ fn check_races(rate_percent: u64, spare_count: usize, interrupt: impl Fn(&mut Fi
 }
 
 fn stop_honest_peer(fixture: &mut Fixture, seconds: f64) {
-    fixture.apply_fault(HONEST_HOST, Fault::SetDown(true));
-    fixture.run_for(seconds);
-    fixture.apply_fault(HONEST_HOST, Fault::SetDown(false));
+    run_outage(fixture, HONEST_HOST, Fault::SetDown, seconds);
 }
 
 #[test]
@@ -116,18 +114,18 @@ fn pause_of_the_node_does_not_count_as_an_outage() {
     });
 }
 
-/// A near peer gets no slack from its round trip.
-#[test]
-fn longest_outage_of_a_near_peer_keeps_the_hold() {
-    let outages: [fn(bool) -> Fault; 4] =
-        [Fault::SetDown, Fault::SetPaused, Fault::SetBusy, |is_cut| {
-            Fault::SetPartition(is_cut.into())
-        }];
+/// Each begins or ends one kind of outage.
+const OUTAGES: [fn(bool) -> Fault; 4] =
+    [Fault::SetDown, Fault::SetPaused, Fault::SetBusy, |is_cut| Fault::SetPartition(is_cut.into())];
+
+/// Runs `interrupt` with each kind of outage, at several stages of a proof. A near peer gets no slack
+/// from its round trip.
+fn check_near_races(interrupt: impl Fn(&mut Fixture, fn(bool) -> Fault)) {
     for (protocol, bandwidth) in [("native", "40kB/s"), ("bitcoin", "13kB/s")] {
         let honest = format!("behavior = 'honest', bandwidth = '{bandwidth}'");
         let groups = [&honest, "behavior = 'fork', fork_height = 1, fork_blocks = 2390"];
         let chain = describe_chain(protocol, 2400, "200B");
-        for create_fault in outages {
+        for create_fault in OUTAGES {
             for seconds in [0.0, 0.05, 0.2, 0.7, 3.0] {
                 println!("{protocol}: {:?} at {seconds} s", create_fault(true));
                 let mut fixture =
@@ -137,13 +135,65 @@ fn longest_outage_of_a_near_peer_keeps_the_hold() {
                             .for_each(|peer| peer.1.round_trip = Duration::from_millis(1));
                     });
                 fixture.run_for(seconds);
-                fixture.apply_fault(HONEST_HOST, create_fault(true));
-                fixture.run_for(2.5);
-                fixture.apply_fault(HONEST_HOST, create_fault(false));
+                interrupt(&mut fixture, create_fault);
                 fixture.run_to_height(2);
             }
         }
     }
+}
+
+fn run_outage(fixture: &mut Fixture, host: usize, create_fault: fn(bool) -> Fault, seconds: f64) {
+    fixture.apply_fault(host, create_fault(true));
+    fixture.run_for(seconds);
+    fixture.apply_fault(host, create_fault(false));
+}
+
+#[test]
+fn longest_outage_of_a_near_peer_keeps_the_hold() {
+    check_near_races(|fixture, create_fault| run_outage(fixture, HONEST_HOST, create_fault, 2.5));
+}
+
+#[test]
+fn pause_of_the_node_does_not_join_two_outages() {
+    check_near_races(|fixture, create_fault| {
+        run_outage(fixture, HONEST_HOST, create_fault, 2.4);
+        fixture.apply_fault(fixture.node_host, Fault::SetPaused(true));
+        fixture.run_for(2.0);
+        fixture.apply_fault(HONEST_HOST, create_fault(true));
+        fixture.apply_fault(fixture.node_host, Fault::SetPaused(false));
+        fixture.run_for(2.4);
+        fixture.apply_fault(HONEST_HOST, create_fault(false));
+        // With both outages and a lost reply, the proof would take over 20 s.
+        fixture.apply_fault(HONEST_HOST, Fault::SetUplink(1e5));
+    });
+}
+
+/// The clock counts a delay of under 500 ms, which postpones the next dial or request.
+#[test]
+fn short_delay_of_the_node_does_not_lengthen_an_outage() {
+    for seconds in [0.05, 0.15] {
+        check_near_races(|fixture, create_fault| {
+            run_outage(fixture, HONEST_HOST, create_fault, 2.5);
+            fixture.run_for(seconds);
+            run_outage(fixture, fixture.node_host, Fault::SetPaused, 0.47);
+        });
+    }
+}
+
+/// The honest peer needs 16 s. A faster peer has filled its spool up to height 900, far above its pin.
+#[test]
+fn corrupt_spool_keeps_the_part_of_a_proof_below_the_record() {
+    let groups = [
+        "behavior = 'honest', bandwidth = '16kB/s'",
+        "behavior = 'fork', fork_height = 1, fork_blocks = 990",
+        "behavior = 'honest', last_height = 900, start_at = '1s'",
+    ];
+    let chain = describe_chain("native", 1000, "200B");
+    let mut fixture = Fixture::new(&chain, "anchor_height = 500", &groups);
+    fixture.run_for(11.0);
+    fixture.apply_node_fault(NodeFault::CorruptSpoolSuffixes { first_index: 750 });
+    fixture.run_to_height(2);
+    assert!(fixture.status().counters.repairs > 0);
 }
 
 /// Every dial of the first round fails, and the near liar is the first to be back.
@@ -253,12 +303,20 @@ fn connection_that_closes_before_the_first_pass_keeps_the_hold() {
     }
 }
 
+/// In these seeds, a corrupt spool or an invalid block once earned liars a second deadline.
+#[test]
+fn headers_that_no_challenger_loses_do_not_restart_the_deadline() {
+    for (profile, seed) in [(Profile::QuarterRate, 8_075_098), (Profile::Outages, 8_095_076)] {
+        run_profile_seed(profile, seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    }
+}
+
 /// In these seeds, earlier designs voided the honest proof or stopped waiting for it.
 #[test]
 fn races_that_once_committed_a_fork_keep_the_hold() {
     let withdrawn_replies = [1_002_761, 1_004_266, 1_015_167, 1_031_747];
     let pace_estimates = [1_029_078, 3_004_470, 3_031_129];
-    let lost_headers = [2_007_050, 3_011_587, 3_031_506, 5_000_649];
+    let lost_headers = [2_007_050, 3_011_587, 3_031_506, 5_000_649, 8_053_258, 8_085_761];
     for seed in [&withdrawn_replies[..], &pace_estimates, &lost_headers].concat() {
         run_profile_seed(Profile::Forks, seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
     }

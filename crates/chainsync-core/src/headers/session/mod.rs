@@ -39,7 +39,7 @@ pub(super) struct ClosedSession {
     pub(super) closed_at: Seconds,
     /// The address, unless the connection was inbound.
     pub(super) address: Option<SocketAddr>,
-    /// Its unresolved claim, and the time until which that awaits a reconnect.
+    /// Its unresolved claim, and for how long after `closed_at` that awaits a reconnect.
     open_claim: Option<(Claim, Seconds)>,
 }
 
@@ -48,8 +48,10 @@ impl ClosedSession {
         self.get_open_claim(now).is_some()
     }
 
+    /// Returns its unresolved claim, and the time at which that expires.
     pub(super) fn get_open_claim(&self, now: Seconds) -> Option<(Claim, Seconds)> {
-        self.open_claim.filter(|(_, expires_at)| now < *expires_at)
+        let open_claim = self.open_claim.map(|(claim, timeout)| (claim, self.closed_at + timeout));
+        open_claim.filter(|(_, expires_at)| now < *expires_at)
     }
 }
 
@@ -252,10 +254,16 @@ impl Session {
         self.challenge_end = end.filter(|_| is_heavier);
     }
 
+    /// Deducts `delay` from its silence, unless that has timed out or its chain was refused.
+    pub(super) fn excuse_silence(&mut self, now: Seconds, delay: Seconds) {
+        if self.open_claim.is_some() && self.active_at.is_finite() {
+            self.active_at = now.min(self.active_at + delay);
+        }
+    }
+
     /// An open claim outlives its connection, even a lighter one: the best chain may yet fail.
     pub(super) fn close(self, now: Seconds, cause: &DisconnectCause) -> ClosedSession {
         let open_claim = self.open_claim.filter(|_| matches!(cause, DisconnectCause::Closed(_)));
-        let open_claim = open_claim.map(|(claim, timeout)| (claim, now + timeout));
         ClosedSession {
             id: self.id,
             opened_at: self.opened_at,
