@@ -110,6 +110,8 @@ pub struct NodeSettings {
     pub min_downlink: Option<ByteRate>,
     /// Each node's uplink is drawn between this and `uplink`.
     pub min_uplink: Option<ByteRate>,
+    /// In place of that draw, the last nodes have `min_uplink`, and the others have `uplink`.
+    pub min_uplink_count: Option<usize>,
     /// The form of the trust anchor.
     pub anchor: AnchorKind,
     /// With a signed anchor, the first three nodes are its signers, and no peer speaks for them.
@@ -151,6 +153,7 @@ impl Default for NodeSettings {
             uplink: None,
             min_downlink: None,
             min_uplink: None,
+            min_uplink_count: None,
             anchor: AnchorKind::MinWork,
             runs_signers: false,
             anchor_height: None,

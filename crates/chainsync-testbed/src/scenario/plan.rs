@@ -237,7 +237,13 @@ fn draw_nodes(scenario: &Scenario) -> Vec<PlannedNode> {
     let draw_node = |index: usize| PlannedNode {
         site: index % scenario.sites.count,
         downlink: draw_rate(settings.min_downlink, settings.downlink),
-        uplink: draw_rate(settings.min_uplink, settings.uplink),
+        uplink: match settings.min_uplink_count {
+            None => draw_rate(settings.min_uplink, settings.uplink),
+            Some(count) => {
+                let min_uplink = settings.min_uplink.filter(|_| settings.count - index <= count);
+                min_uplink.or(settings.uplink).map(|rate| rate.0)
+            }
+        },
         retain_blocks: settings.retain_blocks.filter(|_| index < pruned_count),
     };
     (0..settings.count).map(draw_node).collect()
