@@ -55,7 +55,7 @@ mod write_queue;
 pub use chainsync_core::{
     Ancestor, Anchor, BlockHash, BlockId, BlockSignature, BodyError, Bottleneck, Chain, Config,
     Counters, FleetKey, FleetKeys, HeaderError, HeaderFields, PeerState, PeerStatus, Policy,
-    PublicKey, RequestId, SigningKey, SiteMap, StallReason, Status, SyncState, Work,
+    PublicKey, RequestId, SignerStatus, SigningKey, SiteMap, StallReason, Status, SyncState, Work,
     pieces::PieceRange, wire,
 };
 pub use chainsync_wire::NativeProtocol;

@@ -8,7 +8,7 @@ use anyhow::Context;
 use chainsync::api::StatusDocument;
 use chainsync::config::DEFAULT_API_ADDRESS;
 use chainsync::units::TimeSpan;
-use chainsync::{PeerState, PeerStatus, SyncState};
+use chainsync::{PeerState, PeerStatus, SignerStatus, SyncState};
 use serde::Serialize;
 use ureq::http::Method;
 
@@ -91,8 +91,7 @@ fn format_node(NodeReport { status, peers }: &NodeReport) -> String {
         ("signing key", &status.signers.signing_key),
     ];
     rows.extend(labels.into_iter().filter_map(|(name, value)| Some((name, value.clone()?))));
-    let signers = status.signers.signers.iter();
-    rows.extend(signers.map(|it| ("signer", format!("{} at {}", it.public_key, it.signed_height))));
+    rows.extend(status.signers.signers.iter().map(|signer| ("signer", describe_signer(signer))));
     if status.backfill_blocks > 0 {
         let StatusDocument { backfill_blocks, first_body_height, .. } = status;
         let text = format!("{backfill_blocks} bodies below height {first_body_height} to fetch");
@@ -121,11 +120,21 @@ fn format_node(NodeReport { status, peers }: &NodeReport) -> String {
     if peers.is_empty() { summary } else { format!("{summary}\n{}", format_peers(peers)) }
 }
 
+fn describe_signer(signer: &SignerStatus) -> String {
+    let heartbeat = match (signer.tip_height, signer.clock_offset_seconds) {
+        (Some(height), _) if signer.is_synced => format!("synced, tip {height}"),
+        (Some(height), _) => format!("not synced, tip {height}"),
+        (None, Some(offset)) => format!("clock offset {offset:+} s"),
+        (None, None) => "no fresh heartbeat".into(),
+    };
+    format!("{} signed {}; {heartbeat}", signer.public_key, signer.signed_height)
+}
+
 fn describe_transactions(status: &chainsync::TransactionStatus) -> String {
     let route = match (&status.detail, status.own_peer_count) {
         (Some(detail), _) => format!("not sent: {detail}"),
-        (None, 0) => format!("sent to {} peers", status.peer_count),
-        (None, count) => format!("sent by the full node, to {count} peers"),
+        (None, 0) => format!("can be sent through {} peers", status.peer_count),
+        (None, count) => format!("the full node can send them to {count} peers"),
     };
     format!("{} unconfirmed; {route}", status.mempool_size)
 }
@@ -133,8 +142,10 @@ fn describe_transactions(status: &chainsync::TransactionStatus) -> String {
 fn format_peers(peers: &[PeerStatus]) -> String {
     let titles = ["PEER", "STATE", "VERIFIED", "CLAIMED", "RATE", "RTT", "RECEIVED", "LAST ERROR"];
     let rows = peers.iter().map(|peer| {
+        let labels = [(peer.inbound, " (inbound)"), (peer.member, " (member)")];
+        let labels = labels.map(|(applies, label)| if applies { label } else { "" });
         [
-            format!("{}{}", peer.address, if peer.inbound { " (inbound)" } else { "" }),
+            format!("{}{}", peer.address, labels.concat()),
             format_variant(peer.state),
             peer.verified_height.to_string(),
             peer.claimed_height.to_string(),
@@ -145,4 +156,29 @@ fn format_peers(peers: &[PeerStatus]) -> String {
         ]
     });
     format_table([titles.map(String::from)].into_iter().chain(rows))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn signer_row_has_the_state_of_its_heartbeat() {
+        let cases = [
+            (Some(9), true, None, "synced, tip 9"),
+            (Some(9), false, None, "not synced, tip 9"),
+            (None, false, Some(90), "clock offset +90 s"),
+            (None, false, None, "no fresh heartbeat"),
+        ];
+        for (tip_height, is_synced, clock_offset_seconds, expected) in cases {
+            let signer = SignerStatus {
+                public_key: "ab".into(),
+                signed_height: 5,
+                tip_height,
+                is_synced,
+                clock_offset_seconds,
+            };
+            assert_eq!(describe_signer(&signer), format!("ab signed 5; {expected}"));
+        }
+    }
 }

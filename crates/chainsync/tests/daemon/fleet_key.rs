@@ -60,6 +60,13 @@ fn key_is_added_and_replaced_while_the_nodes_follow_the_chain() {
     }
     wait_for_peers(&daemons[1], (1, 0));
     wait_for_peers(&daemons[2], (0, 1));
+    let arguments = ["status", "--api", &daemons[0].api_address];
+    let output = expect_success(&mut create_command(&arguments));
+    assert_eq!(
+        [" (inbound)", " (member)"].map(|it| output.matches(it).count()),
+        [2, 1],
+        "{output}"
+    );
     let secret = new.trim().rsplit(':').next().unwrap();
     assert!(!daemons[0].process.read_log().contains(secret));
 }
