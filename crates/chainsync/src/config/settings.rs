@@ -217,6 +217,18 @@ fn check_values(file: &ConfigFile) -> Result<(), ConfigError> {
     if file.data_directory == PathBuf::new() {
         return Err(ConfigError::MissingKey { key: "data_directory", example: "data" });
     }
+    let optional_paths = [
+        ("anchor_file", file.anchor_file.as_ref()),
+        ("signing_key_file", file.signing_key_file.as_ref()),
+        ("fleet_key_file", file.fleet_key_file.as_ref()),
+        ("executor_socket", file.executor_socket.as_ref()),
+        ("full_node.cookie_file", file.full_node.as_ref().and_then(|it| it.cookie_file.as_ref())),
+    ];
+    for (key, path) in optional_paths {
+        if path.is_some_and(|path| path.as_os_str().is_empty()) {
+            return Err(ConfigError::invalid_value(key, "it is empty; set a path, or remove it"));
+        }
+    }
     let has_socket = file.executor_socket.is_some();
     check_ports(file)?;
     let faults = [

@@ -98,6 +98,8 @@ fn invalid_config_names_the_key_and_the_fix() {
         ),
         (with_key("sidecar = true"), ["sidecar", "loopback"]),
         (with_key("anchor_file = 'missing.toml'"), ["anchor_file", "missing.toml"]),
+        (with_key("executor_socket = ''"), ["executor_socket", "it is empty"]),
+        (with_key("full_node.cookie_file = ''"), ["full_node.cookie_file", "it is empty"]),
         (with_key("[policy]\nfast = true"), ["policy", "`fast`"]),
         (with_anchor_key("min_chain_work = '12002'"), ["min_chain_work", "\"0x\""]),
         (with_anchor_key("checkpoints = [{ height = 5, hash = 'ab' }]"), ["height 5", "64 hex"]),
