@@ -10,7 +10,7 @@ use super::Phases;
 
 /// The fields mean what they mean in the testbed's report. In a fleet each is the worst node's.
 #[derive(Clone, Debug, PartialEq, Serialize)]
-#[allow(missing_docs, reason = "docs/contributing/testbed.md defines the fields")]
+#[allow(missing_docs, reason = "see the testbed's `Figures`")]
 pub struct Report {
     pub outcome: Outcome,
     /// The broken rule that ended the run.

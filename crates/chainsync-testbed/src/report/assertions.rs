@@ -5,29 +5,47 @@ use serde::Deserialize;
 
 use super::Report;
 
-/// The `[assertions]` table. `docs/contributing/testbed.md` defines each key.
+/// The `[assertions]` table.
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-#[allow(missing_docs, reason = "docs/contributing/testbed.md defines the fields")]
 pub struct Assertions {
+    /// Bounds `efficiency`.
     pub min_efficiency: Option<f64>,
+    /// Bounds `blocks_per_second`.
     pub min_blocks_per_second: Option<f64>,
+    /// Bounds `last_tenth_ratio`.
     pub min_last_tenth_ratio: Option<f64>,
+    /// Bounds `hostile_peers_banned`.
     pub min_hostile_peers_banned: Option<f64>,
+    /// Bounds `repair_count`.
     pub min_repairs: Option<f64>,
+    /// Events that must happen at least once before the last node reaches the tip.
     pub min_event_count: Option<f64>,
+    /// Bounds `max_commit_gap_seconds`.
     pub max_commit_gap: Option<TimeSpan>,
+    /// Bounds `first_commit_seconds`.
     pub max_first_commit: Option<TimeSpan>,
+    /// Bounds `max_recovery_seconds`.
     pub max_recovery: Option<TimeSpan>,
+    /// Bounds `late_peer_delay_seconds`.
     pub max_late_peer_delay: Option<TimeSpan>,
+    /// Bounds the time from the last progress to the start of `longest_stall`.
     pub max_stall_delay: Option<TimeSpan>,
+    /// Bounds the CPU use during `longest_stall`.
     pub max_stalled_cpu_cores: Option<f64>,
+    /// Bounds `cpu_seconds_per_gb`.
     pub max_cpu_seconds_per_gb: Option<f64>,
+    /// Bounds `redundant_ratio`.
     pub max_redundant_ratio: Option<f64>,
+    /// Bounds `source_egress_ratio`.
     pub max_source_egress_ratio: Option<f64>,
+    /// Bounds `cross_site_copies`.
     pub max_cross_site_copies: Option<f64>,
+    /// Bounds `finish_ratios.p95`.
     pub max_p95_finish_ratio: Option<f64>,
+    /// Bounds `finish_ratios.max`.
     pub max_finish_ratio: Option<f64>,
+    /// The codes that `longest_stall` may have.
     pub stall_codes: Option<Vec<String>>,
 }
 

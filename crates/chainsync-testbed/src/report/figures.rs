@@ -4,38 +4,68 @@ use serde::Serialize;
 
 use crate::check::{HonestChain, NodeRecord, Sample, Stall, compute_percentile};
 
-/// The measurements of one node. `docs/contributing/testbed.md` defines each field.
+/// The measurements of one node.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
-#[allow(missing_docs, reason = "docs/contributing/testbed.md defines the fields")]
 pub struct Figures {
+    /// From the first start to the outcome, downtime included.
     pub elapsed_seconds: f64,
+    /// The lower bound of `docs/contributing/testbed.md`; `null` if no peer serves valid bodies.
     pub limit_seconds: f64,
+    /// `limit_seconds / elapsed_seconds`; 0 unless the node reached the tip.
     pub efficiency: f64,
+    /// The bound that also allows for outages and round trips.
     pub tight_limit_seconds: f64,
+    /// `efficiency` for that bound.
     pub tight_efficiency: f64,
+    /// Committed body bytes over `elapsed_seconds`.
     pub goodput_bytes_per_second: f64,
+    /// Committed blocks over `elapsed_seconds`.
     pub blocks_per_second: f64,
+    /// Commit rate over the last tenth of the bytes, divided by that over the first tenth.
     pub last_tenth_ratio: Option<f64>,
+    /// The wait for the first commit.
     pub first_commit_seconds: Option<f64>,
+    /// The longest wait between the first commit and the outcome.
     pub max_commit_gap_seconds: f64,
+    /// The 99th percentile of those waits.
     pub p99_commit_gap_seconds: f64,
+    /// The longest time from a restart to the next commit.
     pub max_recovery_seconds: f64,
+    /// Starts after the first.
     pub restart_count: usize,
+    /// The longest period in the state `stalled`.
     pub longest_stall: Option<Stall>,
+    /// The kernel's figure.
     pub peak_rss_bytes: u64,
+    /// With `cgroup_memory_limit`; includes the page cache.
     pub peak_cgroup_bytes: Option<u64>,
+    /// User and system time.
     pub cpu_seconds: f64,
+    /// `cpu_seconds` for each GB of committed bodies.
     pub cpu_seconds_per_gb: Option<f64>,
+    /// The largest size of the data directory.
     pub peak_disk_bytes: u64,
+    /// The node's own figure.
     pub peak_buffered_bytes: u64,
+    /// Body bytes that honest scripted peers sent beyond one copy of each body, over committed body
+    /// bytes. Real archives are not counted.
     pub redundant_ratio: f64,
+    /// Bytes that hostile peers sent.
     pub hostile_bytes: u64,
+    /// Body bytes that honest scripted peers sent, over one copy of the chain. The report has the
+    /// sum over all nodes.
     pub source_egress_ratio: f64,
+    /// Must be 0.
     pub honest_peers_banned: usize,
+    /// Hostile peers that the node banned.
     pub hostile_peers_banned: usize,
+    /// Corrupt records that the node fetched again.
     pub repair_count: u64,
+    /// The final position.
     pub committed_height: u64,
+    /// The hash there.
     pub committed_hash: String,
+    /// The honest hash there.
     pub expected_hash: Option<String>,
 }
 

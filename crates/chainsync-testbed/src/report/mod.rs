@@ -46,25 +46,41 @@ pub struct Observations {
     pub errors: Vec<String>,
 }
 
-/// The report file. `docs/contributing/testbed.md` defines each field.
+/// The report file.
 #[derive(Clone, Debug, Serialize)]
-#[allow(missing_docs, reason = "docs/contributing/testbed.md defines the fields")]
 pub struct Report {
+    /// The seed of the run.
     pub seed: u64,
+    /// The scenario's expected outcome.
     pub expect: Outcome,
+    /// The outcome of all nodes together.
     pub outcome: Outcome,
+    /// Each broken promise, with its evidence.
     pub violations: Vec<Violation>,
+    /// A message for each key of `[assertions]` that is not met.
     pub failed_assertions: Vec<String>,
+    /// Faults of the testbed itself, such as an efficiency above 1.02.
     pub testbed_errors: Vec<String>,
+    /// The worst value of each figure. Time, speed and position are those of the least efficient
+    /// node.
     #[serde(flatten)]
     pub worst: Figures,
+    /// The disk's direct write rate, if the bound needs it.
     pub disk_bytes_per_second: Option<u64>,
+    /// From the first `start_at` of an honest peer to the next commit.
     pub late_peer_delay_seconds: Option<f64>,
+    /// The nodes' `elapsed_seconds`.
     pub finish_seconds: Percentiles,
+    /// Each node's `elapsed_seconds` over its own `limit_seconds`.
     pub finish_ratios: Percentiles,
+    /// The most bytes that entered one site from the others, over the length of all honest bodies.
+    /// On processes it includes headers and messages.
     pub cross_site_copies: f64,
+    /// The events as they happened.
     pub steps: Vec<StepReport>,
+    /// What each scripted peer sent.
     pub peers: Vec<PeerTraffic>,
+    /// Each node's own figures.
     pub nodes: Vec<NodeReport>,
 }
 
@@ -110,11 +126,13 @@ pub struct PeerTraffic {
 
 /// An entry of `nodes`.
 #[derive(Clone, Debug, Serialize)]
-#[allow(missing_docs, reason = "docs/contributing/testbed.md defines the fields")]
 pub struct NodeReport {
+    /// This node's outcome.
     pub outcome: Outcome,
+    /// Its measurements.
     #[serde(flatten)]
     pub figures: Figures,
+    /// Its samples, thinned to at most 1,000.
     pub series: Vec<SeriesPoint>,
 }
 
