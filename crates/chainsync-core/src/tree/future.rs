@@ -141,11 +141,25 @@ impl<S: Storage> Tree<S> {
         let suffixes = self.branches.values().filter_map(|it| Some((it.tip.log, it.future?)));
         let due: Vec<_> = suffixes.filter(|(_, it)| it.timestamp <= max_timestamp).collect();
         for (log, suffix) in due {
-            let suffix = self.shorten_suffix(&self.branches[&log], suffix, max_timestamp)?;
-            self.get_branch_mut(log).future = suffix;
-            self.version += 1;
+            let Some(branch) = self.branches.get(&log) else { continue };
+            let suffix = self.shorten_suffix(branch, suffix, max_timestamp)?;
+            // Headers ahead of the clock are discarded even if a placeholder awaits them. Peers
+            // would extend that copy, and discard the rest again.
+            if suffix.is_none() && self.may_copy_placeholder(branch) {
+                cov_mark::hit!(future_copy_is_removed);
+                self.remove_branch(log)?;
+            } else {
+                self.get_branch_mut(log).future = suffix;
+                self.version += 1;
+            }
         }
         Ok(())
+    }
+
+    fn may_copy_placeholder(&self, branch: &Branch) -> bool {
+        let is_original =
+            |other: &Branch| other.is_placeholder && other.tip.work >= branch.tip.work;
+        branch.is_truncated() && !branch.is_placeholder && self.branches.values().any(is_original)
     }
 
     /// Returns what remains of `suffix` without its leading headers up to `max_timestamp`.
