@@ -46,8 +46,8 @@ impl<S: Storage> Coordinator<S> {
     }
 
     fn summarize_headers(&mut self) -> HeaderSummary {
-        let (tip, best, leader) =
-            (self.tree.get_main_tip(), self.tree.find_best(), self.tree.find_leader());
+        let (tip, best) = (self.tree.get_main_tip(), self.tree.find_best());
+        let leader = self.include_stored_headers(self.tree.find_leader());
         let is_tip_readable = self.progress.update_tip(tip.id, || {
             let records = self.tree.read_main(tip.id.height, 1).ok()?;
             Some(self.chain.parse_header(records.get(0).header).timestamp)
@@ -158,13 +158,17 @@ impl<S: Storage> Coordinator<S> {
         self.find_reported_header().work
     }
 
-    /// The best header, or on a signer the stored one that its sources have yet to confirm.
     fn find_reported_header(&self) -> HeaderNode {
-        let (tree, main_tip) = (&self.tree, self.tree.get_main_tip());
-        match tree.get_chosen_tip() == main_tip {
-            true => tree.find_best().unwrap_or_else(|| tree.find_leader()),
-            false => main_tip,
-        }
+        let header = self.tree.find_best().unwrap_or_else(|| self.tree.find_leader());
+        self.include_stored_headers(header)
+    }
+
+    /// Returns `header`, or the heavier main tip of a signer whose sources have yet to confirm it.
+    /// That confirmation adds no header, so it is no progress.
+    fn include_stored_headers(&self, header: HeaderNode) -> HeaderNode {
+        let main_tip = self.tree.get_main_tip();
+        let is_unconfirmed = self.tree.get_chosen_tip() != main_tip;
+        if is_unconfirmed && header.work < main_tip.work { main_tip } else { header }
     }
 
     /// Returns a snapshot as of the last `handle_*` call.

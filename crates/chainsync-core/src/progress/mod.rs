@@ -44,7 +44,7 @@ pub(crate) struct Progress {
     timeout_reason: Option<StallReason>,
     /// Time of the last commit, or of the last moment with nothing to commit.
     committed_at: Seconds,
-    /// The same, or of the last progress toward the anchor.
+    /// The same, or of the last progress toward the anchor. A moment in a stall does not count.
     advanced_at: Seconds,
     /// The part of the way to the anchor, and the work, that last counted as progress.
     anchor_fraction: f64,
@@ -219,10 +219,11 @@ impl Progress {
                     && observation.get_tip_age() <= self.max_tip_age
                     && clock_fault.is_none()));
         let has_bodies = self.record_offered_head(observation);
-        self.record_synced(observation, is_tip_recent && has_bodies);
+        let is_caught_up = self.record_synced(observation, is_tip_recent && has_bodies);
 
         // A stall ends with progress, not with a transfer that looks promising.
-        let is_timed_out = now - self.advanced_at >= STALL_TIMEOUT && !is_replaying(observation);
+        let is_timed_out =
+            !is_caught_up && now - self.advanced_at >= STALL_TIMEOUT && !is_replaying(observation);
         let previous = self.timeout_reason.take();
         if is_timed_out {
             self.timeout_reason =
@@ -239,14 +240,19 @@ impl Progress {
             self.unsupported.filter(|(block, _)| block.height <= committer.executed_height() + 1);
         let late_heights =
             backfill_heights.as_ref().filter(|_| now - self.backfilled_at > TRANSFER_TIMEOUT);
+        let is_commit_late = now - self.committed_at >= STALL_TIMEOUT;
         self.stall_reason = (headers.conflict.clone())
             .or(unsupported.map(|(BlockId { height, .. }, feature)| {
                 StallReason::UnsupportedFeature { height, feature }
             }))
             .or(clock_fault.filter(|_| is_clock_limited))
-            .or_else(|| self.timeout_reason.clone())
+            .or_else(|| self.timeout_reason.clone().filter(|_| is_commit_late))
             .or_else(|| quorum.heartbeat_fault.clone().filter(|_| lacks_heartbeats))
-            .or(late_heights.map(|it| StallReason::BackfillUnavailable { height: it.start }));
+            .or(late_heights.map(|it| StallReason::BackfillUnavailable { height: it.start }))
+            .or_else(|| self.timeout_reason.clone());
+        if is_caught_up && self.stall_reason.is_none() {
+            self.advanced_at = *now;
+        }
         let is_complete = backfill_heights.is_none()
             && observation.get_due_height() <= max_height
             && committer.executed_height() >= observation.get_committed_height();
@@ -338,7 +344,8 @@ impl Progress {
             && since.is_none_or(|at| now - at < TRANSFER_TIMEOUT)
     }
 
-    fn record_synced(&mut self, observation: &Observation<'_>, has_tip: bool) {
+    /// Returns whether the node is at the tip.
+    fn record_synced(&mut self, observation: &Observation<'_>, has_tip: bool) -> bool {
         let Observation { now, committer, headers, limit, quorum, peers, .. } = observation;
         let (committed_height, due_height) =
             (observation.get_committed_height(), observation.get_due_height());
@@ -359,13 +366,13 @@ impl Progress {
             && peers.has_committed_block
             && (quorum.is_follower || !peers.is_dialing);
         if !is_caught_up {
-            return;
+            return false;
         }
         let caught_up_at = *self.caught_up_at.get_or_insert(*now);
         if self.synced_at.is_some() || peers.pending_claimed_at.is_none_or(|at| at > caught_up_at) {
-            self.synced_at = Some(*now);
-            self.handle_commit(*now);
+            (self.synced_at, self.committed_at) = (Some(*now), *now);
         }
+        self.synced_at.is_some()
     }
 
     /// Returns why the commit limit does not rise, if signers or the age of the tip explain it.

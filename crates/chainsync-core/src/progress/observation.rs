@@ -59,7 +59,7 @@ pub(crate) struct QuorumSummary {
     pub(crate) heartbeat_fault: Option<StallReason>,
     /// Why the node does not have the signers' tip.
     pub(crate) tip_fault: Option<StallReason>,
-    /// What else keeps the commit limit from rising: missing signatures, or missing sources.
+    /// What else keeps the commit limit from rising: missing signatures, or no usable source.
     pub(crate) limit_fault: Option<StallReason>,
 }
 

@@ -44,6 +44,7 @@ struct Fixture {
     limit_height: u64,
     limit_cause: Option<LimitCause>,
     peers: PeerSummary,
+    quorum: QuorumSummary,
     now: Seconds,
 }
 
@@ -82,6 +83,7 @@ impl Fixture {
             limit_height: 100,
             limit_cause: None,
             peers,
+            quorum: QuorumSummary::default(),
             now: 0.0,
         }
     }
@@ -101,7 +103,7 @@ impl Fixture {
                 committer: &self.committer,
                 anchor: &self.anchor,
                 headers: self.headers.clone(),
-                quorum: QuorumSummary::default(),
+                quorum: self.quorum.clone(),
                 limit: LimitSummary {
                     height,
                     unheld_height: height,
@@ -135,6 +137,21 @@ fn node_that_is_always_one_commit_behind_the_limit_stays_synced() {
 fn old_tip_ends_synced_and_then_stalls() {
     let mut fixture = Fixture::new(1);
     assert_eq!([60.0, 1.0, 8.0].map(|it| fixture.run_for(it)), ["synced", "syncing", "stale_tip"]);
+}
+
+#[test]
+fn stall_without_progress_does_not_end_with_its_first_cause() {
+    let mut fixture = Fixture::new(1);
+    let skew = StallReason::ClockSkew { signer: String::new(), offset_seconds: 500 };
+    fixture.quorum.heartbeat_fault = Some(skew);
+    assert_eq!(fixture.run_for(30.0), "clock_skew");
+    fixture.peers = PeerSummary { count: 1, ..PeerSummary::default() };
+    fixture.quorum.limit_fault = Some(StallReason::NoSources { height: 101 });
+    assert_eq!(fixture.run_for(6.0), "clock_skew");
+    fixture.quorum.heartbeat_fault = None;
+    assert_eq!(fixture.run_for(STEP), "no_peers");
+    fixture.peers.has_committed_block = true;
+    assert_eq!(fixture.run_for(STEP), "synced");
 }
 
 fn create_future_header(parent_timestamp: u64) -> FutureHeader {

@@ -2,6 +2,7 @@
 
 use chainsync_core::SyncState;
 use chainsync_sim::{Fault, NodeFault};
+use chainsync_testbed::chain::signers::get_signing_key;
 
 use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
 
@@ -39,6 +40,32 @@ fn node_at_the_tip_of_a_fast_chain_stays_synced() {
             assert_eq!(fixture.status().state, SyncState::Synced, "{interval}, step {step}");
         }
     }
+}
+
+#[test]
+fn source_that_confirms_the_stored_headers_of_a_signer_does_not_end_its_stall() {
+    let chain = describe_chain("native", 500, "100kB");
+    let node = "downlink = '1MB/s', anchor = 'min-work'";
+    let sources = ["behavior = 'honest'", "behavior = 'honest', last_height = 200"];
+    let mut fixture = Fixture::with_setup(&chain, node, &sources, |setup| {
+        let config = &mut setup.nodes[0].0.config;
+        config.anchor.signers = (0..3).map(|index| get_signing_key(index).public_key()).collect();
+        config.signing_key = Some(get_signing_key(0));
+        config.sources = std::mem::take(&mut config.addresses);
+    });
+    fixture.run_for(5.0);
+    (0..2).for_each(|host| fixture.apply_fault(host, Fault::SetDown(true)));
+    fixture.apply_fault(fixture.node_host, Fault::CutPower);
+    fixture.apply_fault(fixture.node_host, Fault::SetDown(false));
+    fixture.run_for(40.0);
+    let stalled = fixture.status().clone();
+    assert_eq!((stalled.state, stalled.header_height), (SyncState::Stalled, 500));
+    fixture.apply_fault(1, Fault::SetDown(false));
+    while fixture.status().state == SyncState::Stalled {
+        assert!(fixture.world.now().as_secs() < 75, "{:?}", fixture.status());
+        fixture.run_for(0.01);
+    }
+    assert!(fixture.status().committed.height > stalled.committed.height);
 }
 
 #[test]
