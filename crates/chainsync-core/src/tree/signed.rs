@@ -81,8 +81,9 @@ impl<S: Storage> Tree<S> {
     /// Sets the role, and forgets every named block.
     pub(crate) fn set_role(&mut self, role: Role) {
         self.pins.retain(|id, _| !NAMED_PINS.contains(id));
+        let is_confirmed = role != Role::Signer || self.has_source_with(self.get_main_tip());
+        let confirmed_tip = (!is_confirmed).then(|| self.get_genesis());
         let sources = std::mem::take(&mut self.trust.sources);
-        let confirmed_tip = (role == Role::Signer).then(|| self.get_genesis());
         self.trust = Trust { role, sources, confirmed_tip, ..Trust::default() };
     }
 
@@ -97,7 +98,7 @@ impl<S: Storage> Tree<S> {
         let Some(confirmed_tip) = self.trust.confirmed_tip else { return Ok(()) };
         let (tip, height) =
             (self.get_main_tip(), irreversible_height.max(self.get_trusted_height()));
-        if height >= tip.id.height || self.iter_source_nodes().any(|it| self.is_ancestor(tip, it)) {
+        if height >= tip.id.height || self.has_source_with(tip) {
             self.trust.confirmed_tip = None;
         } else if height != confirmed_tip.id.height {
             self.trust.confirmed_tip = self.read_ancestor(tip, height)?;
@@ -143,6 +144,22 @@ impl<S: Storage> Tree<S> {
     pub(super) fn iter_source_nodes(&self) -> impl Iterator<Item = HeaderNode> {
         let ids = self.trust.sources.iter().chain(&[TARGET_PIN, RIVAL_PIN]);
         ids.filter_map(|id| self.pins.get(id).copied())
+    }
+
+    fn has_source_with(&self, node: HeaderNode) -> bool {
+        self.iter_source_nodes().any(|it| self.is_ancestor(node, it))
+    }
+
+    /// Returns where the heaviest chain of a connected source leaves the main log, if it outweighs
+    /// that and no connected source has the signed block.
+    pub(crate) fn find_source_fork_height(&self) -> Option<u64> {
+        let (signed, pins) =
+            (self.get_signed_node()?, self.trust.sources.iter().map(|id| self.get_pin(*id)));
+        let heaviest = pins.clone().max_by_key(|pin| pin.work)?;
+        let has_signed = pins.into_iter().any(|pin| self.is_ancestor(signed, pin));
+        let is_deep =
+            !has_signed && signed.log == LogId::MAIN && heaviest.work > self.get_main_tip().work;
+        is_deep.then(|| self.find_fork(heaviest).id.height)
     }
 
     /// Keeps a signer's best header and its heaviest future one candidates after their source has

@@ -324,6 +324,39 @@ fn follower_that_becomes_a_signer_takes_no_stored_header_that_its_source_lacks()
 }
 
 #[test]
+fn signer_names_its_tip_throughout_a_replacement_of_another_key() {
+    let honest = Branch::new(100);
+    let mut harness = start_with_settings(&[&honest], create_signer_settings());
+    run_with_clock(&mut harness, 8, Some(&honest));
+    let mut anchor = harness.coordinator.anchor().clone();
+    anchor.signers = (1..4).map(|key| SigningKey::from_secret(&[key; 32]).public_key()).collect();
+    let event = Event::Reload { addresses: vec!["192.0.2.255:0".into()], anchor };
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    for _ in 0..100 {
+        harness.run_for(0.01);
+        let status = harness.get_status();
+        let mut tip_heights = status.signers.signers.iter().filter_map(|it| it.tip_height);
+        assert!(tip_heights.all(|height| height == 100), "{status:?}");
+        assert_eq!(status.state, SyncState::Synced);
+    }
+}
+
+#[test]
+fn signer_reports_a_deep_fork_only_while_no_source_has_the_signed_block() {
+    let honest = Branch::new(100);
+    let fork = honest.create_fork(40, 200, 1, 1);
+    let mut harness = start_with_settings(&[&honest], create_signer_settings());
+    run_with_clock(&mut harness, 8, Some(&honest));
+    let deep_fork = StallReason::DeepFork { fork_height: 40, height: 90 };
+    for (branch, expected) in [(&fork, Some(deep_fork)), (&honest, None)] {
+        harness.servers[0] = Server::new(branch, 1e8);
+        harness.send_message(0, Message::Claim(branch.create_claim()));
+        harness.run_for(15.0);
+        assert_eq!(harness.get_status().stall_reason, expected);
+    }
+}
+
+#[test]
 fn tips_that_are_named_a_minute_apart_make_no_quorum_tip() {
     let honest = Branch::new(100);
     for (distance, expected) in [(59, Some(100)), (60, None)] {
