@@ -1,5 +1,7 @@
 #!/usr/bin/env python3
-"""Runs a testbed scenario on real hosts, one step per invocation. See docs/reference/networks.md.
+"""Runs a testbed scenario on real hosts, one step per invocation.
+
+See docs/contributing/testbed.md.
 
 `prepare` writes a directory that is then copied to every host. `serve` runs on the peers' hosts,
 `measure-tcp` and `record` on the nodes' hosts, and `report` wherever the traces were collected.

@@ -1,4 +1,4 @@
-//! The keys of a scenario file. `docs/contributing/testbed.md` is the reference.
+//! The keys of a scenario file. `docs/contributing/testbed.md` has an example.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
