@@ -50,6 +50,28 @@ Seeds are of `forks` or `outages`. The first 300,000 seeds had 27 failures, 10 o
 | 6041281 | The honest peer was evicted in the pass of its handshake | A new connection is kept until its claim is judged |
 | 6018378, 6068178 and four more: gaps | My first fix for corruption restarted the deadline for any challenger, a dripping liar included | A blocked reply waits for the repair, and a peer that was asked for the record earns nothing |
 
+A later sweep of 300,000 seeds, from 8,000,000, had 13 failures, 9 of them forged commits.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 8005539, 8034543, 8071037 | The honest connection closed before the first pass had recorded its claim | The handshake records it |
+| 8060346, 8071445, 8084074 | The node was paused for all the time between two outages of the honest peer. Its clock stops in a pause, so they became one silence of over 3 s | A pause restarts the silences and the round of dials. A delay of 150 to 500 ms, which the clock counts, is deducted from them: the sweep had not found that case, but a directed test forged at once |
+| 8053258, 8085761, 8097806 | A faster peer had filled the honest spool above the honest pin. A corrupt record there was no part of the proof, so it was not repaired, and the whole spool was dropped | The spool is cut below the record |
+| 8095076: gap | An invalid block dropped every branch with discarded headers, which restarted the deadline | A branch stays if a stored header or its first hash shows that it lacks the block |
+| `quarter-rate` 8075098: gap | A peer still had its turn from an earlier repair, so its corrupt spool counted as a voided proof | Only a current challenger's counts |
+| `quarter-rate` 8012545: gap | On an idle link, the only honest peer was closed to free the link before it had sent a byte, at every reconnect | See `bodies/head/shedding.rs` |
+
+### A late honest peer
+
+A forger sends its fork for 23 s, and the honest peer is first reachable at 10 s. With a proof of 10 s it wins; with one of 17 s the
+fork is committed at 27.3 s. Up to the deadline, the node sees the same when the slow peer is honest and the late one is a liar that never finishes.
+
+| Option | Result |
+| --- | --- |
+| A new deadline for each late claim | Not built. One late liar makes a gap of over 40 s, against promise 4 |
+| The same only if the held chain took over 24 s, since its peer is then not adequately fast | Not built. Liars that fill the link slow an adequate peer as much, and a forger would send in 23 s |
+| One deadline, and the case stated as a known failure | **Chosen.** Slowness gains a forger nothing: with the honest peer away, a fast one is committed sooner |
+
 ## Headers ahead of the clock
 
 | Option | Result |
@@ -75,6 +97,6 @@ Simulated `main_1gbit`, seeds 1 to 5: 78.6, 77.9, 81.3, 81.3 and 81.2 s, against
 
 ## Open
 
-- A forger that itself sends its fork for over 20 s looks like a slow honest peer. An honest peer that connects at the end of that time gets 4 s.
+- An honest peer that connects late in a gap gets only the rest of it.
 - A liar that withdraws its claim before 20 s gets another hold. Gaps stay below 30 s, and a synced node stays synced.
-- With a full spool quota, the restart after a rejection can stretch a gap beyond 30 s.
+- With a full spool quota, a rejection still restarts the deadline if a discarded branch may have the invalid block. That can stretch a gap beyond 30 s.

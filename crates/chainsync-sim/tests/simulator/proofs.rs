@@ -243,6 +243,18 @@ fn liar_that_leaves_the_honest_branch_does_not_end_the_hold() {
     }
 }
 
+/// The forger needs 23 s, so the deadline is 4 s after its last header.
+#[test]
+fn late_honest_peer_beats_a_slow_forger_until_the_deadline() {
+    let fork = "behavior = 'fork', fork_height = 1, fork_blocks = 990, bandwidth = '12kB/s'";
+    for (start, bandwidth) in [("5s", "15kB/s"), ("10s", "25kB/s"), ("19s", "100kB/s")] {
+        let honest =
+            format!("behavior = 'honest', bandwidth = '{bandwidth}', start_at = '{start}'");
+        let chain = describe_chain("native", 1000, "200B");
+        Fixture::new(&chain, "anchor_height = 980", &[&honest, fork]).run_to_height(2);
+    }
+}
+
 /// The honest peer is one of 201 addresses, for 50 slots. Some of the others never answer a dial.
 #[test]
 fn every_listed_address_is_tried_before_the_work_rule_commits() {
