@@ -13,7 +13,7 @@ use crate::headers::{HeaderSync, recover_main_tip};
 use crate::peers::{Connector, SubflowController, count_search_slots};
 use crate::progress::Progress;
 use crate::signatures::Signatures;
-use crate::tree::{Result, Tree};
+use crate::tree::{Result, Tree, ignore_corruption};
 use crate::{
     Anchor, Budget, Chain, Config, Counters, Memory, Now, Recovered, Storage, StorageError,
     WorkRule,
@@ -129,6 +129,9 @@ impl<S: Storage> Coordinator<S> {
             coordinator
                 .run_header_step(|headers, context| headers.start_repair(context, height))?;
         }
+        // The first status needs the signed block. The first pass repairs a corrupt record.
+        let Self { signatures, commit, tree, .. } = &mut coordinator;
+        ignore_corruption(signatures.evaluate(commit.durable(), tree).map(Some))?;
         Ok(coordinator)
     }
 

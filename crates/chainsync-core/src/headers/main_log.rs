@@ -136,8 +136,12 @@ impl HeaderSync {
                 Err(error) => return Err(error.into()),
             }
         }
+        // The quorum tip depends on the spools that hold the tips of single signers. A node that
+        // stops following drops those too, because it has not compared them with its clock.
+        let height =
+            if anchor.signers.is_empty() { u64::MAX } else { anchor.last_checkpoint_height() };
         context.tree.anchor = anchor;
-        context.tree.remove_all_spools()?;
+        context.tree.remove_spools_below(height)?;
         self.restart_claims(context);
         Ok(())
     }

@@ -277,7 +277,11 @@ impl Signatures {
     }
 
     /// Finds the named blocks after a change of the statements or of the tree.
-    fn evaluate(&mut self, durable: &CommitState, tree: &mut Tree<impl Storage>) -> Result<()> {
+    pub(crate) fn evaluate(
+        &mut self,
+        durable: &CommitState,
+        tree: &mut Tree<impl Storage>,
+    ) -> Result<()> {
         if self.evaluated_version == Some(tree.version) {
             return Ok(());
         }

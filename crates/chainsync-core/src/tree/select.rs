@@ -189,12 +189,7 @@ impl<S: Storage> Tree<S> {
     fn convert_to_placeholder(&mut self, log: LogId) -> Result<()> {
         let branch = self.get_branch_mut(log);
         if std::mem::replace(&mut branch.is_placeholder, true) {
-            // A copy is discarded too if it arrives while the clock is behind its headers.
-            let tip = branch.tip;
-            let copy = self.iter_tips().find(|it| {
-                it.id == tip.id && !self.is_stored(*it) && self.find_present(*it) == *it
-            });
-            return copy.map_or(Ok(()), |copy| self.remove_branch(copy.log));
+            return Ok(());
         }
         let base = branch.base;
         // The named blocks stay where they are, so that the placeholder keeps winning.
@@ -349,11 +344,11 @@ impl<S: Storage> Tree<S> {
         Ok(())
     }
 
-    pub(crate) fn remove_all_spools(&mut self) -> Result<()> {
-        while let Some((log, _)) = self.branches.range(LogId(1)..).next() {
-            self.remove_branch(*log)?;
-        }
-        Ok(())
+    /// Removes the spools that leave the main log below `height`.
+    pub(crate) fn remove_spools_below(&mut self, height: u64) -> Result<()> {
+        let spools = self.branches.range(LogId(1)..).filter(|(_, it)| it.base.id.height < height);
+        let logs: Vec<_> = spools.map(|(log, _)| *log).collect();
+        logs.into_iter().try_for_each(|log| self.remove_branch(log))
     }
 
     /// Removes the branches that nothing refers to, and bounds the number of the others.

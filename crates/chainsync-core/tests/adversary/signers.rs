@@ -1,16 +1,18 @@
 //! Peers that forge, replay and flood signatures.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use chainsync_core::wire::{HeartbeatTime, Message, SignerState};
 use chainsync_core::{
-    BlockId, BlockSignature, Config, Event, Now, SigningKey, StallReason, SyncState,
+    BlockId, BlockSignature, Budget, CommitState, Config, Coordinator, Event, Now, Recovered,
+    SigningKey, StallReason, SyncState,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::chain::Branch;
+use crate::chain::{Branch, TestChain};
 use crate::harness::{Harness, Reply, Server, Settings, build_reply};
 
 /// Keys 0 to 2 are the anchor's signers.
@@ -339,6 +341,43 @@ fn signer_names_its_tip_throughout_a_replacement_of_another_key() {
         assert!(tip_heights.all(|height| height == 100), "{status:?}");
         assert_eq!(status.state, SyncState::Synced);
     }
+}
+
+#[test]
+fn follower_keeps_its_quorum_tip_throughout_a_replacement_of_a_key() {
+    let honest = Branch::new(101);
+    let mut harness = start_harness(&[&honest]);
+    // Signer 1 is one block ahead, so its tip is not in the main log.
+    for (key, tip_height) in [(0, 100), (1, 101)] {
+        harness.send_message(0, Message::Signatures(vec![sign_block(key, &honest, 90)]));
+        harness.send_message(0, sign_heartbeat(key, &harness, &honest, [90, tip_height]));
+    }
+    harness.run_for(4.0);
+    let mut anchor = harness.coordinator.anchor().clone();
+    anchor.signers = [0, 1, 3].map(|key| SigningKey::from_secret(&[key; 32]).public_key()).into();
+    let event = Event::Reload { addresses: vec!["192.0.2.255:0".into()], anchor };
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    for _ in 0..100 {
+        harness.run_for(0.01);
+        let status = harness.get_status();
+        assert_eq!((status.state, status.offered_tip.height), (SyncState::Synced, 100));
+    }
+}
+
+#[test]
+fn first_status_after_a_restart_has_the_signed_height() {
+    let honest = Branch::new(100);
+    let mut harness = start_harness(&[&honest]);
+    run_with_clock(&mut harness, 4, Some(&honest));
+    let signatures = [0, 1].map(|key| sign_block(key, &honest, 90)).into();
+    let state =
+        CommitState { signatures, ..CommitState::at_genesis(harness.get_status().committed) };
+    let recovered = Recovered { state, header_count: 101 };
+    let config = Config::new(harness.coordinator.anchor().clone(), Vec::new());
+    let (storage, now) = (std::mem::take(harness.coordinator.storage_mut()), harness.read_clocks());
+    let (chain, budget) = (Arc::new(TestChain), Budget::new(256 << 20));
+    let coordinator = Coordinator::new(config, chain, budget, storage, recovered, now).unwrap();
+    assert_eq!(coordinator.get_status(now).signers.signed_height, Some(90));
 }
 
 #[test]
