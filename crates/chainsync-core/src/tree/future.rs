@@ -102,10 +102,11 @@ impl<S: Storage> Tree<S> {
         Some(FutureHeader { height: parent.id.height + 1, timestamp, parent_timestamp })
     }
 
-    /// Returns the anchored tip with the most work, if that has headers ahead of the clock.
+    /// Returns the anchored tip with the most work, if that has headers ahead of the clock. Without
+    /// those headers, no chain may be anchored yet.
     pub(super) fn find_heaviest_future_tip(&self) -> Option<HeaderNode> {
         self.branches.values().find(|branch| branch.future.is_some())?;
-        let best = self.find_best()?;
+        let best = self.find_best().unwrap_or(self.get_genesis());
         let heavier =
             self.iter_candidates().filter(|tip| tip.work > best.work && self.is_anchored(*tip));
         heavier.max_by_key(|tip| (tip.work, self.find_common_ancestor(*tip, best).id.height))

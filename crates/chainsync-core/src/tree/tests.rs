@@ -206,6 +206,16 @@ fn future_work_counts_against_a_lighter_rival_even_if_discarded_or_its_peer_has_
 }
 
 #[test]
+fn heaviest_future_chain_is_kept_without_a_pin_while_no_chain_is_anchored() {
+    let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(2).create_fork(2, 500..520, 0));
+    tree.add_chain(1, &honest.create_fork(2, 500..510, 1), 20);
+    tree.add_chain(2, &honest, 20);
+    tree.remove_pin(PeerId(2));
+    assert_eq!(tree.select_chain(20).height, 0);
+    assert_eq!(tree.select_chain(LATE_TIME), honest.get_id(22));
+}
+
+#[test]
 fn future_headers_of_a_winning_branch_stay_within_the_quota() {
     let mut tree = create_tree(0);
     tree.add_chain(1, &Headers::new(1000), 20);
