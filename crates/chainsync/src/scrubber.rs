@@ -17,8 +17,8 @@ pub(crate) fn run_scrubber(reader: &BlockReader) {
     while reader.corruption.wait_for_work(delay) {
         let started_at = Instant::now();
         if started_at >= *recheck_at.get_or_insert(started_at + RECHECK_INTERVAL) {
-            recheck_heights(reader);
-            recheck_at = Some(Instant::now() + RECHECK_INTERVAL.max(10 * started_at.elapsed()));
+            let failed_time = recheck_heights(reader);
+            recheck_at = Some(Instant::now() + RECHECK_INTERVAL.max(10 * failed_time));
         }
         let min_delay = if advance_scan(reader) { Duration::ZERO } else { RECHECK_INTERVAL };
         delay = min_delay.max(IDLE_FACTOR * started_at.elapsed());
@@ -26,26 +26,31 @@ pub(crate) fn run_scrubber(reader: &BlockReader) {
 }
 
 /// Forgets the repaired heights, and reports the others again, which a new coordinator needs.
-fn recheck_heights(reader: &BlockReader) {
-    let heights = reader.corruption.list_unrepaired_heights();
+/// Returns the time spent on the others. Only that delays the next call, which the scan may await.
+fn recheck_heights(reader: &BlockReader) -> Duration {
+    let mut heights = reader.corruption.list_unrepaired_heights();
     let committed_height = reader.store.with(|store| store.get_commit_state().committed.height);
-    for height in heights {
-        let is_repaired = match check_blocks(reader, height, 1) {
-            Ok(_) => true,
-            Err(LoadError::NoMemory | LoadError::Closed | LoadError::Io(_)) => false,
+    let mut failed_time = Duration::ZERO;
+    while let Some(&height) = heights.first() {
+        let started_at = Instant::now();
+        let max_count = (height..height + MAX_READ_COUNT).take_while(|it| heights.contains(it));
+        let repaired_count = match check_blocks(reader, height, max_count.count() as u64) {
+            Ok(count) => count,
+            Err(LoadError::NoMemory | LoadError::Closed | LoadError::Io(_)) => 0,
             // A staged body that is missing was replaced by a reorg, or is in the window.
-            Err(LoadError::Missing { .. }) if committed_height.is_some_and(|it| it < height) => {
-                true
-            }
+            Err(LoadError::Missing { .. }) if committed_height.is_some_and(|it| it < height) => 1,
             Err(error) => {
                 reader.report_error(&error);
-                false
+                0
             }
         };
-        if is_repaired {
-            reader.corruption.record_repair(height);
+        if repaired_count == 0 {
+            failed_time += started_at.elapsed();
         }
+        (height..height + repaired_count).for_each(|it| reader.corruption.record_repair(it));
+        heights = heights.split_off(&(height + repaired_count.max(1)));
     }
+    failed_time
 }
 
 /// Checks the next blocks. Returns false if the scan has ended or must wait.
