@@ -26,6 +26,8 @@ pub(crate) fn save_cache_file<T: Serialize>(path: &Path, entries: &[T]) {
     let write_file = || {
         let temporary_path = path.with_extension("new");
         fs::write(&temporary_path, serde_json::to_vec(entries)?)?;
+        // Otherwise a power loss can keep the rename and drop the content.
+        fs::File::open(&temporary_path)?.sync_data()?;
         fs::rename(temporary_path, path)
     };
     let result = if entries.is_empty() { fs::remove_file(path) } else { write_file() };
