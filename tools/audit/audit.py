@@ -142,6 +142,7 @@ def build_parser() -> argparse.ArgumentParser:
     add_option("node", "--reload-interval", "mean seconds per SIGHUP", type=float, default=None)
     add_option("node", "--members", "further items of peers", nargs="*", default=[])
     add_option("node", "--native-address", "its native_listen_address", default=None)
+    add_option("node", "--fleet-key-file", "makes it a member", default=None)
     add_option("node", "--signers", "public keys", nargs="*", default=[])
     add_option("node", "--signing-key-file", "makes it a signer", default=None)
     add_option("node", "--rpc-address", "run as a sidecar for litecoind", default=None, **address)

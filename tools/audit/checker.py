@@ -179,9 +179,32 @@ def check_bans(record: Record) -> Iterator[str]:
         for event in record.select_events("peer_start")
         if event["is_honest"] or event["behavior"] in ("invalid_block", "stall", "decline")
     }
-    for event in record.select_events("bans"):
+    for event in record.select_events("supervisor_start"):
+        protected.update(event["member_addresses"])
+    for event in record.select_events("peers"):
         for address in protected & event["banned"].keys():
             yield f"{address} is banned at time {event['time']}: {event['banned'][address]}"
+
+
+def check_membership(record: Record) -> Iterator[str]:
+    """No scripted peer has the fleet key. An inbound one dials from the host of the others."""
+    hosts = {event["address"].rpartition(":")[0] for event in record.select_events("peer_start")}
+    members = {address for e in record.select_events("peers") for address in e["members"]}
+    has_fleet_key = record.get_setting("has_fleet_key")
+    for address in sorted(members):
+        if not has_fleet_key or address.rpartition(":")[0] in hosts:
+            yield f"{address} is a member without a shared fleet key"
+    if has_fleet_key and not members:
+        yield "the node has a fleet key, but no peer became a member"
+
+
+def check_signed_commits(record: Record) -> Iterator[str]:
+    """This also applies to the first samples after a restart, which need stored signatures."""
+    if not record.get_setting("needs_signatures"):
+        return
+    for event in record.select_events("status"):
+        if event["committed_height"] > (event["signed_height"] or 0):
+            yield str(event)
 
 
 def check_executor_order(record: Record) -> Iterator[str]:
@@ -253,7 +276,7 @@ def check_protocols(record: Record) -> Iterator[str]:
 def check_coverage(record: Record) -> Iterator[str]:
     """An incomplete record must not pass the other rules."""
     kinds = {event["kind"] for event in record.events}
-    required = {"supervisor_start", "process", "status", "bans", "api_block", "served_block"}
+    required = {"supervisor_start", "process", "status", "peers", "api_block", "served_block"}
     for kind in sorted((required | {"peer_start", "disk"}) - kinds):
         yield f"the record has no {kind!r} event"
 
@@ -272,6 +295,8 @@ RULES: dict[str, Callable[[Record], Iterator[str]]] = {
     "stall_reports": check_stall_reports,
     "readiness": check_readiness,
     "bans": check_bans,
+    "membership": check_membership,
+    "signed_commits": check_signed_commits,
     "executor_order": check_executor_order,
     "executed_blocks": check_executed_blocks,
     "full_node": check_full_node,
@@ -322,6 +347,7 @@ def summarize_record(record: Record) -> dict[str, object]:
     samples = record.select_events("process")
     counters = record.select_events("peer_counters")
     engine_frames = record.select_events("engine_blocks")
+    peer_lists = record.select_events("peers")
     cut_count, loaded_count = count_power_cuts(record)
     waits = (wait for _, wait, has_honest_peer in measure_waits(record) if has_honest_peer)
     return {
@@ -331,7 +357,10 @@ def summarize_record(record: Record) -> dict[str, object]:
         "faults": Counter(event["fault"] for event in record.select_events("fault")),
         # The testbed's Bitcoin peers do not report what they send.
         "bad_inputs": sum(counters[-1]["bad_inputs"].values()) if counters else None,
-        "banned_peers": len({a for e in record.select_events("bans") for a in e["banned"]}),
+        "banned_peers": len({address for event in peer_lists for address in event["banned"]}),
+        "max_members": max((len(event["members"]) for event in peer_lists), default=0),
+        "max_subflows": max((event["subflow_count"] for event in peer_lists), default=0),
+        "has_pieces": any(event["piece_reply_count"] for event in record.select_events("status")),
         "rejected_blocks": sum(bool(e["rejected_hash"]) for e in engine_frames),
         "status_samples": kinds["status"],
         "block_samples": kinds["api_block"] + kinds["served_block"],

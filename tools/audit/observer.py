@@ -23,6 +23,7 @@ STATUS_FIELDS = (
     "committed_hash",
     "executed_height",
     "header_height",
+    "signed_height",
     "state_digest",
     "first_body_height",
     "buffered_bytes",
@@ -102,6 +103,7 @@ class Observer:
                         "status",
                         is_ready=is_ready,
                         repair_count=status["counters"]["repairs"],
+                        piece_reply_count=status["counters"]["piece_replies"],
                         **{name: status[name] for name in STATUS_FIELDS},
                     )
                     is_ready = False
@@ -110,7 +112,12 @@ class Observer:
                     time.sleep(0.01)
                 peers = json.loads(api.fetch_path("/peers")[1])
                 banned = {p["address"]: p["last_error"] for p in peers if p["state"] == "banned"}
-                self.recorder.write_event("bans", banned=banned)
+                self.recorder.write_event(
+                    "peers",
+                    banned=banned,
+                    members=[peer["address"] for peer in peers if peer["member"]],
+                    subflow_count=sum(peer["subflow_count"] for peer in peers),
+                )
 
     def draw_height(self) -> int:
         span = self.rng.choice((RECENT_BLOCK_COUNT, 500, self.reported_height))

@@ -27,6 +27,7 @@ class Case:
     peer_options: str = ""
     node_count: int = 1
     signer_count: int = 0
+    has_fleet_key: bool = True
 
 
 CASES = {
@@ -74,6 +75,7 @@ RACE_CASES = {
 SIDECAR_OPTIONS = "--fault-interval=6 --rpc-address={host}:9004"
 FLEET_CASES = {
     "native_fleet": Case("native", "--fault-interval=3", node_count=6),
+    "native_keyless_fleet": Case("native", "--fault-interval=3", node_count=6, has_fleet_key=False),
     "native_signed_fleet": Case("native", "--fault-interval=3", node_count=6, signer_count=3),
     "bitcoin_fleet": Case("bitcoin", "--fault-interval=3", node_count=6),
     "bitcoin_signed_fleet": Case("bitcoin", "--fault-interval=3", node_count=6, signer_count=3),
@@ -148,6 +150,11 @@ def list_member_options(
     key_paths = [key_directory / f"signer_{index}.key" for index in range(case.signer_count)]
     public_keys = [generate_key(node_binary, path) for path in key_paths]
     common = ["--members", *(f"native://{host}:9003" for host in hosts), "--signers", *public_keys]
+    if case.has_fleet_key:
+        key_path = key_directory / "fleet.key"
+        command = [str(node_binary), "fleet", "keygen", f"--output={key_path}"]
+        subprocess.run(command, check=True, capture_output=True)
+        common.append(f"--fleet-key-file={key_path}")
     return [
         [*common, f"--native-address={host}:9003"]
         + ([f"--signing-key-file={key_paths[index]}"] if index < case.signer_count else [])

@@ -43,6 +43,7 @@ class NodeOptions:
     reload_interval: float | None
     members: list[str]
     native_address: str | None
+    fleet_key_file: str | None
     signers: list[str]
     signing_key_file: str | None
     rpc_address: Address | None
@@ -78,6 +79,7 @@ def write_config(options: NodeOptions, rng: random.Random | None = None) -> Path
         "peers": peers + options.members,
         "sources": peers if options.signing_key_file else None,
         "native_listen_address": options.native_address,
+        "fleet_key_file": options.fleet_key_file,
         "anchor.signers": options.signers,
         "signing_key_file": options.signing_key_file,
         "listen_address": "{}:{}".format(*options.node_address),
@@ -146,6 +148,12 @@ class Supervisor:
             retain_blocks=options.retain_blocks,
             socket_executor=options.socket_executor,
             sidecar=options.rpc_address is not None,
+            has_fleet_key=options.fleet_key_file is not None,
+            member_addresses=options.members,
+            # `min-work` has no checkpoint, so only signatures can commit a block.
+            needs_signatures=bool(options.signers)
+            and not options.signing_key_file
+            and options.anchor == "min-work",
         )
         signal.signal(signal.SIGTERM, self.request_stop)
         signal.signal(signal.SIGINT, self.request_stop)

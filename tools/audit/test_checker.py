@@ -25,10 +25,13 @@ DEFAULTS: dict[str, Event] = {
         "retain_blocks": 3,
         "socket_executor": False,
         "sidecar": False,
+        "has_fleet_key": False,
+        "member_addresses": ["native://member:1"],
+        "needs_signatures": True,
     },
     "peer_start": {"behavior": "honest", "address": "honest:1", "is_honest": True},
     "process": {"uptime": 0.05, "peak_rss": BUDGET + (64 << 20), "is_direct": False},
-    "bans": {"banned": {"liar:1": "invalid header"}},
+    "peers": {"banned": {"liar:1": "invalid header"}, "members": [], "subflow_count": 0},
     "api_block": {
         "height": 3,
         "hash": "hash3",
@@ -58,7 +61,9 @@ def build_status(height: int, **fields: object) -> Event:
         "state_digest": f"state{height}",
         "buffered_bytes": BUDGET,
         "peak_buffered_bytes": BUDGET,
+        "signed_height": height,
         "repair_count": 0,
+        "piece_reply_count": 0,
         "first_body_height": max(height - 2, 1),
     }
     return build_event("status", **(status | fields))
@@ -114,6 +119,8 @@ def prepend_liar_phase(status: Event) -> Record:
 READY = build_event("engine_ready", height=0)
 SOCKET_START = build_event("supervisor_start", socket_executor=True)
 SIDECAR_START = build_event("supervisor_start", sidecar=True)
+MEMBER_START = build_event("supervisor_start", has_fleet_key=True)
+MEMBER_LIST = build_event("peers", members=["native://member:1"])
 
 DEFECTS = {
     "height_order": [
@@ -162,7 +169,19 @@ DEFECTS = {
         build_record(build_status(3, is_ready=True)),
         build_record(build_status(3, state="synced")),
     ],
-    "bans": [build_record(build_event("bans", banned={"honest:1": "timeout"}))],
+    "bans": [
+        build_record(build_event("peers", banned={"honest:1": "timeout"})),
+        build_record(build_event("peers", banned={"native://member:1": "timeout"})),
+    ],
+    "membership": [
+        build_record(MEMBER_LIST),
+        build_record(MEMBER_START),
+        build_record(MEMBER_START, build_event("peers", members=["honest:50000"])),
+    ],
+    "signed_commits": [
+        build_record(build_status(3, signed_height=2)),
+        build_record(build_status(3, signed_height=None)),
+    ],
     "executor_order": [
         build_record(READY, build_engine_blocks(2, 5)),
         build_record(READY, build_engine_blocks(1, 3), build_engine_blocks(3, 5)),
@@ -194,6 +213,7 @@ DEFECTS = {
 CORRECT_RECORDS = [
     build_sidecar_record(5, "hash5"),
     build_record(),
+    build_record(MEMBER_START, MEMBER_LIST),
     build_archive_record(3 * GIGABYTE, start_count=4),
     build_record(build_event("process", uptime=29.9)),
     append_event(build_event("process", uptime=100)),
