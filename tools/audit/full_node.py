@@ -10,7 +10,9 @@ from transport import Address
 
 OPTIONS = (
     "-regtest -dnsseed=0 -dns=0 -listen=0 -listenonion=0 -discover=0 -upnp=0 -vbparams=mweb:-2:0 "
-    "-checkblockindex=0 -disablewallet -nodebuglogfile -logtimemicros -rpcallowip=127.0.0.0/8"
+    "-checkblockindex=0 -disablewallet -nodebuglogfile -logtimemicros -rpcallowip=127.0.0.0/8 "
+    # It does not sync settings.json, and refuses to start with the empty file of a power cut.
+    "-nosettings"
 )
 TIP_PATTERN = re.compile(r"^(\S+) UpdateTip: new best=(\w+) height=(\d+) ", re.MULTILINE)
 

@@ -141,7 +141,8 @@ class Supervisor:
         self.config_path = write_config(options)
         self.log = (options.record_directory / "node.log").open("ab")
         self.is_stopping = False
-        self.has_wiped = False
+        # A file, because a power cut restarts the supervisor.
+        self.wipe_marker_path = options.record_directory / "full_node_wiped"
         recorder.write_event(
             "supervisor_start",
             memory_budget=options.memory_budget,
@@ -200,7 +201,8 @@ class Supervisor:
 
     def inject_fault(self) -> None:
         faults = ["kill", "kill", "kill_during_start", "terminate", "pause"]
-        faults += ["wipe_full_node"] if self.options.rpc_address and not self.has_wiped else []
+        if self.options.rpc_address and not self.wipe_marker_path.exists():
+            faults.append("wipe_full_node")
         fault = self.rng.choice(faults + ["kill_consumer"] * (2 if self.consumer else 0))
         self.recorder.write_event("fault", fault=fault)
         if fault == "pause":
@@ -212,7 +214,7 @@ class Supervisor:
             self.consumer.wait()
             if fault == "wipe_full_node":
                 shutil.rmtree(self.options.full_node_directory)
-                self.has_wiped = True
+                self.wipe_marker_path.touch()
             self.consumer = self.start_consumer()
         else:
             self.stop_node(signal.SIGTERM if fault == "terminate" else signal.SIGKILL)
