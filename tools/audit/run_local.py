@@ -15,7 +15,7 @@ from pathlib import Path
 
 from behaviors import BEHAVIORS
 from record import read_events
-from signers import generate_key
+from signers import generate_fleet_key, generate_key
 
 AUDIT_COMMAND = [sys.executable, str(Path(__file__).with_name("audit.py"))]
 
@@ -151,10 +151,8 @@ def list_member_options(
     public_keys = [generate_key(node_binary, path) for path in key_paths]
     common = ["--members", *(f"native://{host}:9003" for host in hosts), "--signers", *public_keys]
     if case.has_fleet_key:
-        key_path = key_directory / "fleet.key"
-        command = [str(node_binary), "fleet", "keygen", f"--output={key_path}"]
-        subprocess.run(command, check=True, capture_output=True)
-        common.append(f"--fleet-key-file={key_path}")
+        generate_fleet_key(node_binary, key_directory / "fleet.key")
+        common.append(f"--fleet-key-file={key_directory / 'fleet.key'}")
     return [
         [*common, f"--native-address={host}:9003"]
         + ([f"--signing-key-file={key_paths[index]}"] if index < case.signer_count else [])

@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import itertools
 import re
 import resource
 import shutil
@@ -16,6 +17,7 @@ from functools import partial
 from pathlib import Path
 
 import bitcoin
+import subflow_cases
 from behaviors import BodyAttack, Silent
 from harness import Harness, Node, ViolationError
 from native import Header, derive_body
@@ -29,6 +31,8 @@ COMMIT_LIMIT = BLOCK_COUNT - CONFIRMATION_DEPTH
 CHECKPOINT_HEIGHT = BLOCK_COUNT // 2
 MEAN_BODY_LENGTH = 2000
 DAY_SECONDS = 86_400
+# The protocol repeats commit signatures, so that a receiver may drop any of them.
+SIGNATURE_INTERVAL_SECONDS = 5
 HEARTBEAT_INTERVAL_SECONDS = 3
 HEARTBEAT_LIFETIME_SECONDS = 60
 
@@ -50,10 +54,13 @@ def create_relay_class(key_count: int, height: int, has_heartbeats: bool = True)
 
     class Relay(Session):
         async def send_unrequested(self) -> None:
-            await self.send_bytes(encode_signatures(KEYS[:key_count], self.chain, height))
-            while has_heartbeats:
-                await self.send_bytes(encode_heartbeats(KEYS[:key_count], self.chain, height))
-                await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
+            keys = KEYS[:key_count]
+            for second in itertools.count():
+                if second % SIGNATURE_INTERVAL_SECONDS == 0:
+                    await self.send_bytes(encode_signatures(keys, self.chain, height))
+                if has_heartbeats and second % HEARTBEAT_INTERVAL_SECONDS == 0:
+                    await self.send_bytes(encode_heartbeats(keys, self.chain, height))
+                await asyncio.sleep(1)
 
     return Relay
 
@@ -497,12 +504,14 @@ BITCOIN_CASE_NAMES = (
     "fast_clock clock_before_own_tip slow_fleet_clock stopped_chain long_list_silent"
 )
 CASES |= {f"bitcoin_{name}": CASES[name] for name in BITCOIN_CASE_NAMES.split()}
+CASES |= subflow_cases.SUBFLOW_CASES
 
 
 def run_case(node_binary: Path, directory: Path, name: str) -> bool:
     start_time = time.monotonic()
-    protocol = "bitcoin" if name.startswith("bitcoin_") else "native"
-    with closing(Harness(node_binary, directory / protocol, directory / name)) as harness:
+    prefix = name.partition("_")[0]
+    chain_name = prefix if prefix in ("bitcoin", "subflow") else "native"
+    with closing(Harness(node_binary, directory / chain_name, directory / name)) as harness:
         try:
             CASES[name](harness)
         except ViolationError as error:
@@ -531,9 +540,13 @@ def main() -> int:
         generate_chain(directory / "native", *parameters)
         testbed_binary = node_binary.with_name("chainsync-testbed")
         bitcoin.generate_chain(directory / "bitcoin", *parameters, testbed_binary, "bitcoin")
+        names = arguments.case or CASES
+        if any(name in subflow_cases.SUBFLOW_CASES for name in names):
+            (directory / "subflow").mkdir()
+            mean_length = subflow_cases.MEAN_BODY_LENGTH
+            generate_chain(directory / "subflow", BLOCK_COUNT, mean_length, arguments.seed)
         # A case's peers end with its process.
         with ProcessPoolExecutor(arguments.jobs, max_tasks_per_child=1) as pool:
-            names = arguments.case or CASES
             results = list(pool.map(partial(run_case, node_binary, directory), names))
     return int(not all(results))
 

@@ -21,6 +21,11 @@ def generate_key(node_binary: Path, key_path: Path) -> str:
     return subprocess.check_output(command, text=True).strip()
 
 
+def generate_fleet_key(node_binary: Path, key_path: Path | str) -> None:
+    command = [str(node_binary), "fleet", "keygen", f"--output={key_path}"]
+    subprocess.run(command, check=True, capture_output=True)
+
+
 def format_signers() -> str:
     """Return the line of an anchor file that lists `KEYS`."""
     return f"signers = {json.dumps([bytes(key.verify_key).hex() for key in KEYS])}\n"
