@@ -261,7 +261,7 @@ class Behavior:
 
 BEHAVIORS = {
     **{
-        name: Behavior(OtherBranch, name, can_supply_chain=False)
+        name: Behavior(OtherBranch, name, can_supply_chain=name == "future_timestamp")
         for name in ("fork", "low_work", "invalid_block", *FORGERIES)
     },
     "header_drip": Behavior(HeaderDrip, "fork", can_supply_chain=False),

@@ -153,14 +153,19 @@ def check_progress(record: Record) -> Iterator[str]:
 
 
 def check_stall_reports(record: Record) -> Iterator[str]:
+    """A wait that ends in a commit before any honest peer starts is a hold, and may take 30 s."""
+    liar_phase = [(event, wait) for event, wait, is_over in measure_waits(record) if not is_over]
+    last_height = max((event.get("committed_height", 0) for event, _ in liar_phase), default=0)
     uptime = 0.0
-    for event, wait, has_honest_peer in measure_waits(record):
+    for event, wait in liar_phase:
         uptime = 0.0 if event["kind"] in ("node_start", "fault") else uptime
         uptime += event.get("uptime", 0.0)
-        if event["kind"] != "status" or has_honest_peer:
+        if event["kind"] != "status":
             continue
         is_reported = event["state"] == "stalled" and event["stall_reason"]
-        if min(wait, uptime) > MAX_STALL_DELAY_SECONDS and not is_reported:
+        is_held = event["committed_height"] < last_height
+        max_wait = MAX_COMMIT_GAP_SECONDS if is_held else MAX_STALL_DELAY_SECONDS
+        if min(wait, uptime) > max_wait and not is_reported:
             yield f"no commit for {wait:.1f} s: {event}"
 
 
@@ -277,8 +282,10 @@ def check_coverage(record: Record) -> Iterator[str]:
     """An incomplete record must not pass the other rules."""
     kinds = {event["kind"] for event in record.events}
     required = {"supervisor_start", "process", "status", "peers", "api_block", "served_block"}
-    for kind in sorted((required | {"peer_start", "disk"}) - kinds):
+    for kind in sorted((required | {"disk"}) - kinds):
         yield f"the record has no {kind!r} event"
+    if not any(event["is_honest"] for event in record.select_events("peer_start")):
+        yield "the record ends before an honest peer starts"
 
 
 RULES: dict[str, Callable[[Record], Iterator[str]]] = {

@@ -37,7 +37,8 @@ CASES = {
         "--fault-interval=3 --retain-blocks=200 --buffered-writes --socket-executor "
         "--anchor=checkpoint-list",
     ),
-    "native_only_liars": Case("native", "--anchor=tip-work", "--honest-delay=25"),
+    # The delay covers one hold, and then the time in which the stall must be reported.
+    "native_only_liars": Case("native", "--anchor=tip-work", "--honest-delay=50"),
     "bitcoin_archive_socket": Case("bitcoin", "--fault-interval=3 --socket-executor"),
     "bitcoin_pruned": Case(
         "bitcoin", "--fault-interval=3 --retain-blocks=200 --anchor=checkpoint-list"

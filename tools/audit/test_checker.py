@@ -112,8 +112,9 @@ def build_sidecar_record(height: int, block_hash: str) -> Record:
     return Record(REFERENCE, [tip, *build_record(SIDECAR_START).events])
 
 
-def prepend_liar_phase(status: Event) -> Record:
-    return Record(REFERENCE, [build_event("process", uptime=40), status, *build_record().events])
+def prepend_liar_phase(uptime: float, *statuses: Event) -> Record:
+    sample = build_event("process", uptime=uptime)
+    return Record(REFERENCE, [sample, *statuses, *build_record().events])
 
 
 READY = build_event("engine_ready", height=0)
@@ -162,8 +163,9 @@ DEFECTS = {
         Record(REFERENCE, build_record().events[:-1]),
     ],
     "stall_reports": [
-        prepend_liar_phase(build_status(0)),
-        prepend_liar_phase(build_status(0, state="stalled")),
+        prepend_liar_phase(15.1, build_status(0)),
+        prepend_liar_phase(15.1, build_status(0, state="stalled")),
+        prepend_liar_phase(30.1, build_status(0), build_status(1)),
     ],
     "readiness": [
         build_record(build_status(3, is_ready=True)),
@@ -207,7 +209,7 @@ DEFECTS = {
     ],
     "exits": [build_record(build_event("node_exit", code=0, expected_code=None))],
     "protocols": [build_record(build_event("protocol_error", message="wrong id"))],
-    "coverage": [remove_events("api_block"), remove_events("process"), remove_events("disk")],
+    "coverage": [remove_events(kind) for kind in ("api_block", "process", "disk", "peer_start")],
 }
 
 CORRECT_RECORDS = [
@@ -219,7 +221,8 @@ CORRECT_RECORDS = [
     append_event(build_event("process", uptime=100)),
     build_record(build_event("api_block", height=2, hash="hash2", body_hash=None)),
     build_record(build_event("served_block", hash="fork", body_hash=None, was_committed=False)),
-    prepend_liar_phase(build_status(0, state="stalled", stall_reason="no peer has the block")),
+    prepend_liar_phase(40, build_status(0, state="stalled", stall_reason="no peer has the block")),
+    prepend_liar_phase(29.9, build_status(0), build_status(1)),
     build_record(
         SOCKET_START,
         READY,
