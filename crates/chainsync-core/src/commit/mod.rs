@@ -84,6 +84,8 @@ pub(crate) struct Committer {
     interval: Seconds,
     is_behind: bool,
     irreversible_height: u64,
+    /// Whether recovery has withdrawn a release, whose bodies the store still has.
+    has_withdrawn_release: bool,
     executable_height: u64,
     /// The height in the last [`Action::Execute`], unless the executor has stopped since.
     granted_height: Option<u64>,
@@ -108,6 +110,7 @@ impl Committer {
             interval: COMMIT_INTERVAL,
             is_behind: false,
             irreversible_height: durable.released.height,
+            has_withdrawn_release: false,
             executable_height: durable.committed.height,
             granted_height: None,
             executed_height: durable.committed.height,
@@ -120,6 +123,15 @@ impl Committer {
             retention: Retention::new(&durable),
             durable,
         }
+    }
+
+    /// Records that the recovered record had released blocks that the main log has lost since.
+    pub(crate) fn mark_withdrawn_release(&mut self) {
+        self.has_withdrawn_release = true;
+    }
+
+    fn is_store_empty(&self) -> bool {
+        self.irreversible_height == 0 && !self.has_withdrawn_release
     }
 
     pub(crate) fn set_relay_height(&mut self, height: u64) {
@@ -184,7 +196,7 @@ impl Committer {
     /// it starts, and one that replays pruned blocks needs the staging quota for those.
     pub(crate) fn needs_new_bodies(&self) -> bool {
         let is_attaching = matches!(self.executor, ExecutorState::Attaching(_));
-        !(is_attaching && self.irreversible_height == 0)
+        !(is_attaching && self.is_store_empty())
             && self.get_consumed_height() + 1 >= self.retention.ranges().first_body_height
     }
 
@@ -317,7 +329,7 @@ impl Committer {
         if !chain.contains_block(position)? {
             return Ok(Some(ExecutorOutcome::Mismatch(position)));
         }
-        let is_store_obsolete = self.irreversible_height == 0
+        let is_store_obsolete = self.is_store_empty()
             || self.find_first_retained_height(height) > self.irreversible_height + 1;
         let is_skipping =
             is_store_obsolete && chain.get_written_height(self.get_consumed_height()) < height;

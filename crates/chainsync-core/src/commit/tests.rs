@@ -178,6 +178,15 @@ fn executor_far_ahead_rolls_forward_and_the_retention_is_fetched() {
 }
 
 #[test]
+fn archive_whose_first_release_was_withdrawn_keeps_its_bodies() {
+    let mut archive = Fixture::new(0, 1, None);
+    archive.committer.mark_withdrawn_release();
+    archive.chain.limit_height = 20;
+    assert_eq!(archive.attach_executor(2), None);
+    assert_eq!(archive.committer.first_body_height(), 1);
+}
+
+#[test]
 fn position_on_another_chain_is_a_mismatch() {
     let (mut fixture, position) = (Fixture::new(9, 1, None), BlockId { height: 5, ..create_id(6) });
     fixture.committer.handle_executor_ready(position);

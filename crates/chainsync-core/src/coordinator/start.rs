@@ -86,7 +86,7 @@ impl<S: Storage> Coordinator<S> {
         let mut storage = storage;
         let main_tip = recover_main_tip(&mut storage, &recovered)?;
         let mut tree = Tree::new(chain.clone(), storage, &config, main_tip, &recovered.state);
-        let mut state = recovered.state;
+        let (released, mut state) = (recovered.state.released, recovered.state);
         for id in [&mut state.released, &mut state.limit] {
             if id.height < state.committed.height || matches!(tree.is_on_main(*id), Ok(false)) {
                 *id = state.committed;
@@ -122,6 +122,9 @@ impl<S: Storage> Coordinator<S> {
             progress,
             config,
         };
+        if coordinator.commit.irreversible_height() < released.height {
+            coordinator.commit.mark_withdrawn_release();
+        }
         let anchor = coordinator.config.anchor.clone();
         coordinator.run_header_step(|headers, context| headers.apply_anchor(context, anchor))?;
         if main_tip.work.is_zero() {
