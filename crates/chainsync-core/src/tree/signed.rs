@@ -241,6 +241,15 @@ impl<S: Storage> Tree<S> {
         }
         self.trust.refetch_delay = MIN_REFETCH_DELAY.max(2.0 * self.trust.refetch_delay);
         self.trust.refetch_at = now + self.trust.refetch_delay;
-        logs.into_iter().try_for_each(|log| self.remove_branch(log))
+        logs.into_iter().try_for_each(|log| self.forget_discarded_headers(log))
+    }
+
+    /// Cuts `log` back to its stored headers, which the chains of other peers may share.
+    fn forget_discarded_headers(&mut self, log: LogId) -> Result<()> {
+        let Some((base, height)) = self.get_stored_range(log) else { return Ok(()) };
+        match self.read_ancestor(self.get_tip(log), height)?.filter(|last| *last != base) {
+            Some(last) => self.cut_branch(last),
+            None => self.remove_branch(log),
+        }
     }
 }

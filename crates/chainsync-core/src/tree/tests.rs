@@ -239,3 +239,16 @@ fn finder_reads_at_most_three_headers_among_many_forks() {
         assert!(tree.storage.read_count.get() <= 3);
     }
 }
+
+#[test]
+fn branch_that_may_have_discarded_a_named_block_keeps_its_stored_headers() {
+    let (shared, mut tree) = (Headers::new(10), create_tree(10 * RECORD_LENGTH as u64));
+    let [honest, fork] = [1, 2].map(|salt| shared.create_fork(10, 11..=30, salt));
+    tree.set_role(Role::Follower);
+    tree.add_chain(1, &shared, LATE_TIME);
+    tree.add_chain(2, &fork, LATE_TIME);
+    tree.set_named_nodes(NamedNodes::default(), vec![honest.get_id(20)], BTreeMap::new());
+    tree.refetch_unchecked_branches(0.0).unwrap();
+    assert_eq!([1, 2].map(|peer| tree.get_pin(PeerId(peer)).id), [shared.get_id(10); 2]);
+    assert_eq!(tree.reset_peers, [PeerId(2)]);
+}
