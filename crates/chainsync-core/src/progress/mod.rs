@@ -44,7 +44,7 @@ pub(crate) struct Progress {
     timeout_reason: Option<StallReason>,
     /// Time of the last commit, or of the last moment with nothing to commit.
     committed_at: Seconds,
-    /// The same, or of the last progress toward the anchor. A moment in a stall does not count.
+    /// The same, or of the last progress toward the anchor or the quorum tip. A moment in a stall does not count.
     advanced_at: Seconds,
     /// The part of the way to the anchor, and the work, that last counted as progress.
     anchor_fraction: f64,
@@ -337,8 +337,9 @@ impl Progress {
         let since = previous.filter(|(height, _)| *height >= head.height).map(|(_, at)| at);
         self.offered_head = Some((head.height, since.unwrap_or(now)));
         let has_advanced = previous.is_some() && since.is_none();
+        // That is no stall. The search for other peers goes on, since the node is not ready.
         if has_advanced && observation.get_committed_height() >= observation.get_due_height() {
-            self.handle_commit(now);
+            self.advanced_at = now;
         }
         head.offered_count <= self.max_synced_lag
             && since.is_none_or(|at| now - at < TRANSFER_TIMEOUT)

@@ -45,6 +45,7 @@ struct Fixture {
     limit_cause: Option<LimitCause>,
     peers: PeerSummary,
     quorum: QuorumSummary,
+    head: Option<HeadSummary>,
     now: Seconds,
 }
 
@@ -84,6 +85,7 @@ impl Fixture {
             limit_cause: None,
             peers,
             quorum: QuorumSummary::default(),
+            head: None,
             now: 0.0,
         }
     }
@@ -111,7 +113,7 @@ impl Fixture {
                     ..<_>::default()
                 },
                 peers: self.peers.clone(),
-                head: None,
+                head: self.head,
             });
         }
         let name =
@@ -152,6 +154,19 @@ fn stall_without_progress_does_not_end_with_its_first_cause() {
     assert_eq!(fixture.run_for(STEP), "no_peers");
     fixture.peers.has_committed_block = true;
     assert_eq!(fixture.run_for(STEP), "synced");
+}
+
+#[test]
+fn follower_that_gets_bodies_slowly_is_not_stalled_and_searches_for_other_peers() {
+    let mut fixture = Fixture::new(1);
+    fixture.quorum.is_follower = true;
+    for height in 101..121 {
+        let offered_count = 200 - height;
+        fixture.head =
+            Some(HeadSummary { height, remaining_time: Seconds::INFINITY, offered_count });
+        assert_eq!(fixture.run_for(1.0), "syncing");
+    }
+    assert_eq!(fixture.progress.get_wait_time(fixture.now), 20.0);
 }
 
 fn create_future_header(parent_timestamp: u64) -> FutureHeader {
