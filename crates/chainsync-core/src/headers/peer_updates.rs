@@ -39,7 +39,9 @@ impl HeaderSync {
             let is_probed = !session.has_skeleton()
                 && tree.is_ancestor(pin, leader)
                 && session.jobs().values().all(|job| job.kind == JobKind::Probe);
-            peer.set_pending_headers(!session.is_resolved() && !is_probed);
+            // The claim of a peer that is no source stays open while signers name none of its blocks.
+            let is_needed = peer.is_source() || !session.jobs().is_empty();
+            peer.set_pending_headers(is_needed && !session.is_resolved() && !is_probed);
             let is_at_tip = peer.claim().height <= pin.id.height + MAX_FOLLOWER_LAG
                 && peer.common_height().saturating_add(self.confirmation_depth) >= leader.id.height;
             // Serial headers are only as fast as this one connection.

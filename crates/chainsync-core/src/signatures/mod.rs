@@ -217,9 +217,9 @@ impl Signatures {
     ) -> Result<()> {
         let (now, genesis_hash) = (local.now, tree.get_genesis().id.hash);
         self.inbox.retain_peers(|peer| peers.contains_key(peer));
-        if self.evaluated_version != Some(tree.version) {
-            self.quorum.locate_votes(tree)?;
-        }
+        // Heartbeats must not wait for the repair of a signed block's record.
+        let is_current = self.evaluated_version == Some(tree.version);
+        let result = if is_current { Ok(()) } else { self.quorum.locate_votes(tree) };
         while let Some(received) =
             self.inbox.pop(now, |Received { statement, unix_seconds, .. }| {
                 self.histories.get(&statement.get_signer()).is_some_and(|history| match statement {
@@ -251,7 +251,7 @@ impl Signatures {
                 self.handle_statements((now, unix_seconds), peers, id, [statement].into_iter());
             }
         }
-        Ok(())
+        result
     }
 
     /// Adds a valid statement of a listed signer. Returns whether it counts.

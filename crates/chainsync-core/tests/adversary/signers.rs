@@ -7,7 +7,7 @@ use std::time::Duration;
 use chainsync_core::wire::{HeartbeatTime, Message, SignerState};
 use chainsync_core::{
     BlockId, BlockSignature, Budget, CommitState, Config, Coordinator, Event, Now, Recovered,
-    SigningKey, StallReason, SyncState,
+    SigningKey, StallReason, SyncState, Work,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -378,6 +378,39 @@ fn first_status_after_a_restart_has_the_signed_height() {
     let (chain, budget) = (Arc::new(TestChain), Budget::new(256 << 20));
     let coordinator = Coordinator::new(config, chain, budget, storage, recovered, now).unwrap();
     assert_eq!(coordinator.get_status(now).signers.signed_height, Some(90));
+}
+
+#[test]
+fn follower_gets_large_bodies_from_a_peer_that_is_ahead_of_the_quorum_tip() {
+    let honest = Branch::new(20);
+    let ahead = honest.create_fork(20, 23, 1, 0);
+    let mut settings = Settings::default();
+    settings.config.anchor.min_chain_work = Work::from(5);
+    let mut harness = start_with_servers(&honest, vec![Server::new(&honest, 5e5)], settings);
+    run_with_clock(&mut harness, 2, Some(&honest));
+    harness.servers[0] = Server::new(&ahead, 5e5);
+    harness.send_message(0, Message::Claim(ahead.create_claim()));
+    run_with_clock(&mut harness, 50, Some(&honest));
+    let status = harness.get_status();
+    assert_eq!((status.state, status.downloaded_height), (SyncState::Synced, 20));
+}
+
+#[test]
+fn heartbeats_count_while_the_record_of_the_signed_block_is_corrupt() {
+    let honest = Branch::new(100);
+    let extended = honest.create_fork(100, 346, 1, 0);
+    let mut harness = start_harness(&[&honest]);
+    run_with_clock(&mut harness, 5, Some(&honest));
+    assert_eq!(harness.get_status().state, SyncState::Synced);
+    harness.servers[0].script = Box::new(|_, _| Vec::new());
+    harness.coordinator.storage_mut().corrupt_height = Some(90);
+    for (branch, heights) in [(&honest, [90, 100]), (&extended, [336, 346])] {
+        for key in 0..2 {
+            harness.send_message(0, sign_heartbeat(key, &harness, branch, heights));
+        }
+        harness.run_for(0.5);
+    }
+    assert_ne!(harness.get_status().state, SyncState::Synced);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Header logs in memory, without faults.
+//! Header logs in memory.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -10,22 +10,27 @@ use crate::chain::HEADER_LENGTH;
 pub(crate) const RECORD_LENGTH: usize = HeaderRecords::PREFIX_LENGTH + HEADER_LENGTH;
 
 #[derive(Debug, Default)]
-pub(crate) struct HeaderLogs(BTreeMap<LogId, Vec<u8>>, Cell<u64>);
+pub(crate) struct HeaderLogs {
+    logs: BTreeMap<LogId, Vec<u8>>,
+    read_count: Cell<u64>,
+    /// The record of the main log that cannot be read.
+    pub corrupt_height: Option<u64>,
+}
 
 impl HeaderLogs {
     pub(crate) fn get_read_count(&self) -> u64 {
-        self.1.get()
+        self.read_count.get()
     }
 
     /// Returns the length of each spool in bytes.
     pub(crate) fn list_spool_lengths(&self) -> Vec<usize> {
-        self.0.range(LogId(1)..).map(|(_, bytes)| bytes.len()).collect()
+        self.logs.range(LogId(1)..).map(|(_, bytes)| bytes.len()).collect()
     }
 }
 
 impl Storage for HeaderLogs {
     fn append_headers(&mut self, log: LogId, records: &HeaderRecords) -> Result<(), StorageError> {
-        self.0.entry(log).or_default().extend(records.as_bytes());
+        self.logs.entry(log).or_default().extend(records.as_bytes());
         Ok(())
     }
 
@@ -35,8 +40,13 @@ impl Storage for HeaderLogs {
         first_index: u64,
         count: usize,
     ) -> Result<HeaderRecords, StorageError> {
-        self.1.set(self.1.get() + 1);
-        let bytes = &self.0[&log][first_index as usize * RECORD_LENGTH..][..count * RECORD_LENGTH];
+        self.read_count.set(self.read_count.get() + 1);
+        let is_read = |height: &u64| (first_index..first_index + count as u64).contains(height);
+        if let Some(index) = self.corrupt_height.filter(|it| log == LogId::MAIN && is_read(it)) {
+            return Err(StorageError::Corrupt { log, index });
+        }
+        let bytes =
+            &self.logs[&log][first_index as usize * RECORD_LENGTH..][..count * RECORD_LENGTH];
         Ok(HeaderRecords::from_bytes(HEADER_LENGTH, bytes.to_vec()))
     }
 
@@ -46,12 +56,13 @@ impl Storage for HeaderLogs {
         height: u64,
         _: &HeaderRecords,
     ) -> Result<(), StorageError> {
-        panic!("the record at height {height} is intact")
+        assert!(self.corrupt_height.take().is_some(), "the record at height {height} is intact");
+        Ok(())
     }
 
     fn truncate_headers(&mut self, log: LogId, count: u64) -> Result<(), StorageError> {
-        self.0.entry(log).or_default().truncate(count as usize * RECORD_LENGTH);
-        self.0.retain(|_, bytes| !bytes.is_empty());
+        self.logs.entry(log).or_default().truncate(count as usize * RECORD_LENGTH);
+        self.logs.retain(|_, bytes| !bytes.is_empty());
         Ok(())
     }
 
