@@ -5,13 +5,14 @@ use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use chainsync_core::wire::{SubflowMessage, SubflowToken};
 use socket2::SockRef;
 use tokio::net::TcpStream;
 
 use super::{Mapping, SubflowListener};
-use crate::net::socket_options::has_queueing_delay;
+use crate::net::socket_options::{read_round_trips, set_max_retransmission_timeout};
 
 /// One write, and the unsent bytes in the kernel, are what the subflow sends in this part of a
 /// tick. The receiver waits for the slowest subflow, so more adds latency; less costs wakeups.
@@ -22,6 +23,16 @@ const MAX_WRITE_LENGTH: usize = 256 * 1024;
 const OFFER_TICK_COUNT: u32 = 8;
 /// A rate above this multiple of another client's is more than a fair share of a full link.
 const MAX_FAIR_RATE_RATIO: f64 = 1.25;
+/// A round trip above its minimum by this time plus a tenth is due to a queue.
+const MAX_JITTER: Duration = Duration::from_millis(2);
+/// A shorter round trip ends at a proxy, and says nothing about the path.
+const MIN_ROUND_TRIP: Duration = Duration::from_millis(1);
+/// The receiver waits for each retransmission, so TCP backs off to at most these round trips, or to
+/// the following time, which is the lowest limit that Linux accepts.
+const MAX_BACKOFF_ROUND_TRIPS: u32 = 4;
+const MIN_BACKOFF_LIMIT: Duration = Duration::from_secs(1);
+/// Replaces the kernel's limit on retransmissions, which the shorter backoff would exhaust in 15 s.
+const ACKNOWLEDGMENT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
 struct Offer {
@@ -57,6 +68,7 @@ pub struct SubflowSender {
     is_update_due: bool,
     /// A queue on the path shows that a link is full, so that more subflows would gain nothing.
     pub(super) is_queueing: bool,
+    round_trip: Duration,
     last_subflow_id: u32,
     offers: Vec<Offer>,
     subflows: Vec<Subflow>,
@@ -77,6 +89,7 @@ impl SubflowSender {
             requested_count: None,
             is_update_due: false,
             is_queueing: false,
+            round_trip: Duration::ZERO,
             last_subflow_id: 0,
             offers: Vec::new(),
             subflows: Vec::new(),
@@ -91,7 +104,10 @@ impl SubflowSender {
     pub fn measure_path(&mut self, primary: &TcpStream) {
         if self.requested_count.is_some() || !self.subflows.is_empty() {
             let stream = self.subflows.first().map_or(primary, |subflow| &subflow.stream);
-            self.is_queueing = has_queueing_delay(stream).unwrap_or(false);
+            let [mean, minimum] = read_round_trips(stream).unwrap_or_default();
+            self.is_queueing =
+                minimum >= MIN_ROUND_TRIP && mean > minimum + minimum / 10 + MAX_JITTER;
+            self.round_trip = mean;
         }
     }
 
@@ -107,6 +123,7 @@ impl SubflowSender {
                 let offer = self.offers.extract_if(.., |offer| offer.id == id).next();
                 if let Some(stream) = offer.and_then(|it| self.listener.remove_offer(&it.token)) {
                     stream.set_nodelay(true)?;
+                    SockRef::from(&stream).set_tcp_user_timeout(Some(ACKNOWLEDGMENT_TIMEOUT))?;
                     let stream = TcpStream::from_std(stream)?;
                     let subflow = Subflow { id, stream, write_length: 0, sent_bytes: 0 };
                     self.subflows.push_mut(subflow).set_write_length(0)?;
@@ -199,7 +216,10 @@ impl SubflowSender {
             self.listener.remove_offer(&offer.token);
         }
         self.is_update_due = self.last_subflow_id > 0 || self.requested_count.is_some();
+        let max_backoff = (MAX_BACKOFF_ROUND_TRIPS * self.round_trip).max(MIN_BACKOFF_LIMIT);
         for subflow in &mut self.subflows {
+            // An older kernel keeps its default.
+            set_max_retransmission_timeout(&subflow.stream, max_backoff).ok();
             let sent_bytes = std::mem::take(&mut subflow.sent_bytes);
             subflow.set_write_length(sent_bytes / WRITES_PER_TICK)?;
         }
