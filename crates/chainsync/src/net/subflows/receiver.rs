@@ -135,3 +135,60 @@ async fn join_subflow(address: SocketAddr, token: SubflowToken) -> io::Result<Tc
     set_receive_low_water_mark(&stream, MAX_LOW_WATER_MARK as libc::c_int)?;
     stream.into_std()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::os::fd::OwnedFd;
+    use std::os::unix::net::UnixStream;
+
+    use chainsync_core::codec_harness::mutate_bytes;
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const PAYLOAD_LENGTH: usize = 600;
+
+    /// Returns subflows 0 and 1, each of which holds a payload of its id and has then ended.
+    fn create_receiver() -> SubflowReceiver {
+        let create_subflow = |id: u8| {
+            let (local, mut remote) = UnixStream::pair().unwrap();
+            remote.write_all(&[id; PAYLOAD_LENGTH]).unwrap();
+            (id.into(), OwnedFd::from(local).into())
+        };
+        SubflowReceiver { subflows: [0, 1].map(create_subflow).into(), ..Default::default() }
+    }
+
+    /// Returns `None` on an error, or if `input` ends before the payload does.
+    fn receive_payload(mut input: &[u8], rng: &mut SmallRng) -> Option<Vec<u8>> {
+        let (mut receiver, mut payload) = (create_receiver(), Vec::new());
+        while payload.len() < PAYLOAD_LENGTH || receiver.has_mapping() {
+            if receiver.has_mapping() {
+                let mut buffer = vec![0xff; rng.random_range(1..PAYLOAD_LENGTH)];
+                let (length, _) = receiver.read(&mut buffer).ok()?;
+                payload.extend(&buffer[..length]);
+            } else {
+                let result = receiver.decode_mapping(input, PAYLOAD_LENGTH - payload.len());
+                input = &input[result.ok()??.0..];
+            }
+        }
+        Some(payload)
+    }
+
+    #[test]
+    fn mutated_mappings_give_exactly_the_payload_that_they_name_or_none() {
+        let (mut rng, mut accepted_count) = (SmallRng::seed_from_u64(1), 0);
+        let mappings = [(0, 1), (1, 299), (0, 300), (1, 1), (1, 299)];
+        let stream = mappings.map(|(id, length)| Mapping { id, length }.encode());
+        for _ in 0..5000 {
+            let input = mutate_bytes(stream.as_flattened(), &mut rng);
+            let Some(payload) = receive_payload(&input, &mut rng) else { continue };
+            let mappings = input.as_chunks().0.iter().map(|bytes| Mapping::decode(*bytes));
+            let ids = mappings.flat_map(|it| std::iter::repeat_n(it.id, it.length as usize));
+            assert!(payload.into_iter().map(u32::from).eq(ids.take(PAYLOAD_LENGTH)), "{input:?}");
+            accepted_count += 1;
+        }
+        assert!((100..4000).contains(&accepted_count), "{accepted_count}");
+    }
+}
