@@ -53,8 +53,10 @@ const MAX_UNCONFIRMED_COUNT: u64 = 2000;
 const SCAN_INTERVAL: Seconds = 0.05;
 /// Most slots for lost bodies that no commit waits for, and for backfill.
 const MAX_REPAIR_COUNT: usize = 2048;
-/// An executor with a longer backlog is slower than the link.
+/// An executor is slower than the link if it has had a longer backlog for the following time. A
+/// faster one has such a backlog too, briefly, whenever a late run arrives.
 const MAX_FAST_EXECUTOR_BACKLOG: Seconds = 0.5;
+const MAX_CATCH_UP_TIME: Seconds = 2.0;
 /// A peer that loses a race is blamed if it would have been this much later than its estimate.
 const MAX_BLAMELESS_LATENESS: Seconds = 0.5;
 /// Covers every address that can be listed or discovered.
@@ -147,6 +149,8 @@ pub(crate) struct Bodies {
     pruned_heights: Vec<u64>,
     refill_height: u64,
     scanned_at: Seconds,
+    /// When the executor last had a short backlog.
+    caught_up_at: Seconds,
 }
 
 impl Bodies {
@@ -179,6 +183,7 @@ impl Bodies {
             pruned_heights: Vec::new(),
             refill_height: 0,
             scanned_at: now,
+            caught_up_at: now,
         }
     }
 
@@ -525,7 +530,10 @@ impl Bodies {
         let rate = self.congestion.get_rate();
         // A faster executor catches up after a gap, so only the link must not run out of work.
         let executor_backlog = written_bytes as f64 / rate / 2.0;
-        let is_executor_faster = executor_backlog < MAX_FAST_EXECUTOR_BACKLOG;
+        if executor_backlog < MAX_FAST_EXECUTOR_BACKLOG {
+            self.caught_up_at = now;
+        }
+        let is_executor_faster = now - self.caught_up_at <= MAX_CATCH_UP_TIME;
         let request_count: usize =
             self.transfers.sources.values().map(|it| it.requests.len()).sum();
         let open_bytes =
@@ -550,7 +558,7 @@ impl Bodies {
         }
         if now - self.scanned_at >= SCAN_INTERVAL {
             self.scanned_at = now;
-            reconnects.extend(self.trimmer.trim_queues(pass));
+            reconnects.extend(self.trimmer.trim_queues(pass, &self.head));
             if is_hedging {
                 duplicate_late_runs(pass, &self.distribution, &self.head)?;
             }

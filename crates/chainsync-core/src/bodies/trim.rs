@@ -1,6 +1,7 @@
 //! Ends requests that are queued too deep, and replies that nothing waits for.
 
 use super::Reconnect;
+use super::head::HeadMonitor;
 use super::pass::Pass;
 use crate::PeerId;
 use crate::meter::Seconds;
@@ -10,7 +11,7 @@ use crate::peers::link::{Link, TransferState};
 /// out far longer, or a peer far slower, than when they were requested.
 const MAX_QUEUE_TIME: Seconds = 8.0;
 /// A connection is replaced if cancelled replies would occupy it for longer than this plus the
-/// following round trips, which is the cost of a handshake and slow start.
+/// following round trips, which is the cost of a handshake and slow start, and the reordering delay.
 const MAX_DRAIN_TIME: Seconds = 0.5;
 const RECONNECT_ROUND_TRIPS: f64 = 8.0;
 /// Cancelled replies below this part of the rate are drained, unless the link is full.
@@ -18,7 +19,7 @@ const MAX_DRAINED_FRACTION: f64 = 0.025;
 
 /// Time for which cancelled replies are received rather than the connection replaced.
 pub(super) fn compute_drain_time(link: &Link) -> Seconds {
-    MAX_DRAIN_TIME + RECONNECT_ROUND_TRIPS * link.round_trip
+    MAX_DRAIN_TIME + RECONNECT_ROUND_TRIPS * link.round_trip + link.get_reordering_delay()
 }
 
 #[derive(Debug, Default)]
@@ -31,13 +32,17 @@ impl Trimmer {
     /// Cancels requests that are queued too deep. Returns the connections that cancelled replies
     /// would occupy for long, unless draining them is cheap: only closing a connection stops a
     /// reply that has started, or any reply in a protocol without a cancel message.
-    pub(super) fn trim_queues(&mut self, pass: &mut Pass) -> Vec<(PeerId, Reconnect)> {
+    pub(super) fn trim_queues(
+        &mut self,
+        pass: &mut Pass,
+        head: &HeadMonitor,
+    ) -> Vec<(PeerId, Reconnect)> {
         self.update_lengths(pass);
         let (now, mut cancels, mut reconnects) = (pass.now(), Vec::new(), Vec::new());
         let mut cancelled_rate = 0.0;
         // Bodies beyond the staging quota would be discarded.
         let quota_time = pass.window().quota() as f64 / 4.0 / pass.congestion.get_rate();
-        for (id, peer, _) in pass.iter_peers() {
+        for (id, peer, source) in pass.iter_peers() {
             let link = peer.link();
             if link.get_state(now) != TransferState::Active
                 || !link.has_recent_payload(now)
@@ -56,7 +61,10 @@ impl Trimmer {
                 reconnects.push((id, Reconnect::CancelledReplies));
                 cancelled_rate += link.get_recent_rate();
             }
-            cancels.extend(deep.map(|reply| (id, reply.id)));
+            // The head run would be requested again at once, behind the cancelled reply.
+            let is_head =
+                |request| source.requests.get(&request).is_some_and(|it| head.is_target(*it));
+            cancels.extend(deep.filter(|reply| !is_head(reply.id)).map(|reply| (id, reply.id)));
         }
         cancels.into_iter().for_each(|(id, request)| pass.cancel(id, request));
         let is_cheap = pass.congestion.get_share().is_none()
@@ -74,8 +82,11 @@ impl Trimmer {
         for (id, source) in &pass.transfers.sources {
             let find_slot = |request| window.slots().get(source.requests.get(&request)?);
             if let Some(peer) = pass.context.peers.get_mut(id) {
-                peer.link_mut()
-                    .update_lengths(|it| Some(window.estimate_length(find_slot(it)?) as usize));
+                // A cancelled request has no slot.
+                peer.link_mut().update_lengths(|request| {
+                    find_slot(request).map_or(self.mean_length, |it| window.estimate_length(it))
+                        as usize
+                });
             }
         }
     }

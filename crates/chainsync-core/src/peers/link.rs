@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use crate::RequestId;
-use crate::meter::Seconds;
+use crate::meter::{DecayingMaximum, Seconds};
 use crate::wire::PayloadKind;
 
 /// Rate assumed before the first reply. Low, so that the first header request is small.
@@ -38,6 +38,13 @@ const MAX_RETRANSMISSION_TIME: Seconds = 0.2;
 /// time, for which BBR nearly stops each connection once in 10 s.
 const SUBFLOW_RETRANSMISSION_COUNT: f64 = 3.0;
 const SUBFLOW_PAUSE: Seconds = 0.24;
+/// Subflows that carry more bytes per round trip overflow queues, and then wait for several
+/// retransmission timeouts in turn. A slower peer pauses because it shares a full link.
+const MIN_OVERFLOWING_WINDOW: f64 = 2e6;
+/// The *reordering delay* is this multiple of their longest recent pause, up to the following time.
+const PAUSES_PER_REORDERING: f64 = 3.0;
+const MAX_REORDERING_DELAY: Seconds = 3.0;
+const PAUSE_DECAY_TIME: Seconds = 30.0;
 /// Silence after which all requests are withdrawn. Doubles with each consecutive timeout, so that
 /// a peer behind a slow path can succeed.
 const BASE_TIMEOUT: Seconds = 2.0;
@@ -173,8 +180,10 @@ pub(crate) struct Link {
     pub(crate) round_trip: Seconds,
     /// The number of subflows that the peer was last asked for.
     subflow_count: usize,
-    /// Whether the peer says that it sends on subflows.
+    /// Whether the peer says that it sends on subflows, after it was asked to.
     is_mapped: bool,
+    /// The longest busy time between two progress reports of fast subflows.
+    longest_pause: DecayingMaximum,
     long_delays: Option<LongDelays>,
     average: Average,
     recent_average: Average,
@@ -205,6 +214,7 @@ impl Link {
             round_trip: round_trip.min(MAX_ROUND_TRIP),
             subflow_count: 0,
             is_mapped: false,
+            longest_pause: DecayingMaximum::new(PAUSE_DECAY_TIME),
             long_delays: None,
             average: Average::new(INITIAL_RATE, 0.0),
             recent_average: Average::new(INITIAL_RATE, 0.0),
@@ -339,14 +349,18 @@ impl Link {
     fn add_sample(&mut self, now: Seconds, sent_at: Seconds, bytes: usize) -> Seconds {
         self.round_trip = self.round_trip.min((now - sent_at).max(0.0));
         let busy_time = (now - self.active_at.max(sent_at + self.round_trip)).max(0.0);
-        self.average.add(bytes as f64, busy_time, RATE_TIME_CONSTANT);
-        let recent_time_constant = RECENT_TIME_CONSTANT + self.get_reordering_delay() / 2.0;
-        self.recent_average.add(bytes as f64, busy_time, recent_time_constant);
+        let is_reordering =
+            self.has_subflows() && self.get_rate() * self.round_trip > MIN_OVERFLOWING_WINDOW;
+        self.longest_pause.add(now, if is_reordering { busy_time } else { 0.0 });
+        let delay = self.get_reordering_delay();
+        self.average.add(bytes as f64, busy_time, RATE_TIME_CONSTANT + 2.0 * delay);
+        self.recent_average.add(bytes as f64, busy_time, RECENT_TIME_CONSTANT + delay);
         if self.get_recent_rate() > SLOW_START_RATE_RATIO * self.get_rate() {
             self.slow_start_until =
                 self.slow_start_until.max(now + (2.0 * self.round_trip).min(SLOW_START_IDLE_TIME));
         }
-        if !STEADY_RATE_RATIOS.contains(&(self.recent_average.get_rate() / self.get_rate())) {
+        let ratio = self.get_recent_rate() / self.get_rate();
+        if ratio >= STEADY_RATE_RATIOS.end || (ratio < STEADY_RATE_RATIOS.start && !is_reordering) {
             self.average = self.recent_average;
         }
         self.active_at = now;
@@ -441,17 +455,18 @@ impl Link {
         Some(pending.id)
     }
 
-    /// Replaces the expected length of each reply that has not started, where `estimate` has one.
-    pub(crate) fn update_lengths(&mut self, estimate: impl Fn(RequestId) -> Option<usize>) {
-        for pending in self.queue.iter_mut().filter(|pending| pending.received == 0) {
-            pending.length = estimate(pending.id).unwrap_or(pending.length);
+    /// Replaces the expected length of each body reply that has not started.
+    pub(crate) fn update_lengths(&mut self, estimate: impl Fn(RequestId) -> usize) {
+        let bodies = self.queue.iter_mut().filter(|it| it.kind == Some(PayloadKind::Bodies));
+        for pending in bodies.filter(|pending| pending.received == 0) {
+            pending.length = estimate(pending.id);
         }
     }
 
     /// Removes and returns all requests if the peer has been silent for too long.
     pub(crate) fn poll_timeout(&mut self, now: Seconds) -> Vec<RequestId> {
         let timeout = BASE_TIMEOUT * f64::from(1 << self.timeout_count.min(2)) + self.round_trip;
-        if self.get_silence(now) < timeout {
+        if self.get_silence(now) < timeout + self.get_reordering_delay() {
             return Vec::new();
         }
         self.timeout_count += 1;
@@ -463,7 +478,7 @@ impl Link {
         let due_at = |front: &Pending| self.active_at.max(front.sent_at + self.round_trip);
         self.queue
             .front()
-            .map_or(0.0, |front| (now - due_at(front) - self.get_reordering_delay()).max(0.0))
+            .map_or(0.0, |front| (now - due_at(front) - self.get_normal_pause()).max(0.0))
     }
 
     pub(crate) fn get_state(&self, now: Seconds) -> TransferState {
@@ -520,9 +535,18 @@ impl Link {
         1.25 * self.round_trip + 0.06 + self.get_reordering_delay()
     }
 
-    /// Time for which bytes that have arrived on subflows may wait for earlier ones. A credit must
-    /// last that much longer, and so much silence is normal.
+    /// Time for which bytes that have arrived on subflows may wait for earlier ones. Credits,
+    /// averages and timeouts must last that much longer.
     pub(crate) fn get_reordering_delay(&self) -> Seconds {
+        match self.has_subflows() {
+            false => 0.0,
+            true => (PAUSES_PER_REORDERING * self.longest_pause.latest_value())
+                .clamp(self.get_normal_pause(), MAX_REORDERING_DELAY),
+        }
+    }
+
+    /// Silence that subflows explain. It is not measured, so that a peer cannot extend it.
+    fn get_normal_pause(&self) -> Seconds {
         match self.has_subflows() {
             false => 0.0,
             true => {
@@ -532,13 +556,13 @@ impl Link {
         }
     }
 
-    /// Whether subflows were both requested and granted.
+    /// Whether payloads arrive on subflows. That lasts beyond a request to close them.
     pub(crate) fn has_subflows(&self) -> bool {
-        self.subflow_count > 0 && self.is_mapped
+        self.is_mapped
     }
 
     pub(crate) fn set_mapped(&mut self, is_mapped: bool) {
-        self.is_mapped = is_mapped;
+        self.is_mapped = is_mapped && self.subflow_count > 0;
     }
 
     pub(crate) fn subflow_count(&self) -> usize {
@@ -608,7 +632,7 @@ impl Link {
     pub(crate) fn is_delivering(&self, now: Seconds, id: RequestId) -> bool {
         self.received_bytes > 0
             && !self.is_overtaken(id)
-            && now - self.active_at < MAX_SENDING_SILENCE + self.get_reordering_delay()
+            && now - self.active_at < MAX_SENDING_SILENCE + self.get_normal_pause()
     }
 
     /// Time until the first byte of the reply to a request that is sent now.
@@ -756,6 +780,24 @@ mod tests {
             link.charge_duplicate(1000);
             assert_eq!(link.take_usage().wasted_bytes, expected_bytes);
         }
+    }
+
+    #[test]
+    fn pause_of_subflows_neither_times_out_nor_shrinks_the_credit() {
+        let mut link = Link::new(0.0, 0.15);
+        link.set_subflow_count(16);
+        link.set_mapped(true);
+        let id = link.push(0.0, BODIES, 4_000_000_000);
+        for index in 1..=500 {
+            link.handle_progress(0.15 + 0.02 * index as f64, id, 2_000_000 * index, 4_000_000_000);
+        }
+        let credit = link.get_credit();
+        // Bytes stay on the subflows after the request to close them.
+        link.set_subflow_count(0);
+        assert!(link.poll_timeout(13.15).is_empty());
+        link.handle_progress(13.15, id, 1_000_100_000, 4_000_000_000);
+        assert!(link.get_rate() > 40e6 && link.get_credit() > credit, "{link:?}");
+        assert_eq!(link.poll_timeout(20.0), [id]);
     }
 
     #[test]

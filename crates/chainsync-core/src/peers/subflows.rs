@@ -1,10 +1,11 @@
 //! Decides how many subflows each peer is asked for. See `journal/subflows.md`.
 //!
 //! Nothing that a receiver sees tells a full link from a full TCP window, so the controller tries:
-//! it requests subflows, and keeps them only if the node then stores bodies faster. Far more
-//! windows than the link needs overflow its queue, so the count also follows the peer's rate.
+//! it requests subflows, and keeps them only if the node then stores bodies faster. From then
+//! on the count follows the peer's rate, because far more windows than it needs overflow a queue.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::ops::Range;
 
 use super::link::Link;
@@ -29,11 +30,14 @@ const RATE_PER_SUBFLOW: f64 = 50e3;
 /// The first count of a peer, and the same after a failed trial, which may have had too many.
 const INITIAL_COUNT: usize = 8;
 const RETRY_COUNT: usize = 3;
-/// The *utilization* is a subflow's rate over that of the single connection. Above the first value
-/// the count is quadrupled at once. Below the second, it is lowered to reach the third.
+/// The *utilization* is a subflow's rate over that of the single connection. The count aims at the
+/// first value, and does not change by the following factors.
+const TARGET_UTILIZATION: f64 = 0.25;
+const IGNORED_COUNT_RATIOS: Range<f64> = 0.7..1.2;
+/// Above this utilization, the windows are still the limit, and the count rises at once.
 const FULL_UTILIZATION: f64 = 0.7;
-const MIN_UTILIZATION: f64 = 0.15;
-const TARGET_UTILIZATION: f64 = 0.4;
+/// Otherwise it follows an average over this time, because a lost packet pauses all subflows.
+const MEAN_RATE_TIME: Seconds = 6.0;
 /// Rates are sampled once in this many round trips, within the following bounds.
 const PERIOD_ROUND_TRIPS: f64 = 3.0;
 const MIN_PERIOD: Seconds = 0.5;
@@ -49,8 +53,24 @@ const MIN_GAIN: f64 = 1.1;
 /// The delay after a trial doubles with each one that fails.
 const MIN_TRIAL_DELAY: Seconds = 10.0;
 const MAX_TRIAL_DELAY: Seconds = 300.0;
+/// Subflows may have broken a connection that ends this soon after they were requested.
+const MIN_LIFETIME: Seconds = 60.0;
 /// The delay ends once the rate leaves these multiples of what it was, as after a reconnect.
 const UNCHANGED_RATE_RATIOS: Range<f64> = 0.6..1.25;
+
+/// Consecutive failures, and the time until which they delay the next trial.
+#[derive(Clone, Copy, Debug, Default)]
+struct Backoff {
+    failure_count: i32,
+    end: Seconds,
+}
+
+impl Backoff {
+    fn restart(&mut self, now: Seconds, has_failed: bool) {
+        self.failure_count = if has_failed { self.failure_count.saturating_add(1) } else { 0 };
+        self.end = now + (MIN_TRIAL_DELAY * 2f64.powi(self.failure_count)).min(MAX_TRIAL_DELAY);
+    }
+}
 
 /// The rates of a byte counter in the latest periods, newest first.
 #[derive(Clone, Copy, Debug, Default)]
@@ -85,51 +105,52 @@ struct Path {
     count: usize,
     /// The peer's rate before it had subflows.
     single_rate: f64,
-    /// The count and the rate before the current trial, if it raised the count.
-    baseline: Option<(usize, f64)>,
+    mean_rate: f64,
+    /// Whether its subflows are those of the current trial.
+    is_on_trial: bool,
+    /// The peer's address and the time of the request, until its subflows are closed.
+    opening: Option<(SocketAddr, Seconds)>,
 }
 
 impl Path {
-    /// The rate in multiples of the single connection's.
-    fn compute_speedup(&self) -> f64 {
-        self.history.estimate_rate() / self.single_rate
-    }
-
-    fn is_fully_utilized(&self) -> bool {
-        self.count > 0 && self.compute_speedup() >= FULL_UTILIZATION * self.count as f64
-    }
-
-    fn remove_excess(&mut self, link: &Link) {
-        let speedup = self.compute_speedup();
-        if speedup < MIN_GAIN || !link.has_subflows() {
-            self.count = 0;
-        } else if speedup < MIN_UTILIZATION * self.count as f64 {
-            self.count = (speedup / TARGET_UTILIZATION).ceil() as usize;
+    fn add_period(&mut self, total_bytes: u64, period: Seconds) {
+        self.history.add_period(total_bytes, period);
+        let weight = 1.0 - (-period / MEAN_RATE_TIME).exp();
+        self.mean_rate += weight * (self.history.rates[0] - self.mean_rate);
+        if self.is_on_trial || self.is_fully_utilized() {
+            self.mean_rate = self.history.estimate_rate();
         }
     }
 
-    /// Returns the count to try next, if the peer's windows may be its limit.
-    fn propose_count(
-        &self,
-        link: &Link,
-        initial_count: usize,
-        growth_factor: usize,
-    ) -> Option<usize> {
-        let rate = self.history.estimate_rate();
-        let count = match self.count {
-            0 => initial_count,
-            count => growth_factor * count,
-        };
-        let count = count.min(MAX_SUBFLOW_COUNT).min((rate / RATE_PER_SUBFLOW) as usize);
-        let is_limited =
-            rate * link.round_trip >= MIN_WINDOW && rate >= MIN_BUSY_FRACTION * link.get_rate();
-        (is_limited && self.is_worth_trying(count)).then_some(count)
+    /// Whether both of the last two periods were, so that one burst does not count.
+    fn is_fully_utilized(&self) -> bool {
+        let rate = self.history.rates[0].min(self.history.rates[1]);
+        self.count > 0 && rate >= FULL_UTILIZATION * self.count as f64 * self.single_rate
     }
 
-    /// Whether `count` allows enough more windows for a gain to show.
-    fn is_worth_trying(&self, count: usize) -> bool {
-        count as f64 > MIN_GAIN * MIN_GAIN * self.count.max(1) as f64
+    /// Returns the count that the rate of a peer with subflows calls for.
+    fn compute_target_count(&self, link: &Link) -> usize {
+        let speedup = self.mean_rate / self.single_rate;
+        let count = (speedup / TARGET_UTILIZATION).ceil();
+        if speedup < MIN_GAIN || !link.has_subflows() {
+            0
+        } else if IGNORED_COUNT_RATIOS.contains(&(count / self.count as f64)) {
+            self.count
+        } else {
+            limit_count(count as usize, self.mean_rate)
+        }
     }
+
+    /// Whether the window of a peer without subflows may be its limit.
+    fn is_window_limited(&self, link: &Link) -> bool {
+        let rate = self.history.estimate_rate();
+        rate * link.round_trip >= MIN_WINDOW && rate >= MIN_BUSY_FRACTION * link.get_rate()
+    }
+}
+
+/// Returns how many of `count` subflows a peer that delivers `rate` may have.
+fn limit_count(count: usize, rate: f64) -> usize {
+    count.min(MAX_SUBFLOW_COUNT).min((rate / RATE_PER_SUBFLOW) as usize)
 }
 
 #[derive(Debug)]
@@ -148,9 +169,10 @@ pub(crate) struct SubflowController {
     history: RateHistory,
     paths: BTreeMap<PeerId, Path>,
     trial: Option<Trial>,
-    /// Consecutive trials without a gain.
-    failure_count: i32,
-    next_trial_at: Seconds,
+    /// After trials without a gain.
+    backoff: Backoff,
+    /// After connections to an address that ended while their subflows were new.
+    address_backoffs: BTreeMap<SocketAddr, Backoff>,
     /// The higher of the rates before and at the end of the last trial.
     tried_rate: f64,
 }
@@ -170,8 +192,8 @@ impl SubflowController {
             history: RateHistory::default(),
             paths: BTreeMap::new(),
             trial: None,
-            failure_count: 0,
-            next_trial_at: 0.0,
+            backoff: Backoff::default(),
+            address_backoffs: BTreeMap::new(),
             tried_rate: 0.0,
         }
     }
@@ -190,14 +212,13 @@ impl SubflowController {
         stored_bytes: u64,
         is_peer_limited: bool,
     ) {
+        self.remove_closed_paths(now, peers);
         self.sample_rates(now, peers, stored_bytes);
         self.advance_trial(now);
         if self.trial.is_none() {
-            for (id, path) in self.paths.iter_mut().filter(|(_, path)| path.count > 0) {
-                path.remove_excess(peers[id].link());
-            }
+            self.resize_paths(peers, is_peer_limited);
             // A steady rate that windows limit can be mistaken for a full link.
-            if is_peer_limited || now > self.next_trial_at + MAX_TRIAL_DELAY {
+            if is_peer_limited || now > self.backoff.end + MAX_TRIAL_DELAY {
                 self.start_trial(now, peers);
             }
         }
@@ -210,16 +231,31 @@ impl SubflowController {
         }
     }
 
+    /// A middlebox may break subflows and spare the first connection, so their failure is remembered.
+    fn remove_closed_paths(&mut self, now: Seconds, peers: &PeerTable) {
+        self.address_backoffs.retain(|_, backoff| now < backoff.end + MAX_TRIAL_DELAY);
+        self.paths.retain(|id, path| {
+            let peer = peers.get(id);
+            if peer.is_some_and(|peer| path.count == 0 && !peer.link().has_subflows()) {
+                path.opening = None;
+            } else if let (None, Some((address, opened_at))) = (peer, path.opening)
+                && now < opened_at + MIN_LIFETIME
+            {
+                self.address_backoffs.entry(address).or_default().restart(now, true);
+            }
+            peer.is_some()
+        });
+    }
+
     fn sample_rates(&mut self, now: Seconds, peers: &PeerTable, stored_bytes: u64) {
         let period = now - std::mem::replace(&mut self.sampled_at, now);
         self.history.add_period(stored_bytes, period);
-        self.paths.retain(|id, _| peers.contains_key(id));
         let mut round_trip: Seconds = 0.0;
         for (id, peer) in peers.iter() {
             if can_have_subflows(peer) || self.paths.contains_key(id) {
-                let history = &mut self.paths.entry(*id).or_default().history;
-                history.add_period(peer.link().received_bytes, period);
-                if history.rates[0] >= RATE_PER_SUBFLOW {
+                let path = self.paths.entry(*id).or_default();
+                path.add_period(peer.link().received_bytes, period);
+                if path.history.rates[0] >= RATE_PER_SUBFLOW {
                     round_trip = round_trip.max(peer.link().round_trip);
                 }
             }
@@ -227,69 +263,77 @@ impl SubflowController {
         self.period = (PERIOD_ROUND_TRIPS * round_trip).clamp(MIN_PERIOD, MAX_PERIOD);
     }
 
-    /// Raises the counts of the peers that may gain, by at most equal parts of the free subflows.
+    /// Returns an equal part of the free subflows for each of `peer_count` peers.
+    fn compute_share(&self, peer_count: usize) -> usize {
+        let used_count: usize = self.paths.values().map(|path| path.count).sum();
+        (self.max_count - used_count) / peer_count.max(1)
+    }
+
+    /// Adapts the count of each peer that has subflows to its rate.
+    fn resize_paths(&mut self, peers: &PeerTable, may_grow: bool) {
+        let find_target = |(id, path): (&PeerId, &Path)| {
+            (path.count > 0).then(|| (*id, path.compute_target_count(peers[id].link())))
+        };
+        let targets: Vec<_> = self.paths.iter().filter_map(find_target).collect();
+        let growing_count = targets.iter().filter(|it| it.1 > self.paths[&it.0].count).count();
+        let share = if may_grow { self.compute_share(growing_count) } else { 0 };
+        for (id, count) in targets {
+            self.paths.entry(id).and_modify(|path| path.count = count.min(path.count + share));
+        }
+    }
+
+    /// Gives subflows to the peers that have none and may gain.
     fn start_trial(&mut self, now: Seconds, peers: &PeerTable) {
         let ([last_rate, previous_rate, ..], rate) =
             (self.history.rates, self.history.estimate_rate());
         let has_changed = !UNCHANGED_RATE_RATIOS.contains(&(rate / self.tried_rate));
-        let is_due = (now >= self.next_trial_at || has_changed)
-            && last_rate < MAX_STEADY_GROWTH * previous_rate;
-        let (speedup_sum, count_sum) = (self.paths.values().filter(|path| path.count > 0))
-            .fold((0.0, 0), |sums, path| (sums.0 + path.compute_speedup(), sums.1 + path.count));
-        let is_growing =
-            self.failure_count == 0 && speedup_sum > FULL_UTILIZATION * count_sum as f64;
-        let (growth_factor, is_level) = (if is_growing { 4 } else { 2 }, self.history.is_level());
-        let is_ready = |path: &Path, link: &Link| match path.count {
-            0 => {
-                is_due && (is_level || path.history.rates[0] * link.round_trip >= MIN_BUFFER_WINDOW)
-            }
-            _ => is_due || is_growing,
+        if (now < self.backoff.end && !has_changed)
+            || last_rate >= MAX_STEADY_GROWTH * previous_rate
+        {
+            return;
+        }
+        let is_level = self.history.is_level();
+        let is_candidate = |id: &PeerId, path: &Path| {
+            let link = peers[id].link();
+            path.count == 0
+                && self.address_backoffs.get(&peers[id].address()).is_none_or(|it| now >= it.end)
+                && path.is_window_limited(link)
+                && (is_level || path.history.rates[0] * link.round_trip >= MIN_BUFFER_WINDOW)
         };
-        let initial_count = if self.failure_count == 1 { RETRY_COUNT } else { INITIAL_COUNT };
-        let free_count = self.max_count - count_sum;
-        let proposals: Vec<_> = (self.paths.iter_mut())
-            .filter(|(id, path)| is_ready(path, peers[id].link()))
-            .filter_map(|(id, it)| {
-                Some((it.propose_count(peers[id].link(), initial_count, growth_factor)?, it))
-            })
-            .collect();
-        let share = free_count.checked_div(proposals.len()).unwrap_or(0);
-        for (count, path) in proposals {
-            let count = count.min(path.count + share);
-            if path.is_worth_trying(count) {
-                path.baseline = Some((path.count, path.history.estimate_rate()));
-                if std::mem::replace(&mut path.count, count) == 0 {
-                    path.single_rate = path.history.estimate_rate();
-                }
+        let share =
+            self.compute_share(self.paths.iter().filter(|it| is_candidate(it.0, it.1)).count());
+        let is_retry = self.backoff.failure_count == 1 && !has_changed;
+        let max_count = share.min(if is_retry { RETRY_COUNT } else { INITIAL_COUNT });
+        for (id, path) in self.paths.iter_mut().filter(|it| is_candidate(it.0, it.1)) {
+            let single_rate = path.history.estimate_rate();
+            if let count @ 2.. = limit_count(max_count, single_rate) {
+                (path.count, path.single_rate, path.is_on_trial) = (count, single_rate, true);
+                path.opening = Some((peers[id].address(), now));
                 self.trial = Some(Trial { period_count: 0, baseline_rate: rate });
             }
         }
     }
 
-    /// A peer keeps its new subflows if both its own rate and the node's have risen. The trial ends
-    /// early if all of them are fully utilized.
+    /// Closes the trial's subflows unless the node's rate has risen. The trial ends early if all of
+    /// them are fully utilized.
     fn advance_trial(&mut self, now: Seconds) {
         let Some(trial) = &mut self.trial else { return };
         trial.period_count += 1;
         let rate = self.history.estimate_rate();
         let has_gain = rate >= MIN_GAIN * trial.baseline_rate;
-        let is_settled = |path: &Path| path.baseline.is_none() || path.is_fully_utilized();
+        let is_settled = |path: &Path| !path.is_on_trial || path.is_fully_utilized();
         if trial.period_count < TRIAL_PERIOD_COUNT
             && !(has_gain && self.paths.values().all(is_settled))
         {
             return;
         }
         for path in self.paths.values_mut() {
-            if let Some((count, baseline_rate)) = path.baseline.take()
-                && !(has_gain && path.history.estimate_rate() >= MIN_GAIN * baseline_rate)
-            {
-                path.count = count;
+            if std::mem::take(&mut path.is_on_trial) && !has_gain {
+                path.count = 0;
             }
         }
         self.tried_rate = rate.max(trial.baseline_rate);
         self.trial = None;
-        self.failure_count = if has_gain { 0 } else { self.failure_count.saturating_add(1) };
-        self.next_trial_at =
-            now + (MIN_TRIAL_DELAY * 2f64.powi(self.failure_count)).min(MAX_TRIAL_DELAY);
+        self.backoff.restart(now, !has_gain);
     }
 }

@@ -200,3 +200,9 @@ fn staging_quota_applies_at_once_to_the_longer_bodies_of_a_new_branch() {
         assert_eq!(fixture.status().counters.reorgs, 1);
     }
 }
+
+/// The seed queues the head run deep on a Bitcoin connection that cannot be replaced.
+#[test]
+fn head_run_is_not_trimmed_from_a_deep_queue() {
+    chainsync_sim::chaos::run_seed(10_050_183).unwrap();
+}

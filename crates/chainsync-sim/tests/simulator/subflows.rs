@@ -32,13 +32,31 @@ fn one_distant_peer_fills_the_link_and_its_count_follows_the_rate() {
     fixture.run_for(12.0);
     let (rate, counts) = measure_rate(&mut fixture);
     assert!(rate > 49.0 && counts == [32], "{rate} MB/s with {counts:?}");
-    for (downlink, expected_counts) in [(6e6, 3..=10), (1.5e6, 0..=0), (50e6, 25..=32)] {
+    for (downlink, expected_counts) in [(6e6, 10..=17), (1.5e6, 0..=0), (50e6, 25..=32)] {
         fixture.apply_fault(fixture.node_host, Fault::SetDownlink(downlink));
         fixture.run_for(30.0);
         let (rate, counts) = measure_rate(&mut fixture);
         let is_full = rate > 0.85 * downlink / 1e6;
         assert!(is_full && expected_counts.contains(&counts[0]), "{rate} MB/s with {counts:?}");
     }
+}
+
+#[test]
+fn peer_whose_connections_end_with_new_subflows_gets_them_ever_later() {
+    let mut fixture = create_fixture("native", "50MB/s", &["behavior = 'honest'"], 512);
+    let delays = [(); 3].map(|()| {
+        let has_subflows = |_: &u32| {
+            fixture.run_for(1.0);
+            fixture.world.get_peers(0)[0].subflow_count > 0
+        };
+        let seconds = (1..100).find(has_subflows).unwrap();
+        for is_down in [true, false] {
+            fixture.run_for(1.0);
+            fixture.apply_fault(0, Fault::SetDown(is_down));
+        }
+        seconds
+    });
+    assert!(delays[0] < 8 && delays[1] > 18 && delays[2] > 38, "{delays:?}");
 }
 
 #[test]
