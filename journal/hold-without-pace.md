@@ -59,7 +59,15 @@ A later sweep of 300,000 seeds, from 8,000,000, had 13 failures, 9 of them forge
 | 8053258, 8085761, 8097806 | A faster peer had filled the honest spool above the honest pin. A corrupt record there was no part of the proof, so it was not repaired, and the whole spool was dropped | The spool is cut below the record |
 | 8095076: gap | An invalid block dropped every branch with discarded headers, which restarted the deadline | A branch stays if a stored header or its first hash shows that it lacks the block |
 | `quarter-rate` 8075098: gap | A peer still had its turn from an earlier repair, so its corrupt spool counted as a voided proof | Only a current challenger's counts |
-| `quarter-rate` 8012545: gap | On an idle link, the only honest peer was closed to free the link before it had sent a byte, at every reconnect | See `bodies/head/shedding.rs` |
+| `quarter-rate` 8012545: gap | On an idle link, the only honest peer was closed to free the link before it had sent a byte, at every reconnect | A peer that has sent nothing is not closed for that |
+
+The next 360,000 seeds, from 10,000,000, included 40,000 of `mixed` and 20,000 of `third-rate`. Three failed.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 10091378 | The clock was so slow that no chain was anchored. A reorg moved the honest pin off its discarded branch, which was then removed. The clock was corrected at 23 s, which left 4 s for a new proof | The heaviest future chain is kept without a best chain too |
+| `mixed` 10050183: gap | The head run's request was cancelled for being deep in the queue of a Bitcoin peer, whose connection was kept for its challenge. It was requested again at once, and sent 125 times | The head run is not trimmed |
+| `mixed` 10051722: pruning | The first released header was corrupt at a restart, so the store looked empty to an executor at height 2. The node fetched those bodies again | Such a store is not empty |
 
 ### A late honest peer
 
