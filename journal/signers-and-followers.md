@@ -60,12 +60,37 @@ be filled by enough connections, so the feature is removed, with an upgrade step
 A follower fetched only claims that reach a missing tip. A relay claims just the block that the tips share, so the tips that it
 served on request did not link. I first saw this in a core test and changed the test; a process test then failed under load.
 
+## The tail
+
+100,000 further seeds of `signers` had 5 failures. To find rarer ones for less CPU time, I then tripled the share of small spool quotas
+and raised the faults per seed from 1-30 to 10-60, in a build that is not committed. That found 1 in about 75,000 seeds of `signers`
+and 4 in about 21,000 of `follower`, whose ordinary 26,250 had none. No seed forged a commit.
+
+| Cause | Seeds | Fix |
+| --- | --- | --- |
+| A source confirmed a signer's stored headers. That counted as progress, and ended a stall although no height rose | 71029612, 71041932, 71043809 | Progress counts from the stored tip |
+| A signer that had lost its source stopped stalling when its clock was corrected | 71072053 | Time in a stall does not restart the timeout |
+| Discarded headers were sent again while the clock was behind, and discarded again. Peers extended that copy for good. Nodes without signers had this too | 71082946 | Remove it when the clock reaches it. This replaced the special case for a copy with the same tip |
+| A stolen key made a liar's branch be fetched again. That removed its stored part, which the signed chain shared | Biased | Cut it back to that part |
+| A corrupt record of a signed block stopped the checking of heartbeats | Biased, twice | Check them regardless |
+| The claim of a peer ahead of the quorum tip is never resolved, so it seemed to owe headers, and got no request for a long run above the commit limit | Biased | A peer that is no source owes headers only while it has a request |
+| Bodies of the quorum tip counted as commits, so slow liars kept a follower from searching for peers | Biased | They only prevent the stall |
+
+For the last but one I first blamed the staging quota, and then the fleet's ranking. It needs no fault: any follower with large blocks
+whose peer is one block ahead had it.
+
+A reload that changed `signers` made every follower unready for 0.2 s, in 6 of 6 key replacements on real processes. I had blamed the
+follower, which did drop the spools with the signers' tips. The main cause was that each signer named genesis as its tip for one
+heartbeat, until fork choice had confirmed its main log again. With both fixed, none of 6 did.
+
+A rehearsal of the upgrade from configs of 0.2.0 stalled the followers once the third signer was upgraded: that release advised signers
+without a listen address, which then met only through a relay that drops heartbeats. The upgrade steps now give them one.
+
 An independent check on real processes found the two faults of the main log above, a follower that was
 `synced` without the bodies of the quorum tip, and a deceived signer that forgot its conflict on a restart.
 
 ## Left as it is
 
 - A withdrawn quorum tip lowers the offered tip, but stays in the main log until another replaces it.
-- A reload that changes `signers` withdraws the quorum tip for up to half a second.
 - A signer requests no named blocks. It compares the other tips with its own chain only.
 - A commit record with 16 signatures has room for the newest 41 invalid blocks.
