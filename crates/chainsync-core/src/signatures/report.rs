@@ -117,7 +117,7 @@ impl Signatures {
             clock_offset_seconds: history.get_skew(now),
         };
         SignersStatus {
-            signing_key: self.signer.as_ref().map(|signer| signer.get_public_key().to_string()),
+            signing_key: self.signer.as_ref().map(|signer| signer.key.public_key().to_string()),
             signed_height: (!self.histories.is_empty()).then(|| self.quorum.get_signed_height()),
             quorum_tip_height: tree.get_quorum_tip().map(|tip| tip.id.height),
             signers: self.histories.iter().map(describe_signer).collect(),

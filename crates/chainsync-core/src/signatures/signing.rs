@@ -18,20 +18,14 @@ const MAX_INTERVAL: Seconds = 3.0;
 /// This node's key, and when it was last used.
 #[derive(Debug)]
 pub(super) struct Signer {
-    key: SigningKey,
-    public_key: PublicKey,
+    pub(super) key: SigningKey,
     heartbeat_at: Seconds,
     signed_at: Seconds,
 }
 
 impl Signer {
     pub(super) fn new(key: SigningKey) -> Self {
-        let (public_key, never) = (key.public_key(), Seconds::NEG_INFINITY);
-        Self { key, public_key, heartbeat_at: never, signed_at: never }
-    }
-
-    pub(super) fn get_public_key(&self) -> PublicKey {
-        self.public_key
+        Self { key, heartbeat_at: Seconds::NEG_INFINITY, signed_at: Seconds::NEG_INFINITY }
     }
 }
 
@@ -45,7 +39,7 @@ impl Signatures {
     ) -> Option<Statement> {
         let signer = self.signer.as_mut()?;
         // After a restart, the latest may be one that a peer has returned.
-        let latest: Option<&Heartbeat> = self.histories.get(&signer.public_key)?.get_latest();
+        let latest = self.histories.get(&signer.key.public_key())?.get_latest();
         let interval = match latest.map(|latest| latest.state) {
             Some(previous) if previous == state => MAX_INTERVAL,
             Some(previous) if !previous.is_synced && !state.is_synced => SYNCING_INTERVAL,
@@ -73,7 +67,7 @@ impl Signatures {
         tree: &Tree<impl Storage>,
     ) -> Result<Option<Statement>> {
         let Some(signer) = &self.signer else { return Ok(None) };
-        let own_key = signer.public_key;
+        let own_key = signer.key.public_key();
         let signed_height = self.quorum.find_main_height(own_key).unwrap_or(0);
         if signed_height >= committed.height
             || now - signer.signed_at < MIN_INTERVAL
