@@ -138,6 +138,22 @@ fn heavier_fork_with_one_stolen_key_and_a_flood_does_not_stop_commits() {
 }
 
 #[test]
+fn liars_with_fresh_keys_delay_no_statement_of_a_listed_signer() {
+    let honest = Branch::new(100);
+    let mut harness = start_harness(&[&honest; 17]);
+    for liar in 1..17 {
+        for key in (3..19).map(|index| index + 14 * liar as u8) {
+            harness.send_message(liar, Message::Signatures(vec![sign_block(key, &honest, 100)]));
+            harness.send_message(liar, sign_heartbeat(key, &harness, &honest, [100, 100]));
+        }
+    }
+    relay_quorum(&mut harness, &honest);
+    harness.run_for(0.2);
+    let status = harness.get_status().signers;
+    assert_eq!((status.signed_height, status.quorum_tip_height), (Some(90), Some(100)));
+}
+
+#[test]
 fn quorum_that_signs_two_blocks_at_one_height_stops_commits() {
     let honest = Branch::new(300);
     let unseen_fork = honest.create_fork(100, 300, 1, 1);

@@ -1,7 +1,7 @@
 //! The state and the stall reason that a node reports.
 
 use chainsync_core::SyncState;
-use chainsync_sim::{Fault, NodeFault};
+use chainsync_sim::{Fault, Node, NodeFault};
 use chainsync_testbed::chain::signers::get_signing_key;
 
 use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
@@ -39,6 +39,27 @@ fn node_at_the_tip_of_a_fast_chain_stays_synced() {
             fixture.run_for(0.1);
             assert_eq!(fixture.status().state, SyncState::Synced, "{interval}, step {step}");
         }
+    }
+}
+
+#[test]
+fn signed_fleet_whose_clocks_are_all_three_days_slow_is_never_synced() {
+    let node = "count = 4, anchor = 'signed', anchor_height = 100, runs_signers = true";
+    let sources = ["behavior = 'honest', is_source = true"];
+    for protocol in PROTOCOLS {
+        let chain = describe_chain(protocol, 2000, "200B");
+        let mut fixture = Fixture::with_setup(&chain, node, &sources, |setup| {
+            setup.nodes.iter_mut().for_each(|(settings, _)| settings.clock_offset = -3 * 86_400);
+        });
+        for _ in 0..600 {
+            fixture.run_for(0.1);
+            for status in fixture.world.nodes().iter().filter_map(Node::status) {
+                assert_ne!(status.state, SyncState::Synced, "{status:?}");
+            }
+        }
+        let get_code = |node: &Node| Some(node.status()?.stall_reason.as_ref()?.code());
+        let codes: Vec<_> = fixture.world.nodes().iter().filter_map(get_code).collect();
+        assert_eq!(codes, ["clock_behind", "clock_behind", "clock_behind", "no_signer_quorum"]);
     }
 }
 
