@@ -34,7 +34,9 @@ pub fn find_idle_link(samples: &[LinkSample], supply: &[(f64, f64)]) -> Option<S
             MIN_UTILIZATION * rate * seconds,
             last.received_bytes.checked_sub(first.received_bytes)? as f64,
         );
+        // A restart resets the counter, which may then pass its earlier value.
         let is_idle = bytes < min_bytes
+            && window.is_sorted_by_key(|it| it.received_bytes)
             && last.missing_bytes as f64 > min_bytes
             && (last.height_sum.saturating_sub(first.height_sum) as f64) < MIN_BLOCK_RATE * seconds;
         is_idle.then(|| {
@@ -78,6 +80,15 @@ mod tests {
         );
         assert_eq!(find_idle_link(&create_samples(110_000, 99), &SUPPLY), None);
         assert_eq!(find_idle_link(&create_samples(0, 35), &SUPPLY), None);
+    }
+
+    #[test]
+    fn counter_that_a_restart_resets_is_not_an_idle_link() {
+        let mut samples = create_samples(0, 0);
+        samples[30..].iter_mut().for_each(|it| it.received_bytes -= 29_000_000);
+        assert_eq!(find_idle_link(&samples, &SUPPLY), None);
+        samples[40..].iter_mut().for_each(|it| it.received_bytes = 12_000_000);
+        assert!(find_idle_link(&samples, &SUPPLY).is_some());
     }
 
     #[test]
