@@ -132,9 +132,11 @@ impl Layout<'_> {
         }
     }
 
-    /// Returns the link bytes that one body byte needs at least.
+    /// Returns the link bytes that one body byte needs at least. Only real nodes compress.
     pub(super) fn measure_compression_ratio(&self) -> f64 {
-        if self.plan.scenario.chain.transactions.is_none() {
+        let scenario = &self.plan.scenario;
+        let has_real_sender = scenario.node.count > 1 || scenario.peers.iter().any(|it| it.archive);
+        if scenario.chain.transactions.is_none() || !has_real_sender {
             return 1.0;
         }
         let branch = self.get_final_branch();
