@@ -4,6 +4,7 @@ mod draw;
 mod fleet;
 mod operator;
 mod single;
+mod slow;
 mod summary;
 
 use std::fs;
@@ -36,6 +37,8 @@ pub enum Workload {
     Operator,
     /// The same with native peers on long paths, where buffers or loss limit each connection.
     Distant,
+    /// One barely adequate honest peer on a link that is little faster, and up to 128 liars.
+    Slow,
 }
 
 /// The parameters of one search.
@@ -103,6 +106,7 @@ impl Search {
         let (name, (description, tables)) = match self.workload {
             Workload::Single => ("single", single::draw_workload(&mut draw, false)),
             Workload::Hostile => ("hostile", single::draw_workload(&mut draw, true)),
+            Workload::Slow => ("slow", slow::draw_workload(&mut draw)),
             Workload::Fleet => ("fleet", fleet::draw_workload(&mut draw)),
             Workload::Operator => {
                 ("operator", operator::draw_workload(&mut draw, self.max_downlink.0 as f64, false))

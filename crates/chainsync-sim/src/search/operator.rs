@@ -140,7 +140,11 @@ fn draw_chain(draw: &mut Draw, rate: f64, is_native: bool) -> Chain {
 }
 
 /// Returns a hostile behavior and its keys. An `honest` one is to pulse.
-fn draw_strategy(draw: &mut Draw, chain: &Chain, anchor_height: f64) -> (&'static str, String) {
+pub(super) fn draw_strategy(
+    draw: &mut Draw,
+    chain: &Chain,
+    anchor_height: f64,
+) -> (&'static str, String) {
     let probability = format!("probability = {:.3}\n", draw.draw_log_uniform(0.01..=0.5));
     let rate = format_rate(draw.draw_log_uniform(2e3..=2e6));
     let strategies = [
