@@ -90,6 +90,8 @@ impl HeaderSync {
         let previous_leader = context.tree.find_leader();
         // Known headers are the node's own duplicates only where it has asked for them.
         let requested_count = match job.end {
+            // The locator of its first request may have been on a fork that it does not know.
+            _ if previous_height == 0 => usize::MAX,
             _ if job.locator.first() != Some(&parent) => 0,
             Some(end) => end.height.saturating_sub(parent.height) as usize,
             None => usize::MAX,
@@ -191,7 +193,7 @@ impl HeaderSync {
 
     /// Links a batch that follows `parent`, and moves the pin of its sender, which may have
     /// disconnected. Returns the last header, unless a part could not be linked. The sender is
-    /// charged for rejected headers, and for known ones beyond `requested_count`.
+    /// charged for headers that are rejected or of no use, and for known ones beyond `requested_count`.
     fn link_batch<S: Storage>(
         &mut self,
         context: &mut Context<'_, S>,
@@ -215,16 +217,17 @@ impl HeaderSync {
             return Ok(None);
         };
         peer.link_mut().timeout_count = 0;
-        let known_count = linked_count.saturating_sub(extension.new_count as usize);
-        let duplicate_count = known_count.min(requested_count);
-        let wasted_count = batch.hashes().len() - linked_count + known_count - duplicate_count;
-        peer.link_mut()
-            .charge_headers(wasted_count * session.stride(), duplicate_count * session.stride());
-        // Endless headers of a hopeless fork must not keep an outbound slot.
+        // Endless headers of a hopeless fork must keep neither an outbound slot nor the link.
         let is_useful = extension.new_count > 0
             && (tree.find_present(last).work > leader.work
                 || peer.is_challenging()
                 || tree.find_best().is_none());
+        let new_count = linked_count.min(extension.new_count as usize);
+        let duplicate_count = (linked_count - new_count).min(requested_count);
+        let wasted_count =
+            batch.hashes().len() - duplicate_count - if is_useful { new_count } else { 0 };
+        peer.link_mut()
+            .charge_headers(wasted_count * session.stride(), duplicate_count * session.stride());
         if is_useful {
             peer.record_delivery(context.now);
         }

@@ -156,6 +156,11 @@ pub(super) fn compute_header_count(peer: &Peer) -> u64 {
     (length as u64 / peer.capabilities().header_stride as u64).max(MIN_HEADER_COUNT)
 }
 
+/// Whether the peer gets only small requests, until one of them brings useful headers.
+fn has_wasted_headers(session: &Session, peer: &Peer) -> bool {
+    session.has_failed() && peer.is_in_debt()
+}
+
 impl Scheduler<'_> {
     fn add_coverage(&mut self, end: BlockId, arrival: Seconds) {
         let first = Coverage { request_count: 0, arrival };
@@ -218,7 +223,8 @@ impl Scheduler<'_> {
         }
         let (peer, pin) = (&context.peers[&session.id()], context.tree.get_pin(session.id()));
         let gap = end.height.saturating_sub(pin.id.height).clamp(1, STRIDE);
-        let count = compute_header_count(peer).min(gap);
+        let max_count = if has_wasted_headers(session, peer) { FIRST_HEADER_COUNT } else { STRIDE };
+        let count = compute_header_count(peer).min(gap).min(max_count);
         let length = count as usize * session.stride();
         let arrival =
             peer.link().estimate_start(context.now) + length as f64 / peer.link().get_rate();
@@ -263,12 +269,15 @@ impl Scheduler<'_> {
         let peer = &context.peers[&session.id()];
         let link = peer.link();
         let has_credit = link.received_bytes > 0
+            && !has_wasted_headers(session, peer)
             && link.get_backlog() < link.get_credit()
             && link.get_request_count() < MAX_PIPELINED_REQUESTS / 2;
         // A whole segment would delay the rest of the one that this peer is linking in parts.
+        let (tree, leader) = (&*context.tree, self.pass.leader);
+        let is_challenge = tree.anchor.is_satisfied_by(leader.id.height, leader.work)
+            && !tree.is_ancestor(tree.get_pin(session.id()), leader);
         let is_linking = compute_header_count(peer) < STRIDE
-            && (!context.tree.is_ancestor(context.tree.get_pin(session.id()), self.pass.leader)
-                || session.jobs().values().any(|job| job.kind == JobKind::Linked));
+            && (is_challenge || session.jobs().values().any(|job| job.kind == JobKind::Linked));
         let Strategy::Skeleton(skeleton) = session.strategy_mut() else { return false };
         if !has_credit || is_linking {
             return false;
