@@ -126,7 +126,7 @@ impl<'a> Plan<'a> {
     fn new(pass: &Pass, distribution: &'a Distribution, bottleneck: Option<Bottleneck>) -> Self {
         let offers = pass.collect_offers();
         let (mut rate_sum, mut round_trip_sum) = (f64::MIN_POSITIVE, 0.0);
-        for offer in offers.iter().filter(|offer| is_sending(pass, offer.peer)) {
+        for offer in offers.iter().filter(|offer| pass.is_sending(offer.peer)) {
             let link = pass.get_peer(offer.peer).0.link();
             rate_sum += link.get_rate();
             round_trip_sum += link.get_rate() * link.round_trip;
@@ -144,7 +144,7 @@ impl<'a> Plan<'a> {
         };
         for index in 0..plan.offers.len() {
             let id = plan.offers[index].peer;
-            if is_sending(pass, id) {
+            if pass.is_sending(id) {
                 plan.load.bytes += pass.get_peer(id).0.link().get_backlog();
                 plan.load.transfer_count += compute_weight(pass, id);
             }
@@ -164,14 +164,17 @@ impl<'a> Plan<'a> {
             return Ok(None);
         }
         let transfer_count = self.load.transfer_count
-            + if is_sending(pass, id) { 0.0 } else { compute_weight(pass, id) };
+            + if pass.is_sending(id) { 0.0 } else { compute_weight(pass, id) };
         while self.has_credit(pass, id)
             && let Some(slot) = self.choose_run(pass, index)
         {
             let bytes = self.load.bytes + pass.estimate_request_length(&self.offers[index], slot);
+            let is_urgent = slot.run.first_height == pass.head_height;
             let is_prefetch = slot.run.first_height > pass.context.commit_limit;
             if (is_prefetch && pass.context.prefetch_window.is_some_and(|window| bytes > window))
-                || !pass.congestion.allows(Load { transfer_count, bytes }, self.round_trip)
+                || !pass
+                    .congestion
+                    .allows(Load { transfer_count, bytes, is_urgent }, self.round_trip)
             {
                 return Ok(Some(Bottleneck::Link));
             }
@@ -189,7 +192,8 @@ impl<'a> Plan<'a> {
                 return Ok((class == MemoryClass::Body).then_some(Bottleneck::Memory));
             }
             let (peer, source) = pass.get_peer(id);
-            self.load = Load { transfer_count, bytes: other_bytes + peer.link().get_backlog() };
+            let bytes = other_bytes + peer.link().get_backlog();
+            self.load = Load { transfer_count, bytes, is_urgent };
             self.offers[index] = pass.create_offer(id, peer, source);
         }
         Ok(None)
@@ -374,20 +378,6 @@ fn compute_weight(pass: &Pass, id: PeerId) -> f64 {
         false => source.record.rate_fraction.map_or(1.0, |fraction| 2.0 * fraction),
     };
     fraction.min(1.0)
-}
-
-/// Whether the peer's bodies, cancelled ones included, occupy the link or are about to.
-fn is_sending(pass: &Pass, id: PeerId) -> bool {
-    let link = pass.context.peers[&id].link();
-    let is_expected = match link.get_state(pass.now()) {
-        TransferState::Active => true,
-        // The queue of a full link delays the first byte.
-        TransferState::Overdue => {
-            link.iter_replies(pass.now()).next().is_some_and(|it| it.arrival.is_finite())
-        }
-        TransferState::Idle | TransferState::Stalled => false,
-    };
-    is_expected && link.has_body_request()
 }
 
 #[cfg(test)]

@@ -87,6 +87,8 @@ impl Sampler {
 pub(super) struct Load {
     pub(super) transfer_count: f64,
     pub(super) bytes: f64,
+    /// Whether the newest request is for the run that commits wait for, which a drain would only delay.
+    pub(super) is_urgent: bool,
 }
 
 #[derive(Debug)]
@@ -187,7 +189,7 @@ impl CongestionController {
     /// Whether a request may be sent that brings the total to `load`. `round_trip` is the mean of
     /// the sending peers.
     pub(super) fn allows(&self, load: Load, round_trip: Seconds) -> bool {
-        if self.is_draining {
+        if self.is_draining && !load.is_urgent {
             let max_count = DRAIN_GAIN * self.latest.transfer_count;
             return load.transfer_count <= max_count.max(MIN_TRANSFER_LIMIT);
         }
@@ -255,7 +257,8 @@ mod tests {
                 let controller = &mut self.controller;
                 let is_allowed = |count: &u32| {
                     let transfer_count = f64::from(*count);
-                    controller.allows(Load { transfer_count, bytes: transfer_count * length }, 0.05)
+                    let bytes = transfer_count * length;
+                    controller.allows(Load { transfer_count, bytes, is_urgent: false }, 0.05)
                 };
                 // Transfers cannot start and end in every step.
                 if step % 10 == 0 {

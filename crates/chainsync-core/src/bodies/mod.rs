@@ -226,6 +226,11 @@ impl Bodies {
         self.assigner.get_bottleneck(now).unwrap_or(network)
     }
 
+    /// Whether the staging quota or the memory budget stops requests.
+    pub(crate) fn is_window_limited(&self, now: Seconds) -> bool {
+        self.window().is_at_quota() || self.get_bottleneck(now) == Bottleneck::Memory
+    }
+
     /// Time until `slot` is complete; infinite if no copy is arriving.
     pub(crate) fn estimate_arrival(now: Seconds, peers: &PeerTable, slot: &Slot) -> Seconds {
         let best = collect_progress(now, peers, slot).into_iter().find(|it| it.is_delivering);
@@ -547,6 +552,8 @@ impl Bodies {
             congestion: &self.congestion,
             max_part_length: f64::INFINITY,
             piece_offset: 0.0,
+            spare_transfer_count: usize::MAX,
+            head_height: 0,
             executor_backlog,
         };
         self.distribution.update(pass);

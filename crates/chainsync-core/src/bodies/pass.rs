@@ -8,6 +8,7 @@ use super::source::Source;
 use super::window::{Attempt, Block, Slot, SlotKey, Window};
 use super::{Context, Failure, MainLog};
 use crate::meter::Seconds;
+use crate::peers::link::TransferState;
 use crate::peers::{Peer, PeerTable};
 use crate::tree::Result;
 use crate::wire::PayloadKind;
@@ -117,6 +118,9 @@ pub(super) struct Pass<'a> {
     /// The part of the available pieces that a request skips, from 0 to below 1. Members that take
     /// different pieces from one holder can exchange them.
     pub(super) piece_offset: f64,
+    /// How many more transfers may start for other runs than the one at `head_height`.
+    pub(super) spare_transfer_count: usize,
+    pub(super) head_height: u64,
 }
 
 impl Pass<'_> {
@@ -193,10 +197,25 @@ impl Pass<'_> {
         peer.resume_at() <= self.now() && !peer.is_in_debt() && !source.is_backing_off(self.now())
     }
 
+    /// Whether the peer's bodies, cancelled ones included, occupy the link or are about to.
+    pub(super) fn is_sending(&self, id: PeerId) -> bool {
+        let link = self.context.peers[&id].link();
+        let is_expected = match link.get_state(self.now()) {
+            TransferState::Active => true,
+            // The queue of a full link delays the first byte.
+            TransferState::Overdue => {
+                link.iter_replies(self.now()).next().is_some_and(|it| it.arrival.is_finite())
+            }
+            TransferState::Idle | TransferState::Stalled => false,
+        };
+        is_expected && link.has_body_request()
+    }
+
     /// Whether the peer holds the run of `slot` and may be asked for it.
     pub(super) fn is_available(&self, id: PeerId, slot: &Slot) -> bool {
         let peer = &self.context.peers[&id];
-        self.is_held_by(peer, slot)
+        (self.spare_transfer_count > 0 || slot.run.first_height == self.head_height)
+            && self.is_held_by(peer, slot)
             && peer.link().get_request_count()
                 < peer.capabilities().get_max_request_count() - RESERVED_REQUEST_COUNT
             && slot.is_peer_eligible(self.now(), id)
@@ -279,6 +298,9 @@ impl Pass<'_> {
         };
         let (peer, source) = self.get_peer(id);
         let assumed_rate = self.find_assumed_rate(peer, source);
+        if !self.is_sending(id) {
+            self.spare_transfer_count = self.spare_transfer_count.saturating_sub(1);
+        }
         let peers = &mut *self.context.peers;
         if let Some((peer, rate)) = peers.get_mut(&id).zip(assumed_rate) {
             peer.link_mut().assume_rate(rate);

@@ -138,7 +138,7 @@ impl Source {
             self.record.resume_at = 0.0;
         }
         (self.record.failure_count, self.record.refusals) = (0, None);
-        self.record.is_proven = true;
+        (self.record.is_proven, self.record.tried_at) = (true, None);
     }
 
     pub(super) fn add_lateness(&mut self, now: Seconds, lateness: Seconds) {

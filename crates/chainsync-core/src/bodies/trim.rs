@@ -57,13 +57,16 @@ impl Trimmer {
             let is_stuck = !peer.capabilities().answers_every_request
                 && !peer.is_inbound()
                 && deep.peek().is_some();
-            if is_stuck || link.estimate_cancelled_time() > compute_drain_time(link) {
-                reconnects.push((id, Reconnect::CancelledReplies));
-                cancelled_rate += link.get_recent_rate();
-            }
             // The head run would be requested again at once, behind the cancelled reply.
             let is_head =
                 |request| source.requests.get(&request).is_some_and(|it| head.is_target(*it));
+            let is_sending_head = link.iter_replies(now).next().is_some_and(|it| is_head(it.id));
+            if !is_sending_head
+                && (is_stuck || link.estimate_cancelled_time() > compute_drain_time(link))
+            {
+                reconnects.push((id, Reconnect::CancelledReplies));
+                cancelled_rate += link.get_recent_rate();
+            }
             cancels.extend(deep.filter(|reply| !is_head(reply.id)).map(|reply| (id, reply.id)));
         }
         cancels.into_iter().for_each(|(id, request)| pass.cancel(id, request));

@@ -50,6 +50,8 @@ pub(crate) struct SyncPosition {
     pub(crate) download_rate: f64,
     /// The peer that is sending the next block fastest.
     pub(crate) head_sender: Option<PeerId>,
+    /// Whether the staging quota or the memory budget stops requests, so that more peers would not help.
+    pub(crate) is_window_limited: bool,
 }
 
 #[derive(Debug)]

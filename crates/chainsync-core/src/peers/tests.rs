@@ -81,6 +81,7 @@ impl Network {
                 tip_height: 0,
                 download_rate: 0.0,
                 head_sender: None,
+                is_window_limited: false,
             };
             self.connector.maintain_connections(self.now, &self.config, position, &mut self.peers);
             while let Some((id, cause)) = self.peers.poll_close() {

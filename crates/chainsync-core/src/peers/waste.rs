@@ -161,6 +161,8 @@ pub(super) struct WasteLedger {
     is_downloading: bool,
     demand: Demand,
     head_sender: Option<PeerId>,
+    /// The link then idles because replies are late, and debtors would only add to that.
+    is_window_limited: bool,
     wasted_bytes: u64,
     flood_count: u64,
 }
@@ -178,6 +180,7 @@ impl WasteLedger {
             is_downloading: true,
             demand: Demand::FreshTip,
             head_sender: None,
+            is_window_limited: false,
             wasted_bytes: 0,
             flood_count: 0,
         }
@@ -284,7 +287,7 @@ impl WasteLedger {
         };
         account.is_member = peer.capabilities().is_member();
         let mut usage = peer.link_mut().take_usage();
-        if is_peer_limited(self.demand) {
+        if is_peer_limited(self.demand) && !self.is_window_limited {
             // A request that gets no reply costs only the turn of another transfer.
             usage.withheld_bytes = 0;
         }
@@ -323,6 +326,7 @@ impl WasteLedger {
             download_rate.max(self.meter.get_rate(now)) - self.debtor_meter.get_rate(now);
         let [peak_rate, lasting_peak_rate] = self.peak_rates.each_ref().map(|it| it.get_value(now));
         match is_peer_limited(self.demand) {
+            _ if self.is_window_limited => 0.0,
             true if used_rate < STEADY_FRACTION * lasting_peak_rate => lasting_peak_rate,
             true => TRIAL_FRACTION * download_rate,
             false => (FULL_LINK_FRACTION * peak_rate - used_rate).max(0.0),
@@ -333,11 +337,12 @@ impl WasteLedger {
     pub(super) fn update_accounts(
         &mut self,
         now: Seconds,
-        SyncPosition { demand, download_rate, head_sender, .. }: SyncPosition,
+        SyncPosition { demand, download_rate, head_sender, is_window_limited, .. }: SyncPosition,
         peers: &mut PeerTable,
     ) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         (self.demand, self.head_sender) = (demand, head_sender);
+        self.is_window_limited = is_window_limited;
         self.is_downloading = peers.has_requests() || download_rate > MIN_POOL_RATE;
         self.meter.add(now, elapsed.min(RATE_TIME_CONSTANT / 10.0) * download_rate);
         self.peak_rates.iter_mut().for_each(|peak| peak.add(now, self.meter.get_rate(now)));

@@ -69,3 +69,9 @@ fn seed_replays_exactly() {
     }
     assert_ne!(run_seed(1), run_seed(2));
 }
+
+/// A spammer takes the head run after each reconnect, while the honest peer has sent nothing yet.
+#[test]
+fn peer_that_has_sent_nothing_is_not_closed_to_free_the_link() {
+    run_profile_seed(Profile::QuarterRate, 8_012_545).unwrap();
+}

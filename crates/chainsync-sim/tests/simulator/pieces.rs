@@ -1,5 +1,7 @@
 //! Bodies that move in pieces.
 
+use std::time::Duration;
+
 use crate::fixture::Fixture;
 
 fn describe_chain(protocol: &str, size: &str) -> String {
@@ -47,4 +49,18 @@ fn slow_valid_pieces_do_not_delay_the_peer_without_pieces() {
             fixture.assert_gaps_below(27);
         }
     }
+}
+
+/// The near peer connects first and delivers each piece in time, but needs 40 s for the body.
+#[test]
+fn distant_adequate_peer_gets_pieces_of_a_body_that_a_slow_peer_began() {
+    let peers =
+        ["behavior = 'honest', bandwidth = '2MB/s'", "behavior = 'honest', bandwidth = '780kB/s'"];
+    let (chain, node) = (describe_chain("native", "31MB"), "anchor = 'checkpoint-list'");
+    let mut fixture = Fixture::with_setup(&chain, node, &peers, |setup| {
+        setup.peers[0].1.round_trip = Duration::from_millis(150);
+        setup.peers[1].1.round_trip = Duration::from_millis(2);
+    });
+    fixture.run_to_height(3);
+    fixture.assert_gaps_below(20);
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use chainsync_sim::scenario::run_scenario;
+use chainsync_sim::scenario::{Report, run_scenario};
 use chainsync_testbed::scenario::{Outcome, Scenario};
 use rayon::prelude::*;
 
@@ -19,6 +19,7 @@ fn no_strategy_takes_more_than_a_few_percent_of_a_slow_link() {
         "break_off_native",
         "break_off_stall",
         "flood_bitcoin_100mbit",
+        "header_forgers",
         "late_reply",
         "repeat_headers_bitcoin",
         "spam",
@@ -42,9 +43,7 @@ fn many_flooders_on_a_slow_link_do_not_stop_commits() {
                 {{ count = 55, behavior = 'flood', bandwidth = '5Mbit/s', latency = '2ms' }},
             ]"
         );
-        let report = run_scenario(toml::from_str(&scenario).unwrap(), Duration::from_millis(5));
-        let report = report.unwrap();
-        assert_eq!((report.outcome, &report.violation), (Outcome::Tip, &None), "{report}");
+        run_to_tip(&scenario);
     });
 }
 
@@ -58,6 +57,56 @@ fn allowances_of_many_peers_do_not_crowd_out_the_head_block() {
             { behavior = 'honest', bandwidth = '70kB/s', latency = '100ms' },
             { count = 120, behavior = 'fake-member', announces_ahead = true, forged_importer_count = 12, latency = '1ms' },
         ]";
+    run_to_tip(scenario);
+}
+
+/// Runs `scenario` to the tip without a violation.
+fn run_to_tip(scenario: &str) -> Report {
     let report = run_scenario(toml::from_str(scenario).unwrap(), Duration::from_millis(5)).unwrap();
     assert_eq!((report.outcome, &report.violation), (Outcome::Tip, &None), "{report}");
+    report
+}
+
+/// The other peers need 120 s for a body, and any twelve of them fill the link.
+#[test]
+fn slow_peers_leave_a_slow_link_to_the_head_block() {
+    (1..=4).into_par_iter().for_each(|seed| {
+        run_to_tip(&format!(
+            "seed = {seed}
+            chain = {{ protocol = 'bitcoin', blocks = 12, confirmation_depth = 2, body_size = {{ distribution = 'fixed', mean = '1MB' }} }}
+            node = {{ downlink = '95kB/s', anchor = 'checkpoint' }}
+            peers = [
+                {{ behavior = 'honest', bandwidth = '70kB/s', latency = '120ms' }},
+                {{ count = 20, behavior = 'honest', bandwidth = '8kB/s', latency = ['1ms', '100ms'] }},
+            ]"
+        ));
+    });
+}
+
+/// The forks have 380 MB of headers, which is half of the honest chain's bytes.
+#[test]
+fn forks_that_have_used_up_their_hold_get_no_more_of_the_link() {
+    let report = run_to_tip(
+        "chain = { blocks = 100000, body_size = { distribution = 'fixed', mean = '8kB' } }
+        node.downlink = '50Mbit/s'
+        peers = [
+            { count = 8, behavior = 'honest', bandwidth = '25Mbit/s', latency = '40ms' },
+            { count = 16, behavior = 'fork', fork_height = 1000, fork_blocks = 95000, inflate_claim = true, latency = '20ms' },
+        ]",
+    );
+    assert!(report.efficiency > 0.85, "{report}");
+}
+
+/// The first locators are on the liars' chain, so each honest peer replies from genesis.
+#[test]
+fn first_reply_to_a_locator_on_a_fork_is_no_waste() {
+    let report = run_to_tip(
+        "chain = { protocol = 'bitcoin', blocks = 8000, body_size = { distribution = 'fixed', mean = '150kB' } }
+        node = { downlink = '1Gbit/s', anchor = 'checkpoint', anchor_height = 7900 }
+        peers = [
+            { count = 40, behavior = 'honest', bandwidth = '60Mbit/s', latency = '20ms' },
+            { count = 4, behavior = 'fork', fork_blocks = 7000, inflate_claim = true, collude = true, latency = '3ms' },
+        ]",
+    );
+    assert!(report.efficiency > 0.9, "{report}");
 }

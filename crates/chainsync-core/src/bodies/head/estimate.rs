@@ -64,6 +64,10 @@ pub(super) struct HeadEstimate {
     has_proven_attempt: bool,
     /// The same for whether further copies would only slow down one that a full link delays.
     is_link_limited: [bool; 4],
+    /// Since when the transfers are limited. An earlier trial shared the link with too many.
+    pub(super) limited_at: Option<Seconds>,
+    /// The commit gap that the later pieces of the run cause, whenever this slot is complete.
+    pub(super) min_gap: Seconds,
 }
 
 impl HeadEstimate {
@@ -93,6 +97,8 @@ impl HeadEstimate {
             best: [absent; 4],
             has_proven_attempt: false,
             is_link_limited,
+            limited_at: None,
+            min_gap: 0.0,
         };
         progress.iter().for_each(|it| estimate.add_progress(pass, it));
         estimate
@@ -125,7 +131,7 @@ impl HeadEstimate {
 
     /// Whether the commit gap will be so long that the promise counts for more than waste.
     pub(super) fn is_gap_long(&self) -> bool {
-        self.age + self.best().arrival > LONG_GAP
+        self.min_gap.max(self.age + self.best().arrival) > LONG_GAP
     }
 
     fn create_deadline(&self, pass: &Pass) -> Deadline {
@@ -158,7 +164,7 @@ impl HeadEstimate {
         };
         let (best, is_link_limited) =
             (&self.best[trust.index()], self.is_link_limited[trust.index()]);
-        let gap = self.age + best.arrival;
+        let gap = self.min_gap.max(self.age + best.arrival);
         let mut deadline = self.create_deadline(pass);
         let mut offer = *offer;
         if self.is_fanning_out && (gap > LONG_GAP || !pass.window().has_queued_runs()) {
@@ -182,13 +188,15 @@ impl HeadEstimate {
         let (now, (peer, source)) = (pass.now(), pass.get_peer(offer.peer));
         let is_sending = peer.link().has_recent_payload(now) && !source.requests.is_empty();
         let trial_age = source.record.tried_at.map(|at| now - at);
-        if is_sending || trial_age.is_some_and(|it| it < self.age.min(RETRY_INTERVAL)) {
+        let interval = self.limited_at.map_or(self.age, |at| now - at).min(RETRY_INTERVAL);
+        if is_sending || trial_age.is_some_and(|it| it < interval) {
             1.0
         } else if source.record.rate.is_none() && trial_age.is_none() {
             f64::INFINITY
         } else if gap <= LONG_GAP {
             1.0
-        } else if gap.min(2.0 * self.age) > CRITICAL_GAP {
+        } else if gap > CRITICAL_GAP && (self.limited_at.is_some() || 2.0 * self.age > CRITICAL_GAP)
+        {
             f64::INFINITY
         } else {
             DUPLICATE_MARGIN

@@ -15,10 +15,10 @@ use std::collections::BTreeSet;
 use self::estimate::HeadEstimate;
 pub(super) use self::estimate::{Progress, collect_progress};
 use self::revocation::revoke_reservations;
-use self::shedding::{BodyProgress, find_blocked_sender, shed_transfers};
+use self::shedding::{BodyProgress, TransferLimit, find_blocked_sender};
 use super::Reconnect;
 use super::distribution::Distribution;
-use super::hedge::MAX_ATTEMPT_COUNT;
+use super::hedge::{DUPLICATE_MARGIN, MAX_ATTEMPT_COUNT};
 use super::pass::{Offer, Pass};
 use super::pieces::supports_pieces;
 use super::source::Trust;
@@ -77,6 +77,9 @@ pub(super) struct HeadMonitor {
     completed_at: Seconds,
     revoked_at: Seconds,
     shed_at: Seconds,
+    limit: Option<TransferLimit>,
+    /// The peers whose replies are expected to complete it.
+    senders: BTreeSet<PeerId>,
 }
 
 impl HeadMonitor {
@@ -97,9 +100,10 @@ impl HeadMonitor {
         is_hedging: bool,
     ) -> Result<Vec<(PeerId, Reconnect)>> {
         self.update_targets(pass);
+        let mut is_refused = false;
         for index in 0..self.targets.len() {
             self.update_expected_times(pass, self.targets[index].key);
-            self.add_attempts(pass, distribution, index, is_hedging)?;
+            is_refused |= self.add_attempts(pass, distribution, index, is_hedging)?;
         }
         // A request may have divided or split the run.
         self.update_targets(pass);
@@ -107,24 +111,42 @@ impl HeadMonitor {
         for Target { key, .. } in &self.targets {
             let slot = &pass.window().slots()[key];
             let mut progress = collect_progress(pass.now(), pass.context.peers, slot);
-            cancel_slow_copies(pass, &mut progress, self.since + MAX_GAP - pass.now());
+            let remaining_time = self.since + MAX_GAP - pass.now();
+            cancel_slow_copies(pass, &mut progress, remaining_time);
+            sort_by_trust(pass, &mut progress, remaining_time - RECONNECT_TIME);
             copies.push(progress);
         }
-        Ok(self.find_delaying_peers(pass, &copies))
+        let reconnects = self.find_delaying_peers(pass, &copies, distribution.get_hedge_delay());
+        if let Some(limit) = self.limit {
+            let ids = pass.context.peers.keys();
+            let count =
+                ids.filter(|id| !self.senders.contains(id) && pass.is_sending(**id)).count();
+            let needs_transfer = is_refused
+                || pass.window().iter_heights(self.height..self.height + 1).any(Slot::is_queued);
+            pass.spare_transfer_count =
+                if needs_transfer { 0 } else { (limit.count - 1).saturating_sub(count) };
+            pass.head_height = self.height;
+        }
+        Ok(reconnects)
     }
 
-    /// Updates the estimates of the gap. `copies` are the requests for each target.
+    /// Updates the estimates of the gap. `copies` are the requests for each target. The run is left
+    /// to the members of a fleet for `hedge_delay`.
     fn find_delaying_peers(
         &mut self,
         pass: &Pass,
         copies: &[Vec<Progress>],
+        hedge_delay: Seconds,
     ) -> Vec<(PeerId, Reconnect)> {
         let bodies = self.targets.iter().zip(copies).filter_map(|(target, copies)| {
             let best = copies.iter().find(|it| it.is_delivering)?;
             Some(BodyProgress::new(pass, &pass.window().slots()[&target.key], best))
         });
+        let bodies: Vec<_> = bodies.collect();
+        self.senders = bodies.iter().flat_map(|body| body.senders.iter().copied()).collect();
         (self.gap, self.delay) = (f64::INFINITY, 0.0);
-        let Some(body) = bodies.min_by(|left, right| left.arrival.total_cmp(&right.arrival)) else {
+        let Some(body) = bodies.iter().min_by(|left, right| left.arrival.total_cmp(&right.arrival))
+        else {
             return Vec::new();
         };
         let (now, remaining_time) = (pass.now(), self.get_deadline() - pass.now());
@@ -144,11 +166,19 @@ impl HeadMonitor {
             })
         });
         let mut reconnects: Vec<_> = blocked.map(|id| (id, Reconnect::HeadOfLine)).collect();
-        if reconnects.is_empty() && self.delay > 0.0 && body.arrival > remaining_time {
-            reconnects = shed_transfers(pass, body, copies.iter().flatten(), remaining_time);
+        let is_late = body.arrival > remaining_time.max(RECONNECT_TIME);
+        if is_late && self.delay > 0.0 && now - self.since >= hedge_delay {
+            self.limit.get_or_insert(TransferLimit::new(pass));
+        }
+        if let Some(limit) = &mut self.limit {
+            limit.update(pass, body, remaining_time);
+            if is_late && reconnects.is_empty() {
+                reconnects = limit.shed_transfers(pass, &self.senders, copies.iter().flatten());
+            }
+            self.shed_at = now;
         }
         if !reconnects.is_empty() {
-            tracing::debug!(now, ?reconnects, "connections delay the head run");
+            tracing::debug!(now, ?reconnects, ?self.limit, "connections delay the head run");
             self.shed_at = now;
         }
         reconnects
@@ -161,7 +191,7 @@ impl HeadMonitor {
             if self.height != 0 {
                 self.completed_at = now;
             }
-            (self.height, self.since) = (height, now);
+            (self.height, self.since, self.limit) = (height, now, None);
         }
         let previous = std::mem::take(&mut self.targets);
         let Some((run, is_divided)) = head.map(|slot| (slot.run, slot.part().is_some())) else {
@@ -188,14 +218,15 @@ impl HeadMonitor {
         self.completed_at.max(self.since - LONG_GAP) + SHEDDING_GAP
     }
 
-    /// Requests the target at `index` from each further peer that it needs.
+    /// Requests the target at `index` from each further peer that it needs. Returns whether the
+    /// limit on transfers has left one out.
     fn add_attempts(
         &mut self,
         pass: &mut Pass,
         distribution: &Distribution,
         index: usize,
         is_hedging: bool,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         // Peers that can send pieces complete a divided body by those.
         let is_fallback = index + 1 < self.targets.len();
         let (now, target) = (pass.now(), &mut self.targets[index]);
@@ -211,8 +242,14 @@ impl HeadMonitor {
         let progress = collect_progress(now, pass.context.peers, slot);
         let mut estimate =
             HeadEstimate::new(pass, slot, &progress, (now - self.since, is_fanning_out));
+        estimate.limited_at = self.limit.map(|it| it.started_at);
+        estimate.min_gap =
+            if self.gap.is_finite() && slot.part().is_some() { self.gap } else { 0.0 };
+        let max_sending_count = self.compute_copy_limit();
+        let mut sending_count =
+            progress.iter().filter(|it| pass.is_sending(it.attempt.peer)).count();
         if estimate.is_on_time(pass) {
-            return Ok(());
+            return Ok(false);
         }
         let is_candidate = |offer: &Offer| {
             (attempt_count == 0 || (is_hedging && estimate.is_worth_requesting(pass, offer)))
@@ -223,9 +260,10 @@ impl HeadMonitor {
         };
         let mut offers: Vec<_> = pass.iter_offers().filter(is_candidate).collect();
         if offers.is_empty() && attempt_count == 0 && slot.part().is_none() {
-            return split_for_partial_holder(pass, slot.run);
+            return split_for_partial_holder(pass, slot.run).map(|()| false);
         }
         offers.sort_by_cached_key(|offer| compute_rank(pass, slot, &estimate, offer));
+        let mut is_refused = false;
         for offer in offers {
             // Liars that fill the fan-out must not keep out every peer that has delivered.
             let is_exempt =
@@ -234,15 +272,16 @@ impl HeadMonitor {
             if attempt_count > 0 && !(is_allowed && estimate.is_worth_requesting(pass, &offer)) {
                 continue;
             }
+            if sending_count >= max_sending_count
+                && pass.get_peer(offer.peer).1.record.rate.is_some()
+            {
+                is_refused = true;
+                continue;
+            }
             // Duplicates leave the reserve to the executor, which frees memory.
             let class = if attempt_count == 0 { MemoryClass::Head } else { MemoryClass::Body };
             if !pass.request(offer.peer, key, class)? {
-                if now - self.revoked_at >= REVOCATION_INTERVAL
-                    && pass.window().slots().contains_key(&key)
-                {
-                    self.revoked_at = now;
-                    revoke_reservations(pass, key);
-                }
+                self.revoke_memory(pass, key);
                 break;
             }
             if attempt_count > 0 {
@@ -257,9 +296,27 @@ impl HeadMonitor {
                 pass.window().slots().get(&key).filter(|it| it.attempts.len() > attempt_count);
             let Some(attempt) = slot.and_then(|slot| slot.find_attempt(offer.peer)) else { break };
             estimate.add_progress(pass, &Progress::new(now, pass.context.peers, attempt));
-            attempt_count += 1;
+            (attempt_count, sending_count) = (attempt_count + 1, sending_count + 1);
         }
-        Ok(())
+        Ok(is_refused)
+    }
+
+    /// Returns how many copies of a target may be in transfer before a measured peer gets none.
+    fn compute_copy_limit(&self) -> usize {
+        // A trial slows the best copy, so it needs room, or a copy that is too late in any case.
+        self.limit.map_or(usize::MAX, |limit| {
+            limit.count.max(if limit.earliest_at > self.since + MAX_GAP { 2 } else { 1 })
+        })
+    }
+
+    /// Frees memory for the slot at `key`, unless the last revocation is still taking effect.
+    fn revoke_memory(&mut self, pass: &mut Pass, key: SlotKey) {
+        if pass.now() - self.revoked_at >= REVOCATION_INTERVAL
+            && pass.window().slots().contains_key(&key)
+        {
+            self.revoked_at = pass.now();
+            revoke_reservations(pass, key);
+        }
     }
 
     /// Moves the time at which each request for the slot at `key` is overdue. Neither an early
@@ -271,7 +328,8 @@ impl HeadMonitor {
             let link = pass.get_peer(attempt.peer).0.link();
             let arrival = link.estimate_arrival(now, attempt.id);
             let is_new = now == self.since || now - attempt.sent_at < FAN_OUT_AGE;
-            let is_excused = (is_new && pass.congestion.has_fair_share(link.get_recent_rate()))
+            let is_sharing = is_new || self.limit.is_some_and(|limit| limit.is_link_full);
+            let is_excused = (is_sharing && pass.congestion.has_fair_share(link.get_recent_rate()))
                 || link.is_in_slow_start(now)
                 || pass.congestion.is_link_limited(link.get_rate());
             let expected_at = if is_excused && link.is_delivering(now, attempt.id) {
@@ -349,6 +407,18 @@ fn has_had_trial(pass: &Pass, copy: &Progress) -> bool {
     pass.now() - copy.attempt.sent_at > TRIAL_TIME + round_trip_count * round_trip
 }
 
+/// Orders `copies` by which to keep if the link cannot carry all: the most trusted of those that are
+/// complete within `remaining_time`, or not much later than the first.
+fn sort_by_trust(pass: &Pass, copies: &mut [Progress], remaining_time: Seconds) {
+    let first = copies.iter().find(|it| it.is_delivering && has_had_trial(pass, it));
+    let first = first.map_or(0.0, |it| it.transfer.arrival);
+    let max_arrival = remaining_time.max(DUPLICATE_MARGIN * first);
+    copies.sort_by_cached_key(|it| {
+        let is_timely = it.transfer.arrival <= max_arrival;
+        Reverse((has_had_trial(pass, it), is_timely.then(|| it.get_trust(pass))))
+    });
+}
+
 /// Cancels the arriving `copies` except for the first two to complete, or the first on a full link.
 /// A liar can look fastest and never finish. So a copy also stays if no earlier one is trusted as
 /// much, or if it is the oldest of the most trusted that are complete within `remaining_time`.
@@ -358,7 +428,8 @@ fn cancel_slow_copies(pass: &mut Pass, copies: &mut Vec<Progress>, remaining_tim
     let oldest =
         timely.max_by_key(|it| (it.get_trust(pass), Reverse(it.attempt.sent_at.to_bits())));
     let oldest = oldest.map(|it| it.attempt);
-    let (mut free_count, mut kept_trusts) = (2, BTreeSet::<Trust>::new());
+    let mut free_count = if oldest.is_some() { 2 } else { 1 };
+    let mut kept_trusts = BTreeSet::<Trust>::new();
     copies.retain(|copy| {
         let link = pass.get_peer(copy.attempt.peer).0.link();
         let is_measured = has_had_trial(pass, copy) && !link.is_in_slow_start(pass.now());

@@ -1,22 +1,29 @@
 //! Closes the connections that would make the head run break the progress promise. That discards
 //! partial transfers, so it is the last resort.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::RECONNECT_TIME;
 use super::estimate::{Progress, collect_progress};
+use super::{RECONNECT_TIME, has_had_trial};
 use crate::PeerId;
 use crate::bodies::Reconnect;
 use crate::bodies::pass::Pass;
 use crate::bodies::window::Slot;
 use crate::meter::Seconds;
 
+/// The link counts as full above the first fraction of its rate, and is filled up to the second.
+const FULL_LINK_FRACTION: f64 = 0.87;
+const ADMITTED_FRACTION: f64 = 0.8;
+/// A transfer that needs the link for less than this is left to finish.
+const MIN_SHED_TIME: Seconds = 0.05;
+
 /// The state of the head run with all its pieces.
 #[derive(Debug)]
 pub(super) struct BodyProgress {
     /// The best sender of each piece that is arriving, and their total rate.
-    senders: BTreeSet<PeerId>,
+    pub(super) senders: BTreeSet<PeerId>,
     rate: f64,
+    missing_bytes: f64,
     pub(super) arrival: Seconds,
 }
 
@@ -25,6 +32,11 @@ impl BodyProgress {
     pub(super) fn new(pass: &Pass, slot: &Slot, first: &Progress) -> Self {
         let mut senders = BTreeSet::from([first.attempt.peer]);
         let mut missing_bytes = first.transfer.length - first.transfer.received_bytes;
+        // Only the first reply tells how many pieces follow.
+        if slot.part().is_some() && slot.length.is_none() {
+            missing_bytes +=
+                (pass.window().get_mean_body_length() - first.transfer.length).max(0.0);
+        }
         let parts = pass.window().iter_run(slot.run).filter(|_| slot.part().is_some());
         for part in parts.filter(|part| part.key() > slot.key()) {
             let progress = collect_progress(pass.now(), pass.context.peers, part);
@@ -35,45 +47,83 @@ impl BodyProgress {
             senders.extend(best.map(|it| it.attempt.peer));
         }
         let rate: f64 = senders.iter().map(|id| pass.get_peer(*id).0.link().get_rate()).sum();
-        Self { senders, rate, arrival: first.transfer.arrival.max(missing_bytes / rate) }
+        let arrival = first.transfer.arrival.max(missing_bytes / rate);
+        Self { senders, rate, missing_bytes, arrival }
     }
 }
 
-/// Returns just enough of the transfers that share the link with `body` for it to be complete
-/// within `remaining_time`. The senders of its `copies` are spared.
-pub(super) fn shed_transfers<'a>(
-    pass: &Pass,
-    body: BodyProgress,
-    copies: impl Iterator<Item = &'a Progress>,
-    remaining_time: Seconds,
-) -> Vec<(PeerId, Reconnect)> {
-    let now = pass.now();
-    let mut spared: BTreeSet<_> = copies.map(|it| it.attempt.peer).collect();
-    spared.extend(&body.senders);
-    let others = pass.iter_peers().filter(|(id, peer, _)| {
-        !spared.contains(id)
-            && peer.link().has_recent_payload(now)
-            && peer.link().has_body_request()
-    });
-    // The bytes that each other transfer takes from the link before the run is complete.
-    let mut others: Vec<_> = others
-        .map(|(id, peer, _)| {
-            (id, peer.link().get_backlog().min(peer.link().get_rate() * body.arrival))
-        })
-        .collect();
-    others.sort_by(|left, right| right.1.total_cmp(&left.1));
-    let rate = pass.congestion.get_current_rate(now);
-    let other_bytes: f64 = others.iter().map(|(_, bytes)| bytes).sum();
-    if other_bytes < rate * RECONNECT_TIME {
-        return Vec::new();
+/// Limits the concurrent transfers from the time that they make the head run late until it is
+/// complete. A full link gives each an equal part, so only their number secures a rate, and only
+/// with few can a trial show that a peer is fast.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct TransferLimit {
+    /// The most transfers, with all senders of the head run's pieces counted as one.
+    pub(super) count: usize,
+    pub(super) started_at: Seconds,
+    /// The highest total rate since then, which stands for that of the link.
+    link_rate: f64,
+    pub(super) is_link_full: bool,
+    /// When the head run would be complete if it had the link to itself.
+    pub(super) earliest_at: Seconds,
+}
+
+impl TransferLimit {
+    pub(super) fn new(pass: &Pass) -> Self {
+        Self {
+            count: usize::MAX,
+            started_at: pass.now(),
+            link_rate: 0.0,
+            is_link_full: true,
+            earliest_at: 0.0,
+        }
     }
-    let mut excess_bytes =
-        other_bytes + body.rate * body.arrival - rate * remaining_time.max(RECONNECT_TIME);
-    let shed = others.into_iter().take_while(|(_, bytes)| {
-        excess_bytes -= bytes;
-        excess_bytes + bytes > 0.0
-    });
-    shed.map(|(id, _)| (id, Reconnect::Congestion)).collect()
+
+    /// On a full link, lowers the limit for `body` to be complete within `remaining_time`. Otherwise
+    /// its senders are at their own rate, and it admits as many transfers as leave them that.
+    pub(super) fn update(&mut self, pass: &Pass, body: &BodyProgress, remaining_time: Seconds) {
+        let rate = pass.congestion.get_current_rate(pass.now());
+        self.link_rate = self.link_rate.max(rate);
+        self.is_link_full = rate > FULL_LINK_FRACTION * self.link_rate;
+        let best_rate = if self.is_link_full { self.link_rate } else { body.rate };
+        self.earliest_at = pass.now() + body.missing_bytes / best_rate;
+        self.count = if self.is_link_full {
+            let required_rate = body.missing_bytes / remaining_time.max(RECONNECT_TIME);
+            self.count.min((self.link_rate / required_rate) as usize)
+        } else {
+            self.count.max((ADMITTED_FRACTION * self.link_rate / body.rate) as usize)
+        }
+        .max(1);
+    }
+
+    /// Returns the transfers beyond the limit. The `senders` of the head run stay, then the other `copies`
+    /// in their order, then those with the fewest missing bytes.
+    pub(super) fn shed_transfers<'a>(
+        &self,
+        pass: &Pass,
+        senders: &BTreeSet<PeerId>,
+        copies: impl Iterator<Item = &'a Progress>,
+    ) -> Vec<(PeerId, Reconnect)> {
+        let copies: BTreeMap<_, _> =
+            copies.enumerate().map(|(index, copy)| (copy.attempt.peer, (index, copy))).collect();
+        let mut others: Vec<_> = (pass.iter_peers())
+            .filter(|(id, peer, _)| {
+                !senders.contains(id)
+                    && pass.is_sending(*id)
+                    && peer.link().received_bytes > 0
+                    && peer.link().has_recent_payload(pass.now())
+            })
+            .map(|(id, peer, source)| {
+                let index = copies.get(&id).map_or(usize::MAX, |it| it.0);
+                (index, source.requests.is_empty(), peer.link().get_backlog() as u64, id)
+            })
+            .collect();
+        others.sort();
+        let shed = others.into_iter().skip(self.count - 1).filter(|(.., backlog, id)| {
+            *backlog as f64 > self.link_rate * MIN_SHED_TIME
+                && copies.get(id).is_none_or(|(_, copy)| has_had_trial(pass, copy))
+        });
+        shed.map(|(.., id)| (id, Reconnect::Congestion)).collect()
+    }
 }
 
 /// Replies are ordered, so only a new connection puts a copy before earlier requests. Returns the

@@ -3,6 +3,7 @@
 //! Each slot has an *offset*: the size of everything before it. Sizes are bytes where headers
 //! commit to body lengths, and block counts otherwise.
 
+mod lengths;
 mod parts;
 mod queue;
 mod runs;
@@ -14,20 +15,18 @@ mod written;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use self::lengths::Lengths;
 use self::queue::Queue;
 pub(super) use self::queue::SIZE_CLASS_COUNT;
 pub(super) use self::runs::Block;
 pub(crate) use self::slot::{Attempt, Slot, SlotKey};
 use self::written::{WrittenRuns, compute_disk_bytes};
 use crate::Run;
-use crate::wire::MAX_RUN_BYTES;
 
 /// These bound the window's own memory to about 12 MB. Only bodies below 250 kB reach them.
 pub(super) const MAX_SLOT_COUNT: usize = 48 * 1024;
 const MAX_QUEUED_COUNT: usize = 16 * 1024;
 const MAX_BLOCK_COUNT: u64 = 512 * 1024;
-/// The mean lengths are averages over about this many runs.
-const MEAN_SAMPLE_COUNT: f64 = 32.0;
 
 #[derive(Debug)]
 pub(crate) struct Window {
@@ -44,10 +43,7 @@ pub(crate) struct Window {
     quota: u64,
     /// The chain's maximum body length if headers commit to no length.
     max_unknown_length: Option<u64>,
-    /// Moving averages over written runs.
-    mean_length: f64,
-    mean_block_count: f64,
-    sample_count: f64,
+    lengths: Lengths,
 }
 
 impl Window {
@@ -62,9 +58,7 @@ impl Window {
             verified_size: 0,
             quota,
             max_unknown_length: max_unknown_length.map(compute_disk_bytes),
-            mean_length: MAX_RUN_BYTES as f64,
-            mean_block_count: 1.0,
-            sample_count: 0.0,
+            lengths: Lengths::default(),
         }
     }
 
@@ -90,12 +84,12 @@ impl Window {
 
     /// Mean length of the latest runs.
     pub(super) fn mean_length(&self) -> f64 {
-        self.mean_length
+        self.lengths.mean_length
     }
 
     /// Mean length of the latest bodies.
     pub(super) fn get_mean_body_length(&self) -> f64 {
-        self.mean_length / self.mean_block_count
+        self.lengths.get_mean_body_length()
     }
 
     /// Body bytes for one unit of size.
@@ -106,17 +100,10 @@ impl Window {
     pub(super) fn estimate_length(&self, slot: &Slot) -> f64 {
         let max_part_length =
             slot.part().map(|part| part.pieces.len() * part.assembly.layout().piece_length());
-        let estimate = || self.find_local_length(slot).unwrap_or_else(|| self.get_scale());
+        let estimate =
+            || self.lengths.find_short_length(slot.run.first_height).unwrap_or(self.get_scale());
         let length = slot.length.or(max_part_length);
         length.map_or_else(|| slot.get_size() as f64 * estimate(), |length| length as f64)
-    }
-
-    /// Returns the length of the bodies next to `slot`, if it is left over from before the lengths
-    /// rose. By the mean, a peer would get only a few such slots for each round trip.
-    fn find_local_length(&self, slot: &Slot) -> Option<f64> {
-        let length =
-            slot.length.is_none().then(|| self.written.find_short_length(slot.run.first_height));
-        length.flatten().filter(|length| 4.0 * length < self.get_scale())
     }
 
     /// Bytes from the lowest unrequested run to `slot`; negative for one that was queued again.
@@ -219,6 +206,11 @@ impl Window {
             && self.get_head(self.queue.max_height.max(self.queue.consumed_height)).is_none()
     }
 
+    /// Whether every run is requested that the quota allows, and that is at least a quarter used.
+    pub(super) fn is_at_quota(&self) -> bool {
+        !self.has_queued_runs() && self.written.total_bytes() > self.quota / 4
+    }
+
     /// Frees the quota of the runs up to `height`, and returns their bytes.
     pub(super) fn set_consumed_height(&mut self, height: u64) -> u64 {
         let previous = std::mem::replace(&mut self.queue.consumed_height, height);
@@ -226,6 +218,7 @@ impl Window {
         if first.is_some_and(|slot| slot.run.first_height <= previous.max(height)) {
             self.rebuild_queue();
         }
+        self.lengths.remove_step_up_to(height);
         self.written.remove_up_to(height)
     }
 
@@ -245,12 +238,20 @@ impl Window {
         let head_height = head.run.first_height;
         let room = match self.max_unknown_length {
             None => self.quota.saturating_sub(self.count_written_up_to(head_height)),
-            // Half of the quota is granted by the mean length, and the rest by the maximum.
+            // Two thirds of the quota are granted by the mean length, and the rest by the maximum.
             Some(max_length) => {
                 let mean_length = compute_disk_bytes(self.get_scale() as usize);
-                let likely =
-                    (self.quota / 2).saturating_sub(self.written.total_bytes()) / mean_length;
-                likely.max(self.quota.saturating_sub(self.written.total_bytes()) / max_length)
+                let free_bytes = self.quota.saturating_sub(self.written.total_bytes());
+                let likely_quota = self.quota / 3 * 2;
+                let likely = match self.written.total_bytes() < likely_quota {
+                    true => (likely_quota - self.count_written_up_to(head_height)) / mean_length,
+                    false => 0,
+                };
+                let short_count = self.lengths.step.map_or(0, |step| {
+                    let max_count = free_bytes / 2 / compute_disk_bytes(step.short_length as usize);
+                    step.short_height.saturating_sub(head_height).min(max_count)
+                });
+                short_count + likely.max(free_bytes / max_length)
             }
         };
         let max_offset = head.offset.saturating_add(room);
@@ -287,11 +288,12 @@ impl Window {
     /// was estimated and exceeds the quota, queues it again and returns `false`.
     pub(super) fn complete(&mut self, run: Run, length: usize) -> bool {
         let Some(slot) = self.remove(run.first_height.into()) else { return false };
-        if self.find_local_length(&slot).is_none() {
-            self.sample_count = (self.sample_count + 1.0).min(MEAN_SAMPLE_COUNT);
-            self.mean_length += (length.max(1) as f64 - self.mean_length) / self.sample_count;
-            self.mean_block_count +=
-                (run.block_count() as f64 - self.mean_block_count) / self.sample_count;
+        if self.max_unknown_length.is_some() && run.first_height > self.queue.consumed_height {
+            let lower_height = self.written.find_height_below(run.first_height);
+            let lower_height = lower_height.unwrap_or(self.queue.consumed_height);
+            self.lengths.add_estimated_run(run, length, lower_height);
+        } else {
+            self.lengths.add_run(run, length);
         }
         let (bytes, consumed_height) = (compute_disk_bytes(length), self.queue.consumed_height);
         if slot.length.is_none()
@@ -310,6 +312,9 @@ impl Window {
     /// Quota that `run` must leave for the missing bodies below it. Without that, distant bodies that
     /// are far longer than estimated would fill it, and the gap would be fetched one body at a time.
     fn compute_gap_reserve(&self, run: Run) -> u64 {
+        if self.lengths.find_short_length(run.first_height).is_some() {
+            return 0;
+        }
         let gap_count = run
             .first_height
             .saturating_sub(self.get_written_height(self.queue.consumed_height) + 1);

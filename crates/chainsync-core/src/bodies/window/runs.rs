@@ -38,7 +38,7 @@ impl Window {
         let Some(mut slot) = self.remove(blocks[0].id.height.into()) else { return };
         // A reply with so few of the blocks shows that the mean length is obsolete.
         if slot.length.is_none() && 4 * count < blocks.len() {
-            self.sample_count = 0.0;
+            self.lengths.reset_means();
         }
         slot.run.last = blocks[count - 1].id;
         slot.length = blocks[..count].iter().map(|block| block.length).sum();

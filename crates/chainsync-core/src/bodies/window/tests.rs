@@ -59,9 +59,9 @@ fn blocks_above_the_commit_limit_wait_for_those_below_it() {
 
 #[test]
 fn unknown_lengths_are_requested_by_their_mean_and_kept_only_within_the_quota() {
-    let mut window = create_window(1000, None, 13_000_000);
+    let mut window = create_window(2000, None, 13_000_000);
     assert!(write_run(&mut window, 1, 8192));
-    assert_eq!(list_queued_heights(&mut window, 1000).len(), 792);
+    assert_eq!(list_queued_heights(&mut window, 2000).len(), 1056);
     let results = [3, 4, 5].map(|height| write_run(&mut window, height, 4_000_000));
     assert_eq!(results, [true, true, false]);
     window.set_consumed_height(1);
@@ -101,7 +101,14 @@ fn short_bodies_left_below_long_ones_keep_their_own_length_and_leave_the_mean() 
     (2..=30).for_each(|height| assert!(write_run(&mut window, height, 200)));
     (40..=99).for_each(|height| assert!(write_run(&mut window, height, 1_000_000)));
     let lengths = [1, 100].map(|height| window.estimate_length(&window.slots()[&height.into()]));
-    assert!(lengths[0] == 4096.0 && lengths[1] > 800e3, "{lengths:?}");
+    assert!(lengths[0] == 200.0 && lengths[1] > 800e3, "{lengths:?}");
     write_run(&mut window, 1, 200);
     assert_eq!(window.mean_length(), lengths[1]);
+}
+
+#[test]
+fn bodies_of_unknown_length_above_a_missing_head_may_take_most_of_the_quota() {
+    let mut window = create_window(1000, None, 300 << 20);
+    (2..=150).for_each(|height| assert!(write_run(&mut window, height, 1 << 20)));
+    assert_eq!(list_queued_heights(&mut window, 1000).last(), Some(&200));
 }

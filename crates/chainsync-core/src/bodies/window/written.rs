@@ -6,8 +6,6 @@ use std::collections::BTreeMap;
 const PAGE_LENGTH: u64 = 4096;
 /// Adjacent written runs share one entry up to this size.
 const MAX_WRITTEN_ENTRY_BYTES: u64 = 256 << 10;
-/// Fewer consecutive short blocks say nothing about their neighbors.
-const MIN_SHORT_BLOCK_COUNT: u64 = 16;
 
 pub(super) fn compute_disk_bytes(length: usize) -> u64 {
     (length as u64).max(1).next_multiple_of(PAGE_LENGTH)
@@ -41,11 +39,9 @@ impl WrittenRuns {
         self.runs.range(..=height).map(|(_, run)| run.bytes).sum()
     }
 
-    /// Returns the mean bytes of the next blocks above `height`, if those are many and short.
-    pub(super) fn find_short_length(&self, height: u64) -> Option<f64> {
-        let (last_height, run) = self.runs.range(height..).next()?;
-        let block_count = last_height + 1 - run.first_height;
-        (block_count >= MIN_SHORT_BLOCK_COUNT).then(|| run.bytes as f64 / block_count as f64)
+    /// Returns the highest written block below `height`.
+    pub(super) fn find_height_below(&self, height: u64) -> Option<u64> {
+        self.runs.range(..height).next_back().map(|(last_height, _)| *last_height)
     }
 
     pub(super) fn insert(&mut self, mut first_height: u64, last_height: u64, mut bytes: u64) {

@@ -17,6 +17,7 @@ struct Fixture {
     rate: f64,
     head_sender: Option<PeerId>,
     is_peer_limited: bool,
+    is_window_limited: bool,
     last_id: u64,
 }
 
@@ -38,6 +39,7 @@ impl Fixture {
             rate: LINK_RATE,
             head_sender: None,
             is_peer_limited: false,
+            is_window_limited: false,
             last_id: 0,
         };
         fixture.advance(10.0);
@@ -77,6 +79,7 @@ impl Fixture {
                 tip_height: 0,
                 download_rate: self.rate,
                 head_sender: self.head_sender,
+                is_window_limited: self.is_window_limited,
             };
             self.ledger.update_accounts(self.now, position, &mut self.peers);
         }
@@ -254,4 +257,17 @@ fn accounts_of_departed_peers_are_bounded_and_end_once_repaid() {
     fixture.now += FLOOD_RECORD_LIFETIME;
     fixture.advance(STEP);
     assert!(fixture.ledger.accounts.is_empty());
+}
+
+#[test]
+fn link_that_idles_for_lack_of_quota_repays_no_debt() {
+    let mut fixture = Fixture::new();
+    let id = fixture.connect(create_outbound(1), false);
+    fixture.charge(id, WasteKind::Decoding, 3e6);
+    (fixture.is_window_limited, fixture.rate) = (true, LINK_RATE / 2.0);
+    fixture.advance(4.0);
+    assert!(fixture.peers[&id].is_in_debt());
+    fixture.is_window_limited = false;
+    fixture.advance(2.0);
+    assert!(!fixture.peers[&id].is_in_debt());
 }
