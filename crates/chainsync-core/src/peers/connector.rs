@@ -136,7 +136,7 @@ impl Connector {
         result: Result<Vec<SocketAddr>, String>,
     ) {
         if let Some(discovery) = &mut self.discovery {
-            discovery.handle_answer(name, result.as_deref().unwrap_or_default());
+            discovery.handle_answer(name, &result);
         }
         self.names.handle_answer(now, name, result, |address| is_connected(&self.book, address));
         self.has_new_names = true;
@@ -577,7 +577,8 @@ impl Connector {
     }
 
     /// Describes every listed address, every discovered one that is in use or banned, and every
-    /// inbound connection, each with its connection if it has one.
+    /// inbound connection, each with its connection if it has one. Without an outbound connection,
+    /// also every seed that cannot be resolved.
     pub(crate) fn list_addresses(&self) -> Vec<(Option<PeerId>, PeerStatus)> {
         let ids: BTreeMap<_, _> = self.outbound.iter().map(|(id, (it, _))| (it, *id)).collect();
         let mut statuses = Vec::new();
@@ -600,6 +601,12 @@ impl Connector {
                 None,
                 PeerStatus::new(item.to_string(), None, state, name.last_error.clone()),
             ));
+        }
+        let seeds = self.discovery.iter().flat_map(Discovery::list_failed_seeds);
+        for (name, error) in seeds.filter(|_| self.outbound.is_empty()) {
+            let error = Some(error.clone());
+            statuses
+                .push((None, PeerStatus::new(name.clone(), None, PeerState::Disconnected, error)));
         }
         for (id, address) in self.inbound.connections() {
             let status =

@@ -26,10 +26,16 @@ const MAX_QUEUED_COUNT: usize = 16 * 1024;
 /// First and later time between two saves of the book.
 const SAVE_INTERVAL: (Seconds, Seconds) = (3.0, 600.0);
 
+#[derive(Debug, Default)]
+struct Seed {
+    name: String,
+    is_pending: bool,
+    last_error: Option<String>,
+}
+
 #[derive(Debug)]
 pub(super) struct Discovery {
-    /// Each with whether its lookup is pending.
-    seeds: Vec<(String, bool)>,
+    seeds: Vec<Seed>,
     seed_interval: Seconds,
     seeds_due_at: Seconds,
     dial_tokens: TokenBucket,
@@ -43,8 +49,9 @@ impl Discovery {
     /// Returns `None` unless `config` asks for discovery.
     pub(super) fn new(now: Seconds, config: &Config) -> Option<Self> {
         let delay = if config.saved_addresses.is_empty() { 0.0 } else { SAVED_ADDRESS_TIMEOUT };
+        let create_seed = |name: &String| Seed { name: name.clone(), ..Seed::default() };
         config.is_discovery_enabled().then(|| Self {
-            seeds: config.dns_seeds.iter().map(|seed| (seed.clone(), false)).collect(),
+            seeds: config.dns_seeds.iter().map(create_seed).collect(),
             seed_interval: SEED_INTERVAL.0,
             seeds_due_at: now + delay,
             dial_tokens: TokenBucket::new(0.0, DIAL_BURST),
@@ -69,15 +76,22 @@ impl Discovery {
         // Without any peer the network is probably down, and then no seed sees the lookups.
         let factor = if peer_count == 0 { 0.0 } else { 2.0 };
         self.seed_interval = (factor * self.seed_interval).clamp(SEED_INTERVAL.0, SEED_INTERVAL.1);
-        let start_lookup = |(seed, is_pending): &mut (String, bool)| {
-            (!std::mem::replace(is_pending, true)).then(|| seed.clone())
+        let start_lookup = |seed: &mut Seed| {
+            (!std::mem::replace(&mut seed.is_pending, true)).then(|| seed.name.clone())
         };
         self.seeds.iter_mut().filter_map(start_lookup).collect()
     }
 
-    pub(super) fn handle_answer(&mut self, name: &str, addresses: &[SocketAddr]) {
-        let Some(index) = self.seeds.iter().position(|(seed, _)| seed == name) else { return };
-        self.seeds[index].1 = false;
+    /// Returns the name and the error of each seed whose last lookup failed.
+    pub(super) fn list_failed_seeds(&self) -> impl Iterator<Item = (&String, &String)> {
+        self.seeds.iter().filter_map(|seed| Some((&seed.name, seed.last_error.as_ref()?)))
+    }
+
+    pub(super) fn handle_answer(&mut self, name: &str, result: &Result<Vec<SocketAddr>, String>) {
+        let Some(index) = self.seeds.iter().position(|seed| seed.name == name) else { return };
+        let seed = &mut self.seeds[index];
+        (seed.is_pending, seed.last_error) = (false, result.as_ref().err().cloned());
+        let Ok(addresses) = result else { return };
         // A seed that is an address needs no name server, so it is as private as that address.
         let literal = name.parse::<SocketAddr>();
         let source = literal.map_or(AddressSource::Seed(index), |it| AddressSource::Peer(it.ip()));

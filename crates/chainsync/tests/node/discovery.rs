@@ -1,7 +1,8 @@
 //! Discovery on a mock Bitcoin network of loopback addresses.
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 
@@ -11,7 +12,7 @@ use bitcoin::p2p::address::{AddrV2, AddrV2Message};
 use bitcoin::p2p::message::{NetworkMessage, RawNetworkMessage};
 use bitcoin::p2p::message_network::VersionMessage;
 use bitcoin::p2p::{Magic, ServiceFlags};
-use chainsync::{Anchor, Config, Node, NodeHandle, PeerState, Work};
+use chainsync::{Anchor, Config, Node, NodeHandle, PeerState, Resolver, Work};
 use chainsync_bitcoin::{BitcoinChain, BitcoinProtocol, Preset};
 
 use crate::fixture::{create_directory, create_executor, stop_node, wait_until};
@@ -48,16 +49,42 @@ fn start_mock_peer(advertised_port: Option<u16>) -> SocketAddr {
     address
 }
 
+#[derive(Debug)]
+struct FailingResolver;
+
+impl Resolver for FailingResolver {
+    fn resolve_name(&self, _: &str) -> io::Result<Vec<SocketAddr>> {
+        Err(io::Error::other("no name server"))
+    }
+}
+
+fn describe_node(directory: &Path, seed: String) -> Node {
+    let chain = BitcoinChain::new(&Preset::BITCOIN_REGTEST);
+    let anchor = Anchor { min_chain_work: Work::from(100), ..Anchor::default() };
+    let config = Config { dns_seeds: vec![seed], ..Config::new(anchor, Vec::new()) };
+    let protocol = Arc::new(BitcoinProtocol::new(&chain));
+    Node::new(Arc::new(chain), protocol, directory, config)
+}
+
+#[test]
+fn node_without_peers_lists_the_error_of_its_seed() {
+    let directory = create_directory();
+    let node = describe_node(directory.path(), "seed.test:1".into());
+    let node = node.resolver(Arc::new(FailingResolver));
+    let node = node.start(create_executor(directory.path())).unwrap();
+    assert!(wait_until(|| !node.get_peers().is_empty()));
+    let peer = &node.get_peers()[0];
+    assert_eq!(
+        (&*peer.address, peer.last_error.as_deref()),
+        ("seed.test:1", Some("no name server"))
+    );
+}
+
 #[test]
 fn address_from_a_peer_is_dialed_and_survives_a_restart() {
     let (directory, second) = (create_directory(), start_mock_peer(None));
     let start_node = |seed: SocketAddr| {
-        let chain = BitcoinChain::new(&Preset::BITCOIN_REGTEST);
-        let anchor = Anchor { min_chain_work: Work::from(100), ..Anchor::default() };
-        let config =
-            Config { dns_seeds: vec![seed.to_string()], ..Config::new(anchor, Vec::new()) };
-        let protocol = Arc::new(BitcoinProtocol::new(&chain));
-        let node = Node::new(Arc::new(chain), protocol, directory.path(), config);
+        let node = describe_node(directory.path(), seed.to_string());
         node.start(create_executor(directory.path())).unwrap()
     };
     let is_connected = |node: &NodeHandle| {
