@@ -333,11 +333,17 @@ impl Bodies {
         let transfers = &mut self.transfers;
         let slot = &transfers.window.slots()[&key];
         let length = transfers.window.estimate_length(slot);
+        let is_blocking = transfers.window.is_at_quota()
+            && transfers.window.get_requestable_head().is_some_and(|head| head.run == slot.run);
         for progress in collect_progress(now, peers, slot) {
             let (attempt, overdue) = (progress.attempt, now - progress.attempt.expected_at);
             transfers.cancel(peers, attempt.peer, attempt.id);
             if let Some(winner) = peers.get_mut(&id) {
                 winner.link_mut().charge_duplicate(length as usize);
+            }
+            if let Some(loser) = peers.get_mut(&attempt.peer).filter(|_| is_blocking) {
+                let idle_bytes = overdue.min(MAX_BLAMELESS_LATENESS) * self.congestion.get_rate();
+                loser.link_mut().charge_idle_link(idle_bytes as usize);
             }
             let source = transfers.sources.get_mut(&attempt.peer);
             let lateness = overdue + progress.transfer.arrival;

@@ -30,9 +30,16 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn request_bodies(&mut self) -> Result<()> {
+        let written_height =
+            self.bodies.window().get_written_height(self.commit.get_consumed_height());
+        // Below a checkpoint no commit waits for a challenger, and its challenge outlives a reconnect.
+        let is_checkpointed = written_height < self.tree.anchor.find_checkpoint_height(u64::MAX);
         let (bodies, context, _) = self.borrow_bodies();
         for (id, reconnect) in bodies.schedule_requests(context)? {
-            self.peers.reconnect(id, reconnect.get_reason());
+            match is_checkpointed {
+                true => self.peers.close(id, DisconnectCause::closed(reconnect.get_reason())),
+                false => self.peers.reconnect(id, reconnect.get_reason()),
+            }
         }
         Ok(())
     }

@@ -429,6 +429,11 @@ impl Link {
         }
     }
 
+    /// Charges for `bytes` that the link could not carry while the window waited for this peer.
+    pub(crate) fn charge_idle_link(&mut self, bytes: usize) {
+        self.usage.withheld_bytes = self.usage.withheld_bytes.max(bytes);
+    }
+
     pub(super) fn take_usage(&mut self) -> Usage {
         std::mem::take(&mut self.usage)
     }

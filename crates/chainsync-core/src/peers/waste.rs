@@ -344,7 +344,9 @@ impl WasteLedger {
         (self.demand, self.head_sender) = (demand, head_sender);
         self.is_window_limited = is_window_limited;
         self.is_downloading = peers.has_requests() || download_rate > MIN_POOL_RATE;
-        self.meter.add(now, elapsed.min(RATE_TIME_CONSTANT / 10.0) * download_rate);
+        // A pause for lack of quota or memory must not look like an idle link afterwards.
+        let rate = if is_window_limited { self.meter.get_rate(now) } else { 0.0 };
+        self.meter.add(now, elapsed.min(RATE_TIME_CONSTANT / 10.0) * download_rate.max(rate));
         self.peak_rates.iter_mut().for_each(|peak| peak.add(now, self.meter.get_rate(now)));
         let idle_bytes = elapsed * self.estimate_idle_rate(now, download_rate);
         let mut strangers = Vec::new();
