@@ -87,7 +87,8 @@ impl Sampler {
 pub(super) struct Load {
     pub(super) transfer_count: f64,
     pub(super) bytes: f64,
-    /// Whether the newest request is for the run that commits wait for, which a drain would only delay.
+    /// Whether the newest request is for the run that commits wait for. A drain only delays that,
+    /// unless the link is full.
     pub(super) is_urgent: bool,
 }
 
@@ -189,7 +190,7 @@ impl CongestionController {
     /// Whether a request may be sent that brings the total to `load`. `round_trip` is the mean of
     /// the sending peers.
     pub(super) fn allows(&self, load: Load, round_trip: Seconds) -> bool {
-        if self.is_draining && !load.is_urgent {
+        if self.is_draining && !(load.is_urgent && self.get_share().is_none()) {
             let max_count = DRAIN_GAIN * self.latest.transfer_count;
             return load.transfer_count <= max_count.max(MIN_TRANSFER_LIMIT);
         }

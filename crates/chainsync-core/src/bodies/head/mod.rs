@@ -18,11 +18,11 @@ use self::revocation::revoke_reservations;
 use self::shedding::{BodyProgress, TransferLimit, find_blocked_sender};
 use super::Reconnect;
 use super::distribution::Distribution;
-use super::hedge::{DUPLICATE_MARGIN, MAX_ATTEMPT_COUNT};
+use super::hedge::MAX_ATTEMPT_COUNT;
 use super::pass::{Offer, Pass};
 use super::pieces::supports_pieces;
 use super::source::Trust;
-use super::window::{Slot, SlotKey};
+use super::window::{Attempt, Slot, SlotKey};
 use crate::fan_out::FanOut;
 use crate::meter::Seconds;
 use crate::tree::Result;
@@ -43,6 +43,8 @@ const PIECES_TIMEOUT: Seconds = 4.0;
 /// A copy is compared with the others after this long plus the following round trips.
 const TRIAL_TIME: Seconds = 0.4;
 const TRIAL_ROUND_TRIPS: f64 = 3.0;
+/// A more trusted copy is preferred if it takes at most this multiple of the first one's time.
+const MAX_ARRIVAL_RATIO: f64 = 1.25;
 /// A reply is overdue this long after twice the lowest estimate that it has had.
 const OVERDUE_DELAY: Seconds = 1.0;
 /// An upper estimate of what replacing a connection costs.
@@ -113,7 +115,7 @@ impl HeadMonitor {
             let mut progress = collect_progress(pass.now(), pass.context.peers, slot);
             let remaining_time = self.since + MAX_GAP - pass.now();
             cancel_slow_copies(pass, &mut progress, remaining_time);
-            sort_by_trust(pass, &mut progress, remaining_time - RECONNECT_TIME);
+            sort_by_trust(pass, &mut progress);
             copies.push(progress);
         }
         let reconnects = self.find_delaying_peers(pass, &copies, distribution.get_hedge_delay());
@@ -144,6 +146,9 @@ impl HeadMonitor {
         });
         let bodies: Vec<_> = bodies.collect();
         self.senders = bodies.iter().flat_map(|body| body.senders.iter().copied()).collect();
+        let max_arrival = self.since + MAX_GAP - pass.now();
+        let trusted = copies.iter().filter_map(|it| find_trusted_copy(pass, it, max_arrival));
+        self.senders.extend(trusted.map(|attempt| attempt.peer));
         (self.gap, self.delay) = (f64::INFINITY, 0.0);
         let Some(body) = bodies.iter().min_by(|left, right| left.arrival.total_cmp(&right.arrival))
         else {
@@ -407,27 +412,31 @@ fn has_had_trial(pass: &Pass, copy: &Progress) -> bool {
     pass.now() - copy.attempt.sent_at > TRIAL_TIME + round_trip_count * round_trip
 }
 
-/// Orders `copies` by which to keep if the link cannot carry all: the most trusted of those that are
-/// complete within `remaining_time`, or not much later than the first.
-fn sort_by_trust(pass: &Pass, copies: &mut [Progress], remaining_time: Seconds) {
+/// Orders `copies` by which to keep if the link cannot carry all: those that have had their trial,
+/// and among them the most trusted that is about as early as the first.
+fn sort_by_trust(pass: &Pass, copies: &mut [Progress]) {
     let first = copies.iter().find(|it| it.is_delivering && has_had_trial(pass, it));
-    let first = first.map_or(0.0, |it| it.transfer.arrival);
-    let max_arrival = remaining_time.max(DUPLICATE_MARGIN * first);
+    let max_arrival = first.map_or(0.0, |it| MAX_ARRIVAL_RATIO * it.transfer.arrival);
     copies.sort_by_cached_key(|it| {
-        let is_timely = it.transfer.arrival <= max_arrival;
-        Reverse((has_had_trial(pass, it), is_timely.then(|| it.get_trust(pass))))
+        let is_early = it.transfer.arrival <= max_arrival;
+        Reverse((has_had_trial(pass, it), is_early.then(|| it.get_trust(pass))))
     });
+}
+
+/// Returns the oldest of the most trusted `copies` that are complete within `remaining_time`.
+fn find_trusted_copy(pass: &Pass, copies: &[Progress], remaining_time: Seconds) -> Option<Attempt> {
+    let timely =
+        copies.iter().filter(|it| it.is_delivering && it.transfer.arrival < remaining_time);
+    let oldest =
+        timely.max_by_key(|it| (it.get_trust(pass), Reverse(it.attempt.sent_at.to_bits())));
+    oldest.map(|it| it.attempt)
 }
 
 /// Cancels the arriving `copies` except for the first two to complete, or the first on a full link.
 /// A liar can look fastest and never finish. So a copy also stays if no earlier one is trusted as
 /// much, or if it is the oldest of the most trusted that are complete within `remaining_time`.
 fn cancel_slow_copies(pass: &mut Pass, copies: &mut Vec<Progress>, remaining_time: Seconds) {
-    let timely =
-        copies.iter().filter(|it| it.is_delivering && it.transfer.arrival < remaining_time);
-    let oldest =
-        timely.max_by_key(|it| (it.get_trust(pass), Reverse(it.attempt.sent_at.to_bits())));
-    let oldest = oldest.map(|it| it.attempt);
+    let oldest = find_trusted_copy(pass, copies, remaining_time);
     let mut free_count = if oldest.is_some() { 2 } else { 1 };
     let mut kept_trusts = BTreeSet::<Trust>::new();
     copies.retain(|copy| {
