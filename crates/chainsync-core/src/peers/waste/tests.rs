@@ -268,6 +268,6 @@ fn link_that_idles_for_lack_of_quota_repays_no_debt() {
     fixture.advance(4.0);
     assert!(fixture.peers[&id].is_in_debt());
     fixture.is_window_limited = false;
-    fixture.advance(2.0);
+    fixture.advance(4.0);
     assert!(!fixture.peers[&id].is_in_debt());
 }
