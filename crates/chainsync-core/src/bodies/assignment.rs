@@ -328,8 +328,8 @@ impl<'a> Plan<'a> {
         })
     }
 
-    /// Returns the farthest run of the largest size class that the peer delivers, without a margin,
-    /// before the others have delivered everything else.
+    /// Returns the farthest run of the largest size class that the peer delivers before the others
+    /// have delivered everything else.
     fn choose_last_run<'p>(
         &self,
         pass: &'p Pass,
@@ -361,7 +361,9 @@ impl<'a> Plan<'a> {
     /// Whether the peer would deliver `slot` before the others have delivered all queued runs.
     fn is_before_deadline(&self, pass: &Pass, offer: &Offer, slot: &Slot) -> bool {
         let bytes = pass.window().estimate_queued_bytes() + self.load.bytes;
-        offer.estimate_first_arrival(pass.estimate_request_length(offer, slot))
+        // On a full link the others can do without the peer, and it must not delay the end.
+        let margin = if pass.congestion.get_share().is_some() { ARRIVAL_MARGIN } else { 1.0 };
+        margin * offer.estimate_first_arrival(pass.estimate_request_length(offer, slot))
             < pass.executor_backlog + ARRIVAL_SLACK + bytes / self.total_rate
     }
 }

@@ -160,7 +160,9 @@ impl CongestionController {
         let (rate_ratio, count_ratio) =
             (sample.rate / point.rate, sample.transfer_count / point.transfer_count);
         let has_kept_rate = rate_ratio > 1.0 - RATE_TOLERANCE / 2.0;
-        if self.is_draining && !has_kept_rate && count_ratio < 1.0 && now >= self.drain_at {
+        // If a drain leaves only slow peers, their number may still exceed the point.
+        let is_starved = count_ratio < 1.0 || SATURATION_RATIO * rate_ratio < 1.0;
+        if self.is_draining && !has_kept_rate && is_starved && now >= self.drain_at {
             self.drain_at = now + self.drain_backoff;
             self.drain_backoff = (4.0 * self.drain_backoff).min(MAX_DRAIN_BACKOFF);
         }
