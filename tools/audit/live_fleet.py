@@ -11,7 +11,7 @@ from live_chain import Chain
 from live_harness import LiveHarness, LiveNode
 from live_peers import LivePeer
 from reference import CONFIRMATION_DEPTH
-from signers import KEYS, encode_signatures
+from signers import KEYS, encode_signatures, generate_fleet_key
 from wire import FrameType, encode_frame
 
 PUBLIC_KEYS = [bytes(key.verify_key).hex() for key in KEYS]
@@ -94,11 +94,15 @@ def iter_signed_blocks(peer: LivePeer) -> Iterator[tuple[str, BlockId]]:
 
 
 class Fleet:
-    """Three signers with one honest source each, and followers. All list each other."""
+    """Three signers with one honest source each, and followers. All are members."""
 
     def __init__(self, harness: LiveHarness, follower_count: int, **settings: object) -> None:
         self.harness = harness
         chain = harness.honest_chain
+        # A release without `sources` has no fleet key either.
+        if harness.supports_sources:
+            generate_fleet_key(harness.node_binary, harness.directory / "fleet.key")
+            settings["fleet_key_file"] = str(harness.directory / "fleet.key")
         self.sources = [harness.add_peer(chain) for _ in KEYS]
         self.nodes = [add_follower(harness, **settings) for _ in range(len(KEYS) + follower_count)]
         self.signers, self.followers = self.nodes[: len(KEYS)], self.nodes[len(KEYS) :]
