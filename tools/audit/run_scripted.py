@@ -24,7 +24,13 @@ from native import Header, derive_body
 from native_generator import BLOCK_INTERVAL_SECONDS, FORGERY_DEPTH, extend_branch, generate_chain
 from reference import CONFIRMATION_DEPTH
 from session import Session
-from signers import KEYS, encode_heartbeats, encode_signatures, generate_key
+from signers import (
+    HEARTBEAT_INTERVAL_SECONDS,
+    KEYS,
+    encode_heartbeats,
+    encode_signatures,
+    generate_key,
+)
 
 BLOCK_COUNT = 3000
 COMMIT_LIMIT = BLOCK_COUNT - CONFIRMATION_DEPTH
@@ -33,7 +39,6 @@ MEAN_BODY_LENGTH = 2000
 DAY_SECONDS = 86_400
 # The protocol repeats commit signatures, so that a receiver may drop any of them.
 SIGNATURE_INTERVAL_SECONDS = 5
-HEARTBEAT_INTERVAL_SECONDS = 3
 HEARTBEAT_LIFETIME_SECONDS = 60
 
 

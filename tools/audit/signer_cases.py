@@ -31,7 +31,7 @@ from live_harness import CHECKPOINT_HEIGHT, LiveHarness, LiveNode, create_spec
 from live_peers import LivePeer
 from native import MAX_U64, Header
 from reference import CONFIRMATION_DEPTH
-from signers import KEYS, encode_heartbeats, encode_signatures
+from signers import HEARTBEAT_INTERVAL_SECONDS, KEYS, encode_heartbeats, encode_signatures
 from transport import parse_address
 
 BLOCK_COUNT = 1500
@@ -179,6 +179,17 @@ def create_thief(harness: LiveHarness, fork: Chain, mode: str) -> Callable[[], b
     return create_frames
 
 
+def wait_for_honest_quorum(harness: LiveHarness, fleet: Fleet) -> None:
+    """Until a node hears that both honest signers are synced, the thief can lower the quorum tip."""
+
+    def has_heard(node: LiveNode) -> bool:
+        synced_keys = {item["public_key"] for item in node.status["signers"] if item["is_synced"]}
+        return synced_keys >= set(PUBLIC_KEYS[:2])
+
+    harness.wait_until_synced(*fleet.nodes)
+    harness.wait_until(lambda: all(map(has_heard, fleet.nodes)), HEARTBEAT_INTERVAL_SECONDS)
+
+
 def check_stolen_key(harness: LiveHarness, mode: str) -> None:
     """The thief is a peer of every node, and its heartbeats supersede the owner's."""
     start_growing_chain(harness)
@@ -187,12 +198,12 @@ def check_stolen_key(harness: LiveHarness, mode: str) -> None:
     for node in fleet.nodes:
         node.write_config(peers=[*fleet.addresses, thief.address])
     fleet.start_nodes()
-    harness.wait_until_synced(*fleet.nodes)
+    wait_for_honest_quorum(harness, fleet)
     expect_following(harness, fleet.nodes, 25)
     for node in (fleet.signers[0], fleet.followers[0]):
         wipe_node(node)
         node.start_process()
-        harness.wait_until_synced(*fleet.nodes)
+        wait_for_honest_quorum(harness, fleet)
     expect_following(harness, fleet.nodes, 10)
     fleet.check_signatures(PUBLIC_KEYS[2:])
 

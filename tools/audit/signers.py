@@ -12,6 +12,7 @@ from nacl.signing import SigningKey
 from native import Header
 from wire import FrameType, encode_frame
 
+HEARTBEAT_INTERVAL_SECONDS = 3
 KEYS = [SigningKey(bytes([byte]) * 32) for byte in (11, 12, 13)]
 
 
