@@ -340,6 +340,10 @@ impl Run {
     /// Keeps the honest tip recent after the generated chain has ended, as further blocks would.
     fn stop_wall_clock(&mut self, index: usize) -> Verdict {
         let (tree, config) = (&self.parameters.tree, &self.nodes[index].0.config);
+        // A follower ignores the age of its tip, and needs the time that its signers' clocks have.
+        if !config.anchor.signers.is_empty() {
+            return Ok(());
+        }
         let growth_duration = tree.plan().chain.growth_duration.unwrap_or_default().0;
         let stop_at = growth_duration + config.get_max_tip_age(&*tree.rules().chain) / 2;
         let Some(excess) = self.world.now().checked_sub(stop_at) else { return Ok(()) };
