@@ -206,7 +206,10 @@ impl Signatures {
             }
         });
         self.relay.send_statements(local.now, peers);
-        result.and_then(|_| tree.refetch_unchecked_branches(local.now))
+        let heights =
+            self.histories.keys().filter_map(|it| self.quorum.iter_key_heights(*it).max());
+        let quorum_height = find_nth_highest(heights, self.quorum_size).unwrap_or(0);
+        result.and_then(|_| tree.refetch_unchecked_branches(local.now, quorum_height))
     }
 
     fn check_received(

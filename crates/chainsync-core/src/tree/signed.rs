@@ -220,9 +220,14 @@ impl<S: Storage> Tree<S> {
         logs.into_iter().try_for_each(|log| self.remove_branch(log))
     }
 
-    /// Makes peers send again each branch that may have discarded a missing block unnoticed. The
-    /// delay doubles, so a stolen key cannot keep restarting the download of the right branch.
-    pub(crate) fn refetch_unchecked_branches(&mut self, now: Seconds) -> Result<()> {
+    /// Makes peers send again each branch that may have discarded a missing block unnoticed, once it
+    /// reaches the `quorum_height` that a quorum of keys has signed. So a stolen key cannot restart
+    /// the download of the right branch before that. The delay doubles.
+    pub(crate) fn refetch_unchecked_branches(
+        &mut self,
+        now: Seconds,
+        quorum_height: u64,
+    ) -> Result<()> {
         let (height, trust) = (self.get_trusted_height(), &mut self.trust);
         if std::mem::replace(&mut trust.refetch_height, height) != height {
             (trust.refetch_at, trust.refetch_delay) =
@@ -232,6 +237,7 @@ impl<S: Storage> Tree<S> {
             let heights = branch.stored_height + 1..=branch.tip.id.height;
             let mut blocks = self.trust.missing_blocks.iter();
             blocks.any(|id| heights.contains(&id.height) && !branch.checked_blocks.contains(id))
+                && branch.tip.id.height >= quorum_height
                 && !self.is_selected(branch)
         };
         let logs: Vec<_> =

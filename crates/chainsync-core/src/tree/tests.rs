@@ -248,7 +248,7 @@ fn branch_that_may_have_discarded_a_named_block_keeps_its_stored_headers() {
     tree.add_chain(1, &shared, LATE_TIME);
     tree.add_chain(2, &fork, LATE_TIME);
     tree.set_named_nodes(NamedNodes::default(), vec![honest.get_id(20)], BTreeMap::new());
-    tree.refetch_unchecked_branches(0.0).unwrap();
+    tree.refetch_unchecked_branches(0.0, 20).unwrap();
     assert_eq!([1, 2].map(|peer| tree.get_pin(PeerId(peer)).id), [shared.get_id(10); 2]);
     assert_eq!(tree.reset_peers, [PeerId(2)]);
 }

@@ -430,6 +430,23 @@ fn heartbeats_count_while_the_record_of_the_signed_block_is_corrupt() {
 }
 
 #[test]
+fn stolen_key_does_not_restart_the_download_of_discarded_headers() {
+    let honest = Branch::new(2000);
+    let fork = honest.create_fork(10, 100, 1, 1);
+    let mut settings = Settings::default();
+    settings.config.header_spool_quota = 0;
+    // Each of the two downloads takes 9 s.
+    let mut harness = start_with_servers(&honest, vec![Server::new(&honest, 6e4)], settings);
+    let signatures = [0, 1].map(|key| sign_block(key, &honest, 1990));
+    harness.send_message(0, Message::Signatures(signatures.into()));
+    for height in 20..42 {
+        harness.send_message(0, Message::Signatures(vec![sign_block(2, &fork, height)]));
+        harness.run_for(1.0);
+    }
+    assert_eq!(harness.get_status().commit_limit, 1990);
+}
+
+#[test]
 fn signer_reports_a_deep_fork_only_while_no_source_has_the_signed_block() {
     let honest = Branch::new(100);
     let fork = honest.create_fork(40, 200, 1, 1);
