@@ -92,10 +92,14 @@ impl RateHistory {
         later < MIN_GAIN * earlier
     }
 
-    /// The mean, or that of the last two periods if the rate has risen.
+    fn compute_recent_rate(&self) -> f64 {
+        f64::midpoint(self.rates[0], self.rates[1])
+    }
+
+    /// The mean, or the recent rate if the rate has risen.
     fn estimate_rate(&self) -> f64 {
         let mean = self.rates.iter().sum::<f64>() / HISTORY_LENGTH as f64;
-        mean.max(f64::midpoint(self.rates[0], self.rates[1]))
+        mean.max(self.compute_recent_rate())
     }
 }
 
@@ -282,6 +286,14 @@ impl SubflowController {
         }
     }
 
+    /// Returns the factor by which the peers' rates have fallen below their estimates, as they do for
+    /// seconds while loss shrinks the windows of slow start. Stored bytes are too bursty to show it.
+    fn compute_trend(&self) -> f64 {
+        let histories = self.paths.values().map(|path| path.history);
+        histories.clone().map(|it| it.compute_recent_rate()).sum::<f64>()
+            / histories.map(|it| it.estimate_rate()).sum::<f64>()
+    }
+
     /// Gives subflows to the peers that have none and may gain.
     fn start_trial(&mut self, now: Seconds, peers: &PeerTable) {
         let ([last_rate, previous_rate, ..], rate) =
@@ -304,12 +316,13 @@ impl SubflowController {
             self.compute_share(self.paths.iter().filter(|it| is_candidate(it.0, it.1)).count());
         let is_retry = self.backoff.failure_count == 1 && !has_changed;
         let max_count = share.min(if is_retry { RETRY_COUNT } else { INITIAL_COUNT });
+        let trend = self.compute_trend();
         for (id, path) in self.paths.iter_mut().filter(|it| is_candidate(it.0, it.1)) {
-            let single_rate = path.history.estimate_rate();
+            let single_rate = trend * path.history.estimate_rate();
             if let count @ 2.. = limit_count(max_count, single_rate) {
                 (path.count, path.single_rate, path.is_on_trial) = (count, single_rate, true);
                 path.opening = Some((peers[id].address(), now));
-                self.trial = Some(Trial { period_count: 0, baseline_rate: rate });
+                self.trial = Some(Trial { period_count: 0, baseline_rate: trend * rate });
             }
         }
     }
