@@ -7,6 +7,8 @@ use crate::wire::MAX_RUN_BYTES;
 const MEAN_SAMPLE_COUNT: f64 = 32.0;
 /// A body of this multiple of the mean starts a step.
 const STEP_RATIO: f64 = 16.0;
+/// The lower half of the blocks that may be on either side of a step counts as short, up to this many.
+const MAX_GUESSED_COUNT: u64 = 1024;
 
 /// A rise in the lengths. Missing bodies below it must not be taken for long ones, or a peer would
 /// get few of them in each round trip. Nor may they lower the mean, or it would get too many above.
@@ -40,9 +42,11 @@ impl Lengths {
         self.mean_length / self.mean_block_count
     }
 
-    /// Returns the mean length around `height`, if that is below the step.
+    /// Returns the mean length around `height`, if that is probably below the step.
     pub(super) fn find_short_length(&self, height: u64) -> Option<f64> {
-        self.step.filter(|step| height <= step.short_height).map(|step| step.short_length)
+        let Step { short_height, short_length, long_height } = self.step?;
+        let max_height = short_height.midpoint(long_height).min(short_height + MAX_GUESSED_COUNT);
+        (height <= max_height).then_some(short_length)
     }
 
     /// Lets the next run replace the means.

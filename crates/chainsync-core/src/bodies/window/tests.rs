@@ -112,3 +112,11 @@ fn bodies_of_unknown_length_above_a_missing_head_may_take_most_of_the_quota() {
     (2..=150).for_each(|height| assert!(write_run(&mut window, height, 1 << 20)));
     assert_eq!(list_queued_heights(&mut window, 1000).last(), Some(&200));
 }
+
+#[test]
+fn lower_half_of_the_bodies_between_a_short_and_a_long_one_counts_as_short() {
+    let mut window = create_window(100, None, u64::MAX);
+    assert!(write_run(&mut window, 10, 200) && write_run(&mut window, 90, 1_000_000));
+    let lengths = [50, 51].map(|height| window.estimate_length(&window.slots()[&height.into()]));
+    assert_eq!(lengths, [200.0, 500_100.0]);
+}
