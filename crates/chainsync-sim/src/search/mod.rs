@@ -131,7 +131,10 @@ fn run_simulator(path: &Path) -> Result<Figures> {
     let step = choose_step(&scenario).max(Duration::from_millis(2));
     // A pool of its own keeps a fleet's steps from waiting for other seeds' jobs.
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
-    Ok(pool.install(|| run_scenario(scenario, step))?.into())
+    // A worker that waits for another pool steals the search's jobs, which `par_bridge` then drops.
+    let run = || pool.install(|| run_scenario(scenario, step));
+    let result = std::thread::scope(|scope| scope.spawn(run).join());
+    Ok(result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?.into())
 }
 
 fn run_processes(path: &Path) -> Result<Figures> {
