@@ -53,6 +53,8 @@ link of three times the honest peer's rate.
 
 ## What remains
 
+[late-head.md](late-head.md) continues this.
+
 The promise can still break when the node's own link needs 12 to 15 s for one body, and liars fill it with replies that they never finish.
 Each of them costs the link time of one request before it shows. Violations in 475 such workloads, with 1 to 48 liars:
 

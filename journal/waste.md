@@ -112,3 +112,35 @@ at `8af3ead` was 5.4 s. The link is 100 Mbit/s unless the name says otherwise.
 Whole bodies broken off miss 0.97 by the 1.8% of first offences, on top of the 2.2% that the start and the end cost without liars. The same holds for
 liars that break off only after 30 honest seconds, from inbound connections, by `truncate`, or by restarting every 2 s. The lowest values, and the
 last row, came from the rule of 12 senders.
+
+## The worst operator workloads
+
+At `976faf6`, 1,000 `operator` seeds had a median of 0.994, but eleven were below 0.95, all on the Bitcoin protocol. Simulator:
+
+| Seed or scenario | Cause | Rule | Before | After |
+| --- | --- | --- | --- | --- |
+| 7100154 | The first locators were on a liar's fork, so 39 honest peers replied from genesis and fell into debt | A first reply is no waste | 0.921 | 0.996 |
+| 7100257, 7100530, 7100797 | After a step in lengths, leftover empty blocks lowered the mean again, and 950 long bodies were queued at each peer | The window models the step (`lengths.rs`) | 0.80 to 0.90 | 0.99 |
+| 7300473 | My first model took every block above the last short one for long | The lower half of the unknown range counts as short | 0.851 | 0.990 |
+| 7100507, 7100524 | A header request behind cancelled bodies kept its peer a challenger, which was never closed | It may be closed below the last checkpoint | 0.917, 0.933 | 0.959, 0.979 |
+| 7100054 | At 15 Gbit/s, late replies idled the link, and the idle link forgave them | No forgiveness while the quota or memory is the limit | 0.776 | 0.879 |
+| The same | Written bodies counted twice against the quota, which left a window of 0.5 s | They count once, against two thirds | 0.879 | 0.949 |
+| 7100818 | A late body cost its sender 0.5 MB, and the node a second | The sender pays for the idle link | 0.849 | 0.937 |
+| Sixteen forks with 95% of the work | Their headers were free after the hold | They are charged | 0.69 | 0.87 |
+| `header_forgers`, seed 1 | While a forger led, only one honest peer fetched headers ahead | That limit applies only against an anchored chain | 0.810 | 0.939 |
+| `repeat_headers_native` | Each failed claim was retried with 1,024 headers | With 64, while in debt | 0.968 | 0.970 |
+
+The tail of a run at 100 Mbit/s was 0.5 to 1.5 s, because peers that need 5 s for a body took one until the end. Mean of eight seeds:
+
+| Rule | `break_off_bitcoin` | `break_off_stall` |
+| --- | --- | --- |
+| Before | 0.968 | 0.957 |
+| A drain ends when it loses a third of the rate | 0.968 | 0.960 |
+| And a margin of 1.5 for the last bodies on a full link | 0.971 | 0.967 |
+| Or a margin of 2 (kept, with 1.5 on other links) | 0.974 | 0.967 |
+
+What remains is a fixed cost of each start, which a chain of 65 s shows and a long one does not:
+
+- A hold lets sixteen forks use the link for 24 s, and a forger's headers must be fetched until they end.
+- 200,000 empty Bitcoin blocks take 3 to 5 s of round trips, at 944 requests for each peer. The bound counts only their bytes.
+- Each liar wastes one body before it is known.
