@@ -32,7 +32,8 @@ Seeds 10000 to 10999, which were not used for tuning: 196 before and 97 after. O
 the adequate peer has none, 17 failed before and none after. With 120 fake members on 1 Mbit/s, 4 of 24 failed before and none after.
 On 0.54 Mbit/s, 9 of 12 failed before and 3 after; those members had the fleet key.
 
-The cost is up to a fifth of the rate where every peer is slow and the link is not: 0.825 against 0.781 with ten Bitcoin peers of 60 kB/s.
+It costs rate where every peer is slow and the link is not: 0.825 fell to 0.781 with ten Bitcoin peers of 60 kB/s, and those 48 workloads
+lost up to a fifth.
 The medians of `single` and `hostile` did not change.
 
 ## Wrong guesses
