@@ -69,6 +69,14 @@ The next 360,000 seeds, from 10,000,000, included 40,000 of `mixed` and 20,000 o
 | `mixed` 10050183: gap | The head run's request was cancelled for being deep in the queue of a Bitcoin peer, whose connection was kept for its challenge. It was requested again at once, and sent 125 times | The head run is not trimmed |
 | `mixed` 10051722: pruning | The first released header was corrupt at a restart, so the store looked empty to an executor at height 2. The node fetched those bodies again | Such a store is not empty |
 
+The next 300,000, from 14,000,000, had two failures. 8,000 seeds of `mixed` had one more that was no fault of the hold: the relay cache did not
+count the bodies that followed its last entry.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 14045128 | The honest peer went down before any chain was anchored, and a spare address took its slot. Challengers are dialed beyond the slots only from the anchor on, or no search could replace them | The anchor opens a round of dials if a disconnect has left a claim open |
+| 14052352: gap | A spool record of a replaced branch was corrupt. Dripping Bitcoin peers were pinned above it and could not be asked for it in mid-reply, so the deadline started again | None. An honest peer in a long reply looks the same. Waiting for the reply would block other replies behind the repair, up to the deadline |
+
 ### A late honest peer
 
 A forger sends its fork for 23 s, and the honest peer is first reachable at 10 s. With a proof of 10 s it wins; with one of 17 s the

@@ -31,6 +31,7 @@ impl<S: Storage> Coordinator<S> {
                 Outcome::Reorg(height) => self.handle_reorg(height),
                 Outcome::RepairEnded => self.commit.wake_executor(),
                 Outcome::Repaired => self.counters.repairs += 1,
+                Outcome::AnchoredWithOpenClaim => self.connector.restart_round(self.clock.now()),
                 Outcome::Rejected => {
                     self.limit.handle_rejection();
                     self.connector.restart_round(self.clock.now());

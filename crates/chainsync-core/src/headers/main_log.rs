@@ -15,6 +15,12 @@ impl HeaderSync {
     pub(crate) fn select_chain<S: Storage>(&mut self, context: &mut Context<'_, S>) -> Result<()> {
         self.is_selection_complete = false;
         context.tree.advance_clock(context.unix_seconds)?;
+        if !self.has_anchored_chain
+            && self.closed_sessions.iter().any(|it| it.has_left_claim_open())
+            && context.tree.find_best().is_some()
+        {
+            self.outcomes.push_back(Outcome::AnchoredWithOpenClaim);
+        }
         for _ in 0..SELECTION_STEP_COUNT {
             match context.tree.advance_fork_choice(context.irreversible_height)? {
                 Selection::Incomplete => {}

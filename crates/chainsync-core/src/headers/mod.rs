@@ -110,6 +110,9 @@ pub(crate) enum Outcome {
     RepairEnded,
     /// Corrupt records were fetched again, or their spool was dropped.
     Repaired,
+    /// The first chain is anchored, and an earlier disconnect has left a claim open. Its address was
+    /// not dialed regardless of the slots, so its challenge may have expired.
+    AnchoredWithOpenClaim,
     /// The best chain has failed execution.
     Rejected,
     /// A corrupt record, a new anchor or the spool quota has voided headers that may be honest.

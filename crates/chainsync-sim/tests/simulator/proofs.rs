@@ -104,6 +104,30 @@ fn spare_address_does_not_take_the_slot_of_an_interrupted_proof() {
     });
 }
 
+/// The fork is anchored after about 3.6 s. Until then, no address is dialed beyond the slots.
+#[test]
+fn proof_that_loses_its_slot_before_the_anchor_keeps_the_hold() {
+    let groups = [
+        "behavior = 'honest', bandwidth = '20kB/s'",
+        "behavior = 'fork', fork_height = 1, fork_blocks = 990, bandwidth = '72kB/s'",
+        "count = 4, behavior = 'honest', last_height = 0",
+    ];
+    let addresses = |count| (0..count).map(|host| create_address(host).to_string()).collect();
+    let chain = describe_chain("native", 1000, "200B");
+    for seconds in [0.1, 0.2, 0.4] {
+        let mut fixture = Fixture::with_setup(&chain, "anchor_height = 980", &groups, |setup| {
+            let config = &mut setup.nodes[0].0.config;
+            (config.addresses, config.max_peers) = (addresses(2), 2);
+            setup.peers[HONEST_HOST].1.round_trip = Duration::from_millis(30);
+            setup.peers[1].1.round_trip = Duration::from_millis(2);
+        });
+        fixture.run_for(seconds);
+        fixture.apply_node_fault(NodeFault::SetAddresses(addresses(6)));
+        stop_honest_peer(&mut fixture, 2.4);
+        fixture.run_to_height(2);
+    }
+}
+
 #[test]
 fn pause_of_the_node_does_not_count_as_an_outage() {
     check_races(90, 0, |fixture| {

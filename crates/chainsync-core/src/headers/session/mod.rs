@@ -44,6 +44,10 @@ pub(super) struct ClosedSession {
 }
 
 impl ClosedSession {
+    pub(super) fn has_left_claim_open(&self) -> bool {
+        self.open_claim.is_some()
+    }
+
     pub(super) fn awaits_reconnect(&self, now: Seconds) -> bool {
         self.get_open_claim(now).is_some()
     }
