@@ -20,17 +20,31 @@ const MIN_INCLUDED_COUNT: usize = 4;
 const INCLUDED_TIME: Seconds = 0.5;
 /// The head run is left to its turn, and to the downloading peers, for this long.
 const HEAD_DELAY: Seconds = 4.0;
+/// Any peer can claim to be downloading. So the order lasts only this long after such peers have
+/// supplied the following part of the rate, and is tried again at the interval after that.
+const TRIAL_TIME: Seconds = 10.0;
+const MIN_RELAY_RATE_FRACTION: f64 = 0.1;
+const TRIAL_INTERVAL: Seconds = 120.0;
 
 #[derive(Debug)]
 pub(super) struct Spread {
     seed: u64,
+    /// When the downloading peers last supplied that part, or else first appeared.
+    supplied_at: Option<Seconds>,
     /// The first heights of the runs that sources may be asked for, unless that holds for all.
     included_heights: Option<BTreeSet<u64>>,
 }
 
+fn is_supplied_by_relays(pass: &Pass) -> bool {
+    let peers = pass.context.peers.values();
+    let relays = peers.filter(|it| it.is_downloading() && it.link().has_recent_payload(pass.now()));
+    let rate: f64 = relays.map(|it| it.link().get_rate()).sum();
+    rate > MIN_RELAY_RATE_FRACTION * pass.congestion.get_rate()
+}
+
 impl Spread {
     pub(super) fn new(seed: u64) -> Self {
-        Self { seed: compute_weight(seed, 1), included_heights: None }
+        Self { seed: compute_weight(seed, 1), supplied_at: None, included_heights: None }
     }
 
     pub(super) fn is_included(&self, slot: &Slot) -> bool {
@@ -42,10 +56,19 @@ impl Spread {
         if self.included_heights.is_some() { HEAD_DELAY } else { 0.0 }
     }
 
+    /// Returns whether the order applies. `is_supplied` if the downloading peers are of use now.
+    fn update_trial(&mut self, now: Seconds, is_supplied: bool) -> bool {
+        self.supplied_at.take_if(|_| is_supplied);
+        (now - *self.supplied_at.get_or_insert(now)) % TRIAL_INTERVAL < TRIAL_TIME
+    }
+
     /// `peer_count` connections are to peers that download the same bodies.
     pub(super) fn update(&mut self, pass: &Pass, peer_count: usize) {
         self.included_heights = None;
-        if peer_count == 0 || pass.congestion.get_share().is_some() {
+        if peer_count == 0
+            || !self.update_trial(pass.now(), is_supplied_by_relays(pass))
+            || pass.congestion.get_share().is_some()
+        {
             return;
         }
         let window = pass.window();
@@ -70,5 +93,19 @@ impl Spread {
         runs.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
         runs.dedup_by_key(|run| run.1);
         self.included_heights = Some(runs.iter().take(count).map(|run| run.1).collect());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn peers_that_supply_nothing_change_the_order_only_in_short_trials() {
+        let counts = [false, true].map(|is_supplied| {
+            let mut spread = Spread::new(1);
+            (0..240).filter(|second| spread.update_trial(f64::from(*second), is_supplied)).count()
+        });
+        assert_eq!(counts, [20, 240]);
     }
 }
