@@ -13,7 +13,7 @@ use crate::{BlockId, Config, PeerId, Run, Work};
 /// New bodies are announced in batches. Each hop of a block through a fleet waits for one.
 const HAVE_INTERVAL: Seconds = 0.04;
 /// Most batches per second over all peers, because each is a packet on a full link.
-const MAX_BATCH_RATE: f64 = 1200.0;
+const MAX_BATCH_RATE: f64 = 600.0;
 /// A claim that changes only its body range can wait, since `Have` covers the new bodies.
 const CLAIM_INTERVAL: Seconds = 0.5;
 

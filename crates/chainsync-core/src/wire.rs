@@ -31,7 +31,7 @@ pub const MAX_SIGNATURE_COUNT: usize = 7;
 /// The same for [`Message::Heartbeats`].
 pub const MAX_HEARTBEAT_COUNT: usize = 5;
 /// Most entries in one [`Message::Importers`].
-pub const MAX_IMPORTER_COUNT: usize = 36;
+pub const MAX_IMPORTER_COUNT: usize = 96;
 /// Most ids in one [`TransactionMessage::Announce`], which keeps it within 1 KiB.
 pub const MAX_ANNOUNCED_TRANSACTION_COUNT: usize = 32;
 /// Most bytes in one [`TransactionMessage::Part`] between members.

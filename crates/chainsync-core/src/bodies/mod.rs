@@ -576,7 +576,7 @@ impl Bodies {
                 duplicate_late_runs(pass, &self.distribution, &self.head)?;
             }
         }
-        for lane in [Lane::Import, Lane::Site] {
+        for lane in [Lane::Import, Lane::Site, Lane::Spare] {
             assign_ranked_runs(pass, &mut self.distribution, lane)?;
         }
         if self.distribution.has_assignable_peer()

@@ -12,7 +12,7 @@ use crate::wire::{MAX_PIPELINED_REQUESTS, MAX_RUN_BYTES};
 /// Requests that fill the link: at least this many, and as many as take it this long plus a round
 /// trip. More make each hop slower; fewer leave the downlink idle behind crowded uplinks.
 const MIN_REQUEST_COUNT: f64 = 12.0;
-const REQUEST_TIME: Seconds = 0.3;
+const REQUEST_TIME: Seconds = 0.5;
 /// On a link that would need longer than this for them, the following number is enough.
 const MAX_QUEUE_TIME: Seconds = 5.0;
 const SLOW_REQUEST_COUNT: f64 = 3.0;
@@ -65,7 +65,7 @@ pub(super) fn assign_ranked_runs(
     distribution: &mut Distribution,
     lane: Lane,
 ) -> Result<()> {
-    let peers = distribution.list_suppliers(lane);
+    let peers = distribution.list_suppliers(pass, lane);
     let loads = peers.iter().map(|(id, _)| compute_load(pass, *id));
     let mut free_share = distribution.get_link_share(lane) - loads.sum::<f64>();
     if free_share <= 0.0 {

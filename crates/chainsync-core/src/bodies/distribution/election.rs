@@ -2,16 +2,22 @@
 //!
 //! Every node that can import volunteers under a random id. Neighbors pass on the lowest ids that
 //! they know, so a site agrees on them within a few round trips whatever its size. A node elects
-//! itself while fewer than [`IMPORTER_COUNT`] importers precede it, and rendezvous hashing divides
-//! the stripes between those that say that they are elected. So nodes with different views may
-//! import a stripe twice, but none is left out.
+//! itself while too few importers precede it, and rendezvous hashing divides the stripes between
+//! those that say that they are elected. So nodes with different views may import a stripe twice,
+//! but none is left out.
 
 use crate::meter::Seconds;
 use crate::wire::{Importer, MAX_IMPORTER_COUNT, MAX_RUN_COUNT, SourceAccess};
 
-/// More importers share the sources, so each body enters later. Fewer need faster uplinks, because
-/// each must send its part of the chain at least once.
-pub(super) const IMPORTER_COUNT: usize = 8;
+/// An importer's one connection to a source gets no more of the link than each of its many other
+/// transfers, which is at least this rate. So fast links need more importers, up to the following part
+/// of the connected members. With more, each body enters later.
+const IMPORTER_RATE: f64 = 1e6;
+const IMPORTER_FRACTION: f64 = 0.6;
+pub(super) const MIN_IMPORTER_COUNT: usize = 8;
+const MAX_ELECTED_COUNT: usize = MAX_LOCAL_COUNT;
+/// The uplinks of a site with this many importers have too little to spare for the other sites.
+const MAX_SMALL_ORIGIN_COUNT: usize = 5;
 /// A candidate is forgotten once its last statement is this old.
 const CANDIDATE_TIMEOUT: Seconds = 2.5;
 /// Added to the age on each hop, so that a statement cannot circulate forever.
@@ -57,6 +63,8 @@ pub(super) struct Election {
     /// The importers of other sites.
     remote: Candidates,
     is_source_refuted: bool,
+    /// The importers that the site should have.
+    importer_count: usize,
 }
 
 /// The finalizer of SplitMix64. It is part of the protocol, because all nodes must agree on it.
@@ -70,7 +78,14 @@ pub(super) fn compute_weight(id: u64, height: u64) -> u64 {
 impl Election {
     pub(super) fn new(own_id: u64) -> Self {
         let (local, remote) = Default::default();
-        Self { own_id, local, remote, own: None, is_source_refuted: false }
+        Self {
+            own_id,
+            local,
+            remote,
+            own: None,
+            is_source_refuted: false,
+            importer_count: MIN_IMPORTER_COUNT,
+        }
     }
 
     /// Returns about how many of `member_count` members have a lower id than this node.
@@ -84,8 +99,15 @@ impl Election {
         let is_local = |access| access == SourceAccess::InOwnSite;
         let mut others = self.local.0.iter().filter(|it| it.is_elected && it.id != self.own_id);
         let rivals = others.clone().filter(|it| is_local(it.access) == is_local(access));
-        rivals.filter(|it| it.id < self.own_id).count() < IMPORTER_COUNT
+        rivals.filter(|it| it.id < self.own_id).count() < self.importer_count
             && (is_local(access) || self.is_source_refuted || !others.any(|it| is_local(it.access)))
+    }
+
+    /// Sizes the election for `member_count` connected members of the site, and links of `link_rate`.
+    pub(super) fn set_size(&mut self, member_count: usize, link_rate: f64) {
+        let count =
+            (IMPORTER_FRACTION * member_count as f64).min(link_rate / IMPORTER_RATE) as usize;
+        self.importer_count = count.clamp(MIN_IMPORTER_COUNT, MAX_ELECTED_COUNT);
     }
 
     /// Sets whether other sites supply what this one lacks, whatever source its importers claim.
@@ -158,6 +180,13 @@ impl Election {
     /// Whether another site has a source of its own.
     pub(super) fn has_remote_origin(&self) -> bool {
         self.remote.0.first().is_some_and(|it| it.access == SourceAccess::InOwnSite)
+    }
+
+    /// Whether the other sites that have a source are too small to supply the rest.
+    pub(super) fn has_small_origin(&self) -> bool {
+        let importers = self.remote.0.iter().filter(|it| it.is_elected);
+        let count = importers.filter(|it| it.access == SourceAccess::InOwnSite).count();
+        (1..=MAX_SMALL_ORIGIN_COUNT).contains(&count)
     }
 
     fn iter_elected(&self) -> impl Iterator<Item = &ImporterCandidate> {
@@ -237,7 +266,7 @@ mod tests {
         let mut nodes: Vec<_> =
             (0..60).map(|index| Election::new(compute_weight(1, index))).collect();
         run_gossip(&mut nodes, 0.0);
-        assert_eq!(nodes.iter().filter(|node| node.is_elected()).count(), IMPORTER_COUNT);
+        assert_eq!(nodes.iter().filter(|node| node.is_elected()).count(), MIN_IMPORTER_COUNT);
         assert!((0..200).all(|height| count_imports(&nodes, height) == 1));
         let id = nodes[0].iter_importers().next().unwrap();
         for node in nodes.iter_mut().step_by(2) {
@@ -245,6 +274,16 @@ mod tests {
             node.update(1.0, Some(InOwnSite), 0);
         }
         assert!((0..200).all(|height| count_imports(&nodes, height) >= 1));
+    }
+
+    #[test]
+    fn large_site_on_fast_links_elects_more_importers() {
+        let mut nodes: Vec<_> =
+            (0..60).map(|index| Election::new(compute_weight(1, index))).collect();
+        nodes.iter_mut().for_each(|node| node.set_size(60, 40e6));
+        run_gossip(&mut nodes, 0.0);
+        assert_eq!(nodes.iter().filter(|node| node.is_elected()).count(), MAX_ELECTED_COUNT);
+        assert!((0..200).all(|height| count_imports(&nodes, height) == 1));
     }
 
     #[test]

@@ -27,6 +27,10 @@ const MIN_FALLBACK_HOP_COUNT: f64 = 3.0;
 const FIRST_TRIAL_HOP_COUNT: f64 = 12.0;
 const TURN_DIVISOR: f64 = 8.0;
 const TRIAL_HOP_COUNT_PER_MEMBER: f64 = 40.0;
+/// The first trial also waits for the start-up, which is longer in a large site. Until then every
+/// trial shows a gain, and takes the sources from the importers.
+const FIRST_TRIAL_HOP_COUNT_PER_MEMBER: f64 = 2.0;
+const MAX_STARTUP_HOP_COUNT: f64 = 48.0;
 
 /// What the node has measured. Rates are in bytes per second.
 #[derive(Clone, Copy, Debug)]
@@ -135,7 +139,10 @@ impl Fallback {
         self.idle_hop_count += elapsed_hop_count;
         let trial_hop_count = match self.last_rate {
             Some(_) => TRIAL_HOP_COUNT_PER_MEMBER * member_count,
-            None => turn * turn / TURN_DIVISOR,
+            None => {
+                (FIRST_TRIAL_HOP_COUNT_PER_MEMBER * member_count).min(MAX_STARTUP_HOP_COUNT)
+                    + turn * turn / TURN_DIVISOR
+            }
         };
         let (min_rate, is_trial) =
             if self.failing_hop_count > TIMEOUT_HOP_COUNT + (1.0 + turn).log2() {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use super::election::Election;
+use super::election::{Election, compute_weight};
 use super::neighbors::{Neighbors, Role};
 use crate::bodies::pass::Pass;
 use crate::bodies::pieces::supports_pieces;
@@ -34,6 +34,8 @@ const MIN_RELAY_RATE_FRACTION: f64 = 0.25;
 const TAKEOVER_LEADS: (f64, f64) = (0.4, 0.9);
 /// That lead grows at most at this multiple of the download rate.
 const TAKEOVER_PACE: f64 = 1.5;
+/// The part of the stripes that sources with spare uplink may send to a second importer of their site.
+const SPARE_FRACTION: f64 = 0.4;
 
 fn compute_horizon_length(window: &Window, rate: f64) -> f64 {
     (HORIZON_TIME * rate).max(MIN_STRIPE_COUNT as f64 * window.mean_length())
@@ -123,6 +125,8 @@ pub(super) struct Stripe {
     pub(super) rank: f64,
     /// Whether this node precedes the importers of all sites with the same access.
     pub(super) is_first_import: bool,
+    /// Whether sources may send it again. All nodes agree on this.
+    pub(super) is_spare: bool,
     pub(super) holders: Holders,
     /// When another site first held it.
     pub(super) offered_at: Option<Seconds>,
@@ -222,6 +226,7 @@ impl Horizon {
                     is_first_import: rank == 0.0
                         && election.is_elected()
                         && election.is_first_importer(key),
+                    is_spare: (compute_weight(0, key) as f64) < SPARE_FRACTION * u64::MAX as f64,
                     holders: previous.map(|it| it.holders).unwrap_or_default(),
                     offered_at: previous.and_then(|it| it.offered_at),
                     counted_at: previous.and_then(|it| it.counted_at),

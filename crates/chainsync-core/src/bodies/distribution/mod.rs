@@ -17,7 +17,7 @@ use rand::{Rng, SeedableRng};
 
 use self::cache::RelayCache;
 use self::deadline::HeadDeadline;
-use self::election::{Election, IMPORTER_COUNT};
+use self::election::{Election, MIN_IMPORTER_COUNT};
 use self::fallback::{Fallback, Observation};
 use self::horizon::{Horizon, compute_cohort};
 pub(super) use self::neighbors::Role;
@@ -64,6 +64,11 @@ const RATE_TIME: Seconds = 0.7;
 /// importer although a member claims to have a source.
 const MIN_REMOTE_RATE_FRACTION: f64 = 0.02;
 const REMOTE_RATE_TIME: Seconds = 3.0;
+/// A node is *undersupplied* below this part of its link, over about the following time. That is not
+/// judged for the first hops, in which the members have little to give.
+const FULL_SUPPLY_FRACTION: f64 = 0.95;
+const MEAN_RATE_TIME: Seconds = 2.0;
+const STARTUP_HOP_COUNT: f64 = 20.0;
 
 #[derive(Debug)]
 pub(super) struct Distribution {
@@ -83,6 +88,7 @@ pub(super) struct Distribution {
     probed_role: Role,
     /// Whether the peers of the configured site can fill the link.
     is_site_sufficient: bool,
+    is_undersupplied: bool,
     stripe_exponent: u8,
     deadline: HeadDeadline,
     link_rate: DecayingMaximum,
@@ -91,6 +97,8 @@ pub(super) struct Distribution {
     supply_meter: Meter,
     /// Those from members of other sites.
     remote_meter: Meter,
+    /// The same as `download_meter`, over a longer time.
+    mean_meter: Meter,
     updated_at: Seconds,
     /// When the list was last sent, and its importers.
     gossip: (Seconds, Vec<u64>),
@@ -113,11 +121,13 @@ impl Distribution {
             elected_at: None,
             probed_role: Role::LocalRelay,
             is_site_sufficient: false,
+            is_undersupplied: false,
             stripe_exponent: 0,
             deadline: HeadDeadline::default(),
             link_rate: DecayingMaximum::new(LINK_RATE_DECAY_TIME),
             download_meter: Meter::new(RATE_TIME),
             supply_meter: Meter::new(RATE_TIME),
+            mean_meter: Meter::new(MEAN_RATE_TIME),
             remote_meter: Meter::new(REMOTE_RATE_TIME),
             updated_at: f64::MIN,
             gossip: (f64::MIN, Vec::new()),
@@ -142,6 +152,7 @@ impl Distribution {
             self.remote_meter.add(now, bytes as f64);
         }
         self.download_meter.add(now, bytes as f64);
+        self.mean_meter.add(now, bytes as f64);
         self.supply_meter.add(now, if is_supply { bytes as f64 } else { 0.0 });
         self.neighbors.add_received_bytes(id, bytes);
     }
@@ -381,20 +392,26 @@ impl Distribution {
                 && access != Some(SourceAccess::InOwnSite)
                 && (self.fallback.is_confirmed() || self.election.is_elected()),
         );
+        self.election.set_size(self.neighbors.cohort_count(), link_rate);
         self.election.update(now, access, self.stripe_exponent);
         self.elected_at = self.election.is_elected().then(|| self.elected_at.unwrap_or(now));
         // The members that look for a source double with each hop, until enough have found one.
         let hop_count = (now - self.active_since.unwrap_or(now)) / self.estimate_hop_time()
-            - (self.estimate_turn() / IMPORTER_COUNT as f64).log2().max(0.0);
+            - (self.estimate_turn() / MIN_IMPORTER_COUNT as f64).log2().max(0.0);
         let needs_remote =
             hop_count >= REMOTE_PROBE_HOP_COUNT && !self.election.has_remote_origin();
-        self.probed_role = if needs_remote && self.election.has_vacancy(SourceAccess::Remote) {
-            Role::RemoteSource
-        } else if hop_count >= 0.0 && self.election.has_vacancy(SourceAccess::InOwnSite) {
-            Role::LocalSource
-        } else {
-            Role::LocalRelay
-        };
+        self.is_undersupplied = self.mean_meter.get_rate(now) < FULL_SUPPLY_FRACTION * link_rate
+            && hop_count > STARTUP_HOP_COUNT;
+        let needs_spare =
+            self.is_undersupplied && self.election.is_elected() && self.election.has_small_origin();
+        self.probed_role =
+            if needs_spare || (needs_remote && self.election.has_vacancy(SourceAccess::Remote)) {
+                Role::RemoteSource
+            } else if hop_count >= 0.0 && self.election.has_vacancy(SourceAccess::InOwnSite) {
+                Role::LocalSource
+            } else {
+                Role::LocalRelay
+            };
     }
 
     /// Returns how this node can import, judged by what its sources have delivered.

@@ -30,6 +30,9 @@ const IMPORT_SHARE_FACTOR: f64 = 2.0;
 const MIN_IMPORT_SHARE: f64 = 0.5;
 /// The share of a fallback that has yet to show a gain, which is about one request.
 const TRIAL_SHARE: f64 = 0.04;
+/// The share of [`Lane::Spare`], and the part of the link's rate at which a source has spare uplink.
+const SPARE_SHARE: f64 = 0.25;
+const SPARE_RATE_FRACTION: f64 = 0.1;
 
 /// Requests that share a part of the link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +41,9 @@ pub(in crate::bodies) enum Lane {
     Import,
     /// To the relays of this site.
     Site,
+    /// To sources with spare uplink, while this node is undersupplied. The members' uplinks barely
+    /// add up to their demand, and those of a site with a source also supply the other sites.
+    Spare,
 }
 
 #[derive(Debug)]
@@ -91,6 +97,7 @@ impl Distribution {
         match lane {
             _ if !self.is_ranking() => 0.0,
             Lane::Site => 1.0,
+            Lane::Spare => SPARE_SHARE * f64::from(self.is_undersupplied && self.is_importing()),
             Lane::Import if self.fallback.is_confirmed() => 1.0,
             Lane::Import if !self.is_importing() => 0.0,
             Lane::Import if self.elected_at.is_none() => TRIAL_SHARE,
@@ -101,8 +108,14 @@ impl Distribution {
 
     /// Returns the peers of `lane`. Sources must have delivered, because the site would wait for
     /// one that stalls.
-    pub(in crate::bodies) fn list_suppliers(&self, lane: Lane) -> Vec<(PeerId, Role)> {
-        let neighbors = self.neighbors.iter().filter(|(_, it)| match it.role {
+    pub(in crate::bodies) fn list_suppliers(&self, pass: &Pass, lane: Lane) -> Vec<(PeerId, Role)> {
+        let neighbors = self.neighbors.iter().filter(|(id, it)| match it.role {
+            _ if lane == Lane::Spare => {
+                !it.role.is_relay()
+                    && it.is_counted()
+                    && pass.get_peer(*id).0.link().get_rate()
+                        > SPARE_RATE_FRACTION * self.link_rate.latest_value()
+            }
             Role::LocalRelay => lane == Lane::Site,
             _ => lane == Lane::Import && it.is_counted(),
         });
@@ -112,10 +125,20 @@ impl Distribution {
     /// Returns the stripes of `lane` in the order in which to request them.
     pub(in crate::bodies) fn rank_runs(&mut self, pass: &Pass, lane: Lane) -> Vec<RankedRun> {
         let (rate, mut runs) = (pass.congestion.get_rate(), Vec::new());
-
+        let second_rank = 1.5 / self.election.iter_importers().count() as f64;
+        let is_origin_small = self.election.has_small_origin();
         for stripe in self.horizon.iter() {
             let (due, jitter) = (stripe.distance / rate, self.rng.random::<f64>());
             let (order, due, max_role) = match lane {
+                Lane::Spare if stripe.is_first_import && is_origin_small => {
+                    (due, 0.0, Role::RemoteSource)
+                }
+                Lane::Spare
+                    if stripe.is_spare && stripe.rank > 0.0 && stripe.rank < second_rank =>
+                {
+                    (due, 0.0, Role::LocalSource)
+                }
+                Lane::Spare => continue,
                 Lane::Site if stripe.holders.local_count == 0 => continue,
                 Lane::Site => {
                     (due - compute_site_lead(stripe, rate, jitter), due, Role::LocalRelay)
