@@ -44,7 +44,16 @@ impl RelayCache {
         self.evict_entries(now);
     }
 
-    pub(super) fn evict_entries(&mut self, now: Seconds) {
+    /// Counts `bytes` that no member needs. Pruning keeps them too, as long as it keeps lower heights.
+    pub(super) fn add_unneeded_bytes(&mut self, now: Seconds, bytes: u64) {
+        if let Some(last) = self.entries.back_mut() {
+            last.bytes += bytes;
+            self.bytes += bytes;
+        }
+        self.evict_entries(now);
+    }
+
+    fn evict_entries(&mut self, now: Seconds) {
         while let Some(entry) = (self.entries)
             .pop_front_if(|it| self.bytes > self.quota || now - it.created_at > RETENTION_TIME)
         {
@@ -61,6 +70,18 @@ impl RelayCache {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn unneeded_bodies_above_an_entry_count_against_the_quota() {
+        let mut cache = RelayCache::new(250);
+        cache.add_unneeded_bytes(0.0, 1000);
+        cache.insert(1.0, 11, 100);
+        let first_heights = [2.0, 3.0].map(|now| {
+            cache.add_unneeded_bytes(now, 100);
+            cache.get_first_height()
+        });
+        assert_eq!(first_heights, [11, u64::MAX]);
+    }
 
     #[test]
     fn bodies_are_released_by_quota_and_by_age() {

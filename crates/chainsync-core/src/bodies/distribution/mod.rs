@@ -189,8 +189,9 @@ impl Distribution {
     pub(super) fn handle_consumed(&mut self, now: Seconds, first_height: u64, bytes: u64) {
         if self.is_serving && self.neighbors.has_downloading_member() && bytes > 0 {
             self.cache.insert(now, first_height, bytes);
+        } else {
+            self.cache.add_unneeded_bytes(now, bytes);
         }
-        self.cache.evict_entries(now);
     }
 
     pub(super) fn lower_cache_quota(&mut self, max_bytes: u64) {
