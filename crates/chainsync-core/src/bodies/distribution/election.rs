@@ -9,13 +9,12 @@
 use crate::meter::Seconds;
 use crate::wire::{Importer, MAX_IMPORTER_COUNT, MAX_RUN_COUNT, SourceAccess};
 
-/// An importer's one connection to a source gets no more of the link than each of its many other
-/// transfers, which is at least this rate. So fast links need more importers, up to the following part
-/// of the connected members. With more, each body enters later.
-const IMPORTER_RATE: f64 = 1e6;
+/// An importer's one connection to a source gets no more of the link than each of its connections to
+/// members. So the importers are this part of the connected members, within the following counts.
+/// With more, each body enters later.
 const IMPORTER_FRACTION: f64 = 0.6;
 pub(super) const MIN_IMPORTER_COUNT: usize = 8;
-const MAX_ELECTED_COUNT: usize = MAX_LOCAL_COUNT;
+const MAX_ELECTED_COUNT: usize = 24;
 /// The uplinks of a site with this many importers have too little to spare for the other sites.
 const MAX_SMALL_ORIGIN_COUNT: usize = 5;
 /// A candidate is forgotten once its last statement is this old.
@@ -103,16 +102,17 @@ impl Election {
             && (is_local(access) || self.is_source_refuted || !others.any(|it| is_local(it.access)))
     }
 
-    /// Sizes the election for `member_count` connected members of the site, and links of `link_rate`.
-    pub(super) fn set_size(&mut self, member_count: usize, link_rate: f64) {
-        let count =
-            (IMPORTER_FRACTION * member_count as f64).min(link_rate / IMPORTER_RATE) as usize;
+    /// Sizes the election for `member_count` connected members of the site.
+    pub(super) fn set_member_count(&mut self, member_count: usize) {
+        let count = (IMPORTER_FRACTION * member_count as f64) as usize;
         self.importer_count = count.clamp(MIN_IMPORTER_COUNT, MAX_ELECTED_COUNT);
     }
 
     /// Sets whether other sites supply what this one lacks, whatever source its importers claim.
+    /// If none of them has a source, they only return what this site has imported.
     pub(super) fn set_source_refuted(&mut self, is_refuted: bool) {
-        self.is_source_refuted = is_refuted;
+        let has_source = |it: &ImporterCandidate| it.access != SourceAccess::ThroughOtherSites;
+        self.is_source_refuted = is_refuted && self.remote.0.iter().any(has_source);
     }
 
     /// Forgets old statements, and volunteers if this node has `access`.
@@ -277,13 +277,25 @@ mod tests {
     }
 
     #[test]
-    fn large_site_on_fast_links_elects_more_importers() {
+    fn large_site_elects_more_importers() {
         let mut nodes: Vec<_> =
             (0..60).map(|index| Election::new(compute_weight(1, index))).collect();
-        nodes.iter_mut().for_each(|node| node.set_size(60, 40e6));
+        nodes.iter_mut().for_each(|node| node.set_member_count(60));
         run_gossip(&mut nodes, 0.0);
         assert_eq!(nodes.iter().filter(|node| node.is_elected()).count(), MAX_ELECTED_COUNT);
         assert!((0..200).all(|height| count_imports(&nodes, height) == 1));
+    }
+
+    #[test]
+    fn only_a_site_with_a_source_refutes_the_source_of_this_one() {
+        let actual = [ThroughOtherSites, InOwnSite].map(|access| {
+            let mut node = Election::new(100);
+            node.merge_list(0.0, &create_claims(200..201), true);
+            node.merge_list(0.0, &[Importer { access, ..create_claims(300..301)[0] }], false);
+            node.set_source_refuted(true);
+            node.has_vacancy(ThroughOtherSites)
+        });
+        assert_eq!(actual, [false, true]);
     }
 
     #[test]

@@ -393,7 +393,7 @@ impl Distribution {
                 && access != Some(SourceAccess::InOwnSite)
                 && (self.fallback.is_confirmed() || self.election.is_elected()),
         );
-        self.election.set_size(self.neighbors.cohort_count(), link_rate);
+        self.election.set_member_count(self.neighbors.cohort_count());
         self.election.update(now, access, self.stripe_exponent);
         self.elected_at = self.election.is_elected().then(|| self.elected_at.unwrap_or(now));
         // The members that look for a source double with each hop, until enough have found one.
