@@ -42,6 +42,8 @@ pub(crate) struct Peer {
     announced_pieces: BTreeMap<u64, u128>,
     /// When it last showed that it is itself downloading.
     relayed_at: Option<Seconds>,
+    /// Its tip when it was last far from it.
+    target_height: u64,
     /// When it last relayed a signer's latest heartbeat.
     heartbeat_at: Option<Seconds>,
     /// When it last delivered something valid and needed.
@@ -76,6 +78,7 @@ impl Peer {
             disputed_height: None,
             announced_pieces: BTreeMap::new(),
             relayed_at: None,
+            target_height: 0,
             heartbeat_at: None,
             useful_at: now,
             resume_at: now,
@@ -185,6 +188,9 @@ impl Peer {
 
     pub(crate) fn record_relaying(&mut self, now: Seconds) {
         self.relayed_at = Some(now);
+        if self.is_far_from_tip() {
+            self.target_height = self.claim.height;
+        }
     }
 
     pub(crate) fn record_heartbeat(&mut self, now: Seconds) {
@@ -255,12 +261,18 @@ impl Peer {
         self.announced_pieces = pieces.into_iter().filter(is_needed).take(MAX_BODY_COUNT).collect();
     }
 
-    /// Whether its claim shows a serving node that is still far from its own tip. A node that
-    /// only follows the tip is an ordinary source.
+    /// Whether its claim shows a serving node that has yet to reach a tip that it was far from. A
+    /// node that only follows the tip is an ordinary source.
     pub(crate) fn is_downloading(&self) -> bool {
         let Claim { height, first_body_height, last_body_height, .. } = self.claim;
+        let is_behind = last_body_height.is_some_and(|last| last < self.target_height.min(height));
+        first_body_height != u64::MAX && (is_behind || self.is_far_from_tip())
+    }
+
+    fn is_far_from_tip(&self) -> bool {
+        let Claim { height, last_body_height, .. } = self.claim;
         let missing_count = last_body_height.map_or(0, |last| height.saturating_sub(last));
-        first_body_height != u64::MAX && (height == 0 || missing_count > MAX_FOLLOWER_LAG)
+        height == 0 || missing_count > MAX_FOLLOWER_LAG
     }
 }
 

@@ -113,6 +113,13 @@ fn body_that_takes_the_link_ten_seconds_keeps_the_progress_promise() {
 }
 
 #[test]
+fn members_share_the_last_long_bodies_of_a_chain() {
+    let chain = "blocks = 18, body_size = { distribution = 'fixed', mean = '8MB' }";
+    let report = run_sites("6Mbit/s", chain, "count = 18", 3);
+    assert!(report.cross_site_copies < 2.0, "{report}");
+}
+
+#[test]
 fn sites_of_one_member_supply_each_other() {
     let report = run_sites("20Mbit/s", SHORT_CHAIN, "count = 12", 12);
     assert!(report.efficiency > 0.65, "{report}");
