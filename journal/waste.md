@@ -137,7 +137,9 @@ The tail of a run at 100 Mbit/s was 0.5 to 1.5 s, because peers that need 5 s fo
 | Before | 0.968 | 0.957 |
 | A drain ends when it loses a third of the rate | 0.968 | 0.960 |
 | And a margin of 1.5 for the last bodies on a full link | 0.971 | 0.967 |
-| Or a margin of 2 (kept, with 1.5 on other links) | 0.974 | 0.967 |
+| Or a margin of 2 (kept) | 0.974 | 0.967 |
+
+A margin of 1.5 on a link that is not known to be full gained 0.001 there, and took `slow_peers` from 0.966 to 0.954.
 
 What remains is a fixed cost of each start, which a chain of 65 s shows and a long one does not:
 

@@ -361,9 +361,8 @@ impl<'a> Plan<'a> {
     /// Whether the peer would deliver `slot` before the others have delivered all queued runs.
     fn is_before_deadline(&self, pass: &Pass, offer: &Offer, slot: &Slot) -> bool {
         let bytes = pass.window().estimate_queued_bytes() + self.load.bytes;
-        // A late peer delays the end. On a full link, the others can also do without it.
-        let is_full = pass.congestion.get_share().is_some();
-        let margin = if is_full { ARRIVAL_MARGIN } else { ARRIVAL_MARGIN.midpoint(1.0) };
+        // On a full link the others can do without the peer, and it must not delay the end.
+        let margin = if pass.congestion.get_share().is_some() { ARRIVAL_MARGIN } else { 1.0 };
         margin * offer.estimate_first_arrival(pass.estimate_request_length(offer, slot))
             < pass.executor_backlog + ARRIVAL_SLACK + bytes / self.total_rate
     }
