@@ -76,9 +76,10 @@ and 4 in about 21,000 of `follower`, whose ordinary 26,250 had none. No seed for
 | The claim of a peer ahead of the quorum tip is never resolved, so it seemed to owe headers, and got no request for a long run above the commit limit | Biased | A peer that is no source owes headers only while it has a request |
 | Bodies of the quorum tip counted as commits, so slow liars kept a follower from searching for peers | Biased | They only prevent the stall |
 | A stolen key named a new low block every second. Each was a reason to fetch the signed chain's discarded headers again, and the doubling delay let no download finish within 30 s | Biased, second round | Only once a branch reaches the height that a quorum has signed |
+| On a crowded link the only relay was disconnected as a flooder. While its balance was negative, its ordinary statements were another flood every 22 s, until the backoff exceeded 30 s | Biased, third round | Income reduces the overdraft |
 
 The second round had 76,000 seeds of `signers` with no failure, and 51,000 of `follower` with three: that one; one in which the simulator
-stopped a follower's clock but not its signers'; and one that is left, below.
+stopped a follower's clock but not its signers'; and one that is left, below. The third had 37,000 and 31,500, with one.
 
 For the unresolved claim I first blamed the staging quota, and then the fleet's ranking. It needs no fault: any follower with large blocks
 whose peer is one block ahead had it.
@@ -97,6 +98,6 @@ An independent check on real processes found the two faults of the main log abov
 
 - A withdrawn quorum tip lowers the offered tip, but stays in the main log until another replaces it.
 - Among 600 liars, the bodies between a follower's commits and the quorum tip can arrive at one run in 6 s, as commits can. It then
-  reports `syncing` for more than the 30 s after its last commit that `follower` allows. One of 87,000 biased seeds did so.
+  reports `syncing` for more than the 30 s after its last commit that `follower` allows. One of about 120,000 biased seeds did so.
 - A signer requests no named blocks. It compares the other tips with its own chain only.
 - A commit record with 16 signatures has room for the newest 41 invalid blocks.

@@ -89,7 +89,7 @@ impl Owner {
 #[derive(Debug, Default)]
 struct Account {
     balance: f64,
-    /// Unrequested bytes since the balance became negative, or since the last flood.
+    /// Unrequested bytes beyond the income, since the balance became negative or the last flood.
     overdraft: f64,
     /// Bytes of wasted replies that are not yet repaid.
     debt: f64,
@@ -107,9 +107,7 @@ impl Account {
         let repaid = (self.balance + bytes - RESERVE).clamp(0.0, self.debt);
         self.debt -= repaid;
         self.balance = (self.balance + bytes - repaid).min(MAX_BALANCE);
-        if self.balance >= 0.0 {
-            self.overdraft = 0.0;
-        }
+        self.overdraft = if self.balance < 0.0 { (self.overdraft - bytes).max(0.0) } else { 0.0 };
     }
 
     fn add_usage(&mut self, Usage { delivered_bytes, wasted_bytes, withheld_bytes }: Usage) {

@@ -271,3 +271,17 @@ fn link_that_idles_for_lack_of_quota_repays_no_debt() {
     fixture.advance(4.0);
     assert!(!fixture.peers[&id].is_in_debt());
 }
+
+#[test]
+fn peer_that_stays_within_its_allowance_after_a_flood_stays_connected() {
+    let mut fixture = Fixture::new();
+    // The others take most of the pool, so that the balance stays negative.
+    for owner in (0..150).map(create_outbound) {
+        let id = fixture.connect(owner, false);
+        fixture.charge(id, WasteKind::Unrequested, 1e6);
+    }
+    for (host, rate, expected) in [(0, OUTBOUND_ALLOWANCE, 1), (1, 2.0 * OUTBOUND_ALLOWANCE, 0)] {
+        let id = fixture.connect(create_outbound(host), false);
+        assert_eq!(fixture.count_survivors(&[id], rate), expected, "{rate}");
+    }
+}
