@@ -75,3 +75,9 @@ fn seed_replays_exactly() {
 fn peer_that_has_sent_nothing_is_not_closed_to_free_the_link() {
     run_profile_seed(Profile::QuarterRate, 8_012_545).unwrap();
 }
+
+/// The store is reopened after distant bodies of unknown length were staged.
+#[test]
+fn bodies_from_before_a_restart_count_against_the_staging_quota() {
+    run_profile_seed(Profile::Mixed, 15_023_406).unwrap();
+}

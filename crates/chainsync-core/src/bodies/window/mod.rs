@@ -203,7 +203,9 @@ impl Window {
             && queued_count < MAX_QUEUED_COUNT
             && self.end_height < written_height + MAX_BLOCK_COUNT
             && self.written.total_bytes() < self.quota
-            && self.get_head(self.queue.max_height.max(self.queue.consumed_height)).is_none()
+            // Without lengths, bodies from before a restart may be far above what the quota now allows.
+            && (self.max_unknown_length.is_some()
+                || self.get_head(self.queue.max_height.max(self.queue.consumed_height)).is_none())
     }
 
     /// Whether every run is requested that the quota allows, and that is at least a quarter used.
