@@ -80,6 +80,7 @@ and 4 in about 21,000 of `follower`, whose ordinary 26,250 had none. No seed for
 
 The second round had 76,000 seeds of `signers` with no failure, and 51,000 of `follower` with three: that one; one in which the simulator
 stopped a follower's clock but not its signers'; and one that is left, below. The third had 37,000 and 31,500, with one.
+At `4d5595b`, the ordinary profiles then passed 100,008 fresh seeds of `signers` from 81000000 and 30,006 of `follower` from 82000000.
 
 For the unresolved claim I first blamed the staging quota, and then the fleet's ranking. It needs no fault: any follower with large blocks
 whose peer is one block ahead had it.
