@@ -296,7 +296,15 @@ def check_removed_key(harness: LiveHarness, restarts: bool) -> None:
     harness.wait_until(lambda: node.status["commit_limit"] == node.max_height, 5)
     liar.max_body_height, node.may_offer_fork = MAX_U64, False
     liar.close_connections()
-    harness.expect_always(lambda: not node.is_synced(), 10)
+
+    def is_at_fork_point() -> bool:
+        """Until a restart, both keys have fresh tips, whose fork point is the quorum tip."""
+        heights = {node.status["commit_limit"], node.offered_tip["height"]}
+        has_quorum_tip = not restarts and node.status["quorum_tip_height"] == fork_height
+        return heights == {fork_height} and (has_quorum_tip or not node.is_synced())
+
+    fork_height = harness.get_commit_limit()
+    harness.expect_always(is_at_fork_point, 10)
 
 
 def check_stored_signatures(harness: LiveHarness, rewind_depth: int) -> None:
