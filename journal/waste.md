@@ -146,3 +146,6 @@ What remains is a fixed cost of each start, which a chain of 65 s shows and a lo
 - A hold lets sixteen forks use the link for 24 s, and a forger's headers must be fetched until they end.
 - 200,000 empty Bitcoin blocks take 3 to 5 s of round trips, at 944 requests for each peer. The bound counts only their bytes.
 - Each liar wastes one body before it is known.
+
+The guess between the last short and the first long body broke `idle_link` on one of 1,000 fresh seeds (9300309). A slow peer got 260 long
+bodies as short ones, and its queue kept those lengths, so it never looked deep. The queues are now updated when the step moves: 0.975.

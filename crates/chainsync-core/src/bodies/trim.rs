@@ -24,8 +24,9 @@ pub(super) fn compute_drain_time(link: &Link) -> Seconds {
 
 #[derive(Debug, Default)]
 pub(super) struct Trimmer {
-    /// The mean length that the links' queues were last updated with.
+    /// The mean length and the step that the links' queues were last updated with.
     mean_length: f64,
+    step_height: Option<u64>,
 }
 
 impl Trimmer {
@@ -75,13 +76,16 @@ impl Trimmer {
         if is_cheap || pass.window().slots().is_empty() { Vec::new() } else { reconnects }
     }
 
-    /// Updates the links' expected reply lengths once the mean length has changed severalfold.
+    /// Updates the links' expected reply lengths once the mean length has changed severalfold, or
+    /// the step has moved: blocks that were requested as short ones may then be long.
     fn update_lengths(&mut self, pass: &mut Pass) {
         let window = &pass.transfers.window;
-        if (1.0 / 3.0..3.0).contains(&(self.mean_length / window.mean_length())) {
+        if (1.0 / 3.0..3.0).contains(&(self.mean_length / window.mean_length()))
+            && self.step_height == window.get_step_height()
+        {
             return;
         }
-        self.mean_length = window.mean_length();
+        (self.mean_length, self.step_height) = (window.mean_length(), window.get_step_height());
         for (id, source) in &pass.transfers.sources {
             let find_slot = |request| window.slots().get(source.requests.get(&request)?);
             if let Some(peer) = pass.context.peers.get_mut(id) {

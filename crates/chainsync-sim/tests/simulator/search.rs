@@ -1,5 +1,6 @@
 //! The short form of the search for the worst workload.
 
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
@@ -7,11 +8,15 @@ use chainsync_sim::scenario::run_scenario;
 use chainsync_sim::search::{Search, Workload};
 
 fn check_workloads(workload: Workload, seed_count: u64) {
+    check_seeds(workload, 0..seed_count, "5s", "1Gbit/s");
+}
+
+fn check_seeds(workload: Workload, seeds: Range<u64>, bound: &str, max_downlink: &str) {
     let search = Search {
-        seeds: 0..seed_count,
+        seeds,
         workload,
-        bound: "5s".parse().unwrap(),
-        max_downlink: "1Gbit/s".parse().unwrap(),
+        bound: bound.parse().unwrap(),
+        max_downlink: max_downlink.parse().unwrap(),
         processes: false,
         worst: 0,
         output_directory: Path::new(env!("CARGO_TARGET_TMPDIR")).join("search"),
@@ -49,4 +54,10 @@ fn node_that_uses_one_of_thirty_equal_peers_fails_for_its_idle_link() {
         peers = [{ count = 30, behavior = 'honest', bandwidth = '1Mbit/s' }]";
     let report = run_scenario(toml::from_str(scenario).unwrap(), Duration::from_millis(2)).unwrap();
     assert!(report.violation.as_ref().is_some_and(|it| it.starts_with("IdleLink")), "{report}");
+}
+
+/// A slow peer gets 260 blocks just above the step while they still count as empty.
+#[test]
+fn queue_of_bodies_that_were_taken_for_short_ones_is_trimmed() {
+    check_seeds(Workload::Operator, 9_300_309..9_300_310, "65s", "25Gbit/s");
 }

@@ -18,7 +18,7 @@ pub(super) struct Step {
     pub(super) short_height: u64,
     pub(super) short_length: f64,
     /// The lowest block that is known to be above it.
-    long_height: u64,
+    pub(super) long_height: u64,
 }
 
 #[derive(Debug)]

@@ -92,6 +92,11 @@ impl Window {
         self.lengths.get_mean_body_length()
     }
 
+    /// The lowest block that is known to be above a step in the lengths.
+    pub(super) fn get_step_height(&self) -> Option<u64> {
+        self.lengths.step.map(|step| step.long_height)
+    }
+
     /// Body bytes for one unit of size.
     fn get_scale(&self) -> f64 {
         self.max_unknown_length.map_or(1.0, |_| self.get_mean_body_length())
