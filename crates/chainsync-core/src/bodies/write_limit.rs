@@ -11,8 +11,8 @@ const STEADY_TIME: Seconds = 2.0;
 const MIN_STEADY_BYTES: f64 = 30e6;
 const MAX_STEADY_FRACTION: f64 = 0.25;
 /// The disk is paused while it writes below this part of the download rate, averaged over the
-/// following time.
-const PAUSE_RATE_FRACTION: f64 = 0.5;
+/// following time. Reading back what the cache has lost can halve its rate, and is no pause.
+const PAUSE_RATE_FRACTION: f64 = 0.1;
 const WRITE_RATE_TIME: Seconds = 0.2;
 /// After a pause the limit returns this slowly, so the link stays busy while the disk catches up.
 const RECOVERY_TIME: Seconds = 20.0;

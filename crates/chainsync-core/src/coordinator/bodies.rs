@@ -50,7 +50,9 @@ impl<S: Storage> Coordinator<S> {
             let is_peer_limited = self.find_bottleneck() == Bottleneck::Peers;
             // Members share full links, where a trial would only take rate from the others.
             let is_peer_limited = is_peer_limited && !self.bodies.is_in_fleet();
-            self.subflows.update(now, &mut self.peers, self.counters.stored_bytes, is_peer_limited);
+            let (stored_bytes, free_bytes) =
+                (self.counters.stored_bytes, self.memory.budget().available());
+            self.subflows.update(now, &mut self.peers, stored_bytes, is_peer_limited, free_bytes);
         }
         Ok(())
     }

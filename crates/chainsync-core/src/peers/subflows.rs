@@ -48,6 +48,9 @@ const HISTORY_LENGTH: usize = 4;
 const TRIAL_PERIOD_COUNT: usize = 3 + HISTORY_LENGTH;
 /// A rate that rises by more than this factor from one period to the next is in slow start.
 const MAX_STEADY_GROWTH: f64 = 1.25;
+/// Subflows deepen a peer's credit, so a trial needs free memory for this much time at its rate.
+/// Otherwise it displaces the executor's cache.
+const TRIAL_MEMORY_TIME: Seconds = 1.0;
 /// Subflows must raise the rate by this factor.
 const MIN_GAIN: f64 = 1.1;
 /// The delay after a trial doubles with each one that fails.
@@ -208,13 +211,14 @@ impl SubflowController {
     }
 
     /// `stored_bytes` counts the distinct verified bodies. `is_peer_limited` is whether neither the
-    /// link nor anything local is known to limit the download.
+    /// link nor anything local is known to limit the download. `free_bytes` is the unreserved budget.
     pub(crate) fn update(
         &mut self,
         now: Seconds,
         peers: &mut PeerTable,
         stored_bytes: u64,
         is_peer_limited: bool,
+        free_bytes: usize,
     ) {
         self.remove_closed_paths(now, peers);
         self.sample_rates(now, peers, stored_bytes);
@@ -223,7 +227,7 @@ impl SubflowController {
             self.resize_paths(peers, is_peer_limited);
             // A steady rate that windows limit can be mistaken for a full link.
             if is_peer_limited || now > self.backoff.end + MAX_TRIAL_DELAY {
-                self.start_trial(now, peers);
+                self.start_trial(now, peers, free_bytes as f64);
             }
         }
         for (&id, path) in &self.paths {
@@ -295,7 +299,7 @@ impl SubflowController {
     }
 
     /// Gives subflows to the peers that have none and may gain.
-    fn start_trial(&mut self, now: Seconds, peers: &PeerTable) {
+    fn start_trial(&mut self, now: Seconds, peers: &PeerTable, mut free_bytes: f64) {
         let ([last_rate, previous_rate, ..], rate) =
             (self.history.rates, self.history.estimate_rate());
         let has_changed = !UNCHANGED_RATE_RATIOS.contains(&(rate / self.tried_rate));
@@ -319,7 +323,10 @@ impl SubflowController {
         let trend = self.compute_trend();
         for (id, path) in self.paths.iter_mut().filter(|it| is_candidate(it.0, it.1)) {
             let single_rate = trend * path.history.estimate_rate();
-            if let count @ 2.. = limit_count(max_count, single_rate) {
+            if let count @ 2.. = limit_count(max_count, single_rate)
+                && TRIAL_MEMORY_TIME * single_rate <= free_bytes
+            {
+                free_bytes -= TRIAL_MEMORY_TIME * single_rate;
                 (path.count, path.single_rate, path.is_on_trial) = (count, single_rate, true);
                 path.opening = Some((peers[id].address(), now));
                 self.trial = Some(Trial { period_count: 0, baseline_rate: trend * rate });
