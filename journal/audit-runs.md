@@ -1,11 +1,90 @@
-# Audit runs of release 0.1.0
+# Audit runs
+
+## Release 0.3.0
+
+A model that wrote none of the node ran the [audit](../docs/contributing/audit.md) with real power cuts, and fuzzed the parsers.
+
+### Findings
+
+| Seen | Cause | Fix |
+| --- | --- | --- |
+| After power cuts, all five nodes of a signed fleet had a gap of 31 to 36 s of uptime | `hold.json` was renamed without a sync, so each cut emptied it and renewed a dripping liar's hold. Kills keep the page cache, and never showed it. I first reported it as a cosmetic warning | 5adbb83. With 14 cuts 8 s apart, the longest gap on 7 nodes was 14.2 s |
+| `lost_segments` failed 5 of 5: the scan paused for 8 s or more for every 1,024 repaired blocks, with an idle link | Repairs were confirmed by a poll whose interval was ten times its own duration | 3a4982d. The case takes 11 s |
+| `signed_height` was 0 in the first samples after a restart, below the committed height | The API answered before the stored signatures were located | ac0ff5f |
+| If every subflow goes silent after 1 MB, the node stalled for about 16 s in every 21 s, without end | The backoff for subflows ended with the connection | 2b72052. It is kept by address, and doubles |
+| After a cut, a sidecar's full node advanced 1.8 blocks a second, and its commit gap was 73 s | `litecoind` connects while it replays the blocks on its own disk. An `inv` makes it request 16 blocks, it drops the replies, and it requests no more. Only the `submitblock` probe fed it. Restoring an older `chainstate` reproduces this, 3 of 3. I had seen the same crawl in the first run, and took it for a late reconnect | Open on 4d5595b |
+| In one of 209,000 reads, the lowest retained body was pruned while `/status` still named it | Pruning follows the durable commit, which `/status` showed 14 ms later | None. The `durability` rule still reports it |
+
+### Faults of the audit itself
+
+| Fault | Change |
+| --- | --- |
+| No fleet had the fleet key, so none entered fleet mode, and a ban of a member went unnoticed | All but one have it. The rules `membership` and `signed_commits` are new |
+| `native_only_liars` had no stall: the liar with a future header served the honest chain | It starts with the honest peers, 50 s late. A wait that ends in a commit may take 30 s, since a hold does |
+| `unsigned_fork` failed 1 of 5. The relay sent each signature once, and the node dropped one whose header it lacked | The relay repeats them every 5 s, as the protocol requires |
+| `bitcoin_stolen_key_fork` failed in its first sample: one synced signer and the thief are a quorum, whose tip is their fork point | The case first waits up to 3 s for both honest heartbeats |
+| `removed_key` expected an unready follower, and failed on 4d5595b. Two keys with fresh tips make their fork point the quorum tip | It accepts `synced` only there, and also pins the commit limit and the offered tip |
+| In the first run with cuts, the signed fleet had gaps of 85 to 95 s | The workload was impossible: 4 MB bodies from peers of 300 kB/s need 13 s, and cuts came every 10 s. Those peers now send 1.2 MB/s |
+| In that run the sidecars had gaps of up to 304 s | `litecoind` does not sync `settings.json`, and would not start after a cut. It now runs with `-nosettings` |
+
+The two `*_switch` cases passed 20 of 20 runs on 0248ade, so they do not show that release's fault. `ci/switching_liar.toml` does, in 3 of 3.
+
+### Controls
+
+Each rule fires on a defective record in the unit tests. On processes, a node whose sync calls were no-ops broke `height_order`,
+`durability` and `progress` in every run with cuts. 0248ade committed a forged block in all four `slow_clock_*` cases and in `rising_difficulty`.
+
+### The last run, on 4d5595b
+
+Nineteen nodes ran on AMD EPYC VMs of one core, or two with `litecoind`, on ext4. All lost power together 15 times, about 13 s apart,
+and 162 of the 285 cuts followed a commit within a second. Between cuts there were 136 kills, 49 SIGTERMs, 43 pauses, 39 kills of
+an engine or full node and 3 wipes of a full node. The record has 276,000 status samples and 209,000 blocks. Peak RSS was 85 MB, on a
+64 MiB budget. No height decreased, and no forged block was committed or served.
+
+| Nodes | Chain | Longest commit gap | Rules broken |
+| --- | --- | --- | --- |
+| An archive and a pruned node on each protocol | 20,000 blocks of 100 kB | 5.6 s | None |
+| Three signers and two followers, with the fleet key | Native, 5,000 of 500 kB | 17.8 s | None |
+| Three members without signers | Bitcoin, 20,000 of 100 kB | 9.2 s | `durability` once, as above |
+| An archive 60 ms from two nodes, one of them a member; up to 16 subflows | Native, 5,000 of 500 kB | 8.6 s | None |
+| Four sidecars, three of them signers | Litecoin, 12,000 of 80 kB | 35, 42, 45 and 73 s | `progress` on all; `full_node` on one |
+
+The 73 s are the finding above. In the gaps of 42 and 45 s, an unflushed `litecoind` started again from height 0 after each cut, and the
+follower waited 35 s for those signers. `full_node` compares the clocks of two machines, and the commit led the log line by at most 6.5 ms.
+Three earlier runs had 801 more cuts.
+
+| On one 32-core machine, under other load | Result |
+| --- | --- |
+| `run_local.py --fleet --seed 7112` | 13 cases with 42 nodes pass |
+| The 24 cases of `--sweep`, `--seed 7113`; the 16 of `--race`, `--seed 7111` | All pass. Longest gap of these two rows: 24.1 s |
+| `run_scripted.py --seed 7110` | 52 of 52 |
+| `run_live.py` | 97 of 99, and the two `removed_key` cases after their replacement. Longest gap 29.0 s |
+
+On 501148e, ten nodes also ran 0248ade for their first four starts under kills, and then the new binary on the same store. All passed.
+
+### Fuzzing
+
+Twelve libFuzzer targets ran with AddressSanitizer and overflow checks, for 7 minutes each on 976faf6 and 6 minutes on 501148e:
+30.7 million inputs of up to 64 KiB, with no panic or failed assertion. The harness needs private functions, so it is not in the repository.
+
+| Target | Also asserts |
+| --- | --- |
+| Native frames, with signatures and heartbeats; Bitcoin messages, with addresses | Equal results whole and in fragments; native messages survive encoding |
+| The Noise handshake; sealed frames, from a dialer written from the protocol reference | No membership without the key, even with a replayed offer |
+| A connection's state, with length tables and compression notices; relayed transactions | Every reservation is returned |
+| Pieces and their assembly | Only the true body completes under a root; an honest sender is never blamed |
+| Transactions and blocks | The `bitcoin` crate's transaction id |
+| Zstandard frames, RPC replies, subflow mappings, key files | Round trips; short, printable errors; the bytes that the mappings name |
+
+No input used more than 1.1 MB of Rust heap. The slowest inputs of nine targets, repeated ten times, took at most 15 times as long.
+Zstandard's C code was not instrumented. Key files and subflow mappings had no seeded property test, and now have one.
+
+## Release 0.1.0
 
 The audit was written without reading the node's source, to find what the node's own tests share with it. These runs
 used the first commit rule, under which safety depended on an honest peer winning a race. The race was narrowed until
 it passed: outages below 2 s, at least 1 s apart, and a slot for half of the addresses. Its "control" with 5 s
 outages was a failure of promise 2, and should have been counted as one. [forgers.md](forgers.md) has what replaced it.
-
-## Results
 
 No rule was broken in these runs, except in the two controls. All used a release build of commit 8d61a8f
 on AMD EPYC VMs.
