@@ -142,4 +142,20 @@ Headers without lengths made Bitcoin's `step` chains the worst `operator` seeds.
 
 Removing the limit on unwritten bodies was rejected on paper: a steadily slower disk would then hold the whole budget for no gain, and
 displace the cache and serving. Lifting it only during the pause would idle the link while the disk catches up. So the limit follows
-the queue while the disk writes below half of the download rate, and decays over 20 s.
+the queue while the disk writes below a tenth of the download rate, and decays over 20 s.
+
+The first threshold was a half, which cost a third of the rate at 25 Gbit/s, close to the disk's limit. Runs that reached the 2 GB budget stayed
+slow, with the disk as their bottleneck. The likely cycle: a full budget evicts the executor's cache, reading back halves the write rate, and that
+counts as a further pause. A trial of subflows fills the budget too. `link_25gbit.toml` cut to 70,000 blocks, alternating runs on 32 cores:
+
+| Version | Efficiency |
+| --- | --- |
+| `0248ade` | 0.915, 0.949, 0.942 |
+| Threshold of a half, and trials regardless of memory | 0.554, 0.627, 0.650 |
+| No allowance for pauses | 0.734, 0.888, 0.881 |
+| No subflows | 0.663, 0.974, 0.583 |
+| Neither | 0.952, 0.957, 0.820 |
+| `0248ade`, on another machine | 0.806, 0.959, 0.810 |
+| A tenth, and trials within the free budget (`bd5b152`), on that machine | 0.795, 0.957, 0.951 |
+
+Both versions can still fall behind for 5 to 15 s. Pausing requests while the executor reads back was not tried.

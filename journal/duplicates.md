@@ -36,6 +36,9 @@ Wrong guesses:
   Those senders pause for 0.3 to 0.7 s, and then deliver their send buffer. A proven peer now gets 1.5 s. In the simulator's main job, with
   three honest peers pausing for 0.65 s at any time, that gives 0.990 instead of 0.983. It costs up to 0.025 against liars that pulse on
   100 Mbit/s (one seed each).
+- That a backlog shows a slower executor. Every late run leaves one when it arrives, and for that moment all lateness counted in full. The backlog
+  must now last 2 s. With BBR through a delay line, 0.16 to 0.33% of the bytes are redundant, against 2.0% at `0248ade`. Alone, on separate
+  machines, it gave 0.61% against 0.74% (one run each), so the grace time made most of that gain.
 
 ## The head run
 

@@ -35,7 +35,7 @@ One run of 45 s each unless noted. CPU time is the downloading node's; the serve
 other machines are development builds of `ec2e94a`. C is as good under random loss, where BBR is the remedy, and B
 is faster on long paths and needs no privilege. QUIC was not built.
 
-## Results
+## First results
 
 `3f33332` against `0248ade`, release builds, in the order old, new, iperf3, three times. AMD EPYC VMs with 4 or 8
 cores, Linux 7.3, scripted peers. Runs last 60 to 105 s; one that had not reached the tip by then was stopped, and its
@@ -64,20 +64,75 @@ joined, they settled at about 38 and 35 MB/s. Two new clients got about 42 and 2
 subflows. `search --workload distant`, seeds 100 to 199: no violation, median efficiency 0.982, worst 0.901.
 On seven scenarios without `[tcp]`, three seeds each, subflows change efficiency by -0.013 to +0.017.
 
-## What stays below plain TCP, and why
+## Pauses
 
-The aim was 0.90 of the best multi-stream rate. The first two rows reach 0.42 to 0.82. To reach its rate on those paths,
-iperf3 retransmits a fifth of its packets. Each of its streams waits only for itself, whereas here every byte waits for the
-slowest subflow. At 150 ms the rate fell to a tenth for seconds at a time. Two reactions make such a stall worse:
+The first two rows reached 0.42 to 0.82 of plain TCP, against an aim of 0.90. On those paths a fifth of the packets are
+retransmitted. `ss` on the sender showed one packet lost three or four times, with timeouts of 0.4, 0.8, 1.5 and 3 s. An iperf3 stream
+waits only for itself, whereas here every byte waits for the slowest subflow. That costs nothing while the others have requests, since
+the kernel holds their bytes. The loss came from four reactions to the pause:
 
-- 100 to 190 MB were then received in vain, with no duplicate and no failed request. That points to `bodies/trim.rs`, which
-  cancels a queue that looks deep at the fallen rate, although the replies are already on their way.
-- The controller takes the dip for an excess, closes subflows, and needs 5 to 10 s to regain them. It also does not learn
-  that a server has granted only a part of a request.
+- The rate estimate collapsed, and with it the credit, so the sender ran out of requests.
+- `bodies/trim.rs` took the queue for deep at that rate, and cancelled replies that had already arrived.
+- The controller closed subflows. The link then expected no reordering at once, and its timeout withdrew hundreds of requests.
+- Each doubling of the count was a trial that needed a 10% gain within 2 s, which is below the noise. The count swung between 8 and 32.
 
-The run with 208 MB/s had few duplicates; its counts were not kept, so its cause is unknown. Not tried: a decaying maximum of the
-rate in the controller, a longer limit in the trimmer, and reading subflows out of order into several bodies, which would remove the
-blocking itself. On the lossy path, plain TCP is no faster than the node.
+Development builds on separate machines, one run of 25 to 60 s each, MB/s after the first commit. The paths themselves drifted:
+plain TCP got 129 to 135 at 150 ms, and 232 to 339 from three archives. Differences below 10% mean nothing.
+
+| Change, alone unless noted | Subflows | 150 ms | Redundant | Three archives | Redundant |
+| --- | --- | --- | --- | --- | --- |
+| None | Trials | 90, 82, 76 | 0-4.7% | 235, 257, 318, 209 | 0.1-1% |
+| Fixed count | 8 | | | 319 | 1.2% |
+| Fixed count | 16 | 86 | 3.1% | 272 | 4.9% |
+| Fixed count | 32 | 50 | 48% | | |
+| And 1.3 s more credit and silence | 16 | 121 | 0.1% | 276 | 2.1% |
+| The same | 32 | 57 | 19% | 185 | 26% |
+| And 2.8 s more, and no trimming | 32 | 116 | 0.1% | | |
+| Fixed count; credit, averages, trimmer and timeout follow the measured pause | 16 | 111 | 0.1% | 321 | 0.1% |
+| The same | 32 | 99 | 0 | 241 | 5.9% |
+| That, and the count is 2.6 times the speedup | About 16; 8 | 107, 105 | 0 | 338, 299 | 0 |
+| That, 3 times the speedup, and a sender's timeout of at most 1 s | 13-20 | 109 | 0 | | |
+| That, and 4 times the speedup (kept) | 22-32; 12 | 108, 102 | 0 | 291, 196, 231 | 0 |
+
+The limit on the retransmission timeout (`TCP_RTO_MAX_MS`) shows no gain in rate. It stays because it shortens the rare pause of 5.7 s
+to about 3 s, by calculation. Four times the speedup gains nothing over 2.6 on these two paths either. It is for the lossy one:
+slow start inflates the single connection's rate almost threefold there, so a lower factor stops growing while windows are still the limit.
+With 2.6 that path gave 85, 91 and 84; with 4 it gave 91, 95, 95 and 87. A count that follows the rate also needs no knowledge of partial grants.
+
+The same inflation made half of the first trials on the lossy path fail. The baseline now falls with the received rate. Through a delay line
+between network namespaces, six alternating runs of 25 s: 85 to 105 MB/s (mean 93) before, 97 to 107 (mean 103) after.
+
+The measured pause counts only above 2 MB per round trip. With it for slow peers on a full link too, one run doubled its bytes in flight and had 7.6%
+redundant bytes. A connection that ends within a minute of getting subflows delays the next ones to that address. Before, a middlebox that
+silenced only subflows stalled the node for 15 s after each reconnect.
+
+## Results
+
+`93ace00` against `0248ade`, in the order old, new, iperf3, three times, on VMs with 4 or 8 cores. Their paths were faster than those above, so
+the tables do not compare. The new version ran to the tip, in 71 to 123 s. The old one was stopped after 60 or 100 s, and iperf3 ran for 60 s.
+
+| Path | Old, MB/s | New, MB/s | Plain TCP (streams for each peer) | CPU s/GB, old and new |
+| --- | --- | --- | --- | --- |
+| Three archives, 70 ms | 116, 115, 114 | 420, 388, 398 | 462 (16), 402 (8), 358 (32) | 1.1, 1.0-1.1 |
+| One archive, 150 ms | 18, 18, 18 | 249, 243, 285 | 276, 294, 313 (32) | 1.9-2.0, 0.7 |
+| Main job, 80 ms, 0.1% loss, CUBIC | 31.7, 31.6, 31.6 | 96.2, 94.6, 94.4 | 101 (4), 105 (8), 101 (4) | 3.9-4.1, 2.6-2.7 |
+
+| Main job at 80 ms, to the tip, after the first commit | Old, MB/s | New, MB/s | Plain TCP | Redundant, old | Redundant, new |
+| --- | --- | --- | --- | --- | --- |
+| CUBIC | 123.4, 123.6, 123.8 | 124.5, 124.4, 124.1 | 124.2, 124.1, 124.3 | 0.23-0.43% | 0.08-0.09% |
+| BBR | 118.3, 116.3, 117.4 | 121.9, 122.1, 121.3 | 119.4, 123.1, 122.8 | 3.0% | 0.29-0.48% |
+
+The first two rows reach 0.83 to 0.91 of the best plain TCP. The 4 to 7 s until the subflows are open cost about 0.05 of that. On the lossy path the
+tunnels are the limit: through the delay line, the node gets 110 and 115 MB/s, `0248ade` 31 and plain TCP 120. Reading subflows out of order,
+and sending a late segment again on another subflow, were not built.
+
+**The server.** A daemon that served 6.9 GB over 150 ms through the delay line used 0.9 and 1.0 CPU s/GB with up to 32 subflows (230 to 280 MB/s), and
+2.0 with none (18 MB/s). Sixteen clients with 511 subflows then requested bodies, and stopped reading the subflows, never read the first connection, or
+wrote junk. The server's buffered bytes stayed below 114 MiB and its RSS at most 131 MiB of a 2 GB budget, and samples of the kernel's socket buffers
+below 82 MiB. Those are outside the budget. One subflow for each 4 MB of it bounds their send buffers to as much again.
+
+**A trial costs memory.** It deepens each credit by about 0.45 s, which is 1.4 GB at 25 Gbit/s. So it now covers only the peers for which the budget has
+room. `congestion.md` has the figures.
 
 ## Steps
 
@@ -104,5 +159,6 @@ redundant. Now a server grants none while its round trip shows a queue, and peer
 ## Wrong guesses
 
 - Too many subflows would be harmless.
+- A trial on a full link would be harmless.
 - Polling every 30 ms made the senders bursty. Polling every 3 ms gained nothing, nor did a low-water mark of 16 MB.
 - The scheduler could be left alone because the stream is ordered. It needs the longer credit and the longer silence limit.
