@@ -142,3 +142,14 @@ A full node keeps the heaviest chain that it has seen, so the follower calls `in
 [Bitcoin Core's pull request 34420](https://github.com/bitcoin/bitcoin/pull/34420) gives 85 to 90% for January 2026. One
 full block outweighs any run of minimum ones, so counting those would commit blocks that are then replaced. The
 default stays.
+
+## Replies that the full node drops
+
+After a power cut, `litecoind` connects while it is still connecting the blocks on its own disk. It requests 16 blocks, drops the replies,
+and never repeats those requests. Only the probes then advanced it, at 1.8 blocks a second, which gave commit gaps of 35 to 73 s.
+
+| Option | Result |
+| --- | --- |
+| Reconnect when the import ends | Not built. The sidecar sees an import only while the full node is below its executed height |
+| Reconnect after one probe of an awaited block | Not built. A slow disk would then cost a header sync each time |
+| Reconnect after three such probes at consecutive heights | Kept. It depends on no cause |

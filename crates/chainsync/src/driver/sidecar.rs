@@ -23,7 +23,7 @@ pub(super) enum ClientAction {
 pub(super) struct SidecarClients {
     /// The last announcement to each client whose handshake is complete, and its time.
     announcements: BTreeMap<PeerId, Option<(BlockHash, Duration)>>,
-    mark_count: u64,
+    reconnect_count: u64,
 }
 
 impl SidecarClients {
@@ -60,7 +60,9 @@ impl SidecarClients {
         let height = height.min(status.offered_tip.height);
         server.offered_height.store(height, Relaxed);
         server.connected_height.store(position.connected_height, Relaxed);
-        if std::mem::replace(&mut self.mark_count, position.mark_count) != position.mark_count {
+        if std::mem::replace(&mut self.reconnect_count, position.reconnect_count)
+            != position.reconnect_count
+        {
             return self.announcements.keys().map(|peer| (*peer, ClientAction::Close)).collect();
         }
         let Ok(records) = components.reader.read_headers(height, 1) else { return Vec::new() };

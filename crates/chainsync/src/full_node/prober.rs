@@ -12,6 +12,8 @@ const PROBE_DELAY: Duration = Duration::from_millis(500);
 /// The delay doubles up to this value while the answers change nothing.
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(8);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
+/// Consecutive probes after which the replies that the full node awaits count as lost.
+const LOST_REPLY_PROBE_COUNT: u32 = 3;
 
 /// Sweeps upward over the offered blocks that the full node has not connected.
 #[derive(Debug, Default)]
@@ -45,6 +47,11 @@ impl Prober {
         })
     }
 
+    /// Whether `height` is the lowest block that the full node has not connected.
+    pub(super) fn is_first_height(&self, height: u64) -> bool {
+        self.first_height == Some(height)
+    }
+
     /// Whether the full node has had time to request the first block.
     pub(super) fn has_waited_long(&self, now: Duration) -> bool {
         now >= self.progress_at + REQUEST_TIMEOUT
@@ -57,9 +64,41 @@ impl Prober {
     }
 }
 
+/// Detects a full node that advances only by probes. While it connects the blocks on its own disk
+/// it drops replies, and it repeats their requests only on a new connection.
+#[derive(Debug, Default)]
+pub(super) struct LostReplyDetector {
+    last_height: u64,
+    probe_count: u32,
+}
+
+impl LostReplyDetector {
+    /// Records a probe of the full node's next block, which is stored and valid. `is_requested` is
+    /// whether it still awaits that block from the sidecar. Returns whether it must reconnect.
+    pub(super) fn record_probe(&mut self, height: u64, is_requested: bool) -> bool {
+        let is_consecutive = (self.last_height..=self.last_height + 1).contains(&height);
+        let previous_count = if is_consecutive { self.probe_count } else { 0 };
+        let count = if is_requested { previous_count + 1 } else { 0 };
+        *self = Self { last_height: height, probe_count: count % LOST_REPLY_PROBE_COUNT };
+        count == LOST_REPLY_PROBE_COUNT
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_consecutive_probes_of_awaited_blocks_show_lost_replies() {
+        let count_reconnects = |heights: [u64; 7], is_requested| {
+            let mut detector = LostReplyDetector::default();
+            heights.into_iter().filter(|it| detector.record_probe(*it, is_requested)).count()
+        };
+        assert_eq!(count_reconnects([5, 6, 7, 8, 9, 10, 11], true), 2);
+        assert_eq!(count_reconnects([5; 7], true), 2);
+        assert_eq!(count_reconnects([5, 6, 7, 8, 9, 10, 11], false), 0);
+        assert_eq!(count_reconnects([5, 6, 20, 21, 40, 41, 60], true), 0);
+    }
 
     /// Polls every 100 ms, and returns the index of the poll and the height of each question.
     fn list_probes(get_unconnected: impl Fn(u64) -> RangeInclusive<u64>) -> Vec<(u64, u64)> {

@@ -76,9 +76,18 @@ impl PeerInfo {
         !self.inflight.is_empty()
     }
 
+    /// Whether it is a sidecar from which the full node awaits the block at `height`.
+    pub(super) fn has_request_for(&self, height: u64) -> bool {
+        self.is_sidecar() && self.inflight.contains(&height)
+    }
+
+    fn is_sidecar(&self) -> bool {
+        self.subver.starts_with("/chainsync:")
+    }
+
     /// Whether it is a node of the network. An inbound peer may be a local wallet or indexer.
     pub(super) fn is_ordinary(&self) -> bool {
-        !self.inbound && self.version > 0 && !self.subver.starts_with("/chainsync:")
+        !self.inbound && self.version > 0 && !self.is_sidecar()
     }
 
     pub(super) fn takes_transactions(&self) -> bool {

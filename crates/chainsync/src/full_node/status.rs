@@ -110,9 +110,8 @@ pub(crate) struct Position {
     pub(crate) connected_height: u64,
     /// Whether it may be waiting for headers with its `minimumchainwork`.
     pub(crate) is_initial_sync: bool,
-    /// Counts the changes to its invalid marks. It keeps the heaviest header of each connection as
-    /// the one to download toward, so each change needs a new connection.
-    pub(crate) mark_count: u64,
+    /// Counts the times that it needed a new connection.
+    pub(crate) reconnect_count: u64,
 }
 
 #[derive(Debug, Default)]

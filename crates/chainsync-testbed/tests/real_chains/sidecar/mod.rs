@@ -4,6 +4,7 @@
 mod commands;
 mod fixture;
 mod follower;
+mod lost_replies;
 mod pruning;
 mod rejection;
 mod rpc;

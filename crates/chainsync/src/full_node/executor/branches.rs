@@ -64,9 +64,11 @@ impl FullNodeExecutor {
         )))
     }
 
+    /// The full node keeps the heaviest header of each connection as the one to download toward, so
+    /// each change to its invalid marks needs a new connection.
     fn record_mark_change(&mut self, reconsidered_block: Option<BlockId>) {
         (self.reconsidered_block, self.prober) = (reconsidered_block, Prober::default());
-        self.monitor.update_position(|position| position.mark_count += 1);
+        self.monitor.update_position(|position| position.reconnect_count += 1);
     }
 
     /// Asks for the verdict on the block at `height`.
@@ -99,6 +101,13 @@ impl FullNodeExecutor {
             self.inputs.send(Event::BodyLost { height });
         }
         match result? {
+            (_, Verdict::NotRejected) if self.prober.is_first_height(height) => {
+                let is_requested = peers.iter().any(|peer| peer.has_request_for(height));
+                if self.lost_replies.record_probe(height, is_requested) {
+                    tracing::info!(height, "the full node has dropped replies; reconnecting it");
+                    self.monitor.update_position(|position| position.reconnect_count += 1);
+                }
+            }
             (_, Verdict::NotRejected) => {}
             (block, Verdict::Refused(reason)) => self.record_rejection(block, &reason, false),
             // The mark may be from a rollback, even by an earlier process. If the block is invalid,

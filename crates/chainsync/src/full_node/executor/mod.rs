@@ -10,7 +10,7 @@ use chainsync_core::{BlockId, Event, Storage};
 use chainsync_store::Genesis;
 
 use super::fork::{Fork, ForkTimer};
-use super::prober::Prober;
+use super::prober::{LostReplyDetector, Prober};
 use super::reply::RpcError;
 use super::retention::{FlushNeed, Retention};
 use super::rpc::{RpcClient, Tip};
@@ -69,6 +69,7 @@ pub(crate) struct FullNodeExecutor {
     acknowledged: Option<Acknowledgement>,
     retention: Retention,
     prober: Prober,
+    lost_replies: LostReplyDetector,
     /// The block of the last verdict.
     rejected_block: Option<BlockId>,
     /// Set if the sidecar still offers `rejected_block` after its verdict.
@@ -99,6 +100,7 @@ impl FullNodeExecutor {
             acknowledged: None,
             retention: Retention::for_node(node),
             prober: Prober::default(),
+            lost_replies: LostReplyDetector::default(),
             rejected_block: None,
             rejection_detail: None,
             idle_cause: None,

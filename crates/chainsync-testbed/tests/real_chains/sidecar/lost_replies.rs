@@ -1,0 +1,58 @@
+//! A full node that drops replies, as it does while it connects the blocks on its own disk.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::ops::Range;
+use std::thread;
+
+use super::fixture::create_network;
+
+/// Forwards whole messages, except for the blocks whose indices are in `dropped_indices`.
+fn forward_messages(
+    mut input: &TcpStream,
+    mut output: &TcpStream,
+    dropped_indices: Range<usize>,
+) -> io::Result<()> {
+    let mut block_count = 0;
+    loop {
+        let mut message = vec![0; 24];
+        input.read_exact(&mut message)?;
+        let length = u32::from_le_bytes(message[16..20].try_into().unwrap());
+        input.take(length.into()).read_to_end(&mut message)?;
+        let is_block = message[4..].starts_with(b"block\0");
+        if !(is_block && dropped_indices.contains(&block_count)) {
+            output.write_all(&message)?;
+        }
+        block_count += usize::from(is_block);
+    }
+}
+
+/// Starts a proxy to `address` that accepts one connection for each of `dropped_indices`.
+fn start_proxy(address: SocketAddr, dropped_indices: [Range<usize>; 2]) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let proxy_address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        for indices in dropped_indices {
+            let (client, server) = (listener.accept()?.0, TcpStream::connect(address)?);
+            thread::scope(|scope| {
+                scope.spawn(|| forward_messages(&client, &server, 0..0));
+                forward_messages(&server, &client, indices).ok();
+                client.shutdown(Shutdown::Both)
+            })?;
+        }
+        io::Result::Ok(())
+    });
+    proxy_address
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn full_node_that_drops_replies_gets_a_new_connection() {
+    let (chain, _source, mut host) = create_network(1500);
+    host.sidecar.restart();
+    host.sidecar.wait_for_status("the bodies are stored", |it| it.downloaded_height >= 1400);
+    let proxy_address = start_proxy(host.listen_address, [10..usize::MAX, 0..0]);
+    host.full_node.restart(&[proxy_address], &[]);
+    host.wait_for_chain(&chain);
+    host.sidecar.wait_for_log("the full node has dropped replies");
+}
