@@ -16,7 +16,6 @@ Unless noted, figures are from one run or one seed during development, so the ro
 | A refutation that fed itself | A member of the archives' site imported from a site that only returned the same blocks | Only a site with a source refutes | 150 simulated nodes: 1.0 copies back into that site | 0.1 to 0.5 |
 | Trials during the start-up | Up to 43 of 240 remote nodes took 80% of the archives' uplinks | The first trial waits longer in a large site | 300 nodes in ten sites: median height 18 after 20 s | 37 |
 | The fleet dissolved 16 blocks before the tip | Members then counted as following the tip | A member downloads until it reaches the tip that it was far from | 18 nodes, bodies of 10 s: a gap over 30 s on every seed | 23 s |
-| Strangers kept a lone node in the random order | 170 s and 116 CPU seconds, against 156 s with 0.2.0 | The order is a trial until such peers deliver | | |
 
 ## Requests and TCP
 
@@ -54,5 +53,11 @@ request was not tried on 300 machines, whose cores were already 85% busy.
 
 ## What remains
 
-- On slow links in many sites, the start-up takes about 16 s, and the archives' site exports over two copies, because an importer hears of only some sites.
-- A member that was taken over downloads from every neighbor. Six of them among 60 nodes lower the steady rate to 0.67.
+At `4d5595b`, the 300 machines ran at 0.87 of their links in three runs, and plain TCP between them at 0.99.
+
+- **Strangers that pose as downloading slow a lone node.** It ran at 0.94 of its link and used 0.7 cores; an earlier profile was led by the random order
+  of `spread.rs`. Making that order a trial did not help: the figures were the same before and after. The likely cause is that the trial
+  sums the peers' estimated rates, which a few short replies raise above 10 MB/s, and not their bytes. The simulator shows no loss.
+- **A site that was cut off for 45 s** ran at half its rate for another 55 s. The cause is not known.
+- On slow links in many sites, the start-up takes about 16 s, and the archives' site exports over two copies, probably because an importer hears of only some sites.
+- With a tenth or a third of 300 key holders taken over, the simulated rate is 0.71 or 0.70. They download from every neighbor, and their invented ids displace the importers.
