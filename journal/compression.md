@@ -43,6 +43,9 @@ a malformed frame, and a relay that forwarded one could be banned for it.
   height 2,000 until 6 s after the start. The losses are probably that hold, but
   runs of 7 s cannot show a cost of 1% either way.
 
+A run long enough to show it, `real_10gbit.toml` with 30,000 blocks on 32 cores at `d2b01b4`, took 19.4, 19.7 and 19.6 s with compression and
+24.8, 24.8 and 24.5 s without. Two cores were not measured again.
+
 ## Preferring peers that compress
 
 At 1 Gbit/s, fast liars that send valid raw bodies supply 11 to 15% of the bytes, which is part of why the
