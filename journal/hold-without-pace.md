@@ -77,6 +77,9 @@ count the bodies that followed its last entry.
 | 14045128 | The honest peer went down before any chain was anchored, and a spare address took its slot. Challengers are dialed beyond the slots only from the anchor on, or no search could replace them | The anchor opens a round of dials if a disconnect has left a claim open |
 | 14052352: gap | A spool record of a replaced branch was corrupt. Dripping Bitcoin peers were pinned above it and could not be asked for it in mid-reply, so the deadline started again | None. An honest peer in a long reply looks the same. Waiting for the reply would block other replies behind the repair, up to the deadline |
 
+100,000 seeds of each of the three profiles, from 16,000,000, then had no failure. Of 10,000 of `mixed`, 16004268 had a gap: clearing the invalid
+blocks restarted every claim, which voided a header reply of 14 s. Only refused claims start again now.
+
 ### A late honest peer
 
 A forger sends its fork for 23 s, and the honest peer is first reachable at 10 s. With a proof of 10 s it wins; with one of 17 s the

@@ -70,10 +70,13 @@ impl HeaderSync {
         Ok(())
     }
 
-    /// Accepts the blocks that failed execution again.
+    /// Accepts the blocks that failed execution again. Only refused claims start again, because a
+    /// slow peer may have no time to send its current reply twice.
     pub(crate) fn clear_invalid_blocks<S>(&mut self, context: &mut Context<'_, S>) {
         context.tree.invalid_blocks.clear();
-        self.restart_claims(context);
+        let refused = self.sessions.values_mut().filter(|it| matches!(it.outcome(), Some(Err(_))));
+        refused.for_each(|session| session.restart_claim(context));
+        self.outcomes.push_back(Outcome::ProofLost);
     }
 
     /// Drops the main log above `height` together with the branches that grow from there.

@@ -302,6 +302,18 @@ fn every_listed_address_is_tried_before_the_work_rule_commits() {
     }
 }
 
+/// The first reply takes 14 s.
+#[test]
+fn clearing_invalid_blocks_does_not_void_a_header_reply() {
+    let (chain, peer) =
+        (describe_chain("native", 60, "200B"), "behavior = 'honest', bandwidth = '1100B/s'");
+    let mut fixture = Fixture::new(&chain, "anchor_height = 50", &[peer]);
+    fixture.run_for(2.0);
+    fixture.apply_node_fault(NodeFault::ClearInvalidBlocks);
+    fixture.run_for(14.0);
+    assert_eq!(fixture.status().header_height, 60);
+}
+
 /// Restarts the node every 3 s, `count` times.
 fn restart_repeatedly(fixture: &mut Fixture, count: usize) {
     for _ in 0..count {
