@@ -12,7 +12,7 @@ A model that wrote none of the node ran the [audit](../docs/contributing/audit.m
 | `lost_segments` failed 5 of 5: the scan paused for 8 s or more for every 1,024 repaired blocks, with an idle link | Repairs were confirmed by a poll whose interval was ten times its own duration | 3a4982d. The case takes 11 s |
 | `signed_height` was 0 in the first samples after a restart, below the committed height | The API answered before the stored signatures were located | ac0ff5f |
 | If every subflow goes silent after 1 MB, the node stalled for about 16 s in every 21 s, without end | The backoff for subflows ended with the connection | 2b72052. It is kept by address, and doubles |
-| After a cut, a sidecar's full node advanced 1.8 blocks a second, and its commit gap was 73 s | `litecoind` connects while it replays the blocks on its own disk. An `inv` makes it request 16 blocks, it drops the replies, and it requests no more. Only the `submitblock` probe fed it. Restoring an older `chainstate` reproduces this, 3 of 3. I had seen the same crawl in the first run, and took it for a late reconnect | Open on 4d5595b |
+| After a cut, a sidecar's full node advanced 1.8 blocks a second, and its commit gap was 73 s | `litecoind` connects while it replays the blocks on its own disk. An `inv` makes it request 16 blocks, it drops the replies, and it requests no more. Only the `submitblock` probe fed it. Restoring an older `chainstate` reproduces this, 3 of 3. I had seen the same crawl in the first run, and took it for a late reconnect | 3eb10a4 renews the connection |
 | In one of 209,000 reads, the lowest retained body was pruned while `/status` still named it | Pruning follows the durable commit, which `/status` showed 14 ms later | None. The `durability` rule still reports it |
 
 ### Faults of the audit itself
@@ -34,7 +34,7 @@ The two `*_switch` cases passed 20 of 20 runs on 0248ade, so they do not show th
 Each rule fires on a defective record in the unit tests. On processes, a node whose sync calls were no-ops broke `height_order`,
 `durability` and `progress` in every run with cuts. 0248ade committed a forged block in all four `slow_clock_*` cases and in `rising_difficulty`.
 
-### The last run, on 4d5595b
+### The run on 4d5595b
 
 Nineteen nodes ran on AMD EPYC VMs of one core, or two with `litecoind`, on ext4. All lost power together 15 times, about 13 s apart,
 and 162 of the 285 cuts followed a commit within a second. Between cuts there were 136 kills, 49 SIGTERMs, 43 pauses, 39 kills of
@@ -61,6 +61,19 @@ Three earlier runs had 801 more cuts.
 | `run_live.py` | 97 of 99, and the two `removed_key` cases after their replacement. Longest gap 29.0 s |
 
 On 501148e, ten nodes also ran 0248ade for their first four starts under kills, and then the new binary on the same store. All passed.
+
+### The last run, on ec847e5
+
+The same nodes, rates and times of cuts, on new chains: 285 cuts, 168 of them under load, with 118 kills, 45 SIGTERMs, 41 pauses, 33 kills
+of an engine or full node and 4 wipes; 249,000 status samples and 199,000 blocks. Peak RSS was 84 MB. The 15 nodes without a full node broke no
+rule, and their longest gap was 9.0 s.
+
+The sidecars broke only `progress`, with gaps of 33.1, 33.6, 35.1 and 36.2 s. Each spans two or three cuts. After each, `litecoind` started again from its
+last flush, which is height 0 beside an archive, and had to replay up to the committed height. The follower also waited for those signers. The crawl is gone: two
+sidecars renewed the connection 7 times.
+
+On one machine, with the seeds 7120 to 7123, all cases passed: 13 of `--fleet`, 24 of `--sweep`, 16 of `--race`, 52 scripted and 99 live.
+The longest gap was 29.0 s, in `hold_after_search`.
 
 ### Fuzzing
 
