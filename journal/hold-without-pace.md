@@ -80,6 +80,10 @@ count the bodies that followed its last entry.
 100,000 seeds of each of the three profiles, from 16,000,000, then had no failure. Of 10,000 of `mixed`, 16004268 had a gap: clearing the invalid
 blocks restarted every claim, which voided a header reply of 14 s. Only refused claims start again now.
 
+The next 300,000, from 17,000,000, had one forged commit, `outages` 17078054. Both chains had discarded headers ahead of the clock. The clock reached
+the fork's first, which made it a placeholder and removed the honest branch as a possible copy. The honest claim was opened only in the next pass, after
+the limit had risen. A branch with other stored headers now stays, and a dropped proof holds blocks in the same pass.
+
 ### A late honest peer
 
 A forger sends its fork for 23 s, and the honest peer is first reachable at 10 s. With a proof of 10 s it wins; with one of 17 s the

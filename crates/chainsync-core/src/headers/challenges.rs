@@ -36,6 +36,8 @@ impl HeaderSync {
         held_heights: Range<u64>,
         dialed: &[SocketAddr],
     ) -> Option<u64> {
+        // A proof that this pass has dropped must hold blocks in this pass.
+        self.restart_reset_claims(context);
         let (best, leader) = (context.tree.find_best(), context.tree.find_leader());
         let may_hold = |address| !self.charges.is_exhausted(Awaited::Proof(address));
         for closed in &self.closed_sessions {

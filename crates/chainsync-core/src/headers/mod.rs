@@ -227,6 +227,15 @@ impl HeaderSync {
         self.outcomes.push_back(Outcome::ProofLost);
     }
 
+    /// Opens the claims of the peers whose pins the tree has moved backward.
+    fn restart_reset_claims<S>(&mut self, context: &mut Context<'_, S>) {
+        for id in std::mem::take(&mut context.tree.reset_peers) {
+            if let Some(session) = self.sessions.get_mut(&id) {
+                session.restart_claim(context);
+            }
+        }
+    }
+
     /// Links lookahead segments, and moves each pin over the headers that others have delivered.
     pub(crate) fn advance_pins<S: Storage>(&mut self, context: &mut Context<'_, S>) -> Result<()> {
         let mut excess_count = self.closed_sessions.len().saturating_sub(MAX_CLOSED_PIN_COUNT);
@@ -239,11 +248,7 @@ impl HeaderSync {
             }
             !is_removed
         });
-        for id in std::mem::take(&mut context.tree.reset_peers) {
-            if let Some(session) = self.sessions.get_mut(&id) {
-                session.restart_claim(context);
-            }
-        }
+        self.restart_reset_claims(context);
         self.link_blocked_replies(context)?;
         self.link_lookahead(context)?;
         let finder = Finder::new(context.tree);

@@ -198,7 +198,11 @@ impl<S: Storage> Tree<S> {
         self.pins.extend(named);
         // Discarded headers cannot be compared, so another such branch may be a copy of this one.
         // Peers would extend that copy and discard the headers again.
-        let copies = self.iter_truncated_branches().map(|it| it.tip.log).filter(|it| *it != log);
+        let may_be_copy = |other: &&Branch| {
+            let height = self.find_common_ancestor(other.tip, base).id.height;
+            other.tip.log != log && height >= base.id.height.min(other.stored_height)
+        };
+        let copies = self.iter_truncated_branches().filter(may_be_copy).map(|it| it.tip.log);
         copies.collect::<Vec<_>>().into_iter().try_for_each(|log| self.remove_branch(log))
     }
 

@@ -216,6 +216,21 @@ fn heaviest_future_chain_is_kept_without_a_pin_while_no_chain_is_anchored() {
 }
 
 #[test]
+fn discarded_winner_does_not_remove_a_future_rival_with_other_stored_headers() {
+    let (mut tree, trunk) = (create_tree(0), Headers::new(10));
+    let fork = trunk.create_fork(10, (11..=20).chain([100]), 1);
+    tree.add_chain(1, &fork, 20);
+    tree.select_chain(20);
+    tree.add_chain(2, &trunk.create_fork(10, (11..=20).chain([100, 900]), 2), 20);
+    tree.select_chain(20);
+    tree.select_chain(100);
+    assert_eq!(
+        (tree.find_best().unwrap().id, tree.find_rival_height()),
+        (fork.get_id(21), Some(10))
+    );
+}
+
+#[test]
 fn future_headers_of_a_winning_branch_stay_within_the_quota() {
     let mut tree = create_tree(0);
     tree.add_chain(1, &Headers::new(1000), 20);
