@@ -20,3 +20,14 @@ likely cause, but I did not trace it: with three runs at once, `9c01ed8` reaches
 five others' verification and deletion reached 0.735 and reported `bottleneck=disk`; without them that workload reaches
 0.98. So `benchmark.py` runs batches, and syncs between them. `execution_rate_changes` repeated the mistake: 0.916, 0.857
 and 0.860 with two runs at once (`5a26cc5`), 0.992, 0.993 and 0.993 alone (`97f83f9`).
+
+## Against the releases
+
+`link_1gbit.toml` under the testbed of `d2b01b4`, alternately on an idle 32-core VM, seeds 7001 to 7003. `6890e25` was not timed again.
+
+| Node | Efficiency | Longest gap, s | CPU s/GB |
+| --- | --- | --- | --- |
+| `168a85a` | 0.994, 0.989, 0.995 | 1.0, 1.2, 1.0 | 1.76, 1.67, 1.78 |
+| `d2b01b4` | 0.993, 0.994, 0.993 | 1.5, 1.6, 2.5 | 1.30, 1.21, 1.16 |
+| `0248ade`, on another VM | 0.992, 0.993, 0.993 | 1.0, 0.5, 0.6 | 1.26, 1.35, 1.23 |
+| `d2b01b4`, on that VM | 0.993, 0.993, 0.992 | 1.2, 0.4, 2.2 | 1.32, 1.24, 1.37 |
