@@ -120,6 +120,16 @@ Simulated `main_1gbit`, seeds 1 to 5: 78.6, 77.9, 81.3, 81.3 and 81.2 s, against
 
 ## Open
 
+The last sweep, of 100,000 seeds of each of the three profiles from 19,000,000, had two failures. These seeds still fail:
+
+| Seed | Cause |
+| --- | --- |
+| `forks` 19001366: forged limit | After an outage of the node, the round of dials counts from the oldest open outbound connection. The liar sent its fork and disconnected, which ended the round while the honest dial was in flight |
+| `outages` 19045203: gap | A rejection with a full spool quota restarts the deadline |
+| `forks` 14052352: gap | A corrupt spool restarts the deadline |
+| `mixed` 15013662: disk | 8 MB are staged beyond a quota of 4 GB, with an allowance of 7.2 MB. The cause is not known |
+| `mixed` 13003761: disk | The executor persists 590 MB at once, and the check runs before the commit that prunes them |
+
 - An honest peer that connects late in a gap gets only the rest of it.
 - A liar that withdraws its claim before 20 s gets another hold. Gaps stay below 30 s, and a synced node stays synced.
 - With a full spool quota, a rejection still restarts the deadline if a discarded branch may have the invalid block. That can stretch a gap beyond 30 s.
