@@ -120,11 +120,11 @@ Simulated `main_1gbit`, seeds 1 to 5: 78.6, 77.9, 81.3, 81.3 and 81.2 s, against
 
 ## Open
 
-The last sweep, of 100,000 seeds of each of the three profiles from 19,000,000, had two failures. These seeds still fail:
+The last sweep, of 100,000 seeds of each of the three profiles from 19,000,000, had two failures. In `forks` 19001366, a liar ended the round of
+dials by disconnecting, which a round now outlasts. These seeds still fail:
 
 | Seed | Cause |
 | --- | --- |
-| `forks` 19001366: forged limit | After an outage of the node, the round of dials counts from the oldest open outbound connection. The liar sent its fork and disconnected, which ended the round while the honest dial was in flight |
 | `outages` 19045203: gap | A rejection with a full spool quota restarts the deadline |
 | `forks` 14052352: gap | A corrupt spool restarts the deadline |
 | `mixed` 15013662: disk | 8 MB are staged beyond a quota of 4 GB, with an allowance of 7.2 MB. The cause is not known |

@@ -57,6 +57,7 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn remove_peer(&mut self, id: PeerId, cause: &DisconnectCause) {
         let mut was_useful = false;
+        self.connector.keep_round(self.clock.now(), &self.peers);
         if let Some(peer) = self.peers.get_mut(&id) {
             peer.link_mut().handle_close();
             self.connector.apply_account(id, &mut self.peers);

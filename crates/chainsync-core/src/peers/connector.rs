@@ -252,6 +252,11 @@ impl Connector {
         (now < start + HANDSHAKE_DURATION).then_some(start)
     }
 
+    /// Lets the current round outlast the connection that it started with.
+    pub(crate) fn keep_round(&mut self, now: Seconds, peers: &PeerTable) {
+        self.round_started_at = self.find_round_start(now, peers).unwrap_or(self.round_started_at);
+    }
+
     /// Whether a first round was in progress at `time`.
     pub(crate) fn is_in_round(&self, time: Seconds, peers: &PeerTable) -> bool {
         self.find_round_start(time, peers).is_some()

@@ -232,6 +232,12 @@ fn node_that_starts_without_a_network_waits_for_its_other_dials() {
     }
 }
 
+/// In this seed, the first peer after an outage of the node sends its fork and disconnects.
+#[test]
+fn liar_that_disconnects_does_not_end_the_round_of_dials() {
+    run_profile_seed(Profile::Forks, 19_001_366).unwrap();
+}
+
 /// The main log is the liar's fork, so genesis is the only block that the honest peer shares.
 #[test]
 fn locator_has_genesis_while_its_record_is_corrupt() {
