@@ -10,6 +10,9 @@ mod hedge;
 mod pass;
 mod pieces;
 mod ranked;
+mod refill;
+mod replies;
+mod schedule;
 mod source;
 mod trim;
 mod window;
@@ -20,50 +23,26 @@ use std::sync::Arc;
 
 use self::assignment::Assigner;
 use self::congestion::CongestionController;
-use self::distribution::{Distribution, Lane};
+use self::distribution::Distribution;
 use self::head::{HeadMonitor, collect_progress};
-use self::hedge::duplicate_late_runs;
-use self::pass::{Pass, Transfers, describe_blocks, read_blocks};
-use self::ranked::assign_ranked_runs;
+use self::pass::Transfers;
 use self::source::{DeliveryRecord, Source};
 use self::trim::Trimmer;
+use self::window::Slot;
 pub(crate) use self::window::Window;
-use self::window::{MAX_SLOT_COUNT, Slot, SlotKey};
-use crate::commit::Committer;
 use crate::meter::Seconds;
-use crate::peers::link::Delivery;
 use crate::peers::{Peer, PeerTable};
 use crate::tree::{Result, Tree};
-use crate::wire::{MAX_PIPELINED_REQUESTS, MAX_RUN_COUNT, Message, PayloadKind};
+use crate::wire::{MAX_PIPELINED_REQUESTS, Message};
 use crate::{
-    Bottleneck, Chain, Config, Counters, HeaderRecords, Memory, PeerId, Policy, RequestId, Run,
-    SiteMap, SitesStatus, Storage,
+    Bottleneck, Chain, Config, Counters, HeaderRecords, Memory, PeerId, Policy, SiteMap,
+    SitesStatus, Storage,
 };
 
-/// Headers read in one step of filling the window, and the most steps in one pass.
-const FILL_COUNT: u64 = MAX_RUN_COUNT as u64;
-const FILL_STEP_COUNT: usize = 16;
-/// Only the head run, and no longer queue than this, makes the congestion critical.
-const MAX_QUEUE_DELAY: Seconds = 30.0;
 /// A node that lacks fewer blocks is following the tip.
 const MIN_BULK_BLOCK_COUNT: u64 = 16;
-/// With more blocks above it, the commit limit is waiting for headers, and requests do not pause at it.
-const MAX_UNCONFIRMED_COUNT: u64 = 2000;
-/// Time between two scans of all requests.
-const SCAN_INTERVAL: Seconds = 0.05;
-/// Most slots for lost bodies that no commit waits for, and for backfill.
-const MAX_REPAIR_COUNT: usize = 2048;
-/// An executor is slower than the link if it has had a longer backlog for the following time. A
-/// faster one has such a backlog too, briefly, whenever a late run arrives.
-const MAX_FAST_EXECUTOR_BACKLOG: Seconds = 0.5;
-const MAX_CATCH_UP_TIME: Seconds = 2.0;
-/// A peer that loses a race is blamed if it would have been this much later than its estimate.
-const MAX_BLAMELESS_LATENESS: Seconds = 0.5;
 /// Covers every address that can be listed or discovered.
 const MAX_CLOSED_RECORD_COUNT: usize = 8192;
-/// Block counts of [`Policy::low_water_refill`].
-const LOW_WATER_MARK: u64 = 2000;
-const HIGH_WATER_MARK: u64 = 4000;
 
 /// Why a request ended without its data. None of them proves a lie.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -275,137 +254,6 @@ impl Bodies {
         self.distribution.lower_cache_quota(bytes);
     }
 
-    /// Records payload bytes of any kind.
-    pub(crate) fn handle_progress(&mut self, now: Seconds, id: PeerId, delivery: &Delivery) {
-        let bytes = delivery.new_bytes as f64;
-        self.congestion.add_bytes(now, bytes);
-        if delivery.kind == Some(PayloadKind::Bodies) {
-            self.distribution.add_received_bytes(now, id, delivery.new_bytes as u64);
-            self.congestion.add_transfer(id, bytes, delivery.busy_time);
-            if let Some((source, rate)) = self.transfers.sources.get_mut(&id).zip(delivery.rate) {
-                source.record.rate = Some(rate);
-                source.record.rate_fraction = Some(rate / self.congestion.get_transfer_rate());
-            }
-        }
-    }
-
-    /// Queues the run of a failed request again. Returns whether it was a body request.
-    pub(crate) fn handle_failure(
-        &mut self,
-        now: Seconds,
-        peers: &mut PeerTable,
-        request: (PeerId, RequestId),
-        failure: Failure,
-    ) -> bool {
-        self.transfers.fail(now, peers, request, failure)
-    }
-
-    /// Handles a valid reply. `run` may be only the first blocks of what was requested.
-    pub(crate) fn handle_verified(
-        &mut self,
-        context: Context,
-        (id, request): (PeerId, RequestId),
-        run: Run,
-    ) -> Result<()> {
-        let (Context { now, peers, log, .. }, transfers) = (context, &mut self.transfers);
-        let is_outstanding = transfers.remove_attempt(id, request).is_some();
-        let Some(slot) = transfers.window.slots().get(&run.first_height.into()) else {
-            return Ok(());
-        };
-        let is_prefix = is_outstanding && run.last.height < slot.run.last.height;
-        if slot.run != run && !is_prefix {
-            return Ok(());
-        }
-        let (key, block_count) = (slot.key(), slot.run.block_count());
-        self.finish_attempts(now, peers, id, key);
-        let transfers = &mut self.transfers;
-        if is_prefix {
-            let records = log.read_headers(run.first_height, block_count)?;
-            let blocks = describe_blocks(&*self.chain, run.first_height, &records);
-            transfers.window.split(&blocks, run.block_count());
-        }
-        transfers.window.modify(key, |slot| slot.is_verified = true);
-        Ok(())
-    }
-
-    /// Credits the peer `id` for the slot at `key`, and cancels the other requests for it.
-    fn finish_attempts(&mut self, now: Seconds, peers: &mut PeerTable, id: PeerId, key: SlotKey) {
-        let transfers = &mut self.transfers;
-        let slot = &transfers.window.slots()[&key];
-        let length = transfers.window.estimate_length(slot);
-        let is_blocking = transfers.window.is_at_quota()
-            && transfers.window.get_requestable_head().is_some_and(|head| head.run == slot.run);
-        for progress in collect_progress(now, peers, slot) {
-            let (attempt, overdue) = (progress.attempt, now - progress.attempt.expected_at);
-            transfers.cancel(peers, attempt.peer, attempt.id);
-            if let Some(winner) = peers.get_mut(&id) {
-                winner.link_mut().charge_duplicate(length as usize);
-            }
-            if let Some(loser) = peers.get_mut(&attempt.peer).filter(|_| is_blocking) {
-                let idle_bytes = overdue.min(MAX_BLAMELESS_LATENESS) * self.congestion.get_rate();
-                loser.link_mut().charge_idle_link(idle_bytes as usize);
-            }
-            let source = transfers.sources.get_mut(&attempt.peer);
-            let lateness = overdue + progress.transfer.arrival;
-            // A peer that sends at the usual rate is late only because its queue was misjudged.
-            let rate = peers[&attempt.peer].link().get_recent_rate();
-            let is_slow = !(progress.is_delivering && self.congestion.has_fair_share(rate));
-            if let Some(source) = source.filter(|_| is_slow && lateness > MAX_BLAMELESS_LATENESS) {
-                source.start_backoff(now, lateness.min(2.0 * (now - attempt.sent_at)));
-            }
-        }
-        transfers.sources.entry(id).and_modify(|source| source.add_delivery(length));
-    }
-
-    /// Returns whether the `length` bytes that were written for `run` are to be kept.
-    pub(crate) fn handle_written(
-        &mut self,
-        now: Seconds,
-        peers: &mut PeerTable,
-        run: Run,
-        length: usize,
-    ) -> bool {
-        self.assigner.add_written_bytes(now, length);
-        let transfers = &mut self.transfers;
-        transfers.join_pieces(peers, run);
-        self.pruned_heights.retain(|height| !run.heights().contains(height));
-        let slot = transfers.window.slots().get(&run.first_height.into());
-        let Some(slot) = slot.filter(|slot| slot.run == run) else { return false };
-        for attempt in slot.attempts.clone() {
-            transfers.cancel(peers, attempt.peer, attempt.id);
-        }
-        transfers.window.complete(run, length)
-    }
-
-    /// Fetches the stored body at `height` again. `is_needed` if a commit waits for it.
-    pub(crate) fn handle_lost(&mut self, height: u64, is_needed: bool) {
-        let has_capacity = self.lost_heights.len() < MAX_REPAIR_COUNT
-            && self.window().slots().len() < MAX_SLOT_COUNT + MAX_REPAIR_COUNT;
-        if has_capacity || is_needed {
-            self.lost_heights.insert(height);
-        }
-    }
-
-    pub(crate) fn set_pruned_heights(&mut self, heights: Vec<u64>) {
-        self.pruned_heights = heights;
-    }
-
-    /// Queues the `count` bodies from `first_height`, which are below the window's end and in no slot.
-    fn queue_missing(
-        &mut self,
-        log: &mut dyn MainLog,
-        first_height: u64,
-        count: usize,
-    ) -> Result<()> {
-        let records = log.read_headers(first_height, count)?;
-        self.transfers.window.insert_missing(&describe_blocks(
-            &*self.chain,
-            first_height,
-            &records,
-        ));
-        Ok(())
-    }
-
     /// Frees the quota of the bodies up to `height`, and returns their bytes.
     pub(crate) fn set_consumed_height(&mut self, now: Seconds, height: u64) -> u64 {
         let first_height = self.window().consumed_height() + 1;
@@ -454,141 +302,6 @@ impl Bodies {
     pub(crate) fn skip_to(&mut self, peers: &mut PeerTable, height: u64) {
         self.truncate(peers, 0);
         self.transfers.window.skip_to(height);
-    }
-
-    /// Queues the lost bodies, and the next pruned ones that the retention or the executor requires.
-    fn queue_repairs(&mut self, context: &mut Context, committer: &mut Committer) -> Result<()> {
-        while let Some(&height) = self.lost_heights.first() {
-            let is_kept =
-                committer.durable().holds_body(height) && height <= self.window().end_height();
-            if is_kept && !self.window().is_missing(height) {
-                self.queue_missing(context.log, height, 1)?;
-                context.counters.repairs += 1;
-            }
-            self.lost_heights.remove(&height);
-        }
-        let lowest_height = committer.get_lowest_body_height();
-        self.pruned_heights.retain(|height| *height < lowest_height);
-        for height in self.pruned_heights.clone() {
-            if !self.window().is_missing(height) {
-                self.queue_missing(context.log, height, 1)?;
-            }
-        }
-        let needed_height = self.pruned_heights.iter().copied().min().unwrap_or(lowest_height);
-        self.transfers.window.remove_unrequested_below(needed_height);
-        for _ in 0..FILL_STEP_COUNT {
-            let (window, Some(heights)) = (self.window(), committer.find_unqueued_heights()) else {
-                break;
-            };
-            if window.iter_heights(0..heights.start).count() >= MAX_REPAIR_COUNT {
-                break;
-            }
-            // Slots of an earlier backfill may still be in the window.
-            let (first_height, is_queued) = (heights.start, window.is_missing(heights.start));
-            let heights = heights.take(FILL_COUNT as usize);
-            let count = heights.take_while(|it| window.is_missing(*it) == is_queued).count();
-            if !is_queued {
-                self.queue_missing(context.log, first_height, count)?;
-            }
-            committer.mark_queued(first_height + count as u64);
-        }
-        Ok(())
-    }
-
-    /// Slides the window toward `max_height` as far as the quota allows. There is no low-water
-    /// mark. Returns whether it should be called again at once.
-    pub(crate) fn fill_window(
-        &mut self,
-        mut context: Context,
-        committer: &mut Committer,
-        mut max_height: u64,
-    ) -> Result<bool> {
-        self.queue_repairs(&mut context, committer)?;
-        let window = &mut self.transfers.window;
-        let is_limit_final =
-            max_height < context.commit_limit.saturating_add(MAX_UNCONFIRMED_COUNT);
-        let limit_height = context.commit_limit.max(self.distribution.get_min_limit(max_height));
-        if self.policy.low_water_refill {
-            if self.refill_height <= window.consumed_height() + LOW_WATER_MARK {
-                self.refill_height = window.consumed_height() + HIGH_WATER_MARK;
-            }
-            max_height = max_height.min(self.refill_height);
-        }
-        for _ in 0..FILL_STEP_COUNT {
-            window.update_limit(if is_limit_final { limit_height } else { u64::MAX });
-            let end_height = window.end_height();
-            if end_height >= max_height || !committer.needs_new_bodies() || !window.has_capacity() {
-                return Ok(false);
-            }
-            let count = (FILL_COUNT - end_height % FILL_COUNT).min(max_height - end_height);
-            window.append(&read_blocks(context.log, &*self.chain, end_height + 1, count as usize)?);
-        }
-        Ok(true)
-    }
-
-    /// Sends and cancels requests. Returns the connections to replace.
-    pub(crate) fn schedule_requests(
-        &mut self,
-        context: Context,
-    ) -> Result<Vec<(PeerId, Reconnect)>> {
-        let (now, window) = (context.now, &self.transfers.window);
-        self.congestion.update(
-            now,
-            self.head.delay().max(self.assigner.queue_delay().min(MAX_QUEUE_DELAY) / 2.0),
-        );
-        let written_bytes =
-            window.count_written_up_to(window.get_written_height(window.consumed_height()));
-        let rate = self.congestion.get_rate();
-        // A faster executor catches up after a gap, so only the link must not run out of work.
-        let executor_backlog = written_bytes as f64 / rate / 2.0;
-        if executor_backlog < MAX_FAST_EXECUTOR_BACKLOG {
-            self.caught_up_at = now;
-        }
-        let is_executor_faster = now - self.caught_up_at <= MAX_CATCH_UP_TIME;
-        let request_count: usize =
-            self.transfers.sources.values().map(|it| it.requests.len()).sum();
-        let open_bytes =
-            window.estimate_queued_bytes() + request_count as f64 * window.mean_length();
-        let idle_start = if is_executor_faster { open_bytes / rate } else { 0.0 };
-        let pass = &mut Pass {
-            idle_start,
-            context: Context { log: context.log, ..context },
-            chain: &*self.chain,
-            transfers: &mut self.transfers,
-            congestion: &self.congestion,
-            max_part_length: f64::INFINITY,
-            piece_offset: 0.0,
-            spare_transfer_count: usize::MAX,
-            head_height: 0,
-            executor_backlog,
-        };
-        self.distribution.update(pass);
-        let is_hedging = !self.policy.timeouts_only;
-        let mut reconnects = self.head.advance(pass, &self.distribution, is_hedging)?;
-        // The new connection must get the head run at once.
-        for (id, _) in reconnects.iter().filter(|it| it.1 == Reconnect::HeadOfLine) {
-            pass.transfers.sources.entry(*id).and_modify(|source| source.record.tried_at = None);
-        }
-        if now - self.scanned_at >= SCAN_INTERVAL {
-            self.scanned_at = now;
-            reconnects.extend(self.trimmer.trim_queues(pass, &self.head));
-            if is_hedging {
-                duplicate_late_runs(pass, &self.distribution, &self.head)?;
-            }
-        }
-        for lane in [Lane::Import, Lane::Site, Lane::Spare] {
-            assign_ranked_runs(pass, &mut self.distribution, lane)?;
-        }
-        if self.distribution.has_assignable_peer()
-            || pass.window().iter_background(0).next().is_some()
-        {
-            self.assigner.assign_runs(pass, &self.distribution)?;
-        }
-        let replaced_ids: BTreeSet<_> = reconnects.iter().map(|it| it.0).collect();
-        for (id, source) in &mut self.transfers.sources {
-            source.is_replaced = replaced_ids.contains(id);
-        }
-        Ok(reconnects)
     }
 
     /// Checks the window, and that each attempt is a live request and vice versa.

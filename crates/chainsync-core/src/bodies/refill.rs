@@ -1,0 +1,120 @@
+//! Adds slots to the window: new blocks of the main chain, lost bodies and backfill.
+
+use super::pass::{describe_blocks, read_blocks};
+use super::window::MAX_SLOT_COUNT;
+use super::{Bodies, Context, MainLog};
+use crate::commit::Committer;
+use crate::tree::Result;
+use crate::wire::MAX_RUN_COUNT;
+
+/// Headers read in one step of filling the window, and the most steps in one pass.
+const FILL_COUNT: u64 = MAX_RUN_COUNT as u64;
+const FILL_STEP_COUNT: usize = 16;
+/// With more blocks above it, the commit limit is waiting for headers, and requests do not pause at it.
+const MAX_UNCONFIRMED_COUNT: u64 = 2000;
+/// Most slots for lost bodies that no commit waits for, and for backfill.
+const MAX_REPAIR_COUNT: usize = 2048;
+/// Block counts of [`crate::Policy::low_water_refill`].
+const LOW_WATER_MARK: u64 = 2000;
+const HIGH_WATER_MARK: u64 = 4000;
+
+impl Bodies {
+    /// Fetches the stored body at `height` again. `is_needed` if a commit waits for it.
+    pub(crate) fn handle_lost(&mut self, height: u64, is_needed: bool) {
+        let has_capacity = self.lost_heights.len() < MAX_REPAIR_COUNT
+            && self.window().slots().len() < MAX_SLOT_COUNT + MAX_REPAIR_COUNT;
+        if has_capacity || is_needed {
+            self.lost_heights.insert(height);
+        }
+    }
+
+    pub(crate) fn set_pruned_heights(&mut self, heights: Vec<u64>) {
+        self.pruned_heights = heights;
+    }
+
+    /// Queues the `count` bodies from `first_height`, which are below the window's end and in no slot.
+    fn queue_missing(
+        &mut self,
+        log: &mut dyn MainLog,
+        first_height: u64,
+        count: usize,
+    ) -> Result<()> {
+        let records = log.read_headers(first_height, count)?;
+        self.transfers.window.insert_missing(&describe_blocks(
+            &*self.chain,
+            first_height,
+            &records,
+        ));
+        Ok(())
+    }
+
+    /// Queues the lost bodies, and the next pruned ones that the retention or the executor requires.
+    fn queue_repairs(&mut self, context: &mut Context, committer: &mut Committer) -> Result<()> {
+        while let Some(&height) = self.lost_heights.first() {
+            let is_kept =
+                committer.durable().holds_body(height) && height <= self.window().end_height();
+            if is_kept && !self.window().is_missing(height) {
+                self.queue_missing(context.log, height, 1)?;
+                context.counters.repairs += 1;
+            }
+            self.lost_heights.remove(&height);
+        }
+        let lowest_height = committer.get_lowest_body_height();
+        self.pruned_heights.retain(|height| *height < lowest_height);
+        for height in self.pruned_heights.clone() {
+            if !self.window().is_missing(height) {
+                self.queue_missing(context.log, height, 1)?;
+            }
+        }
+        let needed_height = self.pruned_heights.iter().copied().min().unwrap_or(lowest_height);
+        self.transfers.window.remove_unrequested_below(needed_height);
+        for _ in 0..FILL_STEP_COUNT {
+            let (window, Some(heights)) = (self.window(), committer.find_unqueued_heights()) else {
+                break;
+            };
+            if window.iter_heights(0..heights.start).count() >= MAX_REPAIR_COUNT {
+                break;
+            }
+            // Slots of an earlier backfill may still be in the window.
+            let (first_height, is_queued) = (heights.start, window.is_missing(heights.start));
+            let heights = heights.take(FILL_COUNT as usize);
+            let count = heights.take_while(|it| window.is_missing(*it) == is_queued).count();
+            if !is_queued {
+                self.queue_missing(context.log, first_height, count)?;
+            }
+            committer.mark_queued(first_height + count as u64);
+        }
+        Ok(())
+    }
+
+    /// Slides the window toward `max_height` as far as the quota allows. There is no low-water
+    /// mark. Returns whether it should be called again at once.
+    pub(crate) fn fill_window(
+        &mut self,
+        mut context: Context,
+        committer: &mut Committer,
+        mut max_height: u64,
+    ) -> Result<bool> {
+        self.queue_repairs(&mut context, committer)?;
+        let window = &mut self.transfers.window;
+        let is_limit_final =
+            max_height < context.commit_limit.saturating_add(MAX_UNCONFIRMED_COUNT);
+        let limit_height = context.commit_limit.max(self.distribution.get_min_limit(max_height));
+        if self.policy.low_water_refill {
+            if self.refill_height <= window.consumed_height() + LOW_WATER_MARK {
+                self.refill_height = window.consumed_height() + HIGH_WATER_MARK;
+            }
+            max_height = max_height.min(self.refill_height);
+        }
+        for _ in 0..FILL_STEP_COUNT {
+            window.update_limit(if is_limit_final { limit_height } else { u64::MAX });
+            let end_height = window.end_height();
+            if end_height >= max_height || !committer.needs_new_bodies() || !window.has_capacity() {
+                return Ok(false);
+            }
+            let count = (FILL_COUNT - end_height % FILL_COUNT).min(max_height - end_height);
+            window.append(&read_blocks(context.log, &*self.chain, end_height + 1, count as usize)?);
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,125 @@
+//! Follows a body request from its first bytes to its write, and credits or blames its peers.
+
+use super::head::collect_progress;
+use super::pass::describe_blocks;
+use super::window::SlotKey;
+use super::{Bodies, Context, Failure};
+use crate::meter::Seconds;
+use crate::peers::PeerTable;
+use crate::peers::link::Delivery;
+use crate::tree::Result;
+use crate::wire::PayloadKind;
+use crate::{PeerId, RequestId, Run};
+
+/// A peer that loses a race is blamed if it would have been this much later than its estimate.
+const MAX_BLAMELESS_LATENESS: Seconds = 0.5;
+
+impl Bodies {
+    /// Records payload bytes of any kind.
+    pub(crate) fn handle_progress(&mut self, now: Seconds, id: PeerId, delivery: &Delivery) {
+        let bytes = delivery.new_bytes as f64;
+        self.congestion.add_bytes(now, bytes);
+        if delivery.kind == Some(PayloadKind::Bodies) {
+            self.distribution.add_received_bytes(now, id, delivery.new_bytes as u64);
+            self.congestion.add_transfer(id, bytes, delivery.busy_time);
+            if let Some((source, rate)) = self.transfers.sources.get_mut(&id).zip(delivery.rate) {
+                source.record.rate = Some(rate);
+                source.record.rate_fraction = Some(rate / self.congestion.get_transfer_rate());
+            }
+        }
+    }
+
+    /// Queues the run of a failed request again. Returns whether it was a body request.
+    pub(crate) fn handle_failure(
+        &mut self,
+        now: Seconds,
+        peers: &mut PeerTable,
+        request: (PeerId, RequestId),
+        failure: Failure,
+    ) -> bool {
+        self.transfers.fail(now, peers, request, failure)
+    }
+
+    /// Handles a valid reply. `run` may be only the first blocks of what was requested.
+    pub(crate) fn handle_verified(
+        &mut self,
+        context: Context,
+        (id, request): (PeerId, RequestId),
+        run: Run,
+    ) -> Result<()> {
+        let (Context { now, peers, log, .. }, transfers) = (context, &mut self.transfers);
+        let is_outstanding = transfers.remove_attempt(id, request).is_some();
+        let Some(slot) = transfers.window.slots().get(&run.first_height.into()) else {
+            return Ok(());
+        };
+        let is_prefix = is_outstanding && run.last.height < slot.run.last.height;
+        if slot.run != run && !is_prefix {
+            return Ok(());
+        }
+        let (key, block_count) = (slot.key(), slot.run.block_count());
+        self.finish_attempts(now, peers, id, key);
+        let transfers = &mut self.transfers;
+        if is_prefix {
+            let records = log.read_headers(run.first_height, block_count)?;
+            let blocks = describe_blocks(&*self.chain, run.first_height, &records);
+            transfers.window.split(&blocks, run.block_count());
+        }
+        transfers.window.modify(key, |slot| slot.is_verified = true);
+        Ok(())
+    }
+
+    /// Credits the peer `id` for the slot at `key`, and cancels the other requests for it.
+    pub(super) fn finish_attempts(
+        &mut self,
+        now: Seconds,
+        peers: &mut PeerTable,
+        id: PeerId,
+        key: SlotKey,
+    ) {
+        let transfers = &mut self.transfers;
+        let slot = &transfers.window.slots()[&key];
+        let length = transfers.window.estimate_length(slot);
+        let is_blocking = transfers.window.is_at_quota()
+            && transfers.window.get_requestable_head().is_some_and(|head| head.run == slot.run);
+        for progress in collect_progress(now, peers, slot) {
+            let (attempt, overdue) = (progress.attempt, now - progress.attempt.expected_at);
+            transfers.cancel(peers, attempt.peer, attempt.id);
+            if let Some(winner) = peers.get_mut(&id) {
+                winner.link_mut().charge_duplicate(length as usize);
+            }
+            if let Some(loser) = peers.get_mut(&attempt.peer).filter(|_| is_blocking) {
+                let idle_bytes = overdue.min(MAX_BLAMELESS_LATENESS) * self.congestion.get_rate();
+                loser.link_mut().charge_idle_link(idle_bytes as usize);
+            }
+            let source = transfers.sources.get_mut(&attempt.peer);
+            let lateness = overdue + progress.transfer.arrival;
+            // A peer that sends at the usual rate is late only because its queue was misjudged.
+            let rate = peers[&attempt.peer].link().get_recent_rate();
+            let is_slow = !(progress.is_delivering && self.congestion.has_fair_share(rate));
+            if let Some(source) = source.filter(|_| is_slow && lateness > MAX_BLAMELESS_LATENESS) {
+                source.start_backoff(now, lateness.min(2.0 * (now - attempt.sent_at)));
+            }
+        }
+        transfers.sources.entry(id).and_modify(|source| source.add_delivery(length));
+    }
+
+    /// Returns whether the `length` bytes that were written for `run` are to be kept.
+    pub(crate) fn handle_written(
+        &mut self,
+        now: Seconds,
+        peers: &mut PeerTable,
+        run: Run,
+        length: usize,
+    ) -> bool {
+        self.assigner.add_written_bytes(now, length);
+        let transfers = &mut self.transfers;
+        transfers.join_pieces(peers, run);
+        self.pruned_heights.retain(|height| !run.heights().contains(height));
+        let slot = transfers.window.slots().get(&run.first_height.into());
+        let Some(slot) = slot.filter(|slot| slot.run == run) else { return false };
+        for attempt in slot.attempts.clone() {
+            transfers.cancel(peers, attempt.peer, attempt.id);
+        }
+        transfers.window.complete(run, length)
+    }
+}
