@@ -40,6 +40,7 @@ impl<S: Storage> Coordinator<S> {
             return;
         };
         self.peers.add_peer(self.clock.now(), id, remote, (info, round_trip), claim);
+        self.connector.update_round(&self.peers);
         self.connector.apply_account(id, &mut self.peers);
         let previous_id = self.connector.replace_previous_peer(id);
         self.bodies.add_peer(id, &self.peers[&id], info.node_id, previous_id);
@@ -57,7 +58,6 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn remove_peer(&mut self, id: PeerId, cause: &DisconnectCause) {
         let mut was_useful = false;
-        self.connector.keep_round(self.clock.now(), &self.peers);
         if let Some(peer) = self.peers.get_mut(&id) {
             peer.link_mut().handle_close();
             self.connector.apply_account(id, &mut self.peers);
@@ -66,6 +66,7 @@ impl<S: Storage> Coordinator<S> {
             was_useful = peer.useful_at() > peer.connected_at();
             self.bodies.remove_peer(self.clock.now(), id, &peer);
             self.headers.remove_peer(self.clock.now(), id, cause);
+            self.connector.update_round(&self.peers);
         }
         let banned = self.connector.handle_disconnect(
             self.clock.now(),

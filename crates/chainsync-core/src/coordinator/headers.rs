@@ -51,7 +51,7 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn excuse_delay(&mut self) {
         let (now, Some(delay)) = (self.clock.now(), self.clock.take_delay()) else { return };
         self.headers.excuse_silences(self.passed_at..now, delay);
-        if delay.is_infinite() && self.connector.is_in_round(self.passed_at, &self.peers) {
+        if delay.is_infinite() && self.connector.is_in_round(self.passed_at) {
             self.connector.restart_round(now);
         }
     }
@@ -93,11 +93,11 @@ impl<S: Storage> Coordinator<S> {
             (self.clock.now(), self.limit.height()..self.limit.unheld_height());
         let dialed = match held_heights.is_empty() {
             true => Vec::new(),
-            false => self.connector.list_awaited_addresses(now, &self.config, &self.peers),
+            false => self.connector.list_awaited_addresses(now, &self.config),
         };
         let height = self
             .run_header_step(|it, context| it.update_challenges(context, held_heights, &dialed));
-        let height = if self.connector.is_resolving(now, &self.peers) { Some(0) } else { height };
+        let height = if self.connector.is_resolving(now) { Some(0) } else { height };
         self.actions.extend(self.headers.poll_hold_charges(now).map(Action::SaveHoldCharges));
         let committed_height = self.commit.durable().committed.height;
         let supplied_since = self.headers.find_supply_time(&self.tree, self.limit.unheld_height());

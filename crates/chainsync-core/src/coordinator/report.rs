@@ -76,7 +76,7 @@ impl<S: Storage> Coordinator<S> {
                 tip_height,
             ),
             count: self.peers.len(),
-            is_dialing: self.connector.is_dialing(self.clock.now(), &self.peers),
+            is_dialing: self.connector.is_dialing(self.clock.now()),
             future_block_count: self.tree.count_future_blocks().unwrap_or(0.0),
             ..PeerSummary::default()
         };

@@ -1,5 +1,9 @@
 //! Opens and closes connections: joins the names, the address book and the slots.
 
+mod report;
+mod round;
+mod selection;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
@@ -7,29 +11,19 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use super::PeerTable;
-use super::address_book::{AddressBook, AddressSource, Entry, Origin};
+use super::address_book::{AddressBook, AddressSource, Entry};
 use super::discovery::Discovery;
 use super::inbound::{Admission, InboundSlots};
 use super::names::{Name, Names, split_scheme};
-use super::slots::{Candidate, Demand, Group, GroupCounts, OutboundSlots, Rank, TRIAL_DURATION};
-use super::subnet::identify_subnet;
+use super::slots::{Demand, OutboundSlots};
 use super::waste::{Owner, WasteLedger};
-use crate::fan_out::FanOut;
 use crate::meter::Seconds;
-use crate::timeouts::{HANDSHAKE_DURATION, PROOF_DURATION};
 use crate::wire::ProtocolKind;
-use crate::{Action, Config, Counters, DisconnectCause, PeerId, PeerState, PeerStatus, WasteKind};
+use crate::{Action, Config, Counters, DisconnectCause, PeerId, PeerState, WasteKind};
 
 const POLL_INTERVAL: Seconds = 0.1;
-/// The connections beyond the slots while held blocks wait for untried addresses. It reaches the
-/// longest list in a second.
-const UNTRIED_FAN_OUT: FanOut = FanOut::new(32, 0.2);
 /// Closed connections whose address is remembered, because verification may end after the close.
 const MAX_CLOSED_COUNT: usize = 2048;
-/// Connections to discovered addresses of one subnet.
-const MAX_CONNECTIONS_PER_SUBNET: usize = 2;
-/// Without a site map, a serving node takes a peer this near for one of its own site.
-const MAX_SITE_ROUND_TRIP: Seconds = 0.01;
 
 /// The other end of a connection.
 #[derive(Clone, Copy, Debug)]
@@ -69,6 +63,7 @@ pub(crate) struct Connector {
     outbound: BTreeMap<PeerId, (SocketAddr, Seconds)>,
     closed: VecDeque<(PeerId, Remote)>,
     last_id: u64,
+    /// The start of the latest [round of dials](round).
     round_started_at: Seconds,
     poll_at: Seconds,
     /// Whether `names` has changed since it was copied to the book.
@@ -238,124 +233,6 @@ impl Connector {
         self.book.replace_last_id(self.outbound.get(&id)?.0, id)
     }
 
-    /// Starts another first round, for the peers whose chain mattered little until now.
-    pub(crate) fn restart_round(&mut self, now: Seconds) {
-        self.round_started_at = now;
-    }
-
-    /// Returns the start of the first round, while a handshake from then may still complete. One
-    /// also starts with the oldest outbound connection, which follows an outage of this node.
-    fn find_round_start(&self, now: Seconds, peers: &PeerTable) -> Option<Seconds> {
-        let outbound = peers.values().filter(|peer| !peer.is_inbound());
-        let connected_at = outbound.map(|peer| peer.connected_at()).reduce(f64::min);
-        let start = connected_at.unwrap_or(0.0).max(self.round_started_at);
-        (now < start + HANDSHAKE_DURATION).then_some(start)
-    }
-
-    /// Lets the current round outlast the connection that it started with.
-    pub(crate) fn keep_round(&mut self, now: Seconds, peers: &PeerTable) {
-        self.round_started_at = self.find_round_start(now, peers).unwrap_or(self.round_started_at);
-    }
-
-    /// Whether a first round was in progress at `time`.
-    pub(crate) fn is_in_round(&self, time: Seconds, peers: &PeerTable) -> bool {
-        self.find_round_start(time, peers).is_some()
-    }
-
-    /// Whether the first round has yet to learn or to dial some of its addresses.
-    pub(crate) fn is_resolving(&self, now: Seconds, peers: &PeerTable) -> bool {
-        self.is_in_round(now, peers)
-            && (self.last_id == 0
-                || self.has_new_names
-                || self.names.iter().any(|(_, name)| name.is_pending && name.addresses.is_empty()))
-    }
-
-    fn iter_pending(
-        &self,
-        now: Seconds,
-        peers: &PeerTable,
-    ) -> impl Iterator<Item = SocketAddr> + use<'_> {
-        let outbound =
-            self.find_round_start(now, peers).into_iter().flat_map(|_| self.outbound.values());
-        outbound.map(|(address, _)| *address).filter(|address| !is_connected(&self.book, address))
-    }
-
-    /// Whether a listed name or an address has yet to give its result in the first round of dials.
-    pub(crate) fn is_dialing(&self, now: Seconds, peers: &PeerTable) -> bool {
-        self.is_resolving(now, peers) || self.iter_pending(now, peers).next().is_some()
-    }
-
-    /// Returns the addresses that may still connect in that round, also after a failed dial, and
-    /// those that were never tried.
-    pub(crate) fn list_awaited_addresses(
-        &self,
-        now: Seconds,
-        config: &Config,
-        peers: &PeerTable,
-    ) -> Vec<SocketAddr> {
-        let others = self.iter_missing(now, peers).chain(self.iter_untried(config));
-        let addresses = self.iter_pending(now, peers).chain(others.map(|(address, _)| *address));
-        BTreeSet::from_iter(addresses).into_iter().collect()
-    }
-
-    /// Iterates over the listed addresses whose chain could be chosen, before their first result.
-    fn iter_untried(
-        &self,
-        config: &Config,
-    ) -> impl Iterator<Item = (&SocketAddr, &Entry)> + use<'_> {
-        let is_signer = config.signing_key.is_some();
-        self.book.iter().filter(move |(address, entry)| {
-            entry.is_untried() && (!is_signer || self.source_addresses.contains(address))
-        })
-    }
-
-    /// Dials the untried addresses beyond the slots, for blocks that have been held for `wait_time`.
-    pub(crate) fn dial_untried(
-        &mut self,
-        now: Seconds,
-        config: &Config,
-        wait_time: Seconds,
-        peers: &mut PeerTable,
-    ) {
-        let limit = UNTRIED_FAN_OUT.compute_limit(wait_time).saturating_add(config.max_peers);
-        let free_count =
-            limit.min(self.slots.max_connections()).saturating_sub(self.outbound.len());
-        let untried = self.iter_untried(config).filter(|(_, entry)| !entry.is_active());
-        let dials: Vec<_> =
-            untried.take(free_count).map(|(address, it)| (*address, it.protocol)).collect();
-        for (address, protocol) in dials {
-            self.dial(now, address, protocol, peers);
-        }
-    }
-
-    fn iter_missing(
-        &self,
-        now: Seconds,
-        peers: &PeerTable,
-    ) -> impl Iterator<Item = (&SocketAddr, &Entry)> + use<'_> {
-        let filter = |start| self.book.iter().filter(move |(_, it)| it.is_missing_since(start));
-        self.find_round_start(now, peers).into_iter().flat_map(filter)
-    }
-
-    /// Dials the addresses for which commits wait, whatever their backoff: `challengers`, and
-    /// within the slots of a trial those that the first round is missing.
-    pub(crate) fn redial(
-        &mut self,
-        now: Seconds,
-        challengers: &[SocketAddr],
-        peers: &mut PeerTable,
-    ) {
-        let mut missing: Vec<_> = self.iter_missing(now, peers).collect();
-        missing.sort_by(|left, right| left.1.closed_at.total_cmp(&right.1.closed_at));
-        missing.truncate(self.slots.count_trial_slots().saturating_sub(self.outbound.len()));
-        let missing: Vec<_> = missing.into_iter().map(|(address, _)| *address).collect();
-        for &address in challengers.iter().chain(&missing) {
-            if let Some(entry) = self.book.get(&address).filter(|it| it.is_redial_due(now)) {
-                self.dial(now, address, entry.protocol, peers);
-            }
-        }
-    }
-
     /// Records the end of a connection, and returns the address if that bans it. A violation also
     /// counts after the close, and then ends a newer connection to the same address.
     pub(crate) fn handle_disconnect(
@@ -460,53 +337,6 @@ impl Connector {
         }
     }
 
-    /// Returns the addresses that may be dialed, the preferred first. Every item of the list gets a
-    /// connection before any gets a second one, so a name with many addresses displaces no other.
-    fn order_addresses(
-        &mut self,
-        now: Seconds,
-        config: &Config,
-        demand: Demand,
-    ) -> Vec<(SocketAddr, ProtocolKind)> {
-        let mut token_count =
-            self.discovery.as_mut().map_or(0, |it| it.refill_dial_tokens(now, demand));
-        let is_dialable = |(_, entry): &(_, &Entry)| {
-            entry.is_dialable(now, demand) && (token_count > 0 || !entry.is_discovered())
-        };
-        let is_allowed = |(address, _): &(&SocketAddr, _)| {
-            self.waste.allows_connection(now, Owner::Outbound(**address), demand.is_starved())
-        };
-        let mut dialable: Vec<_> =
-            self.book.iter().filter(is_dialable).filter(is_allowed).collect();
-        if dialable.is_empty() {
-            return Vec::new();
-        }
-        dialable.sort_by(|left, right| left.1.closed_at.total_cmp(&right.1.closed_at));
-        let (mut groups, mut item_counts, mut subnet_counts) =
-            (GroupCounts::default(), BTreeMap::new(), BTreeMap::new());
-        let mut ordered = Vec::new();
-        for (address, entry) in self.book.iter().filter(|(_, it)| it.is_active()).chain(dialable) {
-            let count = match &entry.origin {
-                Origin::Listed(item) => item_counts.entry(item).or_insert(0),
-                _ => subnet_counts.entry(identify_subnet(address.ip())).or_insert(0),
-            };
-            *count += 1;
-            if entry.is_discovered() && !entry.is_active() {
-                if *count > MAX_CONNECTIONS_PER_SUBNET || token_count == 0 {
-                    continue;
-                }
-                token_count -= 1;
-            }
-            let group_key = groups.add_member(self.find_group(config, address, entry));
-            if !entry.is_active() {
-                let is_deferred = entry.is_discovered() && demand.is_starved();
-                ordered.push(((is_deferred, *count > 1, group_key), *address, entry.protocol));
-            }
-        }
-        ordered.sort_by_key(|(key, ..)| *key);
-        ordered.into_iter().map(|(_, address, protocol)| (address, protocol)).collect()
-    }
-
     fn dial(
         &mut self,
         now: Seconds,
@@ -522,106 +352,6 @@ impl Connector {
         self.waste.add_connection(PeerId(self.last_id), Owner::Outbound(address));
         self.outbound.insert(PeerId(self.last_id), (address, now));
         peers.push_action(Action::Dial { peer: PeerId(self.last_id), address, protocol });
-    }
-
-    fn evict_peers(
-        &self,
-        now: Seconds,
-        config: &Config,
-        position: SyncPosition,
-        (slot_count, mut waiting_count): (usize, usize),
-        peers: &mut PeerTable,
-    ) {
-        let (mut candidates, mut evicted) = (Vec::new(), Vec::new());
-        for (&id, (address, dialed_at)) in &self.outbound {
-            let (Some(peer), Some(entry)) = (peers.get(&id), self.book.get(address)) else {
-                if waiting_count > 0 && now - dialed_at > TRIAL_DURATION {
-                    waiting_count -= 1;
-                    evicted.push(id);
-                }
-                continue;
-            };
-            let (idle_time, has_sent) = (now - peer.useful_at(), peer.link().received_bytes > 0);
-            let rank = Rank {
-                is_reserved: false,
-                is_challenging: peer.is_challenging(),
-                is_active: (peer.useful_at() > peer.connected_at()
-                    && idle_time < 2.0 * TRIAL_DURATION)
-                    || (has_sent
-                        && peer.link().has_recent_payload(now)
-                        && idle_time < PROOF_DURATION),
-                is_head_sender: position.head_sender == Some(id),
-                has_tip: position.demand == Demand::FreshTip
-                    && peer.common_height() >= position.tip_height,
-                has_committed_block: peer.common_height() >= position.committed_height,
-            };
-            let bytes_per_second = if has_sent { peer.link().get_rate() as u64 } else { 0 };
-            let (group, age) = (self.find_group(config, address, entry), now - peer.connected_at());
-            let supplies =
-                [config.signing_key.is_some() && peer.is_source(), peer.relays_heartbeats(now)];
-            candidates.push(Candidate { id, group, supplies, rank, bytes_per_second, age });
-        }
-        evicted.extend(self.slots.select_evicted_peers(candidates, slot_count, waiting_count));
-        for id in evicted {
-            peers.close(id, DisconnectCause::Closed("replaced by another peer".into()));
-        }
-    }
-
-    fn find_group(&self, config: &Config, address: &SocketAddr, entry: &Entry) -> Group {
-        let is_own_site = match config.sites.own_site() {
-            Some(_) => config.sites.is_own_site(address.ip()),
-            None => {
-                config.is_serving && entry.round_trip.is_some_and(|it| it < MAX_SITE_ROUND_TRIP)
-            }
-        };
-        Group {
-            is_own_site,
-            is_source: self.source_addresses.contains(address),
-            protocol: entry.protocol,
-        }
-    }
-
-    /// Describes every listed address, every discovered one that is in use or banned, and every
-    /// inbound connection, each with its connection if it has one. Without an outbound connection,
-    /// also every seed that cannot be resolved.
-    pub(crate) fn list_addresses(&self) -> Vec<(Option<PeerId>, PeerStatus)> {
-        let ids: BTreeMap<_, _> = self.outbound.iter().map(|(id, (it, _))| (it, *id)).collect();
-        let mut statuses = Vec::new();
-        for (address, entry) in self.book.iter() {
-            let name = match &entry.origin {
-                Origin::Listed(item) => item.to_string(),
-                Origin::Discovered(_) if entry.state != PeerState::Disconnected => {
-                    address.to_string()
-                }
-                _ => continue,
-            };
-            let status =
-                PeerStatus::new(name, Some(*address), entry.state, entry.last_error.clone());
-            statuses.push((ids.get(address).copied(), status));
-        }
-        for (item, name) in self.names.iter().filter(|(_, name)| name.addresses.is_empty()) {
-            let state =
-                if name.is_pending { PeerState::Connecting } else { PeerState::Disconnected };
-            statuses.push((
-                None,
-                PeerStatus::new(item.to_string(), None, state, name.last_error.clone()),
-            ));
-        }
-        let seeds = self.discovery.iter().flat_map(Discovery::list_failed_seeds);
-        for (name, error) in seeds.filter(|_| self.outbound.is_empty()) {
-            let error = Some(error.clone());
-            statuses
-                .push((None, PeerStatus::new(name.clone(), None, PeerState::Disconnected, error)));
-        }
-        for (id, address) in self.inbound.connections() {
-            let status =
-                PeerStatus::new(address.to_string(), Some(*address), PeerState::Connecting, None);
-            statuses.push((Some(*id), PeerStatus { inbound: true, ..status }));
-        }
-        statuses.sort_by(|(_, left), (_, right)| {
-            (left.inbound, &left.address).cmp(&(right.inbound, &right.address))
-        });
-        statuses
     }
 }
 

@@ -1,0 +1,116 @@
+//! The round of dials: an address may have any chain until it answers, so blocks wait for it.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use super::{Connector, is_connected};
+use crate::Config;
+use crate::fan_out::FanOut;
+use crate::meter::Seconds;
+use crate::peers::PeerTable;
+use crate::peers::address_book::Entry;
+use crate::timeouts::HANDSHAKE_DURATION;
+
+/// The connections beyond the slots while held blocks wait for untried addresses. It reaches the
+/// longest list in a second.
+const UNTRIED_FAN_OUT: FanOut = FanOut::new(32, 0.2);
+
+impl Connector {
+    /// Starts another round, for the peers whose chain mattered little until now.
+    pub(crate) fn restart_round(&mut self, now: Seconds) {
+        self.round_started_at = now;
+    }
+
+    /// Starts a round with the oldest outbound connection, which follows any outage of this node.
+    /// It is called whenever a peer has been added or removed.
+    pub(crate) fn update_round(&mut self, peers: &PeerTable) {
+        let outbound = peers.values().filter(|peer| !peer.is_inbound());
+        let connected_at = outbound.map(|peer| peer.connected_at()).reduce(f64::min);
+        self.round_started_at = self.round_started_at.max(connected_at.unwrap_or(0.0));
+    }
+
+    /// Whether a handshake from the start of the round may still complete at `time`.
+    pub(crate) fn is_in_round(&self, time: Seconds) -> bool {
+        time < self.round_started_at + HANDSHAKE_DURATION
+    }
+
+    /// Whether the round has yet to learn or to dial some of its addresses.
+    pub(crate) fn is_resolving(&self, now: Seconds) -> bool {
+        self.is_in_round(now)
+            && (self.last_id == 0
+                || self.has_new_names
+                || self.names.iter().any(|(_, name)| name.is_pending && name.addresses.is_empty()))
+    }
+
+    fn iter_pending(&self, now: Seconds) -> impl Iterator<Item = SocketAddr> + use<'_> {
+        let outbound = self.is_in_round(now).then(|| self.outbound.values()).into_iter().flatten();
+        outbound.map(|(address, _)| *address).filter(|address| !is_connected(&self.book, address))
+    }
+
+    /// Whether a listed name or an address has yet to give its result in the round of dials.
+    pub(crate) fn is_dialing(&self, now: Seconds) -> bool {
+        self.is_resolving(now) || self.iter_pending(now).next().is_some()
+    }
+
+    /// Returns the addresses that may still connect in the round, also after a failed dial, and
+    /// those that were never tried.
+    pub(crate) fn list_awaited_addresses(&self, now: Seconds, config: &Config) -> Vec<SocketAddr> {
+        let others = self.iter_missing(now).chain(self.iter_untried(config));
+        let addresses = self.iter_pending(now).chain(others.map(|(address, _)| *address));
+        BTreeSet::from_iter(addresses).into_iter().collect()
+    }
+
+    /// Iterates over the listed addresses whose chain could be chosen, before their first result.
+    fn iter_untried(
+        &self,
+        config: &Config,
+    ) -> impl Iterator<Item = (&SocketAddr, &Entry)> + use<'_> {
+        let is_signer = config.signing_key.is_some();
+        self.book.iter().filter(move |(address, entry)| {
+            entry.is_untried() && (!is_signer || self.source_addresses.contains(address))
+        })
+    }
+
+    /// Dials the untried addresses beyond the slots, for blocks that have been held for `wait_time`.
+    pub(crate) fn dial_untried(
+        &mut self,
+        now: Seconds,
+        config: &Config,
+        wait_time: Seconds,
+        peers: &mut PeerTable,
+    ) {
+        let limit = UNTRIED_FAN_OUT.compute_limit(wait_time).saturating_add(config.max_peers);
+        let free_count =
+            limit.min(self.slots.max_connections()).saturating_sub(self.outbound.len());
+        let untried = self.iter_untried(config).filter(|(_, entry)| !entry.is_active());
+        let dials: Vec<_> =
+            untried.take(free_count).map(|(address, it)| (*address, it.protocol)).collect();
+        for (address, protocol) in dials {
+            self.dial(now, address, protocol, peers);
+        }
+    }
+
+    fn iter_missing(&self, now: Seconds) -> impl Iterator<Item = (&SocketAddr, &Entry)> + use<'_> {
+        let filter = |start| self.book.iter().filter(move |(_, it)| it.is_missing_since(start));
+        self.is_in_round(now).then_some(self.round_started_at).into_iter().flat_map(filter)
+    }
+
+    /// Dials the addresses for which commits wait, whatever their backoff: `challengers`, and
+    /// within the slots of a trial those that the round is missing.
+    pub(crate) fn redial(
+        &mut self,
+        now: Seconds,
+        challengers: &[SocketAddr],
+        peers: &mut PeerTable,
+    ) {
+        let mut missing: Vec<_> = self.iter_missing(now).collect();
+        missing.sort_by(|left, right| left.1.closed_at.total_cmp(&right.1.closed_at));
+        missing.truncate(self.slots.count_trial_slots().saturating_sub(self.outbound.len()));
+        let missing: Vec<_> = missing.into_iter().map(|(address, _)| *address).collect();
+        for &address in challengers.iter().chain(&missing) {
+            if let Some(entry) = self.book.get(&address).filter(|it| it.is_redial_due(now)) {
+                self.dial(now, address, entry.protocol, peers);
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Selects the addresses that get a slot, and the connections that lose theirs.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use super::{Connector, SyncPosition};
+use crate::meter::Seconds;
+use crate::peers::PeerTable;
+use crate::peers::address_book::{Entry, Origin};
+use crate::peers::slots::{Candidate, Demand, Group, GroupCounts, Rank, TRIAL_DURATION};
+use crate::peers::subnet::identify_subnet;
+use crate::peers::waste::Owner;
+use crate::timeouts::PROOF_DURATION;
+use crate::wire::ProtocolKind;
+use crate::{Config, DisconnectCause};
+
+/// Connections to discovered addresses of one subnet.
+const MAX_CONNECTIONS_PER_SUBNET: usize = 2;
+/// Without a site map, a serving node takes a peer this near for one of its own site.
+const MAX_SITE_ROUND_TRIP: Seconds = 0.01;
+
+impl Connector {
+    /// Returns the addresses that may be dialed, the preferred first. Every item of the list gets a
+    /// connection before any gets a second one, so a name with many addresses displaces no other.
+    pub(super) fn order_addresses(
+        &mut self,
+        now: Seconds,
+        config: &Config,
+        demand: Demand,
+    ) -> Vec<(SocketAddr, ProtocolKind)> {
+        let mut token_count =
+            self.discovery.as_mut().map_or(0, |it| it.refill_dial_tokens(now, demand));
+        let is_dialable = |(_, entry): &(_, &Entry)| {
+            entry.is_dialable(now, demand) && (token_count > 0 || !entry.is_discovered())
+        };
+        let is_allowed = |(address, _): &(&SocketAddr, _)| {
+            self.waste.allows_connection(now, Owner::Outbound(**address), demand.is_starved())
+        };
+        let mut dialable: Vec<_> =
+            self.book.iter().filter(is_dialable).filter(is_allowed).collect();
+        if dialable.is_empty() {
+            return Vec::new();
+        }
+        dialable.sort_by(|left, right| left.1.closed_at.total_cmp(&right.1.closed_at));
+        let (mut groups, mut item_counts, mut subnet_counts) =
+            (GroupCounts::default(), BTreeMap::new(), BTreeMap::new());
+        let mut ordered = Vec::new();
+        for (address, entry) in self.book.iter().filter(|(_, it)| it.is_active()).chain(dialable) {
+            let count = match &entry.origin {
+                Origin::Listed(item) => item_counts.entry(item).or_insert(0),
+                _ => subnet_counts.entry(identify_subnet(address.ip())).or_insert(0),
+            };
+            *count += 1;
+            if entry.is_discovered() && !entry.is_active() {
+                if *count > MAX_CONNECTIONS_PER_SUBNET || token_count == 0 {
+                    continue;
+                }
+                token_count -= 1;
+            }
+            let group_key = groups.add_member(self.find_group(config, address, entry));
+            if !entry.is_active() {
+                let is_deferred = entry.is_discovered() && demand.is_starved();
+                ordered.push(((is_deferred, *count > 1, group_key), *address, entry.protocol));
+            }
+        }
+        ordered.sort_by_key(|(key, ..)| *key);
+        ordered.into_iter().map(|(_, address, protocol)| (address, protocol)).collect()
+    }
+
+    pub(super) fn evict_peers(
+        &self,
+        now: Seconds,
+        config: &Config,
+        position: SyncPosition,
+        (slot_count, mut waiting_count): (usize, usize),
+        peers: &mut PeerTable,
+    ) {
+        let (mut candidates, mut evicted) = (Vec::new(), Vec::new());
+        for (&id, (address, dialed_at)) in &self.outbound {
+            let (Some(peer), Some(entry)) = (peers.get(&id), self.book.get(address)) else {
+                if waiting_count > 0 && now - dialed_at > TRIAL_DURATION {
+                    waiting_count -= 1;
+                    evicted.push(id);
+                }
+                continue;
+            };
+            let (idle_time, has_sent) = (now - peer.useful_at(), peer.link().received_bytes > 0);
+            let rank = Rank {
+                is_reserved: false,
+                is_challenging: peer.is_challenging(),
+                is_active: (peer.useful_at() > peer.connected_at()
+                    && idle_time < 2.0 * TRIAL_DURATION)
+                    || (has_sent
+                        && peer.link().has_recent_payload(now)
+                        && idle_time < PROOF_DURATION),
+                is_head_sender: position.head_sender == Some(id),
+                has_tip: position.demand == Demand::FreshTip
+                    && peer.common_height() >= position.tip_height,
+                has_committed_block: peer.common_height() >= position.committed_height,
+            };
+            let bytes_per_second = if has_sent { peer.link().get_rate() as u64 } else { 0 };
+            let (group, age) = (self.find_group(config, address, entry), now - peer.connected_at());
+            let supplies =
+                [config.signing_key.is_some() && peer.is_source(), peer.relays_heartbeats(now)];
+            candidates.push(Candidate { id, group, supplies, rank, bytes_per_second, age });
+        }
+        evicted.extend(self.slots.select_evicted_peers(candidates, slot_count, waiting_count));
+        for id in evicted {
+            peers.close(id, DisconnectCause::Closed("replaced by another peer".into()));
+        }
+    }
+
+    fn find_group(&self, config: &Config, address: &SocketAddr, entry: &Entry) -> Group {
+        let is_own_site = match config.sites.own_site() {
+            Some(_) => config.sites.is_own_site(address.ip()),
+            None => {
+                config.is_serving && entry.round_trip.is_some_and(|it| it < MAX_SITE_ROUND_TRIP)
+            }
+        };
+        Group {
+            is_own_site,
+            is_source: self.source_addresses.contains(address),
+            protocol: entry.protocol,
+        }
+    }
+}
