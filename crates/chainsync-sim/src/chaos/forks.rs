@@ -1,5 +1,5 @@
-//! Draws the seeds of the `forks` and `outages` profiles: fast liars with anchored forks race one
-//! slow honest peer.
+//! Draws the seeds of the `forks`, `outages` and `compound` profiles: fast liars with anchored forks
+//! race one slow honest peer.
 //!
 //! The forks pass the work rule, and the node has no signers. The hold must stop them, since the honest
 //! proof takes less than 20 s and no outage is longer than 2.5 s.
@@ -52,6 +52,8 @@ pub(super) const NEAR_PEER: HonestPeerRanges = HonestPeerRanges {
 };
 /// The least time between two outages, so that they do not form a longer one.
 const OUTAGE_INTERVAL_SECONDS: f64 = 4.0;
+/// The kind of [`Race::draw_script`] whose heavier branch fails execution.
+const INVALID_BLOCK_KIND: usize = 8;
 /// The faults after which a new process may not connect to the honest peer.
 const RESTART_KINDS: [FaultKind; 5] = [
     FaultKind::KillNode,
@@ -61,11 +63,40 @@ const RESTART_KINDS: [FaultKind; 5] = [
     FaultKind::WipeKeepingExecutor,
 ];
 
+/// The faults that touch neither headers nor connections, which half of the compound races leave out.
+const UNRELATED_KINDS: [FaultKind; 3] =
+    [FaultKind::SlowDisk, FaultKind::CorruptBody, FaultKind::RestartExecutor];
+
+/// The least probability of each complication of a race, such as a slow clock or a small spool.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct MinProbability(f64);
+
+impl MinProbability {
+    /// Each complication has only its own probability.
+    pub(super) const NONE: Self = Self(0.0);
+    /// The hold's faults have needed three or four complications at once.
+    pub(super) const COMPOUND: Self = Self(0.5);
+
+    fn draw_bool(self, rng: &mut SmallRng, probability: f64) -> bool {
+        rng.random_bool(probability.max(self.0))
+    }
+
+    /// Whether a complication that has no probability of its own is added.
+    fn draw_extra(self, rng: &mut SmallRng) -> bool {
+        self.0 > 0.0 && rng.random_bool(self.0)
+    }
+
+    fn draw_absence(self, rng: &mut SmallRng, probability: f64) -> bool {
+        rng.random_bool(probability.min(1.0 - self.0))
+    }
+}
+
 /// The choices that the chain, the peers and the faults of one seed share.
 #[derive(Debug)]
 struct Race {
     parameters: Parameters,
     ranges: &'static HonestPeerRanges,
+    min_probability: MinProbability,
     /// The time in which the honest peer's uplink carries its proof.
     proof_seconds: f64,
     /// Times at which the honest peer is cut off.
@@ -78,8 +109,9 @@ pub(super) fn draw_seed(
     seed: u64,
     rng: &mut SmallRng,
     ranges: &'static HonestPeerRanges,
+    min_probability: MinProbability,
 ) -> anyhow::Result<(Parameters, Setup)> {
-    let mut race = Race::draw(seed, rng, ranges)?;
+    let mut race = Race::draw(seed, rng, ranges, min_probability)?;
     let peers = race.draw_peers(rng)?;
     race.parameters.rate = race.parameters.draw_rate(rng, &peers);
     let proof_rate = race.compute_proof_rate(&peers);
@@ -142,6 +174,7 @@ impl Race {
         seed: u64,
         rng: &mut SmallRng,
         ranges: &'static HonestPeerRanges,
+        min_probability: MinProbability,
     ) -> anyhow::Result<Self> {
         let outage_count = draw_item(rng, ranges.outage_counts);
         let max_seconds = TRANSFER_SECONDS - 2.0 * outage_count as f64;
@@ -169,12 +202,15 @@ impl Race {
             rate: 0.0,
             anchor,
             planned_faults: Vec::new(),
-            excluded_kinds: Vec::new(),
+            excluded_kinds: match min_probability.draw_extra(rng) {
+                true => UNRELATED_KINDS.into(),
+                false => Vec::new(),
+            },
             stable_height,
-            has_small_spool: rng.random_bool(0.25),
+            has_small_spool: min_probability.draw_bool(rng, 0.25),
             node_count: 1,
         };
-        Ok(Self { parameters, ranges, proof_seconds, outage_count, anchor_height })
+        Ok(Self { parameters, ranges, min_probability, proof_seconds, outage_count, anchor_height })
     }
 
     fn draw_time(&self, rng: &mut SmallRng) -> Duration {
@@ -188,6 +224,10 @@ impl Race {
             let mut script = Script::new(seed, self.draw_fork(rng));
             script.start_at = rng.random_bool(0.15).then(|| TimeSpan(2 * self.draw_time(rng)));
             script.honest_until = rng.random_bool(0.15).then(|| TimeSpan(self.draw_time(rng) / 8));
+            peers.push(ScriptedPeer::new(tree, script)?);
+        }
+        if self.min_probability.draw_extra(rng) {
+            let script = self.draw_script(rng, peers.len() as u64, INVALID_BLOCK_KIND);
             peers.push(ScriptedPeer::new(tree, script)?);
         }
         let kinds: Vec<_> =
@@ -233,7 +273,7 @@ impl Race {
                 let fork_blocks = Some(rng.random_range(1..=2 * blocks));
                 (Behavior::LowWork { fork_blocks, inflate_claim: rng.random() }, None, None)
             }
-            8 => {
+            INVALID_BLOCK_KIND => {
                 let fork_height = rng.random_range(0..=self.parameters.stable_height);
                 let fork_blocks = blocks - fork_height + rng.random_range(1..=8);
                 (Behavior::InvalidBlock { fork_height, fork_blocks }, None, None)
@@ -316,7 +356,7 @@ impl Race {
     /// Sets the node's clock back by any time, from the start until some time in the chaos phase or
     /// its end. A part of the honest chain is then ahead of the clock.
     fn plan_slow_clock(&mut self, mut rng: SmallRng, node_host: HostId) {
-        if rng.random_bool(0.8) {
+        if self.min_probability.draw_absence(&mut rng, 0.8) {
             return;
         }
         let chain = &self.parameters.tree.rules().chain;
@@ -344,7 +384,7 @@ impl Race {
     }
 
     fn plan_reloads(&mut self, rng: &mut SmallRng, node_host: HostId, settings: &mut NodeSettings) {
-        if rng.random_bool(0.2) {
+        if self.min_probability.draw_bool(rng, 0.2) {
             let height = rng.random_range(1..=self.anchor_height.div_ceil(4));
             let checkpoint = self.parameters.tree.honest_branches()[0].get_id(height);
             let fault = Fault::Node(NodeFault::AddCheckpoint(checkpoint));
@@ -356,7 +396,7 @@ impl Race {
             );
         }
         // Addresses beyond `max_peers` are added later, so that the honest one is connected.
-        if node_host > 2 && rng.random_bool(0.3) {
+        if node_host > 2 && self.min_probability.draw_bool(rng, 0.3) {
             let config = &mut settings.config;
             config.max_peers = rng.random_range(node_host.div_ceil(2).max(2)..node_host);
             let addresses = config.addresses.clone();

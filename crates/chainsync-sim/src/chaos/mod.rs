@@ -7,6 +7,7 @@ mod forks;
 mod signers;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use self::draw::{Parameters, PlannedFault, RELIABLE_PEER, draw_duration, is_inva
 pub use self::faults::FaultKind;
 use self::faults::{Injection, Target, draw_injection};
 use self::forgers::Defense;
+use self::forks::{DISTANT_PEER, MinProbability, NEAR_PEER};
 use crate::check::{Verdict, require};
 use crate::timeline::Timeline;
 use crate::{
@@ -47,6 +49,8 @@ pub enum Profile {
     Forks,
     /// The same race, with a near honest peer that has outages.
     Outages,
+    /// Either race with more faults. Half have a slow clock, a small spool, an invalid branch or a reload.
+    Compound,
     /// Liars mine with a quarter of the honest work rate, and any fault may hide the honest chain.
     QuarterRate,
     /// The same with a third, at which the work rule is expected to fail for rare seeds.
@@ -121,6 +125,8 @@ pub(crate) fn catch_panic<T>(operation: impl FnOnce() -> Verdict<T>) -> Verdict<
 struct Run {
     rng: SmallRng,
     parameters: Parameters,
+    /// About half the number of random faults.
+    fault_scale: RangeInclusive<f64>,
     peers: Vec<Arc<ScriptedPeer>>,
     peer_attachments: Vec<Attachment>,
     nodes: Vec<(NodeSettings, Attachment)>,
@@ -135,8 +141,12 @@ impl Run {
         let mut rng = SmallRng::seed_from_u64(seed);
         let draw = match profile {
             Profile::Mixed => draw::draw_seed(seed, &mut rng),
-            Profile::Forks => forks::draw_seed(seed, &mut rng, &forks::DISTANT_PEER),
-            Profile::Outages => forks::draw_seed(seed, &mut rng, &forks::NEAR_PEER),
+            Profile::Forks => forks::draw_seed(seed, &mut rng, &DISTANT_PEER, MinProbability::NONE),
+            Profile::Outages => forks::draw_seed(seed, &mut rng, &NEAR_PEER, MinProbability::NONE),
+            Profile::Compound => {
+                let ranges = if rng.random() { &DISTANT_PEER } else { &NEAR_PEER };
+                forks::draw_seed(seed, &mut rng, ranges, MinProbability::COMPOUND)
+            }
             Profile::QuarterRate => forgers::draw_seed(seed, &mut rng, Defense::WorkRule(0.25)),
             Profile::ThirdRate => forgers::draw_seed(seed, &mut rng, Defense::WorkRule(1.0 / 3.0)),
             Profile::HalfRate => forgers::draw_seed(seed, &mut rng, Defense::WorkRule(0.5)),
@@ -163,6 +173,7 @@ impl Run {
         Ok(Self {
             rng,
             parameters,
+            fault_scale: if profile == Profile::Compound { 5.0..=100.0 } else { 1.0..=30.0 },
             peers,
             peer_attachments,
             nodes: setup.nodes.clone(),
@@ -214,7 +225,7 @@ impl Run {
         let kinds = FaultKind::DRAWN.into_iter().filter(is_allowed);
         let kinds: Vec<_> = kinds.filter(|_| self.rng.random_bool(probability)).collect();
         let end = self.parameters.chaos_duration;
-        let max_gap = end.div_f64(draw::draw_logarithmic(&mut self.rng, 1.0..=30.0));
+        let max_gap = end.div_f64(draw::draw_logarithmic(&mut self.rng, self.fault_scale.clone()));
         let mut fault_at = max_gap.mul_f64(self.rng.random());
         while self.world.now() < end {
             self.world.run_until(end.min(fault_at).min(self.scheduled.next_time()))?;
