@@ -10,7 +10,7 @@ use crate::meter::Seconds;
 use crate::peers::{Peer, PeerTable};
 use crate::timeouts::SILENCE_TIMEOUT;
 use crate::tree::{HeaderNode, Tree};
-use crate::wire::MAX_HEADER_COUNT;
+use crate::wire::{Claim, MAX_HEADER_COUNT};
 use crate::{DisconnectCause, PeerId, Storage};
 
 /// A connection is replaced if withdrawn bodies would delay its proof for longer than this, which is
@@ -86,7 +86,16 @@ impl HeaderSync {
     ) {
         let duration = context.now - std::mem::replace(&mut self.charged_at, context.now);
         dials.iter().for_each(|dial| self.charges.charge(*dial, duration, 0.0));
-        for (address, id, claim) in self.challengers.iter_holders() {
+        let has_more_work = |claim: Claim, id| match claim.work {
+            Some(work) => best.is_none_or(|best| work > best.work),
+            None => context.tree.get_pin(id).id.height < claim.height,
+        };
+        // A peer whose greatest claim is proven or outweighed waits for others, as an honest one
+        // does behind a branch that has yet to fail execution.
+        let holders = self.challengers.iter_holders().filter(|&(address, id, claim)| {
+            self.challengers.is_holding(address) || has_more_work(claim, id)
+        });
+        for (address, id, claim) in holders {
             let Divergence { common_height, has_forked } = find_divergence(context.tree, best, id);
             // Until its fork is located, the whole proof may be one reply.
             let max_count = if has_forked { u64::MAX } else { MAX_HEADER_COUNT.into() };

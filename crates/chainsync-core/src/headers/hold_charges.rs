@@ -1,7 +1,7 @@
 //! What each address has cost in held time since the last commit, kept across restarts.
 //!
-//! A restart drops every partial proof, so it sets a new deadline. A liar could then stop a node that
-//! restarts often from ever committing. An address is therefore charged for the time that it holds
+//! A restart drops every partial proof, and a corrupt record may drop one, so each sets a new deadline.
+//! A liar could then stop a node that restarts often from ever committing. An address is therefore charged for the time that it holds
 //! blocks, less the time that its headers are worth to a peer that proves its claim in time. Such a
 //! peer pays almost nothing, however often its proof is dropped.
 
@@ -29,8 +29,8 @@ pub enum Awaited {
 #[derive(Debug)]
 pub(super) struct HoldCharges {
     charges: BTreeMap<Awaited, Seconds>,
-    /// What was charged before the restart. Within one process, only the deadline ends a hold.
-    restored: BTreeSet<Awaited>,
+    /// What was charged under an earlier deadline. Any other hold ends only at the deadline.
+    carried_over: BTreeSet<Awaited>,
     has_changed: bool,
     saved_at: Seconds,
 }
@@ -38,8 +38,13 @@ pub(super) struct HoldCharges {
 impl HoldCharges {
     pub(super) fn new(saved: &[(Awaited, Seconds)]) -> Self {
         let charges: BTreeMap<_, _> = saved.iter().copied().collect();
-        let restored = charges.keys().copied().collect();
-        Self { charges, restored, has_changed: false, saved_at: Seconds::NEG_INFINITY }
+        let carried_over = charges.keys().copied().collect();
+        Self { charges, carried_over, has_changed: false, saved_at: Seconds::NEG_INFINITY }
+    }
+
+    /// Makes the charges so far count against the new deadline.
+    pub(super) fn carry_over(&mut self) {
+        self.carried_over.extend(self.charges.keys());
     }
 
     /// Charges `duration`, in which `proof_fraction` of the headers of a claim have arrived.
@@ -51,14 +56,14 @@ impl HoldCharges {
 
     /// Whether commits no longer wait for it.
     pub(super) fn is_exhausted(&self, awaited: Awaited) -> bool {
-        self.restored.contains(&awaited) && self.charges[&awaited] >= MAX_HOLD_CHARGE
+        self.carried_over.contains(&awaited) && self.charges[&awaited] >= MAX_HOLD_CHARGE
     }
 
     /// Forgets the charges, once a commit has ended their gap.
     pub(super) fn clear(&mut self) {
         self.has_changed |= !self.charges.is_empty();
         self.charges.clear();
-        self.restored.clear();
+        self.carried_over.clear();
     }
 
     /// Returns the charges if they are due to be saved.
@@ -95,7 +100,18 @@ mod tests {
     }
 
     #[test]
-    fn charges_end_no_hold_within_one_process_or_after_a_commit() {
+    fn voided_proof_earns_no_second_hold_for_a_peer_that_sent_little() {
+        let results = [0.01, 0.9].map(|proof_fraction| {
+            let mut charges = HoldCharges::new(&[]);
+            charges.charge(PROOF, 20.0, proof_fraction);
+            charges.carry_over();
+            charges.is_exhausted(PROOF)
+        });
+        assert_eq!(results, [true, false]);
+    }
+
+    #[test]
+    fn charges_end_no_hold_under_the_first_deadline_or_after_a_commit() {
         let mut charges = HoldCharges::new(&[]);
         charges.charge(PROOF, 100.0, 0.0);
         assert!(!charges.is_exhausted(PROOF));

@@ -287,7 +287,11 @@ impl HeaderSync {
     }
 
     pub(crate) fn poll_outcome(&mut self) -> Option<Outcome> {
-        self.outcomes.pop_front()
+        let outcome = self.outcomes.pop_front();
+        if outcome == Some(Outcome::ProofLost) {
+            self.charges.carry_over();
+        }
+        outcome
     }
 
     /// Whether a bounded step has left work for the next pass.

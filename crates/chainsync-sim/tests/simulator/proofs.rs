@@ -365,6 +365,14 @@ fn headers_that_no_challenger_loses_do_not_restart_the_deadline() {
     }
 }
 
+/// In these seeds, a corrupt spool or an invalid block voids a proof while a liar drips.
+#[test]
+fn voided_proof_earns_a_dripping_liar_no_second_hold() {
+    for (profile, seed) in [(Profile::Forks, 14_052_352), (Profile::Outages, 19_045_203)] {
+        run_profile_seed(profile, seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    }
+}
+
 /// In these seeds, earlier designs voided the honest proof or stopped waiting for it.
 #[test]
 fn races_that_once_committed_a_fork_keep_the_hold() {
