@@ -12,7 +12,7 @@ use rayon::prelude::*;
 
 use crate::check::{Verdict, Violation};
 use crate::environment::Environment;
-use crate::network::{Attachment, HostId, Network, Port};
+use crate::network::{Attachment, HostId, Network, Port, Traffic};
 use crate::node::{Node, NodeFault, NodeSettings};
 use crate::oracle::Oracle;
 use crate::peer::PeerHost;
@@ -130,6 +130,10 @@ impl World {
     /// Bytes of whole body replies from `host` that have arrived.
     pub fn get_sent_body_bytes(&self, host: HostId) -> u64 {
         self.network.get_sent_body_bytes(host)
+    }
+
+    pub(crate) fn get_received_traffic(&self, host: HostId) -> Traffic {
+        self.network.get_received_traffic(host)
     }
 
     /// The most body bytes that have entered one site from the others.

@@ -19,12 +19,6 @@ struct Segment {
     end: f64,
 }
 
-impl Segment {
-    fn is_body(&self) -> bool {
-        matches!(&self.frame, Frame::Payload { content, .. } if !matches!(content, Content::Headers(_)))
-    }
-}
-
 /// Bytes pass the source's uplink (`sent`) and any link between sites (`forwarded`), enter the
 /// target's queue (`queued`), pass its downlink (`received`), and reach it `latency` later.
 #[derive(Debug)]
@@ -55,6 +49,7 @@ pub(super) struct Flow {
 pub(super) struct Receipt {
     /// The bytes that belong to body payloads, complete or not.
     pub body_bytes: f64,
+    pub header_bytes: f64,
     pub is_closed: bool,
 }
 
@@ -142,9 +137,16 @@ impl Flow {
         let mut receipt = Receipt::default();
         let reach = self.received + OFFSET_TOLERANCE;
         let started = self.segments.iter().take_while(|segment| segment.start < self.received);
-        receipt.body_bytes = (started.filter(|segment| segment.is_body()))
-            .map(|segment| segment.end.min(self.received) - segment.start.max(previous))
-            .sum();
+        for segment in started {
+            let length = segment.end.min(self.received) - segment.start.max(previous);
+            match segment.frame {
+                Frame::Payload { content: Content::Headers(_), .. } => {
+                    receipt.header_bytes += length;
+                }
+                Frame::Payload { .. } => receipt.body_bytes += length,
+                _ => {}
+            }
+        }
         while let Some(segment) = self.segments.pop_front_if(|segment| segment.end <= reach) {
             let seconds = (segment.end - previous) / bytes_per_second;
             let delay = Duration::try_from_secs_f64(seconds).unwrap_or_default();

@@ -83,6 +83,15 @@ impl Attachment {
     }
 }
 
+/// The bytes that have passed a downlink.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Traffic {
+    pub header_bytes: f64,
+    pub body_bytes: f64,
+    /// Also counts messages, padding, and what a reset has discarded.
+    pub total_bytes: f64,
+}
+
 #[derive(Debug)]
 struct Interface {
     uplink: Link,
@@ -93,6 +102,7 @@ struct Interface {
     partition: usize,
     is_paused: bool,
     sent_body_bytes: f64,
+    received: Traffic,
 }
 
 impl Interface {
@@ -137,6 +147,7 @@ impl Network {
             partition: 0,
             is_paused: false,
             sent_body_bytes: 0.0,
+            received: Traffic::default(),
         };
         let interfaces: Vec<_> = attachments.into_iter().map(create_interface).collect();
         let sites = || interfaces.iter().map(|interface| interface.attachment.site);
@@ -187,6 +198,10 @@ impl Network {
     /// Bytes of body payloads from `host` that have arrived.
     pub(crate) fn get_sent_body_bytes(&self, host: HostId) -> u64 {
         self.interfaces[host].sent_body_bytes.round() as u64
+    }
+
+    pub(crate) fn get_received_traffic(&self, host: HostId) -> Traffic {
+        self.interfaces[host].received
     }
 
     /// The most body bytes that have entered one site from the others.
@@ -312,6 +327,7 @@ impl Network {
             let length = frame.compute_wire_length() as f64;
             self.interfaces[flow.source].uplink.debt += length;
             self.interfaces[flow.target].downlink.debt += length;
+            self.interfaces[flow.target].received.total_bytes += length;
             let (is_close, id) = (matches!(frame, Frame::Close), flow.connection);
             let departure = now + self.interfaces[flow.target].compute_queue_delay();
             flow.deliver_directly(departure, frame, &mut ports[flow.target]);

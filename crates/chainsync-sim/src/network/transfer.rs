@@ -102,12 +102,15 @@ impl Network {
         while let Some((index, length)) = self.interfaces[host].queue.pop(remaining) {
             let start = now.saturating_sub(self.step.mul_f64(remaining / capacity));
             remaining -= length;
+            self.interfaces[host].received.total_bytes += length;
             let Some(index) = index else { continue };
             let flow = &mut self.flows[index];
             let share = capacity.min(self.interfaces[flow.source].uplink.fair_share);
             let rate = (share / step_seconds).min(flow.rate_limit);
             let receipt = flow.receive(length, rate, (start, now), port);
             self.interfaces[flow.source].sent_body_bytes += receipt.body_bytes;
+            self.interfaces[host].received.body_bytes += receipt.body_bytes;
+            self.interfaces[host].received.header_bytes += receipt.header_bytes;
             // What a scripted peer downloads for itself is no import.
             let Attachment { site, mesh_round_trip, .. } = self.interfaces[host].attachment;
             if flow.site_link.is_some() && mesh_round_trip.is_some() {

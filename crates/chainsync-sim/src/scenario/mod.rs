@@ -1,5 +1,6 @@
 //! Runs a testbed scenario on the virtual clock.
 
+mod lost_time;
 mod phases;
 mod report;
 mod setup;
@@ -15,6 +16,7 @@ use chainsync_testbed::scenario::{
     Action, Conditions, Host, Outcome, Plan, Scenario, Step, Timeline,
 };
 
+pub use self::lost_time::LostTime;
 use self::phases::MILESTONE_FRACTIONS;
 pub use self::phases::Phases;
 pub use self::report::Report;
@@ -100,6 +102,8 @@ impl Run<'_> {
                 self.apply_step(step)?;
             }
             self.update_nodes();
+            let traffic = self.world.get_received_traffic(self.plan.get_host_index(Host::Node(0)));
+            tracing::debug!(now = now.as_secs_f64(), ?traffic, "downlink of the first node");
             let is_stalled =
                 |node: &Node| node.status().is_some_and(|it| it.state == SyncState::Stalled);
             if !self.finish_times.contains(&None) && scenario.expect != Outcome::Stall {
@@ -278,6 +282,14 @@ impl Run<'_> {
             finishes.iter().zip(&self.milestone_times).filter_map(|(finish, times)| {
                 Some((finish.limit, times.as_slice().try_into().ok()?, finish.seconds))
             });
+        let lost_time = match &finishes[..] {
+            [finish] if outcome == Outcome::Tip => Some(LostTime::compute(
+                finish,
+                self.world.get_received_traffic(plan.get_host_index(Host::Node(0))),
+                (header_bytes as f64, body_bytes as f64),
+            )),
+            _ => None,
+        };
         Report {
             outcome,
             violation: result.err().map(|violation| violation.to_string()),
@@ -300,6 +312,7 @@ impl Run<'_> {
             finish_ratios: Percentiles::compute(finishes.iter().map(|it| it.seconds / it.limit)),
             finish_seconds,
             phases: Phases::compute(&milestones.collect::<Vec<_>>()),
+            lost_time,
             peak_buffered_bytes: metrics().map(|it| it.peak_buffered_bytes).max().unwrap_or(0),
             committed_height: nodes.iter().map(|it| it.get_committed().height).min().unwrap_or(0),
             stall_reason: stall_reason.map(ToString::to_string),

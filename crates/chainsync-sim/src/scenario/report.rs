@@ -6,7 +6,7 @@ use chainsync_testbed::report::Percentiles;
 use chainsync_testbed::scenario::Outcome;
 use serde::Serialize;
 
-use super::Phases;
+use super::{LostTime, Phases};
 
 /// The fields mean what they mean in the testbed's report. In a fleet each is the worst node's.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -27,6 +27,7 @@ pub struct Report {
     pub finish_seconds: Percentiles,
     pub finish_ratios: Percentiles,
     pub phases: Option<Phases>,
+    pub lost_time: Option<LostTime>,
     pub cross_site_copies: f64,
     pub peak_buffered_bytes: usize,
     pub committed_height: u64,
@@ -54,6 +55,7 @@ impl fmt::Display for Report {
                 Some(format!("{tight_efficiency:.3} (bound {tight_limit_seconds:.2} s)")),
             ),
             ("Phases", self.phases.map(|phases| phases.to_string())),
+            ("Lost time", self.lost_time.map(|time| time.to_string())),
             ("First commit", self.first_commit_seconds.map(|seconds| format!("{seconds:.2} s"))),
             ("Longest gap", Some(format!("{:.2} s", self.max_commit_gap_seconds))),
             ("Redundant ratio", Some(format!("{:.4}", self.redundant_ratio))),
