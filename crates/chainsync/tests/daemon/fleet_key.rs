@@ -1,10 +1,13 @@
 //! The fleet key, with every member in its own process.
 
 use std::fs::{self, Permissions};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::{io, thread};
 
 use chainsync::{PeerState, PeerStatus};
+use socket2::{Domain, Socket, Type};
 
 use crate::fixture::{Archive, Branch, Installation};
 use crate::process::{
@@ -32,6 +35,57 @@ fn wait_for_peers(daemon: &Daemon, expected: (usize, usize)) {
         let member_count = peers.iter().filter(|peer| peer.member).count();
         (member_count, peers.len() - member_count) == expected
     });
+}
+
+/// Returns an address whose connections reach `target` from `source_ip`, as through a NAT.
+fn start_forwarder(source_ip: [u8; 4], target: SocketAddr) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    thread::spawn(move || -> io::Result<()> {
+        for client in listener.incoming() {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+            socket.bind(&SocketAddr::from((source_ip, 0)).into())?;
+            socket.connect(&target.into())?;
+            let (client, server) = (client?, TcpStream::from(socket));
+            for (mut reader, mut writer) in
+                [(client.try_clone()?, server.try_clone()?), (server, client)]
+            {
+                thread::spawn(move || {
+                    io::copy(&mut reader, &mut writer).ok();
+                    writer.shutdown(Shutdown::Both)
+                });
+            }
+        }
+        Ok(())
+    });
+    address
+}
+
+#[test]
+fn twelve_members_behind_one_address_connect_but_only_eight_other_peers() {
+    let branch = Branch::mine(30);
+    let archive = Archive::start(&branch);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    let key = generate_key(&installation.get_path("key"));
+    install_keys(&mut installation, &key);
+    let (server, address) = start_server(&mut installation);
+    // 127.0.0.1 is exempt from the limit for each address.
+    let start_clients = |source_ip, is_member| {
+        let address = start_forwarder(source_ip, address.parse().unwrap());
+        [(); 12].map(|()| {
+            let mut installation = Installation::new(&branch, &[]);
+            installation.config.peers = vec![address.clone()];
+            if is_member {
+                install_keys(&mut installation, &key);
+            }
+            (Daemon::start(&installation), installation)
+        })
+    };
+    let _other_peers = start_clients([127, 0, 0, 2], false);
+    let members = start_clients([127, 0, 0, 3], true);
+    members.iter().for_each(|(daemon, _)| drop(daemon.wait_until_synced(20)));
+    // The archive is one of the other peers.
+    wait_for_peers(&server, (12, 1 + 8));
 }
 
 #[test]
