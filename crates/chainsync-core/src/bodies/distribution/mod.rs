@@ -151,6 +151,9 @@ impl Distribution {
         if self.neighbors.get(id).is_some_and(|it| it.role.is_relay() && !it.is_local()) {
             self.remote_meter.add(now, bytes as f64);
         }
+        if self.neighbors.get(id).is_some_and(|it| it.is_level_stranger) {
+            self.spread.add_relayed_bytes(now, bytes as f64);
+        }
         self.download_meter.add(now, bytes as f64);
         self.mean_meter.add(now, bytes as f64);
         self.supply_meter.add(now, if is_supply { bytes as f64 } else { 0.0 });
@@ -325,7 +328,7 @@ impl Distribution {
         } else {
             (self.active_since, self.horizon) = (None, Horizon::default());
             self.election.update(now, None, 0);
-            self.spread.update(pass, self.neighbors.level_count());
+            self.spread.update(pass, self.neighbors.count_level_strangers());
         }
         let turn_time = self.estimate_turn() * self.estimate_hop_time();
         let head = self.horizon.iter().next();

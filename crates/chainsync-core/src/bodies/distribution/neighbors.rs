@@ -53,6 +53,8 @@ impl Role {
 pub(super) struct Neighbor {
     pub(super) role: Role,
     pub(super) is_member: bool,
+    /// Whether it is no member, and says that it downloads the same bodies as this node.
+    pub(super) is_level_stranger: bool,
     /// Whether it has delivered bodies at a useful rate, and has not failed since.
     pub(super) is_working: bool,
     /// Whether it has never been asked for a body.
@@ -97,7 +99,6 @@ pub(super) struct Neighbors {
     /// Body bytes received from each site, and from addresses in none.
     received_bytes: BTreeMap<Option<SiteId>, u64>,
     cohort_count: usize,
-    level_count: usize,
     has_partner: bool,
     has_downloading_member: bool,
 }
@@ -110,7 +111,6 @@ impl Neighbors {
             max_local_round_trip: LOCAL_ROUND_TRIP_MARGIN,
             received_bytes: BTreeMap::new(),
             cohort_count: 0,
-            level_count: 0,
             has_partner: false,
             has_downloading_member: false,
         }
@@ -127,6 +127,7 @@ impl Neighbors {
             is_local,
             identity: (peer.address().ip(), node_id),
             is_member: peer.capabilities().is_member(),
+            is_level_stranger: false,
             is_working: false,
             is_untried: true,
             is_near_source: false,
@@ -171,8 +172,8 @@ impl Neighbors {
     }
 
     /// The connections to other peers that do.
-    pub(super) fn level_count(&self) -> usize {
-        self.level_count
+    pub(super) fn count_level_strangers(&self) -> usize {
+        self.neighbors.values().filter(|it| it.is_level_stranger).count()
     }
 
     pub(super) fn has_configured_site(&self) -> bool {
@@ -231,13 +232,13 @@ impl Neighbors {
         let is_ahead =
             |peer: &Peer| peer.relayed_at().is_none() || get_height(peer) > *cohort.end();
         let [mut ahead, mut level, mut dialed] = [const { BTreeSet::new() }; 3];
-        (self.has_downloading_member, self.has_partner, self.level_count) = (false, false, 0);
-        for (id, neighbor) in &self.neighbors {
+        (self.has_downloading_member, self.has_partner) = (false, false);
+        for (id, neighbor) in &mut self.neighbors {
             let peer = &pass.context.peers[id];
             let (is_downloading, is_behind) =
                 (is_downloading(pass.now(), peer), get_height(peer) < *cohort.start());
-            self.level_count +=
-                usize::from(is_downloading && !is_behind && !is_ahead(peer) && !neighbor.is_member);
+            neighbor.is_level_stranger =
+                is_downloading && !is_behind && !is_ahead(peer) && !neighbor.is_member;
             if neighbor.is_member && peer.relayed_at().is_some() {
                 self.has_downloading_member |= is_downloading;
                 self.has_partner |= is_downloading && !is_behind;

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use super::election::compute_weight;
 use crate::bodies::pass::Pass;
 use crate::bodies::window::Slot;
-use crate::meter::Seconds;
+use crate::meter::{Meter, Seconds};
 
 /// A run is deferred by up to this many runs for each downloading peer, within the following counts.
 const RUN_COUNT_PER_PEER: usize = 4;
@@ -25,26 +25,29 @@ const HEAD_DELAY: Seconds = 4.0;
 const TRIAL_TIME: Seconds = 10.0;
 const MIN_RELAY_RATE_FRACTION: f64 = 0.1;
 const TRIAL_INTERVAL: Seconds = 120.0;
+/// Time constant of the rate at which they supply bodies.
+const RELAY_RATE_TIME: Seconds = 2.0;
 
 #[derive(Debug)]
 pub(super) struct Spread {
     seed: u64,
+    /// Body bytes from the downloading peers.
+    relay_meter: Meter,
     /// When the downloading peers last supplied that part, or else first appeared.
     supplied_at: Option<Seconds>,
     /// The first heights of the runs that sources may be asked for, unless that holds for all.
     included_heights: Option<BTreeSet<u64>>,
 }
 
-fn is_supplied_by_relays(pass: &Pass) -> bool {
-    let peers = pass.context.peers.values();
-    let relays = peers.filter(|it| it.is_downloading() && it.link().has_recent_payload(pass.now()));
-    let rate: f64 = relays.map(|it| it.link().get_rate()).sum();
-    rate > MIN_RELAY_RATE_FRACTION * pass.congestion.get_rate()
-}
-
 impl Spread {
     pub(super) fn new(seed: u64) -> Self {
-        Self { seed: compute_weight(seed, 1), supplied_at: None, included_heights: None }
+        let (seed, relay_meter) = (compute_weight(seed, 1), Meter::new(RELAY_RATE_TIME));
+        Self { seed, relay_meter, supplied_at: None, included_heights: None }
+    }
+
+    /// Records body `bytes` from a peer that is downloading too.
+    pub(super) fn add_relayed_bytes(&mut self, now: Seconds, bytes: f64) {
+        self.relay_meter.add(now, bytes);
     }
 
     pub(super) fn is_included(&self, slot: &Slot) -> bool {
@@ -56,8 +59,9 @@ impl Spread {
         if self.included_heights.is_some() { HEAD_DELAY } else { 0.0 }
     }
 
-    /// Returns whether the order applies. `is_supplied` if the downloading peers are of use now.
-    fn update_trial(&mut self, now: Seconds, is_supplied: bool) -> bool {
+    /// Returns whether the order applies to a node that downloads at `rate`.
+    fn update_trial(&mut self, now: Seconds, rate: f64) -> bool {
+        let is_supplied = self.relay_meter.get_rate(now) > MIN_RELAY_RATE_FRACTION * rate;
         self.supplied_at.take_if(|_| is_supplied);
         (now - *self.supplied_at.get_or_insert(now)) % TRIAL_INTERVAL < TRIAL_TIME
     }
@@ -66,7 +70,7 @@ impl Spread {
     pub(super) fn update(&mut self, pass: &Pass, peer_count: usize) {
         self.included_heights = None;
         if peer_count == 0
-            || !self.update_trial(pass.now(), is_supplied_by_relays(pass))
+            || !self.update_trial(pass.now(), pass.congestion.get_rate())
             || pass.congestion.get_share().is_some()
         {
             return;
@@ -101,11 +105,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn peers_that_supply_nothing_change_the_order_only_in_short_trials() {
-        let counts = [false, true].map(|is_supplied| {
+    fn peers_that_supply_little_change_the_order_only_in_short_trials() {
+        let counts = [0.0, 5.0, 50.0].map(|relayed_bytes| {
             let mut spread = Spread::new(1);
-            (0..240).filter(|second| spread.update_trial(f64::from(*second), is_supplied)).count()
+            let is_applied = |now: &Seconds| {
+                spread.add_relayed_bytes(*now, relayed_bytes);
+                spread.update_trial(*now, 100.0)
+            };
+            (0..240).map(f64::from).filter(is_applied).count()
         });
-        assert_eq!(counts, [20, 240]);
+        assert_eq!(counts, [20, 20, 240]);
     }
 }
