@@ -1,6 +1,6 @@
 //! The operator's map from addresses to sites. A peer's own statement never sets its site.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use ipnet::IpNet;
@@ -24,7 +24,9 @@ pub struct SitesStatus {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SiteMap {
     names: Vec<String>,
-    ranges: Vec<(IpNet, SiteId)>,
+    /// By network address, without host bits.
+    ranges: BTreeMap<IpNet, SiteId>,
+    prefix_lengths: BTreeSet<u8>,
     own_site: Option<SiteId>,
 }
 
@@ -41,7 +43,8 @@ impl SiteMap {
     /// Adds `range` to the site `name`, which is created if it is new.
     pub fn insert_range(&mut self, name: &str, range: IpNet) -> SiteId {
         let site = self.insert_site(name);
-        self.ranges.push((range, site));
+        self.ranges.insert(range.trunc(), site);
+        self.prefix_lengths.insert(range.prefix_len());
         site
     }
 
@@ -58,8 +61,8 @@ impl SiteMap {
     /// Returns the site with the longest prefix that contains `address`.
     pub fn find_site(&self, address: IpAddr) -> Option<SiteId> {
         let address = address.to_canonical();
-        let matches = self.ranges.iter().filter(|(range, _)| range.contains(&address));
-        matches.max_by_key(|(range, _)| range.prefix_len()).map(|(_, site)| *site)
+        let mut lengths = self.prefix_lengths.iter().rev();
+        lengths.find_map(|it| self.ranges.get(&IpNet::new(address, *it).ok()?.trunc()).copied())
     }
 
     /// Whether this node has a site and `address` is in it.
