@@ -2,7 +2,7 @@
 //!
 //! Every node that can import volunteers under a random id. Neighbors pass on the lowest ids that
 //! they know, so a site agrees on them within a few round trips whatever its size. A node elects
-//! itself while too few importers precede it, and rendezvous hashing divides the stripes between
+//! itself while too few candidates precede it, and rendezvous hashing divides the stripes between
 //! those that say that they are elected. So nodes with different views may import a stripe twice,
 //! but none is left out.
 
@@ -96,10 +96,14 @@ impl Election {
     /// only those who reach it are.
     pub(super) fn has_vacancy(&self, access: SourceAccess) -> bool {
         let is_local = |access| access == SourceAccess::InOwnSite;
-        let mut others = self.local.0.iter().filter(|it| it.is_elected && it.id != self.own_id);
+        let mut others = self.local.0.iter().filter(|it| it.id != self.own_id);
+        // Rivals that are not elected count too. Otherwise a node that needs more importers than
+        // the others would elect itself with an id that is too high for their lists.
         let rivals = others.clone().filter(|it| is_local(it.access) == is_local(access));
         rivals.filter(|it| it.id < self.own_id).count() < self.importer_count
-            && (is_local(access) || self.is_source_refuted || !others.any(|it| is_local(it.access)))
+            && (is_local(access)
+                || self.is_source_refuted
+                || !others.any(|it| it.is_elected && is_local(it.access)))
     }
 
     /// Sizes the election for `member_count` connected members of the site.
@@ -274,6 +278,17 @@ mod tests {
             node.update(1.0, Some(InOwnSite), 0);
         }
         assert!((0..200).all(|height| count_imports(&nodes, height) >= 1));
+    }
+
+    #[test]
+    fn nodes_with_different_member_counts_import_each_stripe_once() {
+        let mut nodes: Vec<_> =
+            (0..100).map(|index| Election::new(compute_weight(1, index))).collect();
+        for (index, node) in nodes.iter_mut().enumerate() {
+            node.set_member_count(if index % 4 == 0 { 50 } else { 20 });
+        }
+        run_gossip(&mut nodes, 0.0);
+        assert!((0..200).all(|height| count_imports(&nodes, height) == 1));
     }
 
     #[test]
