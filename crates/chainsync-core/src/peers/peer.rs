@@ -1,6 +1,5 @@
 //! What the coordinator knows about one connected peer.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
@@ -38,8 +37,8 @@ pub(crate) struct Peer {
     /// A body on whose content it disagrees with another peer. Until that is settled it gets no
     /// request for pieces, so a liar spoils few bodies.
     disputed_height: Option<u64>,
-    /// The pieces that it announced of incomplete bodies, by height.
-    announced_pieces: BTreeMap<u64, u128>,
+    /// The pieces that it announced of incomplete bodies, by ascending height.
+    announced_pieces: Vec<(u64, u128)>,
     /// When it last showed that it is itself downloading.
     relayed_at: Option<Seconds>,
     /// Its tip when it was last far from it.
@@ -76,7 +75,7 @@ impl Peer {
             common_height: 0,
             announced: HeightSet::default(),
             disputed_height: None,
-            announced_pieces: BTreeMap::new(),
+            announced_pieces: Vec::new(),
             relayed_at: None,
             target_height: 0,
             heartbeat_at: None,
@@ -242,23 +241,27 @@ impl Peer {
 
     /// Returns the set of pieces that the peer has announced of the body at `height`.
     pub(crate) fn get_pieces(&self, height: u64) -> u128 {
-        self.announced_pieces
-            .get(&height)
-            .filter(|_| height <= self.common_height)
-            .map_or(0, |mask| *mask)
+        let index = self.announced_pieces.binary_search_by_key(&height, |it| it.0).ok();
+        index.filter(|_| height <= self.common_height).map_or(0, |it| self.announced_pieces[it].1)
     }
 
     /// Adds announced pieces, and keeps the lowest incomplete bodies above `floor_height`.
     pub(crate) fn add_pieces(&mut self, bodies: Vec<(u64, u128)>, floor_height: u64) {
         const MAX_BODY_COUNT: usize = 256;
-        let mut pieces = std::mem::take(&mut self.announced_pieces);
-        if self.capabilities.features.contains(crate::wire::Features::PIECES) {
-            pieces.extend(bodies);
+        if !self.capabilities.features.contains(crate::wire::Features::PIECES) {
+            return;
         }
-        let is_needed = |(height, _): &(u64, _)| {
-            *height > floor_height && !self.announced.contains(*height, *height)
-        };
-        self.announced_pieces = pieces.into_iter().filter(is_needed).take(MAX_BODY_COUNT).collect();
+        let pieces = &mut self.announced_pieces;
+        for body in bodies {
+            match pieces.binary_search_by_key(&body.0, |it| it.0) {
+                Ok(index) => pieces[index] = body,
+                Err(index) => pieces.insert(index, body),
+            }
+        }
+        pieces.retain(|&(height, _)| {
+            height > floor_height && !self.announced.contains(height, height)
+        });
+        pieces.truncate(MAX_BODY_COUNT);
     }
 
     /// Whether its claim shows a serving node that has yet to reach a tip that it was far from. A

@@ -27,6 +27,9 @@ const COHORT_HORIZON_COUNT: f64 = 1.5;
 const MAX_SCAN_COUNT: usize = 4;
 /// Holders are counted again at this interval even without an announcement.
 const RECOUNT_INTERVAL: Seconds = 0.5;
+/// After an announcement they are counted at this interval for each holder in the site, because a
+/// further one changes the rank of a common stripe little.
+const RECOUNT_INTERVAL_PER_HOLDER: Seconds = 0.05;
 /// A member below this part of the rate of a typical transfer does not supply a site.
 const MIN_RELAY_RATE_FRACTION: f64 = 0.25;
 /// An importer takes over another's stripe once its own next stripe is this part of the horizon
@@ -130,7 +133,8 @@ pub(super) struct Stripe {
     pub(super) holders: Holders,
     /// When another site first held it.
     pub(super) offered_at: Option<Seconds>,
-    counted_at: Option<Seconds>,
+    counted_at: Seconds,
+    recount_at: Seconds,
 }
 
 impl Stripe {
@@ -229,7 +233,8 @@ impl Horizon {
                     is_spare: (compute_weight(0, key) as f64) < SPARE_FRACTION * u64::MAX as f64,
                     holders: previous.map(|it| it.holders).unwrap_or_default(),
                     offered_at: previous.and_then(|it| it.offered_at),
-                    counted_at: previous.and_then(|it| it.counted_at),
+                    counted_at: previous.map_or(f64::MIN, |it| it.counted_at),
+                    recount_at: previous.map_or(f64::MIN, |it| it.recount_at),
                 };
                 if stripe.extent.iter_slots(window).next().is_some() {
                     self.stripes.insert((last_height, stripe.extent.pieces.end), stripe);
@@ -240,13 +245,16 @@ impl Horizon {
         }
     }
 
-    /// Makes the next [`Horizon::count_holders`] count those of the announced `ranges`.
+    /// Makes [`Horizon::count_holders`] count those of the announced `ranges` sooner.
     pub(super) fn invalidate(&mut self, ranges: impl Iterator<Item = RangeInclusive<u64>>) {
         for heights in ranges.take(MIN_STRIPE_COUNT) {
             let stripes = self.stripes.range_mut((*heights.start(), 0)..).map(|(_, stripe)| stripe);
             let overlapping =
                 stripes.take_while(|stripe| stripe.extent.heights.start() <= heights.end());
-            overlapping.take(MIN_STRIPE_COUNT).for_each(|stripe| stripe.counted_at = None);
+            for stripe in overlapping.take(MIN_STRIPE_COUNT) {
+                let interval = RECOUNT_INTERVAL_PER_HOLDER * f64::from(stripe.holders.local_count);
+                stripe.recount_at = stripe.recount_at.min(stripe.counted_at + interval);
+            }
         }
     }
 
@@ -259,7 +267,7 @@ impl Horizon {
             peers.iter().filter(|(_, it)| it.role == Role::LocalRelay && it.is_working).count();
         let min_rate = MIN_RELAY_RATE_FRACTION * pass.congestion.get_transfer_rate();
         self.stripes.retain(|_, stripe| {
-            if stripe.counted_at.is_some_and(|at| now - at < RECOUNT_INTERVAL) {
+            if now < stripe.recount_at {
                 return true;
             }
             let extent = &stripe.extent;
@@ -270,11 +278,14 @@ impl Horizon {
             let (mut holders, mut full_count) = (Holders::default(), 0);
             for (peer, neighbor) in &peers {
                 let (role, has_run) = (neighbor.role, peer.has_run(run));
-                if !has_run
-                    && !queued
-                        .iter()
-                        .any(|slot| extent.is_held_by(peer, slot) && pass.is_held_by(peer, slot))
-                {
+                let is_held =
+                    |slot: &&Slot| extent.is_held_by(peer, slot) && pass.is_held_by(peer, slot);
+                let is_partial_holder = || {
+                    (run.last.height < *extent.heights.end()
+                        || peer.get_pieces(run.first_height) != 0)
+                        && queued.iter().any(is_held)
+                };
+                if !has_run && !is_partial_holder() {
                     continue;
                 }
                 if role == Role::LocalRelay {
@@ -290,7 +301,8 @@ impl Horizon {
             }
             holders.is_in_site = 3 * full_count > working_count;
             stripe.offered_at = stripe.offered_at.or((holders.remote_count > 0).then_some(now));
-            (stripe.holders, stripe.counted_at) = (holders, Some(now));
+            (stripe.holders, stripe.counted_at) = (holders, now);
+            stripe.recount_at = now + RECOUNT_INTERVAL;
             true
         });
         let next = self
