@@ -54,15 +54,6 @@ pub(super) const NEAR_PEER: HonestPeerRanges = HonestPeerRanges {
 const OUTAGE_INTERVAL_SECONDS: f64 = 4.0;
 /// The kind of [`Race::draw_script`] whose heavier branch fails execution.
 const INVALID_BLOCK_KIND: usize = 8;
-/// The faults after which a new process may not connect to the honest peer.
-const RESTART_KINDS: [FaultKind; 5] = [
-    FaultKind::KillNode,
-    FaultKind::CutPower,
-    FaultKind::FullDisk,
-    FaultKind::Wipe,
-    FaultKind::WipeKeepingExecutor,
-];
-
 /// The faults that touch neither headers nor connections, which half of the compound races leave out.
 const UNRELATED_KINDS: [FaultKind; 3] =
     [FaultKind::SlowDisk, FaultKind::CorruptBody, FaultKind::RestartExecutor];
@@ -299,8 +290,13 @@ impl Race {
 
     fn plan_outages(&mut self, rng: &mut SmallRng, node_host: HostId) {
         let mut at = Duration::from_secs_f64(self.ranges.first_outage_seconds);
-        for _ in 0..self.outage_count {
+        let interrupts_handshake = self.min_probability.draw_extra(rng);
+        for index in 0..self.outage_count {
             at += self.draw_time(rng).mul_f64(rng.random::<f64>() / self.outage_count as f64);
+            if index == 0 && interrupts_handshake {
+                at =
+                    Duration::from_secs_f64(self.ranges.first_outage_seconds * rng.random::<f64>());
+            }
             let end = at + draw_duration(rng, self.ranges.outage_seconds.clone());
             let outages = [
                 (FaultKind::KillPeer, Fault::SetDown as fn(bool) -> Fault),
@@ -395,19 +391,17 @@ impl Race {
                 fault,
             );
         }
-        // Addresses beyond `max_peers` are added later, so that the honest one is connected.
+        // A reload adds addresses beyond `max_peers`, unless the node starts with them.
         if node_host > 2 && self.min_probability.draw_bool(rng, 0.3) {
             let config = &mut settings.config;
             config.max_peers = rng.random_range(node_host.div_ceil(2).max(2)..node_host);
             let addresses = config.addresses.clone();
-            config.addresses.truncate(config.max_peers);
+            if !self.min_probability.draw_extra(rng) {
+                config.addresses.truncate(config.max_peers);
+            }
             let at = Duration::from_millis(100) + self.draw_time(rng) / 4;
             let fault = Fault::Node(NodeFault::SetAddresses(addresses));
             self.parameters.plan_fault(at, FaultKind::AddAddresses, node_host, fault);
-            self.parameters.excluded_kinds.extend(RESTART_KINDS);
-            // A pause could delay the honest handshake until an outage gives its slot away.
-            let pause = (self.outage_count > 0).then_some(FaultKind::PauseNode);
-            self.parameters.excluded_kinds.extend(pause);
         }
     }
 }
