@@ -116,7 +116,7 @@ impl Window {
         if slot.run.first_height <= self.queue.consumed_height {
             return 0.0;
         }
-        (slot.offset as f64 - self.front_offset as f64) * self.get_scale()
+        (slot.get_offset() as f64 - self.front_offset as f64) * self.get_scale()
     }
 
     pub(super) fn estimate_queued_bytes(&self) -> f64 {
@@ -261,11 +261,11 @@ impl Window {
                 short_count + likely.max(free_bytes / max_length)
             }
         };
-        let max_offset = head.offset.saturating_add(room);
+        let max_offset = head.run_offset.saturating_add(room);
         // Blocks that cannot be committed yet must not slow down the last ones that can.
         let is_allowed = |slot: &&Slot| {
             let height = slot.run.first_height;
-            (slot.offset + slot.get_size() <= max_offset || height == consumed_height + 1)
+            (slot.get_run_end() <= max_offset || height == consumed_height + 1)
                 && (height <= commit_limit || head_height > commit_limit)
         };
         let previous = self.queue.max_height.max(consumed_height);

@@ -27,8 +27,7 @@ impl Window {
         for pieces in ranges.iter().filter(|pieces| !pieces.is_empty()).cloned() {
             let length = body_length.map(|it| assembly.layout().locate_pieces(it, &pieces).len());
             let part = BodyPart { assembly: assembly.clone(), pieces };
-            let offset = find_body_offset(&slot) + get_start(&part);
-            let new_slot = Slot::new(slot.run, BodyScope::Part(part), length, offset);
+            let new_slot = Slot::new(slot.run, BodyScope::Part(part), length, slot.run_offset);
             self.insert(Slot { failures: slot.failures.clone(), ..new_slot });
         }
         SlotKey { piece_number: ranges[0].start.saturating_add(1), ..key }
@@ -43,7 +42,7 @@ impl Window {
                 run,
                 BodyScope::Audit(assembly.clone()),
                 length,
-                find_body_offset(slot),
+                slot.run_offset,
             ));
         }
     }
@@ -70,12 +69,4 @@ impl Window {
             mask => Err(format!("only pieces {mask:#b} of {:?} are held or in a slot", slot.run)),
         }
     }
-}
-
-fn get_start(part: &BodyPart) -> u64 {
-    u64::from(part.pieces.start) * part.assembly.layout().piece_length() as u64
-}
-
-fn find_body_offset(slot: &Slot) -> u64 {
-    slot.offset.saturating_sub(slot.part().map_or(0, get_start))
 }

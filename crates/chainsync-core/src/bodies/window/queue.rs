@@ -35,7 +35,7 @@ impl Queue {
             self.remove(slot);
         } else if height <= self.consumed_height {
             self.background.insert(slot.key());
-        } else if keys.insert((slot.offset, slot.key())) {
+        } else if keys.insert((slot.get_offset(), slot.key())) {
             self.total_size += slot.get_size();
             self.parts.extend(slot.part().map(|_| slot.key()));
             *max_length = slot.length.unwrap_or(0).max(*max_length);
@@ -45,7 +45,7 @@ impl Queue {
     pub(super) fn remove(&mut self, slot: &Slot) {
         if slot.run.first_height <= self.consumed_height {
             self.background.remove(&slot.key());
-        } else if self.classes[get_size_class(slot)].0.remove(&(slot.offset, slot.key())) {
+        } else if self.classes[get_size_class(slot)].0.remove(&(slot.get_offset(), slot.key())) {
             self.total_size -= slot.get_size();
             self.parts.remove(&slot.key());
         }
@@ -98,12 +98,16 @@ impl Window {
         self.queue = Queue { consumed_height, max_height, ..Queue::default() };
         (self.front_offset, self.end_offset) = (0, 0);
         let mut written = self.written.iter_runs().peekable();
+        let (mut run_height, mut run_offset) = (0, 0);
         for (SlotKey { height, .. }, slot) in &mut self.slots {
             while let Some((_, bytes)) = written.next_if(|(last_height, _)| last_height < height) {
                 self.end_offset += bytes;
             }
-            slot.offset = if slot.length.is_some() { self.end_offset } else { *height };
-            self.end_offset += slot.get_size();
+            if std::mem::replace(&mut run_height, *height) != *height {
+                run_offset = if slot.length.is_some() { self.end_offset } else { *height };
+                self.end_offset += slot.get_run_end() - slot.run_offset;
+            }
+            slot.run_offset = run_offset;
             self.queue.update(slot);
         }
         self.end_offset += written.map(|(_, bytes)| bytes).sum::<u64>();
@@ -122,7 +126,7 @@ impl Window {
                 (self.queue.background.contains(key), slot.is_queued())
             } else {
                 let is_indexed =
-                    self.queue.classes[get_size_class(slot)].0.contains(&(slot.offset, *key));
+                    self.queue.classes[get_size_class(slot)].0.contains(&(slot.get_offset(), *key));
                 total_size += if is_indexed { slot.get_size() } else { 0 };
                 (is_indexed, slot.is_queued() && key.height <= self.queue.max_height)
             };

@@ -42,7 +42,10 @@ impl Window {
         }
         slot.run.last = blocks[count - 1].id;
         slot.length = blocks[..count].iter().map(|block| block.length).sum();
-        self.insert_runs(&blocks[count..], slot.offset + (slot.length.unwrap_or(0) + count) as u64);
+        self.insert_runs(
+            &blocks[count..],
+            slot.run_offset + (slot.length.unwrap_or(0) + count) as u64,
+        );
         self.insert(slot);
     }
 

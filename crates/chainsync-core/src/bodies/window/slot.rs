@@ -49,11 +49,12 @@ pub(crate) struct Slot {
     pub(in crate::bodies) needs_full_reservation: bool,
     /// The peers that did not deliver it, each with the end of its exclusion.
     pub(super) failures: Vec<(PeerId, Seconds)>,
-    pub(super) offset: u64,
+    /// The offset of the whole run, also if the slot has only some pieces of it.
+    pub(super) run_offset: u64,
 }
 
 impl Slot {
-    pub(super) fn new(run: Run, scope: BodyScope, length: Option<usize>, offset: u64) -> Self {
+    pub(super) fn new(run: Run, scope: BodyScope, length: Option<usize>, run_offset: u64) -> Self {
         Self {
             run,
             scope,
@@ -62,7 +63,7 @@ impl Slot {
             is_verified: false,
             needs_full_reservation: false,
             failures: Vec::new(),
-            offset: if length.is_some() { offset } else { run.first_height },
+            run_offset: if length.is_some() { run_offset } else { run.first_height },
         }
     }
 
@@ -127,8 +128,26 @@ impl Slot {
             && self.failures.iter().all(|(other, until)| *other != peer || *until <= now)
     }
 
+    pub(super) fn get_offset(&self) -> u64 {
+        let part = self.length.and(self.part());
+        let start =
+            part.map(|it| usize::from(it.pieces.start) * it.assembly.layout().piece_length());
+        self.run_offset + start.unwrap_or(0) as u64
+    }
+
     pub(super) fn get_size(&self) -> u64 {
+        self.compute_size(self.length)
+    }
+
+    /// The offset after the whole run, which is written as one.
+    pub(super) fn get_run_end(&self) -> u64 {
+        let body_length =
+            self.length.and(self.part()).and_then(|it| it.assembly.find_body_length());
+        self.run_offset + self.compute_size(body_length.or(self.length))
+    }
+
+    fn compute_size(&self, length: Option<usize>) -> u64 {
         let block_count = self.run.block_count();
-        self.length.map_or(block_count as u64, |length| compute_disk_bytes(length + block_count))
+        length.map_or(block_count as u64, |length| compute_disk_bytes(length + block_count))
     }
 }

@@ -1,7 +1,9 @@
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use super::*;
-use crate::BlockId;
+use crate::pieces::{Assembly, PieceLayout};
+use crate::{BlockId, Budget};
 
 /// With its block count, such a body occupies exactly 1 MiB of the quota.
 const LENGTH: usize = (1 << 20) - 1;
@@ -47,6 +49,25 @@ fn bodies_written_below_a_reorg_still_count_against_the_quota() {
     assert_eq!(window.truncate(3).len(), 7);
     window.append(&create_blocks(4..=10, Some(LENGTH)));
     assert_eq!(list_queued_heights(&mut window, 10), [1, 4]);
+}
+
+#[test]
+fn pieces_that_have_arrived_still_count_against_the_quota() {
+    let mut window = create_window(10, Some(LENGTH), 4 << 20);
+    for height in 1..=4 {
+        let reservation = Budget::new(LENGTH).try_reserve(LENGTH, 0).unwrap();
+        let layout = PieceLayout::with_max_body_length(LENGTH);
+        let assembly = Assembly::with_commitment(layout, Some(LENGTH), None, reservation);
+        window.divide_slot(height.into(), &Arc::new(assembly), &[0..0, 3..4]);
+    }
+    for quota in [4 << 20, (5 << 20) - 1] {
+        window.set_quota(quota);
+        window.update_limit(10);
+        assert_eq!(window.queue.max_height, 4);
+        window.rebuild_queue();
+    }
+    window.update_limit(10);
+    assert_eq!(window.queue.max_height, 4);
 }
 
 #[test]
