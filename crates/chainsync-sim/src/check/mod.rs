@@ -9,7 +9,7 @@ mod tests;
 
 pub(crate) use self::liveness::{ProgressChecker, check_bans, check_status};
 pub(crate) use self::resources::{
-    check_body_request, check_disk_usage, check_memory, check_request_count,
+    PruningDeadline, check_body_request, check_disk_usage, check_memory, check_request_count,
 };
 pub(crate) use self::safety::{SafetyChecker, check_execution, check_limit, check_signatures};
 

@@ -5,7 +5,7 @@ use chainsync_core::wire::{Capabilities, MAX_RUN_COUNT};
 use chainsync_core::{BodyRequest, Budget, Chain, Config, round_up_capacity, serve};
 
 use super::{Verdict, require};
-use crate::node::{ExecutorPosition, MemoryStore};
+use crate::node::MemoryStore;
 use crate::oracle::Oracle;
 
 /// What `docs/guide/install.md` allows a pruned node beyond its retained bodies and its quotas.
@@ -77,16 +77,36 @@ pub(crate) fn check_memory(budget: &Budget, buffered_bytes: usize, is_quiescent:
     Ok(())
 }
 
+/// Follows the executor's durable height with the delay of the commit that prunes up to it.
+#[derive(Debug, Default)]
+pub(crate) struct PruningDeadline {
+    due_height: u64,
+    next_height: u64,
+    /// The store's count when the executor had persisted `next_height`.
+    commit_count: u64,
+}
+
+impl PruningDeadline {
+    /// Returns the durable height that `store` must have acted on. A height from an earlier call is
+    /// due once a commit that began after it has finished, or none is running.
+    pub(crate) fn update(&mut self, store: &MemoryStore, durable_height: u64) -> u64 {
+        if !store.is_committing() || store.commit_count.abs_diff(self.commit_count) >= 2 {
+            self.due_height = std::mem::replace(&mut self.next_height, durable_height);
+            self.commit_count = store.commit_count;
+        }
+        self.due_height.min(durable_height)
+    }
+}
+
 /// Checks the bodies of the main chain above the executor, the disk bound of a pruned node, and the
 /// spools. `spool_allowance` is the size of the headers of the chains that may win, which no quota
 /// limits.
 pub(crate) fn check_disk_usage(
     config: &Config,
     store: &MemoryStore,
-    executor: &ExecutorPosition,
+    (executed_height, durable_height): (u64, u64),
     (staging_allowance, spool_allowance): (u64, u64),
 ) -> Verdict {
-    let executed_height = executor.max_executed_height;
     let (staged, quota) = (store.count_body_bytes_above(executed_height), config.staging_quota);
     require!(
         staged <= quota + staging_allowance,
@@ -95,7 +115,7 @@ pub(crate) fn check_disk_usage(
     );
     if let Some(retained_count) = config.retain_blocks {
         let pruned_height = store.commit_state().committed.height.saturating_sub(retained_count);
-        let needed = pruned_height.min(executor.durable.height) + 1..=executed_height;
+        let needed = pruned_height.min(durable_height) + 1..=executed_height;
         let relay_bytes = if config.is_serving { config.relay_cache } else { 0 };
         let limit = quota + relay_bytes + staging_allowance + PRUNING_ALLOWANCE_BYTES;
         let bytes = store.count_body_bytes_outside(&needed);

@@ -269,9 +269,18 @@ fn ledger_must_match_the_buffers() {
     assert_fires(check_memory(&budget, 50, true), Rule::ReservationLeak);
 }
 
-fn create_position(height: u64) -> ExecutorPosition {
-    let durable = BlockId { height, ..BlockId::default() };
-    ExecutorPosition { durable, max_executed_height: height, ..ExecutorPosition::default() }
+#[test]
+fn pruning_is_due_with_the_first_commit_that_can_know_the_durable_height() {
+    let Fixture { mut store, .. } = Fixture::with_honest_blocks(40);
+    let (state, mut deadline) = (store.commit_state().clone(), PruningDeadline::default());
+    assert_eq!([10, 10].map(|height| deadline.update(&store, height)), [0, 10]);
+    deadline.update(&store, 20);
+    let due_heights = [(); 3].map(|()| {
+        store.finish_commit();
+        store.begin_commit(state.clone());
+        deadline.update(&store, 20)
+    });
+    assert_eq!(due_heights, [10, 10, 20]);
 }
 
 #[test]
@@ -284,7 +293,7 @@ fn pruned_node_that_keeps_old_bodies_exceeds_its_disk_bound() {
     for (first_body_height, is_valid) in [(25, false), (26, true)] {
         store.begin_commit(CommitState { first_body_height, ..CommitState::at_genesis(tip) });
         store.finish_commit();
-        let verdict = check_disk_usage(&config, &store, &create_position(40), (0, 0));
+        let verdict = check_disk_usage(&config, &store, (40, 40), (0, 0));
         assert_eq!(verdict.err().map(|it| it.rule), (!is_valid).then_some(Rule::DiskQuota));
     }
 }
@@ -293,10 +302,10 @@ fn pruned_node_that_keeps_old_bodies_exceeds_its_disk_bound() {
 fn staged_bodies_and_spools_have_quotas() {
     let Fixture { mut config, mut store, fork, .. } = Fixture::with_honest_blocks(40);
     (config.staging_quota, config.header_spool_quota) = (10 * u64::from(BODY_LENGTH), 1000);
-    check_disk_usage(&config, &store, &create_position(30), (0, 0)).unwrap();
-    assert_fires(check_disk_usage(&config, &store, &create_position(29), (0, 0)), Rule::DiskQuota);
+    check_disk_usage(&config, &store, (30, 30), (0, 0)).unwrap();
+    assert_fires(check_disk_usage(&config, &store, (29, 29), (0, 0)), Rule::DiskQuota);
     store.append_headers(LogId(1), &build_records(&fork, 26..=35)).unwrap();
-    assert_fires(check_disk_usage(&config, &store, &create_position(30), (0, 0)), Rule::DiskQuota);
+    assert_fires(check_disk_usage(&config, &store, (30, 30), (0, 0)), Rule::DiskQuota);
 }
 
 #[test]

@@ -8,8 +8,8 @@ use chainsync_core::{Counters, Now, Status, SyncState, Work};
 use super::Machine;
 use super::driver::Process;
 use crate::check::{
-    ProgressChecker, Rule, Verdict, Violation, check_bans, check_disk_usage, check_limit,
-    check_memory, check_status, require,
+    ProgressChecker, PruningDeadline, Rule, Verdict, Violation, check_bans, check_disk_usage,
+    check_limit, check_memory, check_status, require,
 };
 use crate::environment::{Environment, parse_address};
 
@@ -54,6 +54,7 @@ pub(super) struct Monitor {
     pub status: Option<Status>,
     pub due_height: u64,
     progress: ProgressChecker,
+    pruning: PruningDeadline,
     /// The counters of the current process that `metrics` includes.
     counters: Counters,
     spool_bytes: u64,
@@ -245,6 +246,8 @@ impl Monitor {
         // The next run is exempt from the quota.
         let staging_allowance = environment.chain.max_body_length().max(MAX_RUN_BYTES) as u64;
         let allowances = (staging_allowance, environment.spool_allowance);
-        check_disk_usage(&machine.settings.config, store, &machine.position, allowances)
+        let durable_height = self.pruning.update(store, machine.position.durable.height);
+        let heights = (machine.position.max_executed_height, durable_height);
+        check_disk_usage(&machine.settings.config, store, heights, allowances)
     }
 }

@@ -57,6 +57,8 @@ pub(crate) struct MemoryStore {
     record: Option<CommitState>,
     synced: SyncPoint,
     pending_sync: Option<(SyncPoint, CommitState)>,
+    /// Commits that have become durable.
+    pub commit_count: u64,
     /// The fewest records that the main log was cut to since a checker last took this value.
     pub min_header_count: Option<u64>,
     /// Makes every append fail.
@@ -201,7 +203,7 @@ impl MemoryStore {
     /// Makes the pending commit durable, and prunes.
     pub(crate) fn finish_commit(&mut self) {
         if let Some((point, state)) = self.pending_sync.take() {
-            self.synced = point;
+            (self.synced, self.commit_count) = (point, self.commit_count + 1);
             while let Some(entry) = self.bodies.first_entry()
                 && *entry.key() < state.get_lowest_body_height()
             {
