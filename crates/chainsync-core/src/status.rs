@@ -55,9 +55,16 @@ pub enum StallReason {
     HeaderUnavailable { height: u64 },
     #[error(
         "a chain with more work forks at height {fork_height}, below the irreversible height \
-         {height}; add a checkpoint above the fork to choose a chain"
+         {height}; to stay, add a checkpoint of this node's chain above the fork; to switch, run \
+         `chainsync rewind --height {fork_height}`"
     )]
     DeepFork { fork_height: u64, height: u64 },
+    #[error(
+        "no source has the signed block at height {height}, and one has a chain with more work \
+         that forks at height {fork_height}; to stay, add a source on the signed chain; to \
+         switch, rewind every node and replace the keys"
+    )]
+    SourcesOnFork { fork_height: u64, height: u64 },
     #[error(
         "the block at height {height} has signatures of {signer_count} signers and needs \
          {quorum}; signers are down, unreachable or on another chain"
@@ -131,7 +138,7 @@ impl StallReason {
             Self::BackfillUnavailable { .. } => "backfill_unavailable",
             Self::ClockSkew { .. } => "clock_skew",
             Self::HeaderUnavailable { .. } | Self::BehindSigners { .. } => "header_unavailable",
-            Self::DeepFork { .. } => "deep_fork",
+            Self::DeepFork { .. } | Self::SourcesOnFork { .. } => "deep_fork",
             Self::NoSignerQuorum { .. }
             | Self::NoHeartbeats { .. }
             | Self::SignersNotSynced { .. } => "no_signer_quorum",

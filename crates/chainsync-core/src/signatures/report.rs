@@ -69,9 +69,10 @@ impl Signatures {
                 self.lacks_signed_block || find_nth_highest(heights, quorum) > Some(tip_height);
             let tip_fault = is_behind.then_some(missing_headers);
             let limit_fault = match tree.find_source_fork_height() {
-                Some(fork_height) => {
-                    Some(StallReason::DeepFork { fork_height, height: tree.get_trusted_height() })
-                }
+                Some(fork_height) => Some(StallReason::SourcesOnFork {
+                    fork_height,
+                    height: tree.get_trusted_height(),
+                }),
                 None => (tree.trust.sources.is_empty())
                     .then_some(StallReason::NoSources { height: tip_height + 1 }),
             };
