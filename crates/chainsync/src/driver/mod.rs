@@ -100,7 +100,14 @@ impl Driver {
             let now = self.components.clocks.read();
             session.handle_tick(now)?;
             self.memory.rebalance(&self.components);
-            if std::mem::take(&mut session.has_committed) || now.monotonic >= status_at {
+            // The status and the claims must give up a body before the commit that prunes it.
+            let is_pruning = session.requested_commit.as_ref().is_some_and(|state| {
+                state.first_body_height > self.status.borrow().sync.first_body_height
+            });
+            if std::mem::take(&mut session.has_committed)
+                || is_pruning
+                || now.monotonic >= status_at
+            {
                 status_at = now.monotonic + STATUS_INTERVAL;
                 session.coordinator.storage().check_health()?;
                 *self.components.network.server.claims.lock() = session.coordinator.get_claims();
@@ -111,6 +118,7 @@ impl Driver {
                 self.publish_status(status);
                 self.update_coalescing(session, now.monotonic);
             }
+            session.start_commit();
             if now.monotonic >= peers_at {
                 peers_at = now.monotonic + PEERS_INTERVAL;
                 *self.control.peers.lock() = session.coordinator.get_peers(now);

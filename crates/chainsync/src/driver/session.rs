@@ -53,6 +53,8 @@ pub(super) struct Session {
     pub(super) inputs: InputSender,
     /// Whether the status has changed in a way that is reported at once.
     pub(super) has_committed: bool,
+    /// The record that [`Session::start_commit`] writes next.
+    pub(super) requested_commit: Option<CommitState>,
     components: Arc<Components>,
     network: NetworkHandle,
     reorgs: broadcast::Sender<u64>,
@@ -75,6 +77,7 @@ impl Session {
             coordinator,
             inputs: components.inputs.bind_to_session(id),
             has_committed: false,
+            requested_commit: None,
             components,
             network,
             reorgs,
@@ -243,7 +246,7 @@ impl Session {
                 Action::PauseServing { peer, is_paused } => {
                     self.send(peer, Command::PauseServing(is_paused))
                 }
-                Action::Commit(state) => self.commit(state),
+                Action::Commit(state) => self.requested_commit = Some(state),
                 Action::Execute { height, epoch } => {
                     self.components.executor.link.grant_height(height, epoch)
                 }
@@ -278,7 +281,8 @@ impl Session {
         }
     }
 
-    fn commit(&self, state: CommitState) {
+    pub(super) fn start_commit(&mut self) {
+        let Some(state) = self.requested_commit.take() else { return };
         // The clone ties the job to this session's store, and delays reopening until it is done.
         let (store, inputs) = (self.coordinator.storage().clone(), self.inputs.clone());
         self.components.committer.submit(move || {
