@@ -117,8 +117,6 @@ impl GroupCounts {
 /// What a connected peer has shown. Earlier fields weigh more.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
-    /// Commits wait for its headers.
-    pub(super) is_challenging: bool,
     /// It is among the best of those that have one of the [`Candidate::supplies`].
     pub(super) is_reserved: bool,
     /// It is sending a reply, or has just delivered one.
@@ -228,8 +226,7 @@ impl OutboundSlots {
             it.age > TRIAL_DURATION && (*index >= self.max_peers || !it.rank.is_active)
         });
         let replaced = replaceable.take(waiting_count).map(|(_, entry)| entry);
-        let evicted = excess.iter().chain(replaced).filter(|(_, it)| !it.rank.is_challenging);
-        evicted.map(|(_, it)| it.id).collect()
+        excess.iter().chain(replaced).map(|(_, it)| it.id).collect()
     }
 }
 

@@ -84,10 +84,14 @@ impl Connector {
                 }
                 continue;
             };
+            // Every new connection starts as a challenger. If those took slots, each search would
+            // replace the peers that supply the node.
+            if peer.is_challenging() {
+                continue;
+            }
             let (idle_time, has_sent) = (now - peer.useful_at(), peer.link().received_bytes > 0);
             let rank = Rank {
                 is_reserved: false,
-                is_challenging: peer.is_challenging(),
                 is_active: (peer.useful_at() > peer.connected_at()
                     && idle_time < 2.0 * TRIAL_DURATION)
                     || (has_sent
