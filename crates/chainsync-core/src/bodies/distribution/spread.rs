@@ -35,14 +35,15 @@ pub(super) struct Spread {
     relay_meter: Meter,
     /// When the downloading peers last supplied that part, or else first appeared.
     supplied_at: Option<Seconds>,
-    /// The first heights of the runs that sources may be asked for, unless that holds for all.
-    included_heights: Option<BTreeSet<u64>>,
+    /// The first heights of the runs that sources are not asked for yet, while the order applies.
+    /// Runs beyond them are not deferred, because slow and distant sources need those.
+    deferred_heights: Option<BTreeSet<u64>>,
 }
 
 impl Spread {
     pub(super) fn new(seed: u64) -> Self {
         let (seed, relay_meter) = (compute_weight(seed, 1), Meter::new(RELAY_RATE_TIME));
-        Self { seed, relay_meter, supplied_at: None, included_heights: None }
+        Self { seed, relay_meter, supplied_at: None, deferred_heights: None }
     }
 
     /// Records body `bytes` from a peer that is downloading too.
@@ -52,11 +53,11 @@ impl Spread {
 
     pub(super) fn is_included(&self, slot: &Slot) -> bool {
         !slot.attempts.is_empty()
-            || self.included_heights.as_ref().is_none_or(|it| it.contains(&slot.run.first_height))
+            || self.deferred_heights.as_ref().is_none_or(|it| !it.contains(&slot.run.first_height))
     }
 
     pub(super) fn get_head_delay(&self) -> Seconds {
-        if self.included_heights.is_some() { HEAD_DELAY } else { 0.0 }
+        if self.deferred_heights.is_some() { HEAD_DELAY } else { 0.0 }
     }
 
     /// Returns whether the order applies to a node that downloads at `rate`.
@@ -68,7 +69,7 @@ impl Spread {
 
     /// `peer_count` connections are to peers that download the same bodies.
     pub(super) fn update(&mut self, pass: &Pass, peer_count: usize) {
-        self.included_heights = None;
+        self.deferred_heights = None;
         if peer_count == 0
             || !self.update_trial(pass.now(), pass.congestion.get_rate())
             || pass.congestion.get_share().is_some()
@@ -96,7 +97,7 @@ impl Spread {
             .collect();
         runs.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
         runs.dedup_by_key(|run| run.1);
-        self.included_heights = Some(runs.iter().take(count).map(|run| run.1).collect());
+        self.deferred_heights = Some(runs.iter().skip(count).map(|run| run.1).collect());
     }
 }
 
