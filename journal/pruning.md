@@ -39,3 +39,10 @@ second: 0.8 GB at 800 MB/s, twice the bound's allowance. It now saves up to ten 
 The cost of those syncs at the disk's limit was not measured.
 
 The simulator's store has no segments, so its rule checks the coordinator's part of the bound, which is the bodies that it keeps.
+
+## Two races
+
+| Seen | Cause | Fix |
+| --- | --- | --- |
+| `mixed` seed 13003761 exceeded the disk bound by 4 MB, for 0.2 s | The check's. The executor persisted 420 MB at once, which the check counted as prunable before any commit could prune them. Disk use does not change at that instant | A durable height is due with the first commit that begins after it, or as soon as none runs |
+| A body was pruned while `/status` still named it | The driver started a commit before it published the status of the same pass. The audit saw only the rare case that also broke `retain_blocks`; `first_body_height` was stale for up to 50 ms after any pruning commit | A commit that prunes starts after the status and the claims are published |

@@ -153,3 +153,18 @@ and never repeats those requests. Only the probes then advanced it, at 1.8 block
 | Reconnect when the import ends | Not built. The sidecar sees an import only while the full node is below its executed height |
 | Reconnect after one probe of an awaited block | Not built. A slow disk would then cost a header sync each time |
 | Reconnect after three such probes at consecutive heights | Kept. It depends on no cause |
+
+## Replay after a crash
+
+Beside an archive, `litecoind` was never asked to flush, so each power cut sent it back to height 0. With a cut every 13 s, four sidecars had commit
+gaps of 33 to 36 s. A longer chain would never have finished.
+
+| Option | Result |
+| --- | --- |
+| State it as a known failure | What we first did. But one crash after an hour of sync costs an hour without commits |
+| Commit on the verdicts from before the crash | Not built. Those end a few blocks above the committed height |
+| Flush while that takes under a twentieth of the time | Not built. A flush takes longer the more there is to write, so the interval would grow without bound on a real chain |
+| Flush every 5 s | Not built. At the tip it would empty the coin cache after every block |
+| Flush after 5 s in which the tip has risen, and at the sidecar's start | **Chosen**, with `flush_interval` for operators who prefer the cache |
+
+Regtest blocks create few coins, so the cost of the emptied cache on a public chain is unknown. [audit-runs.md](audit-runs.md) has the gaps.

@@ -22,3 +22,9 @@ CPU time, and costs nothing when the budget is large.
 I expected the memory window to win behind a slow executor, where most bodies are read back. That comparison is
 inconclusive: three runs of `execution_bound` shared one disk, and both variants fell far below the 0.99 of a run with
 less contention (disk 0.848, 0.846, 0.956; memory 0.748, 0.836, 0.865).
+
+## Bodies in pieces
+
+`mixed` seed 15013662 staged two bodies of 7.2 MB beyond a quota of 4 GB. The window's offsets were those of pieces, while bodies are
+written whole. So the quota began at the first missing piece of the head block, and admitted a body once its first piece fitted. A
+rebuild of the queue also forgot the pieces that had arrived. Each slot now keeps the offset of its whole run.

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use super::{ConfigError, ConfigFile, normalize_address};
+use crate::units::TimeSpan;
 use crate::{Credentials, FullNode, Password};
 
 const MISSING_TABLE_CAUSE: &str = r#"it needs the full node's RPC interface; add at the end of the config:
@@ -25,6 +26,8 @@ pub struct FullNodeTable {
     pub rpc_user: Option<String>,
     /// The password of `rpc_user`.
     pub rpc_password: Option<Password>,
+    /// See [`FullNode::flush_interval`].
+    pub flush_interval: Option<TimeSpan>,
 }
 
 impl ConfigFile {
@@ -66,6 +69,8 @@ impl ConfigFile {
                 return refuse("full_node", "set either cookie_file, or rpc_user and rpc_password");
             }
         };
-        Ok(Some(FullNode { rpc_address, credentials }))
+        let flush_interval =
+            table.flush_interval.map_or(FullNode::DEFAULT_FLUSH_INTERVAL, |it| it.0);
+        Ok(Some(FullNode { rpc_address, credentials, flush_interval }))
     }
 }

@@ -24,6 +24,7 @@ mod transport;
 
 use std::fmt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 #[cfg(feature = "full-node")]
 pub(crate) use executor::FullNodeExecutor;
@@ -40,6 +41,14 @@ pub struct FullNode {
     pub rpc_address: String,
     /// Sent with every call.
     pub credentials: Credentials,
+    /// How long the full node may connect blocks without a flush. After a crash it repeats about
+    /// that much work, and nothing is committed meanwhile.
+    pub flush_interval: Duration,
+}
+
+impl FullNode {
+    /// Leaves most of the 30 s between commits for the full node's start.
+    pub const DEFAULT_FLUSH_INTERVAL: Duration = Duration::from_secs(5);
 }
 
 /// The authentication of RPC calls.

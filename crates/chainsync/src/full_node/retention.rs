@@ -1,4 +1,4 @@
-//! Bounds the disk use of a pruned sidecar: its lead, and the blocks that wait for a flush.
+//! Bounds the blocks that wait for a flush of the full node, and the lead of a pruned sidecar.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -20,6 +20,9 @@ pub(super) enum FlushNeed {
     None,
     /// It would let the sidecar prune, but would empty the cache of a full node that is syncing.
     WhenIdle,
+    /// A crash would cost the full node `flush_interval` of work.
+    Due,
+    /// The disk has no space for more unflushed blocks.
     Required,
 }
 
@@ -31,11 +34,21 @@ pub(super) struct Retention {
     lead_bytes: u64,
     unflushed_bytes: u64,
     idle_flush_at: Duration,
+    flush_interval: Duration,
+    /// Time in which the full node has connected blocks since its last flush.
+    unflushed_time: Duration,
+    /// The time and the full node's height at the last poll.
+    last_poll: (Duration, u64),
 }
 
 impl Retention {
     /// `disk_bytes` is the space that the store has or can get.
-    fn new(retain_blocks: Option<u64>, staging_quota: u64, disk_bytes: u64) -> Self {
+    fn new(
+        retain_blocks: Option<u64>,
+        staging_quota: u64,
+        disk_bytes: u64,
+        flush_interval: Duration,
+    ) -> Self {
         let lead_bytes = staging_quota.min(disk_bytes / DISK_BYTES_PER_LEAD_BYTE);
         Self {
             retain_blocks,
@@ -43,11 +56,15 @@ impl Retention {
             lead_bytes,
             unflushed_bytes: 0,
             idle_flush_at: Duration::ZERO,
+            flush_interval,
+            // Otherwise a sidecar that restarts more often than that would never flush.
+            unflushed_time: flush_interval,
+            last_poll: (Duration::ZERO, 0),
         }
     }
 
     /// Measures the disk of a pruned `node`, whose data directory exists.
-    pub(super) fn for_node(node: &Node) -> Self {
+    pub(super) fn for_node(node: &Node, flush_interval: Duration) -> Self {
         let Node { config, data_directory, store_options, .. } = node;
         let disk_bytes = config.retain_blocks.and_then(|_| {
             let files = WalkDir::new(data_directory).into_iter().flatten();
@@ -58,7 +75,12 @@ impl Retention {
                     .saturating_add(store_options.file_system.get_free_bytes(data_directory).ok()?),
             )
         });
-        Self::new(config.retain_blocks, config.staging_quota, disk_bytes.unwrap_or(u64::MAX))
+        Self::new(
+            config.retain_blocks,
+            config.staging_quota,
+            disk_bytes.unwrap_or(u64::MAX),
+            flush_interval,
+        )
     }
 
     pub(super) fn is_pruning(&self) -> bool {
@@ -79,19 +101,29 @@ impl Retention {
         self.unflushed_bytes += bytes;
     }
 
+    /// Records that the full node's tip is at `height`.
+    pub(super) fn record_poll(&mut self, now: Duration, height: u64) {
+        let (polled_at, previous_height) = std::mem::replace(&mut self.last_poll, (now, height));
+        if height > previous_height {
+            self.unflushed_time = self.unflushed_time.saturating_add(now - polled_at);
+        }
+    }
+
     pub(super) fn record_flush(&mut self, time: Range<Duration>) {
         let interval = (time.end - time.start) * IDLE_TIME_PER_FLUSH_TIME;
         self.idle_flush_at = time.end + interval.max(MIN_IDLE_FLUSH_INTERVAL);
-        self.unflushed_bytes = 0;
+        (self.unflushed_bytes, self.unflushed_time, self.last_poll.0) =
+            (0, Duration::ZERO, time.end);
     }
 
     /// `unflushed_count` executed blocks are not known to be durable.
     pub(super) fn find_flush_need(&self, now: Duration, unflushed_count: u64) -> FlushNeed {
-        if self.retain_blocks.is_none_or(|retained_count| unflushed_count <= retained_count) {
-            FlushNeed::None
-        } else if self.unflushed_bytes >= self.lead_bytes {
+        let delays_pruning = self.retain_blocks.is_some_and(|count| unflushed_count > count);
+        if delays_pruning && self.unflushed_bytes >= self.lead_bytes {
             FlushNeed::Required
-        } else if now >= self.idle_flush_at {
+        } else if !self.unflushed_time.is_zero() && self.unflushed_time >= self.flush_interval {
+            FlushNeed::Due
+        } else if delays_pruning && now >= self.idle_flush_at {
             FlushNeed::WhenIdle
         } else {
             FlushNeed::None
@@ -107,18 +139,18 @@ mod tests {
 
     #[test]
     fn lead_starts_at_the_full_node_and_stays_within_the_staging_quota() {
-        let retention = Retention::new(Some(10), 500, 800);
+        let retention = Retention::new(Some(10), 500, 800, SECOND);
         assert_eq!(
             [0, 300, 900].map(|bytes| retention.compute_staging_quota(bytes)),
             [100, 400, 500]
         );
         assert!(retention.is_limited_by_disk());
-        assert!(!Retention::new(Some(10), 500, 4000).is_limited_by_disk());
+        assert!(!Retention::new(Some(10), 500, 4000, SECOND).is_limited_by_disk());
     }
 
     #[test]
     fn flush_is_required_once_prunable_blocks_fill_the_lead() {
-        let mut retention = Retention::new(Some(10), 500, 800);
+        let mut retention = Retention::new(Some(10), 500, 800, SECOND);
         retention.record_flush(SECOND..2 * SECOND);
         retention.record_executed(99);
         assert_eq!(retention.find_flush_need(21 * SECOND, 11), FlushNeed::None);
@@ -129,9 +161,15 @@ mod tests {
     }
 
     #[test]
-    fn archive_never_flushes() {
-        let mut retention = Retention::new(None, 500, u64::MAX);
+    fn archive_flushes_only_at_its_start_and_after_an_interval_of_connecting_blocks() {
+        let mut retention = Retention::new(None, 500, u64::MAX, 5 * SECOND);
+        assert_eq!(retention.find_flush_need(SECOND, 0), FlushNeed::Due);
+        retention.record_flush(SECOND..10 * SECOND);
         retention.record_executed(1000);
-        assert_eq!(retention.find_flush_need(SECOND, 1000), FlushNeed::None);
+        let needs = [(14, 1), (600, 1), (601, 2)].map(|(second, height)| {
+            retention.record_poll(second * SECOND, height);
+            retention.find_flush_need(second * SECOND, 1000)
+        });
+        assert_eq!(needs, [FlushNeed::None, FlushNeed::None, FlushNeed::Due]);
     }
 }

@@ -247,6 +247,7 @@ mod tests {
         let client = RpcClient::new(FullNode {
             rpc_address: listener.local_addr().unwrap().to_string(),
             credentials: Credentials::Password { user: "a".into(), password: String::new().into() },
+            flush_interval: FullNode::DEFAULT_FLUSH_INTERVAL,
         });
         let flush = thread::spawn(move || client.flush_state());
         let scan = accept_call(&listener, "start");

@@ -1,4 +1,4 @@
-//! A sidecar with `retain_blocks`.
+//! Flushes of the full node, and a sidecar with `retain_blocks`.
 
 use std::io::Read;
 use std::process::{Command, Stdio};
@@ -9,7 +9,7 @@ use bitcoin::p2p::message::NetworkMessage;
 use bitcoin::p2p::message_blockdata::Inventory;
 use chainsync::FullNodeState;
 use chainsync::api::StatusDocument;
-use chainsync::units::ByteSize;
+use chainsync::units::{ByteSize, TimeSpan};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -177,6 +177,21 @@ fn killed_full_node_has_every_pruned_block_on_disk() {
     }
     host.wait_for_chain(&chain);
     host.sidecar.stop_and_verify();
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn killed_full_node_of_an_archive_starts_from_its_last_periodic_flush() {
+    let (chain, source, mut host) = create_network(200);
+    let table = host.sidecar.config.full_node.as_mut().unwrap();
+    table.flush_interval = Some(TimeSpan(Duration::from_millis(1)));
+    host.start();
+    host.wait_for_chain(&chain);
+    let chain = chain.extend(40, Reward::Valid);
+    source.set_chain(&chain);
+    let committed_height = host.wait_for_chain(&chain).committed_height;
+    host.full_node.restart(&[], &[]);
+    assert!(host.full_node.wait_for_start() >= committed_height);
 }
 
 #[test]

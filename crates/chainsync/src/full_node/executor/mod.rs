@@ -93,12 +93,12 @@ impl FullNodeExecutor {
         full_node: FullNode,
     ) -> Self {
         Self {
+            retention: Retention::for_node(node, full_node.flush_interval),
             rpc: RpcClient::new(full_node),
             inputs: context.reader.inputs.clone(),
             context,
             monitor,
             acknowledged: None,
-            retention: Retention::for_node(node),
             prober: Prober::default(),
             lost_replies: LostReplyDetector::default(),
             rejected_block: None,
@@ -152,6 +152,7 @@ impl FullNodeExecutor {
     /// that is not above a block of the full node's chain is on that chain too.
     fn poll_full_node(&mut self, granted_height: u64) -> Result<(), PollError> {
         let tip = self.rpc.fetch_tip()?;
+        self.retention.record_poll(self.started_at.elapsed(), tip.height);
         let offer = self.monitor.get_offer();
         let common = self.find_common_block(&tip)?;
         self.monitor.update_position(|position| {
@@ -256,6 +257,7 @@ impl FullNodeExecutor {
         let flushed =
             match self.retention.find_flush_need(self.started_at.elapsed(), unflushed_count) {
                 FlushNeed::Required => Some(self.flush_state()?.ok_or_else(describe_running_scan)?),
+                FlushNeed::Due => self.flush_state()?,
                 FlushNeed::WhenIdle if is_idle => self.flush_state()?,
                 _ => None,
             };
