@@ -1,9 +1,11 @@
 //! The kernel for AVX-512, in which each vector has one word of every lane.
 
+use std::arch::asm;
 use std::arch::x86_64::{
     __m512i, _mm512_add_epi32, _mm512_ror_epi32, _mm512_set1_epi32, _mm512_set4_epi32,
-    _mm512_shuffle_epi8, _mm512_shuffle_i32x4, _mm512_srli_epi32, _mm512_ternarylogic_epi32,
-    _mm512_unpackhi_epi32, _mm512_unpackhi_epi64, _mm512_unpacklo_epi32, _mm512_unpacklo_epi64,
+    _mm512_shuffle_epi8, _mm512_shuffle_i32x4, _mm512_srli_epi32, _mm512_sub_epi32,
+    _mm512_ternarylogic_epi32, _mm512_unpackhi_epi32, _mm512_unpackhi_epi64, _mm512_unpacklo_epi32,
+    _mm512_unpacklo_epi64,
 };
 
 use bytemuck::cast;
@@ -41,7 +43,7 @@ impl Kernel for Avx512 {
         states.iter_mut().zip(state).for_each(|(words, word)| words[lane] = word);
     }
 
-    fn compress(self, states: &mut States, blocks: &[Block; LANE_COUNT]) {
+    fn compress(self, states: &mut States, blocks: &[&Block; LANE_COUNT]) {
         // SAFETY: only `detect` creates `self`, after it has found both features.
         unsafe { compress_blocks(states, blocks) }
     }
@@ -59,12 +61,20 @@ impl Kernel for Avx512 {
 
 #[inline(always)]
 fn broadcast_words<const N: usize>(words: [u32; N]) -> [__m512i; N] {
-    words.map(|word| cast([word; LANE_COUNT]))
+    let mut vectors = [cast([0u32; LANE_COUNT]); N];
+    for (vector, word) in vectors.iter_mut().zip(words) {
+        *vector = cast([word; LANE_COUNT]);
+    }
+    vectors
 }
 
 #[target_feature(enable = "avx512f,avx512bw")]
-fn compress_blocks(states: &mut States, blocks: &[Block; LANE_COUNT]) {
-    *states = cast(compress_words(cast(*states), transpose_words(cast(*blocks))));
+fn compress_blocks(states: &mut States, blocks: &[&Block; LANE_COUNT]) {
+    let mut rows = [_mm512_set1_epi32(0); LANE_COUNT];
+    for (row, block) in rows.iter_mut().zip(blocks) {
+        *row = cast(**block);
+    }
+    *states = cast(compress_words(cast(*states), transpose_words(rows)));
 }
 
 #[target_feature(enable = "avx512f,avx512bw")]
@@ -79,8 +89,11 @@ fn hash_digests(digests: [__m512i; 8]) -> [Hash; LANE_COUNT] {
     words[..8].copy_from_slice(&digests);
     let state = compress_words(broadcast_words(INITIAL_STATE), words);
     words[..8].copy_from_slice(&state);
-    let rows: [[Hash; 2]; LANE_COUNT] = cast(transpose_words(words));
-    rows.map(|[hash, _]| hash)
+    let mut hashes = [Hash::default(); LANE_COUNT];
+    for (hash, row) in hashes.iter_mut().zip(transpose_words(words)) {
+        [*hash, _] = cast::<_, [Hash; 2]>(row);
+    }
+    hashes
 }
 
 #[target_feature(enable = "avx512f")]
@@ -88,16 +101,16 @@ fn compress_words(previous: [__m512i; 8], mut words: [__m512i; 16]) -> [__m512i;
     let mut state = previous;
     // Unrolled, so that `words` and `state` stay in registers.
     macro_rules! run_rounds {
-        ($first_round:expr; $($index:literal)*) => {$(
-            if $first_round > 0 {
+        ($constants:expr, $is_expanded:literal; $($index:literal)*) => {$(
+            if $is_expanded {
                 words[$index] = expand_word(&words, $index);
             }
-            state = run_round(state, words[$index], ROUND_CONSTANTS[$first_round + $index]);
+            state = run_round(state, words[$index], $constants[$index]);
         )*};
     }
-    run_rounds!(0; 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15);
-    for first_round in [16, 32, 48] {
-        run_rounds!(first_round; 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15);
+    run_rounds!(ROUND_CONSTANTS, false; 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15);
+    for constants in &ROUND_CONSTANTS.as_chunks::<16>().0[1..] {
+        run_rounds!(constants, true; 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15);
     }
     for (word, addend) in state.iter_mut().zip(previous) {
         *word = _mm512_add_epi32(*word, addend);
@@ -140,7 +153,7 @@ fn expand_word(words: &[__m512i; 16], index: usize) -> __m512i {
         xor(_mm512_ror_epi32::<7>(x), _mm512_ror_epi32::<18>(x), _mm512_srli_epi32::<3>(x));
     let sigma1 =
         xor(_mm512_ror_epi32::<17>(y), _mm512_ror_epi32::<19>(y), _mm512_srli_epi32::<10>(y));
-    _mm512_add_epi32(add(words[index], words[(index + 9) % 16], sigma0), sigma1)
+    add(add(add(words[index], words[(index + 9) % 16]), sigma0), sigma1)
 }
 
 #[inline]
@@ -150,10 +163,11 @@ fn run_round([a, b, c, d, e, f, g, h]: [__m512i; 8], word: __m512i, constant: u3
         xor(_mm512_ror_epi32::<2>(a), _mm512_ror_epi32::<13>(a), _mm512_ror_epi32::<22>(a));
     let sigma1 =
         xor(_mm512_ror_epi32::<6>(e), _mm512_ror_epi32::<11>(e), _mm512_ror_epi32::<25>(e));
-    let input = add(h, word, _mm512_set1_epi32(constant.cast_signed()));
-    let sum = add(input, _mm512_ternarylogic_epi32::<CHOICE>(e, f, g), sigma1);
-    let next_a = add(sigma0, _mm512_ternarylogic_epi32::<MAJORITY>(a, b, c), sum);
-    [next_a, a, b, c, _mm512_add_epi32(d, sum), e, f, g]
+    // The newest operands are added last, so that `a` and `e` each wait for three instructions.
+    let input = add(add(add(word, _mm512_set1_epi32(constant.cast_signed())), h), d);
+    let next_e = add(add(input, _mm512_ternarylogic_epi32::<CHOICE>(e, f, g)), sigma1);
+    let sum = add(_mm512_sub_epi32(next_e, d), _mm512_ternarylogic_epi32::<MAJORITY>(a, b, c));
+    [add(sum, sigma0), a, b, c, next_e, e, f, g]
 }
 
 #[inline]
@@ -162,8 +176,13 @@ fn xor(a: __m512i, b: __m512i, c: __m512i) -> __m512i {
     _mm512_ternarylogic_epi32::<XOR>(a, b, c)
 }
 
+/// The compiler does not reassociate these sums. Its own order lengthens the critical path.
 #[inline]
 #[target_feature(enable = "avx512f")]
-fn add(a: __m512i, b: __m512i, c: __m512i) -> __m512i {
-    _mm512_add_epi32(_mm512_add_epi32(a, b), c)
+#[expect(unsafe_code, reason = "`black_box` would move the sum to memory")]
+fn add(a: __m512i, b: __m512i) -> __m512i {
+    let mut sum = _mm512_add_epi32(a, b);
+    // SAFETY: the template has no instruction.
+    unsafe { asm!("/* {} */", inout(zmm_reg) sum, options(pure, nomem, nostack, preserves_flags)) };
+    sum
 }

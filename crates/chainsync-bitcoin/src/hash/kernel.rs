@@ -34,7 +34,7 @@ pub(super) trait Kernel: Copy {
     fn set_state(states: &mut Self::States, lane: usize, state: State);
 
     /// Adds one block to the state of each lane.
-    fn compress(self, states: &mut Self::States, blocks: &[Block; LANE_COUNT]);
+    fn compress(self, states: &mut Self::States, blocks: &[&Block; LANE_COUNT]);
 
     /// Returns the SHA-256 of the digest that each lane has completed.
     fn hash_digests(self, states: &Self::States) -> [Hash; LANE_COUNT];

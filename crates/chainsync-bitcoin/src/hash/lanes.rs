@@ -1,5 +1,7 @@
 //! Keeps every lane of the SHA-256 kernel busy with messages of different lengths.
 
+use std::ops::Range;
+
 use sha2::block_api::compress256;
 
 use super::kernel::{Block, INITIAL_STATE, Kernel, LANE_COUNT, State};
@@ -8,74 +10,60 @@ use super::{Hash, Message, hash_parts};
 /// One step of the kernel takes as long as about this many blocks of a single stream.
 const MIN_ACTIVE_COUNT: usize = 7;
 const BLOCK_LENGTH: usize = size_of::<Block>();
+/// A lane copies this much of its message at a time. Most transactions fit, and all lanes together
+/// stay in the first-level cache.
+const CHUNK_LENGTH: usize = 16 * BLOCK_LENGTH;
+/// Longer messages start first, so that the lanes end together.
+const MAX_SHORT_LENGTH: usize = 2048;
 
-/// The blocks of one padded message.
-#[derive(Clone, Copy, Debug, Default)]
-struct Cursor<'a> {
-    /// Of the message in its batch.
-    index: usize,
-    remaining_parts: Message<'a>,
-    remaining_block_count: usize,
-    bit_length: u64,
-    has_started_padding: bool,
+/// One message, and a chunk of it as padded blocks.
+#[derive(Clone, Copy, Debug)]
+#[repr(C, align(64))]
+struct Lane<'a> {
+    /// The padding may add a block.
+    blocks: [Block; CHUNK_LENGTH / BLOCK_LENGTH + 1],
+    /// Of the message in its batch; `None` while the lane is idle.
+    index: Option<usize>,
+    /// `None` once `blocks` has the padding.
+    remaining_parts: Option<Message<'a>>,
+    copied_length: usize,
 }
 
-impl<'a> Cursor<'a> {
-    fn new(index: usize, parts: Message<'a>) -> Self {
-        let length: usize = parts.iter().map(|part| part.len()).sum();
-        Self {
-            index,
-            remaining_parts: parts,
-            remaining_block_count: (length + 1 + size_of::<u64>()).div_ceil(BLOCK_LENGTH),
-            bit_length: 8 * length as u64,
-            has_started_padding: false,
-        }
-    }
+impl Lane<'_> {
+    const IDLE: Self = Self {
+        blocks: [[0; BLOCK_LENGTH]; _],
+        index: None,
+        remaining_parts: None,
+        copied_length: 0,
+    };
 
+    /// Copies the next chunk to `blocks`, and returns their number; 0 after the last chunk.
     #[inline]
-    fn read_block(&mut self, block: &mut Block) {
-        self.remaining_block_count -= 1;
-        match self.remaining_parts[0].split_first_chunk() {
-            Some((bytes, rest)) => (*block, self.remaining_parts[0]) = (*bytes, rest),
-            None => self.assemble_block(block),
+    fn load_chunk(&mut self) -> usize {
+        let Some(parts) = &mut self.remaining_parts else { return 0 };
+        let (bytes, mut length) = (self.blocks.as_flattened_mut(), 0);
+        for part in parts.iter_mut().filter(|part| !part.is_empty()) {
+            let (head, rest) = part.split_at(part.len().min(CHUNK_LENGTH - length));
+            bytes[length..][..head.len()].copy_from_slice(head);
+            (*part, length) = (rest, length + head.len());
         }
+        self.copied_length += length;
+        if length < CHUNK_LENGTH {
+            bytes[length] = 0x80;
+            bytes[length + 1..][..BLOCK_LENGTH].fill(0);
+            length = (length + 1 + size_of::<u64>()).next_multiple_of(BLOCK_LENGTH);
+            bytes[length - 8..length]
+                .copy_from_slice(&(8 * self.copied_length as u64).to_be_bytes());
+            self.remaining_parts = None;
+        }
+        length / BLOCK_LENGTH
     }
 
-    /// Reads a block that has the end of a part, or padding.
-    fn assemble_block(&mut self, block: &mut Block) {
-        *block = [0; BLOCK_LENGTH];
-        let mut length = 0;
-        loop {
-            let [part, second, third] = self.remaining_parts;
-            let (bytes, rest) = part.split_at(part.len().min(BLOCK_LENGTH - length));
-            block[length..][..bytes.len()].copy_from_slice(bytes);
-            length += bytes.len();
-            self.remaining_parts[0] = rest;
-            if length == BLOCK_LENGTH {
-                return;
-            } else if second.is_empty() && third.is_empty() {
-                break;
-            }
-            self.remaining_parts = [second, third, &[]];
-        }
-        if !std::mem::replace(&mut self.has_started_padding, true) {
-            block[length] = 0x80;
-        }
-        if self.remaining_block_count == 0 {
-            block[BLOCK_LENGTH - 8..].copy_from_slice(&self.bit_length.to_be_bytes());
-        }
-    }
-
-    /// Hashes the remaining blocks as a single stream.
-    fn finish_alone(mut self, mut state: State) -> State {
-        let mut block = [0; BLOCK_LENGTH];
-        while self.remaining_block_count > 0 {
-            self.read_block(&mut block);
-            compress256(&mut state, &[block]);
-            let (blocks, rest) = self.remaining_parts[0].as_chunks();
-            compress256(&mut state, blocks);
-            self.remaining_parts[0] = rest;
-            self.remaining_block_count -= blocks.len();
+    /// Hashes the blocks in `unread` and the remaining chunks as a single stream.
+    fn finish_alone(&mut self, mut state: State, unread: Range<usize>) -> State {
+        compress256(&mut state, &self.blocks[unread]);
+        while let count @ 1.. = self.load_chunk() {
+            compress256(&mut state, &self.blocks[..count]);
         }
         state
     }
@@ -84,7 +72,7 @@ impl<'a> Cursor<'a> {
 /// Computes the double SHA-256 of each message.
 pub(super) fn hash_messages<'a>(
     kernel: impl Kernel,
-    messages: impl ExactSizeIterator<Item = Message<'a>>,
+    messages: impl ExactSizeIterator<Item = Message<'a>> + Clone,
 ) -> Vec<Hash> {
     if messages.len() < MIN_ACTIVE_COUNT {
         return messages.map(|parts| hash_parts(&parts)).collect();
@@ -100,38 +88,54 @@ pub(super) fn hash_messages<'a>(
 /// message as soon as it is free.
 fn hash_once<'a, K: Kernel>(
     kernel: K,
-    messages: impl ExactSizeIterator<Item = Message<'a>>,
+    messages: impl ExactSizeIterator<Item = Message<'a>> + Clone,
 ) -> Vec<K::States> {
     let mut digests = vec![K::States::default(); messages.len().div_ceil(LANE_COUNT)];
     let mut store_digest = |index: usize, state| {
         K::set_state(&mut digests[index / LANE_COUNT], index % LANE_COUNT, state);
     };
-    let mut messages = messages.enumerate().fuse();
-    let mut cursors = [None::<Cursor<'_>>; LANE_COUNT];
-    let (mut states, mut blocks) = (K::States::default(), [[0; BLOCK_LENGTH]; LANE_COUNT]);
-    let mut active_count = LANE_COUNT;
-    while active_count >= MIN_ACTIVE_COUNT {
-        active_count = 0;
-        for (lane, (cursor, block)) in cursors.iter_mut().zip(&mut blocks).enumerate() {
-            if let Some(finished) = cursor.take_if(|cursor| cursor.remaining_block_count == 0) {
-                store_digest(finished.index, K::get_state(&states, lane));
+    let is_long = |(_, parts): &(_, Message<'_>)| {
+        parts.iter().map(|part| part.len()).sum::<usize>() > MAX_SHORT_LENGTH
+    };
+    let messages = messages.enumerate();
+    let mut messages = messages.clone().filter(is_long).chain(messages.filter(|it| !is_long(it)));
+    let (mut lanes, mut states) = ([Lane::IDLE; LANE_COUNT], K::States::default());
+    // The unread blocks of each lane. They are apart from it, so that they update as vectors.
+    let (mut starts, mut ends) = ([0u8; LANE_COUNT], [0u8; LANE_COUNT]);
+    let mut idle_mask = 0u32;
+    loop {
+        // One mask costs fewer mispredicted branches than a test of each lane.
+        let mut due_mask = !idle_mask
+            & (0..LANE_COUNT).fold(0, |mask, it| mask | u32::from(starts[it] == ends[it]) << it);
+        while due_mask != 0 {
+            let lane_index = due_mask.trailing_zeros() as usize;
+            due_mask &= due_mask - 1;
+            let lane = &mut lanes[lane_index];
+            if lane.remaining_parts.is_none() {
+                if let Some(index) = lane.index.take() {
+                    store_digest(index, K::get_state(&states, lane_index));
+                }
+                if let Some((index, parts)) = messages.next() {
+                    (lane.index, lane.remaining_parts, lane.copied_length) =
+                        (Some(index), Some(parts), 0);
+                    K::set_state(&mut states, lane_index, INITIAL_STATE);
+                } else {
+                    idle_mask |= 1 << lane_index;
+                }
             }
-            if cursor.is_none() {
-                *cursor = messages.next().map(|(index, parts)| Cursor::new(index, parts));
-                K::set_state(&mut states, lane, INITIAL_STATE);
-            }
-            if let Some(cursor) = cursor {
-                cursor.read_block(block);
-                active_count += 1;
-            }
+            (starts[lane_index], ends[lane_index]) = (0, lane.load_chunk() as u8);
         }
-        if active_count > 0 {
-            kernel.compress(&mut states, &blocks);
+        if (idle_mask.count_ones() as usize) > LANE_COUNT - MIN_ACTIVE_COUNT {
+            break;
         }
+        let blocks = std::array::from_fn(|it| &lanes[it].blocks[usize::from(starts[it])]);
+        kernel.compress(&mut states, &blocks);
+        starts = std::array::from_fn(|it| ends[it].min(starts[it] + 1));
     }
-    for (lane, cursor) in cursors.into_iter().enumerate() {
-        if let Some(cursor) = cursor {
-            store_digest(cursor.index, cursor.finish_alone(K::get_state(&states, lane)));
+    for (lane_index, lane) in lanes.iter_mut().enumerate() {
+        if let Some(index) = lane.index {
+            let unread = starts[lane_index].into()..ends[lane_index].into();
+            store_digest(index, lane.finish_alone(K::get_state(&states, lane_index), unread));
         }
     }
     digests
@@ -142,7 +146,12 @@ pub(super) fn hash_pairs(kernel: impl Kernel, pairs: &[[Hash; 2]]) -> Vec<Hash> 
     let (groups, rest) = bytemuck::cast_slice::<_, Block>(pairs).as_chunks();
     let mut hashes = Vec::with_capacity(pairs.len());
     groups.iter().for_each(|blocks| hashes.extend(kernel.hash_blocks(blocks)));
-    hashes.extend(rest.iter().map(|block| hash_parts(&[block])));
+    if rest.len() < MIN_ACTIVE_COUNT {
+        hashes.extend(rest.iter().map(|block| hash_parts(&[block])));
+    } else {
+        let blocks = std::array::from_fn(|index| rest[index.min(rest.len() - 1)]);
+        hashes.extend(&kernel.hash_blocks(&blocks)[..rest.len()]);
+    }
     hashes
 }
 
@@ -164,7 +173,9 @@ mod tests {
         };
         let (mut rng, mut bytes) = (StdRng::seed_from_u64(1), vec![0; 1 << 16]);
         rng.fill(&mut bytes[..]);
-        check_messages((0..300).map(|length| create_message(&bytes[..length])).collect());
+        check_messages(
+            (0..3 * CHUNK_LENGTH).map(|length| create_message(&bytes[..length])).collect(),
+        );
         for _ in 0..2000 {
             let (count, max_exponent) = (rng.random_range(0..70), rng.random_range(0..14));
             let mut draw_part = |_| {

@@ -35,7 +35,9 @@ pub(crate) fn create_message(bytes: &[u8]) -> Message<'_> {
 }
 
 /// Computes the double SHA-256 of each message.
-pub(crate) fn hash_messages<'a>(messages: impl ExactSizeIterator<Item = Message<'a>>) -> Vec<Hash> {
+pub(crate) fn hash_messages<'a>(
+    messages: impl ExactSizeIterator<Item = Message<'a>> + Clone,
+) -> Vec<Hash> {
     #[cfg(target_arch = "x86_64")]
     if let Some(kernel) = Avx512::detect() {
         return lanes::hash_messages(kernel, messages);

@@ -44,7 +44,7 @@ impl Kernel for ShaExtensions {
         states[lane] = WORD_ORDER.map(|index| state[index]);
     }
 
-    fn compress(self, states: &mut States, blocks: &[Block; LANE_COUNT]) {
+    fn compress(self, states: &mut States, blocks: &[&Block; LANE_COUNT]) {
         // SAFETY: only `detect` creates `self`, after it has found both features.
         unsafe { compress_blocks(states, blocks) }
     }
@@ -56,17 +56,17 @@ impl Kernel for ShaExtensions {
 
     fn hash_blocks(self, blocks: &[Block; LANE_COUNT]) -> [Hash; LANE_COUNT] {
         let mut states = [WORD_ORDER.map(|index| INITIAL_STATE[index]); LANE_COUNT];
-        self.compress(&mut states, blocks);
-        self.compress(&mut states, &[cast(create_padding(16).map(u32::to_be_bytes)); LANE_COUNT]);
+        self.compress(&mut states, &blocks.each_ref());
+        self.compress(&mut states, &[&cast(create_padding(16).map(u32::to_be_bytes)); LANE_COUNT]);
         self.hash_digests(&states)
     }
 }
 
 #[target_feature(enable = "sha,ssse3")]
-fn compress_blocks(states: &mut States, blocks: &[Block; LANE_COUNT]) {
+fn compress_blocks(states: &mut States, blocks: &[&Block; LANE_COUNT]) {
     let (states, blocks) = (states.as_chunks_mut::<WIDTH>().0, blocks.as_chunks::<WIDTH>().0);
     for (states, blocks) in states.iter_mut().zip(blocks) {
-        let mut words: [Words; WIDTH] = cast(*blocks);
+        let mut words: [Words; WIDTH] = blocks.map(|block| cast(*block));
         words.as_flattened_mut().iter_mut().for_each(|words| *words = swap_bytes(*words));
         *states = cast(compress_words(cast(*states), words));
     }
