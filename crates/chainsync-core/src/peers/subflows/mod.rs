@@ -3,12 +3,23 @@
 //! Nothing that a receiver sees tells a full link from a full TCP window, so the controller tries:
 //! it requests subflows, and keeps them only if the node then stores bodies faster. From then
 //! on the count follows the peer's rate, because far more windows than it needs overflow a queue.
+//!
+//! A trial needs a baseline. Measuring one takes seconds, so a node with few, distant peers first
+//! makes an *early* trial, against what their default socket buffers could carry at most.
 
+mod history;
+mod path;
+#[cfg(test)]
+mod tests;
+
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use super::link::Link;
+use history::{HISTORY_LENGTH, RateHistory};
+use path::{Path, RATE_PER_SUBFLOW, is_buffer_limited, limit_count};
+
 use super::{Peer, PeerTable};
 use crate::PeerId;
 use crate::meter::Seconds;
@@ -16,34 +27,19 @@ use crate::wire::{Features, MAX_SUBFLOW_COUNT, Message, SubflowMessage};
 
 /// On a shorter path, one connection with default buffers carries over 5 Gbit/s.
 const MIN_ROUND_TRIP: Seconds = 0.004;
-/// A connection that carries fewer bytes per round trip is not limited by its window, unless over
-/// 1% of its packets are lost.
-const MIN_WINDOW: f64 = 16e3;
-/// With more bytes per round trip, socket buffers are the likely limit, and a trial starts as soon
-/// as slow start ends. Other peers wait until the node's rate is level, which takes longer.
-const MIN_BUFFER_WINDOW: f64 = 1.5e6;
-/// A peer that has requests for a smaller part of the time is not limited by its window.
-const MIN_BUSY_FRACTION: f64 = 0.6;
-/// A peer gets one subflow for each this many bytes per second that it delivers. Subflows finish
-/// their writes together, so with more of them a slow peer would seem silent.
-const RATE_PER_SUBFLOW: f64 = 50e3;
-/// The first count of a peer, and the same after a failed trial, which may have had too many.
+/// The bytes per round trip that Linux's default send buffer allows.
+const DEFAULT_WINDOW: f64 = 3e6;
+/// Peers that such buffers limit get enough windows for this rate in all.
+const ASSUMED_LINK_RATE: f64 = 1.25e9;
+/// Peers are checked for an early trial at this interval, which is about one doubling of slow start.
+const CHECK_INTERVAL: Seconds = 0.05;
+/// The first count in a measured trial, and the same after a failed trial, which may have had too many.
 const INITIAL_COUNT: usize = 8;
 const RETRY_COUNT: usize = 3;
-/// The *utilization* is a subflow's rate over that of the single connection. The count aims at the
-/// first value, and does not change by the following factors.
-const TARGET_UTILIZATION: f64 = 0.25;
-const IGNORED_COUNT_RATIOS: Range<f64> = 0.7..1.2;
-/// Above this utilization, the windows are still the limit, and the count rises at once.
-const FULL_UTILIZATION: f64 = 0.7;
-/// Otherwise it follows an average over this time, because a lost packet pauses all subflows.
-const MEAN_RATE_TIME: Seconds = 6.0;
 /// Rates are sampled once in this many round trips, within the following bounds.
 const PERIOD_ROUND_TRIPS: f64 = 3.0;
 const MIN_PERIOD: Seconds = 0.5;
 const MAX_PERIOD: Seconds = 1.5;
-/// The periods that a rate is averaged over.
-const HISTORY_LENGTH: usize = 4;
 /// The longest trial. The handshakes and slow start take the periods before the history.
 const TRIAL_PERIOD_COUNT: usize = 3 + HISTORY_LENGTH;
 /// A rate that rises by more than this factor from one period to the next is in slow start.
@@ -51,6 +47,9 @@ const MAX_STEADY_GROWTH: f64 = 1.25;
 /// Subflows deepen a peer's credit, so a trial needs free memory for this much time at its rate.
 /// Otherwise it displaces the executor's cache.
 const TRIAL_MEMORY_TIME: Seconds = 1.0;
+/// A trial covers peers with about this rate in all. On a full link, deeper credits only reorder
+/// the bodies, which then cost memory and reads.
+const MAX_TRIAL_RATE: f64 = 250e6;
 /// Subflows must raise the rate by this factor.
 const MIN_GAIN: f64 = 1.1;
 /// The delay after a trial doubles with each one that fails.
@@ -75,107 +74,25 @@ impl Backoff {
     }
 }
 
-/// The rates of a byte counter in the latest periods, newest first.
-#[derive(Clone, Copy, Debug, Default)]
-struct RateHistory {
-    total_bytes: u64,
-    rates: [f64; HISTORY_LENGTH],
-}
-
-impl RateHistory {
-    fn add_period(&mut self, total_bytes: u64, period: Seconds) {
-        self.rates.rotate_right(1);
-        self.rates[0] = (total_bytes - self.total_bytes) as f64 / period;
-        self.total_bytes = total_bytes;
-    }
-
-    /// Whether the later half of the history is about as fast as the earlier half.
-    fn is_level(&self) -> bool {
-        let [later, earlier] = [0, 2].map(|index| self.rates[index] + self.rates[index + 1]);
-        later < MIN_GAIN * earlier
-    }
-
-    fn compute_recent_rate(&self) -> f64 {
-        f64::midpoint(self.rates[0], self.rates[1])
-    }
-
-    /// The mean, or the recent rate if the rate has risen.
-    fn estimate_rate(&self) -> f64 {
-        let mean = self.rates.iter().sum::<f64>() / HISTORY_LENGTH as f64;
-        mean.max(self.compute_recent_rate())
-    }
-}
-
-#[derive(Debug, Default)]
-struct Path {
-    history: RateHistory,
-    count: usize,
-    /// The peer's rate before it had subflows.
-    single_rate: f64,
-    mean_rate: f64,
-    /// Whether its subflows are those of the current trial.
-    is_on_trial: bool,
-    /// The peer's address and the time of the request, until its subflows are closed.
-    opening: Option<(SocketAddr, Seconds)>,
-}
-
-impl Path {
-    fn add_period(&mut self, total_bytes: u64, period: Seconds) {
-        self.history.add_period(total_bytes, period);
-        let weight = 1.0 - (-period / MEAN_RATE_TIME).exp();
-        self.mean_rate += weight * (self.history.rates[0] - self.mean_rate);
-        if self.is_on_trial || self.is_fully_utilized() {
-            self.mean_rate = self.history.estimate_rate();
-        }
-    }
-
-    /// Whether both of the last two periods were, so that one burst does not count.
-    fn is_fully_utilized(&self) -> bool {
-        let rate = self.history.rates[0].min(self.history.rates[1]);
-        self.count > 0 && rate >= FULL_UTILIZATION * self.count as f64 * self.single_rate
-    }
-
-    /// Returns the count that the rate of a peer with subflows calls for.
-    fn compute_target_count(&self, link: &Link) -> usize {
-        let speedup = self.mean_rate / self.single_rate;
-        let count = (speedup / TARGET_UTILIZATION).ceil();
-        if speedup < MIN_GAIN || !link.has_subflows() {
-            0
-        } else if IGNORED_COUNT_RATIOS.contains(&(count / self.count as f64)) {
-            self.count
-        } else {
-            limit_count(count as usize, self.mean_rate)
-        }
-    }
-
-    /// Whether the window of a peer without subflows may be its limit.
-    fn is_window_limited(&self, link: &Link) -> bool {
-        let rate = self.history.estimate_rate();
-        rate * link.round_trip >= MIN_WINDOW && rate >= MIN_BUSY_FRACTION * link.get_rate()
-    }
-}
-
-/// Returns how many of `count` subflows a peer that delivers `rate` may have.
-fn limit_count(count: usize, rate: f64) -> usize {
-    count.min(MAX_SUBFLOW_COUNT).min((rate / RATE_PER_SUBFLOW) as usize)
-}
-
 #[derive(Debug)]
 struct Trial {
     period_count: usize,
-    /// The node's rate before it.
-    baseline_rate: f64,
+    /// The node's rate before it, or `None` for an early trial.
+    baseline_rate: Option<f64>,
 }
 
 #[derive(Debug)]
 pub(crate) struct SubflowController {
     /// For all peers together.
     max_count: usize,
+    checked_at: Seconds,
     sampled_at: Seconds,
     period: Seconds,
     history: RateHistory,
     paths: BTreeMap<PeerId, Path>,
     trial: Option<Trial>,
+    /// When the history no longer includes the subflows of a failed early trial.
+    baseline_at: Seconds,
     /// After trials without a gain.
     backoff: Backoff,
     /// After connections to an address that ended while their subflows were new.
@@ -190,15 +107,26 @@ fn can_have_subflows(peer: &Peer) -> bool {
         && peer.link().round_trip >= MIN_ROUND_TRIP
 }
 
+/// Returns the highest rate of `peers` with one connection each and default buffers.
+fn compute_window_rate<'a>(peers: impl IntoIterator<Item = &'a Peer>) -> f64 {
+    peers.into_iter().map(|peer| DEFAULT_WINDOW / peer.link().round_trip.max(MIN_ROUND_TRIP)).sum()
+}
+
+fn iter_outbound(peers: &PeerTable) -> impl Iterator<Item = &Peer> {
+    peers.values().filter(|peer| !peer.is_inbound())
+}
+
 impl SubflowController {
     pub(crate) fn new(max_count: usize) -> Self {
         Self {
             max_count,
+            checked_at: 0.0,
             sampled_at: 0.0,
             period: MIN_PERIOD,
             history: RateHistory::default(),
             paths: BTreeMap::new(),
             trial: None,
+            baseline_at: 0.0,
             backoff: Backoff::default(),
             address_backoffs: BTreeMap::new(),
             tried_rate: 0.0,
@@ -207,7 +135,7 @@ impl SubflowController {
 
     /// Whether [`SubflowController::update`] is to be called.
     pub(crate) fn is_due(&self, now: Seconds) -> bool {
-        now >= self.sampled_at + self.period
+        now >= self.checked_at + CHECK_INTERVAL
     }
 
     /// `stored_bytes` counts the distinct verified bodies. `is_peer_limited` is whether neither the
@@ -220,15 +148,21 @@ impl SubflowController {
         is_peer_limited: bool,
         free_bytes: usize,
     ) {
+        self.checked_at = now;
         self.remove_closed_paths(now, peers);
-        self.sample_rates(now, peers, stored_bytes);
-        self.advance_trial(now);
-        if self.trial.is_none() {
-            self.resize_paths(peers, is_peer_limited);
-            // A steady rate that windows limit can be mistaken for a full link.
-            if is_peer_limited || now > self.backoff.end + MAX_TRIAL_DELAY {
-                self.start_trial(now, peers, free_bytes as f64);
+        if now >= self.sampled_at + self.period {
+            self.sample_rates(now, peers, stored_bytes);
+            self.advance_trial(now, peers);
+            if self.trial.is_none() {
+                self.resize_paths(peers, is_peer_limited);
+                // A steady rate that windows limit can be mistaken for a full link.
+                if is_peer_limited || now > self.backoff.end + MAX_TRIAL_DELAY {
+                    self.start_trial(now, peers, free_bytes as f64);
+                }
             }
+        }
+        if is_peer_limited {
+            self.extend_early_trial(now, peers, free_bytes as f64);
         }
         for (&id, path) in &self.paths {
             if peers.get_mut(&id).is_some_and(|peer| peer.link_mut().set_subflow_count(path.count))
@@ -277,10 +211,18 @@ impl SubflowController {
         (self.max_count - used_count) / peer_count.max(1)
     }
 
+    /// Returns the subflows for each peer that raise their default windows to [`ASSUMED_LINK_RATE`].
+    fn compute_buffer_count(&self, peers: &PeerTable) -> usize {
+        let count = (ASSUMED_LINK_RATE / compute_window_rate(iter_outbound(peers))) as usize;
+        count.min(MAX_SUBFLOW_COUNT).min(self.max_count / iter_outbound(peers).count().max(1))
+    }
+
     /// Adapts the count of each peer that has subflows to its rate.
     fn resize_paths(&mut self, peers: &PeerTable, may_grow: bool) {
+        let buffer_count = self.compute_buffer_count(peers);
         let find_target = |(id, path): (&PeerId, &Path)| {
-            (path.count > 0).then(|| (*id, path.compute_target_count(peers[id].link())))
+            (path.count > 0)
+                .then(|| (*id, path.compute_target_count(peers[id].link(), buffer_count)))
         };
         let targets: Vec<_> = self.paths.iter().filter_map(find_target).collect();
         let growing_count = targets.iter().filter(|it| it.1 > self.paths[&it.0].count).count();
@@ -298,12 +240,45 @@ impl SubflowController {
             / histories.map(|it| it.estimate_rate()).sum::<f64>()
     }
 
-    /// Gives subflows to the peers that have none and may gain.
-    fn start_trial(&mut self, now: Seconds, peers: &PeerTable, mut free_bytes: f64) {
+    fn is_address_usable(&self, now: Seconds, peer: &Peer) -> bool {
+        self.address_backoffs.get(&peer.address()).is_none_or(|backoff| now >= backoff.end)
+    }
+
+    /// Gives subflows to each new peer whose slow start is about to fill its send buffer. Their
+    /// handshakes then overlap its last doublings.
+    fn extend_early_trial(&mut self, now: Seconds, peers: &PeerTable, free_bytes: f64) {
+        let max_count = self.compute_buffer_count(peers);
+        if max_count < 2
+            || TRIAL_MEMORY_TIME * compute_window_rate(iter_outbound(peers)) > free_bytes
+            || self.backoff.failure_count > 0
+            || self.trial.as_ref().is_some_and(|trial| trial.baseline_rate.is_some())
+        {
+            return;
+        }
+        for (id, peer) in peers.iter().filter(|(_, peer)| can_have_subflows(peer)) {
+            let link = peer.link();
+            if link.is_measured()
+                && link.get_request_count() > 0
+                && is_buffer_limited(link, link.get_recent_rate())
+                && !self.paths.get(id).is_some_and(Path::has_been_tried)
+                && self.is_address_usable(now, peer)
+                && let count @ 2.. = max_count.min(self.compute_share(1))
+            {
+                let path = self.paths.entry(*id).or_default();
+                path.start_trial(now, peer, count, compute_window_rate([peer]));
+                self.trial = Some(Trial { period_count: 0, baseline_rate: None });
+            }
+        }
+    }
+
+    /// Gives subflows to the peers that have none and may gain. Those that loss limits wait until the
+    /// node's rate is level, which takes longer than slow start.
+    fn start_trial(&mut self, now: Seconds, peers: &PeerTable, free_bytes: f64) {
         let ([last_rate, previous_rate, ..], rate) =
             (self.history.rates, self.history.estimate_rate());
         let has_changed = !UNCHANGED_RATE_RATIOS.contains(&(rate / self.tried_rate));
-        if (now < self.backoff.end && !has_changed)
+        if now < self.baseline_at
+            || (now < self.backoff.end && !has_changed)
             || last_rate >= MAX_STEADY_GROWTH * previous_rate
         {
             return;
@@ -312,35 +287,42 @@ impl SubflowController {
         let is_candidate = |id: &PeerId, path: &Path| {
             let link = peers[id].link();
             path.count == 0
-                && self.address_backoffs.get(&peers[id].address()).is_none_or(|it| now >= it.end)
+                && self.is_address_usable(now, &peers[id])
                 && path.is_window_limited(link)
-                && (is_level || path.history.rates[0] * link.round_trip >= MIN_BUFFER_WINDOW)
+                && (is_level || is_buffer_limited(link, path.history.rates[0]))
         };
-        let share =
-            self.compute_share(self.paths.iter().filter(|it| is_candidate(it.0, it.1)).count());
+        let trend = self.compute_trend();
+        let mut candidates: Vec<_> = (self.paths.iter().filter(|it| is_candidate(it.0, it.1)))
+            .map(|(id, path)| (*id, trend * path.history.estimate_rate()))
+            .collect();
+        // The largest windows are the most likely to be at their limit.
+        candidates.sort_by_key(|(id, rate)| Reverse((rate * peers[id].link().round_trip) as u64));
+        let share = self.compute_share(candidates.len());
         let is_retry = self.backoff.failure_count == 1 && !has_changed;
         let max_count = share.min(if is_retry { RETRY_COUNT } else { INITIAL_COUNT });
-        let trend = self.compute_trend();
-        for (id, path) in self.paths.iter_mut().filter(|it| is_candidate(it.0, it.1)) {
-            let single_rate = trend * path.history.estimate_rate();
+        let mut trial_rate = 0.0;
+        for (id, single_rate) in candidates {
             if let count @ 2.. = limit_count(max_count, single_rate)
-                && TRIAL_MEMORY_TIME * single_rate <= free_bytes
+                && trial_rate < MAX_TRIAL_RATE
+                && TRIAL_MEMORY_TIME * (trial_rate + single_rate) <= free_bytes
             {
-                free_bytes -= TRIAL_MEMORY_TIME * single_rate;
-                (path.count, path.single_rate, path.is_on_trial) = (count, single_rate, true);
-                path.opening = Some((peers[id].address(), now));
-                self.trial = Some(Trial { period_count: 0, baseline_rate: trend * rate });
+                trial_rate += single_rate;
+                self.paths.entry(id).or_default().start_trial(now, &peers[&id], count, single_rate);
+                self.trial = Some(Trial { period_count: 0, baseline_rate: Some(trend * rate) });
             }
         }
     }
 
     /// Closes the trial's subflows unless the node's rate has risen. The trial ends early if all of
     /// them are fully utilized.
-    fn advance_trial(&mut self, now: Seconds) {
+    fn advance_trial(&mut self, now: Seconds, peers: &PeerTable) {
         let Some(trial) = &mut self.trial else { return };
         trial.period_count += 1;
         let rate = self.history.estimate_rate();
-        let has_gain = rate >= MIN_GAIN * trial.baseline_rate;
+        let baseline_rate = trial.baseline_rate.unwrap_or_else(|| {
+            compute_window_rate(peers.values().filter(|it| it.link().has_recent_payload(now)))
+        });
+        let has_gain = rate > MIN_GAIN * baseline_rate;
         let is_settled = |path: &Path| !path.is_on_trial || path.is_fully_utilized();
         if trial.period_count < TRIAL_PERIOD_COUNT
             && !(has_gain && self.paths.values().all(is_settled))
@@ -352,8 +334,13 @@ impl SubflowController {
                 path.count = 0;
             }
         }
-        self.tried_rate = rate.max(trial.baseline_rate);
+        // An early trial also fails if packet loss keeps the windows below their default.
+        if has_gain || trial.baseline_rate.is_some() {
+            self.tried_rate = rate.max(baseline_rate);
+            self.backoff.restart(now, !has_gain);
+        } else {
+            self.baseline_at = now + (HISTORY_LENGTH + 1) as f64 * self.period;
+        }
         self.trial = None;
-        self.backoff.restart(now, !has_gain);
     }
 }
