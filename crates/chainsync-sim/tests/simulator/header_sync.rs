@@ -5,6 +5,8 @@ use std::time::Duration;
 use chainsync_core::SyncState;
 use chainsync_sim::NodeFault;
 use chainsync_sim::chaos::run_seed;
+use chainsync_sim::scenario::run_scenario;
+use chainsync_testbed::scenario::Outcome;
 
 use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
 
@@ -79,4 +81,34 @@ fn fast_liars_do_not_leave_the_honest_headers_to_one_peer() {
         assert!(seconds < 10.0, "{seconds} s with {fork}");
         fixture.run_to_height(1001);
     }
+}
+
+/// No honest peer has a third of a liar's rate. If only one of them is asked for headers, a fork with
+/// 95% of the work is committed at the deadline.
+#[test]
+fn slow_honest_peers_share_a_proof_among_fast_forgers() {
+    let scenario = "
+        seed = 1
+        chain = { blocks = 100_000, body_size = { distribution = 'fixed', mean = '5kB' } }
+        node = { anchor = 'min-work', downlink = '100Mbit/s' }
+
+        [[peers]]
+        name = 'honest'
+        count = 34
+        behavior = 'honest'
+        total_bandwidth = '200Mbit/s'
+        bandwidth_skew = 1.0
+        latency = ['20ms', '150ms']
+
+        [[peers]]
+        name = 'liar_0'
+        count = 16
+        behavior = 'fork'
+        fork_height = 1000
+        fork_blocks = 95_000
+        inflate_claim = true
+        bandwidth = '500Mbit/s'
+        latency = ['5ms', '40ms']";
+    let report = run_scenario(toml::from_str(scenario).unwrap(), Duration::from_millis(1)).unwrap();
+    assert!(report.outcome == Outcome::Tip && report.violation.is_none(), "{report}");
 }
