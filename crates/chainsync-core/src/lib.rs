@@ -37,8 +37,8 @@ mod signatures;
 mod sites;
 mod status;
 mod storage;
-#[cfg(test)]
-mod test_chain;
+#[cfg(feature = "test-utils")]
+pub mod test_chain;
 mod timeouts;
 mod token_bucket;
 mod tree;

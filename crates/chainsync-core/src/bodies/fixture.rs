@@ -14,13 +14,16 @@ use crate::{
     HeaderRecords, Memory, PeerId, RequestId, Work,
 };
 
+const CHAIN: TestChain = TestChain::AnyTimestamps;
 const ROUND_TRIP: Seconds = 0.02;
 const STEP: Seconds = 0.02;
 
-/// Its log repeats the genesis header.
-impl MainLog for TestChain {
+/// Repeats the genesis header.
+struct GenesisLog;
+
+impl MainLog for GenesisLog {
     fn read_headers(&mut self, _: u64, count: usize) -> Result<HeaderRecords> {
-        let (hash, header) = (BlockHash::default(), self.genesis_header());
+        let (hash, header) = (BlockHash::default(), CHAIN.genesis_header());
         let mut records = HeaderRecords::with_capacity(header.len(), count);
         (0..count)
             .for_each(|_| records.push(HeaderRecord { hash, total_work: Work::from(1), header }));
@@ -56,10 +59,10 @@ pub(super) struct Fixture {
 
 impl Fixture {
     pub(super) fn new(block_count: usize, budget: usize) -> Self {
-        let memory = Memory::new(Budget::new(budget), &TestChain);
+        let memory = Memory::new(Budget::new(budget), &CHAIN);
         let config = Config::new(Anchor::default(), Vec::new());
-        let mut bodies = Bodies::new(0.0, &config, Arc::new(TestChain), &memory, 0);
-        let blocks = pass::read_blocks(&mut TestChain, &TestChain, 1, block_count).unwrap();
+        let mut bodies = Bodies::new(0.0, &config, Arc::new(CHAIN), &memory, 0);
+        let blocks = pass::read_blocks(&mut GenesisLog, &CHAIN, 1, block_count).unwrap();
         bodies.transfers.window.append(&blocks);
         let (peers, counters) = Default::default();
         Self {
@@ -115,7 +118,7 @@ impl Fixture {
 
     fn with_context<T>(&mut self, run: impl FnOnce(&mut Bodies, Context) -> T) -> T {
         let Self { now, bodies, peers, counters, memory, .. } = self;
-        let (now, log) = (*now, &mut TestChain);
+        let (now, log) = (*now, &mut GenesisLog);
         run(
             bodies,
             Context {

@@ -1,9 +1,10 @@
 use std::cell::Cell;
 
 use super::*;
-use crate::test_chain::{GENESIS, HEADER_LENGTH, TestChain};
+use crate::test_chain::{GENESIS, HEADER_LENGTH, TestChain, encode_header};
 use crate::{Budget, CommitState, Config, HeaderBatch};
 
+const CHAIN: TestChain = TestChain::AnyTimestamps;
 const RECORD_LENGTH: usize = HeaderRecords::PREFIX_LENGTH + HEADER_LENGTH;
 /// No header of a test is ahead of this time.
 const LATE_TIME: u64 = 1_000_000;
@@ -59,26 +60,25 @@ impl Headers {
     ) -> Self {
         let mut headers = self.0[..=fork_height as usize].to_vec();
         for timestamp in timestamps {
-            let parent = TestChain.hash_header(&headers[headers.len() - 1]);
-            let fields = [1, timestamp, salt].map(u64::to_le_bytes);
-            headers.push([&parent.0, fields.as_flattened()].concat().try_into().unwrap());
+            let parent = CHAIN.hash_header(&headers[headers.len() - 1]);
+            headers.push(encode_header(parent, 1, timestamp, salt));
         }
         Self(headers)
     }
 
     fn get_id(&self, height: u64) -> BlockId {
-        BlockId { height, hash: TestChain.hash_header(&self.0[height as usize]) }
+        BlockId { height, hash: CHAIN.hash_header(&self.0[height as usize]) }
     }
 }
 
 /// Creates a tree in which a chain is anchored from height 5 on.
 fn create_tree(header_spool_quota: u64) -> Tree<Logs> {
-    let anchor = Anchor { min_chain_work: Work::from(5), ..Anchor::default() };
+    let anchor = Anchor { min_chain_work: Work::from(6), ..Anchor::default() };
     let config = Config { header_spool_quota, ..Config::new(anchor, Vec::new()) };
     let (id, mut logs) = (Headers::new(0).get_id(0), Logs::default());
     logs.bytes.insert(LogId::MAIN, vec![0; RECORD_LENGTH]);
     let genesis = HeaderNode { log: LogId::MAIN, id, work: Work::ZERO };
-    Tree::new(Arc::new(TestChain), logs, &config, genesis, &CommitState::at_genesis(id))
+    Tree::new(Arc::new(CHAIN), logs, &config, genesis, &CommitState::at_genesis(id))
 }
 
 impl Tree<Logs> {
@@ -86,7 +86,7 @@ impl Tree<Logs> {
     fn add_chain(&mut self, peer: u64, headers: &Headers, unix_seconds: u64) -> u64 {
         let (payload, reservation) = (headers.0[1..].concat(), Budget::new(1).try_reserve(0, 0));
         let batch =
-            HeaderBatch::verify(&TestChain, payload, HEADER_LENGTH, reservation.unwrap()).unwrap();
+            HeaderBatch::verify(&CHAIN, payload, HEADER_LENGTH, reservation.unwrap()).unwrap();
         let extension = self.extend((self.get_genesis(), 0), &batch, unix_seconds).unwrap();
         self.set_pin(PeerId(peer), extension.last);
         extension.new_count

@@ -13,7 +13,7 @@ use chainsync_core::{
     Recovered, RequestId, Reservation, Run, Status, Storage, Work, serve,
 };
 
-use crate::chain::{BODY_LENGTH, Branch, HEADER_LENGTH, TestChain};
+use crate::chain::{BODY_LENGTH, Branch, CHAIN, HEADER_LENGTH};
 use crate::storage::HeaderLogs;
 
 const STEP: Duration = Duration::from_millis(10);
@@ -137,7 +137,7 @@ impl Harness {
         let outbound = (0..servers.len()).filter(|index| !servers[*index].is_inbound);
         config.addresses = outbound.map(|index| format!("192.0.2.255:{index}")).collect();
         let genesis = BlockId { height: 0, hash: honest.hashes[0] };
-        let (header, total_work) = (TestChain.genesis_header(), Work::from(1));
+        let (header, total_work) = (CHAIN.genesis_header(), Work::from(1));
         let mut records = HeaderRecords::with_capacity(HEADER_LENGTH, 1);
         records.push(HeaderRecord { hash: genesis.hash, total_work, header });
         let mut storage = HeaderLogs::default();
@@ -150,8 +150,7 @@ impl Harness {
             features: Default::default(),
         };
         let recovered = Recovered { state: CommitState::at_genesis(genesis), header_count: 1 };
-        let (chain, budget, now) =
-            (Arc::new(TestChain), Budget::new(memory_budget), Now::default());
+        let (chain, budget, now) = (Arc::new(CHAIN), Budget::new(memory_budget), Now::default());
         let coordinator = Coordinator::new(config, chain, budget, storage, recovered, now).unwrap();
         let (honest, connections, time) = (honest.clone(), BTreeMap::new(), Duration::ZERO);
         let unix_seconds = honest.get_tip_height();
@@ -352,7 +351,7 @@ impl Harness {
             }
             Reply::Headers(request, bytes) => {
                 let Some(reservation) = reservations.remove(&request) else { return };
-                let result = HeaderBatch::verify(&TestChain, bytes, HEADER_LENGTH, reservation);
+                let result = HeaderBatch::verify(&CHAIN, bytes, HEADER_LENGTH, reservation);
                 self.emit(Event::HeadersVerified { peer, request, result });
             }
             Reply::Bodies(request, run) if reservations.remove(&request).is_some() => {

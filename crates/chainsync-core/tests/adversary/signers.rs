@@ -12,7 +12,7 @@ use chainsync_core::{
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::chain::{Branch, TestChain};
+use crate::chain::{Branch, CHAIN};
 use crate::harness::{Harness, Reply, Server, Settings, build_reply};
 
 /// Keys 0 to 2 are the anchor's signers.
@@ -391,7 +391,7 @@ fn first_status_after_a_restart_has_the_signed_height() {
     let recovered = Recovered { state, header_count: 101 };
     let config = Config::new(harness.coordinator.anchor().clone(), Vec::new());
     let (storage, now) = (std::mem::take(harness.coordinator.storage_mut()), harness.read_clocks());
-    let (chain, budget) = (Arc::new(TestChain), Budget::new(256 << 20));
+    let (chain, budget) = (Arc::new(CHAIN), Budget::new(256 << 20));
     let coordinator = Coordinator::new(config, chain, budget, storage, recovered, now).unwrap();
     assert_eq!(coordinator.get_status(now).signers.signed_height, Some(90));
 }
