@@ -396,7 +396,11 @@ impl Run {
             branch.find_invalid_height() == Some(fork_height + 1)
                 && branch.get_total_work(branch.tip_height()) > honest_work
         });
-        if !is_justified {
+        // A node that is on that branch itself would refuse the checkpoint.
+        let is_on_honest_chain = node.status().is_some_and(|status| {
+            tree.honest_branches().iter().any(|it| it.contains_block(status.main_tip))
+        });
+        if !is_justified || !is_on_honest_chain {
             return Ok(());
         }
         let fault = NodeFault::AddCheckpoint(honest.get_id(fork_height + 1));
