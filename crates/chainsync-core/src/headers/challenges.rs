@@ -85,7 +85,7 @@ impl HeaderSync {
         dials: &[Awaited],
     ) {
         let duration = context.now - std::mem::replace(&mut self.charged_at, context.now);
-        dials.iter().for_each(|dial| self.charges.charge(*dial, duration, 0.0));
+        dials.iter().for_each(|dial| self.charges.charge(*dial, duration, 0.0, 0.0));
         let has_more_work = |claim: Claim, id| match claim.work {
             Some(work) => best.is_none_or(|best| work > best.work),
             None => context.tree.get_pin(id).id.height < claim.height,
@@ -101,7 +101,13 @@ impl HeaderSync {
             let max_count = if has_forked { u64::MAX } else { MAX_HEADER_COUNT.into() };
             let count = claim.height.saturating_sub(common_height).clamp(1, max_count);
             let new_count = self.sessions.get_mut(&id).map_or(0.0, Session::take_new_header_count);
-            self.charges.charge(Awaited::Proof(address), duration, new_count / count as f64);
+            let round_trip = context.peers.get(&id).map_or(0.0, |peer| peer.link().round_trip);
+            self.charges.charge(
+                Awaited::Proof(address),
+                duration,
+                new_count / count as f64,
+                round_trip,
+            );
         }
         // Headers that arrive while nothing is held earn nothing for later.
         self.sessions.values_mut().for_each(|session| _ = session.take_new_header_count());

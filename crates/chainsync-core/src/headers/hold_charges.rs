@@ -2,8 +2,8 @@
 //!
 //! A restart drops every partial proof, and a corrupt record may drop one, so each sets a new deadline.
 //! A liar could then stop a node that restarts often from ever committing. An address is therefore charged for the time that it holds
-//! blocks, less the time that its headers are worth to a peer that proves its claim in time. Such a
-//! peer pays almost nothing, however often its proof is dropped.
+//! blocks, less the round trips that start a proof and the time that its headers are worth. A peer that
+//! proves its claim in time must pay nothing, however often its proof is dropped.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -15,6 +15,10 @@ use crate::timeouts::{MAX_HOLD_CHARGE, PROOF_DURATION};
 
 /// Time between saves while the charges change, of which a kill loses half on average.
 const SAVE_INTERVAL: Seconds = 0.25;
+/// Round trips under each deadline that are free: a skeleton, the first request and slow start.
+const START_ROUND_TRIPS: f64 = 8.0;
+/// What all headers of a claim are worth. The margin repays what an outage or the start has cost.
+const PROOF_CREDIT: Seconds = 2.0 * PROOF_DURATION;
 
 /// What commits have waited for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,6 +35,8 @@ pub(super) struct HoldCharges {
     charges: BTreeMap<Awaited, Seconds>,
     /// What was charged under an earlier deadline. Any other hold ends only at the deadline.
     carried_over: BTreeSet<Awaited>,
+    /// The held time of each under the current deadline.
+    held_times: BTreeMap<Awaited, Seconds>,
     has_changed: bool,
     saved_at: Seconds,
 }
@@ -39,19 +45,36 @@ impl HoldCharges {
     pub(super) fn new(saved: &[(Awaited, Seconds)]) -> Self {
         let charges: BTreeMap<_, _> = saved.iter().copied().collect();
         let carried_over = charges.keys().copied().collect();
-        Self { charges, carried_over, has_changed: false, saved_at: Seconds::NEG_INFINITY }
+        let (held_times, saved_at) = (BTreeMap::new(), Seconds::NEG_INFINITY);
+        Self { charges, carried_over, held_times, has_changed: false, saved_at }
     }
 
     /// Makes the charges so far count against the new deadline.
     pub(super) fn carry_over(&mut self) {
         self.carried_over.extend(self.charges.keys());
+        self.held_times.clear();
     }
 
     /// Charges `duration`, in which `proof_fraction` of the headers of a claim have arrived.
-    pub(super) fn charge(&mut self, awaited: Awaited, duration: Seconds, proof_fraction: f64) {
+    pub(super) fn charge(
+        &mut self,
+        awaited: Awaited,
+        duration: Seconds,
+        proof_fraction: f64,
+        round_trip: Seconds,
+    ) {
+        let held_time = self.held_times.entry(awaited).or_default();
+        *held_time += duration;
+        let duration = duration.min(*held_time - START_ROUND_TRIPS * round_trip).max(0.0);
         let charge = self.charges.entry(awaited).or_default();
-        *charge = (*charge + duration - proof_fraction * PROOF_DURATION).max(0.0);
+        *charge = (*charge + duration - proof_fraction * PROOF_CREDIT).max(0.0);
         self.has_changed = true;
+    }
+
+    /// Forgets the wait for the handshake of `address`, which has completed.
+    pub(super) fn handle_handshake(&mut self, address: SocketAddr) {
+        self.has_changed |= self.charges.remove(&Awaited::Dial(address)).is_some();
+        self.carried_over.remove(&Awaited::Dial(address));
     }
 
     /// Whether commits no longer wait for it.
@@ -64,6 +87,7 @@ impl HoldCharges {
         self.has_changed |= !self.charges.is_empty();
         self.charges.clear();
         self.carried_over.clear();
+        self.held_times.clear();
     }
 
     /// Returns the charges if they are due to be saved.
@@ -83,11 +107,11 @@ mod tests {
         Awaited::Proof(SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1));
 
     /// Returns how many processes of 3 s a peer holds, if its proof needs `proof_duration`.
-    fn count_held_processes(proof_duration: Seconds) -> usize {
+    fn count_held_processes((proof_duration, round_trip): (Seconds, Seconds)) -> usize {
         let mut saved = Vec::new();
         let is_held = |_: &u32| {
             let mut charges = HoldCharges::new(&saved);
-            charges.charge(PROOF, 3.0, 3.0 / proof_duration);
+            charges.charge(PROOF, 3.0, 3.0 / proof_duration, round_trip);
             saved = charges.poll_save(0.0).unwrap();
             !charges.is_exhausted(PROOF)
         };
@@ -96,14 +120,15 @@ mod tests {
 
     #[test]
     fn restarts_exhaust_only_a_peer_that_is_too_slow_for_its_claim() {
-        assert_eq!([10.0, 20.0, 1000.0].map(count_held_processes), [1000, 1000, 5]);
+        let peers = [(20.0, 0.0), (1000.0, 0.0), (1000.0, 0.1), (Seconds::INFINITY, 0.5)];
+        assert_eq!(peers.map(count_held_processes), [1000, 5, 7, 1000]);
     }
 
     #[test]
     fn voided_proof_earns_no_second_hold_for_a_peer_that_sent_little() {
         let results = [0.01, 0.9].map(|proof_fraction| {
             let mut charges = HoldCharges::new(&[]);
-            charges.charge(PROOF, 20.0, proof_fraction);
+            charges.charge(PROOF, 20.0, proof_fraction, 0.0);
             charges.carry_over();
             charges.is_exhausted(PROOF)
         });
@@ -113,7 +138,7 @@ mod tests {
     #[test]
     fn charges_end_no_hold_under_the_first_deadline_or_after_a_commit() {
         let mut charges = HoldCharges::new(&[]);
-        charges.charge(PROOF, 100.0, 0.0);
+        charges.charge(PROOF, 100.0, 0.0, 0.0);
         assert!(!charges.is_exhausted(PROOF));
         let mut charges = HoldCharges::new(&charges.poll_save(0.0).unwrap());
         assert!(charges.is_exhausted(PROOF));

@@ -173,8 +173,9 @@ impl HeaderSync {
         let previous = previous.filter(|it| it.awaits_reconnect(context.now));
         self.sessions.insert(id, Session::new(context, id, previous));
         // The slots are checked before its claim is, and must not close it meanwhile.
-        if let Some(peer) = context.peers.get_mut(&id) {
-            peer.set_challenging(self.has_anchored_chain && !peer.is_inbound());
+        if let Some(peer) = context.peers.get_mut(&id).filter(|peer| !peer.is_inbound()) {
+            peer.set_challenging(self.has_anchored_chain);
+            self.charges.handle_handshake(peer.address());
         }
     }
 

@@ -349,6 +349,39 @@ fn restarts_never_use_up_the_hold_of_an_honest_proof() {
     check_races(90, 0, |fixture| restart_repeatedly(fixture, 12));
 }
 
+fn create_distant_race(protocol: &str, bandwidth: &str, round_trip_ms: u64) -> Fixture {
+    let honest = format!("behavior = 'honest', bandwidth = '{bandwidth}'");
+    let groups = [&honest, "behavior = 'fork', fork_height = 100, fork_blocks = 2200"];
+    let chain = describe_chain(protocol, 2400, "200B");
+    Fixture::with_setup(&chain, "anchor_height = 1000", &groups, |setup| {
+        setup.peers[HONEST_HOST].1.round_trip = Duration::from_millis(round_trip_ms);
+        setup.peers[1].1.round_trip = Duration::from_millis(2);
+    })
+}
+
+/// Round trips take a large part of each process, or all of it.
+#[test]
+fn restarts_never_use_up_the_hold_of_a_distant_peer() {
+    for (protocol, bandwidth) in BANDWIDTHS {
+        for round_trip_ms in [100, 250, 800, 1200] {
+            let mut fixture = create_distant_race(protocol, bandwidth, round_trip_ms);
+            restart_repeatedly(&mut fixture, 100);
+            fixture.run_to_height(101);
+        }
+    }
+}
+
+#[test]
+fn new_checkpoints_never_use_up_the_hold_of_a_distant_peer() {
+    let mut fixture = create_distant_race("native", "40kB/s", 500);
+    for height in 1..=60 {
+        fixture.run_for(1.0);
+        let checkpoint = fixture.tree.honest_branches()[0].get_id(height);
+        fixture.apply_node_fault(NodeFault::AddCheckpoint(checkpoint));
+    }
+    fixture.run_to_height(101);
+}
+
 /// In these seeds, the honest peer connects and disconnects between two passes.
 #[test]
 fn connection_that_closes_before_the_first_pass_keeps_the_hold() {
