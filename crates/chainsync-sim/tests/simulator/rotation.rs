@@ -1,6 +1,7 @@
 //! More addresses than `max_peers`.
 
 use chainsync_core::{PeerState, SyncState};
+use chainsync_sim::Fault;
 
 use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
 
@@ -65,14 +66,17 @@ fn synced_node_finds_the_one_of_1000_addresses_that_announces_blocks() {
                  growth_duration = '40s', body_size = { distribution = 'fixed', mean = '10kB' }";
     for seed in 0..3 {
         let mut fixture = create_fixture(chain, 50, &groups, seed);
+        // Otherwise the first dial of each address could find the new blocks.
+        fixture.apply_fault(0, Fault::SetDown(true));
         fixture.run_to_height(200);
-        fixture.run_for(2.0);
+        fixture.apply_fault(0, Fault::SetDown(false));
+        fixture.run_for(0.2);
         assert_eq!(
             (fixture.status().state, fixture.status().header_height),
             (SyncState::Synced, 300)
         );
         let seconds = fixture.run_to_height(201);
-        assert!(seconds < 10.0, "{seconds}");
+        assert!(seconds < 7.0, "{seconds}");
         fixture.run_to_height(238);
         fixture.assert_gaps_below(12);
         assert_eq!(count_connected_peers(&fixture), 50);

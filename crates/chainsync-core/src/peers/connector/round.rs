@@ -10,10 +10,22 @@ use crate::meter::Seconds;
 use crate::peers::PeerTable;
 use crate::peers::address_book::Entry;
 use crate::timeouts::HANDSHAKE_DURATION;
+use crate::wire::ProtocolKind;
 
 /// The connections beyond the slots while held blocks wait for untried addresses. It reaches the
 /// longest list in a second.
 const UNTRIED_FAN_OUT: FanOut = FanOut::new(32, 0.2);
+
+/// Returns the `count` entries that have waited longest. Untried ones come in a random order, so that
+/// nodes with the same list do not all dial the same host first.
+fn select_dials<'a>(
+    entries: impl Iterator<Item = (&'a SocketAddr, &'a Entry)>,
+    count: usize,
+) -> Vec<(SocketAddr, ProtocolKind)> {
+    let mut entries: Vec<_> = entries.collect();
+    entries.sort_by(|left, right| left.1.closed_at.total_cmp(&right.1.closed_at));
+    entries.into_iter().take(count).map(|(address, entry)| (*address, entry.protocol)).collect()
+}
 
 impl Connector {
     /// Starts another round, for the peers whose chain mattered little until now.
@@ -83,9 +95,7 @@ impl Connector {
         let free_count =
             limit.min(self.slots.max_connections()).saturating_sub(self.outbound.len());
         let untried = self.iter_untried(config).filter(|(_, entry)| !entry.is_active());
-        let dials: Vec<_> =
-            untried.take(free_count).map(|(address, it)| (*address, it.protocol)).collect();
-        for (address, protocol) in dials {
+        for (address, protocol) in select_dials(untried, free_count) {
             self.dial(now, address, protocol, peers);
         }
     }
@@ -103,11 +113,9 @@ impl Connector {
         challengers: &[SocketAddr],
         peers: &mut PeerTable,
     ) {
-        let mut missing: Vec<_> = self.iter_missing(now).collect();
-        missing.sort_by(|left, right| left.1.closed_at.total_cmp(&right.1.closed_at));
-        missing.truncate(self.slots.count_trial_slots().saturating_sub(self.outbound.len()));
-        let missing: Vec<_> = missing.into_iter().map(|(address, _)| *address).collect();
-        for &address in challengers.iter().chain(&missing) {
+        let free_count = self.slots.count_trial_slots().saturating_sub(self.outbound.len());
+        let missing = select_dials(self.iter_missing(now), free_count);
+        for &address in challengers.iter().chain(missing.iter().map(|(address, _)| address)) {
             if let Some(entry) = self.book.get(&address).filter(|it| it.is_redial_due(now)) {
                 self.dial(now, address, entry.protocol, peers);
             }
