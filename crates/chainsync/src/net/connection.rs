@@ -16,6 +16,7 @@ use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use super::context::{NetworkContext, Service};
 use super::outbox::Outbox;
+use super::socket_options::replace_bbr;
 use super::socket_reader::SocketReader;
 use super::subflows::{SubflowReceiver, SubflowSender};
 use crate::coalescing::{COALESCING_INTERVAL, find_next_tick};
@@ -53,6 +54,8 @@ pub(super) struct ConnectionTask {
     /// Payload bytes sent since the last tick, and the current limit of unsent bytes.
     sent_bytes: usize,
     unsent_limit: usize,
+    /// Whether new bodies were announced since the last tick, as between the relays of a fleet.
+    has_announced: bool,
     is_full_node: bool,
     hash_search: Arc<parking_lot::Mutex<HashSearch>>,
     failed_sequence: Option<u64>,
@@ -105,6 +108,7 @@ impl ConnectionTask {
             load_receiver,
             sent_bytes: 0,
             unsent_limit: MIN_UNSENT_BYTES,
+            has_announced: false,
             is_full_node: service.is_sidecar,
             hash_search: Arc::default(),
             failed_sequence: None,
@@ -201,6 +205,7 @@ impl ConnectionTask {
         if let Command::Send(Message::Subflow(SubflowMessage::Request(count))) = command {
             self.subflow_receiver.set_requested_count(count.into());
         }
+        self.has_announced |= matches!(command, Command::Send(Message::Have(_)));
         self.connection.handle_command(command);
     }
 
@@ -286,6 +291,12 @@ impl ConnectionTask {
         if std::mem::replace(&mut self.unsent_limit, limit) != limit {
             let result = SockRef::from(&self.stream).set_tcp_notsent_lowat(limit as u32);
             result.map_err(DisconnectCause::closed)?;
+        }
+        if std::mem::take(&mut self.has_announced)
+            && self.connection.capabilities().is_member()
+            && let Err(error) = replace_bbr(&self.stream)
+        {
+            tracing::debug!(%error, "cannot set the congestion control of a connection");
         }
         // A full node neither reads nor answers pings while it flushes its state, for minutes.
         if self.is_full_node && self.connection.is_ready() {

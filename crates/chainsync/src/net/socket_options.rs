@@ -1,13 +1,16 @@
-//! The socket options that neither socket2 nor rustix has.
+//! The socket options that take more than one call to socket2 or rustix.
 
 use std::io;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
+use socket2::SockRef;
 use tokio::net::TcpStream;
 
 /// Since Linux 6.15. The `libc` crate lacks it.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
+/// On a longer path, random loss would slow a loss-based congestion control.
+const MAX_NEAR_ROUND_TRIP: Duration = Duration::from_millis(10);
 
 #[expect(unsafe_code, reason = "no library has SO_RCVLOWAT or TCP_RTO_MAX_MS")]
 fn set_option(
@@ -33,6 +36,18 @@ pub(super) fn set_max_retransmission_timeout(
     set_option(stream, (libc::SOL_TCP, TCP_RTO_MAX_MS), timeout.as_millis() as libc::c_int)
 }
 
+/// Replaces BBR by a loss-based algorithm if the peer is near. Dozens of BBR connections overflow the
+/// queue of a link that they share; see `journal/fleet-scale.md`. Linux always permits Reno.
+pub(super) fn replace_bbr(stream: &TcpStream) -> io::Result<()> {
+    let socket = SockRef::from(stream);
+    if !socket.tcp_congestion()?.starts_with(b"bbr")
+        || read_round_trips(stream)?[1] > MAX_NEAR_ROUND_TRIP
+    {
+        return Ok(());
+    }
+    socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"))
+}
+
 /// Returns the smoothed and the lowest round trip of `stream`.
 #[expect(unsafe_code, reason = "no library has TCP_INFO")]
 pub(super) fn read_round_trips(stream: &TcpStream) -> io::Result<[Duration; 2]> {
@@ -47,4 +62,23 @@ pub(super) fn read_round_trips(stream: &TcpStream) -> io::Result<[Duration; 2]> 
         return Err(io::Error::last_os_error());
     }
     Ok([info.tcpi_rtt, info.tcpi_min_rtt].map(|time| Duration::from_micros(time.into())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_bbr_is_replaced() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let socket = SockRef::from(&stream);
+        // A kernel without BBR keeps its default.
+        socket.set_tcp_congestion(b"bbr").ok();
+        replace_bbr(&stream).unwrap();
+        assert!(!socket.tcp_congestion().unwrap().starts_with(b"bbr"));
+        socket.set_tcp_congestion(b"reno").unwrap();
+        replace_bbr(&stream).unwrap();
+        assert!(socket.tcp_congestion().unwrap().starts_with(b"reno"));
+    }
 }
