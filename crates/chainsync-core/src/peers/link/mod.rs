@@ -87,6 +87,8 @@ pub(crate) struct Link {
     next_id: u64,
     /// The request whose payload arrived last.
     active_id: RequestId,
+    /// Its bytes so far, which outlast its withdrawal.
+    active_length: usize,
     pub(crate) round_trip: Seconds,
     /// The number of subflows that the peer was last asked for.
     subflow_count: usize,
@@ -121,6 +123,7 @@ impl Link {
             queue: VecDeque::new(),
             next_id: 1,
             active_id: RequestId(0),
+            active_length: 0,
             round_trip: round_trip.min(MAX_ROUND_TRIP),
             subflow_count: 0,
             is_mapped: false,
@@ -178,13 +181,13 @@ impl Link {
                 id,
                 kind,
                 length,
-                received: 0,
+                received: if id == self.active_id { self.active_length } else { 0 },
                 sent_at,
                 is_cancelled: true,
             });
             0
         });
-        self.active_id = id;
+        (self.active_id, self.active_length) = (id, received);
         // Without request ids, a header reply may really answer an earlier, withdrawn request.
         let is_headers = |pending: &&Pending| pending.kind == Some(PayloadKind::Headers);
         let first_sent_at =

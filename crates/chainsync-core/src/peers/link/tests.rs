@@ -149,3 +149,13 @@ fn silence_raises_the_estimate_and_then_times_out() {
     assert!(link.poll_timeout(2.0).is_empty());
     assert_eq!(link.poll_timeout(2.3), [id]);
 }
+
+#[test]
+fn reply_that_resumes_after_its_timeout_counts_each_byte_once() {
+    let mut link = Link::new(0.0, 0.1);
+    let id = link.push(0.0, BODIES, 1000);
+    link.handle_progress(0.2, id, 600, 1000);
+    assert_eq!(link.poll_timeout(5.0), [id]);
+    assert_eq!(link.handle_progress(6.0, id, 1000, 1000).new_bytes, 400);
+    assert_eq!(link.received_bytes, 1000);
+}
