@@ -49,9 +49,11 @@ const MAX_FLOOD_COUNT: i32 = 6;
 /// A starved node dials a flooder after 1 s, and this many times later after each further flood
 /// with no delivered body in between.
 const URGENT_BACKOFF_FACTOR: f64 = 4.0;
+/// The limit of that time for a peer that was closed on a crowded link.
+const MAX_CROWDING_BACKOFF: Seconds = 16.0;
 /// A repaid account is kept for this long after its last flood.
 const FLOOD_RECORD_LIFETIME: Seconds = 600.0;
-/// The link is idle while peers without a debt deliver less than this fraction of its recent peak.
+/// The link is idle while the rate is less than this fraction of its recent peak.
 /// The difference repays debts, because a peer that wastes an idle link costs nothing.
 const FULL_LINK_FRACTION: f64 = 0.93;
 /// A link may be full although the congestion controller has not found that, as when it uses every
@@ -68,6 +70,7 @@ const PEAK_TIME_CONSTANTS: [Seconds; 2] = [15.0, 200.0];
 const MAX_ACCOUNT_COUNT: usize = 4096;
 
 const FLOOD_REASON: &str = "the peer floods the connection";
+const CROWDING_REASON: &str = "closed to free the local link";
 
 /// Whom a connection's waste is charged to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -118,6 +121,21 @@ impl Account {
         }
     }
 
+    /// Without a flood, the peer is closed for crowding. It may be honest, so that costs it no more
+    /// than one flood, however often it happens.
+    fn charge_disconnect(&mut self, now: Seconds, is_flood: bool) {
+        let backoff = (URGENT_BACKOFF_FACTOR * self.urgent_backoff).max(1.0);
+        if is_flood {
+            self.balance = self.balance.min(0.0) - FLOOD_COST * 2f64.powi(self.flood_count);
+            self.flood_count = (self.flood_count + 1).min(MAX_FLOOD_COUNT);
+            self.urgent_backoff = backoff;
+        } else {
+            self.balance = self.balance.min(-FLOOD_COST);
+            self.urgent_backoff = self.urgent_backoff.max(backoff.min(MAX_CROWDING_BACKOFF));
+        }
+        (self.overdraft, self.flooded_at) = (0.0, Some(now));
+    }
+
     /// Returns the bytes that would repay the debt and restore the reserve.
     fn get_deficit(&self) -> f64 {
         self.debt + (RESERVE - self.balance).max(0.0)
@@ -152,8 +170,6 @@ pub(super) struct WasteLedger {
     connections: BTreeMap<PeerId, (Owner, bool)>,
     meter: Meter,
     unrequested_meter: Meter,
-    /// The part of the download that comes from peers in debt.
-    debtor_meter: Meter,
     peak_rates: [DecayingMaximum; 2],
     updated_at: Seconds,
     is_downloading: bool,
@@ -171,7 +187,6 @@ impl WasteLedger {
             accounts: BTreeMap::new(),
             connections: BTreeMap::new(),
             meter: Meter::new(RATE_TIME_CONSTANT),
-            debtor_meter: Meter::new(RATE_TIME_CONSTANT),
             unrequested_meter: Meter::new(RATE_TIME_CONSTANT),
             peak_rates: PEAK_TIME_CONSTANTS.map(DecayingMaximum::new),
             updated_at: now,
@@ -196,6 +211,12 @@ impl WasteLedger {
             || account.flooded_at.is_none_or(|at| is_starved && now - at >= account.urgent_backoff)
     }
 
+    /// Whether `owner` may be dialed for a hold, which otherwise ignores every backoff.
+    pub(super) fn allows_redial(&self, now: Seconds, owner: Owner) -> bool {
+        self.accounts.get(&owner).is_none_or(|account| account.flood_count < 2)
+            || self.allows_connection(now, owner, true)
+    }
+
     pub(super) fn add_connection(&mut self, id: PeerId, owner: Owner) {
         let create_account = || Account { balance: RESERVE, ..Account::default() };
         self.accounts.entry(owner).or_insert_with(create_account).connection_count += 1;
@@ -216,20 +237,18 @@ impl WasteLedger {
         }
     }
 
-    /// Returns the overdraft at which the connection `id` is closed.
-    fn compute_max_overdraft(&self, now: Seconds, id: PeerId, peers: &PeerTable) -> f64 {
+    /// Whether the connection `id` has lost its allowance, because unrequested input delays the next
+    /// block. A follower needs one relay of heartbeats, so the oldest keeps it.
+    fn is_crowding(&self, now: Seconds, id: PeerId, peers: &PeerTable) -> bool {
         let is_crowded = self.head_sender.is_some()
             && matches!(self.demand, Demand::Behind { commit_wait, .. } if commit_wait > CROWDED_WAIT)
             && self.unrequested_meter.get_rate(now) > CROWDED_FRACTION * self.meter.get_rate(now);
         let is_idle_stranger =
             |peer: &Peer| !peer.capabilities().is_member() && !peer.link().has_recent_payload(now);
-        if self.head_sender == Some(id) {
-            f64::INFINITY
-        } else if is_crowded && peers.get(&id).is_some_and(is_idle_stranger) {
-            0.0
-        } else {
-            MAX_OVERDRAFT
-        }
+        let find_relay = || peers.iter().find(|(_, peer)| peer.relays_heartbeats(now));
+        is_crowded
+            && peers.get(&id).is_some_and(is_idle_stranger)
+            && find_relay().is_none_or(|(relay, _)| *relay != id)
     }
 
     /// Charges `bytes` to the connection `id`, and closes its owner's connections after a flood.
@@ -243,29 +262,29 @@ impl WasteLedger {
         if kind == WasteKind::Unrequested {
             self.unrequested_meter.add(now, bytes);
         }
-        let max_overdraft = self.compute_max_overdraft(now, id, peers);
+        let is_crowding = self.is_crowding(now, id, peers);
         let Some(&(owner, _)) = self.connections.get(&id) else { return };
         let Some(account) = self.accounts.get_mut(&owner) else { return };
         self.wasted_bytes += bytes as u64;
         let unpaid = (bytes - account.balance.max(0.0)).max(0.0);
+        let is_flood = account.overdraft + unpaid >= MAX_OVERDRAFT;
         match kind {
             WasteKind::Requests if !self.is_downloading => {}
             WasteKind::Requests => account.balance -= bytes,
             WasteKind::Decoding => account.debt += bytes,
-            WasteKind::Unrequested if account.overdraft + unpaid < max_overdraft => {
+            WasteKind::Unrequested
+                if self.head_sender == Some(id) || !(is_flood || is_crowding) =>
+            {
                 account.balance -= bytes;
                 account.overdraft += unpaid;
             }
             WasteKind::Unrequested => {
-                let cost = FLOOD_COST * 2f64.powi(account.flood_count);
-                (account.balance, account.overdraft) = (account.balance.min(0.0) - cost, 0.0);
-                account.flood_count = (account.flood_count + 1).min(MAX_FLOOD_COUNT);
-                account.flooded_at = Some(now);
-                account.urgent_backoff = (URGENT_BACKOFF_FACTOR * account.urgent_backoff).max(1.0);
-                self.flood_count += 1;
-                tracing::debug!(?owner, "disconnected a peer that floods");
+                account.charge_disconnect(now, is_flood);
+                self.flood_count += u64::from(is_flood);
+                tracing::debug!(?owner, is_flood, "disconnected a peer for unrequested input");
+                let reason = if is_flood { FLOOD_REASON } else { CROWDING_REASON };
                 for (id, _) in self.connections.iter().filter(|(_, it)| it.0 == owner) {
-                    peers.close(*id, DisconnectCause::closed(FLOOD_REASON));
+                    peers.close(*id, DisconnectCause::closed(reason));
                 }
             }
         }
@@ -293,9 +312,6 @@ impl WasteLedger {
             self.wasted_bytes += usage.wasted_bytes as u64;
             tracing::debug!(?owner, bytes = usage.wasted_bytes, "charged a wasted reply");
         }
-        if account.debt > 0.0 {
-            self.debtor_meter.add(self.updated_at, usage.delivered_bytes as f64);
-        }
         account.add_usage(usage);
         let is_advancing =
             matches!(self.demand, Demand::Behind { .. }) && !self.demand.is_starved();
@@ -318,10 +334,9 @@ impl WasteLedger {
         self.add_connection(id, owner);
     }
 
-    /// Returns the part of the link that peers without a debt leave unused, in bytes per second.
+    /// Returns the unused part of the link, in bytes per second.
     fn estimate_idle_rate(&self, now: Seconds, download_rate: f64) -> f64 {
-        let used_rate =
-            download_rate.max(self.meter.get_rate(now)) - self.debtor_meter.get_rate(now);
+        let used_rate = download_rate.max(self.meter.get_rate(now));
         let [peak_rate, lasting_peak_rate] = self.peak_rates.each_ref().map(|it| it.get_value(now));
         match is_peer_limited(self.demand) {
             _ if self.is_window_limited => 0.0,

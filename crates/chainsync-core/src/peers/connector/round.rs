@@ -9,6 +9,7 @@ use crate::fan_out::FanOut;
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
 use crate::peers::address_book::Entry;
+use crate::peers::waste::Owner;
 use crate::timeouts::HANDSHAKE_DURATION;
 use crate::wire::ProtocolKind;
 
@@ -116,7 +117,9 @@ impl Connector {
         let free_count = self.slots.count_trial_slots().saturating_sub(self.outbound.len());
         let missing = select_dials(self.iter_missing(now), free_count);
         for &address in challengers.iter().chain(missing.iter().map(|(address, _)| address)) {
-            if let Some(entry) = self.book.get(&address).filter(|it| it.is_redial_due(now)) {
+            if let Some(entry) = self.book.get(&address).filter(|it| it.is_redial_due(now))
+                && self.waste.allows_redial(now, Owner::Outbound(address))
+            {
                 self.dial(now, address, entry.protocol, peers);
             }
         }

@@ -15,6 +15,7 @@ struct Fixture {
     peers: PeerTable,
     now: Seconds,
     rate: f64,
+    commit_wait: Seconds,
     head_sender: Option<PeerId>,
     is_peer_limited: bool,
     is_window_limited: bool,
@@ -37,6 +38,7 @@ impl Fixture {
             peers,
             now: 0.0,
             rate: LINK_RATE,
+            commit_wait: 0.0,
             head_sender: None,
             is_peer_limited: false,
             is_window_limited: false,
@@ -71,7 +73,7 @@ impl Fixture {
             self.now += STEP;
             let position = SyncPosition {
                 demand: Demand::Behind {
-                    commit_wait: 0.0,
+                    commit_wait: self.commit_wait,
                     is_peer_limited: self.is_peer_limited,
                     is_fed_by_relays: false,
                 },
@@ -284,4 +286,66 @@ fn peer_that_stays_within_its_allowance_after_a_flood_stays_connected() {
         let id = fixture.connect(create_outbound(host), false);
         assert_eq!(fixture.count_survivors(&[id], rate), expected, "{rate}");
     }
+}
+
+#[test]
+fn deliveries_of_a_debtor_do_not_make_a_full_link_look_idle() {
+    let mut fixture = Fixture::new();
+    let id = fixture.connect(create_outbound(1), false);
+    fixture.is_peer_limited = true;
+    fixture.charge(id, WasteKind::Decoding, 3e6);
+    (0..4).for_each(|_| fixture.send_body(id, 1_000_000));
+    fixture.advance(4.0);
+    assert!(fixture.peers[&id].is_in_debt());
+}
+
+#[test]
+fn hold_redials_a_flooder_at_once_only_after_its_first_flood() {
+    let (mut fixture, owner) = (Fixture::new(), create_outbound(1));
+    for expected in [true, false] {
+        let id = fixture.connect(owner, false);
+        fixture.charge(id, WasteKind::Unrequested, 1e6);
+        assert_eq!(fixture.ledger.allows_redial(fixture.now, owner), expected);
+    }
+    assert!(fixture.ledger.allows_redial(fixture.now + URGENT_BACKOFF_FACTOR + STEP, owner));
+}
+
+/// Returns a node that waits for a block, and has as much unrequested input as payload.
+fn create_crowded_fixture() -> Fixture {
+    let mut fixture = Fixture::new();
+    let sender = fixture.connect(create_outbound(0), false);
+    (fixture.head_sender, fixture.commit_wait) = (Some(sender), 2.0 * CROWDED_WAIT);
+    fixture.advance(STEP);
+    fixture.charge(sender, WasteKind::Unrequested, RATE_TIME_CONSTANT * LINK_RATE);
+    fixture
+}
+
+#[test]
+fn peer_within_its_allowance_on_a_crowded_link_is_closed_but_is_no_flooder() {
+    let (mut fixture, owner) = (create_crowded_fixture(), create_outbound(1));
+    for _ in 0..10 {
+        let id = fixture.connect(owner, false);
+        fixture.peers.get_mut(&id).unwrap().link_mut().active_at = 0.0;
+        fixture.charge(id, WasteKind::Unrequested, 1024.0);
+        assert!(!fixture.peers.contains_key(&id));
+    }
+    let Fixture { ledger, now, .. } = fixture;
+    assert_eq!((ledger.flood_count, ledger.accounts[&owner].balance), (0, -FLOOD_COST));
+    assert!(ledger.allows_redial(now, owner));
+    assert!(ledger.allows_connection(now + MAX_CROWDING_BACKOFF + STEP, owner, true));
+}
+
+#[test]
+fn crowded_link_keeps_the_oldest_relay_of_heartbeats() {
+    let mut fixture = create_crowded_fixture();
+    let ids = [1, 2, 3].map(|host| fixture.connect(create_outbound(host), false));
+    for id in ids {
+        let peer = fixture.peers.get_mut(&id).unwrap();
+        peer.link_mut().active_at = 0.0;
+        if id != ids[0] {
+            peer.record_heartbeat(fixture.now);
+        }
+        fixture.charge(id, WasteKind::Unrequested, 1024.0);
+    }
+    assert_eq!(ids.map(|id| fixture.peers.contains_key(&id)), [false, true, false]);
 }
