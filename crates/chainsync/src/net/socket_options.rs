@@ -41,16 +41,24 @@ pub(super) fn set_max_retransmission_timeout(
 pub(super) fn replace_bbr(stream: &TcpStream) -> io::Result<()> {
     let socket = SockRef::from(stream);
     if !socket.tcp_congestion()?.starts_with(b"bbr")
-        || read_round_trips(stream)?[1] > MAX_NEAR_ROUND_TRIP
+        || read_path_statistics(stream)?.min_round_trip > MAX_NEAR_ROUND_TRIP
     {
         return Ok(());
     }
     socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"))
 }
 
-/// Returns the smoothed and the lowest round trip of `stream`.
+/// What the kernel has measured of one connection.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct PathStatistics {
+    pub(super) mean_round_trip: Duration,
+    pub(super) min_round_trip: Duration,
+    /// The part of its busy time in which it waited for room in the send buffer.
+    pub(super) buffer_limited_fraction: f64,
+}
+
 #[expect(unsafe_code, reason = "no library has TCP_INFO")]
-pub(super) fn read_round_trips(stream: &TcpStream) -> io::Result<[Duration; 2]> {
+pub(super) fn read_path_statistics(stream: &TcpStream) -> io::Result<PathStatistics> {
     // SAFETY: `tcp_info` has only integers, for which zero is valid.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let (value, mut length) = ((&raw mut info).cast(), size_of_val(&info) as libc::socklen_t);
@@ -61,7 +69,12 @@ pub(super) fn read_round_trips(stream: &TcpStream) -> io::Result<[Duration; 2]> 
     if result != 0 {
         return Err(io::Error::last_os_error());
     }
-    Ok([info.tcpi_rtt, info.tcpi_min_rtt].map(|time| Duration::from_micros(time.into())))
+    Ok(PathStatistics {
+        mean_round_trip: Duration::from_micros(info.tcpi_rtt.into()),
+        min_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
+        buffer_limited_fraction: info.tcpi_sndbuf_limited as f64
+            / info.tcpi_busy_time.max(1) as f64,
+    })
 }
 
 #[cfg(test)]

@@ -12,7 +12,7 @@ use socket2::SockRef;
 use tokio::net::TcpStream;
 
 use super::{Mapping, SubflowListener};
-use crate::net::socket_options::{read_round_trips, set_max_retransmission_timeout};
+use crate::net::socket_options::{read_path_statistics, set_max_retransmission_timeout};
 
 /// One write, and the unsent bytes in the kernel, are what the subflow sends in this part of a
 /// tick. The receiver waits for the slowest subflow, so more adds latency; less costs wakeups.
@@ -25,6 +25,9 @@ const OFFER_TICK_COUNT: u32 = 8;
 const MAX_FAIR_RATE_RATIO: f64 = 1.25;
 /// A round trip above its minimum by this time plus a tenth is due to a queue.
 const MAX_JITTER: Duration = Duration::from_millis(2);
+/// A connection that waits this often for its send buffer sends in bursts, which queue although
+/// the link is not full.
+const MIN_BUFFER_LIMITED_FRACTION: f64 = 0.1;
 /// A shorter round trip ends at a proxy, and says nothing about the path.
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(1);
 /// The receiver waits for each retransmission, so TCP backs off to at most these round trips, or to
@@ -68,6 +71,7 @@ pub struct SubflowSender {
     is_update_due: bool,
     /// A queue on the path shows that a link is full, so that more subflows would gain nothing.
     pub(super) is_queueing: bool,
+    pub(super) is_buffer_limited: bool,
     round_trip: Duration,
     last_subflow_id: u32,
     offers: Vec<Offer>,
@@ -89,6 +93,7 @@ impl SubflowSender {
             requested_count: None,
             is_update_due: false,
             is_queueing: false,
+            is_buffer_limited: false,
             round_trip: Duration::ZERO,
             last_subflow_id: 0,
             offers: Vec::new(),
@@ -104,7 +109,9 @@ impl SubflowSender {
     pub fn measure_path(&mut self, primary: &TcpStream) {
         if self.requested_count.is_some() || !self.subflows.is_empty() {
             let stream = self.subflows.first().map_or(primary, |subflow| &subflow.stream);
-            let [mean, minimum] = read_round_trips(stream).unwrap_or_default();
+            let path = read_path_statistics(stream).unwrap_or_default();
+            let (mean, minimum) = (path.mean_round_trip, path.min_round_trip);
+            self.is_buffer_limited = path.buffer_limited_fraction >= MIN_BUFFER_LIMITED_FRACTION;
             self.is_queueing =
                 minimum >= MIN_ROUND_TRIP && mean > minimum + minimum / 10 + MAX_JITTER;
             self.round_trip = mean;
@@ -151,7 +158,8 @@ impl SubflowSender {
     fn update_count(&mut self) {
         let current_count = self.subflows.len() + self.offers.len();
         let requested_count = self.requested_count.unwrap_or(current_count);
-        let is_deferred = self.is_queueing && requested_count > current_count;
+        let is_deferred =
+            self.is_queueing && !self.is_buffer_limited && requested_count > current_count;
         let target_count = if is_deferred { current_count } else { requested_count };
         let (count, is_incomplete) = self.listener.resize_share(self.id, target_count);
         self.requested_count = self.requested_count.filter(|_| is_incomplete || is_deferred);

@@ -211,3 +211,13 @@ async fn full_path_gets_no_offer_and_yields_to_a_slower_client() {
     sender.handle_tick(None).unwrap();
     assert_eq!(collect_offers(&mut sender).len(), 3);
 }
+
+#[tokio::test]
+async fn connection_that_its_send_buffer_limits_gets_offers_despite_a_queue() {
+    let mut sender = Server::start(512).await.create_sender();
+    sender.is_queueing = true;
+    assert_eq!(request_offers(&mut sender, 8).len(), 0);
+    sender.is_buffer_limited = true;
+    sender.handle_tick(None).unwrap();
+    assert_eq!(collect_offers(&mut sender).len(), 8);
+}
