@@ -44,8 +44,7 @@ impl BitcoinChain {
         let hasher = crc32fast::Hasher::new();
         let mut digest = body.len() as u64;
         walk_transactions(body, |index, transaction| {
-            let value =
-                transaction.iter_outputs().map(|(value, _)| value).fold(0, u64::saturating_add);
+            let value = transaction.output_value;
             if value > max_money {
                 return Err(ExecutionError::OutputValue { index, value, max_money });
             }

@@ -28,6 +28,8 @@ pub(crate) struct Transaction<'a> {
     /// Starts with the first output.
     outputs: Reader<'a>,
     output_count: usize,
+    /// The saturating sum of the output values, read as unsigned.
+    pub(crate) output_value: u64,
 }
 
 #[inline]
@@ -35,7 +37,7 @@ fn read_output<'a>(reader: &mut Reader<'a>) -> Result<(u64, &'a [u8]), ParseErro
     Ok((u64::from_le_bytes(reader.read_array()?), reader.read_sized_bytes()?))
 }
 
-#[inline]
+#[inline(always)]
 fn read_witnesses<'a>(reader: &mut Reader<'a>, input_count: usize) -> Result<&'a [u8], ParseError> {
     let start = *reader;
     for _ in 0..input_count {
@@ -49,7 +51,7 @@ fn read_witnesses<'a>(reader: &mut Reader<'a>, input_count: usize) -> Result<&'a
 }
 
 impl<'a> Transaction<'a> {
-    #[inline]
+    #[inline(always)]
     fn read(reader: &mut Reader<'a>) -> Result<Self, ParseError> {
         let start = *reader;
         reader.read_bytes(4)?;
@@ -68,15 +70,15 @@ impl<'a> Transaction<'a> {
             reader.read_bytes(4)?;
         }
         let output_count = reader.read_size()?;
-        let outputs = *reader;
+        let (outputs, mut output_value) = (*reader, 0u64);
         for _ in 0..output_count {
-            read_output(reader)?;
+            output_value = output_value.saturating_add(read_output(reader)?.0);
         }
         let inputs_and_outputs = reader.get_bytes_since(inputs_start);
         let witnesses = if has_witness { read_witnesses(reader, input_count)? } else { &[] };
         reader.read_bytes(4)?;
         let bytes = reader.get_bytes_since(start);
-        Ok(Self { bytes, witnesses, inputs_and_outputs, outputs, output_count })
+        Ok(Self { bytes, witnesses, inputs_and_outputs, outputs, output_count, output_value })
     }
 
     pub(crate) fn has_witness(&self) -> bool {

@@ -44,7 +44,11 @@ impl Lane<'_> {
         let (bytes, mut length) = (self.blocks.as_flattened_mut(), 0);
         for part in parts.iter_mut().filter(|part| !part.is_empty()) {
             let (head, rest) = part.split_at(part.len().min(CHUNK_LENGTH - length));
-            bytes[length..][..head.len()].copy_from_slice(head);
+            match <&[u8; 4]>::try_from(head) {
+                // A version or a lock time, for which a call of `memcpy` costs more than the copy.
+                Ok(word) => bytes[length..][..4].copy_from_slice(word),
+                Err(_) => bytes[length..][..head.len()].copy_from_slice(head),
+            }
             (*part, length) = (rest, length + head.len());
         }
         self.copied_length += length;
