@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chainsync::units::ByteSize;
+use chainsync_core::wire::{HeartbeatTime, SignerState};
 use chainsync_core::{
     BlockId, BodyRequest, Bottleneck, Budget, CommitState, Config, HeaderRecord, HeaderRecords,
-    LogId, PeerState, PeerStatus, Run, SigningKey, Status, Storage, SyncState, Work,
+    LogId, Now, PeerState, PeerStatus, Run, SigningKey, Status, Storage, SyncState, Work,
 };
 use chainsync_testbed::behavior::{Behavior, Script, ScriptedPeer};
 use chainsync_testbed::chain::{
@@ -338,33 +339,37 @@ fn only_hostile_peers_may_be_banned() {
     assert_fires(check_bans(&peers, |_| true), Rule::HonestBan);
 }
 
+fn create_status(honest: &Branch) -> Status {
+    Status {
+        sites: Default::default(),
+        signers: Default::default(),
+        state: SyncState::Synced,
+        stall_reason: None,
+        bottleneck: Bottleneck::None,
+        committed: honest.get_id(35),
+        commit_limit: 35,
+        executed_height: 35,
+        downloaded_height: 40,
+        header_height: 40,
+        main_tip: honest.get_id(40),
+        offered_tip: honest.get_id(40),
+        main_work: honest.get_total_work(40),
+        tip_age_seconds: 0,
+        max_tip_age_seconds: 0,
+        first_body_height: 1,
+        backfill_heights: None,
+        download_rate: 0.0,
+        peer_count: 1,
+        invalid_blocks: Vec::new(),
+        counters: Default::default(),
+    }
+}
+
 #[test]
 fn state_must_be_true() {
     let Fixture { config, honest, .. } = Fixture::new();
     let check = |state, main_work, idle_time, tip_age| {
-        let status = Status {
-            sites: Default::default(),
-            signers: Default::default(),
-            state,
-            stall_reason: None,
-            bottleneck: Bottleneck::None,
-            committed: honest.get_id(35),
-            commit_limit: 35,
-            executed_height: 35,
-            downloaded_height: 40,
-            header_height: 40,
-            main_tip: honest.get_id(40),
-            offered_tip: honest.get_id(40),
-            main_work,
-            tip_age_seconds: 0,
-            max_tip_age_seconds: 0,
-            first_body_height: 1,
-            backfill_heights: None,
-            download_rate: 0.0,
-            peer_count: 1,
-            invalid_blocks: Vec::new(),
-            counters: Default::default(),
-        };
+        let status = Status { state, main_work, ..create_status(&honest) };
         check_status(&config, 60 * SECOND, &status, idle_time, tip_age)
     };
     let work = honest.get_total_work(40);
@@ -386,4 +391,37 @@ fn store_rejects_calls_that_break_its_contract() {
         fixture.store.repair_headers(LogId::MAIN, 26, &build_records(&fixture.fork, 26..=26)),
     ];
     assert!(results.iter().all(Result::is_err), "{results:?}");
+}
+
+/// Checks `status` for 3 s. Each of three signers has named these heights as committed and as its tip.
+fn check_follower(heights: &[(u64, u64)], change: impl FnOnce(&mut Status, &Branch)) -> Verdict {
+    let Fixture { mut config, honest, fork, oracle, mut checker, .. } = Fixture::new();
+    let keys = [0, 1, 2].map(|key| SigningKey::from_secret(&[key; 32]));
+    config.anchor.signers = keys.iter().map(SigningKey::public_key).collect();
+    for (key, &(committed_height, tip_height)) in keys.iter().zip(heights) {
+        let committed = BlockId { height: committed_height, ..BlockId::default() };
+        let state = SignerState { committed, tip: honest.get_id(tip_height), is_synced: true };
+        let time = HeartbeatTime { unix_seconds: 0, sequence: 0 };
+        let heartbeat = key.sign_heartbeat(honest.get_hash(0), time, state);
+        checker.follower.record_heartbeats(Now::default(), &[heartbeat]);
+    }
+    let mut status = create_status(&honest);
+    change(&mut status, &fork);
+    (0..30).try_for_each(|step| {
+        let now = Now { monotonic: step * SECOND / 10, unix_seconds: 0 };
+        checker.follower.check(now, &config.anchor, &oracle, &status)
+    })
+}
+
+#[test]
+fn follower_needs_a_quorum_for_its_tip_and_the_commits_of_a_quorum_to_be_synced() {
+    let (equal, ahead) = ((35, 40), (1000, 40));
+    check_follower(&[equal, equal, ahead], |_, _| ()).unwrap();
+    check_follower(&[ahead, ahead], |status, _| status.state = SyncState::Syncing).unwrap();
+    assert_fires(check_follower(&[equal, ahead, ahead], |_, _| ()), Rule::Status);
+    assert_fires(check_follower(&[equal, (35, 39)], |_, _| ()), Rule::Status);
+    let verdict = check_follower(&[equal], |status, _| status.offered_tip = status.committed);
+    assert_fires(verdict, Rule::Status);
+    let verdict = check_follower(&[equal; 3], |status, fork| status.offered_tip = fork.get_id(30));
+    assert_fires(verdict, Rule::ForgedCommit);
 }
