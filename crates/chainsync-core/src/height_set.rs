@@ -52,6 +52,14 @@ impl HeightSet {
         }
     }
 
+    /// Returns a height that none of the set exceeds.
+    pub(crate) fn get_upper_bound(&self) -> u64 {
+        let word_count = self.words.len() as u64;
+        self.words.back().map_or(0, |bits| {
+            (self.first_word + word_count) * 64 - u64::from(bits.leading_zeros()) - 1
+        })
+    }
+
     /// Whether the set has every height from `first` to `last`, which is at least `first`.
     pub(crate) fn contains(&self, first: u64, last: u64) -> bool {
         iter_masks(first, last).all(|(word, mask)| {
@@ -70,6 +78,7 @@ mod tests {
         let mut set = HeightSet::default();
         set.insert(60..=200);
         assert!(set.contains(60, 200) && !set.contains(59, 60) && !set.contains(200, 201));
+        assert_eq!(set.get_upper_bound(), 200);
         set.raise_floor(130);
         assert!(set.contains(130, 200) && !set.contains(100, 100));
     }

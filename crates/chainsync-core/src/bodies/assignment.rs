@@ -267,7 +267,7 @@ impl<'a> Plan<'a> {
         let (offer, window) = (&self.offers[index], pass.window());
         let peer = pass.get_peer(offer.peer).0;
         let min_height = peer.claim().first_body_height;
-        let end = window.find_distance(peer.common_height() + 1);
+        let end = window.find_distance(peer.find_last_held_height() + 1);
         let choose_from = |height| {
             let distances = (window.find_distance(height), end);
             let timely = self.choose_timely_run(pass, index, distances);

@@ -239,6 +239,14 @@ impl Peer {
         last <= contiguous_height || self.announced.contains(first.max(contiguous_height + 1), last)
     }
 
+    /// Returns the height above which the peer holds nothing of the download chain.
+    pub(crate) fn find_last_held_height(&self) -> u64 {
+        let partial_height = self.announced_pieces.last().map_or(0, |it| it.0);
+        let announced_height = self.announced.get_upper_bound().max(partial_height);
+        let contiguous_height = self.claim.last_body_height.unwrap_or(u64::MAX);
+        contiguous_height.max(announced_height).min(self.common_height)
+    }
+
     /// Returns the set of pieces that the peer has announced of the body at `height`.
     pub(crate) fn get_pieces(&self, height: u64) -> u128 {
         let index = self.announced_pieces.binary_search_by_key(&height, |it| it.0).ok();
