@@ -171,6 +171,10 @@ impl OutboundSlots {
         self.max_connections.min(2 * self.max_peers)
     }
 
+    pub(super) fn count_own_site_slots(&self) -> usize {
+        self.max_peers * OWN_SITE_WEIGHT / (OWN_SITE_WEIGHT + 1)
+    }
+
     /// Sets the number of listed addresses, each of which gets a slot in a search.
     pub(super) fn set_listed_count(&mut self, count: usize) {
         if (self.listed_count..count).contains(&self.max_connections) {

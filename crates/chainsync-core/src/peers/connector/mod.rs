@@ -293,6 +293,7 @@ impl Connector {
         for &(address, protocol) in addresses.iter().take(free_count) {
             self.dial(now, address, protocol, peers);
         }
+        self.dial_own_site(now, config, peers);
         let waiting_count =
             if demand.is_starved() { addresses.len().saturating_sub(free_count) } else { 0 };
         if self.outbound.len() + waiting_count > slot_count {
