@@ -12,9 +12,10 @@ use crate::bodies::Bodies;
 const MAX_RUN_COUNT: usize = 16_384;
 /// Bounds the per-block bookkeeping that no reservation covers to 4 MiB.
 const MAX_BLOCK_COUNT: usize = 262_144;
-/// The cache holds at most the bytes that arrive in this time, which covers the wait for a commit.
-/// More would only keep runs that slow peers deliver long before they are due.
-const ARRIVAL_WINDOW: Duration = Duration::from_millis(250);
+/// The cache holds at most the bytes that arrive in this time, which covers the differences
+/// between the peers' delays and the wait for a commit. More would only keep runs that slow peers
+/// deliver long before they are due.
+const ARRIVAL_WINDOW: Duration = Duration::from_millis(500);
 /// The least value of that limit.
 const MIN_LIMIT_BYTES: usize = 128 << 20;
 

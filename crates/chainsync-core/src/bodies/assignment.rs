@@ -81,19 +81,16 @@ impl Assigner {
         pass: &mut Pass,
         distribution: &Distribution,
     ) -> Result<Option<Bottleneck>> {
-        let (unwritten_bytes, budget) =
-            (pass.window().estimate_verified_bytes(), pass.context.memory.budget());
-        if self.write_limit.update(
-            pass.now(),
-            unwritten_bytes,
-            pass.congestion.get_rate(),
-            budget.limit(),
-        ) {
-            return Ok(Some(Bottleneck::Disk));
-        }
         let bottleneck = self.get_bottleneck(pass.now());
         let mut plan = Plan::new(pass, distribution, bottleneck);
         self.queue_delay = plan.load.bytes / plan.total_rate;
+        let unwritten_bytes = pass.window().estimate_verified_bytes();
+        plan.max_load_bytes = self.write_limit.update(
+            pass.now(),
+            unwritten_bytes,
+            (pass.congestion.get_rate(), plan.round_trip),
+            pass.context.memory.budget().limit(),
+        );
         let mut bottleneck = None;
         for index in 0..plan.offers.len() {
             bottleneck = plan.fill_credit(pass, index)?;
@@ -113,6 +110,8 @@ struct Plan<'a> {
     distribution: &'a Distribution,
     offers: Vec<Offer>,
     load: Load,
+    /// What the disk allows.
+    max_load_bytes: f64,
     total_rate: f64,
     /// The mean over the sending peers, weighted by their rates.
     round_trip: Seconds,
@@ -137,6 +136,7 @@ impl<'a> Plan<'a> {
             distribution,
             offers,
             load: Load::default(),
+            max_load_bytes: f64::INFINITY,
             total_rate: pass.congestion.get_rate().max(best_rate),
             round_trip: round_trip_sum / rate_sum,
             shared_height: 0,
@@ -168,6 +168,9 @@ impl<'a> Plan<'a> {
         while self.has_credit(pass, id)
             && let Some(slot) = self.choose_run(pass, index)
         {
+            if self.load.bytes > self.max_load_bytes {
+                return Ok(Some(Bottleneck::Disk));
+            }
             let bytes = self.load.bytes + pass.estimate_request_length(&self.offers[index], slot);
             let is_urgent = slot.run.first_height == pass.head_height;
             let is_prefetch = slot.run.first_height > pass.context.commit_limit;

@@ -29,8 +29,12 @@ use crate::signatures::{Signatures, Statement};
 use crate::tree::{Result, Tree};
 use crate::wire::{Message, SubflowMessage};
 use crate::{
-    Action, BlockId, Chain, Config, Counters, Event, Memory, Now, PeerId, Storage, StorageError,
+    Action, BlockId, Chain, Config, Counters, Event, Memory, MemoryClass, Now, PeerId, Storage,
+    StorageError,
 };
+
+/// A disk that keeps pace with a fast link has up to this many bytes to write.
+const MAX_IDLE_DISK_QUEUE_BYTES: usize = 64 << 20;
 
 /// Events that arrive within this time share one scheduling pass.
 const MIN_PASS_INTERVAL: Seconds = 0.005;
@@ -227,6 +231,17 @@ impl<S: Storage> Coordinator<S> {
         let (now, limit_height) = (self.clock.now(), self.limit.unheld_height());
         !self.limit.is_incomplete()
             && self.bodies.tolerates_delay(now, &self.peers, &self.memory, limit_height)
+    }
+
+    /// Returns the bytes of the budget that the executor's cache must leave free for requests, or
+    /// `None` if it should evict nothing. While writes queue, reading an evicted body back would
+    /// take as much of the disk's time as a further request could use.
+    pub fn get_cache_headroom(&self) -> Option<usize> {
+        let limit = self.memory.budget().limit();
+        let unwritten_bytes = self.bodies.window().estimate_verified_bytes() as usize;
+        let body_bytes = self.memory.get_headroom(MemoryClass::Auxiliary);
+        (unwritten_bytes < (limit / 32).min(MAX_IDLE_DISK_QUEUE_BYTES))
+            .then_some(2 * body_bytes + (limit / 16).max(2 << 20))
     }
 
     /// Sets the least time between two commits, which is never below 20 ms.

@@ -9,7 +9,7 @@ use chainsync_core::connection::{Command, Context, TICK_INTERVAL};
 use chainsync_core::wire::{BlockReference, Message, ProtocolKind, SubflowMessage};
 use chainsync_core::{
     Action, BodyRequest, Budget, CommitState, Config, Coordinator, DisconnectCause, Event, Now,
-    PeerId, RequestId, Reservation, round_up_capacity,
+    PeerId, RequestId, Reservation,
 };
 use rand::Rng;
 use rustc_hash::FxHashMap;
@@ -81,8 +81,10 @@ pub(super) struct Process {
     pub jobs: Timeline<Job>,
     pub cache: BodyCache,
     pub executor: ExecutorThread,
-    /// Verified bodies and their length; the disk is writing the first.
+    /// Verified bodies and their length; the disk is writing the first, and the rest are in height order.
     pub writes: VecDeque<(BodyRequest, usize)>,
+    /// When the disk finishes the reads and writes that it has started.
+    pub disk_idle_at: Duration,
     /// Whether the committed height may have changed since the last check.
     pub has_committed: bool,
     /// Whether any hostile peer has been connected.
@@ -124,11 +126,6 @@ impl Driver<'_> {
         self.machine.read_clocks(self.environment, self.now)
     }
 
-    /// Bytes that requests of peers leave free for the head block.
-    pub(super) fn compute_headroom(&self) -> usize {
-        round_up_capacity(self.environment.chain.max_body_length())
-    }
-
     /// Handles the inputs and jobs up to `end` as one batch, and then ticks.
     pub(super) fn run_step(&mut self, end: Duration) -> Outcome {
         loop {
@@ -146,9 +143,9 @@ impl Driver<'_> {
         self.now = end;
         self.run_actions()?;
         self.run_executor()?;
-        let budget = &self.process.budget;
-        let free_bytes = 2 * self.compute_headroom() + (budget.limit() / 16).max(2 << 20);
-        self.process.cache.evict_runs(budget, free_bytes);
+        if let Some(free_bytes) = self.process.coordinator.get_cache_headroom() {
+            self.process.cache.evict_runs(&self.process.budget, free_bytes);
+        }
         let clocks = self.machine.read_clocks(self.environment, end);
         self.machine.safety.record_time(clocks.unix_seconds);
         self.process.coordinator.handle_tick(clocks)?;
@@ -194,10 +191,7 @@ impl Driver<'_> {
                 let (run, result) = (bodies.run, is_valid.then_some(()).ok_or_else(error));
                 if is_valid {
                     super::pieces::record_valid_body(&bodies, length);
-                    self.process.writes.push_back((bodies, length));
-                    if self.process.writes.len() == 1 {
-                        self.start_write();
-                    }
+                    self.queue_write(bodies, length);
                 }
                 self.emit(Event::BodiesVerified { peer, request: id, run, result })
             }
@@ -232,11 +226,27 @@ impl Driver<'_> {
         }
     }
 
+    /// Queues a read or a write of `length` bytes after the others. Returns its own duration.
+    pub(super) fn occupy_disk(&mut self, length: usize) -> Duration {
+        let duration = Duration::from_secs_f64(length as f64 / self.machine.settings.disk_rate);
+        self.process.disk_idle_at = self.process.disk_idle_at.max(self.now) + duration;
+        duration
+    }
+
+    fn queue_write(&mut self, bodies: BodyRequest, length: usize) {
+        let (writes, height) = (&mut self.process.writes, bodies.run.first_height);
+        let later_writes =
+            writes.iter().skip(1).rev().take_while(|it| it.0.run.first_height > height);
+        writes.insert(writes.len() - later_writes.count(), (bodies, length));
+        if writes.len() == 1 {
+            self.start_write();
+        }
+    }
+
     fn start_write(&mut self) {
-        if let Some((_, length)) = self.process.writes.front() {
-            let duration =
-                Duration::from_secs_f64(*length as f64 / self.machine.settings.disk_rate);
-            self.process.jobs.push(self.now + duration, Job::WriteBodies);
+        if let Some(&(_, length)) = self.process.writes.front() {
+            self.occupy_disk(length);
+            self.process.jobs.push(self.process.disk_idle_at, Job::WriteBodies);
         }
     }
 

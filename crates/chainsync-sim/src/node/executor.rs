@@ -157,10 +157,19 @@ impl Driver<'_> {
         };
         let oracle = &self.environment.oracle;
         check_execution(oracle, process.coordinator.storage(), position, block)?;
-        let duration = Duration::from_secs_f64(f64::from(oracle[&block.hash].body_length) / rate);
+        let length = oracle[&block.hash].body_length;
+        let duration = Duration::from_secs_f64(f64::from(length) / rate);
         let backlog = duration.mul_f64((process.executor.granted_height - height) as f64);
         process.cache.advance(position.height, backlog > MAX_CACHE_WAIT);
-        process.executor.work = Some(Work { block, finish_at: start + duration, reservation });
+        let mut finish_at = start + duration;
+        if reservation.is_some() {
+            self.machine.read_back_bytes += u64::from(length);
+            // The daemon reads ahead, so reads and writes each get half of the disk.
+            let stream_count = if self.process.writes.is_empty() { 1 } else { 2 };
+            let read_time = stream_count * self.occupy_disk(length as usize);
+            finish_at = finish_at.max(start + read_time);
+        }
+        self.process.executor.work = Some(Work { block, finish_at, reservation });
         Ok(true)
     }
 }

@@ -47,6 +47,7 @@ struct Machine {
     rejects_next_block: bool,
     safety: SafetyChecker,
     event_count: u64,
+    read_back_bytes: u64,
     /// Of the processes that have ended.
     busy_reply_count: u64,
     /// The heights whose body an honest host has sent.
@@ -98,6 +99,7 @@ impl Node {
             rejects_next_block: false,
             safety: SafetyChecker::default(),
             event_count: 0,
+            read_back_bytes: 0,
             busy_reply_count: 0,
             received_heights: RangeInclusiveSet::new(),
             received_pieces: Default::default(),
@@ -254,6 +256,7 @@ impl Node {
             cache: Default::default(),
             executor: Default::default(),
             writes: Default::default(),
+            disk_idle_at: now,
             has_committed: true,
             has_met_hostile_peer: false,
         }));

@@ -36,6 +36,8 @@ pub struct NodeMetrics {
     pub redundant_body_bytes: u64,
     /// Bytes of distinct bodies written.
     pub stored_bytes: u64,
+    /// Body bytes that were read from the disk for the executor.
+    pub read_back_bytes: u64,
     /// The most forged headers that the main log has had, or with signers, that it has received.
     pub max_forged_header_count: u64,
     /// Age of the last header of the main log, at the last check.
@@ -225,6 +227,7 @@ impl Monitor {
         metrics.ban_count += status.counters.bans - previous.bans;
         metrics.peak_buffered_bytes = metrics.peak_buffered_bytes.max(process.budget.peak());
         metrics.event_count = machine.event_count;
+        metrics.read_back_bytes = machine.read_back_bytes;
         metrics.busy_reply_count =
             machine.busy_reply_count + process.context.uplink.get_busy_reply_count();
     }

@@ -19,7 +19,7 @@ pub struct NodeSettings {
     pub execution_rate: f64,
     /// How long the executor waits before it persists its state.
     pub persist_interval: Duration,
-    /// Body bytes per second that the disk writes.
+    /// Body bytes per second that the disk writes and reads together.
     pub disk_rate: f64,
     /// The time that the syncs of one commit take.
     pub commit_latency: Duration,

@@ -1,5 +1,7 @@
 //! Public failures in which a local cause was blamed on peers or lost commits.
 
+use std::time::Duration;
+
 use chainsync_sim::{Fault, NodeFault};
 
 use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
@@ -52,7 +54,7 @@ fn failed_or_faulty_executor_blames_no_peer() {
     // An executor that persists at once replays nothing, so the rejected block is not committed.
     let chain = describe_chain("native", 400, "200kB");
     let mut fixture = Fixture::with_setup(&chain, "", &[HONEST], |setup| {
-        setup.nodes[0].0.persist_interval = std::time::Duration::ZERO;
+        setup.nodes[0].0.persist_interval = Duration::ZERO;
     });
     fixture.run_to_height(50);
     fixture.apply_node_fault(NodeFault::SetExecutorDown(true));
@@ -150,4 +152,42 @@ fn steadily_slower_disk_does_not_fill_the_budget() {
     let seconds = fixture.run_to_tip();
     assert!(fixture.metrics().peak_buffered_bytes < 400_000_000, "{:?}", fixture.metrics());
     assert!(seconds < 88.0, "{seconds} s for 86 s of writes");
+}
+
+/// The peers are four times as fast as the disk, and their credits together exceed the budget.
+fn create_disk_bound_fixture() -> Fixture {
+    let peers = ["behavior = 'honest', count = 40, bandwidth = '50MB/s'"];
+    let (chain, node) = (describe_chain("native", 10_010, "1MB"), "memory_budget = '300MB'");
+    Fixture::with_setup(&chain, node, &peers, |setup| {
+        setup.checks_every_step = false;
+        setup.nodes[0].0.disk_rate = 500e6;
+        setup.nodes[0].0.commit_latency = Duration::from_millis(100);
+    })
+}
+
+#[test]
+fn disk_bound_sync_reads_no_body_back() {
+    let mut fixture = create_disk_bound_fixture();
+    let seconds = fixture.run_to_tip();
+    assert_eq!(fixture.metrics().read_back_bytes, 0);
+    assert!(seconds < 21.5, "{seconds} s for 20 s of writes");
+}
+
+#[test]
+fn disk_bound_sync_stops_reading_back_after_a_pause_of_the_disk_or_the_executor() {
+    let pauses = [
+        [NodeFault::SetDiskRate(5e6), NodeFault::SetDiskRate(500e6)],
+        [NodeFault::SetExecutionRate(0.0), NodeFault::SetExecutionRate(8e9)],
+    ];
+    for [pause, resume] in pauses {
+        let mut fixture = create_disk_bound_fixture();
+        fixture.run_for(3.0);
+        fixture.apply_node_fault(pause);
+        fixture.run_for(2.0);
+        fixture.apply_node_fault(resume);
+        fixture.run_to_height(6000);
+        let read_back_bytes = fixture.metrics().read_back_bytes;
+        fixture.run_to_tip();
+        assert_eq!(fixture.metrics().read_back_bytes, read_back_bytes);
+    }
 }

@@ -8,8 +8,7 @@ use std::sync::Arc;
 use chainsync_core::connection::Command;
 use chainsync_core::wire::{Message, ProtocolKind};
 use chainsync_core::{
-    Action, CommitState, Coordinator, DisconnectCause, Event, MemoryClass, Now, PeerId, Status,
-    WasteKind,
+    Action, CommitState, Coordinator, DisconnectCause, Event, Now, PeerId, Status, WasteKind,
 };
 use chainsync_store::Store;
 use tokio::sync::broadcast;
@@ -197,12 +196,11 @@ impl Session {
 
     /// Runs timers and scheduling, and then the actions.
     pub(super) fn handle_tick(&mut self, now: Now) -> Result<(), Interruption> {
-        // Requests have priority over the cache, which only saves a read.
-        let memory = &self.components.reader.memory;
-        let (budget, headroom) = (memory.budget(), memory.get_headroom(MemoryClass::Auxiliary));
-        let free_bytes = 2 * headroom + (budget.limit() / 16).max(2 << 20);
-        self.components.reader.cache.lock().evict_runs(budget, free_bytes);
-        self.components.reader.cache.lock().enforce_limit(now.monotonic);
+        if let Some(free_bytes) = self.coordinator.get_cache_headroom() {
+            let mut cache = self.components.reader.cache.lock();
+            cache.evict_runs(&self.components.budget, free_bytes);
+            cache.enforce_limit(now.monotonic);
+        }
         while let Some((peer, command)) = self.components.relay.lock().poll_command() {
             self.send(peer, command);
         }

@@ -133,9 +133,12 @@ impl Feed {
         let plan = LoadPlan::new(&self.context.reader, height, max_count, MAX_READ_LENGTH)?;
         self.lookup_count = (2 * plan.block_count()).min(MAX_RUN_COUNT as usize);
         let bytes = plan.compute_capacity();
-        self.context.reader.cache.lock().evict_runs(self.context.reader.memory.budget(), bytes);
-        let reservation =
-            self.context.reader.memory.budget().try_reserve(bytes, 0).ok_or(LoadError::NoMemory)?;
+        let budget = self.context.reader.memory.budget();
+        // If a read ahead evicted too, then in a full budget each miss would cause another one.
+        if self.slots.is_empty() {
+            self.context.reader.cache.lock().evict_runs(budget, bytes);
+        }
+        let reservation = budget.try_reserve(bytes, 0).ok_or(LoadError::NoMemory)?;
         let last_height = height + plan.block_count() as u64 - 1;
         let (sender, receiver) = crossbeam_channel::bounded(1);
         let context = self.context.clone();

@@ -124,7 +124,7 @@ impl Window {
     }
 
     /// Bytes that wait for the disk.
-    pub(super) fn estimate_verified_bytes(&self) -> f64 {
+    pub(crate) fn estimate_verified_bytes(&self) -> f64 {
         self.verified_size as f64 * self.get_scale()
     }
 
