@@ -306,7 +306,11 @@ impl<'a> Plan<'a> {
             };
             let first = find_from(start)?;
             let is_in_time = |slot: &&Slot| self.is_before_deadline(pass, offer, slot);
-            if (window.estimate_distance(first) >= min_distance && is_in_time(&first))
+            let is_first_in_time = is_in_time(&first);
+            if !is_first_in_time && self.is_dispensable(pass, offer, first) {
+                return None;
+            }
+            if (window.estimate_distance(first) >= min_distance && is_first_in_time)
                 || !self.has_faster_peer(pass, index, first)
             {
                 return Some(first);
@@ -329,6 +333,22 @@ impl<'a> Plan<'a> {
             MAX_ARRIVAL_RATIO * other.estimate_first_arrival(length) + ARRIVAL_SLACK < arrival
                 && self.may_request(pass, other, slot)
         })
+    }
+
+    /// Whether faster peers could deliver all queued runs while the peer of `offer` sends `slot`.
+    /// A full link gives them equal offers, but only the fastest speed up as the last transfers end.
+    fn is_dispensable(&self, pass: &Pass, offer: &Offer, slot: &Slot) -> bool {
+        let get_rate = |offer: &Offer| pass.get_peer(offer.peer).0.link().get_rate();
+        let length = pass.estimate_request_length(offer, slot);
+        let faster = self.offers.iter().filter(|other| {
+            get_rate(other) > get_rate(offer)
+                && other.start < offer.estimate_first_arrival(length)
+                && pass.is_ready(other.peer)
+                && self.may_request(pass, other, slot)
+        });
+        pass.congestion.get_share().is_some()
+            && faster.map(get_rate).sum::<f64>() * length / get_rate(offer)
+                > pass.window().estimate_queued_bytes()
     }
 
     /// Returns the farthest run of the largest size class that the peer delivers before the others
