@@ -108,14 +108,22 @@ struct Front {
     carried_count: usize,
     /// Time until the first reply from a measured peer.
     arrival: Seconds,
+    /// Time since the oldest request.
+    age: Seconds,
 }
 
 impl Front {
-    const EMPTY: Self =
-        Self { request_count: 0, transfer_count: 0, carried_count: 0, arrival: Seconds::INFINITY };
+    const EMPTY: Self = Self {
+        request_count: 0,
+        transfer_count: 0,
+        carried_count: 0,
+        arrival: Seconds::INFINITY,
+        age: 0.0,
+    };
 
     fn add_request(&mut self, batch_time: Option<Seconds>, age: Seconds, is_in_transfer: bool) {
         self.request_count += 1;
+        self.age = self.age.max(age);
         self.transfer_count += usize::from(is_in_transfer);
         // A late reply is expected to be twice as late again.
         let arrival = batch_time.map(|time| (time - age).max(2.0 * (age - time)));
@@ -183,13 +191,17 @@ impl LocatorScheduler {
             let batch_time = locator.estimate_batch_time(now);
             let link = context.peers[&session.id()].link();
             let transfer_time = match batch_time {
-                Some(time) => (time - link.round_trip).max(0.0),
-                None => estimate_transfer_time(link, session.stride())
-                    .unwrap_or((FIRST_BATCH_ROUND_TRIPS - 1.0) * link.round_trip),
+                Some(time) => Some((time - link.round_trip).max(0.0)),
+                None => estimate_transfer_time(link, session.stride()),
             };
-            order.push((batch_time.is_none(), link.estimate_start(now) + transfer_time, session));
+            let arrival = link.estimate_start(now)
+                + transfer_time.unwrap_or((FIRST_BATCH_ROUND_TRIPS - 1.0) * link.round_trip);
+            // Liars can be the nearest peers, so a fan-out takes the unmeasured ones in dial order.
+            let is_ranked = transfer_time.is_some() || front.request_count < 2;
+            let rank = if is_ranked { arrival } else { Seconds::INFINITY };
+            order.push(((batch_time.is_none(), rank.to_bits()), arrival, session));
         }
-        order.sort_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
+        order.sort_by_key(|(key, ..)| *key);
         for (_, arrival, session) in order {
             self.request_from(context, session, pass, (&mut front, arrival), &mut gaps)?;
         }
@@ -255,8 +267,10 @@ impl LocatorScheduler {
         let is_finishing = own_gap.is_some_and(|gap| {
             gap.end.is_some_and(|end| end.height - gap.start.height <= BATCH_COUNT)
         });
-        let wait_time = now - locator.deferred_at.get_or_insert(now).max(self.advanced_at);
         let link = context.peers[&id].link();
+        // Before the first batch, a peer that connects after the liars must not wait for all of them.
+        let since = now - if leader.id.height == 0 { front.age } else { 0.0 };
+        let wait_time = now - locator.deferred_at.get_or_insert(since).max(self.advanced_at);
         let interval = (2.0 * link.round_trip).clamp(MIN_FAN_OUT_INTERVAL, MAX_FAN_OUT_INTERVAL);
         let is_on_time = front.arrival.is_finite() && wait_time < interval;
         let is_trial = is_on_time && locator.batch_count < 2;

@@ -268,6 +268,7 @@ impl HeaderSync {
         for session in self.sessions.values_mut() {
             session.expire_jobs(context);
             session.poll_claim(context);
+            session.record_debt(context.peers[&session.id()].is_in_debt());
             if self.has_anchored_chain {
                 session.defer_if_throttled(context);
             }

@@ -156,11 +156,6 @@ pub(super) fn compute_header_count(peer: &Peer) -> u64 {
     (length as u64 / peer.capabilities().header_stride as u64).max(MIN_HEADER_COUNT)
 }
 
-/// Whether the peer gets only small requests, until one of them brings useful headers.
-fn has_wasted_headers(session: &Session, peer: &Peer) -> bool {
-    session.has_failed() && peer.is_in_debt()
-}
-
 impl Scheduler<'_> {
     fn add_coverage(&mut self, end: BlockId, arrival: Seconds) {
         let first = Coverage { request_count: 0, arrival };
@@ -223,7 +218,7 @@ impl Scheduler<'_> {
         }
         let (peer, pin) = (&context.peers[&session.id()], context.tree.get_pin(session.id()));
         let gap = end.height.saturating_sub(pin.id.height).clamp(1, STRIDE);
-        let max_count = if has_wasted_headers(session, peer) { FIRST_HEADER_COUNT } else { STRIDE };
+        let max_count = if session.has_wasted_headers() { FIRST_HEADER_COUNT } else { STRIDE };
         let count = compute_header_count(peer).min(gap).min(max_count);
         let length = count as usize * session.stride();
         let arrival =
@@ -269,7 +264,7 @@ impl Scheduler<'_> {
         let peer = &context.peers[&session.id()];
         let link = peer.link();
         let has_credit = link.received_bytes > 0
-            && !has_wasted_headers(session, peer)
+            && !session.has_wasted_headers()
             && link.get_backlog() < link.get_credit()
             && link.get_request_count() < MAX_PIPELINED_REQUESTS / 2;
         // A whole segment would delay the rest of the one that this peer is linking in parts.

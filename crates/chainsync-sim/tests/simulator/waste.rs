@@ -9,7 +9,9 @@ use rayon::prelude::*;
 
 const SCENARIO_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/waste");
 /// Each of the sixteen liars can waste one body, which is 2% of these short chains.
-const MIN_EFFICIENCY: f64 = 0.93;
+const MIN_EFFICIENCY: f64 = 0.965;
+/// The headers of the forks take 3% more.
+const MIN_FORGER_EFFICIENCY: f64 = 0.93;
 
 #[test]
 fn no_strategy_takes_more_than_a_few_percent_of_a_slow_link() {
@@ -22,13 +24,15 @@ fn no_strategy_takes_more_than_a_few_percent_of_a_slow_link() {
         "header_forgers",
         "late_reply",
         "repeat_headers_bitcoin",
+        "repeat_headers_native",
         "spam",
     ];
     names.into_par_iter().for_each(|name| {
         let path = Path::new(SCENARIO_DIRECTORY).join(name).with_extension("toml");
         let report = run_scenario(Scenario::read_file(&path).unwrap(), Duration::from_millis(2));
         let report = report.unwrap();
-        assert!(report.efficiency > MIN_EFFICIENCY, "{name}:\n{report}");
+        let minimum = if name == "header_forgers" { MIN_FORGER_EFFICIENCY } else { MIN_EFFICIENCY };
+        assert!(report.efficiency > minimum, "{name}:\n{report}");
     });
 }
 
@@ -109,4 +113,34 @@ fn first_reply_to_a_locator_on_a_fork_is_no_waste() {
         ]",
     );
     assert!(report.efficiency > 0.9, "{report}");
+}
+
+/// Their claims stay open, so each is a challenger, which a hold would dial again at once.
+#[test]
+fn flooders_that_challenge_the_chain_are_not_dialed_for_a_whole_hold() {
+    let report = run_to_tip(
+        "chain = { protocol = 'bitcoin', blocks = 4000, body_size = { distribution = 'fixed', mean = '100kB' } }
+        node = { downlink = '100Mbit/s', anchor = 'checkpoint', anchor_height = 3800 }
+        peers = [
+            { count = 20, behavior = 'honest', bandwidth = '15Mbit/s', latency = '14ms' },
+            { count = 10, behavior = 'announce', announce_rate = '4Mbit/s', latency = '5ms' },
+        ]",
+    );
+    assert!(report.lost_time.unwrap().other_seconds < 0.5, "{report}");
+}
+
+#[test]
+fn nearest_peers_that_drip_headers_do_not_fill_the_fan_out() {
+    (1..=4).into_par_iter().for_each(|seed| {
+        let report = run_to_tip(&format!(
+            "seed = {seed}
+            chain = {{ protocol = 'bitcoin', blocks = 3000, body_size = {{ distribution = 'fixed', mean = '50kB' }} }}
+            node = {{ downlink = '100Mbit/s', anchor = 'checkpoint', anchor_height = 2900 }}
+            peers = [
+                {{ count = 34, behavior = 'honest', bandwidth = '20Mbit/s', latency = '10ms' }},
+                {{ count = 16, behavior = 'drip', drip_rate = '3kB/s', latency = '2ms' }},
+            ]"
+        ));
+        assert!(report.lost_time.unwrap().idle_seconds < 1.5, "{report}");
+    });
 }

@@ -90,6 +90,8 @@ pub(super) struct Session {
     retry_at: Seconds,
     repair_asked_at: Seconds,
     failure_count: u32,
+    /// Whether it has been in debt since the first of those failures.
+    was_in_debt: bool,
     /// Whether a request has failed since the last reply that was linked.
     has_refused: bool,
     /// When it last sent bytes toward a header reply, or owed none.
@@ -144,6 +146,7 @@ impl Session {
             retry_at: now,
             repair_asked_at: now,
             failure_count: 0,
+            was_in_debt: false,
             has_refused: false,
             active_at: now,
             is_holding: false,
@@ -201,9 +204,19 @@ impl Session {
         self.failure_count > 0
     }
 
+    /// Whether it gets only small requests, until one of them brings useful headers. That outlasts
+    /// the debt, or each repayment would buy it a whole credit of requests.
+    pub(super) fn has_wasted_headers(&self) -> bool {
+        self.has_failed() && self.was_in_debt
+    }
+
     /// Returns how many headers have arrived since the last call, even in part.
     pub(super) fn take_new_header_count(&mut self) -> f64 {
         std::mem::take(&mut self.new_bytes) as f64 / self.stride as f64
+    }
+
+    pub(super) fn record_debt(&mut self, is_in_debt: bool) {
+        self.was_in_debt = self.has_failed() && (self.was_in_debt || is_in_debt);
     }
 
     pub(super) fn set_holding(&mut self, is_holding: bool) {
