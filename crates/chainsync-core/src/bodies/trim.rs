@@ -14,6 +14,8 @@ const MAX_QUEUE_TIME: Seconds = 8.0;
 /// following round trips, which is the cost of a handshake and slow start, and the reordering delay.
 const MAX_DRAIN_TIME: Seconds = 0.5;
 const RECONNECT_ROUND_TRIPS: f64 = 8.0;
+/// A needed reply that has been arriving for longer is finished first. That is two scans.
+const MAX_DISCARDED_TIME: Seconds = 0.1;
 /// Cancelled replies below this part of the rate are drained, unless the link is full.
 const MAX_DRAINED_FRACTION: f64 = 0.025;
 
@@ -54,14 +56,21 @@ impl Trimmer {
             let max_time = quota_time.min(MAX_QUEUE_TIME).max(2.0 * compute_drain_time(link));
             let replies = link.iter_replies(now).filter(|reply| reply.arrival.is_finite());
             let mut deep = replies.skip_while(|it| it.arrival < max_time).skip(2).peekable();
+            let first = link.iter_replies(now).next();
+            let is_worth_finishing = first.is_some_and(|it| {
+                source.requests.contains_key(&it.id)
+                    && it.arrival < MAX_QUEUE_TIME
+                    && it.received as f64 > MAX_DISCARDED_TIME * link.get_recent_rate()
+            });
             // Without a cancel message, only a new connection empties the queue.
             let is_stuck = !peer.capabilities().answers_every_request
                 && !peer.is_inbound()
+                && !is_worth_finishing
                 && deep.peek().is_some();
             // The head run would be requested again at once, behind the cancelled reply.
             let is_head =
                 |request| source.requests.get(&request).is_some_and(|it| head.is_target(*it));
-            let is_sending_head = link.iter_replies(now).next().is_some_and(|it| is_head(it.id));
+            let is_sending_head = first.is_some_and(|it| is_head(it.id));
             if !is_sending_head
                 && (is_stuck || link.estimate_cancelled_time() > compute_drain_time(link))
             {

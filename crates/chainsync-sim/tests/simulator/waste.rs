@@ -144,3 +144,17 @@ fn nearest_peers_that_drip_headers_do_not_fill_the_fan_out() {
         assert!(report.lost_time.unwrap().idle_seconds < 1.5, "{report}");
     });
 }
+
+/// Each peer is sending its first long body when the node learns that its queue is too deep.
+#[test]
+fn step_in_the_lengths_discards_few_partial_bodies() {
+    (1..=3).into_par_iter().for_each(|seed| {
+        let report = run_to_tip(&format!(
+            "seed = {seed}
+            chain = {{ protocol = 'bitcoin', blocks = 1200, body_size = {{ distribution = 'step', mean = '400kB', max = '800kB' }} }}
+            node = {{ downlink = '100Mbit/s', anchor = 'checkpoint', anchor_height = 1100 }}
+            peers = [{{ count = 49, behavior = 'honest', total_bandwidth = '230Mbit/s', bandwidth_skew = 1.0, latency = '10ms' }}]"
+        ));
+        assert!(report.lost_time.unwrap().body_seconds < 0.7, "{report}");
+    });
+}
