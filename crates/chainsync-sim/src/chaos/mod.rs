@@ -392,15 +392,14 @@ impl Run {
         let honest_work =
             honest.get_total_work(tree.compute_tip_height(reorg_count, self.world.now()));
         let mut branches = self.peers.iter().filter_map(|peer| peer.own_branch());
+        let main_tip = node.status().map(|status| status.main_tip).unwrap_or_default();
+        // A node that is on that branch itself would refuse the checkpoint.
         let is_justified = branches.any(|branch| {
             branch.find_invalid_height() == Some(fork_height + 1)
+                && !branch.contains_block(main_tip)
                 && branch.get_total_work(branch.tip_height()) > honest_work
         });
-        // A node that is on that branch itself would refuse the checkpoint.
-        let is_on_honest_chain = node.status().is_some_and(|status| {
-            tree.honest_branches().iter().any(|it| it.contains_block(status.main_tip))
-        });
-        if !is_justified || !is_on_honest_chain {
+        if !is_justified {
             return Ok(());
         }
         let fault = NodeFault::AddCheckpoint(honest.get_id(fork_height + 1));
