@@ -40,8 +40,10 @@ const RETRY_COUNT: usize = 3;
 const PERIOD_ROUND_TRIPS: f64 = 3.0;
 const MIN_PERIOD: Seconds = 0.5;
 const MAX_PERIOD: Seconds = 1.5;
-/// The longest trial. The handshakes and slow start take the periods before the history.
+/// The length of a trial. The handshakes and slow start take the periods before the history.
 const TRIAL_PERIOD_COUNT: usize = 3 + HISTORY_LENGTH;
+/// An early trial may start before the first body, so it goes on while the rate is not level.
+const MAX_EARLY_PERIOD_COUNT: usize = 3 * TRIAL_PERIOD_COUNT;
 /// A rate that rises by more than this factor from one period to the next is in slow start.
 const MAX_STEADY_GROWTH: f64 = 1.25;
 /// Subflows deepen a peer's credit, so a trial needs free memory for this much time at its rate.
@@ -324,7 +326,8 @@ impl SubflowController {
         });
         let has_gain = rate > MIN_GAIN * baseline_rate;
         let is_settled = |path: &Path| !path.is_on_trial || path.is_fully_utilized();
-        if trial.period_count < TRIAL_PERIOD_COUNT
+        let is_rising = trial.baseline_rate.is_none() && !has_gain && !self.history.is_level();
+        if trial.period_count < if is_rising { MAX_EARLY_PERIOD_COUNT } else { TRIAL_PERIOD_COUNT }
             && !(has_gain && self.paths.values().all(is_settled))
         {
             return;

@@ -22,6 +22,8 @@ struct Network {
     granted_count: usize,
     is_peer_limited: bool,
     free_bytes: usize,
+    /// Earlier bytes are headers.
+    first_body_at: Seconds,
     stored_bytes: u64,
     /// The time, the peer and the count of each request for subflows.
     requests: Vec<(Seconds, PeerId, u8)>,
@@ -39,6 +41,7 @@ impl Network {
             granted_count: MAX_SUBFLOW_COUNT,
             is_peer_limited: true,
             free_bytes: 2_000_000_000,
+            first_body_at: 0.0,
             stored_bytes: 0,
             requests: Vec::new(),
         };
@@ -72,7 +75,7 @@ impl Network {
                 let received = (link.received_bytes + bytes as u64) as usize;
                 link.set_mapped(count_subflows(link) > 0);
                 link.handle_progress(self.now, RequestId(1), received, REPLY_LENGTH);
-                self.stored_bytes += bytes as u64;
+                self.stored_bytes += if self.now < self.first_body_at { 0 } else { bytes as u64 };
             }
             let Self { now, stored_bytes, is_peer_limited, free_bytes, .. } = *self;
             self.controller.update(now, &mut self.peers, stored_bytes, is_peer_limited, free_bytes);
@@ -127,6 +130,16 @@ fn early_trial_ends_on_a_link_that_the_first_connections_could_fill() {
     let (time, _, count) = network.requests[3];
     assert!(time < 4.5 && count == 0, "{:?}", network.requests);
     assert_eq!(network.get_counts(), [0; 3]);
+}
+
+#[test]
+fn early_trial_waits_a_bounded_time_for_the_first_bodies() {
+    for (first_body_at, expected_counts) in [(8.0, &[32][..]), (13.0, &[32, 0][..])] {
+        let mut network = Network::new(1, 0.15, 3e6, 500e6);
+        network.first_body_at = first_body_at;
+        network.run_until(13.0);
+        assert!(network.requests.iter().map(|(.., count)| count).eq(expected_counts));
+    }
 }
 
 #[test]
