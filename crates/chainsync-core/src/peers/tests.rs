@@ -195,6 +195,23 @@ fn own_site_gets_its_slots_although_it_is_resolved_after_the_first_dials() {
 }
 
 #[test]
+fn challengers_beyond_the_slots_replace_no_other_peer() {
+    let items = (0..20).map(|index| create_address(index).to_string()).collect();
+    let mut network =
+        Network::new(Config { max_peers: 4, ..Config::new(Anchor::default(), items) });
+    network.run_for(1, Demand::FreshTip);
+    let first_ids: Vec<_> = network.peers.keys().copied().collect();
+    network.run_for(1, BEHIND);
+    let ids: Vec<_> = network.peers.keys().copied().collect();
+    assert_eq!((first_ids.len(), ids.len()), (4, 20));
+    for id in ids.iter().filter(|id| !first_ids.contains(id)) {
+        network.peers.get_mut(id).unwrap().set_challenging(true);
+    }
+    network.run_for(10, Demand::FreshTip);
+    assert!(first_ids.iter().all(|id| network.peers.contains_key(id)));
+}
+
+#[test]
 fn violation_bans_after_the_connection_closed() {
     let violation = DisconnectCause::Violation("bad body".into());
     let mut network = Network::with_list(&["192.0.2.1:8333"]);

@@ -60,6 +60,28 @@ fn peers_that_pose_as_members_do_not_slow_a_lone_node() {
 }
 
 #[test]
+fn strangers_that_claim_to_be_downloading_leave_distant_sources_busy() {
+    let text = "seed = 24000453
+        peers = [
+            { behavior = 'honest', count = 41, total_bandwidth = '6105.366Mbit/s', \
+              bandwidth_skew = 1.34, latency = ['23ms', '129ms'] },
+            { behavior = 'fake-member', count = 20, inbound = true, collude = true, \
+              bandwidth = '1010.449Mbit/s', latency = ['11ms', '129ms'] },
+        ]
+        [node]
+        downlink = '3107.753Mbit/s'
+        retain_blocks = 2028
+        anchor = 'checkpoint-list'
+        listens = true
+        [chain]
+        protocol = 'bitcoin'
+        blocks = 45000
+        body_size = { distribution = 'lognormal', mean = '123311B', max = '246622B' }";
+    let report = run_scenario(toml::from_str(text).unwrap(), Duration::from_millis(5)).unwrap();
+    assert!(report.efficiency > 0.9, "{report}");
+}
+
+#[test]
 fn honest_nodes_take_over_from_false_importers() {
     for (node_count, forged_count) in [(6, 0), (6, 16), (1, 16)] {
         let liars = format!(
