@@ -51,13 +51,58 @@ request was not tried on 300 machines, whose cores were already 85% busy.
 - Six seeds that seemed to show trickling members had no fleet at all: their chains were shorter than 16 blocks. They were a fault of the
   congestion controller with two honest peers.
 
+## From 0.87: connections and congestion control
+
+At `4d5595b`, the 300 machines ran at 0.87 of their links in three runs, and plain TCP between them at 0.99. Their cores were 85% busy, so CPU
+time was the first guess. It was wrong: on 38 machines the node used 0.4 of the 1.0 to 1.2 busy cores, and a quarter less changed no rate.
+A count of each node's connections by site and direction found the first three causes. One seed or run each.
+
+| Cause | Evidence | Change | Without | With |
+| --- | --- | --- | --- | --- |
+| New connections displaced working ones | Each starts as a challenger, and those outranked all others. One second after a round of dials, most nodes had no outbound connection in their site. Nodes with under 10 neighbors there got 157 Mbit/s, and those with 40 got 292 | A challenger takes no slot | 300 simulated nodes: 22 neighbors in the archives' site, 250 Mbit/s | 39, 293 |
+| The first dials preceded the lookups of the table of sites | On 42 machines, some nodes had 4 outbound members in their site and 11 elsewhere | Untried addresses of the site are dialed until it has its quota | | 12 to 15, and 3 to 6 |
+| Importers that no list had room for | A node with many neighbors needed 24 importers, found 23, and elected itself with a high id | Candidates count, elected or not | 52 of 100 elected | 22 to 24 |
+| BBR overflows a queue that dozens of connections share | 240 to 430 retransmissions a second on each machine | CUBIC between near members | See below | |
+| Counting holders after every announcement | With the maps of pieces, a quarter of the simulator's time | A common stripe is counted less often | | |
+
+Mean goodput of all nodes over 8 or 10 s at 300 Mbit/s, with liars and packets of 60 kB. The bold figures are from other machines than the rest of their row.
+
+| Machines | Peers sending to a node | BBR | CUBIC | Other variants |
+| --- | --- | --- | --- | --- |
+| 42 in three sites | 14 | 273 | 279 | Reno 279 |
+| 60 in three sites | 20 | | 284 | Credit of 0.3 s or 0.6 s for each peer: 278, 275 |
+| 38 in one site | 25 | 277 | 289 | With BBR: paced at 3 MB/s 285, a server's backlog of 0.2 s 278 |
+| 38 in one site | 40 | 276 | **280** | Requests for 0.35 s: **273**. Passes every 15 ms: **278**, at 0.33 cores, not 0.43 |
+
+The rate rises with the number of senders until their smallest windows exceed the shaper's queue. With 40 senders, each machine had 3 to 4
+retransmission timeouts a second under either algorithm, and with 25 it had under one. Smaller packets should not have that limit, but the
+tunnels cannot carry them at this rate.
+
+A site of 14 machines that was cut off for 38 s was back at 290 Mbit/s within 4 s. The half rate of the earlier run did not recur. A starved
+site dials every address again and again, so the first cause above probably explains it.
+
+### Strangers that pose as downloading
+
+The random order of `spread.rs` cost a lone node three ways.
+
+| Cause | Change | Without | With |
+| --- | --- | --- | --- |
+| Its trial summed estimated rates, which a few short replies raise | It counts bytes | | |
+| Only half a second of runs could be requested, so distant sources had none | Only the runs that it defers are withheld | Operator seed 24000453: 0.932 | 0.988, as without the order |
+| Each pass scanned hundreds of runs for every idle peer that held none | The scan ends at the peer's highest body | `posing_members.toml`, all three: 10 CPU s/GB | 3.0; 1.0 without the liars, whom it also serves |
+
+### What gained nothing
+
+- Dialing untried addresses only once commits reach the held blocks: 295 against 294 Mbit/s, once challengers took no slots.
+- Sizing the requests by the link's peak rate instead of the current one.
+- In ten sites, staggering the wait for other sites by rank, with a horizon of 20 s: a steady rate of 0.885 against 0.869, and a start-up 2 s longer.
+- On 60 nodes at 20 Mbit/s, more requests, other limits on repeated runs, a shorter backoff and a stronger preference for rare stripes each
+  moved the 95th percentile by under 0.03.
+
 ## What remains
 
-At `4d5595b`, the 300 machines ran at 0.87 of their links in three runs, and plain TCP between them at 0.99.
-
-- **Strangers that pose as downloading slow a lone node.** It ran at 0.94 of its link and used 0.7 cores; an earlier profile was led by the random order
-  of `spread.rs`. Making that order a trial did not help: the figures were the same before and after. The likely cause is that the trial
-  sums the peers' estimated rates, which a few short replies raise above 10 MB/s, and not their bytes. The simulator shows no loss.
-- **A site that was cut off for 45 s** ran at half its rate for another 55 s. The cause is not known.
-- On slow links in many sites, the start-up takes about 16 s, and the archives' site exports over two copies, probably because an importer hears of only some sites.
-- With a tenth or a third of 300 key holders taken over, the simulated rate is 0.71 or 0.70. They download from every neighbor, and their invented ids displace the importers.
+- In ten sites at 20 Mbit/s, all follow the archives' site, which exports three to four copies and so runs at 0.9. The others need about 10 s to fill their links.
+- A member that was taken over downloads from every neighbor, and gets one connection's share of each uplink. Six among 60 leave 0.78 to 0.81.
+  Only a ledger would stop that, and a ledger also stops members that are slow or start late.
+- The simulator needs 25 to 30 ms for each node and virtual second, a third of it for handshakes during the start-up. The only cost that grew
+  faster than the node count was the scan of a table of sites that lists each host.
