@@ -123,7 +123,8 @@ def build_parser() -> argparse.ArgumentParser:
     add_option("generate", "--protocol", "", choices=protocols, default="native")
     add_option("generate", "--blocks", "height of the honest tip", type=int, default=3000)
     add_option("generate", "--mean-body", "in bytes", type=int, default=50_000)
-    add_option("peers", "--bytes-per-second", "of each connection", type=int, default=2_000_000)
+    rate_help = "of each native connection, or of each Bitcoin peer"
+    add_option("peers", "--bytes-per-second", rate_help, type=int, default=2_000_000)
     add_option("peers", "--honest-delay", "seconds with only liars", type=float, default=0)
     add_option("peers", "--only-behavior", "of all liars; native", choices=BEHAVIORS, default=None)
     race_help = "run the fork race, with outages of up to this many seconds"

@@ -22,9 +22,7 @@ def start_full_node(
 ) -> subprocess.Popen[bytes]:
     directory.mkdir(exist_ok=True)
     command = ["litecoind", *OPTIONS.split(), f"-datadir={directory}"]
-    # It refuses to dial the wildcard address.
-    host = "127.0.0.1" if sidecar_address[0] == "0.0.0.0" else sidecar_address[0]
-    command += ["-rpcbind={}:{}".format(*rpc_address), f"-connect={host}:{sidecar_address[1]}"]
+    command += ["-rpcbind={}:{}".format(*rpc_address), "-connect={}:{}".format(*sidecar_address)]
     with log_path.open("ab") as log:
         return subprocess.Popen(command, stdout=log, stderr=log)
 
