@@ -85,6 +85,9 @@ fn summarize_key(settings: &Settings, key: &str, minimum_budget: usize) -> Optio
         },
         "sources" if !file.sources.is_empty() => file.sources.len().to_string(),
         "sidecar" => file.sidecar.to_string(),
+        "full_node.flush_interval" => {
+            TimeSpan(settings.sidecar.as_ref()?.1.flush_interval).to_string()
+        }
         "sites" if !file.sites.is_empty() => format!("{:?}", file.sites.0.keys()),
         "retain_blocks" if file.retain_blocks.is_none() => "all".into(),
         "upload_rate" if file.upload_rate.is_none() => "unlimited".into(),

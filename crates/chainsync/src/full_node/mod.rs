@@ -47,8 +47,9 @@ pub struct FullNode {
 }
 
 impl FullNode {
-    /// Leaves most of the 30 s between commits for the full node's start.
-    pub const DEFAULT_FLUSH_INTERVAL: Duration = Duration::from_secs(5);
+    /// Leaves half of the 30 s between commits for the full node's start. `journal/sidecar.md` has
+    /// what flushes cost.
+    pub const DEFAULT_FLUSH_INTERVAL: Duration = Duration::from_secs(15);
 }
 
 /// The authentication of RPC calls.
