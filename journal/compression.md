@@ -54,6 +54,11 @@ gain is 1.26 instead of 1.34. Dividing a compressing peer's rank by 8 on a full 
 35 transfers open, so every useful peer got requests whatever its rank. It was dropped. Refusing raw peers
 outright would lose their bandwidth when the peers are the limit.
 
+This is also why `real_1gbit.toml` has an efficiency of 0.92 to 0.96: its bound counts every body as compressed. In one run of 3,900 blocks, which took
+24.7 s for a bound of 23.2 s, liars sent 436 MB of raw bodies. Compressed, those would have taken 0.9 s less. The other 0.65 s are the start, the end and
+corrupt bodies, about as in `random_1gbit.toml`. A remedy would withhold credit from raw peers only while the link stays full. It was not built, because the
+coordinator, and with it the test for a full link, sees only uncompressed lengths.
+
 ## Raw or compressed storage
 
 Commit `f4e9933` stores each single-body run as a frame, behind `policy.compressed_store`. Its index entry

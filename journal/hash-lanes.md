@@ -30,7 +30,40 @@ same make, `scenarios/compression/real_1gbit.toml` gained nothing: 4.36 to 4.44 
 SHA extensions and no AVX-512. With the interleaved kernel it took 3.35 to 3.58 against 4.18 and 4.20. The first run of the old
 code on a fresh machine took 7.4 and 8.1; the new code never ran first, so those runs are no comparison.
 
+## A second pass
+
+Later runs on the machine with AVX-512 showed 4.4 to 4.5 CPU s per GB. A fifth of that was the store, which was on tmpfs and so copied
+each body to new pages. On ext4 with direct I/O the same code took 2.7 to 3.3.
+
+| Change, each on top of the last | `verify_stale_blocks`, ms |
+| --- | --- |
+| None | 13.6 to 13.8 |
+| A lane pads 1 KiB of its message at once, a step tests one mask, long messages start first, and 7 to 15 left-over Merkle nodes use the lanes | 12.0 |
+| The rounds add their newest operands last, behind an empty `asm!` that stops reassociation | 11.6 to 12.2 |
+| The parser is inlined and sums the outputs, and four-byte parts are copied without a call | 11.4 |
+
+These are medians of 25 alternating runs on one core of a loaded machine. The bare kernel, in a loop in which each step waits for the last, took 250 ns
+in the compiler's order and 186 ns in the chosen one. Two groups of 16 lanes interleaved took 170 to 185 ns for each, which was not worth
+a second layout. Little of that gain reaches the whole verification.
+
+`real_1gbit.toml` cut to 3,900 blocks, with the node's store on ext4, alternating on seeds 42 to 44 under a load of 35 to 60 on 32 cores:
+
+| Version | CPU s per GB |
+| --- | --- |
+| `0248ade` | 4.27, 4.00, 4.22 |
+| Before these changes | 3.07, 2.75, 2.79 |
+| With them (the code of `bf0610b`) | 2.93, 2.81, 2.49 |
+| And one verifier wakeup per 30 ms tick instead of per 2 ms (not kept) | 2.81, 2.82, 2.51 |
+
+The load moves one binary by 10%, which is more than the expected gain of about 5%.
+
+Wrong guesses:
+
+- That the first rewrite would gain at once. `array::map` was not inlined into functions with target features, and cost as much as the cursors had.
+- That verifiers lose much to wakeups and cold caches. With a wakeup per tick, their samples did not change.
+
 ## What remains
 
-With AVX-512, the node's profile is: the kernel 24%, feeding its lanes 14%, Zstandard 11%, the network threads 12%, and the
-built-in executor 9%. The executor's pass now runs on the verifying thread, while the body is in its cache.
+With AVX-512, the node's profile is: the hash kernels 24%, feeding their lanes about 7%, Zstandard 12%, parsing twice 6%, the built-in executor's
+checksums 7%, first touches of memory 7% in a run of 25 s, the network threads 13% and the coordinator 6%. The kernel's 28 vector instructions per round
+bound it at about 0.45 s per GB, and it takes 0.6.

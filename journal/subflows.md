@@ -134,6 +134,33 @@ below 82 MiB. Those are outside the budget. One subflow for each 4 MB of it boun
 **A trial costs memory.** It deepens each credit by about 0.45 s, which is 1.4 GB at 25 Gbit/s. So it now covers only the peers for which the budget has
 room. `congestion.md` has the figures.
 
+## The ramp
+
+On an emulated path (a delay line between network namespaces: 150 ms, 4 Gbit/s, BBR, MTU 60,000), the first request for subflows left after 4.1 s and the second,
+for 32, after 6.6 s. The start cost as much as 6.7 s at the final rate. The controller waited for a measured baseline, and then doubled toward the count.
+
+Default buffers give both: one connection carries at most 3 MB per round trip. An *early trial* starts once slow start passes 1.5 MB, with enough windows for
+10 Gbit/s: 32 for one archive at 150 ms, 9 or 10 each for three at 70 ms, and none in the main job. The start then cost 3.1 to 4.2 s, of which the handshake and the
+headers take 2.3 s. With CUBIC, MTU 1,500 and 1 Gbit/s, the first 16 s carried 89 MB/s instead of 48. For three archives, the gain was within the noise.
+
+On separate machines that alone was worse: 87 and 47 MB/s where plain TCP got 111, and 260 and 385 where it got 343 and 445. The ramp was not the main loss.
+
+| Cause, from `ss` and the node's log | Remedy |
+| --- | --- |
+| Under heavy loss a full send buffer takes three round trips to drain, so a subflow carried 6 MB/s instead of 18. Four times the speedup was then 7 to 19 subflows, all with full buffers, and the count stayed there | The computed count is also the least, while there is any gain |
+| One of three archives granted no subflow in 40 s. The likely cause is its own bursts, which raise the round trip as a full link does | A server grants them despite a queue if the connection waits for its send buffer for a tenth of its busy time. On emulated paths that was 19 to 61% where buffers were the limit, and at most 1% on a link of half their rate |
+
+With both, the second halves of 40 s runs had 212, 202 and 215 MB/s from one archive, where plain TCP averaged 215, and 386, 426 and 481 from three, against 404 and 457.
+
+**A lower threshold lost.** On some connections slow start takes 4 s to reach 1.5 MB. Starting at 375 kB saved 2 s there. But on links of 48 and 104 Mbit/s with CUBIC, 32 subflows
+then paused the transfer for seconds: 2.0 to 2.5 MB/s against 2.9 to 4.5 over 30 s, and 5.7 to 9.4 against 8.5 to 10.0. The kept threshold has a cost too: on the 104 Mbit/s link
+with BBR, the first 30 s carried 9.0 MB/s against 10.0.
+
+**Trials on a full link.** At 10 Gbit/s, a trial of all peers opened up to 296 subflows, raised the bytes in flight from 370 to 900 MB, and made the executor read back. A measured trial now covers
+peers with 250 MB/s in all, largest windows first.
+
+The simulator shows none of this. On seeds 5200 to 5349, the median and the tenth percentile of `distant` were 0.985 and 0.958 before, and 0.985 and 0.959 after. Those of `operator` stayed at 0.994 and 0.985.
+
 ## Steps
 
 Three archives, development builds, 17 to 25 s each, MB/s once the subflows were open. Plain TCP got 338 to 455.
