@@ -26,6 +26,9 @@ const MAX_ARRIVAL_RATIO: f64 = 1.25;
 const PEER_LIMITED_CREDIT: (f64, Seconds) = (2.25, 0.06);
 const LINK_LIMITED_CREDIT: (f64, Seconds) = (1.25, 0.06);
 const MEMORY_LIMITED_CREDIT: (f64, Seconds) = (1.1, 0.01);
+/// Subflows deepen a credit only up to the time in which all peers deliver this part of the budget.
+/// What the others deliver while a request waits must fit the executor's cache.
+const MAX_REORDERING_BUDGET_FRACTION: f64 = 0.4;
 /// Runs of one size class that are examined for one request, which bounds its cost.
 const MAX_SCAN_COUNT: usize = 256;
 /// Ordinary requests leave this much of a connection's pipeline to headers and the head run.
@@ -252,8 +255,11 @@ impl<'a> Plan<'a> {
                     Some(Bottleneck::Memory) => MEMORY_LIMITED_CREDIT,
                     Some(_) => LINK_LIMITED_CREDIT,
                 };
+                let time = round_trip_count * link.round_trip + delay;
+                let budget_time = pass.context.memory.budget().limit() as f64 / self.total_rate;
+                let spare_time = (MAX_REORDERING_BUDGET_FRACTION * budget_time - time).max(0.0);
                 let credit = link.get_rate().max(link.get_recent_rate())
-                    * (round_trip_count * link.round_trip + delay + link.get_reordering_delay());
+                    * (time + link.get_reordering_delay().min(spare_time));
                 link.get_active_backlog() < credit.min(source.get_max_credit())
             }
         }

@@ -191,3 +191,18 @@ fn disk_bound_sync_stops_reading_back_after_a_pause_of_the_disk_or_the_executor(
         assert_eq!(fixture.metrics().read_back_bytes, read_back_bytes);
     }
 }
+
+#[test]
+fn subflows_that_reach_the_disk_rate_leave_room_for_the_cache() {
+    let peers =
+        ["behavior = 'honest', count = 16, total_bandwidth = '800MB/s', bandwidth_skew = 1.0"];
+    let (chain, node) = (describe_chain("native", 20_010, "1MB"), "memory_budget = '300MB'");
+    let mut fixture = Fixture::with_setup(&chain, node, &peers, |setup| {
+        setup.checks_every_step = false;
+        setup.nodes[0].0.disk_rate = 500e6;
+        setup.peers.iter_mut().for_each(|(_, attachment)| attachment.max_window = 600e3);
+    });
+    let seconds = fixture.run_to_tip();
+    assert!(fixture.metrics().read_back_bytes < 1_000_000_000, "{:?}", fixture.metrics());
+    assert!(seconds < 46.0, "{seconds} s for 40 s of writes");
+}
