@@ -161,5 +161,5 @@ counts as a further pause. A trial of subflows fills the budget too. `link_25gbi
 Both versions can still fall behind for 5 to 15 s. Pausing requests while the executor reads back was not tried.
 
 The short scenario flattered that fix. On the whole `link_25gbit.toml`, seeds 7001 to 7003, `0248ade` reached 0.968, 0.976 and 0.982 with
-1.4 GB of RSS, and `d2b01b4` 0.735, 0.596 and 0.936 with 1.8 to 2.0 GB. So the budget still fills, and the regression is open. At 10 Gbit/s
+1.4 GB of RSS, and `d2b01b4` 0.735, 0.596 and 0.936 with 1.8 to 2.0 GB. So the budget still filled; [cache.md](cache.md#reading-back-at-the-disks-limit) has the cause and the fix. At 10 Gbit/s
 the new code is faster (0.989 to 0.991 against 0.985 to 0.988), and takes 0.95 to 0.96 CPU s/GB against 0.82 to 0.87.

@@ -186,3 +186,29 @@ a network thread, because it limits a connection to one socket buffer per tick.
 
 As in [store-writes.md](store-writes.md), whatever delays a commit overflows the cache, and the reads then
 take the disk from the writes.
+
+## 13% more CPU time at 10 Gbit/s
+
+Profiles of 30 s without a subflow trial had 25,700 samples, against 26,000 at `0248ade`, with the same distribution. So the
+difference was in the trials: three in 64 s on a full link, with 176 to 296 subflows. Each raised the bytes in flight from 370 to about 900 MB,
+and read-back from 110 to between 400 and 1,300 MB/s. Trials are now smaller ([subflows.md](subflows.md)), and the cache holds
+what a steady sync needs ([cache.md](cache.md#reading-back-at-the-disks-limit)). Both versions at the same time, on a loaded VM:
+
+| Seed | Version | CPU s/GB | Read back | Efficiency | Peak RSS, MB |
+| --- | --- | --- | --- | --- | --- |
+| 8002 | `0248ade`; before | 0.746; 0.864 | 0.16; 0.22 | 0.985; 0.979 | 908; 1,074 |
+| 8012 | `0248ade`; `432d2e5` | 0.620; 0.624 | 0.06; 0.002 | 0.986; 0.990 | 596; 900 |
+
+## The last half second at 1 Gbit/s
+
+An efficiency of 0.994 allows `link_1gbit` 0.48 s. In three process runs of a shortened chain, the link was full between the start and the end.
+The start cost 0.13 to 0.24 s, for handshakes, headers and slow start. The other 0.35 to 0.45 s were the last transfers, the last two commits and the
+bodies of liars. A fourth run lost 3.4 s at the start, after a header segment was 0.7 s late; I did not find out why.
+The simulator loses 0.39 s in all, of which 0.12 are bodies, on 60 seeds. Stricter rules for the last runs gained next to nothing there:
+
+| Rule for the last runs | Loss, s |
+| --- | --- |
+| A peer may finish 0.3 s after the others (kept) | 0.389 |
+| It may not finish later | 0.392 |
+| Also: a peer yields to one that is 0.05 s faster, instead of 0.3 s | 0.393 |
+| Also: it must be in time at twice its estimate | 0.377 |
