@@ -266,19 +266,33 @@ impl<S: Storage> Tree<S> {
         (records, None)
     }
 
-    /// Whether `records`, on top of `log`, may be the discarded headers of a branch that won.
+    /// Whether `records`, on top of `log`, may be the discarded headers of any branch that has won.
+    /// A placeholder has them sent only once, also if another has outweighed it meanwhile.
     fn is_refetch(&self, log: LogId, records: &HeaderRecords) -> Result<bool> {
         let branch = &self.branches[&log];
-        let (tip, last_height) = (branch.tip, branch.tip.id.height + records.len() as u64);
-        let winner = self.branches.values().find(|other| other.is_placeholder);
-        let Some(winner) = winner.filter(|winner| tip.id.height < winner.tip.id.height) else {
-            return Ok(false);
-        };
+        let is_awaited =
+            |it: &&Branch| it.is_placeholder && branch.tip.id.height < it.tip.id.height;
+        for winner in self.branches.values().filter(is_awaited) {
+            if !branch.is_truncated() && self.matches_placeholder(winner, branch.tip, records)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether `records`, which follow `tip`, agree with the known headers of `winner`.
+    fn matches_placeholder(
+        &self,
+        winner: &Branch,
+        tip: HeaderNode,
+        records: &HeaderRecords,
+    ) -> Result<bool> {
+        let last_height = tip.id.height + records.len() as u64;
         // The winner may be a liar's branch that has only the named block in common with this one.
         let named = [self.get_signed_node(), self.get_target()].into_iter().flatten();
         let mut named = named.filter(|node| node.log == winner.tip.log);
         if named.any(|node| records.iter().any(|it| it.hash == node.id.hash)) {
-            return Ok(!branch.is_truncated());
+            return Ok(true);
         }
         let known = [&winner.base.id].into_iter().chain(&winner.samples).chain([&winner.tip.id]);
         let hash = match known.rev().find(|id| id.height <= last_height) {
@@ -292,7 +306,7 @@ impl<S: Storage> Tree<S> {
             }
             None => None,
         };
-        Ok(hash.is_some() && !branch.is_truncated())
+        Ok(hash.is_some())
     }
 
     /// Whether `log` may store the headers above `parent` up to `new_tip`.

@@ -84,10 +84,24 @@ fn create_tree(header_spool_quota: u64) -> Tree<Logs> {
 impl Tree<Logs> {
     /// Links all of `headers` for `peer`, and returns how many were new.
     fn add_chain(&mut self, peer: u64, headers: &Headers, unix_seconds: u64) -> u64 {
-        let (payload, reservation) = (headers.0[1..].concat(), Budget::new(1).try_reserve(0, 0));
+        self.add_headers(peer, headers, 0..headers.0.len() - 1, unix_seconds)
+    }
+
+    /// The same for the children of `parent_heights`, which start at genesis or at the peer's pin.
+    fn add_headers(
+        &mut self,
+        peer: u64,
+        headers: &Headers,
+        parent_heights: Range<usize>,
+        unix_seconds: u64,
+    ) -> u64 {
+        let parent =
+            if parent_heights.start == 0 { self.get_genesis() } else { self.get_pin(PeerId(peer)) };
+        let (payload, reservation) =
+            (headers.0[1..][parent_heights].concat(), Budget::new(1).try_reserve(0, 0));
         let batch =
             HeaderBatch::verify(&CHAIN, payload, HEADER_LENGTH, reservation.unwrap()).unwrap();
-        let extension = self.extend((self.get_genesis(), 0), &batch, unix_seconds).unwrap();
+        let extension = self.extend((parent, 0), &batch, unix_seconds).unwrap();
         self.set_pin(PeerId(peer), extension.last);
         extension.new_count
     }
@@ -159,6 +173,28 @@ fn invalid_block_removes_only_the_discarded_branches_that_may_have_it() {
         tree.remove_possible_descendants(invalid.get_id(12)).unwrap();
         assert_eq!(tree.get_pin(PeerId(2)).id.height == 30, is_kept, "fork at {fork_height}");
     }
+}
+
+#[test]
+fn headers_of_a_placeholder_are_stored_while_a_lighter_one_exists() {
+    let (mut tree, trunk) = (create_tree(3 * RECORD_LENGTH as u64), Headers::new(20));
+    tree.add_chain(1, &trunk, LATE_TIME);
+    tree.select_chain(LATE_TIME);
+    let (lighter, heavier) = (trunk.create_fork(15, 16..=30, 2), trunk.create_fork(10, 11..=40, 3));
+    // A batch that does not win yet is discarded beyond the quota, and so is the rest of its branch.
+    for (peer, chain, heights) in
+        [(2, &lighter, &[15, 19, 30][..]), (3, &heavier, &[10, 12, 18, 40])]
+    {
+        tree.add_headers(peer, chain, 0..heights[0], LATE_TIME);
+        for pair in heights.windows(2) {
+            tree.add_headers(peer, chain, pair[0]..pair[1], LATE_TIME);
+        }
+        // A collection would remove the first placeholder.
+        while tree.advance_fork_choice(0).unwrap() != Selection::Complete {}
+    }
+    assert_eq!(tree.branches.values().filter(|it| it.is_placeholder).count(), 2);
+    tree.add_headers(3, &heavier, 12..18, LATE_TIME);
+    assert!(tree.is_stored(tree.get_pin(PeerId(3))));
 }
 
 #[test]
