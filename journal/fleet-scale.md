@@ -102,7 +102,9 @@ The random order of `spread.rs` cost a lone node three ways.
 ## What remains
 
 - In ten sites at 20 Mbit/s, all follow the archives' site, which exports three to four copies and so runs at 0.9. The others need about 10 s to fill their links.
-- A member that was taken over downloads from every neighbor, and gets one connection's share of each uplink. Six among 60 leave 0.78 to 0.81.
+- A member that was taken over downloads from every neighbor, and gets one connection's share of each uplink. Six among 60 leave 0.78 to 0.81, and 30 among 300 leave 0.91.
   Only a ledger would stop that, and a ledger also stops members that are slow or start late.
+- If three of those 30 also invent the lowest ids, about five nodes of a site import, and the 300 run at 0.7 to 0.9. That ends after 45 s, because
+  the scripted liars never raise their claims and so leave the cohort. The figure for a long chain therefore understates such an attack.
 - The simulator needs 25 to 30 ms for each node and virtual second, a third of it for handshakes during the start-up. The only cost that grew
   faster than the node count was the scan of a table of sites that lists each host.
