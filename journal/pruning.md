@@ -45,4 +45,7 @@ The simulator's store has no segments, so its rule checks the coordinator's part
 | Seen | Cause | Fix |
 | --- | --- | --- |
 | `mixed` seed 13003761 exceeded the disk bound by 4 MB, for 0.2 s | The check's. The executor persisted 420 MB at once, which the check counted as prunable before any commit could prune them. Disk use does not change at that instant | A durable height is due with the first commit that begins after it, or as soon as none runs |
-| A body was pruned while `/status` still named it | The driver started a commit before it published the status of the same pass. The audit saw only the rare case that also broke `retain_blocks`; `first_body_height` was stale for up to 50 ms after any pruning commit | A commit that prunes starts after the status and the claims are published |
+| A body was pruned while `/status` still named it | The driver started a commit before it published the status of the same pass. The audit saw only the rare case that also broke `retain_blocks`; `first_body_height` could be stale after any pruning commit, until the driver had its result | A commit that prunes starts after the status and the claims are published |
+
+I took the stale time for the status interval of 50 ms, and my first test, which polled every 2 ms, passed without the fix. The result of a
+commit is published at once, so the time is usually below a millisecond. The test now polls without a pause, and fails 5 of 5 without the fix.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use chainsync::config::ChainCatalog;
 use chainsync::{
-    Acknowledgement, Block, BlockId, BuiltinExecutor, Executor, ExecutorError, NodeError,
+    Acknowledgement, Block, BlockId, BuiltinExecutor, Config, Executor, ExecutorError, NodeError,
 };
 
 use crate::fixture::{
@@ -281,4 +281,30 @@ fn rejected_body_that_left_memory_is_offered_once_more() {
     let node = chain.describe_server(directory.path(), &[start_honest_peer(&chain)]);
     wait_for_status(&node.start(executor).unwrap(), |status| status.sync.invalid_blocks == [block]);
     assert_eq!(offer_count.load(Relaxed), 2);
+}
+
+#[test]
+fn body_is_not_pruned_while_the_status_names_it() {
+    let (chain, directory) = (TestChain::generate(3000, |_| 1000), create_directory());
+    let peers = [start_honest_peer(&chain)];
+    // With a small quota and an executor that is always durable, many commits prune.
+    let config =
+        Config { retain_blocks: Some(10), staging_quota: 100_000, ..chain.create_config(&peers) };
+    let node = chain.describe_node(directory.path(), config);
+    let mut executed_count = 0;
+    let executor = ClosureExecutor(move |blocks: &[Block<'_>]| {
+        executed_count += blocks.len() as u64;
+        Ok(Acknowledgement::durable_at(executed_count))
+    });
+    let node = node.start(executor).unwrap();
+    let check_first_body = || {
+        let sync = node.get_status().sync;
+        let height = sync.first_body_height;
+        if height <= sync.committed.height && node.read_body(height).is_err() {
+            assert!(node.get_status().sync.first_body_height > height, "{height} is missing");
+        }
+        height == 2991
+    };
+    // A status that is published after the commit is stale for less than a millisecond.
+    assert!(wait_until(|| (0..10_000).any(|_| check_first_body())));
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use chainsync::wire::{BlockReference, Message};
-use chainsync::{Config, CorruptionStatus, ReadError};
+use chainsync::{CorruptionStatus, ReadError};
 use chainsync_core::RequestId;
 use chainsync_store::fs::memory::{Fault, MemoryFileSystem};
 use tempfile::TempDir;
@@ -169,24 +169,4 @@ fn lost_or_corrupt_checksums_are_rebuilt_from_intact_bodies_only() {
         stop_node(&node);
         assert_eq!(fs::read(&path).unwrap()[31 * 8..][..8], original[31 * 8..][..8]);
     }
-}
-
-#[test]
-fn body_is_not_pruned_while_the_status_names_it() {
-    let (chain, directory) = (TestChain::generate(3000, |_| 1000), create_directory());
-    let peers = [start_honest_peer(&chain)];
-    // The small quota spreads the sync over many commits.
-    let config =
-        Config { retain_blocks: Some(10), staging_quota: 100_000, ..chain.create_config(&peers) };
-    let node = chain.describe_node(directory.path(), config);
-    let node = node.start(create_executor(directory.path())).unwrap();
-    let is_pruned = wait_until(|| {
-        let sync = node.get_status().sync;
-        let height = sync.first_body_height;
-        if height <= sync.committed.height && node.read_body(height).is_err() {
-            assert!(node.get_status().sync.first_body_height > height, "{height} is missing");
-        }
-        height == 2991
-    });
-    assert!(is_pruned);
 }
