@@ -47,9 +47,9 @@ pub struct FullNode {
 }
 
 impl FullNode {
-    /// Leaves half of the 30 s between commits for the full node's start. `journal/sidecar.md` has
-    /// what flushes cost.
-    pub const DEFAULT_FLUSH_INTERVAL: Duration = Duration::from_secs(15);
+    /// An interval of 15 s keeps the replay after a crash within the 30 s between commits, but slows
+    /// a sync by a quarter. Set it where gaps matter more than that; see `journal/sidecar.md`.
+    pub const DEFAULT_FLUSH_INTERVAL: Duration = Duration::from_secs(3600);
 }
 
 /// The authentication of RPC calls.
