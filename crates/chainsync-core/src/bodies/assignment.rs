@@ -175,7 +175,8 @@ impl<'a> Plan<'a> {
                 return Ok(Some(Bottleneck::Disk));
             }
             let bytes = self.load.bytes + pass.estimate_request_length(&self.offers[index], slot);
-            let is_urgent = slot.run.first_height == pass.head_height;
+            let is_urgent =
+                pass.admission.is_late && slot.run.first_height == pass.admission.height;
             let is_prefetch = slot.run.first_height > pass.context.commit_limit;
             if (is_prefetch && pass.context.prefetch_window.is_some_and(|window| bytes > window))
                 || !pass

@@ -213,6 +213,11 @@ impl CongestionController {
         self.meter.get_rate(now)
     }
 
+    /// The payload rate in the last sample.
+    pub(super) fn get_sample_rate(&self) -> f64 {
+        self.latest.rate
+    }
+
     /// The total rate to plan with.
     pub(super) fn get_rate(&self) -> f64 {
         self.peak_rate.latest_value().max(1.0)
@@ -226,11 +231,6 @@ impl CongestionController {
     /// Whether a transfer at `rate` is about as fast as the others, so that the link may be its limit.
     pub(super) fn has_fair_share(&self, rate: f64) -> bool {
         rate > MIN_FAIR_SHARE * self.get_transfer_rate()
-    }
-
-    /// Whether a transfer at `rate` has its share of a full link, so that no other would be faster.
-    pub(super) fn is_link_limited(&self, rate: f64) -> bool {
-        self.get_share().is_some() && self.has_fair_share(rate)
     }
 }
 

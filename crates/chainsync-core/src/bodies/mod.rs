@@ -225,7 +225,8 @@ impl Bodies {
     ) {
         self.distribution.add_peer(id, peer, node_id);
         let record = previous_id.and_then(|id| self.closed_records.remove(&id));
-        self.transfers.sources.insert(id, Source::new(record.unwrap_or_default()));
+        let source = Source::new(record.unwrap_or_default(), self.distribution.draw_fraction());
+        self.transfers.sources.insert(id, source);
     }
 
     /// Queues the peer's runs again, and keeps its record for its next connection.
@@ -233,7 +234,7 @@ impl Bodies {
         self.distribution.remove_peer(id);
         let mut source = self.transfers.sources.remove(&id).unwrap_or_default();
         if !source.requests.is_empty() && !source.is_replaced {
-            source.record.failed_at = Some(now);
+            source.reset_trust();
             if !source.is_reliable() {
                 source.add_failure(now, Failure::Missing);
             }

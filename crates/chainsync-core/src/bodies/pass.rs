@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::congestion::CongestionController;
-use super::pieces::supports_pieces;
-use super::source::Source;
+use super::source::{Source, Trust};
 use super::window::{Attempt, Block, Slot, SlotKey, Window};
 use super::{Context, Failure, MainLog};
 use crate::meter::Seconds;
@@ -104,6 +103,30 @@ impl Offer {
     }
 }
 
+/// Which requests leave enough of the link to the head run.
+#[derive(Debug, Default)]
+pub(super) struct Admission {
+    /// First height of the head run.
+    pub(super) height: u64,
+    /// How many more transfers may start, if that is limited.
+    pub(super) spare_count: Option<usize>,
+    /// A peer that has failed must not take pieces that a better one can send in time.
+    pub(super) min_trust: Option<Trust>,
+    /// The senders of the head run, whose further requests do not delay it.
+    pub(super) senders: Vec<PeerId>,
+    /// Whether the head run is late, and whether other runs then wait because it needs a request.
+    pub(super) is_late: bool,
+    pub(super) is_exclusive: bool,
+}
+
+impl Admission {
+    fn allows_request(&self, id: PeerId, source: &Source, slot: &Slot) -> bool {
+        Some(source.record.trust) >= self.min_trust
+            && (self.spare_count != Some(0) || self.senders.contains(&id))
+            && (!self.is_exclusive || slot.run.first_height == self.height)
+    }
+}
+
 pub(super) struct Pass<'a> {
     pub(super) context: Context<'a>,
     pub(super) chain: &'a dyn Chain,
@@ -118,9 +141,8 @@ pub(super) struct Pass<'a> {
     /// The part of the available pieces that a request skips, from 0 to below 1. Members that take
     /// different pieces from one holder can exchange them.
     pub(super) piece_offset: f64,
-    /// How many more transfers may start for other runs than the one at `head_height`.
-    pub(super) spare_transfer_count: usize,
-    pub(super) head_height: u64,
+    pub(super) is_division_useful: bool,
+    pub(super) admission: Admission,
 }
 
 impl Pass<'_> {
@@ -174,7 +196,7 @@ impl Pass<'_> {
             start: penalty + link.estimate_start(self.now()),
             rate,
             latency,
-            has_pieces: supports_pieces(peer),
+            has_pieces: self.divides_bodies(peer),
         }
     }
 
@@ -213,8 +235,8 @@ impl Pass<'_> {
 
     /// Whether the peer holds the run of `slot` and may be asked for it.
     pub(super) fn is_available(&self, id: PeerId, slot: &Slot) -> bool {
-        let peer = &self.context.peers[&id];
-        (self.spare_transfer_count > 0 || slot.run.first_height == self.head_height)
+        let (peer, source) = self.get_peer(id);
+        self.admission.allows_request(id, source, slot)
             && self.is_held_by(peer, slot)
             && peer.link().get_request_count()
                 < peer.capabilities().get_max_request_count() - RESERVED_REQUEST_COUNT
@@ -299,7 +321,7 @@ impl Pass<'_> {
         let (peer, source) = self.get_peer(id);
         let assumed_rate = self.find_assumed_rate(peer, source);
         if !self.is_sending(id) {
-            self.spare_transfer_count = self.spare_transfer_count.saturating_sub(1);
+            self.admission.spare_count = self.admission.spare_count.map(|it| it.saturating_sub(1));
         }
         let peers = &mut *self.context.peers;
         if let Some((peer, rate)) = peers.get_mut(&id).zip(assumed_rate) {

@@ -27,6 +27,13 @@ pub(super) fn supports_pieces(peer: &Peer) -> bool {
     peer.capabilities().features.contains(Features::PIECES) && peer.disputed_height().is_none()
 }
 
+/// Whether the peers with pieces have most of the supply. Otherwise divided bodies would wait for
+/// them, because no other peer can complete one.
+pub(super) fn is_division_useful(peers: &PeerTable) -> bool {
+    let get_sign = |peer| if supports_pieces(peer) { 1.0 } else { -1.0 };
+    peers.values().map(|peer| get_sign(peer) * peer.link().get_rate()).sum::<f64>() >= 0.0
+}
+
 impl Offer {
     /// Time until the first request for a divisible body of `length` bytes is complete.
     pub(super) fn estimate_first_arrival(&self, length: f64) -> Seconds {
@@ -41,6 +48,11 @@ impl Offer {
 }
 
 impl Pass<'_> {
+    /// Whether a long body would be requested from `peer` in pieces. A fleet relays them.
+    pub(super) fn divides_bodies(&self, peer: &Peer) -> bool {
+        supports_pieces(peer) && (self.is_division_useful || self.max_part_length.is_finite())
+    }
+
     /// Whether `peer` says that it holds all of `slot`, or pieces of it that can be requested.
     pub(super) fn is_held_by(&self, peer: &Peer, slot: &Slot) -> bool {
         if peer.has_run(slot.run) {
@@ -64,9 +76,7 @@ impl Pass<'_> {
     /// divided. Judged by the whole body, a slow peer would start every large one and finish none.
     pub(super) fn get_max_request_length(&self, offer: &Offer) -> f64 {
         let available = self.context.memory.get_share(MemoryClass::PartialBody).available();
-        if !supports_pieces(self.get_peer(offer.peer).0)
-            || available < 2 * self.chain.max_body_length()
-        {
+        if !offer.has_pieces || available < 2 * self.chain.max_body_length() {
             return f64::INFINITY;
         }
         (offer.rate * MAX_WHOLE_DURATION)
@@ -113,7 +123,8 @@ impl Pass<'_> {
         class: MemoryClass,
     ) -> Result<Option<SlotKey>> {
         let ((peer, source), slot) = (self.get_peer(id), &self.window().slots()[&key]);
-        let is_divisible = supports_pieces(peer) && slot.attempts.is_empty();
+        let is_divisible = slot.attempts.is_empty()
+            && (self.divides_bodies(peer) || slot.part().is_some() || !peer.has_run(slot.run));
         let Some(all) = self.list_pieces(slot).filter(|_| is_divisible) else {
             return Ok(Some(key));
         };

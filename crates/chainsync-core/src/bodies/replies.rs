@@ -98,6 +98,9 @@ impl Bodies {
             let is_slow = !(progress.is_delivering && self.congestion.has_fair_share(rate));
             if let Some(source) = source.filter(|_| is_slow && lateness > MAX_BLAMELESS_LATENESS) {
                 source.start_backoff(now, lateness.min(2.0 * (now - attempt.sent_at)));
+                if !progress.is_delivering {
+                    source.reset_trust();
+                }
             }
         }
         transfers.sources.entry(id).and_modify(|source| source.add_delivery(length));

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use super::distribution::Lane;
 use super::hedge::duplicate_late_runs;
-use super::pass::Pass;
+use super::pass::{Admission, Pass};
+use super::pieces::is_division_useful;
 use super::ranked::assign_ranked_runs;
 use super::{Bodies, Context, Reconnect};
 use crate::PeerId;
@@ -47,14 +48,14 @@ impl Bodies {
         let idle_start = if is_executor_faster { open_bytes / rate } else { 0.0 };
         let pass = &mut Pass {
             idle_start,
+            is_division_useful: is_division_useful(context.peers),
             context: Context { log: context.log, ..context },
             chain: &*self.chain,
             transfers: &mut self.transfers,
             congestion: &self.congestion,
             max_part_length: f64::INFINITY,
             piece_offset: 0.0,
-            spare_transfer_count: usize::MAX,
-            head_height: 0,
+            admission: Admission::default(),
             executor_backlog,
         };
         self.distribution.update(pass);

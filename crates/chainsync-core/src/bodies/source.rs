@@ -23,30 +23,12 @@ const CREDIT_GROWTH: f64 = 8.0;
 /// A shorter reply, or none, earns as much credit as one of this length.
 const MIN_CREDITED_LENGTH: f64 = 16_384.0;
 
-/// A failure costs a peer its [`Trust::STEADY`] for this long, which spans any commit gap.
-const DISTRUST_TIME: Seconds = 60.0;
-
-/// The reasons to believe that a peer will finish a reply, as a set. A liar can have either one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Trust(usize);
-
-impl Trust {
-    pub(super) const NONE: Self = Self(0);
-    /// It has delivered a body.
-    pub(super) const PROVEN: Self = Self(1);
-    /// It has not failed recently.
-    pub(super) const STEADY: Self = Self(2);
-    pub(super) const ALL: [Self; 4] = [Self::NONE, Self::PROVEN, Self::STEADY, Self(3)];
-
-    pub(super) fn contains(self, other: Self) -> bool {
-        self.0 & other.0 == other.0
-    }
-
-    /// Its position in [`Trust::ALL`].
-    pub(super) fn index(self) -> usize {
-        self.0
-    }
-}
+/// How likely a peer is to finish a reply. Each delivery adds one, and a failure resets it.
+pub(super) type Trust = i8;
+/// Peers that have delivered this often in a row are equal, so that they duplicate nothing.
+pub(super) const MAX_TRUST: Trust = 3;
+/// One delivery after a failure leaves a peer below an unknown one.
+const MIN_TRUST: Trust = -2;
 
 /// A peer's failures. It outlives the connection, so that reconnecting gains a liar nothing.
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,8 +37,7 @@ pub(super) struct DeliveryRecord {
     failure_count: u32,
     /// Whether any of its connections has delivered a body.
     pub(super) is_proven: bool,
-    /// When it last failed a request or ended a connection with requests.
-    pub(super) failed_at: Option<Seconds>,
+    pub(super) trust: Trust,
     lateness: Option<DecayingMaximum>,
     /// Time for which it has refused every request, and the time of the last refusal.
     refusals: Option<(Seconds, Seconds)>,
@@ -67,6 +48,8 @@ pub(super) struct DeliveryRecord {
     /// The rate at which it last sent bodies, and that over the rate of a typical transfer at the time.
     pub(super) rate: Option<f64>,
     pub(super) rate_fraction: Option<f64>,
+    /// Its rate when the link did not limit it, unless it has been faster since.
+    pub(super) max_rate: Option<f64>,
 }
 
 #[derive(Debug, Default)]
@@ -77,12 +60,14 @@ pub(super) struct Source {
     pub(super) requested_at: Option<Seconds>,
     /// Whether the scheduler has asked to replace its connection, which is not its fault.
     pub(super) is_replaced: bool,
+    /// A random number that orders equal peers, so that no liar can make itself the first.
+    pub(super) draw: f64,
     verified_bytes: f64,
 }
 
 impl Source {
-    pub(super) fn new(record: DeliveryRecord) -> Self {
-        Self { record, ..Self::default() }
+    pub(super) fn new(record: DeliveryRecord, draw: f64) -> Self {
+        Self { record, draw, ..Self::default() }
     }
 
     pub(super) fn has_delivered(&self) -> bool {
@@ -98,9 +83,9 @@ impl Source {
         self.has_delivered() && self.record.failure_count == 0
     }
 
-    pub(super) fn get_trust(&self, now: Seconds) -> Trust {
-        let is_steady = self.record.failed_at.is_none_or(|at| now - at > DISTRUST_TIME);
-        Trust(usize::from(self.record.is_proven) | usize::from(is_steady) << 1)
+    /// Records that it stopped a reply, or never started one.
+    pub(super) fn reset_trust(&mut self) {
+        self.record.trust = MIN_TRUST;
     }
 
     pub(super) fn is_backing_off(&self, now: Seconds) -> bool {
@@ -139,6 +124,7 @@ impl Source {
         }
         (self.record.failure_count, self.record.refusals) = (0, None);
         (self.record.is_proven, self.record.tried_at) = (true, None);
+        self.record.trust = MAX_TRUST.min(self.record.trust + 1);
     }
 
     pub(super) fn add_lateness(&mut self, now: Seconds, lateness: Seconds) {
@@ -155,6 +141,8 @@ impl Source {
             let duration = duration + (now - refused_at).min(MAX_REFUSAL_INTERVAL);
             self.record.refusals = Some((duration, now));
         }
+        self.record.trust =
+            if failure == Failure::Busy { MIN_TRUST.max(self.record.trust - 1) } else { MIN_TRUST };
         match failure {
             Failure::Busy => self.record.resume_at = now + BUSY_DELAY,
             Failure::Missing => self.start_backoff(now, REFUSAL_LATENESS),
@@ -166,7 +154,6 @@ impl Source {
     /// a peer that withholds a few blocks is still useful.
     pub(super) fn start_backoff(&mut self, now: Seconds, lateness: Seconds) {
         let record = &mut self.record;
-        record.failed_at = Some(now);
         if record.resume_at < now {
             let exponent = if record.is_proven {
                 record.failure_count.min(8)
@@ -207,7 +194,7 @@ mod tests {
     fn backoff_survives_a_reconnect_and_ends_with_a_delivery() {
         let mut source = Source::default();
         [1.0, 2.0, 3.0].into_iter().for_each(|now| source.add_failure(now, Failure::Timeout));
-        let mut source = Source::new(source.record);
+        let mut source = Source::new(source.record, 0.0);
         assert!(source.is_backing_off(3.5));
         assert_eq!(source.get_memory_class(), MemoryClass::SuspectBody);
         source.add_delivery(1.0);

@@ -151,3 +151,20 @@ fn tarpits_that_have_delivered_do_not_displace_a_slow_honest_peer() {
         Fixture::new(chain, &node, &peers).run_to_height(25);
     }
 }
+
+/// The link has time for one failed body in a gap at most, and the liars are nearer and faster.
+#[test]
+fn honest_peer_that_has_delivered_keeps_a_slow_link_against_new_liars() {
+    for (protocol, behavior) in PROTOCOLS
+        .into_iter()
+        .flat_map(|protocol| ["tarpit", "break-off"].map(|behavior| (protocol, behavior)))
+    {
+        let liars =
+            format!("behavior = '{behavior}', count = 30, bandwidth = '300kB/s', start_at = '60s'");
+        let peers = ["behavior = 'honest', bandwidth = '60kB/s'", &liars];
+        let node = "anchor = 'checkpoint', downlink = '130kB/s'";
+        let mut fixture = Fixture::new(&describe_chain(protocol, 30, "1MB"), node, &peers);
+        fixture.run_to_height(20);
+        fixture.assert_gaps_below(27);
+    }
+}

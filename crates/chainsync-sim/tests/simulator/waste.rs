@@ -25,6 +25,7 @@ fn no_strategy_takes_more_than_a_few_percent_of_a_slow_link() {
         "late_reply",
         "repeat_headers_bitcoin",
         "repeat_headers_native",
+        "slow_pieces",
         "spam",
     ];
     names.into_par_iter().for_each(|name| {

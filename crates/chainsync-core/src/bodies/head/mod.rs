@@ -1,28 +1,29 @@
 //! Keeps the progress promise for the *head* run, the lowest one that is not written.
 //!
 //! Its requests ignore credits and the congestion controller. While no copy is arriving in time,
-//! their number doubles at a fixed interval, so that liars cost a total time and not one each.
+//! their number doubles at a fixed interval, so that liars cost a total time and not one each. If the
+//! link is too slow for that, it is reserved for one *primary* copy. See `journal/late-head.md`.
 
+mod capacity;
 mod estimate;
+mod plan;
+mod progress;
 mod revocation;
 mod shedding;
 #[cfg(test)]
 mod tests;
 
-use std::cmp::Reverse;
-use std::collections::BTreeSet;
-
+use self::capacity::{Capacity, EQUAL_RATE_RATIO, SETTLING_TIME};
 use self::estimate::HeadEstimate;
-pub(super) use self::estimate::{Progress, collect_progress};
+use self::plan::{Forecast, Plan};
+pub(super) use self::progress::{Progress, collect_progress};
 use self::revocation::revoke_reservations;
-use self::shedding::{BodyProgress, TransferLimit, find_blocked_sender};
 use super::Reconnect;
 use super::distribution::Distribution;
 use super::hedge::MAX_ATTEMPT_COUNT;
-use super::pass::{Offer, Pass};
+use super::pass::{Admission, Offer, Pass};
 use super::pieces::supports_pieces;
-use super::source::Trust;
-use super::window::{Attempt, Slot, SlotKey};
+use super::window::{Slot, SlotKey};
 use crate::fan_out::FanOut;
 use crate::meter::Seconds;
 use crate::tree::Result;
@@ -34,25 +35,21 @@ const FAN_OUT: FanOut = FanOut::new(2, 0.4);
 const FAN_OUT_AGE: Seconds = 1.5;
 /// A commit gap that justifies any waste, and one that threatens the promise.
 const LONG_GAP: Seconds = 10.0;
-const CRITICAL_GAP: Seconds = 23.0;
+const CRITICAL_GAP: Seconds = 26.0;
 /// A copy that is complete after a longer gap does not keep the promise.
-const MAX_GAP: Seconds = 30.0;
-/// A peer that cannot send pieces must start from the first byte, so it gets the whole body once
-/// the pieces have been the head for this long, or for [`FAN_OUT_AGE`] if their gap will be long.
+const MAX_GAP: Seconds = 29.5;
+/// A peer that cannot send pieces must start from the first byte, so it waits for them only this long.
 const PIECES_TIMEOUT: Seconds = 4.0;
-/// A copy is compared with the others after this long plus the following round trips.
-const TRIAL_TIME: Seconds = 0.4;
-const TRIAL_ROUND_TRIPS: f64 = 3.0;
-/// A more trusted copy is preferred if it takes at most this multiple of the first one's time.
-const MAX_ARRIVAL_RATIO: f64 = 1.25;
+/// An adequately fast peer delivers any body in this time.
+const MAX_BODY_TIME: Seconds = 20.0;
 /// A reply is overdue this long after twice the lowest estimate that it has had.
 const OVERDUE_DELAY: Seconds = 1.0;
 /// An upper estimate of what replacing a connection costs.
 const RECONNECT_TIME: Seconds = 3.0;
-/// Other transfers are closed to keep the gap below this, which leaves time for a second copy.
-const SHEDDING_GAP: Seconds = 15.0;
-/// Time for the rates to settle after connections were closed.
-const SHEDDING_INTERVAL: Seconds = 1.0;
+/// One transfer beyond the limit tests this often whether the link carries more.
+const PROBE_INTERVAL: Seconds = 15.0;
+/// So many equally slow transfers can look like a full link.
+const MIN_DOUBTFUL_COUNT: usize = 8;
 /// The driver frees memory asynchronously, within this time.
 const REVOCATION_INTERVAL: Seconds = 0.05;
 /// Bounds the cost of repairs that no peer holds.
@@ -79,9 +76,14 @@ pub(super) struct HeadMonitor {
     completed_at: Seconds,
     revoked_at: Seconds,
     shed_at: Seconds,
-    limit: Option<TransferLimit>,
-    /// The peers whose replies are expected to complete it.
-    senders: BTreeSet<PeerId>,
+    probed_at: Seconds,
+    /// When it last had a timely copy.
+    timely_at: Seconds,
+    /// The length of the run, or of the previous one while there is none.
+    length: f64,
+    capacity: Capacity,
+    /// The height for which the capacity was last measured anew.
+    reset_height: u64,
 }
 
 impl HeadMonitor {
@@ -101,89 +103,93 @@ impl HeadMonitor {
         distribution: &Distribution,
         is_hedging: bool,
     ) -> Result<Vec<(PeerId, Reconnect)>> {
+        self.capacity.update(pass);
         self.update_targets(pass);
-        let mut is_refused = false;
         for index in 0..self.targets.len() {
             self.update_expected_times(pass, self.targets[index].key);
-            is_refused |= self.add_attempts(pass, distribution, index, is_hedging)?;
+            self.add_attempts(pass, distribution, index, is_hedging)?;
         }
         // A request may have divided or split the run.
         self.update_targets(pass);
-        let mut copies = Vec::new();
-        for Target { key, .. } in &self.targets {
-            let slot = &pass.window().slots()[key];
-            let mut progress = collect_progress(pass.now(), pass.context.peers, slot);
-            let remaining_time = self.since + MAX_GAP - pass.now();
-            cancel_slow_copies(pass, &mut progress, remaining_time);
-            sort_by_trust(pass, &mut progress);
-            copies.push(progress);
-        }
-        let reconnects = self.find_delaying_peers(pass, &copies, distribution.get_hedge_delay());
-        if let Some(limit) = self.limit {
-            let ids = pass.context.peers.keys();
-            let count =
-                ids.filter(|id| !self.senders.contains(id) && pass.is_sending(**id)).count();
-            let needs_transfer = is_refused
-                || pass.window().iter_heights(self.height..self.height + 1).any(Slot::is_queued);
-            pass.spare_transfer_count =
-                if needs_transfer { 0 } else { (limit.count - 1).saturating_sub(count) };
-            pass.head_height = self.height;
+        let mut plan = Plan::new(pass, self);
+        plan.cancel_slow_copies(pass);
+        self.timely_at = plan.get_timely_primary().map_or(self.timely_at, |_| pass.now());
+        self.gap =
+            plan.age + plan.iter_arriving().map(|it| it.arrival).fold(f64::INFINITY, f64::min);
+        let is_shared = plan.iter_arriving().any(|it| has_fair_share(pass, it));
+        self.delay = if is_shared { self.gap - pass.executor_backlog } else { 0.0 };
+        // Until then, the run is left to the members of a fleet.
+        let is_own_wait = plan.age >= distribution.get_hedge_delay();
+        let is_late = is_own_wait && self.gap.is_finite() && self.gap > LONG_GAP;
+        let is_exclusive = (is_late
+            || (is_own_wait && plan.is_contended() && plan.primary.is_some()))
+            && pass.window().iter_heights(self.height..self.height + 1).any(Slot::is_queued);
+        let senders = plan.primary.as_ref().map(|it| it.senders.clone()).unwrap_or_default();
+        pass.admission = Admission {
+            height: self.height,
+            is_late,
+            is_exclusive,
+            senders,
+            ..Admission::default()
+        };
+        let reconnects = self.find_delaying_peers(pass, &plan, is_own_wait);
+        if self.capacity.experiment.is_some() {
+            pass.admission.spare_count = Some(0);
+        } else if is_own_wait && self.capacity.is_confirmed() {
+            plan.limit_admission(pass);
+            if pass.admission.spare_count == Some(0)
+                && plan.is_trusted()
+                && pass.now() > self.shed_at.max(self.probed_at) + PROBE_INTERVAL
+            {
+                (pass.admission.spare_count, self.probed_at) = (Some(1), pass.now());
+            }
         }
         Ok(reconnects)
     }
 
-    /// Updates the estimates of the gap. `copies` are the requests for each target. The run is left
-    /// to the members of a fleet for `hedge_delay`.
+    /// Returns the connections to close. That discards partial transfers, so it is the last resort.
     fn find_delaying_peers(
         &mut self,
-        pass: &Pass,
-        copies: &[Vec<Progress>],
-        hedge_delay: Seconds,
+        pass: &mut Pass,
+        plan: &Plan,
+        may_shed: bool,
     ) -> Vec<(PeerId, Reconnect)> {
-        let bodies = self.targets.iter().zip(copies).filter_map(|(target, copies)| {
-            let best = copies.iter().find(|it| it.is_delivering)?;
-            Some(BodyProgress::new(pass, &pass.window().slots()[&target.key], best))
-        });
-        let bodies: Vec<_> = bodies.collect();
-        self.senders = bodies.iter().flat_map(|body| body.senders.iter().copied()).collect();
-        let max_arrival = self.since + MAX_GAP - pass.now();
-        let trusted = copies.iter().filter_map(|it| find_trusted_copy(pass, it, max_arrival));
-        self.senders.extend(trusted.map(|attempt| attempt.peer));
-        (self.gap, self.delay) = (f64::INFINITY, 0.0);
-        let Some(body) = bodies.iter().min_by(|left, right| left.arrival.total_cmp(&right.arrival))
-        else {
-            return Vec::new();
-        };
-        let (now, remaining_time) = (pass.now(), self.get_deadline() - pass.now());
-        self.gap = now - self.since + body.arrival;
-        if copies.iter().flatten().any(|copy| has_fair_share(pass, copy)) {
-            self.delay = self.gap - pass.executor_backlog;
-        }
-        if now - self.shed_at.max(self.since + FAN_OUT_AGE) <= SHEDDING_INTERVAL {
+        let is_due = plan.age > FAN_OUT_AGE && pass.now() - self.shed_at > 2.0 * SETTLING_TIME;
+        let primary = plan.primary.as_ref().filter(|it| is_due && it.progress.is_delivering);
+        let Some(primary) = primary else { return Vec::new() };
+        let (now, id, is_shared) = (pass.now(), primary.senders[0], has_fair_share(pass, primary));
+        // Its sender's rate may have been recorded on a link that has slowed down.
+        if may_shed
+            && is_shared
+            && !primary.is_timely
+            && plan.age > LONG_GAP / 2.0
+            && self.reset_height != self.height
+        {
+            self.reset_height = self.height;
+            self.capacity.reset_rates(pass, id);
             return Vec::new();
         }
-        let blocked = copies.iter().filter_map(|copies| {
-            // The length of a reply that has not started may be unknown, so this leaves a margin.
-            let max_arrival = self.since + LONG_GAP - now;
-            Trust::ALL.into_iter().find_map(|trust| {
-                let trusted = copies.iter().filter(|copy| copy.get_trust(pass).contains(trust));
-                find_blocked_sender(pass, trusted, max_arrival)
-            })
-        });
-        let mut reconnects: Vec<_> = blocked.map(|id| (id, Reconnect::HeadOfLine)).collect();
-        let is_late = body.arrival > remaining_time.max(RECONNECT_TIME);
-        if is_late && self.delay > 0.0 && now - self.since >= hedge_delay {
-            self.limit.get_or_insert(TransferLimit::new(pass));
-        }
-        if let Some(limit) = &mut self.limit {
-            limit.update(pass, body, remaining_time);
-            if is_late && reconnects.is_empty() {
-                reconnects = limit.shed_transfers(pass, &self.senders, copies.iter().flatten());
+        let mut reconnects = Vec::new();
+        if may_shed
+            && self.capacity.get_idle_time() == 0.0
+            && (is_shared || self.capacity.is_confirmed())
+        {
+            let ids = plan.list_excess_peers(pass);
+            let rate = pass.get_peer(id).0.link().get_recent_rate();
+            let is_equal = rate > EQUAL_RATE_RATIO * pass.congestion.get_transfer_rate();
+            let is_doubtful = is_equal && ids.len() >= MIN_DOUBTFUL_COUNT;
+            if is_doubtful || !(ids.is_empty() || self.capacity.is_confirmed()) {
+                self.capacity.experiment.get_or_insert((now, id, rate));
             }
-            self.shed_at = now;
+            reconnects.extend(ids.into_iter().map(|id| (id, Reconnect::Congestion)));
         }
+        // The length of a reply that has not started may be unknown, so this leaves a margin.
+        let is_blocked = |it: &&Forecast| it.is_blocked && plan.age + it.arrival > LONG_GAP;
+        let earliest = plan.iter_arriving().min_by_key(|it| it.min_arrival.to_bits());
+        let blocked = [primary].into_iter().chain(earliest).find(is_blocked);
+        reconnects.extend(blocked.map(|it| (it.senders[0], Reconnect::HeadOfLine)));
         if !reconnects.is_empty() {
-            tracing::debug!(now, ?reconnects, ?self.limit, "connections delay the head run");
+            tracing::debug!(now, ?reconnects, ?primary, ?self.capacity, "connections delay the head run");
             self.shed_at = now;
         }
         reconnects
@@ -196,16 +202,18 @@ impl HeadMonitor {
             if self.height != 0 {
                 self.completed_at = now;
             }
-            (self.height, self.since, self.limit) = (height, now, None);
+            (self.height, self.since, self.gap) = (height, now, f64::INFINITY);
+        }
+        if let Some(slot) = head {
+            // A liar that announced the length may be gone.
+            let min_length = if self.since == now { 0.0 } else { self.length };
+            self.length = estimate_run_length(pass, slot).max(min_length);
         }
         let previous = std::mem::take(&mut self.targets);
         let Some((run, is_divided)) = head.map(|slot| (slot.run, slot.part().is_some())) else {
             return;
         };
-        if is_divided
-            && now - self.since > if self.gap > LONG_GAP { FAN_OUT_AGE } else { PIECES_TIMEOUT }
-            && pass.iter_peers().any(|(_, peer, _)| !supports_pieces(peer) && peer.has_run(run))
-        {
+        if is_divided && self.needs_whole_body(pass, run) {
             cov_mark::hit!(divided_head_is_requested_whole);
             pass.transfers.window.add_whole_slot(run);
         }
@@ -218,20 +226,25 @@ impl HeadMonitor {
         }
     }
 
-    /// When the run must be complete. Commits may already have waited for its header.
-    fn get_deadline(&self) -> Seconds {
-        self.completed_at.max(self.since - LONG_GAP) + SHEDDING_GAP
+    /// Whether a peer without pieces would be faster than those of `run`, or can wait no longer.
+    fn needs_whole_body(&self, pass: &Pass, run: Run) -> bool {
+        let age = pass.now() - self.since;
+        let arrival = if self.gap.is_finite() || age > FAN_OUT_AGE { self.gap - age } else { 0.0 };
+        let mut peers =
+            pass.context.peers.values().filter(|it| !supports_pieces(it) && it.has_run(run));
+        peers.any(|it| {
+            age > PIECES_TIMEOUT || self.length / it.link().get_rate() + FAN_OUT_AGE < arrival
+        })
     }
 
-    /// Requests the target at `index` from each further peer that it needs. Returns whether the
-    /// limit on transfers has left one out.
+    /// Requests the target at `index` from each further peer that it needs.
     fn add_attempts(
         &mut self,
         pass: &mut Pass,
         distribution: &Distribution,
         index: usize,
         is_hedging: bool,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         // Peers that can send pieces complete a divided body by those.
         let is_fallback = index + 1 < self.targets.len();
         let (now, target) = (pass.now(), &mut self.targets[index]);
@@ -244,43 +257,36 @@ impl HeadMonitor {
         let hedge_age = now - target.requested_at.unwrap_or(now).max(hedge_at);
         let is_fanning_out = hedge_age > FAN_OUT_AGE;
         let max_count = FAN_OUT.compute_limit(hedge_age).max(MAX_ATTEMPT_COUNT);
-        let progress = collect_progress(now, pass.context.peers, slot);
-        let mut estimate =
-            HeadEstimate::new(pass, slot, &progress, (now - self.since, is_fanning_out));
-        estimate.limited_at = self.limit.map(|it| it.started_at);
-        estimate.min_gap =
-            if self.gap.is_finite() && slot.part().is_some() { self.gap } else { 0.0 };
-        let max_sending_count = self.compute_copy_limit();
-        let mut sending_count =
-            progress.iter().filter(|it| pass.is_sending(it.attempt.peer)).count();
+        let plan = Plan::new(pass, self);
+        let mut estimate = HeadEstimate::new(pass, &plan, slot, is_fanning_out);
         if estimate.is_on_time(pass) {
-            return Ok(false);
+            return Ok(());
         }
+        let mut spare_count =
+            plan.count_spare_copies(estimate.missing_bytes, now - self.timely_at.max(self.since));
         let is_candidate = |offer: &Offer| {
             (attempt_count == 0 || (is_hedging && estimate.is_worth_requesting(pass, offer)))
                 && pass.is_available(offer.peer, slot)
-                && !(is_fallback && offer.has_pieces)
+                && !(is_fallback && supports_pieces(pass.get_peer(offer.peer).0))
                 && (now >= hedge_at || distribution.is_eligible(offer.peer, slot))
                 && may_ask(pass, offer.peer, is_fanning_out || attempt_count == 0)
         };
         let mut offers: Vec<_> = pass.iter_offers().filter(is_candidate).collect();
         if offers.is_empty() && attempt_count == 0 && slot.part().is_none() {
-            return split_for_partial_holder(pass, slot.run).map(|()| false);
+            return split_for_partial_holder(pass, slot.run);
         }
-        offers.sort_by_cached_key(|offer| compute_rank(pass, slot, &estimate, offer));
-        let mut is_refused = false;
+        offers.sort_by_cached_key(|offer| estimate.compute_rank(pass, offer));
         for offer in offers {
             // Liars that fill the fan-out must not keep out every peer that has delivered.
             let is_exempt =
-                !estimate.has_proven_attempt() && pass.get_peer(offer.peer).1.record.is_proven;
-            let is_allowed = is_hedging && (attempt_count < max_count || is_exempt);
-            if attempt_count > 0 && !(is_allowed && estimate.is_worth_requesting(pass, &offer)) {
-                continue;
-            }
-            if sending_count >= max_sending_count
-                && pass.get_peer(offer.peer).1.record.rate.is_some()
-            {
-                is_refused = true;
+                !estimate.has_proven_attempt && pass.get_peer(offer.peer).1.record.is_proven;
+            let is_allowed = is_hedging
+                && (attempt_count < max_count || is_exempt)
+                && (spare_count > 0 || estimate.is_fallback_due(pass, &offer));
+            // The whole body and its pieces are copies of each other.
+            let is_duplicate =
+                attempt_count > 0 || (plan.is_contended() && plan.get_timely_primary().is_some());
+            if is_duplicate && !(is_allowed && estimate.is_worth_requesting(pass, &offer)) {
                 continue;
             }
             // Duplicates leave the reserve to the executor, which frees memory.
@@ -290,7 +296,7 @@ impl HeadMonitor {
                 break;
             }
             if attempt_count > 0 {
-                tracing::debug!(now, ?key, ?estimate, ?offer, "duplicate of the head run");
+                tracing::debug!(now, ?key, ?plan.primary, ?offer, "duplicate of the head run");
                 pass.transfers
                     .sources
                     .entry(offer.peer)
@@ -300,18 +306,10 @@ impl HeadMonitor {
             let slot =
                 pass.window().slots().get(&key).filter(|it| it.attempts.len() > attempt_count);
             let Some(attempt) = slot.and_then(|slot| slot.find_attempt(offer.peer)) else { break };
-            estimate.add_progress(pass, &Progress::new(now, pass.context.peers, attempt));
-            (attempt_count, sending_count) = (attempt_count + 1, sending_count + 1);
+            estimate.add_request(pass, &Progress::new(now, pass.context.peers, attempt));
+            (attempt_count, spare_count) = (attempt_count + 1, spare_count.saturating_sub(1));
         }
-        Ok(is_refused)
-    }
-
-    /// Returns how many copies of a target may be in transfer before a measured peer gets none.
-    fn compute_copy_limit(&self) -> usize {
-        // A trial slows the best copy, so it needs room, or a copy that is too late in any case.
-        self.limit.map_or(usize::MAX, |limit| {
-            limit.count.max(if limit.earliest_at > self.since + MAX_GAP { 2 } else { 1 })
-        })
+        Ok(())
     }
 
     /// Frees memory for the slot at `key`, unless the last revocation is still taking effect.
@@ -325,19 +323,24 @@ impl HeadMonitor {
     }
 
     /// Moves the time at which each request for the slot at `key` is overdue. Neither an early
-    /// estimate nor a full link is a peer's fault. Otherwise the time only falls, or a reply that
-    /// always looks imminent would be overdue only after its first estimate.
+    /// estimate nor a full link is a peer's fault. Otherwise the time only falls once a reply slows
+    /// down, or one that always looks imminent would be overdue only after its first estimate.
     fn update_expected_times(&self, pass: &mut Pass, key: SlotKey) {
         let now = pass.now();
-        for attempt in pass.window().slots()[&key].attempts.clone() {
-            let link = pass.get_peer(attempt.peer).0.link();
-            let arrival = link.estimate_arrival(now, attempt.id);
-            let is_new = now == self.since || now - attempt.sent_at < FAN_OUT_AGE;
-            let is_sharing = is_new || self.limit.is_some_and(|limit| limit.is_link_full);
-            let is_excused = (is_sharing && pass.congestion.has_fair_share(link.get_recent_rate()))
-                || link.is_in_slow_start(now)
-                || pass.congestion.is_link_limited(link.get_rate());
-            let expected_at = if is_excused && link.is_delivering(now, attempt.id) {
+        for Progress { attempt, transfer, is_delivering } in
+            collect_progress(now, pass.context.peers, &pass.window().slots()[&key])
+        {
+            let (link, age) = (pass.get_peer(attempt.peer).0.link(), now - attempt.sent_at);
+            let (arrival, rate) = (link.estimate_arrival(now, attempt.id), link.get_recent_rate());
+            let is_sharing = now == self.since
+                || age < FAN_OUT_AGE
+                || (self.capacity.is_confirmed() && self.capacity.get_idle_time() == 0.0);
+            let is_steady =
+                age > RECONNECT_TIME && (1.0..2.0 * rate * age).contains(&transfer.received_bytes);
+            let is_excused = (is_sharing && pass.congestion.has_fair_share(rate))
+                || is_steady
+                || link.is_in_slow_start(now);
+            let expected_at = if is_excused && is_delivering {
                 now + arrival
             } else {
                 attempt.expected_at.min(now + 2.0 * arrival + OVERDUE_DELAY)
@@ -372,26 +375,6 @@ fn split_for_partial_holder(pass: &mut Pass, run: Run) -> Result<()> {
     pass.split(run.first_height, (end + 1 - run.first_height) as usize)
 }
 
-/// Returns the order in which to ask for `slot`. Liars that refuse keep good estimates. With memory
-/// for few attempts they would exclude a distant peer, so a long gap takes the peers in turn.
-fn compute_rank(
-    pass: &Pass,
-    slot: &Slot,
-    estimate: &HeadEstimate,
-    offer: &Offer,
-) -> impl Ord + use<> {
-    let (now, (peer, source)) = (pass.now(), pass.get_peer(offer.peer));
-    let is_old = estimate.age() > FAN_OUT_AGE;
-    let has_failed = peer.is_in_debt() || (is_old && slot.has_peer_failed(offer.peer));
-    let tried_at = source
-        .record
-        .tried_at
-        .filter(|at| is_old && estimate.is_gap_long() && now - at <= estimate.age());
-    let is_unsteady = is_old && !source.get_trust(now).contains(Trust::STEADY);
-    let arrival = offer.estimate_arrival(estimate.best().length);
-    (has_failed, tried_at.map(f64::to_bits), is_unsteady, arrival.to_bits())
-}
-
 /// Whether the peer `id` may be asked for the head run, which `is_urgent` if it has no copy in time.
 /// The backoffs that failures and waste earn must not break the promise.
 fn may_ask(pass: &Pass, id: PeerId, is_urgent: bool) -> bool {
@@ -401,59 +384,19 @@ fn may_ask(pass: &Pass, id: PeerId, is_urgent: bool) -> bool {
     }
 }
 
-fn has_fair_share(pass: &Pass, copy: &Progress) -> bool {
-    copy.is_delivering
-        && pass.congestion.has_fair_share(pass.get_peer(copy.attempt.peer).0.link().get_rate())
+fn has_fair_share(pass: &Pass, copy: &Forecast) -> bool {
+    pass.congestion.has_fair_share(pass.get_peer(copy.senders[0]).0.link().get_rate())
 }
 
-fn has_had_trial(pass: &Pass, copy: &Progress) -> bool {
-    let round_trip = pass.get_peer(copy.attempt.peer).0.link().round_trip;
-    let round_trip_count = if copy.transfer.received_bytes > 0.0 { TRIAL_ROUND_TRIPS } else { 1.0 };
-    pass.now() - copy.attempt.sent_at > TRIAL_TIME + round_trip_count * round_trip
-}
-
-/// Orders `copies` by which to keep if the link cannot carry all: those that have had their trial,
-/// and among them the most trusted that is about as early as the first.
-fn sort_by_trust(pass: &Pass, copies: &mut [Progress]) {
-    let first = copies.iter().find(|it| it.is_delivering && has_had_trial(pass, it));
-    let max_arrival = first.map_or(0.0, |it| MAX_ARRIVAL_RATIO * it.transfer.arrival);
-    copies.sort_by_cached_key(|it| {
-        let is_early = it.transfer.arrival <= max_arrival;
-        Reverse((has_had_trial(pass, it), is_early.then(|| it.get_trust(pass))))
-    });
-}
-
-/// Returns the oldest of the most trusted `copies` that are complete within `remaining_time`.
-fn find_trusted_copy(pass: &Pass, copies: &[Progress], remaining_time: Seconds) -> Option<Attempt> {
-    let timely =
-        copies.iter().filter(|it| it.is_delivering && it.transfer.arrival < remaining_time);
-    let oldest =
-        timely.max_by_key(|it| (it.get_trust(pass), Reverse(it.attempt.sent_at.to_bits())));
-    oldest.map(|it| it.attempt)
-}
-
-/// Cancels the arriving `copies` except for the first two to complete, or the first on a full link.
-/// A liar can look fastest and never finish. So a copy also stays if no earlier one is trusted as
-/// much, or if it is the oldest of the most trusted that are complete within `remaining_time`.
-fn cancel_slow_copies(pass: &mut Pass, copies: &mut Vec<Progress>, remaining_time: Seconds) {
-    let oldest = find_trusted_copy(pass, copies, remaining_time);
-    let mut free_count = if oldest.is_some() { 2 } else { 1 };
-    let mut kept_trusts = BTreeSet::<Trust>::new();
-    copies.retain(|copy| {
-        let link = pass.get_peer(copy.attempt.peer).0.link();
-        let is_measured = has_had_trial(pass, copy) && !link.is_in_slow_start(pass.now());
-        if !(copy.is_delivering && copy.transfer.received_bytes > 0.0 && is_measured) {
-            return true;
-        }
-        let trust = copy.get_trust(pass);
-        let is_kept = free_count > 0
-            || Some(copy.attempt) == oldest
-            || !kept_trusts.iter().any(|it| it.contains(trust));
-        kept_trusts.insert(trust);
-        free_count -= if pass.congestion.is_link_limited(link.get_rate()) { 2 } else { 1 };
-        if !is_kept {
-            pass.cancel(copy.attempt.peer, copy.attempt.id);
-        }
-        is_kept
-    });
+/// Returns the length of the whole run that `slot` belongs to. Without one in the header, a reply tells.
+fn estimate_run_length(pass: &Pass, slot: &Slot) -> f64 {
+    if let Some(part) = slot.part() {
+        let length = part.assembly.find_body_length();
+        return length.map_or(pass.window().get_mean_body_length(), |it| it as f64);
+    }
+    let attempts = slot.attempts.iter().filter(|_| slot.length.is_none());
+    let mut copies = attempts.map(|it| Progress::new(pass.now(), pass.context.peers, *it));
+    copies
+        .find(Progress::is_receiving)
+        .map_or(pass.window().estimate_length(slot), |it| it.transfer.length)
 }

@@ -1,7 +1,6 @@
 //! Takes memory from other requests, so that the head run can be requested.
 
-use super::estimate::collect_progress;
-use super::has_had_trial;
+use super::progress::collect_progress;
 use crate::MemoryClass;
 use crate::bodies::Failure;
 use crate::bodies::pass::Pass;
@@ -26,7 +25,7 @@ pub(super) fn revoke_reservations(pass: &mut Pass, key: SlotKey) {
     }
     if revoked.is_empty() {
         let mut progress = collect_progress(now, pass.context.peers, head);
-        progress.retain(|it| has_had_trial(pass, it));
+        progress.retain(|it| it.has_had_trial(pass));
         for attempt in progress.into_iter().skip(1).map(|it| it.attempt) {
             let request = (attempt.peer, attempt.id);
             pass.transfers.fail(now, pass.context.peers, request, Failure::Timeout);

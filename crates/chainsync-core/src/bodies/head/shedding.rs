@@ -1,147 +1,171 @@
-//! Closes the connections that would make the head run break the progress promise. That discards
-//! partial transfers, so it is the last resort.
+//! Limits the transfers that share the link with the primary copy of the head run.
+//!
+//! A full link gives each transfer an equal part, so only their number secures a rate.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::estimate::{Progress, collect_progress};
-use super::{RECONNECT_TIME, has_had_trial};
+use super::capacity::SETTLING_TIME;
+use super::plan::{Plan, is_adequate};
+use super::{CRITICAL_GAP, FAN_OUT, LONG_GAP, RECONNECT_TIME};
 use crate::PeerId;
-use crate::bodies::Reconnect;
 use crate::bodies::pass::Pass;
-use crate::bodies::window::Slot;
 use crate::meter::Seconds;
 
-/// The link counts as full above the first fraction of its rate, and is filled up to the second.
-const FULL_LINK_FRACTION: f64 = 0.87;
-const ADMITTED_FRACTION: f64 = 0.8;
+/// The commit gap that other transfers may cause. A copy that may fail must leave time for others.
+const TRUSTED_GAP: Seconds = 15.0;
+const UNTRUSTED_GAP: Seconds = 6.0;
+/// They may always stretch the primary copy's time by this factor.
+const MAX_SLOWDOWN: f64 = 1.1;
 /// A transfer that needs the link for less than this is left to finish.
 const MIN_SHED_TIME: Seconds = 0.05;
 
-/// The state of the head run with all its pieces.
-#[derive(Debug)]
-pub(super) struct BodyProgress {
-    /// The best sender of each piece that is arriving, and their total rate.
-    pub(super) senders: BTreeSet<PeerId>,
-    rate: f64,
-    missing_bytes: f64,
-    pub(super) arrival: Seconds,
-}
-
-impl BodyProgress {
-    /// `first` is the best request for `slot`, which is the whole run or its first missing pieces.
-    pub(super) fn new(pass: &Pass, slot: &Slot, first: &Progress) -> Self {
-        let mut senders = BTreeSet::from([first.attempt.peer]);
-        let mut missing_bytes = first.transfer.length - first.transfer.received_bytes;
-        // Only the first reply tells how many pieces follow.
-        if slot.part().is_some() && slot.length.is_none() {
-            missing_bytes +=
-                (pass.window().get_mean_body_length() - first.transfer.length).max(0.0);
-        }
-        let parts = pass.window().iter_run(slot.run).filter(|_| slot.part().is_some());
-        for part in parts.filter(|part| part.key() > slot.key()) {
-            let progress = collect_progress(pass.now(), pass.context.peers, part);
-            let best =
-                progress.iter().find(|it| it.is_delivering && it.transfer.received_bytes > 0.0);
-            missing_bytes += pass.window().estimate_length(part)
-                - best.map_or(0.0, |it| it.transfer.received_bytes);
-            senders.extend(best.map(|it| it.attempt.peer));
-        }
-        let rate: f64 = senders.iter().map(|id| pass.get_peer(*id).0.link().get_rate()).sum();
-        let arrival = first.transfer.arrival.max(missing_bytes / rate);
-        Self { senders, rate, missing_bytes, arrival }
+impl Plan {
+    /// Returns the part of the link that a transfer from the peer `id` takes, if each sender of the
+    /// primary copy needs `share`.
+    fn compute_cost(&self, pass: &Pass, id: PeerId, share: f64) -> f64 {
+        share.min(self.capacity.get_max_rate(pass.get_peer(id).1))
     }
-}
 
-/// Limits the concurrent transfers from the time that they make the head run late until it is
-/// complete. A full link gives each an equal part, so only their number secures a rate, and only
-/// with few can a trial show that a peer is fast.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct TransferLimit {
-    /// The most transfers, with all senders of the head run's pieces counted as one.
-    pub(super) count: usize,
-    pub(super) started_at: Seconds,
-    /// The highest total rate since then, which stands for that of the link.
-    link_rate: f64,
-    pub(super) is_link_full: bool,
-    /// When the head run would be complete if it had the link to itself.
-    pub(super) earliest_at: Seconds,
-}
-
-impl TransferLimit {
-    pub(super) fn new(pass: &Pass) -> Self {
-        Self {
-            count: usize::MAX,
-            started_at: pass.now(),
-            link_rate: 0.0,
-            is_link_full: true,
-            earliest_at: 0.0,
+    /// Returns the rate that each sender of the primary copy needs for `rate` in total, unless they
+    /// are slower, and what that leaves of the link.
+    fn divide_link(&self, rate: f64) -> (f64, f64) {
+        let max_rate = self.primary.as_ref().map_or(self.capacity.rate, |it| it.max_rate);
+        let rate = rate.min(max_rate / MAX_SLOWDOWN).max(1.0);
+        match &self.primary {
+            Some(primary) => (rate / primary.senders.len() as f64, self.capacity.rate - rate),
+            None => (rate, self.capacity.rate),
         }
     }
 
-    /// On a full link, lowers the limit for `body` to be complete within `remaining_time`. Otherwise
-    /// its senders are at their own rate, and it admits as many transfers as leave them that.
-    pub(super) fn update(&mut self, pass: &Pass, body: &BodyProgress, remaining_time: Seconds) {
-        let rate = pass.congestion.get_current_rate(pass.now());
-        self.link_rate = self.link_rate.max(rate);
-        self.is_link_full = rate > FULL_LINK_FRACTION * self.link_rate;
-        let best_rate = if self.is_link_full { self.link_rate } else { body.rate };
-        self.earliest_at = pass.now() + body.missing_bytes / best_rate;
-        self.count = if self.is_link_full {
-            let required_rate = body.missing_bytes / remaining_time.max(RECONNECT_TIME);
-            self.count.min((self.link_rate / required_rate) as usize)
-        } else {
-            self.count.max((ADMITTED_FRACTION * self.link_rate / body.rate) as usize)
-        }
-        .max(1);
+    fn is_competing(&self, pass: &Pass, id: PeerId) -> bool {
+        pass.is_sending(id) && self.primary.as_ref().is_none_or(|it| !it.senders.contains(&id))
     }
 
-    /// Returns the transfers beyond the limit. The `senders` of the head run stay, then the other `copies`
-    /// in their order, then those with the fewest missing bytes.
-    pub(super) fn shed_transfers<'a>(
-        &self,
-        pass: &Pass,
-        senders: &BTreeSet<PeerId>,
-        copies: impl Iterator<Item = &'a Progress>,
-    ) -> Vec<(PeerId, Reconnect)> {
-        let copies: BTreeMap<_, _> =
-            copies.enumerate().map(|(index, copy)| (copy.attempt.peer, (index, copy))).collect();
-        let mut others: Vec<_> = (pass.iter_peers())
-            .filter(|(id, peer, _)| {
-                !senders.contains(id)
-                    && pass.is_sending(*id)
-                    && peer.link().received_bytes > 0
-                    && peer.link().has_recent_payload(pass.now())
-            })
-            .map(|(id, peer, source)| {
-                let index = copies.get(&id).map_or(usize::MAX, |it| it.0);
-                (index, source.requests.is_empty(), peer.link().get_backlog() as u64, id)
-            })
-            .collect();
+    /// Returns how many copies of `missing_bytes` may be in transfer if the primary one is timely.
+    fn count_timely_copies(&self, missing_bytes: f64) -> usize {
+        let (share, spare_rate) =
+            self.divide_link(missing_bytes / self.get_time_left(UNTRUSTED_GAP));
+        1 + usize::from(spare_rate >= share || !self.is_contended())
+    }
+
+    /// Returns how many more requests the run may have, each of which would send `missing_bytes`. Only
+    /// among few does a trial show that a peer is fast, so their number doubles only on an idle link.
+    /// It has had no timely copy for `wait_time`.
+    pub(super) fn count_spare_copies(&self, missing_bytes: f64, wait_time: Seconds) -> usize {
+        let idle_time = self.capacity.get_idle_time().min(wait_time - SETTLING_TIME).max(0.0);
+        let max_count = match (self.get_timely_primary(), self.iter_arriving().next()) {
+            _ if !self.is_contended() => usize::MAX,
+            (Some(_), _) => self.count_timely_copies(missing_bytes),
+            (None, Some(_)) => {
+                let count = self.capacity.rate * self.get_time_left(CRITICAL_GAP) / missing_bytes;
+                FAN_OUT.compute_limit(idle_time).max(count as usize)
+            }
+            (None, None) => FAN_OUT.compute_limit(idle_time) / 2,
+        };
+        max_count.saturating_sub(self.copies.len())
+    }
+
+    /// Limits the transfers that assignment starts. They outlast the run, so they must leave enough
+    /// for a whole one.
+    pub(super) fn limit_admission(&self, pass: &mut Pass) {
+        let (is_idle, is_exclusive) =
+            (self.capacity.get_idle_time() > 0.0, pass.admission.is_exclusive);
+        let mut rate = self.length / if is_idle { LONG_GAP } else { UNTRUSTED_GAP };
+        // Pieces from several peers cost the run nothing, and their failures overlap.
+        if let Some(it) = self.primary.as_ref().filter(|_| is_exclusive && !self.is_trusted()) {
+            rate = rate.min(it.senders.len() as f64 * it.progress.transfer.length / RECONNECT_TIME);
+        }
+        let (share, spare_rate) = self.divide_link(rate);
+        if spare_rate < share * pass.context.peers.len() as f64 && !(is_exclusive && is_idle) {
+            let ids = pass.context.peers.keys().filter(|id| self.is_competing(pass, **id));
+            let used_rate: f64 = ids.map(|id| self.compute_cost(pass, *id, share)).sum();
+            pass.admission.spare_count = Some(((spare_rate - used_rate) / share) as usize);
+        }
+        let primary = self.get_timely_primary().filter(|_| is_exclusive);
+        pass.admission.min_trust = primary.map(|it| it.trust.min(0));
+    }
+
+    /// Returns the peers whose transfers make the primary copy late. Those of the head run come first,
+    /// and may delay it until the gap is critical: they count if it fails.
+    pub(super) fn list_excess_peers(&self, pass: &Pass) -> Vec<PeerId> {
+        let gap = if self.is_trusted() { TRUSTED_GAP } else { UNTRUSTED_GAP };
+        let max_arrival = self.get_time_left(gap.max(LONG_GAP));
+        let late = self
+            .primary
+            .as_ref()
+            .filter(|it| it.arrival > max_arrival.max(MAX_SLOWDOWN * it.min_arrival));
+        let Some(primary) = late else { return Vec::new() };
+        let trials = self.copies.iter().filter(|it| !it.progress.has_had_trial(pass));
+        let trial_ids: BTreeSet<_> = trials.map(|it| it.senders[0]).collect();
+        let mut others = Vec::new();
+        for (id, peer, source) in pass.iter_peers().filter(|it| self.is_competing(pass, it.0)) {
+            let (link, height) = (peer.link(), source.requests.values().next().map(|it| it.height));
+            if link.received_bytes > 0
+                && link.has_recent_payload(pass.now())
+                && link.get_backlog() > self.capacity.rate * MIN_SHED_TIME
+            {
+                let value =
+                    (height == Some(pass.admission.height), height.is_some(), source.record.trust);
+                others.push((Reverse(value), link.get_backlog() as u64, id));
+            }
+        }
         others.sort();
-        let shed = others.into_iter().skip(self.count - 1).filter(|(.., backlog, id)| {
-            *backlog as f64 > self.link_rate * MIN_SHED_TIME
-                && copies.get(id).is_none_or(|(_, copy)| has_had_trial(pass, copy))
+        let mut divisions = [gap, CRITICAL_GAP]
+            .map(|gap| self.divide_link(primary.missing_bytes / self.get_time_left(gap)));
+        others.retain(|&(Reverse((is_head, _, trust)), _, id)| {
+            let (share, spare_rate) = divisions[usize::from(is_head)];
+            let is_kept = self.compute_cost(pass, id, share) <= spare_rate
+                || (is_head
+                    && (!primary.is_timely || trust > primary.trust || trial_ids.contains(&id)));
+            for (share, spare_rate) in divisions.iter_mut().filter(|_| is_kept) {
+                *spare_rate -= self.compute_cost(pass, id, *share);
+            }
+            !is_kept
         });
-        shed.map(|(.., id)| (id, Reconnect::Congestion)).collect()
+        others.into_iter().map(|(.., id)| id).collect()
     }
-}
 
-/// Replies are ordered, so only a new connection puts a copy before earlier requests. Returns the
-/// sender whose copy would then be the first of `copies`, if it would otherwise take over `max_arrival`.
-pub(super) fn find_blocked_sender<'a>(
-    pass: &Pass,
-    copies: impl Iterator<Item = &'a Progress>,
-    max_arrival: Seconds,
-) -> Option<PeerId> {
-    let arrivals = copies.filter(|it| it.is_delivering).map(|copy| {
-        let is_inbound = pass.get_peer(copy.attempt.peer).0.is_inbound();
-        let gain = (estimate_queue_delay(pass, copy) - RECONNECT_TIME).max(0.0);
-        (copy.transfer.arrival - if is_inbound { 0.0 } else { gain }, copy)
-    });
-    let (arrival, copy) = arrivals.min_by(|left, right| left.0.total_cmp(&right.0))?;
-    (copy.transfer.arrival > arrival.max(max_arrival)).then_some(copy.attempt.peer)
-}
+    /// Cancels the arriving copies of each slot except for the first to complete, and the second if the
+    /// link has spare rate for it. The primary and the oldest timely copy stay too, and any that is
+    /// trusted more than all earlier ones.
+    pub(super) fn cancel_slow_copies(&mut self, pass: &mut Pass) {
+        let timely = self.copies.iter().filter(|it| it.is_timely && !self.is_trusted());
+        let oldest = timely
+            .max_by_key(|it| it.get_seniority(pass, self.length))
+            .map(|it| it.progress.attempt);
+        let kept = [oldest, self.primary.as_ref().map(|it| it.progress.attempt)];
+        let max_count =
+            self.get_timely_primary().map_or(1, |it| self.count_timely_copies(it.missing_bytes));
+        let (is_contended, mut slots) = (self.is_contended(), BTreeMap::new());
+        self.copies.retain(|copy| {
+            let (attempt, (peer, source)) = (copy.progress.attempt, pass.get_peer(copy.senders[0]));
+            if !copy.progress.is_receiving()
+                || !copy.progress.has_had_trial(pass)
+                || peer.link().is_in_slow_start(pass.now())
+            {
+                return true;
+            }
+            let (count, trust) =
+                slots.entry(source.requests.get(&attempt.id).copied()).or_insert((0, copy.trust));
+            let is_useful =
+                !is_contended || is_adequate(copy.max_rate, copy.progress.transfer.length);
+            let is_kept = *count < if is_useful { max_count } else { 1 }
+                || copy.trust > *trust
+                || kept.contains(&Some(attempt));
+            *count += 1;
+            *trust = copy.trust.max(*trust);
+            if !is_kept {
+                pass.cancel(attempt.peer, attempt.id);
+            }
+            is_kept
+        });
+    }
 
-fn estimate_queue_delay(pass: &Pass, copy: &Progress) -> Seconds {
-    pass.get_peer(copy.attempt.peer).0.link().estimate_queue_delay(copy.attempt.id)
+    /// Whether a second copy is worth the link's spare rate, because the primary one may fail too late.
+    pub(super) fn needs_backup(&self) -> bool {
+        let is_late =
+            self.get_timely_primary().is_some_and(|it| self.age + it.min_arrival > LONG_GAP);
+        is_late && self.is_contended() && !self.is_trusted()
+    }
 }

@@ -60,7 +60,7 @@ fn connection_is_replaced_if_an_earlier_request_blocks_the_best_copy() {
     let mut fixture = Fixture::new(100, BUDGET);
     fixture.add_peer(100e3, 1e3);
     let honest = fixture.add_peer(60e3, 60e3);
-    fixture.run_for(3.0);
+    fixture.run_for(2.0);
     assert!(fixture.servers[honest].heights[0] > 1 && fixture.servers[honest].heights.contains(&1));
     assert_eq!(fixture.reconnects, [(PeerId(honest as u64), Reconnect::HeadOfLine)]);
 }

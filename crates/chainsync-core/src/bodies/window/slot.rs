@@ -118,10 +118,6 @@ impl Slot {
         self.failures.push((peer, if is_busy { now } else { now + EXCLUSION_DURATION }));
     }
 
-    pub(in crate::bodies) fn has_peer_failed(&self, peer: PeerId) -> bool {
-        self.failures.iter().any(|(other, _)| *other == peer)
-    }
-
     /// Whether `peer` neither has a request for the run nor recently failed one.
     pub(in crate::bodies) fn is_peer_eligible(&self, now: Seconds, peer: PeerId) -> bool {
         self.find_attempt(peer).is_none()
