@@ -152,6 +152,21 @@ On separate machines that alone was worse: 87 and 47 MB/s where plain TCP got 11
 
 With both, the second halves of 40 s runs had 212, 202 and 215 MB/s from one archive, where plain TCP averaged 215, and 386, 426 and 481 from three, against 404 and 457.
 
+`adf62f1` against `0248ade`, in the order old, new, iperf3, three times, on VMs with 4 or 8 cores. The old version and iperf3 ran for 60 s. The new one ran to the tip,
+in 65 to 101 s, except that it was stopped after 105 s with one archive. Rates are stored bytes over the time since process start.
+
+| Path | Old, MB/s | New, MB/s | Plain TCP (streams for each peer) |
+| --- | --- | --- | --- |
+| Three archives, 70 ms | 115, 119, 118 | 328, 451, 323 | 404 (16), 468 (8), 446 (16) |
+| One archive, 150 ms | 18.6, 17.1, 17.2 | 192, 189, 196 | 201, 213, 217 (32) |
+| Main job, 80 ms, 0.1% loss, CUBIC | 32.7, 33.5, 32.5 | 98.5, 99.7, 98.6 | 105 (4), 103 (8), 103 (4) |
+| Main job, 80 ms, BBR, after the first commit | 117.3, 117.6, 117.6 | 123.5, 123.4, 122.8 | 124.1, 123.9, 123.9 (1) |
+
+With one archive, the second half of each run had 212 to 215 MB/s. The subflows were open within about 6 s, but the rate then took 10 s or more to rise, with full send buffers in the one
+such start that was sampled. **Three archives are no better than before**, and the cause is not isolated. In the third run the rate of all peers swung together between 200 and 480 MB/s, for
+5 to 10 s at a time. In the two slow rounds both versions also used a third more CPU time per GB, so the node's machine was slower. The node named the disk as its bottleneck for 10 to 19 s of
+every run, the fast one included. A run with the store on tmpfs would separate these.
+
 **A lower threshold lost.** On some connections slow start takes 4 s to reach 1.5 MB. Starting at 375 kB saved 2 s there. But on links of 48 and 104 Mbit/s with CUBIC, 32 subflows
 then paused the transfer for seconds: 2.0 to 2.5 MB/s against 2.9 to 4.5 over 30 s, and 5.7 to 9.4 against 8.5 to 10.0. The kept threshold has a cost too: on the 104 Mbit/s link
 with BBR, the first 30 s carried 9.0 MB/s against 10.0.
