@@ -66,6 +66,15 @@ impl Transfers {
         self.remove_attempt(id, request).inspect(|_| peers.cancel_request(id, request))
     }
 
+    /// Cancels all requests for the slot at `key`. Their peers have not had their turn at the head
+    /// run, and must not wait for those of all others.
+    fn cancel_attempts(&mut self, peers: &mut PeerTable, key: SlotKey) {
+        for Attempt { peer, id, .. } in self.window.slots()[&key].attempts.clone() {
+            self.cancel(peers, peer, id);
+            self.sources.entry(peer).and_modify(|source| source.record.tried_at = None);
+        }
+    }
+
     /// Cancels a request and records `failure`. Returns whether the request was outstanding.
     pub(super) fn fail(
         &mut self,
@@ -360,7 +369,7 @@ impl Pass<'_> {
     pub(super) fn split(&mut self, first_height: u64, count: usize) -> Result<()> {
         let slot = &self.transfers.window.slots()[&first_height.into()];
         let records = self.context.log.read_headers(first_height, slot.run.block_count())?;
-        slot.attempts.clone().into_iter().for_each(|attempt| self.cancel(attempt.peer, attempt.id));
+        self.transfers.cancel_attempts(self.context.peers, first_height.into());
         self.transfers.window.split(&describe_blocks(self.chain, first_height, &records), count);
         Ok(())
     }
@@ -400,4 +409,21 @@ pub(super) fn read_blocks(
         }
     }
     Ok(blocks)
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::bodies::fixture::Fixture;
+
+    #[test]
+    fn peers_whose_copies_a_split_cancels_keep_their_turn() {
+        let mut fixture = Fixture::new(1, 1 << 30);
+        (0..3).for_each(|_| _ = fixture.add_peer(10e6, 0.0));
+        fixture.run_for(2.0);
+        let transfers = &mut fixture.bodies.transfers;
+        assert!(transfers.sources.values().any(|it| it.record.tried_at.is_some()));
+        transfers.cancel_attempts(&mut fixture.peers, 1.into());
+        let mut sources = transfers.sources.values();
+        assert!(sources.all(|it| it.record.tried_at.is_none() && it.requests.is_empty()));
+    }
 }
