@@ -102,7 +102,8 @@ pub(super) struct CongestionController {
     /// Consecutive samples at a low rate that fewer transfers do not explain. Enough of them show
     /// that the link or the peers have slowed down.
     low_count: u64,
-    /// The rate at which more transfers last gained nothing.
+    /// The rate at which more transfers last gained nothing. It outlasts a dip or a burst, after
+    /// which there may be too few peers to find it again.
     link_rate: f64,
     is_draining: bool,
     /// When it may drain again, and the time from the next failed drain to that.
@@ -182,7 +183,7 @@ impl CongestionController {
                 self.link_rate = sample.rate;
             }
         } else if self.low_count >= MIN_LOW_SAMPLE_COUNT {
-            (*point, self.link_rate) = (sample, 0.0);
+            *point = sample;
             if SATURATION_RATIO * rate_ratio < count_ratio.min(1.0) {
                 (self.drain_at, self.drain_backoff) = (now, MIN_DRAIN_BACKOFF);
             }
@@ -206,6 +207,10 @@ impl CongestionController {
         let is_full = self.get_rate() > (1.0 - RATE_TOLERANCE / 2.0) * self.link_rate
             && (self.latest.rate - self.link_rate).abs() < 2.0 * RATE_TOLERANCE * self.link_rate;
         is_full.then(|| self.get_transfer_rate())
+    }
+
+    pub(super) fn link_rate(&self) -> f64 {
+        self.link_rate
     }
 
     /// The payload rate over the last few tenths of a second.
@@ -300,6 +305,17 @@ mod tests {
         let (rate, count) = network.run(1e9, 100e3, 1e6);
         assert!(rate > 0.97 * 20e6 && count == PEER_COUNT, "{rate} B/s from {count} transfers");
         assert!(network.controller.get_share().is_none());
+    }
+
+    #[test]
+    fn link_stays_known_to_be_full_after_a_dip() {
+        let mut controller = CongestionController::new(0.0);
+        controller.apply_sample(0.0, Sample { rate: 1e6, transfer_count: 3.0 });
+        for rate in [1e6, 0.7e6, 0.7e6, 0.7e6, 1e6] {
+            controller.apply_sample(0.0, Sample { rate, transfer_count: 9.0 });
+        }
+        assert_eq!(controller.saturation.transfer_count, 9.0);
+        assert!(controller.get_share().is_some());
     }
 
     #[test]

@@ -175,6 +175,11 @@ impl Bodies {
         self.congestion.get_current_rate(now)
     }
 
+    /// The rate at which the link was last found full, or 0.
+    pub(crate) fn get_link_rate(&self) -> f64 {
+        self.congestion.link_rate()
+    }
+
     /// Whether this is a bulk download outside a fleet, which is well within the staging quota, the
     /// memory budget and the limit of requests per peer.
     pub(crate) fn tolerates_delay(

@@ -82,6 +82,7 @@ impl Network {
                 download_rate: 0.0,
                 head_sender: None,
                 is_window_limited: false,
+                link_rate: 0.0,
             };
             self.connector.maintain_connections(self.now, &self.config, position, &mut self.peers);
             while let Some((id, cause)) = self.peers.poll_close() {

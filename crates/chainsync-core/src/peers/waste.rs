@@ -53,7 +53,7 @@ const URGENT_BACKOFF_FACTOR: f64 = 4.0;
 const MAX_CROWDING_BACKOFF: Seconds = 16.0;
 /// A repaid account is kept for this long after its last flood.
 const FLOOD_RECORD_LIFETIME: Seconds = 600.0;
-/// The link is idle while the rate is less than this fraction of its recent peak.
+/// The link is idle while the rate is less than this fraction of what has filled it.
 /// The difference repays debts, because a peer that wastes an idle link costs nothing.
 const FULL_LINK_FRACTION: f64 = 0.93;
 /// A link may be full although the congestion controller has not found that, as when it uses every
@@ -63,9 +63,8 @@ const STEADY_FRACTION: f64 = 0.97;
 const TRIAL_FRACTION: f64 = 0.01;
 /// The peak is that of an average, because a burst after a loss may exceed the link's rate.
 const RATE_TIME_CONSTANT: Seconds = 1.5;
-/// The decay of the peak for each of the two fractions. It must be slow enough for the average to
-/// fall below that fraction first.
-const PEAK_TIME_CONSTANTS: [Seconds; 2] = [15.0, 200.0];
+/// The peak must decay slowly enough for the average to fall below [`STEADY_FRACTION`] first.
+const PEAK_TIME_CONSTANT: Seconds = 200.0;
 /// Beyond this many accounts, an inbound one ends with its last connection; beyond twice as many, any.
 const MAX_ACCOUNT_COUNT: usize = 4096;
 
@@ -170,7 +169,7 @@ pub(super) struct WasteLedger {
     connections: BTreeMap<PeerId, (Owner, bool)>,
     meter: Meter,
     unrequested_meter: Meter,
-    peak_rates: [DecayingMaximum; 2],
+    peak_rate: DecayingMaximum,
     updated_at: Seconds,
     is_downloading: bool,
     demand: Demand,
@@ -188,7 +187,7 @@ impl WasteLedger {
             connections: BTreeMap::new(),
             meter: Meter::new(RATE_TIME_CONSTANT),
             unrequested_meter: Meter::new(RATE_TIME_CONSTANT),
-            peak_rates: PEAK_TIME_CONSTANTS.map(DecayingMaximum::new),
+            peak_rate: DecayingMaximum::new(PEAK_TIME_CONSTANT),
             updated_at: now,
             is_downloading: true,
             demand: Demand::FreshTip,
@@ -335,14 +334,17 @@ impl WasteLedger {
     }
 
     /// Returns the unused part of the link, in bytes per second.
-    fn estimate_idle_rate(&self, now: Seconds, download_rate: f64) -> f64 {
+    fn estimate_idle_rate(&self, now: Seconds, download_rate: f64, link_rate: f64) -> f64 {
         let used_rate = download_rate.max(self.meter.get_rate(now));
-        let [peak_rate, lasting_peak_rate] = self.peak_rates.each_ref().map(|it| it.get_value(now));
-        match is_peer_limited(self.demand) {
-            _ if self.is_window_limited => 0.0,
-            true if used_rate < STEADY_FRACTION * lasting_peak_rate => lasting_peak_rate,
-            true => TRIAL_FRACTION * download_rate,
-            false => (FULL_LINK_FRACTION * peak_rate - used_rate).max(0.0),
+        let peak_rate = self.peak_rate.get_value(now);
+        if self.is_window_limited {
+            0.0
+        } else if !is_peer_limited(self.demand) || link_rate > FULL_LINK_FRACTION * peak_rate {
+            (FULL_LINK_FRACTION * link_rate - used_rate).max(0.0)
+        } else if used_rate < STEADY_FRACTION * peak_rate {
+            peak_rate
+        } else {
+            TRIAL_FRACTION * download_rate
         }
     }
 
@@ -350,9 +352,12 @@ impl WasteLedger {
     pub(super) fn update_accounts(
         &mut self,
         now: Seconds,
-        SyncPosition { demand, download_rate, head_sender, is_window_limited, .. }: SyncPosition,
+        position: SyncPosition,
         peers: &mut PeerTable,
     ) {
+        let SyncPosition {
+            demand, download_rate, link_rate, head_sender, is_window_limited, ..
+        } = position;
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         (self.demand, self.head_sender) = (demand, head_sender);
         self.is_window_limited = is_window_limited;
@@ -360,8 +365,8 @@ impl WasteLedger {
         // A pause for lack of quota or memory must not look like an idle link afterwards.
         let rate = if is_window_limited { self.meter.get_rate(now) } else { 0.0 };
         self.meter.add(now, elapsed.min(RATE_TIME_CONSTANT / 10.0) * download_rate.max(rate));
-        self.peak_rates.iter_mut().for_each(|peak| peak.add(now, self.meter.get_rate(now)));
-        let idle_bytes = elapsed * self.estimate_idle_rate(now, download_rate);
+        self.peak_rate.add(now, self.meter.get_rate(now));
+        let idle_bytes = elapsed * self.estimate_idle_rate(now, download_rate, link_rate);
         let mut strangers = Vec::new();
         for (owner, account) in &mut self.accounts {
             match owner {

@@ -46,6 +46,8 @@ pub(crate) struct SyncPosition {
     pub(crate) head_sender: Option<PeerId>,
     /// Whether the staging quota or the memory budget stops requests, so that more peers would not help.
     pub(crate) is_window_limited: bool,
+    /// The rate at which the link was last found full, or 0.
+    pub(crate) link_rate: f64,
 }
 
 #[derive(Debug)]

@@ -15,6 +15,7 @@ struct Fixture {
     peers: PeerTable,
     now: Seconds,
     rate: f64,
+    link_rate: f64,
     commit_wait: Seconds,
     head_sender: Option<PeerId>,
     is_peer_limited: bool,
@@ -38,6 +39,7 @@ impl Fixture {
             peers,
             now: 0.0,
             rate: LINK_RATE,
+            link_rate: LINK_RATE,
             commit_wait: 0.0,
             head_sender: None,
             is_peer_limited: false,
@@ -80,6 +82,7 @@ impl Fixture {
                 committed_height: 0,
                 tip_height: 0,
                 download_rate: self.rate,
+                link_rate: self.link_rate,
                 head_sender: self.head_sender,
                 is_window_limited: self.is_window_limited,
             };
@@ -231,6 +234,7 @@ fn small_loss_of_rate_repays_debts_only_on_a_link_that_is_not_known_to_be_full()
         let mut fixture = Fixture::new();
         let id = fixture.connect(create_outbound(1), false);
         (fixture.is_peer_limited, fixture.rate) = (is_peer_limited, rate_fraction * LINK_RATE);
+        fixture.link_rate = if is_peer_limited { 0.0 } else { LINK_RATE };
         fixture.charge(id, WasteKind::Decoding, 3e6);
         fixture.advance(4.0);
         assert_eq!(fixture.peers[&id].is_in_debt(), expected_debt);
@@ -292,7 +296,7 @@ fn peer_that_stays_within_its_allowance_after_a_flood_stays_connected() {
 fn deliveries_of_a_debtor_do_not_make_a_full_link_look_idle() {
     let mut fixture = Fixture::new();
     let id = fixture.connect(create_outbound(1), false);
-    fixture.is_peer_limited = true;
+    (fixture.is_peer_limited, fixture.link_rate) = (true, 0.0);
     fixture.charge(id, WasteKind::Decoding, 3e6);
     (0..4).for_each(|_| fixture.send_body(id, 1_000_000));
     fixture.advance(4.0);
@@ -348,4 +352,16 @@ fn crowded_link_keeps_the_oldest_relay_of_heartbeats() {
         fixture.charge(id, WasteKind::Unrequested, 1024.0);
     }
     assert_eq!(ids.map(|id| fixture.peers.contains_key(&id)), [false, true, false]);
+}
+
+#[test]
+fn dip_on_a_link_that_has_been_full_repays_only_the_idle_time() {
+    let mut fixture = Fixture::new();
+    let id = fixture.connect(create_outbound(1), false);
+    fixture.charge(id, WasteKind::Decoding, 3e6);
+    (fixture.is_peer_limited, fixture.rate) = (true, 0.75 * LINK_RATE);
+    fixture.advance(1.0);
+    fixture.rate = LINK_RATE;
+    fixture.advance(4.0);
+    assert!(fixture.peers[&id].is_in_debt());
 }
