@@ -149,3 +149,80 @@ What remains is a fixed cost of each start, which a chain of 65 s shows and a lo
 
 The guess between the last short and the first long body broke `idle_link` on one of 1,000 fresh seeds (9300309). A slow peer got 260 long
 bodies as short ones, and its queue kept those lengths, so it never looked deep. The queues are now updated when the step moves: 0.975.
+
+## Accounting for the lost time
+
+At `4060cb1`, three of 1,000 fresh `operator` seeds were below 0.952, and three rows missed 0.97, with no known cause. `run` now divides the lost time
+by what the link carried. That took one run to tell an idle start from a steady leak, which the efficiency alone never did.
+
+| Row, simulator | Extra headers, s | Extra bodies, s | Idle, s |
+| --- | --- | --- | --- |
+| `break_off_bitcoin` | 0.01 | 1.38 | 0.38 |
+| `break_off_stall` | 0.01 | 1.43 | 0.79 |
+| `repeat_headers_native` | 1.56 | 0.05 | 0.30 |
+| `header_forgers` | 2.21 | 0.05 | 1.19 |
+| `header_fork_hold` | 9.04 | 0.04 | 0.35 |
+
+Each change by itself:
+
+| Seed or row | Cause | Change | Before | After |
+| --- | --- | --- | --- | --- |
+| 24000602 | A reply that resumed after its timeout counted its earlier bytes again. The rate seemed 20% above the link, so the link looked idle ever after, and each debt was forgiven | The link remembers those bytes | 0.954 | 0.993 |
+| 24000804, 24000933 | A debtor's last deliveries were deducted from the rate, which then looked 3% below its peak | That meter is gone | 0.952, 0.963 | 0.969, 0.979 |
+| 24000603 | On the Bitcoin protocol a flooder is closed before its claim is resolved. It was then a challenger, and was dialed every 0.4 s for 24 s | The backoff applies from its second flood | 0.972 | 0.988 |
+| 24000434 | The nearest peers dripped headers, and took every turn of the fan-out for 2.5 s | Dial order, and one wait for all before the first batch | 0.951 | 0.979 |
+| 24010570, 24010772 | After a step in the lengths, 30 connections were closed at once, each with most of a body | A needed reply is finished first | 0.944, 0.972 | 0.966, 0.991 |
+| `repeat_headers_native` | Each repaid debt bought a whole credit of requests | They stay small until one brings useful headers | 0.971 | 0.981 |
+| `break_off_stall`, `break_off_bitcoin`, `spam` | The last bodies went to peers that the link had made look as fast as the fastest | See below | 0.967, 0.974, 0.979 | 0.975, 0.978, 0.985 |
+
+The tail, as idle seconds of the whole run, mean of eight seeds:
+
+| Who gets a run that cannot arrive before the link runs out of work | `break_off_bitcoin` | `break_off_stall` |
+| --- | --- | --- |
+| Any peer that is about as early as the best (before) | 0.46 | 0.97 |
+| The same without the slack of 0.3 s | 0.53 | 1.13 |
+| A peer without which the others would finish later, by their offers | 1.18 | 1.51 |
+| Both conditions, with each offer scaled by the cube of its peer's part of a share | 0.37 | 0.52 |
+| Both, by the measured rates, with the faster peers only (kept) | 0.17 | 0.41 |
+
+I expected exact list scheduling to win. But a full link gives every peer that has reached its share the same offer, and only the fastest of them speed
+up as transfers end. The small differences of their measured rates are the only evidence. On a link that is not full the rule cost `single` 24020032
+0.085, because a window at its quota looks like the end of the chain.
+
+Not kept:
+
+| Option | Result |
+| --- | --- |
+| Forgive debts in proportion to the missing rate | The same gain as removing the debtors' meter, and restarting peers fell from 0.663 to 0.526 (`single` 24020128) |
+| Halve the 1% that a link of unknown state forgives | 0.005 better on 24000933, and 0.02 worse on those restarting peers |
+| Never close a connection for a deep queue | The mean of 14 chains with a step stayed at 0.968; the kept rule gives 0.973 |
+| Expect a new slow start after the step | 0.970 alone, and nothing on top of the kept rule |
+| And allow a deep queue the whole staging quota | 0.955 instead of 0.963 on six chains above 8 Gbit/s, since bodies beyond the quota are discarded |
+| Share the front's wait with every new peer, not only before the first batch | Bare claims that kept arriving held the first commit for 24 s instead of 4 s |
+
+The simulator then had `break_off_bitcoin` at 0.978, and processes on a loaded machine at 0.954 to 0.958 in four of nine runs: each liar had offended twice.
+One dip of a second made the controller forget the link's rate, and with 34 peers it could not find it again. The ledger then forgave at the whole rate. I had
+tried keeping that rate in the simulator, which has no such dips, and dropped it for having no effect. It now outlasts any dip, and a link that has once been
+full near its peak forgives only what it leaves idle. That replaced the second peak. Eight of eight runs then had 0.975 to 0.978, and 40 `single` seeds with
+restarting peers went from a mean of 0.9094 to 0.9088.
+
+What remains:
+
+- 158,000 empty Bitcoin blocks take eight peers at 85 ms 2.8 s, and the step after them 0.9 s of reconnects and slow start. At 19 Gbit/s that is 0.944 (24000541).
+- Sixteen first offences of 1 MB are 1.3 s of the 1.6 to 1.8 s that the `break_off` rows still lose.
+- The forks of `header_forgers` have 2.0 to 2.4 s of headers, which alone use up the margin to 0.97. The first commit needs the anchor, which is behind 7.2 s of honest
+  headers. The link then idles for 0.7 s, while the last segments come from slow peers.
+- In `header_fork_hold`, sixteen outbound peers send valid headers toward a heavier claim for the whole hold. An honest peer would look the same.
+
+## Crowding is not flooding
+
+On a crowded link, any kilobyte of announcements from a peer that sent no reply counted as a flood, also within its allowance. An honest relay of heartbeats
+was then kept away for 1, 4, 16 and 64 s. Such a close now costs one first flood however often it happens, its backoff ends at 16 s, and the oldest
+relay is spared. It must not count as a flood for a second reason: two floods now delay the redial of a challenger.
+
+## A follower among hundreds of liars
+
+One of about 120,000 `follower` seeds with more faults had reported `syncing` for over 30 s, and its number was not recorded. I searched with 300 to 700 addresses in
+every seed and a timeout of 11 s instead. The one seed that exceeded it needed 15 to 20 s. A budget of 43 MB allows six copies of a Bitcoin run at once, so 540 liars
+were asked in turn. When the honest peer's turn came, the next liar spoke the Bitcoin protocol, and the run was split for it. That cancelled the honest copy, and its
+peer went to the end of the line. A cancelled copy now keeps its turn. The turns themselves still take up to the 30 s of a commit gap, for each run that only one peer has.
