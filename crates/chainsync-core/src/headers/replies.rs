@@ -88,10 +88,11 @@ impl HeaderSync {
     ) -> Result<()> {
         let previous_height = context.tree.get_pin(id).id.height;
         let previous_leader = context.tree.find_leader();
+        let is_first = self.get_session(id).record_linked_reply();
         // Known headers are the node's own duplicates only where it has asked for them.
         let requested_count = match job.end {
             // The locator of its first request may have been on a fork that it does not know.
-            _ if previous_height == 0 => usize::MAX,
+            _ if is_first => usize::MAX,
             _ if job.locator.first() != Some(&parent) => 0,
             Some(end) => end.height.saturating_sub(parent.height) as usize,
             None => usize::MAX,

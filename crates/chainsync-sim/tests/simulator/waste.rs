@@ -7,6 +7,8 @@ use chainsync_sim::scenario::{Report, run_scenario};
 use chainsync_testbed::scenario::{Outcome, Scenario};
 use rayon::prelude::*;
 
+use crate::fixture::{Fixture, describe_chain};
+
 const SCENARIO_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/waste");
 /// Each of the sixteen liars can waste one body, which is 2% of these short chains.
 const MIN_EFFICIENCY: f64 = 0.965;
@@ -158,4 +160,22 @@ fn step_in_the_lengths_discards_few_partial_bodies() {
         ));
         assert!(report.lost_time.unwrap().body_seconds < 0.7, "{report}");
     });
+}
+
+/// The skeletons pin the honest peers below the fork that leads, and all reply from there.
+#[test]
+fn first_reply_from_below_a_leading_fork_is_no_waste() {
+    let groups = [
+        "count = 20, behavior = 'honest', bandwidth = '50Mbit/s'",
+        "behavior = 'fork', fork_height = 500, fork_blocks = 200, inflate_claim = true",
+    ];
+    let mut fixture =
+        Fixture::with_setup(&describe_chain("native", 2100, "10kB"), "", &groups, |setup| {
+            for (index, (_, attachment)) in setup.peers.iter_mut().enumerate() {
+                attachment.round_trip = Duration::from_millis(if index < 20 { 200 } else { 2 });
+            }
+        });
+    fixture.run_to_tip();
+    let wasted_bytes = fixture.status().counters.wasted_bytes;
+    assert!(wasted_bytes < 64_000, "{wasted_bytes}");
 }

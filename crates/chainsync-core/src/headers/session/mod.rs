@@ -72,6 +72,7 @@ pub(super) struct Session {
     new_bytes: usize,
     /// Bytes of its headers that were linked, which earn lookahead memory.
     linked_bytes: usize,
+    has_linked_reply: bool,
     /// Whether its chain was last verified to its end, or refused.
     outcome: Option<std::result::Result<(), Rejection>>,
     /// Whether the pin is the claimed tip.
@@ -135,6 +136,7 @@ impl Session {
             lookahead_share: share.create_share(share.limit() / 2),
             new_bytes: 0,
             linked_bytes: 0,
+            has_linked_reply: false,
             outcome: None,
             is_resolved: false,
             is_polled: false,
@@ -365,6 +367,11 @@ impl Session {
     pub(super) fn reject_claim<S>(&mut self, context: &mut Context<'_, S>, rejection: Rejection) {
         self.fail_claim(context, &rejection.to_string());
         (self.outcome, self.active_at) = (Some(Err(rejection)), Seconds::NEG_INFINITY);
+    }
+
+    /// Returns whether a reply that follows a header of the tree is the first on this connection.
+    pub(super) fn record_linked_reply(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_linked_reply, true)
     }
 
     /// Records a linked reply of `header_count`, with `new_count` headers that the tree lacked.
