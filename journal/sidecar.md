@@ -165,6 +165,13 @@ gaps of 33 to 36 s. A longer chain would never have finished.
 | Commit on the verdicts from before the crash | Not built. Those end a few blocks above the committed height |
 | Flush while that takes under a twentieth of the time | Not built. A flush takes longer the more there is to write, so the interval would grow without bound on a real chain |
 | Flush every 5 s | Not built. At the tip it would empty the coin cache after every block |
-| Flush after 5 s in which the tip has risen, and at the sidecar's start | **Chosen**, with `flush_interval` for operators who prefer the cache |
+| Flush after 5 s in which the tip has risen, and at the sidecar's start | Built, and at first the default. On a chain with 2.9 million coins a sync took 153 to 194 s, against 127 to 140 s |
+| The same after 15 s | 163 to 189 s. Fewer flushes write nearly as many coins |
+| The same after an hour, with `flush_interval` for operators who prefer short gaps | **Chosen.** The replay stays a known failure |
 
-Regtest blocks create few coins, so the cost of the emptied cache on a public chain is unknown. [audit-runs.md](audit-runs.md) has the gaps.
+I had expected the flush to close the audit's gaps, and had judged its cost on blocks without coins. Real power cuts then showed that `litecoind` syncs
+its blocks and their index in a flush, but not its coin database. After a kill it started at the flushed height. After a cut it started at the
+last state that a kill or the kernel had made durable, once at height 0 for ten cuts in a row, and connected the rest again from its own disk.
+Pruning stays safe, since it needs only the blocks. Only the full node can fix the rest.
+
+Each such replay also lost about 2.6 s, to the dropped replies of the section above.
