@@ -112,3 +112,18 @@ Simulated seconds for 40 s of writes, with a budget of only 0.4 s of them. The s
 
 A slow head block still overflows the budget, and what the node receives meanwhile is read back once. After a pause of the
 executor for 2 s, the simulated node reads 1.6 to 2.7 GB and then stops.
+
+### Results
+
+Whole scenarios at `bf7d0d2`, on a VM with a load of 20 to 57. `small_budget` ran at the same time as seed 8022, and again beside `full_scale`.
+
+| Workload | Efficiency | Read back | `0248ade`: efficiency | Read back |
+| --- | --- | --- | --- | --- |
+| `link_25gbit`, seeds 8021 and 8022, alternating | 0.986, 0.953 | 0.000, 0.007 | 0.968, 0.618 | 0.020, 0.112 |
+| `small_budget`, seeds 8031 and 8032 | 0.968, 0.992 | 1.0 | 0.986, 0.990 | 1.0 |
+
+On seed 8032, `small_budget` also reached 0.992 when it evicted regardless of the write queue.
+
+`full_scale` with 5,000 retained blocks took 538 s instead of 771, at 0.49 CPU s/GB, and read back 2.1%. That is 0.60 of the disk's
+fastest pass, so the target of 0.8 is **missed**. It held about 4.2 GB/s for 390 s, and then mostly 2.1 to 3.4 with a full write queue and
+few reads, while builds and other runs used the disk. What remains is the write path ([store-writes.md](store-writes.md#the-disks-sustained-rate)).

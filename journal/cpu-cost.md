@@ -203,7 +203,7 @@ what a steady sync needs ([cache.md](cache.md#reading-back-at-the-disks-limit)).
 
 An efficiency of 0.994 allows `link_1gbit` 0.48 s. In three process runs of a shortened chain, the link was full between the start and the end.
 The start cost 0.13 to 0.24 s, for handshakes, headers and slow start. The other 0.35 to 0.45 s were the last transfers, the last two commits and the
-bodies of liars. A fourth run lost 3.4 s at the start, after a header segment was 0.7 s late; I did not find out why.
+bodies of liars. A fourth seed lost about 3 s at the start in most runs: some 30 honest peers were charged for header replies, and then only 12 had requests.
 The simulator loses 0.39 s in all, of which 0.12 are bodies, on 60 seeds. Stricter rules for the last runs gained next to nothing there:
 
 | Rule for the last runs | Loss, s |
