@@ -94,7 +94,7 @@ impl<'a> HeadEstimate<'a> {
         let record = &pass.get_peer(offer.peer).1.record;
         let gap = self.plan.age + self.plan.primary.as_ref().map_or(0.0, |it| it.min_arrival);
         let duration = (self.missing_bytes / offer.rate).min(MAX_BODY_TIME);
-        self.trust.is_some_and(|trust| record.trust > trust)
+        self.trust.map_or(record.trust > 0 && self.is_fanning_out, |trust| record.trust > trust)
             && gap > LONG_GAP.min(CRITICAL_GAP - duration)
             && !self.is_too_slow(record.max_rate)
     }

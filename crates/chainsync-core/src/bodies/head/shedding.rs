@@ -97,7 +97,9 @@ impl Plan {
             .filter(|it| it.arrival > max_arrival.max(MAX_SLOWDOWN * it.min_arrival));
         let Some(primary) = late else { return Vec::new() };
         let trials = self.copies.iter().filter(|it| !it.progress.has_had_trial(pass));
-        let trial_ids: BTreeSet<_> = trials.map(|it| it.senders[0]).collect();
+        let earliest = self.iter_arriving().min_by_key(|it| it.arrival.to_bits());
+        let imminent = earliest.filter(|it| 2.0 * it.arrival < primary.min_arrival);
+        let exempt_ids: BTreeSet<_> = trials.chain(imminent).map(|it| it.senders[0]).collect();
         let mut others = Vec::new();
         for (id, peer, source) in pass.iter_peers().filter(|it| self.is_competing(pass, it.0)) {
             let (link, height) = (peer.link(), source.requests.values().next().map(|it| it.height));
@@ -117,7 +119,7 @@ impl Plan {
             let (share, spare_rate) = divisions[usize::from(is_head)];
             let is_kept = self.compute_cost(pass, id, share) <= spare_rate
                 || (is_head
-                    && (!primary.is_timely || trust > primary.trust || trial_ids.contains(&id)));
+                    && (!primary.is_timely || trust > primary.trust || exempt_ids.contains(&id)));
             for (share, spare_rate) in divisions.iter_mut().filter(|_| is_kept) {
                 *spare_rate -= self.compute_cost(pass, id, *share);
             }
