@@ -50,3 +50,32 @@ one request takes. The same seeds, on a later scheduler:
 | --- | --- | --- | --- |
 | The slot | 0.985, 0.7 s, 381 MB buffered | 0.992, 3.1 s, 183 MB | 0.901, 6.9 s, 669 MB |
 | **The request** | 0.988, 0.8 s, 341 MB | 0.992, 2.4 s, 86 MB | 0.951, 3.3 s, 201 MB |
+
+## Slow pieces among peers without pieces
+
+Only a peer with pieces can complete a divided body. Sixteen liars at 30 kB/s therefore opened bodies faster than they finished them, and each
+waited 4 s as the head before it was requested whole. With 34 honest Bitcoin peers on 100 Mbit/s the link fell to a tenth, which broke `idle_link`.
+
+Bodies are now divided only while the peers with pieces have most of the supply, and a divided head run is requested whole at once if that is faster.
+Efficiency in the simulator, one seed, by the rate of each liar:
+
+| Divide if the peers with pieces | 30 kB/s | 60 kB/s | 200 kB/s |
+| --- | --- | --- | --- |
+| Exist (`4060cb1`) | Violation | 0.771 | 0.965 |
+| Are together as fast as the best other peer | 0.971 | 0.779 | 0.921 |
+| **Are together as fast as all others** | 0.971 | 0.978 | 0.983 |
+| The same at `15f3305`, with other changes to assignment | 0.962 | 0.987 | 0.990 |
+
+On processes, `scenarios/waste/slow_pieces.toml` has 0.982, 0.981 and 0.981 at `15f3305`, with gaps up to 3.2 s.
+
+With one honest peer of 53 kB/s, sixteen liars of 12 kB/s and bodies of 1 MB, the supply is 245 kB/s, and the bound counts exactly that. For 18 blocks it is 73 s.
+A node that knew the rates would take four bodies from the honest peer and one from each liar, in 83 s, which is 0.88. No gap can be shorter than the honest peer's 18.9 s,
+because a piece takes a liar 22 s.
+
+| Blocks | `4060cb1` | `15f3305` |
+| --- | --- | --- |
+| 18 | 0.19, gap 22.5 s | 0.70, gap 20.4 s |
+| 98 | 0.22, gap 22.3 s | 0.73, gap 21.2 s |
+
+The old limit closed the liars' transfers in every gap, to test whether they slowed the honest peer. Its rate is now remembered. What is still lost was not
+isolated. The figure for 18 blocks moved between 0.41 and 0.85 with small changes to the rules.

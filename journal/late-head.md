@@ -42,11 +42,72 @@ The medians of `single` and `hostile` did not change.
 - That a link is full when its rate is at its peak. One dripping peer is always at its peak, and no trial was allowed beside it.
 - That the controller's own finding of a full link could serve. Sixteen equally slow peers look the same to it.
 
-## What remains
+## The primary copy
 
-Of the 97, 88 have liars that break off, never finish or send wrong bodies. Before the first commit that is unavoidable: N new liars cost
-N bodies or pieces of link time under any policy. About half fail later, mostly against liars that deliver one body and break off the
-next. Staying with one proven peer might help there, and was not built.
+The version above (`4060cb1`) still failed on about 93 of 1,000 seeds, half of them after the first commit. The guess was that those were
+avoidable, because the node then knows a peer that has delivered. That was mostly wrong: the peer that had delivered was a liar. Only in
+10 or 11 of 1,000 seeds had the honest peer delivered a body or a piece before the failing gap.
 
-Five have floods. A member's allowance is 32 kB/s and accumulates, whatever the link. Voiding it in a long gap was not built, because
-honest members announce most just when a slow site waits.
+The limit on transfers, the two-part trust and four estimates per slot were replaced by these rules:
+
+| Rule | Failure that it answers |
+| --- | --- |
+| Trust counts deliveries up to 3, and a failure sets it to -2 | One delivery made a liar the equal of a peer with ten |
+| The *primary* copy is the oldest of the most trusted that can be in time, and keeps its rate | Two copies that were both protected halved each other |
+| The link's rate outlasts the head run, and limits which transfers start | After each commit seven transfers started, to be closed 2.5 s later |
+| A peer's own rate is recorded only while the link does not limit it | A peer that was measured among forty looked too slow |
+| Equal peers are asked one at a time, in random order | Liars are free to be the nearest and the fastest, and then win every race |
+
+Simulator, `search --workload slow --bound 100s`:
+
+| Seeds | Failures at `4060cb1` | After | Median efficiency |
+| --- | --- | --- | --- |
+| 25000000 to 25000999, used for tuning | 84 | 78 (`15f3305`) | 0.73 to 0.79 |
+| 25100000 to 25100999 | 101 | 83 (`15f3305`) | 0.73 to 0.78 |
+| 25200000 to 25200999 | 93 | 88 (`5d97a8d` without its last condition) | 0.77 to 0.79 |
+
+| Failures in the second range | Before | After |
+| --- | --- | --- |
+| The honest peer had delivered | 10 | 3, of which `5d97a8d` fixes two. The third (25100446) has 25 members that were taken over |
+| It had not, and liars break off or send wrong bodies | 75 | 59 |
+| It had not, and peers flood or are slow | 16 | 21, of which 17 have floods |
+
+The gain in the total is small, and the code grew from 847 to 1,128 lines. The steps below are on the first 500 seeds, where `4060cb1` has 47
+failures. Each adds to the one before, most bundle several changes, and chance moves a row by about five.
+
+| Version | Failures |
+| --- | --- |
+| Trust, the primary copy, and a budget of spare bytes | 60 |
+| A shorter deadline for an untrusted copy; the limit holds between two runs | 58 |
+| A budget of spare rate instead. Bytes let short transfers use up the time that a failure needs | 53 |
+| Random order; the run's length from its first reply; pieces from several peers at once | 39 |
+| Fewer rules: one backup copy, and no probe timer | 45 |
+
+### What no scheduler can do
+
+Let N liars behave like the honest peer until the last byte of a reply. A reply takes the link T, and the honest peer needs H for a body.
+A gap has room for k = floor((30 s - H) / T) failed replies, in series or in parallel. Nothing orders the peers, so the honest one is among
+the first k + 1 with probability (k + 1) / (N + 1). For 16 liars, T = 8 s and H = 16 s that is 2 in 17. A liar that first delivers any number of bodies
+moves the same loss to a later gap.
+
+A model of these workloads gives the floor. Its scheduler knows every peer's rate, has no round trips, meets no floods, stays with a peer
+that delivers, and otherwise draws at random. It fails on 36 and 38 of 1,000 seeds in the first two ranges, half of them after the first commit. So about
+half of the remaining failures are not forced. They come from floods, from the 1.5 to 2.5 s before the link is known to be full, and from the
+0.5 to 1 s that each trial of a slow peer takes.
+
+Small first requests were not built. The smallest verifiable unit is a piece, or on Bitcoin a body. Header replies are smaller, and every liar here answers them.
+
+### Wrong guesses
+
+- That a peer with an unknown rate may be assumed to fill the link. Each of 333 drippers then blocked the next trial for a second, on a link of 10 Gbit/s. It
+  holds only while the link is full.
+- That a full link is easy to confirm. A closed transfer was replaced at once, the total stayed, and a link of 1.4 MB/s was held at 88 kB/s for a minute
+  (`single` 25000077). Nothing starts during that experiment now, and one transfer probes every 15 s.
+- That every experiment without a gain should withdraw the confirmation. On really slow links the mass trials that followed raised the failures from 76 to 85.
+- That more than one backup copy helps: 76 failures with either.
+
+### Floods
+
+These were traced and not fixed. Members keep 32 kB/s each whatever the link, because honest members announce most just when a slow site waits.
+Sixty other flooders take 9 s to be noticed on 0.9 Mbit/s, and a starved node dials them again after 1 s (25000040). Postponing that dial
+while a timely copy arrives was not built.
