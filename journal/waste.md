@@ -206,6 +206,10 @@ tried keeping that rate in the simulator, which has no such dips, and dropped it
 full near its peak forgives only what it leaves idle. That replaced the second peak. Eight of eight runs then had 0.975 to 0.978, and 40 `single` seeds with
 restarting peers went from a mean of 0.9094 to 0.9088.
 
+On processes, one seed of the main job idled for 3 s at its start. A fork led, and each honest peer was charged for its first 64 headers, which began below that fork.
+The exemption of a first reply had required a peer without a pin, but a skeleton sets the pin first. It now applies to the first reply of each connection. In the
+simulator, 20 charges of honest peers became none.
+
 What remains:
 
 - 158,000 empty Bitcoin blocks take eight peers at 85 ms 2.8 s, and the step after them 0.9 s of reconnects and slow start. At 19 Gbit/s that is 0.944 (24000541).
