@@ -127,3 +127,9 @@ On seed 8032, `small_budget` also reached 0.992 when it evicted regardless of th
 `full_scale` with 5,000 retained blocks took 538 s instead of 771, at 0.49 CPU s/GB, and read back 2.1%. That is 0.60 of the disk's
 fastest pass, so the target of 0.8 is **missed**. It held about 4.2 GB/s for 390 s, and then mostly 2.1 to 3.4 with a full write queue and
 few reads, while builds and other runs used the disk. What remains is the write path ([store-writes.md](store-writes.md#the-disks-sustained-rate)).
+
+### What the simulator now shows
+
+Two of 1,000 `operator` seeds, 24051152 and 24051108, have a few very fast peers on a link at 75 to 86% of the simulated disk's rate. They
+reached 0.974 and 0.982 while reads cost nothing there. With reads charged, they fill the budget: the old limit gives 0.584 and 0.919, and the
+window 0.724 and 0.888. A budget of 6 GB gives 0.983 and 0.987. So a node can still stay in the state of reading back. This is **open**.

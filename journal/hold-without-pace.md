@@ -87,8 +87,11 @@ the limit had risen. A branch with other stored headers now stays, and a dropped
 The sweep from 19,000,000 had two failures in 300,000 seeds. In `forks` 19001366, a liar ended the round of dials by disconnecting, because the
 round was derived from the live connections. Its start is stored now. `outages` 19045203 had a gap, for which see below.
 
-I guessed that these faults need several complications at once, and added the `compound` profile to find them faster. It found none of the node's
-in over 100,000 seeds. A reader who wrote directed cases found two in minutes: both lay outside what any profile draws.
+I guessed that these faults need several complications at once, and added the `compound` profile to find them faster. It found no forged commit
+in 146,000 seeds, and one stall: in 30243999 a second placeholder's headers were discarded again, and never requested a third time. A reader who
+wrote directed cases found two forged commits in minutes. Both lay outside what any profile draws.
+
+At `5d97a8d`, 100,000 seeds from 32,000,000 of each of `forks`, `outages`, `quarter-rate` and `signers` had no failure.
 
 ### Charges for a second deadline
 
