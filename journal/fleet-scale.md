@@ -101,6 +101,9 @@ The random order of `spread.rs` cost a lone node three ways.
 
 ## What remains
 
+At `5d97a8d`, 99 machines in three sites ran at 0.945 of their links, and 300 simulated nodes at 0.975. The 300 machines were not run again.
+
+- On the machines, the archives' site, which also exports, set the pace at 0.93. The interfaces still sent 8% more than they received.
 - In ten sites at 20 Mbit/s, all follow the archives' site, which exports three to four copies and so runs at 0.9. The others need about 10 s to fill their links.
 - A member that was taken over downloads from every neighbor, and gets one connection's share of each uplink. Six among 60 leave 0.78 to 0.81, and 30 among 300 leave 0.91.
   Only a ledger would stop that, and a ledger also stops members that are slow or start late.
