@@ -75,6 +75,31 @@ sidecars renewed the connection 7 times.
 On one machine, with the seeds 7120 to 7123, all cases passed: 13 of `--fleet`, 24 of `--sweep`, 16 of `--race`, 52 scripted and 99 live.
 The longest gap was 29.0 s, in `hold_after_search`.
 
+### The run on 5d97a8d
+
+The same kinds of nodes and chains, with peers of 1.2 MB/s and 16 cuts at random intervals of 7 to 18 s: 304 cuts, 181 of them under load, with 167 kills,
+60 SIGTERMs, 53 pauses, 26 kills of an engine or full node and 2 wipes; 274,000 status samples and 211,000 blocks. Peak RSS was 84 MB. Nothing was lost
+or forged, and the race between `/status` and pruning [is gone](pruning.md#two-races). The 15 nodes without a full node broke no rule, and their longest gap was 8.1 s.
+
+The four sidecars broke only `progress`, with gaps of 49, 50, 61 and 83 s. The 83 s began with a wipe of the full node at height 11,657. In the gap of
+61 s, `litecoind` took 7 s after each start to connect the blocks on its own disk, and then lost over 3 s to dropped replies, so the next fault
+came first. The gaps are longer than on ec847e5. The faults differ, and the sidecar now flushes at its start, which makes an archive's full node replay from its own
+disk. I did not isolate which matters. Renewing the connection as soon as that replay ends would save the 3 s.
+
+| On VMs of 4 to 8 cores, seeds 8120 to 8123 | Result |
+| --- | --- |
+| `run_live.py`, `run_scripted.py` | 99 of 99, and 52 of 52. Longest gap 29.1 s |
+| `run_local.py --fleet`, `--sweep` | All 42 and all 29 nodes pass. Longest gap 21.2 s |
+| `run_local.py --race` | 15 of 16. `native_race_restarts` broke `progress` with 30.5 s |
+
+That gap had six kills, each of which drops a partial proof, and the only honest peer was silent for 13.7 s of it. The rule counts such outages, and stays as it is.
+
+Two runs came before. On bb5045f the same cases passed with the seeds 8110 to 8113, except for three of `--sweep` that were cut off. On 5b27480, with a flush every 5 s, four
+sidecars had gaps of 27 to 31 s and were stopped halfway. That workload was my fault: the four shared an honest peer of 300 kB/s, which is not adequately fast.
+
+One more libFuzzer target, with AddressSanitizer, compared the rewritten SHA-256 lanes and the transaction and block parsers with the `bitcoin` crate, on both
+kernels. It ran 130,000 inputs in 6 minutes with no difference or panic. No other parser had changed.
+
 ### Fuzzing
 
 Twelve libFuzzer targets ran with AddressSanitizer and overflow checks, for 7 minutes each on 976faf6 and 6 minutes on 501148e:
