@@ -132,4 +132,15 @@ few reads, while builds and other runs used the disk. What remains is the write 
 
 Two of 1,000 `operator` seeds, 24051152 and 24051108, have a few very fast peers on a link at 75 to 86% of the simulated disk's rate. They
 reached 0.974 and 0.982 while reads cost nothing there. With reads charged, they fill the budget: the old limit gives 0.584 and 0.919, and the
-window 0.724 and 0.888. A budget of 6 GB gives 0.983 and 0.987. So a node can still stay in the state of reading back. This is **open**.
+window 0.724 and 0.888. A budget of 6 GB gives 0.983 and 0.987, and `max_subflows = 0` gives 0.984 and 0.987. So subflows
+still lead a node into reading back. An early trial compares the rate with default socket buffers, which peers without that limit exceed
+anyway; that is a guess at why they are kept. This is **open**.
+
+On an idle VM, `link_25gbit` alternated with `0248ade` twice, on seeds 7001 to 7003. The first comparison looked like parity, and was not.
+
+| Commit | Efficiency | `0248ade` |
+| --- | --- | --- |
+| `9ba06c3` | 0.983, 0.961, 0.898 | 0.970, 0.935, 0.954 |
+| `5d97a8d`, on another VM | 0.930, 0.935, 0.724 | 0.974, 0.983, 0.979 |
+
+The slow runs have the highest RSS and CPU time, as reading back would cause. Whether the VM or the commits in between made the difference is not known.
