@@ -128,6 +128,8 @@ On seed 8032, `small_budget` also reached 0.992 when it evicted regardless of th
 fastest pass, so the target of 0.8 is **missed**. It held about 4.2 GB/s for 390 s, and then mostly 2.1 to 3.4 with a full write queue and
 few reads, while builds and other runs used the disk. What remains is the write path ([store-writes.md](store-writes.md#the-disks-sustained-rate)).
 
+At `5d97a8d`, the unchanged `full_scale` took 851 s on a day when the disk's measured bound was 721 s.
+
 ### What the simulator now shows
 
 Two of 1,000 `operator` seeds, 24051152 and 24051108, have a few very fast peers on a link at 75 to 86% of the simulated disk's rate. They

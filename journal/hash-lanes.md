@@ -67,3 +67,6 @@ Wrong guesses:
 With AVX-512, the node's profile is: the hash kernels 24%, feeding their lanes about 7%, Zstandard 12%, parsing twice 6%, the built-in executor's
 checksums 7%, first touches of memory 7% in a run of 25 s, the network threads 13% and the coordinator 6%. The kernel's 28 vector instructions per round
 bound it at about 0.45 s per GB, and it takes 0.6.
+
+On an idle machine, `real_1gbit` at `5d97a8d` cost 4.41, 4.55 and 3.84 CPU s/GB with its store on ext4, and 3.6 to 4.1 beside two other runs. So the
+figures below 3.0, from a loaded machine and a shorter chain, did not repeat, and tmpfs does not explain the difference. The target of 3.0 is **missed**.
