@@ -14,6 +14,9 @@ use super::transport::{MAX_REPLY_LENGTH, Transport};
 
 /// An id in hex, with its quotes and its comma.
 const LISTED_ID_LENGTH: u64 = 67;
+/// A full node in initial sync ignores transactions, and sends a fee filter of at least this many
+/// coins per 1,000 virtual bytes.
+const CLOSED_FEE_RATE: f64 = 0.09;
 const SCAN_ABORT_INTERVAL: Duration = Duration::from_millis(250);
 
 const RPC_INVALID_ADDRESS_OR_KEY: i64 = -5;
@@ -62,6 +65,8 @@ pub(super) struct PeerInfo {
     subver: String,
     #[serde(default)]
     relaytxes: bool,
+    #[serde(default)]
+    minfeefilter: f64,
     /// Heights of the blocks that it was asked for.
     #[serde(default)]
     inflight: Vec<u64>,
@@ -91,7 +96,7 @@ impl PeerInfo {
     }
 
     pub(super) fn takes_transactions(&self) -> bool {
-        self.is_ordinary() && self.relaytxes
+        self.is_ordinary() && self.relaytxes && self.minfeefilter < CLOSED_FEE_RATE
     }
 }
 
@@ -239,6 +244,18 @@ mod tests {
             json!({ "result": result })
         )
         .unwrap();
+    }
+
+    #[test]
+    fn peer_in_initial_sync_takes_no_transactions() {
+        let results = [0.0, 0.00001, 0.09170997, 21_000_000.0].map(|fee_rate| {
+            let peer = json!({
+                "bytesrecv_per_msg": {}, "inbound": false, "version": 70016, "subver": "/a/",
+                "relaytxes": true, "minfeefilter": fee_rate,
+            });
+            serde_json::from_value::<PeerInfo>(peer).unwrap().takes_transactions()
+        });
+        assert_eq!(results, [true, true, false, false]);
     }
 
     #[test]

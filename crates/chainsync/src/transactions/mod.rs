@@ -8,6 +8,7 @@
 mod tests;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,7 +35,7 @@ const MESSAGE_BYTES: usize = 40;
 /// A longer route counts as none, which ends the routes that lead in a circle.
 const MAX_HOP_COUNT: u8 = 8;
 /// A member's transaction is not validated here, and a full node disconnects the sender of an
-/// invalid one. So only this many Bitcoin peers get them, and one is added in each interval.
+/// invalid one. So only this many Bitcoin peers get them at a time, and one joins in each interval.
 const MAX_EXIT_COUNT: usize = 4;
 const EXIT_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -43,12 +44,17 @@ struct Entry {
     transaction: SharedTransaction,
     /// The member that sent it; `None` for the full node.
     sender: Option<PeerId>,
-    expires_at: Duration,
+    arrived_at: Duration,
     /// The peers that have sent or requested it.
     holders: Vec<PeerId>,
 }
 
 impl Entry {
+    fn is_expired(&self, now: Duration) -> bool {
+        now >= self.arrived_at
+            + if self.sender.is_some() { MEMBER_HOLD_TIME } else { OWN_HOLD_TIME }
+    }
+
     /// Returns whether a transfer from or to `peer` is its first, and there is room to record that.
     fn add_holder(&mut self, peer: PeerId) -> bool {
         let is_new = !self.holders.contains(&peer) && self.holders.len() < MAX_HOLDER_COUNT;
@@ -60,7 +66,7 @@ impl Entry {
 #[derive(Debug)]
 enum Role {
     /// A node of the chain's network that this node has dialed.
-    ChainPeer { is_exit: bool },
+    ChainPeer,
     Member {
         /// Caps what it sends.
         share: Budget,
@@ -92,6 +98,10 @@ pub(crate) struct TransactionRelay {
     next_sequence: u64,
     /// The last route that members were told.
     hop_count: Option<u8>,
+    /// The Bitcoin peers that get the transactions of members, oldest first.
+    exits: VecDeque<PeerId>,
+    /// The other Bitcoin peers, in the order in which they become exits.
+    exit_candidates: VecDeque<PeerId>,
     next_exit_at: Duration,
     commands: VecDeque<(PeerId, Command)>,
     sent_count: u64,
@@ -114,6 +124,8 @@ impl TransactionRelay {
             sequences: BTreeMap::new(),
             next_sequence: 0,
             hop_count: None,
+            exits: VecDeque::new(),
+            exit_candidates: VecDeque::new(),
             next_exit_at: Duration::ZERO,
             commands: VecDeque::new(),
             sent_count: 0,
@@ -131,7 +143,10 @@ impl TransactionRelay {
             let partial = (Vec::new(), share.try_reserve(0, 0));
             (Role::Member { share, partial }, None)
         } else if is_outbound && !capabilities.answers_every_request {
-            (Role::ChainPeer { is_exit: false }, Some(0))
+            // A peer must not choose its turn by the time at which it connects.
+            let index = RandomState::new().hash_one(id) as usize % (self.exit_candidates.len() + 1);
+            self.exit_candidates.insert(index, id);
+            (Role::ChainPeer, Some(0))
         } else {
             return;
         };
@@ -140,11 +155,15 @@ impl TransactionRelay {
 
     pub(crate) fn remove_peer(&mut self, id: PeerId) {
         self.neighbors.remove(&id);
+        self.exits.retain(|peer| *peer != id);
+        self.exit_candidates.retain(|peer| *peer != id);
     }
 
     /// Forgets every connection, at the end of a session.
     pub(crate) fn remove_all_peers(&mut self) {
         self.neighbors.clear();
+        self.exits.clear();
+        self.exit_candidates.clear();
         self.commands.clear();
         self.entries.values_mut().for_each(|entry| entry.holders.clear());
     }
@@ -250,25 +269,24 @@ impl TransactionRelay {
         sender: Option<PeerId>,
         transaction: (Vec<u8>, Reservation),
     ) {
-        let expires_at = now + if sender.is_some() { MEMBER_HOLD_TIME } else { OWN_HOLD_TIME };
         let (transaction, holders) = (Arc::new(transaction), Vec::new());
-        self.entries.insert(id, Entry { transaction, sender, expires_at, holders });
+        self.entries.insert(id, Entry { transaction, sender, arrived_at: now, holders });
         self.sequences.insert(self.next_sequence, id);
         self.next_sequence += 1;
     }
 
     /// Drops expired transactions, and sends routes and announcements.
     pub(crate) fn handle_tick(&mut self, now: Duration) {
-        self.entries.retain(|_, entry| now < entry.expires_at);
+        self.entries.retain(|_, entry| !entry.is_expired(now));
         self.sequences.retain(|_, id| self.entries.contains_key(id));
         self.update_route();
-        self.add_exit(now);
+        self.rotate_exits(now);
         for (peer, neighbor) in &mut self.neighbors {
             if neighbor.hop_count.is_none() {
                 continue;
             }
             let takes_forwarded = match neighbor.role {
-                Role::ChainPeer { is_exit } => is_exit,
+                Role::ChainPeer => self.exits.contains(peer),
                 Role::Member { .. } => self.hop_count != Some(1),
             };
             let is_announced = |id: &TransactionId| {
@@ -285,7 +303,7 @@ impl TransactionRelay {
 
     fn update_route(&mut self) {
         let get_hop_count = |neighbor: &Neighbor| match neighbor.role {
-            Role::ChainPeer { .. } => neighbor.hop_count,
+            Role::ChainPeer => neighbor.hop_count,
             // A member that claims to be the network must not end the forwarding to the others.
             Role::Member { .. } => neighbor.hop_count.map(|count| count.max(1)),
         };
@@ -298,17 +316,25 @@ impl TransactionRelay {
         }
     }
 
-    /// Takes the newest connection, which is usually that of an exit that was just disconnected.
-    fn add_exit(&mut self, now: Duration) {
-        let has_role = |neighbor: &Neighbor, expected: bool| {
-            neighbor.hop_count.is_some()
-                && matches!(neighbor.role, Role::ChainPeer { is_exit } if is_exit == expected)
-        };
-        if now >= self.next_exit_at
-            && self.neighbors.values().filter(|it| has_role(it, true)).count() < MAX_EXIT_COUNT
-            && let Some(neighbor) = self.neighbors.values_mut().rfind(|it| has_role(it, false))
+    /// Fills a vacancy, or replaces the oldest exit while a member's transaction is held. No reply
+    /// shows that an exit has passed a transaction on, so none keeps its role.
+    fn rotate_exits(&mut self, now: Duration) {
+        if now < self.next_exit_at {
+            return;
+        }
+        let is_routed = |id: &PeerId| self.neighbors[id].hop_count.is_some();
+        self.exit_candidates.extend(self.exits.iter().filter(|id| !is_routed(id)));
+        self.exits.retain(is_routed);
+        let is_due =
+            |entry: &Entry| entry.sender.is_some() && now >= entry.arrived_at + EXIT_INTERVAL;
+        let is_full = self.exits.len() == MAX_EXIT_COUNT;
+        if (!is_full || self.entries.values().any(is_due))
+            && let Some(index) = self.exit_candidates.iter().position(is_routed)
+            && let Some(id) = self.exit_candidates.remove(index)
         {
-            (neighbor.role, neighbor.next_sequence) = (Role::ChainPeer { is_exit: true }, 0);
+            self.exit_candidates.extend(self.exits.pop_front_if(|_| is_full));
+            self.exits.push_back(id);
+            self.neighbors.entry(id).and_modify(|neighbor| neighbor.next_sequence = 0);
             self.next_exit_at = now + EXIT_INTERVAL;
         }
     }

@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use chainsync_bitcoin::{BitcoinChain, Preset};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -171,4 +173,35 @@ fn random_input_of_a_member_stays_within_its_share_and_the_rest_is_waste() {
     assert!(sent_bytes > 5 * MAX_SOURCE_BYTES && wasted_bytes + MAX_SOURCE_BYTES >= sent_bytes);
     assert!(budget.peak() > MAX_SOURCE_BYTES / 10 * 9);
     assert!(relay.has_capacity(400_000) && relay.member_share.available() >= MAX_SOURCE_BYTES);
+}
+
+/// A member cannot tell a peer that has a transaction from one that ignores or discards it.
+#[test]
+fn forwarded_transaction_reaches_every_bitcoin_peer_in_turn() {
+    let mut fleet = Fleet::new(2, &[(0, 1)]);
+    for ids in [100..104, 104..112] {
+        ids.for_each(|id| fleet.add_bitcoin_peer(1, id));
+        fleet.run_for(30);
+    }
+    let (id, bytes) = build_transaction(1, 300);
+    let receiver_counts = [(); 3].map(|()| {
+        fleet.relays[0].submit_transaction(fleet.now, id, bytes.clone());
+        fleet.run_for(60);
+        BTreeSet::from_iter(fleet.delivered.iter().map(|(peer, _)| *peer)).len()
+    });
+    assert_eq!(receiver_counts, [7, 10, 12]);
+}
+
+#[test]
+fn invalid_transactions_of_a_member_cost_one_bitcoin_peer_in_each_interval() {
+    let mut fleet = Fleet::new(2, &[(0, 1)]);
+    (100..150).for_each(|id| fleet.add_bitcoin_peer(1, id));
+    fleet.run_for(60);
+    for number in 0..30 {
+        let (id, bytes) = build_transaction(number, 300);
+        fleet.relays[0].submit_transaction(fleet.now, id, bytes);
+        fleet.run_for(1);
+        fleet.delivered.drain(..).for_each(|(peer, _)| fleet.relays[1].remove_peer(PeerId(peer)));
+    }
+    assert_eq!(fleet.relays[1].count_routed_peers(), 1 + 50 - MAX_EXIT_COUNT - 30 / 5);
 }
