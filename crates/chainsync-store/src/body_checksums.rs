@@ -9,7 +9,6 @@ use twox_hash::XxHash3_64;
 
 use crate::checksum::compute_tag;
 use crate::directory::{Directory, Handle};
-use crate::error::allow_missing;
 use crate::fs::OpenMode;
 
 const CHECKSUM_FILE: &str = "checksums";
@@ -33,9 +32,7 @@ pub(crate) struct BodyChecksums(Option<Handle>);
 
 impl BodyChecksums {
     pub(crate) fn open(root: &Directory) -> io::Result<Self> {
-        let open = |mode| root.open_file(CHECKSUM_FILE, mode, false);
-        let file = allow_missing(open(OpenMode::Write))?.map_or_else(|| open(OpenMode::Create), Ok);
-        match file {
+        match root.open_repairable_file(CHECKSUM_FILE, OpenMode::Write) {
             Err(error) if crate::is_disk_full(&error) => Ok(Self(None)),
             file => Ok(Self(Some(file?))),
         }
@@ -44,7 +41,7 @@ impl BodyChecksums {
     pub(crate) fn write(&self, first_height: u64, checksums: &[BodyChecksum]) -> io::Result<()> {
         let Some(file) = self.0.as_ref().filter(|_| !checksums.is_empty()) else { return Ok(()) };
         let bytes: Vec<u8> = checksums.iter().flat_map(|checksum| checksum.0).collect();
-        file.write_at(first_height * ENTRY_LENGTH as u64, &bytes)
+        file.write_without_poisoning(first_height * ENTRY_LENGTH as u64, &bytes)
     }
 
     pub(crate) fn read(

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
@@ -12,6 +13,7 @@ use bytes::{Buf, BufMut};
 use chainsync_core::BlockHash;
 use parking_lot::Mutex;
 
+use crate::ALIGNMENT;
 use crate::checksum::{compute_tag, verify_checksum, write_checksum};
 use crate::directory::Handle;
 use crate::segments::{DATA_OFFSET, Extent, Segment};
@@ -139,7 +141,7 @@ impl BodyIndex {
         let file_count = heights.end.min(self.get_file_end_height()).saturating_sub(first_height);
         if entries[..file_count as usize].contains(&None) {
             let mut bytes = vec![0; file_count as usize * ENTRY_LENGTH];
-            self.file.read_at(first_height * ENTRY_LENGTH as u64, &mut bytes)?;
+            self.file.read_records(first_height * ENTRY_LENGTH as u64, &mut bytes)?;
             for ((entry, bytes), height) in entries.iter_mut().zip(bytes.as_chunks().0).zip(heights)
             {
                 *entry = entry.or_else(|| Entry::decode(height, bytes));
@@ -152,12 +154,13 @@ impl BodyIndex {
     }
 
     /// Calls `visit` for each entry from `first_height` up, in any order. An entry that is replaced
-    /// only in memory is visited as well as its replacement.
+    /// only in memory is visited as well as its replacement. Returns a height above every entry that
+    /// is unreadable, or 0 if there is none.
     pub(crate) fn visit_entries(
         &self,
         first_height: u64,
         mut visit: impl FnMut(u64, BodyLocation),
-    ) -> io::Result<()> {
+    ) -> io::Result<u64> {
         // Memory is read before the file, because a flush moves entries in that direction.
         let batches = self.batches.lock();
         let entries = [&*batches.flushing, &batches.pending].map(|it| it.entries.clone());
@@ -166,19 +169,40 @@ impl BodyIndex {
             visit(*height, entry.location);
         }
         let mut buffer = vec![0; SEARCH_ENTRY_COUNT * ENTRY_LENGTH];
-        for start in (first_height..self.get_file_end_height()).step_by(SEARCH_ENTRY_COUNT) {
-            let length = self.file.read_at(start * ENTRY_LENGTH as u64, &mut buffer)?;
-            for (height, bytes) in (start..).zip(buffer[..length].as_chunks().0) {
+        let (end_height, mut unreadable_end_height) = (self.get_file_end_height(), 0);
+        for start in (first_height..end_height).step_by(SEARCH_ENTRY_COUNT) {
+            buffer.truncate((end_height - start) as usize * ENTRY_LENGTH);
+            if let Some(page) = self.file.read_pages(start * ENTRY_LENGTH as u64, &mut buffer)? {
+                unreadable_end_height = page.end_offset / ENTRY_LENGTH as u64;
+            }
+            for (height, bytes) in (start..).zip(buffer.as_chunks().0) {
                 if let Some(entry) = Entry::decode(height, bytes) {
                     visit(height, entry.location);
                 }
             }
         }
-        Ok(())
+        Ok(unreadable_end_height)
     }
 
-    /// Removes the file's entries from `end_height` up. After a crash they may be back, which costs
-    /// a failed read for each one whose segment is pruned.
+    /// Durably removes the file's entries at `heights`. Allocates no disk space.
+    pub(crate) fn erase_entries(&self, heights: Range<u64>) -> io::Result<()> {
+        let [mut offset, end_offset] = [heights.start, heights.end.min(self.get_file_end_height())]
+            .map(|height| height * ENTRY_LENGTH as u64);
+        let mut page = [0; ALIGNMENT];
+        while offset < end_offset {
+            let next_offset = end_offset.min((offset + 1).next_multiple_of(ALIGNMENT as u64));
+            let entries = &mut page[..(next_offset - offset) as usize];
+            self.file.read_records(offset, entries)?;
+            if entries.iter().any(|byte| *byte != 0) {
+                entries.fill(0);
+                self.file.write_at(offset, entries)?;
+            }
+            offset = next_offset;
+        }
+        self.file.sync()
+    }
+
+    /// Removes the file's entries from `end_height` up. After a crash they may be back.
     pub(crate) fn truncate(&self, end_height: u64) -> io::Result<()> {
         self.file_end_height.fetch_min(end_height, SeqCst);
         self.file.truncate(end_height * ENTRY_LENGTH as u64)
@@ -199,8 +223,9 @@ impl BodyIndex {
             bytes.extend_from_slice(&entry.encode(height));
             let end_height = height + 1;
             if entries.peek().is_none_or(|(next_height, _)| **next_height != end_height) {
-                self.file
-                    .write_at(end_height * ENTRY_LENGTH as u64 - bytes.len() as u64, &bytes)?;
+                let offset = end_height * ENTRY_LENGTH as u64 - bytes.len() as u64;
+                self.file.write_records(offset, &bytes)?;
+                self.file.check_readable(offset, bytes.len())?;
                 self.file_end_height.fetch_max(end_height, SeqCst);
                 bytes.clear();
             }

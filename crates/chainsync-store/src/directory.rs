@@ -9,17 +9,20 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 
-use crate::error::allow_missing;
+use crate::ALIGNMENT;
+use crate::error::{OperationError, allow_missing, is_media_error};
 use crate::fs::{File, FileSystem, OpenMode};
+
+const PAGE_LENGTH: u64 = ALIGNMENT as u64;
 
 /// Runs `call`, and adds `operation` and `path` to its error. Keeps the error's kind.
 pub(crate) fn run_operation<T>(
-    operation: &str,
+    operation: &'static str,
     path: &Path,
     call: impl FnOnce() -> io::Result<T>,
 ) -> io::Result<T> {
-    call().map_err(|error| {
-        io::Error::new(error.kind(), format!("cannot {operation} {path:?}: {error}"))
+    call().map_err(|cause| {
+        io::Error::new(cause.kind(), OperationError { operation, path: path.to_owned(), cause })
     })
 }
 
@@ -39,7 +42,7 @@ impl Poison {
 
     fn run_mutation<T>(
         &self,
-        operation: &str,
+        operation: &'static str,
         path: &Path,
         call: impl FnOnce() -> io::Result<T>,
     ) -> io::Result<T> {
@@ -108,8 +111,26 @@ impl Directory {
             OpenMode::Create => self.poison.run_mutation("create", &path, open)?,
             OpenMode::Read | OpenMode::Write => run_operation("open", &path, open)?,
         };
-        let poison = self.poison.clone();
-        Ok(Handle { file, path, poison, is_dirty: false.into(), sync_lock: Mutex::default() })
+        Ok(Handle {
+            file,
+            path,
+            poison: self.poison.clone(),
+            is_writable: mode != OpenMode::Read,
+            is_dirty: false.into(),
+            has_media_error: false.into(),
+            sync_lock: Mutex::default(),
+        })
+    }
+
+    /// Opens a file whose content can be fetched or computed again. With [`OpenMode::Write`], a
+    /// missing one is created empty.
+    pub(crate) fn open_repairable_file(&self, name: &str, mode: OpenMode) -> io::Result<Handle> {
+        match self.open_file(name, mode, false) {
+            Err(error) if error.kind() == ErrorKind::NotFound && mode == OpenMode::Write => {
+                self.open_file(name, OpenMode::Create, false)
+            }
+            result => result,
+        }
     }
 
     pub(crate) fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
@@ -126,13 +147,23 @@ impl Directory {
     }
 }
 
+/// The highest page that [`Handle::read_pages`] could not read.
+#[derive(Debug)]
+pub(crate) struct UnreadablePage {
+    pub(crate) end_offset: u64,
+    pub(crate) error: io::Error,
+}
+
 /// One open file of the store.
 #[derive(Debug)]
 pub(crate) struct Handle {
     file: Box<dyn File>,
     path: PathBuf,
     poison: Poison,
+    is_writable: bool,
     is_dirty: AtomicBool,
+    /// Whether [`Handle::read_pages`] has found an unreadable page.
+    has_media_error: AtomicBool,
     /// The kernel reports a writeback error to only one of several concurrent syncs.
     sync_lock: Mutex<()>,
 }
@@ -151,6 +182,81 @@ impl Handle {
         run_operation("read", &self.path, || self.file.read_at(offset, buffer))
     }
 
+    /// Fills `buffer`, with zeros for each unreadable page and beyond the end of the file.
+    pub(crate) fn read_pages(
+        &self,
+        mut offset: u64,
+        mut buffer: &mut [u8],
+    ) -> io::Result<Option<UnreadablePage>> {
+        let fill_buffer = |offset, buffer: &mut [u8]| {
+            let result = self.read_at(offset, buffer);
+            buffer[*result.as_ref().unwrap_or(&0)..].fill(0);
+            match result {
+                Err(error) if !is_media_error(&error) => Err(error),
+                result => Ok(result.err()),
+            }
+        };
+        if fill_buffer(offset, buffer)?.is_none() {
+            return Ok(None);
+        }
+        let mut unreadable_page = None;
+        while !buffer.is_empty() {
+            let length = buffer.len().min((PAGE_LENGTH - offset % PAGE_LENGTH) as usize);
+            let (page, end_offset);
+            ((page, buffer), end_offset) = (buffer.split_at_mut(length), offset + length as u64);
+            if let Some(error) = fill_buffer(offset, page)? {
+                if !self.has_media_error.swap(true, SeqCst) {
+                    tracing::warn!(offset, %error, "a page of the store is unreadable");
+                }
+                unreadable_page = Some(UnreadablePage { end_offset, error });
+            }
+            offset = end_offset;
+        }
+        Ok(unreadable_page)
+    }
+
+    /// Like [`Handle::read_pages`], so that unreadable records are corrupt and get repaired. A
+    /// read-only file cannot be repaired, and returns the error.
+    pub(crate) fn read_records(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let unreadable_page = self.read_pages(offset, buffer)?.filter(|_| !self.is_writable);
+        unreadable_page.map_or(Ok(()), |page| Err(page.error))
+    }
+
+    /// Like [`Handle::write_at`], but also into a page that is unreadable. The kernel reads a page
+    /// to change a part of it, so if that fails, the page's other records are replaced with zeros.
+    pub(crate) fn write_records(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.poison.run_mutation("write", &self.path, || {
+            match self.file.write_at(offset, bytes) {
+                Err(error) if is_media_error(&error) && self.has_media_error.load(SeqCst) => {
+                    let edges = [offset, offset + bytes.len() as u64 - 1];
+                    let mut pages = edges.map(|edge| edge - edge % PAGE_LENGTH).to_vec();
+                    pages.retain(|page| {
+                        let result = self.file.read_at(*page, &mut [0; ALIGNMENT]);
+                        result.is_err_and(|error| is_media_error(&error))
+                    });
+                    if pages.is_empty() {
+                        return Err(error);
+                    }
+                    pages.iter().try_for_each(|page| self.file.write_at(*page, &[0; ALIGNMENT]))?;
+                    self.file.write_at(offset, bytes)
+                }
+                result => result,
+            }
+        })?;
+        self.is_dirty.store(true, SeqCst);
+        Ok(())
+    }
+
+    /// Poisons the store if `length` bytes that were just written at `offset` are unreadable, since
+    /// their repair would never end. Does no I/O unless a read of the file has failed before.
+    pub(crate) fn check_readable(&self, offset: u64, length: usize) -> io::Result<()> {
+        if self.has_media_error.load(SeqCst) {
+            self.read_at(offset, &mut vec![0; length])
+                .inspect_err(|error| self.poison.set(error))?;
+        }
+        Ok(())
+    }
+
     pub(crate) fn get_length(&self) -> io::Result<u64> {
         run_operation("stat", &self.path, || self.file.get_length())
     }
@@ -161,6 +267,11 @@ impl Handle {
 
     pub(crate) fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.write_vectored_at(offset, &[bytes])
+    }
+
+    /// Writes to a cache, on which no later operation depends.
+    pub(crate) fn write_without_poisoning(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        run_operation("write", &self.path, || self.file.write_at(offset, bytes))
     }
 
     pub(crate) fn write_vectored_at(&self, offset: u64, slices: &[&[u8]]) -> io::Result<()> {

@@ -3,6 +3,8 @@
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 
+use rustix::io::Errno;
+
 use crate::FORMAT_VERSION;
 
 /// Why a store could not be opened. Only [`OpenError::Io`] and [`OpenError::Locked`] can go away
@@ -45,6 +47,23 @@ pub enum OpenError {
 /// Whether `error` reports a full filesystem (`ENOSPC`) or an exhausted quota (`EDQUOT`).
 pub fn is_disk_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
+/// An error of the filesystem, with the operation and the path that it concerns.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot {operation} {path:?}: {cause}")]
+pub(crate) struct OperationError {
+    pub(crate) operation: &'static str,
+    pub(crate) path: PathBuf,
+    pub(crate) cause: io::Error,
+}
+
+/// Whether `error` reports a bad sector or a failed filesystem checksum. Any other error, such as
+/// `EMFILE` or `ENOMEM`, says nothing about the stored data.
+pub fn is_media_error(error: &io::Error) -> bool {
+    let operation = error.get_ref().and_then(|error| error.downcast_ref::<OperationError>());
+    let errno = Errno::from_io_error(operation.map_or(error, |operation| &operation.cause));
+    matches!(errno, Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN | Errno::NODATA | Errno::ILSEQ))
 }
 
 /// Returns the error for an argument that breaks a precondition. It does not poison the store.

@@ -74,7 +74,8 @@ impl HeaderLog {
                 write_checksum(index, &mut encoded[start..]);
                 index += 1;
             }
-            self.file.write_at(offset, &encoded)?;
+            self.file.write_records(offset, &encoded)?;
+            self.file.check_readable(offset, encoded.len())?;
         }
         self.count.fetch_max(index, SeqCst);
         Ok(())
@@ -92,15 +93,14 @@ impl HeaderLog {
                 return Ok(None);
             }
             let mut bytes = vec![0; count * self.get_stride()];
-            let length = self.file.read_at(self.compute_offset(first_index), &mut bytes)?;
+            self.file.read_records(self.compute_offset(first_index), &mut bytes)?;
             if generation == self.generation.load(SeqCst) {
-                bytes.truncate(length);
                 return self.decode(first_index, count, bytes).map(Some);
             }
         }
     }
 
-    /// Verifies and removes the checksums in place. A record past the end of `bytes` is corrupt.
+    /// Verifies and removes the checksums in place.
     fn decode(
         &self,
         first_index: u64,
@@ -110,8 +110,7 @@ impl HeaderLog {
         let (payload_length, stride) = (self.get_payload_length(), self.get_stride());
         for (position, index) in (0..count).zip(first_index..) {
             let start = position * stride;
-            let record = bytes.get(start..start + stride);
-            if record.and_then(|record| verify_checksum(index, record)).is_none() {
+            if verify_checksum(index, &bytes[start..start + stride]).is_none() {
                 return Err(StorageError::Corrupt { log: self.id, index });
             }
             bytes.copy_within(start..start + payload_length, position * payload_length);

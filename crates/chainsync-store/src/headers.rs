@@ -50,10 +50,10 @@ impl Headers {
         header_length: usize,
         count: u64,
     ) -> io::Result<Self> {
-        let file = root.open_file("headers", mode, false)?;
+        let file = root.open_repairable_file("headers", mode)?;
         Ok(Self {
             main: Arc::new(HeaderLog::new(LogId::MAIN, file, header_length, count)),
-            hash_column: root.open_file("hashes", mode, false)?,
+            hash_column: root.open_repairable_file("hashes", mode)?,
             header_length,
             spool_directory: root.join(SPOOL_DIRECTORY),
             spools: Mutex::default(),
@@ -97,7 +97,7 @@ impl Headers {
     fn write_main(&self, first_height: u64, records: &HeaderRecords) -> io::Result<()> {
         let keys: Vec<[u8; KEY_LENGTH]> =
             records.iter().map(|record| compute_key(&record.hash).to_le_bytes()).collect();
-        self.hash_column.write_at(first_height * KEY_LENGTH as u64, keys.as_flattened())?;
+        self.hash_column.write_records(first_height * KEY_LENGTH as u64, keys.as_flattened())?;
         self.main.write(first_height, records)
     }
 

@@ -35,7 +35,7 @@ pub use body_checksums::BodyChecksum;
 pub use body_index::BodyLocation;
 pub use commit_record::FORMAT_VERSION;
 pub use disk_rate::measure_direct_write_rate;
-pub use error::{OpenError, is_disk_full};
+pub use error::{OpenError, is_disk_full, is_media_error};
 pub use options::{Access, Genesis, Options};
 pub use read_plan::ReadPlan;
 pub use segments::{Extent, RunData};

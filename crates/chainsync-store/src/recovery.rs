@@ -52,7 +52,7 @@ pub(crate) fn open_store(
     if options.access == Access::Snapshot {
         record.header_count = record.state.committed.height + 1;
     }
-    let index_file = root.open_file(INDEX_FILE, mode, false)?;
+    let index_file = root.open_repairable_file(INDEX_FILE, mode)?;
     if is_writable {
         index_file.revalidate_cache()?;
     }
@@ -141,6 +141,9 @@ fn create_store(root: &Directory, genesis: &Genesis) -> Result<Handle, OpenError
 /// Discards what the commit record does not cover, and makes the rest durable and redundant.
 fn recover_store(shared: &Shared, root: &Directory, genesis: &Genesis) -> io::Result<()> {
     let spool_directory = root.join(SPOOL_DIRECTORY);
+    // A backup tool may omit empty directories.
+    spool_directory.create()?;
+    root.join(SEGMENT_DIRECTORY).create()?;
     for name in spool_directory.list()? {
         spool_directory.remove_file(&name)?;
     }

@@ -1,11 +1,11 @@
 //! The numbered, append-only files that hold bodies.
 //!
 //! The first page of a segment is its seal: a bound on the heights in it, written once it is full.
-//! Only pruning reads a seal, and it searches the index if one is missing, so seals need no sync.
+//! Only pruning after a restart reads a seal, and it also searches the index, so seals need no sync.
 
 mod pruning;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::SeqCst};
@@ -82,11 +82,12 @@ impl Segment {
         self.file.write_at(0, &page)
     }
 
-    fn read_seal(&self) -> io::Result<Option<u64>> {
+    /// Returns the end height in the seal, or 0 if that is missing, corrupt or unreadable.
+    fn read_seal(&self) -> io::Result<u64> {
         let mut page = AlignedBuffer::new(ALIGNMENT);
-        self.read(0, &mut page)?;
+        self.file.read_pages(0, &mut page)?;
         let field = verify_checksum(self.number.into(), &page).and_then(<[u8]>::first_chunk);
-        Ok(field.map(|field| u64::from_le_bytes(*field)).filter(|end_height| *end_height > 0))
+        Ok(field.map_or(0, |field| u64::from_le_bytes(*field)))
     }
 }
 
@@ -132,6 +133,8 @@ pub(crate) struct Segments {
     written: Mutex<Vec<Weak<Segment>>>,
     /// Locked after `spares` and `cache`.
     sealed: Mutex<SealedSegments>,
+    /// The end height of each segment that this instance has filled, until `sealed` lists it.
+    end_heights: Mutex<BTreeMap<u32, u64>>,
     next_number: AtomicU32,
     tail: Mutex<Option<Tail>>,
     /// Open segments, most recently used last.
@@ -148,6 +151,7 @@ impl Segments {
             spares: Mutex::default(),
             written: Mutex::default(),
             sealed: Mutex::new(SealedSegments::new(numbers.start)),
+            end_heights: Mutex::default(),
             next_number: numbers.end.into(),
             tail: Mutex::default(),
             cache: Mutex::default(),
@@ -232,6 +236,7 @@ impl Segments {
         };
         let mut guard = self.tail.lock();
         let full = guard.take_if(|tail| !has_room(tail, &runs[0]));
+        self.end_heights.lock().extend(full.iter().map(|it| (it.segment.number, it.end_height)));
         let tail = match &mut *guard {
             Some(tail) => tail,
             None => guard.insert(self.create_tail(runs[0].buffer.len() as u32)?),
@@ -257,6 +262,10 @@ impl Segments {
     fn create_tail(&self, padded_length: u32) -> io::Result<Tail> {
         let number = self.next_number.load(SeqCst);
         let is_reused = self.rename_spare(number)?;
+        if is_reused {
+            // Otherwise a power loss can leave a seal for `number` in a file that is a spare again.
+            self.directory.sync()?;
+        }
         let mode = if is_reused { OpenMode::Write } else { OpenMode::Create };
         let segment = self.open(number, mode)?;
         let length = self.segment_length.max(DATA_OFFSET + padded_length);

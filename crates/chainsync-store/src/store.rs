@@ -170,7 +170,8 @@ impl Store {
         Ok(true)
     }
 
-    /// Records the `checksums` of verified bodies, which start at `first_height`.
+    /// Records the `checksums` of verified bodies, which start at `first_height`. A failure does not
+    /// poison the store.
     pub fn write_checksums(&self, first_height: u64, checksums: &[BodyChecksum]) -> io::Result<()> {
         self.shared.checksums.write(first_height, checksums)
     }
@@ -226,6 +227,10 @@ impl Store {
         let block =
             BlockId { height, hash: self.read_headers(LogId::MAIN, height, 1)?.get(0).hash };
         let is_pruned = height + 1 < state.first_body_height;
+        // The new record would turn the entries of pruned bodies into those of staged ones.
+        let backfill = state.backfill.clone().unwrap_or_default();
+        self.shared.index.erase_entries(height + 1..backfill.start)?;
+        self.shared.index.erase_entries(backfill.end.max(height + 1)..state.first_body_height)?;
         (state.committed, state.released, state.limit) = (block, block, block);
         state.first_body_height = state.first_body_height.min(height + 1);
         if let Some(heights) = state.backfill.take_if(|heights| heights.end > height) {
@@ -373,15 +378,18 @@ impl Shared {
         })
     }
 
-    /// Durably writes `record` as the successor of the one whose sequence number it has.
+    /// Durably writes `record` as the successor of the one whose sequence number it has. Both slots
+    /// get it in turn: a lost slot looks like a torn write, and must not lower what was reported.
     pub(crate) fn write_record(
         &self,
         commit_file: &Handle,
         mut record: CommitRecord,
     ) -> io::Result<()> {
-        record.sequence += 1;
-        record.write(commit_file)?;
-        commit_file.sync()?;
+        for _ in 0..2 {
+            record.sequence += 1;
+            record.write(commit_file)?;
+            commit_file.sync()?;
+        }
         *self.record.lock() = record;
         Ok(())
     }

@@ -180,7 +180,6 @@ impl LoadPlan {
         let recorded = reader.store.with(|store| store.read_checksums(height, actual.len()).ok());
         if recorded.flatten().as_ref() != Some(&actual) {
             verify_stored_bodies(reader, &bodies)?;
-            // A failed write poisons the store, which the driver then reopens.
             reader.store.with(|store| store.write_checksums(height, &actual).ok());
         }
         Ok(bodies)

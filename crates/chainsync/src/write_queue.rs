@@ -147,7 +147,7 @@ fn write_batch(writer: &Writer) {
     let runs: Vec<_> = runs.collect();
     let result = writer.store.with(|store| {
         for write in &batch {
-            store.write_checksums(write.run.first_height, &write.checksums)?;
+            store.write_checksums(write.run.first_height, &write.checksums).ok();
         }
         store.write_runs(&runs)
     });

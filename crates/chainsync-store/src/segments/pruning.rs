@@ -141,8 +141,9 @@ impl Pruner {
         // Only these segments can get no further index entry.
         let mut numbers: Vec<_> = pass.segments.sealed.lock().segments.keys().copied().collect();
         numbers.retain(|number| !pass.segments.is_referenced(*number));
-        let (used_pages, totals) = pass.find_used_pages()?;
-        (self.totals, self.searched_number) = (totals, next_number);
+        self.searched_number = next_number;
+        let Some((used_pages, totals)) = pass.find_used_pages()? else { return Ok(()) };
+        self.totals = totals;
         // The slack is freed too, so that the next search is several segments away.
         match count_excess_bytes(totals) {
             bytes if bytes > slack_bytes => pass.punch_holes(&numbers, &used_pages, bytes),
@@ -153,6 +154,19 @@ impl Pruner {
 
 /// Page-aligned offsets, by segment.
 type Pages = BTreeMap<u32, RangeSet<u64>>;
+
+/// Bounds from the index on the heights of the bodies that are not pruned.
+struct IndexedHeights {
+    end_heights: BTreeMap<u32, u64>,
+    /// An unreadable entry may name any segment.
+    unreadable_end_height: u64,
+}
+
+impl IndexedHeights {
+    fn get_end_height(&self, number: u32) -> u64 {
+        self.end_heights.get(&number).copied().unwrap_or(0).max(self.unreadable_end_height)
+    }
+}
 
 impl Pass<'_> {
     fn retire_segments(&self) -> io::Result<()> {
@@ -189,17 +203,23 @@ impl Pass<'_> {
     fn read_seals(&self, end_number: u32) -> io::Result<()> {
         let lowest_height = self.state.get_lowest_body_height();
         let first_number = self.segments.sealed.lock().end_number;
+        let mut indexed_heights = None;
         for number in first_number..end_number {
             let Some(segment) = allow_missing(self.segments.open(number, OpenMode::Read))? else {
                 self.segments.sealed.lock().end_number = number + 1;
                 continue;
             };
-            let is_referenced = self.segments.is_referenced(number);
-            let end_height = match segment.read_seal()? {
+            let known_end_height = self.segments.end_heights.lock().get(&number).copied();
+            let end_height = match known_end_height {
                 Some(end_height) => end_height,
-                // It may still get index entries.
-                None if is_referenced => break,
-                None => self.find_end_height(number)?,
+                // The seal may be stale, and the index may be damaged.
+                None => {
+                    let heights = match &mut indexed_heights {
+                        Some(heights) => heights,
+                        None => indexed_heights.insert(self.find_end_heights()?),
+                    };
+                    heights.get_end_height(number).max(segment.read_seal()?)
+                }
             };
             if end_height <= lowest_height {
                 self.retire_segment(number, true)?;
@@ -210,18 +230,19 @@ impl Pass<'_> {
             sealed.segments.insert(number, SealedSegment { end_height, length, holes });
             sealed.end_number = number + 1;
         }
+        self.segments.end_heights.lock().retain(|number, _| *number >= end_number);
         Ok(())
     }
 
-    /// Replaces a missing seal. Returns 0 if the segment has only pruned bodies.
-    fn find_end_height(&self, number: u32) -> io::Result<u64> {
-        let mut end_height = 0;
-        self.index.visit_entries(self.state.get_lowest_body_height(), |height, location| {
-            if location.segment == number {
-                end_height = end_height.max(height + 1);
-            }
-        })?;
-        (self.wait_for_commit)().map(|()| end_height)
+    fn find_end_heights(&self) -> io::Result<IndexedHeights> {
+        let (mut end_heights, lowest_height) =
+            (BTreeMap::new(), self.state.get_lowest_body_height());
+        let unreadable_end_height =
+            self.index.visit_entries(lowest_height, |height, location| {
+                let end_height = end_heights.entry(location.segment).or_insert(0);
+                *end_height = (height + 1).max(*end_height);
+            })?;
+        (self.wait_for_commit)().map(|()| IndexedHeights { end_heights, unreadable_end_height })
     }
 
     /// Leaves out the spares, which are used before a new file and so never raise the peak.
@@ -232,23 +253,27 @@ impl Pass<'_> {
         sealed_bytes.sum::<u64>() + unsealed_count * u64::from(self.segments.segment_length)
     }
 
-    fn find_used_pages(&self) -> io::Result<(Pages, Totals)> {
+    /// Returns `None` if an index entry is unreadable.
+    fn find_used_pages(&self) -> io::Result<Option<(Pages, Totals)>> {
         let (mut used, mut committed) = (Pages::new(), Pages::new());
-        self.index.visit_entries(self.state.get_lowest_body_height(), |height, location| {
-            let (offset, page_length) = (u64::from(location.offset), ALIGNMENT as u64);
-            let end = (offset + u64::from(location.length)).next_multiple_of(page_length);
-            let pages = offset - offset % page_length..end;
-            if pages.is_empty() {
-                return;
-            }
-            if height <= self.state.committed.height && self.state.holds_body(height) {
-                committed.entry(location.segment).or_default().insert(pages.clone());
-            }
-            used.entry(location.segment).or_default().insert(pages);
-        })?;
+        let lowest_height = self.state.get_lowest_body_height();
+        let unreadable_end_height =
+            self.index.visit_entries(lowest_height, |height, location| {
+                let (offset, page_length) = (u64::from(location.offset), ALIGNMENT as u64);
+                let end = (offset + u64::from(location.length)).next_multiple_of(page_length);
+                let pages = offset - offset % page_length..end;
+                if pages.is_empty() {
+                    return;
+                }
+                if height <= self.state.committed.height && self.state.holds_body(height) {
+                    committed.entry(location.segment).or_default().insert(pages.clone());
+                }
+                used.entry(location.segment).or_default().insert(pages);
+            })?;
         let [used_bytes, committed_bytes] =
             [&used, &committed].map(|pages| count_bytes(pages.values().flat_map(RangeSet::iter)));
-        (self.wait_for_commit)().map(|()| (used, Totals { used_bytes, committed_bytes }))
+        (self.wait_for_commit)()?;
+        Ok((unreadable_end_height == 0).then_some((used, Totals { used_bytes, committed_bytes })))
     }
 
     /// Frees `excess_bytes` in the fewest of the segments `numbers`, or as much as is unused.

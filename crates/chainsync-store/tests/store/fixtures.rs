@@ -165,6 +165,10 @@ impl Disk {
         self.file_system.list_directory(&build_path(name)).unwrap()
     }
 
+    pub(crate) fn make_page_unreadable(&self, name: &str, offset: usize) {
+        self.file_system.make_page_unreadable(&build_path(name), offset).unwrap();
+    }
+
     pub(crate) fn flip_bit(&self, name: &str, offset: usize) {
         self.file_system.corrupt_file(&build_path(name), |bytes| bytes[offset] ^= 0x10).unwrap();
     }

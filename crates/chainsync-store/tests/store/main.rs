@@ -3,6 +3,7 @@
 mod bodies;
 mod concurrency;
 mod corruption;
+mod damage;
 mod faults;
 mod fixtures;
 mod full_disk;

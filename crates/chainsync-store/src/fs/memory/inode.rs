@@ -1,6 +1,6 @@
 //! The durable and the volatile state of one file or directory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -37,6 +37,8 @@ pub(super) struct FileInode {
     unsynced: Vec<Change>,
     /// A failed sync left data in `cached` that will never be written.
     has_stale_cache: bool,
+    /// The indexes of the pages whose reads fail.
+    pub(super) unreadable_pages: BTreeSet<usize>,
 }
 
 impl FileInode {

@@ -205,6 +205,15 @@ impl MemoryFileSystem {
         self.0.lock().counts.get(&operation).copied().unwrap_or(0)
     }
 
+    /// Models a bad sector at `offset`: reads and partial writes of its page fail with `EIO` until
+    /// the whole page is written.
+    pub fn make_page_unreadable(&self, path: &Path, offset: usize) -> io::Result<()> {
+        let mut state = self.0.lock();
+        let inode = state.resolve_path(path)?;
+        state.get_file(inode)?.unreadable_pages.insert(offset / ALIGNMENT);
+        Ok(())
+    }
+
     /// Applies `edit` to both the cached and the durable content of a file.
     pub fn corrupt_file(&self, path: &Path, edit: impl Fn(&mut Vec<u8>)) -> io::Result<()> {
         let mut state = self.0.lock();
@@ -328,13 +337,24 @@ impl File for MemoryFile {
         self.check_alignment(offset, buffer)?;
         let mut state = self.state.lock();
         *state.counts.entry(Operation::Read).or_default() += 1;
-        let mut content = state.get_file(self.inode)?.cached.get(offset as usize..).unwrap_or(&[]);
+        let (file, start) = (state.get_file(self.inode)?, offset as usize);
+        let pages = start / ALIGNMENT..(start + buffer.len()).div_ceil(ALIGNMENT);
+        if file.unreadable_pages.range(pages).next().is_some() {
+            return Err(rustix::io::Errno::IO.into());
+        }
+        let mut content = file.cached.get(start..).unwrap_or(&[]);
         io::Read::read(&mut content, buffer)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.check_alignment(offset, bytes)?;
         let mut state = self.state.lock();
+        let (start, end) = (offset as usize, offset as usize + bytes.len());
+        let pages = &mut state.get_file(self.inode)?.unreadable_pages;
+        pages.retain(|page| !(start.div_ceil(ALIGNMENT)..end / ALIGNMENT).contains(page));
+        if pages.range(start / ALIGNMENT..end.div_ceil(ALIGNMENT)).next().is_some() {
+            return Err(rustix::io::Errno::IO.into());
+        }
         let had_fault = state.active_fault.is_some();
         let result = self.start_mutation(&mut state, Operation::Write, offset + bytes.len() as u64);
         let length = match result {

@@ -1,0 +1,133 @@
+//! Stale content that passes its checksum, unreadable pages, and missing files.
+
+use chainsync_core::{LogId, Storage};
+use chainsync_store::fs::memory::{Fault, Operation, Tail};
+use chainsync_store::{Options, Store};
+
+use crate::fixtures::{Disk, TestChain, build_genesis, build_path};
+
+#[test]
+fn stale_seal_does_not_prune_retained_bodies() {
+    let (disk, chain) = Disk::with_chain(0, 100);
+    let write_stale_seal = |bytes: &mut Vec<u8>| {
+        bytes[..8].copy_from_slice(&2_u64.to_le_bytes());
+        let checksum = crc32fast::hash(&bytes[..4092]);
+        bytes[4092..4096].copy_from_slice(&checksum.to_le_bytes());
+    };
+    disk.file_system.corrupt_file(&build_path("segments/0000000000"), write_stale_seal).unwrap();
+    let store = disk.open();
+    store.commit(&chain.build_state(100, 2)).unwrap();
+    store.prune().unwrap();
+    assert!((2..=100).all(|height| chain.has_intact_body(&store, height)));
+}
+
+#[test]
+fn spare_is_written_only_after_its_rename_is_durable() {
+    let (disk, chain) = Disk::with_chain(0, 100);
+    let store = disk.open();
+    store.commit(&chain.build_state(100, 90)).unwrap();
+    store.prune().unwrap();
+    let rename_count = disk.file_system.get_operation_count(Operation::Rename);
+    chain.store_run(&store, 97..=100);
+    assert_eq!(disk.file_system.get_operation_count(Operation::Rename), rename_count + 1);
+    let expected = disk.list("segments").pop();
+    drop(store);
+    disk.file_system.cut_power(Tail::Lost);
+    assert_eq!(disk.list("segments").pop(), expected);
+}
+
+#[test]
+fn unreadable_seal_does_not_stop_pruning() {
+    let (mut disk, chain) = Disk::with_chain(0, 100);
+    disk.options.max_spare_segments = 0;
+    disk.make_page_unreadable("segments/0000000000", 0);
+    let store = disk.open();
+    store.commit(&chain.build_state(100, 90)).unwrap();
+    store.prune().unwrap();
+    assert_ne!(disk.list("segments")[0], "0000000000");
+    assert!((90..=100).all(|height| chain.has_intact_body(&store, height)));
+}
+
+#[test]
+fn unreadable_index_page_neither_stops_pruning_nor_frees_its_bodies() {
+    let (mut disk, chain) = Disk::with_chain(0, 500);
+    disk.options.max_spare_segments = 0;
+    disk.list("segments").iter().for_each(|name| disk.flip_bit(&format!("segments/{name}"), 0));
+    let store = disk.open();
+    let locations = store.locate_bodies(100, &chain.get_records(100..501)).unwrap();
+    let plan = chainsync_store::ReadPlan::new(locations.into_iter().flatten(), usize::MAX);
+    let read_retained_bodies = || {
+        let mut buffer = chainsync_store::AlignedBuffer::new(plan.get_buffer_length());
+        assert!(store.read_bodies(&plan, &mut buffer).unwrap());
+        buffer.to_vec()
+    };
+    let expected = read_retained_bodies();
+    disk.make_page_unreadable("index", 300 * 32);
+    store.set_staging_quota(0);
+    store.commit(&chain.build_state(500, 100)).unwrap();
+    store.prune().unwrap();
+    assert!(read_retained_bodies() == expected);
+    store.commit(&chain.build_state(500, 384)).unwrap();
+    store.prune().unwrap();
+    assert_ne!(disk.list("segments")[0], "0000000000");
+}
+
+#[test]
+fn loss_of_either_commit_slot_keeps_the_height() {
+    for (offset, is_unreadable) in [(0, false), (8192, false)] {
+        let (disk, chain) = Disk::with_chain(0, 8);
+        for offset in [offset, offset + 4096] {
+            match is_unreadable {
+                true => disk.make_page_unreadable("commit", offset),
+                false => disk.flip_bit("commit", offset + 60),
+            }
+        }
+        let store = disk.open();
+        assert_eq!(store.get_commit_state(), chain.build_state(8, 1));
+        store.check_health().unwrap();
+    }
+}
+
+#[test]
+fn interrupted_rewind_leaves_no_index_entry_of_a_pruned_body() {
+    for mutation_count in 0.. {
+        let (disk, chain) = Disk::with_chain(0, 100);
+        let store = disk.open();
+        store.commit(&chain.build_state(100, 90)).unwrap();
+        store.prune().unwrap();
+        disk.file_system.schedule_fault(mutation_count, Fault::Halt);
+        let is_complete = store.rewind(10).is_ok();
+        drop(store);
+        disk.file_system.clear_faults();
+        let store = disk.open();
+        let is_rewound = store.get_commit_state().committed.height == 10;
+        let lengths = store.find_bodies(1, &chain.get_records(1..101)).unwrap();
+        for (height, length) in (1..).zip(lengths) {
+            let is_required = length.is_some() || (height >= 90 && !is_rewound);
+            assert!(!is_required || chain.has_intact_body(&store, height), "height {height}");
+        }
+        if is_complete {
+            break;
+        }
+    }
+}
+
+#[test]
+fn store_opens_without_any_file_but_the_commit_record() {
+    for name in ["spools", "segments", "index", "hashes", "headers"] {
+        let (directory, chain) = (tempfile::tempdir().unwrap(), TestChain::generate(0, 8));
+        let options = Options { segment_length: 65_536, ..Options::default() };
+        let open_store = || Store::open(directory.path(), &build_genesis(), &options).unwrap().0;
+        chain.populate_store(&mut open_store());
+        let path = directory.path().join(name);
+        std::fs::remove_file(&path).or_else(|_| std::fs::remove_dir_all(&path)).unwrap();
+        let mut store = open_store();
+        assert_eq!(store.get_commit_state(), chain.build_state(8, 1));
+        store.append_headers(LogId(1), &chain.get_records(1..3)).unwrap();
+        store.repair_headers(LogId::MAIN, 1, &chain.get_records(1..9)).unwrap();
+        chain.store_run(&store, 1..=8);
+        store.flush().unwrap();
+        assert_eq!(store.read_headers(LogId::MAIN, 0, 9).unwrap(), chain.get_records(0..9));
+        assert!((1..=8).all(|height| chain.has_intact_body(&store, height)));
+    }
+}
