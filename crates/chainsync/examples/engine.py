@@ -30,8 +30,16 @@ class InvalidBlockError(Exception):
     """A verdict: the block breaks the chain's rules. Never raise it for a local fault."""
 
 
+class NodeDisconnectedError(Exception):
+    """The connection to the node has ended. Every executed block is persisted by then."""
+
+
 class Engine(Protocol):
-    """The state machine that executes blocks."""
+    """The state machine that executes blocks.
+
+    Any exception but InvalidBlockError ends `serve_engine`. The object may then hold effects that are
+    not durable, so create a new one, or let the process exit and restart it.
+    """
 
     def load_position(self) -> tuple[int, bytes]:
         """Return the height and hash of the last durable block; height 0 if there is none."""
@@ -55,9 +63,12 @@ class Connection:
             self._buffer = memoryview(bytearray(length))
         offset = 0
         while offset < length:
-            count = self._stream.recv_into(self._buffer[offset:length], 0, socket.MSG_WAITALL)
+            try:
+                count = self._stream.recv_into(self._buffer[offset:length], 0, socket.MSG_WAITALL)
+            except ConnectionError as error:
+                raise NodeDisconnectedError(error) from error
             if count == 0:
-                raise ConnectionError("the node closed the connection")
+                raise NodeDisconnectedError("the node closed the connection")
             offset += count
         return self._buffer[:length]
 
@@ -68,7 +79,10 @@ class Connection:
 
     def send_frame(self, frame_type: int, payload: bytes) -> None:
         """Send one frame."""
-        self._stream.sendall(FRAME_PREFIX.pack(len(payload), frame_type) + payload)
+        try:
+            self._stream.sendall(FRAME_PREFIX.pack(len(payload), frame_type) + payload)
+        except ConnectionError as error:
+            raise NodeDisconnectedError(error) from error
 
 
 def decode_blocks(payload: memoryview, header_length: int) -> Iterator[Block]:
@@ -86,10 +100,10 @@ def decode_blocks(payload: memoryview, header_length: int) -> Iterator[Block]:
 
 
 def serve_connection(connection: Connection, engine: Engine, credit_bytes: int) -> None:
-    """Execute the node's batches until ConnectionError is raised."""
+    """Execute the node's batches until NodeDisconnectedError is raised."""
     frame_type, payload = connection.receive_frame()
     if frame_type != HELLO or payload[:4] != VERSION.to_bytes(4, "little"):
-        raise ConnectionError(f"the first frame is not a HELLO of version {VERSION}")
+        raise NodeDisconnectedError(f"the first frame is not a HELLO of version {VERSION}")
     _, _genesis_hash, header_length, _max_body_length = struct.unpack("<I32sII", payload)
     height, block_hash = engine.load_position()
     connection.send_frame(READY, struct.pack("<Q32sQ", height, block_hash, credit_bytes))
@@ -99,7 +113,7 @@ def serve_connection(connection: Connection, engine: Engine, credit_bytes: int) 
         if frame_type == RESUME:
             verdict = None
         elif frame_type != BLOCKS:
-            raise ConnectionError(f"unexpected frame type {frame_type:#04x}")
+            raise NodeDisconnectedError(f"unexpected frame type {frame_type:#04x}")
         elif verdict is None:
             for block in decode_blocks(payload, header_length):
                 try:
@@ -126,5 +140,5 @@ def serve_engine(socket_path: Path, engine: Engine, credit_bytes: int = 16 << 20
             with listener.accept()[0] as stream:
                 try:
                     serve_connection(Connection(stream), engine, credit_bytes)
-                except ConnectionError as error:
+                except NodeDisconnectedError as error:
                     print(f"waiting for the node: {error}", file=sys.stderr)

@@ -1,4 +1,4 @@
-//! The Python example that keeps balances in SQLite.
+//! The Python examples.
 
 use std::collections::BTreeMap;
 use std::process::Command;
@@ -105,4 +105,30 @@ fn rejected_block_changes_no_balance_and_a_lost_database_is_replayed() {
     let _engine = start_engine(&installation);
     daemon.wait_until_synced(height);
     wait_until("the blocks are replayed", || read_balances(&installation) == expected_balances);
+}
+
+/// The method that the second argument names raises an error that a lost node would also cause.
+const FAILING_ENGINE: &str = "
+import pathlib, sys, acknowledge, engine
+def raise_error(*arguments): raise ConnectionRefusedError('the database is down')
+setattr(acknowledge.AcknowledgingEngine, sys.argv[2], raise_error)
+engine.serve_engine(pathlib.Path(sys.argv[1]), acknowledge.AcknowledgingEngine())";
+
+#[test]
+#[ignore = "needs python3"]
+fn error_of_an_engine_method_ends_the_process_with_its_unpersisted_state() {
+    let branch = Branch::mine(20);
+    let archive = Archive::start(&branch);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    installation.config.executor_socket = Some("engine.sock".into());
+    let daemon = Daemon::start(&installation);
+    for method in ["persist_state", "execute_block"] {
+        let mut command = Command::new("python3");
+        command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/examples"));
+        command.args(["-B", "-c", FAILING_ENGINE]).arg(installation.get_path("engine.sock"));
+        let mut engine = Process::spawn(command.arg(method), installation.get_path("engine.log"));
+        assert_eq!(engine.wait_for_exit().code(), Some(1));
+        assert!(engine.read_log().contains("ConnectionRefusedError: the database is down"));
+    }
+    assert_eq!(daemon.get_json::<StatusDocument>("/status").committed_height, 0);
 }
