@@ -55,20 +55,37 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reports that it is synced, but is behind the fleet"
 
-      # count_values turns each height into a label. The median is the majority's fingerprint, and
-      # in a tie it is nobody's. The range keeps the alert while the nodes are at different heights.
+      # Of the heights at which nodes have disagreed within the range, each node is judged at the one
+      # that the most nodes have sampled: it has diverged unless over half of those agree with it.
+      # Each value is that number of nodes, plus the share that agrees. The repeated subquery is not
+      # a recording rule, because that would store a series for every height.
       - alert: ChainsyncDiverged
         expr: >-
-          count by (instance) (count_over_time((
-            chainsync_sample_fingerprint * on (instance, interval) group_left (height)
-              count_values by (instance, interval) ("height", chainsync_sample_height)
-            != on (genesis, interval, height) group_left quantile by (genesis, interval, height) (
-              0.5,
+          max by (instance) (
+            count_values by (genesis, height, instance) ("fingerprint", last_over_time(max by (genesis, height, instance) (
               chainsync_sample_fingerprint * on (instance, interval) group_left (height)
                 count_values by (instance, interval) ("height", chainsync_sample_height)
+            )[15m:1m]))
+            * on (genesis, height, fingerprint) group_left () (
+              (
+                count_values by (genesis, height) ("fingerprint", last_over_time(max by (genesis, height, instance) (
+                  chainsync_sample_fingerprint * on (instance, interval) group_left (height)
+                    count_values by (instance, interval) ("height", chainsync_sample_height)
+                )[15m:1m]))
+                / on (genesis, height) group_left count by (genesis, height) (last_over_time(max by (genesis, height, instance) (
+                  chainsync_sample_fingerprint * on (instance, interval) group_left (height)
+                    count_values by (instance, interval) ("height", chainsync_sample_height)
+                )[15m:1m]))
+                < 1
+              )
+              + on (genesis, height) group_left count by (genesis, height) (last_over_time(max by (genesis, height, instance) (
+                chainsync_sample_fingerprint * on (instance, interval) group_left (height)
+                  count_values by (instance, interval) ("height", chainsync_sample_height)
+              )[15m:1m]))
             )
-          )[15m:1m]))
+          ) % 1 <= 0.5
         labels: { severity: critical }
+        for: 1m
         annotations:
           summary: "{{ $labels.instance }} has committed another block than the fleet at one height"
 

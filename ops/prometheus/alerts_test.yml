@@ -223,6 +223,28 @@ tests:
           - exp_labels: { instance: tied-2, severity: critical }
             exp_annotations: { summary: tied-2 has committed another block than the fleet at one height }
 
+  # "good-2" misses a scrape, and only "good" and "bad" have a sample at height 801.
+  - interval: 1m
+    input_series:
+      - { series: 'chainsync_sample_height{instance="bad", genesis="main", interval="100"}', values: 800x8 }
+      - { series: 'chainsync_sample_fingerprint{instance="bad", genesis="main", interval="100"}', values: 9x8 }
+      - { series: 'chainsync_sample_height{instance="bad", genesis="main", interval="1"}', values: 801x8 }
+      - { series: 'chainsync_sample_fingerprint{instance="bad", genesis="main", interval="1"}', values: 3x8 }
+      - { series: 'chainsync_sample_height{instance="good", genesis="main", interval="100"}', values: 800x8 }
+      - { series: 'chainsync_sample_fingerprint{instance="good", genesis="main", interval="100"}', values: 5x8 }
+      - { series: 'chainsync_sample_height{instance="good", genesis="main", interval="1"}', values: 801x8 }
+      - { series: 'chainsync_sample_fingerprint{instance="good", genesis="main", interval="1"}', values: 6x8 }
+      - { series: 'chainsync_sample_height{instance="good-2", genesis="main", interval="100"}', values: _ 800x7 }
+      - { series: 'chainsync_sample_fingerprint{instance="good-2", genesis="main", interval="100"}', values: _ 5x7 }
+    alert_rule_test:
+      - alertname: ChainsyncDiverged
+        eval_time: 0m
+      - alertname: ChainsyncDiverged
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: critical }
+            exp_annotations: { summary: bad has committed another block than the fleet at one height }
+
   # "good" is scraped a little earlier than "first", and "new" is in its first sync.
   - interval: 1m
     input_series:

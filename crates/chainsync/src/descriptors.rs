@@ -8,9 +8,11 @@ use crate::NodeError;
 /// Descriptors for the standard streams, the store, the event loops, the listeners, and accepted
 /// sockets that wait for admission.
 const RESERVED_COUNT: usize = 88;
-/// An outbound connection may have a socket, a header spool and a lookup; an inbound one no lookup.
-const COUNT_PER_OUTBOUND: usize = 3;
+/// A connection may have a socket and a header spool.
+const COUNT_PER_OUTBOUND: usize = 2;
 const COUNT_PER_INBOUND: usize = 2;
+/// The C library opens a socket for each of up to three name servers.
+const COUNT_PER_LOOKUP: usize = 3;
 /// Each of `max_subflows` may be dialed, be accepted, and be an accepted socket of unknown kind.
 const COUNT_PER_SUBFLOW: usize = 3;
 /// Leaves four connections each way.
@@ -26,13 +28,21 @@ pub(crate) fn count_api_descriptors() -> usize {
     (get_descriptor_limit() / 16).min(128)
 }
 
+/// Returns how many name lookups may run at once.
+pub(crate) fn count_allowed_lookups() -> usize {
+    get_descriptor_limit().saturating_sub(RESERVED_COUNT) / 8 / COUNT_PER_LOOKUP
+}
+
 /// Lowers the connection limits of `config` to what the limit on open files allows.
 pub(crate) fn fit_connection_limits(config: &mut Config) -> Result<(), NodeError> {
     let limit = get_descriptor_limit();
     if limit < MIN_LIMIT {
         return Err(NodeError::DescriptorLimit { limit, minimum: MIN_LIMIT });
     }
-    let available_count = limit - RESERVED_COUNT - count_api_descriptors();
+    let available_count = limit
+        - RESERVED_COUNT
+        - count_api_descriptors()
+        - count_allowed_lookups() * COUNT_PER_LOOKUP;
     let requested_inbound_count = if config.is_serving { config.max_inbound_peers } else { 0 };
     let inbound_count = requested_inbound_count.min(available_count / 3 / COUNT_PER_INBOUND);
     let outbound_count = (available_count - inbound_count * COUNT_PER_INBOUND) / COUNT_PER_OUTBOUND;

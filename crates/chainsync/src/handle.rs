@@ -105,6 +105,22 @@ impl NodeHandle {
         self.control().read_body(height)
     }
 
+    /// Runs `read`, which may block on the disk, on a thread that was started with the node, so it
+    /// works at the process's thread limit. Fails if `read` panics.
+    #[cfg(feature = "api")]
+    pub(crate) async fn run_reads<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> Result<T, tokio::sync::oneshot::error::RecvError> {
+        let (node, (sender, receiver)) = (self.clone(), tokio::sync::oneshot::channel());
+        self.control().read_pool.submit(move || {
+            if !sender.is_closed() {
+                sender.send(read(&node)).ok();
+            }
+        });
+        receiver.await
+    }
+
     /// Returns [`Anchor::total_bytes`] of the last anchor that the node was given.
     pub fn get_total_bytes(&self) -> Arc<BTreeMap<u64, u64>> {
         self.control().total_bytes.lock().clone()

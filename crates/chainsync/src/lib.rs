@@ -30,6 +30,7 @@ mod full_node;
 mod handle;
 mod inline_quota;
 mod input;
+mod lookup_queue;
 mod memory_limit;
 mod net;
 mod node;

@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
 
+use crate::config::contains_secret;
+
 /// Room for about 150,000 checkpoints.
 const MAX_FILE_LENGTH: u64 = 16 << 20;
 
@@ -37,10 +39,14 @@ fn describe_without_source(error: &toml::de::Error, text: &str) -> Option<String
     let line_index = text.get(..error.span()?.start)?.matches('\n').count();
     let lines: Vec<_> = text.lines().take(line_index + 1).map(str::to_lowercase).collect();
     let table_header = lines.iter().rfind(|line| line.trim_start().starts_with('['));
+    let message = match contains_secret(error.message()) {
+        true => "it has a secret key, which belongs only in its key file",
+        false => error.message(),
+    };
     let mut context = lines.last().into_iter().chain(table_header);
     context
         .any(|line| ["full_node", "rpc", "passw", "secret"].iter().any(|word| line.contains(word)))
-        .then(|| format!("TOML parse error at line {}: {}\n", line_index + 1, error.message()))
+        .then(|| format!("TOML parse error at line {}: {message}\n", line_index + 1))
 }
 
 /// Explains the mistakes whose cause the parser's message does not show.

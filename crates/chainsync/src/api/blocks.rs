@@ -47,8 +47,7 @@ async fn read_at_height<T: Send + 'static>(
         let message = format!("height {height} is above the committed height {committed_height}");
         return Err(ApiError(StatusCode::NOT_FOUND, message));
     }
-    let node = api.node.clone();
-    let result = tokio::task::spawn_blocking(move || read(&node, height)).await;
+    let result = api.node.run_reads(move |node| read(node, height)).await;
     result.map_err(|error| ApiError(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?.map_err(
         |error| match error {
             ReadError::NotFound { .. } => ApiError(StatusCode::NOT_FOUND, error.to_string()),

@@ -3,14 +3,18 @@
 use std::time::Duration;
 
 use axum::extract::State;
+use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
-use tokio::sync::broadcast::error::RecvError;
-use tokio::sync::{broadcast, watch};
+use futures_util::{StreamExt, stream};
+use tokio::sync::broadcast::error::TryRecvError;
+use tokio::sync::{OwnedSemaphorePermit, broadcast, watch};
 
+use super::routes::ApiError;
 use super::{Api, ReorgDocument, UnconfirmedDocument};
 use crate::{NodeHandle, NodeStatus};
 
+pub(super) const EVENTS_PATH: &str = "/unconfirmed/events";
 /// Tip changes within this time are merged into one event.
 const MIN_TIP_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -19,58 +23,89 @@ struct Subscription {
     reorgs: broadcast::Receiver<u64>,
     statuses: watch::Receiver<NodeStatus>,
     last_tip: Option<UnconfirmedDocument>,
-    /// No reorg that the client has yet to see forks below this height.
-    safe_height: u64,
+    _slot: OwnedSemaphorePermit,
 }
 
-pub(super) async fn stream_events(State(Api { node, .. }): State<Api>) -> impl IntoResponse {
-    let safe_height = node.get_status().sync.committed.height;
+pub(super) async fn stream_events(
+    State(Api { node, subscription_slots, .. }): State<Api>,
+) -> Result<impl IntoResponse, impl IntoResponse> {
+    let Ok(slot) = subscription_slots.try_acquire_owned() else {
+        let error =
+            ApiError(StatusCode::SERVICE_UNAVAILABLE, "too many event streams are open".into());
+        return Err(([(header::CONNECTION, "close")], error));
+    };
     let (reorgs, mut statuses) = (node.subscribe_reorgs(), node.watch_status());
     statuses.mark_changed();
-    let subscription = Subscription { node, reorgs, statuses, last_tip: None, safe_height };
-    let events = futures_util::stream::unfold(subscription, async |mut subscription| {
-        Some((subscription.wait_for_event().await?, subscription))
+    let subscription = Subscription { node, reorgs, statuses, last_tip: None, _slot: slot };
+    let batches = stream::unfold(subscription, async |mut subscription| {
+        Some((stream::iter(subscription.wait_for_events().await?), subscription))
     });
-    Sse::new(events).keep_alive(KeepAlive::default())
+    Ok(Sse::new(batches.flatten()).keep_alive(KeepAlive::default()))
 }
 
 impl Subscription {
-    /// Returns `None` once the node has ended.
-    async fn wait_for_event(&mut self) -> Option<Result<Event, axum::Error>> {
-        loop {
-            tokio::select! {
-                biased;
-                notice = self.reorgs.recv() => {
-                    let fork_height = match notice {
-                        Ok(height) => height,
-                        Err(RecvError::Lagged(_)) => self.safe_height,
-                        Err(RecvError::Closed) => return None,
-                    };
-                    // The current snapshot may still show the old branch.
-                    self.statuses.mark_unchanged();
-                    return Some(self.create_reorg_event(fork_height));
-                }
-                change = self.statuses.changed() => change.ok()?,
-            }
-            tokio::time::sleep(MIN_TIP_INTERVAL).await;
-            let chain = &**self.node.chain();
-            let tip = UnconfirmedDocument::new(&self.statuses.borrow_and_update().sync, chain);
-            // The notice of a reorg precedes the first tip of the new branch.
-            if !self.reorgs.is_empty() || self.last_tip.as_ref() == Some(&tip) {
-                continue;
-            }
-            // A follower's quorum tip is withdrawn without a change of its main log.
-            if self.last_tip.as_ref().is_some_and(|last| tip.tip.height < last.tip.height) {
-                self.statuses.mark_changed();
-                return Some(self.create_reorg_event(tip.tip.height));
-            }
-            self.safe_height = tip.committed_height;
-            return Some(Event::default().event("tip").json_data(self.last_tip.insert(tip)));
+    /// Returns the events that lead to the next snapshot, or `None` once the node has ended.
+    async fn wait_for_events(&mut self) -> Option<Vec<Result<Event, axum::Error>>> {
+        self.statuses.changed().await.ok()?;
+        tokio::time::sleep(MIN_TIP_INTERVAL).await;
+        // No notice is sent while the snapshot is borrowed.
+        let status = self.statuses.borrow_and_update();
+        let tip = UnconfirmedDocument::new(&status.sync, &**self.node.chain());
+        let fork_height = take_fork_height(&mut self.reorgs, self.last_tip.as_ref(), &tip);
+        drop(status);
+        let mut events = Vec::from_iter(fork_height.map(|fork_height| {
+            Event::default().event("reorg").json_data(ReorgDocument { fork_height })
+        }));
+        if fork_height.is_some() || self.last_tip.as_ref() != Some(&tip) {
+            events.push(Event::default().event("tip").json_data(self.last_tip.insert(tip)));
         }
+        Some(events)
+    }
+}
+
+/// Empties `reorgs`. Returns the height above which a client that has `last_tip` must discard its
+/// blocks before it gets `tip`.
+fn take_fork_height(
+    reorgs: &mut broadcast::Receiver<u64>,
+    last_tip: Option<&UnconfirmedDocument>,
+    tip: &UnconfirmedDocument,
+) -> Option<u64> {
+    let notices = std::iter::from_fn(|| match reorgs.try_recv() {
+        Ok(height) => Some(height),
+        Err(TryRecvError::Lagged(_)) => Some(last_tip.map_or(0, |last| last.committed_height)),
+        Err(TryRecvError::Empty | TryRecvError::Closed) => None,
+    });
+    let notice_height = notices.min();
+    // A follower's quorum tip is withdrawn without a change of its main log.
+    let withdrawal_height = (tip.tip.height < last_tip?.tip.height).then_some(tip.tip.height);
+    notice_height.into_iter().chain(withdrawal_height).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::BlockReference;
+
+    fn create_tip(height: u64) -> UnconfirmedDocument {
+        let tip = BlockReference { height, hash: String::new() };
+        UnconfirmedDocument { committed_height: 90, commit_limit: 90, downloaded_height: 90, tip }
     }
 
-    fn create_reorg_event(&mut self, fork_height: u64) -> Result<Event, axum::Error> {
-        self.last_tip = None;
-        Event::default().event("reorg").json_data(ReorgDocument { fork_height })
+    #[test]
+    fn fork_height_covers_every_notice_and_a_withdrawal() {
+        let (sender, mut reorgs) = broadcast::channel(2);
+        for (last_height, notices, height, expected) in [
+            (None, &[197][..], 200, None),
+            (Some(200), &[], 201, None),
+            (Some(200), &[195, 197], 201, Some(195)),
+            (Some(200), &[], 100, Some(100)),
+            (Some(200), &[197], 100, Some(100)),
+            (Some(200), &[150, 198, 199], 201, Some(90)),
+        ] {
+            notices.iter().for_each(|height| drop(sender.send(*height)));
+            let last_tip = last_height.map(create_tip);
+            let actual = take_fork_height(&mut reorgs, last_tip.as_ref(), &create_tip(height));
+            assert_eq!(actual, expected, "{last_height:?} {notices:?} {height}");
+        }
     }
 }

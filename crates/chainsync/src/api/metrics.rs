@@ -16,19 +16,32 @@ use crate::{FullNodeState, FullNodeStatus, NodeHandle, NodeStatus};
 
 type Result<T, E = prometheus::Error> = std::result::Result<T, E>;
 
-/// Nodes are scraped at different heights, so each also reports its last commit at a multiple of
-/// these intervals, which it then has in common with the others.
+/// The intervals at whose last multiple every release has a sample.
 const SAMPLE_INTERVALS: [u64; 2] = [100, 10_000];
 /// A disk that hangs costs the samples, and not the whole scrape.
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Returns intervals with the height of their sample. The last odd multiples of the powers of two
+/// include the last two multiples of each, so nodes that are `d` blocks apart share a sample less
+/// than `2 * d` blocks below the lower one.
+fn list_sample_heights(committed_height: u64) -> impl Iterator<Item = (u64, u64)> {
+    let multiples = SAMPLE_INTERVALS.map(|it| (it, committed_height - committed_height % it));
+    let odd_multiples = (1..63).map_while(move |exponent| {
+        let interval = 1 << exponent;
+        Some((
+            interval,
+            committed_height - committed_height.checked_sub(interval)? % (2 * interval),
+        ))
+    });
+    multiples.into_iter().chain(odd_multiples)
+}
+
 /// Returns committed blocks by their interval.
 async fn read_samples(node: NodeHandle, committed: BlockId) -> Vec<(u64, BlockId)> {
-    let read_sample = move |interval: u64| {
-        let header = node.read_header(committed.height - committed.height % interval).ok()?;
-        Some((interval, header.id))
-    };
-    let task = tokio::task::spawn_blocking(move || SAMPLE_INTERVALS.map(read_sample));
+    let task = node.run_reads(move |node| {
+        let read_sample = |(interval, height)| Some((interval, node.read_header(height).ok()?.id));
+        Vec::from_iter(list_sample_heights(committed.height).map(read_sample))
+    });
     let samples = tokio::time::timeout(SAMPLE_TIMEOUT, task).await.ok().and_then(Result::ok);
     samples.into_iter().flatten().flatten().chain([(1, committed)]).collect()
 }
@@ -98,7 +111,7 @@ impl Metrics {
     fn add_samples(&self, genesis_hash: &str, samples: &[(u64, BlockId)]) -> Result<()> {
         let create_family =
             |name, help| GaugeVec::new(Opts::new(name, help), &["genesis", "interval"]);
-        let heights = create_family("sample_height", "Last commit at a multiple of interval.")?;
+        let heights = create_family("sample_height", "A commit at a multiple of interval.")?;
         let hashes = create_family("sample_fingerprint", "32 bits of the hash at sample_height.")?;
         for (interval, block) in samples {
             let labels = [genesis_hash, &interval.to_string()];

@@ -1,6 +1,6 @@
 //! The route table, and the handlers that need no disk access.
 
-use std::net::SocketAddr;
+use std::net::IpAddr;
 
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
@@ -10,9 +10,16 @@ use axum::{Extension, Json, Router};
 use chainsync_core::{PeerStatus, StallReason, SyncState};
 
 use super::blocks::{get_block, get_header};
-use super::events::stream_events;
+use super::events::{EVENTS_PATH, stream_events};
 use super::metrics::get_metrics;
 use super::{Api, BlockReference, ErrorDocument, StatusDocument, UnconfirmedDocument};
+
+/// The two ends of a request's connection.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Endpoints {
+    pub(super) client_ip: IpAddr,
+    pub(super) server_ip: IpAddr,
+}
 
 /// An error reply.
 #[derive(Debug)]
@@ -36,7 +43,7 @@ pub(super) fn build_router(api: Api) -> Router {
         .route("/unconfirmed", get(get_unconfirmed))
         .route("/unconfirmed/headers/{height}", get(get_header::<false>))
         .route("/unconfirmed/blocks/{height}", get(get_block::<false>))
-        .route("/unconfirmed/events", get(stream_events))
+        .route(EVENTS_PATH, get(stream_events))
         .route("/invalid-blocks", delete(clear_invalid_blocks))
         .fallback(async || ApiError(StatusCode::NOT_FOUND, "unknown path; try /status".into()))
         .with_state(api)
@@ -75,10 +82,10 @@ async fn get_readiness(State(api): State<Api>) -> (StatusCode, &'static str) {
 
 async fn clear_invalid_blocks(
     State(api): State<Api>,
-    Extension(client_address): Extension<SocketAddr>,
+    Extension(endpoints): Extension<Endpoints>,
     headers: HeaderMap,
 ) -> Result<Json<Vec<BlockReference>>, ApiError> {
-    authorize_change(client_address, &headers)?;
+    authorize_change(endpoints, &headers)?;
     let marks = api.get_status().invalid_blocks;
     api.node.clear_invalid_blocks();
     tracing::info!(count = marks.len(), "clearing invalid marks");
@@ -87,12 +94,14 @@ async fn clear_invalid_blocks(
 
 /// Admits only local programs. A cross-origin page cannot send `DELETE`, because its preflight is
 /// not answered. A page that rebinds its own name to loopback can, but a browser adds `Origin`.
-fn authorize_change(client_address: SocketAddr, headers: &HeaderMap) -> Result<(), ApiError> {
-    if client_address.ip().to_canonical().is_loopback() && !headers.contains_key(header::ORIGIN) {
+fn authorize_change(endpoints: Endpoints, headers: &HeaderMap) -> Result<(), ApiError> {
+    let Endpoints { client_ip, server_ip } = endpoints;
+    let is_local = client_ip.to_canonical().is_loopback() || client_ip == server_ip;
+    if is_local && !headers.contains_key(header::ORIGIN) {
         return Ok(());
     }
-    let message = "changes are accepted only over loopback and without an Origin header; run \
-                   `chainsync invalid-blocks clear` on the node's host";
+    let message = "changes are accepted only from the node's host and without an Origin header; \
+                   run `chainsync invalid-blocks clear` there";
     Err(ApiError(StatusCode::FORBIDDEN, message.into()))
 }
 
@@ -101,9 +110,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_loopback_clients_may_change_state() {
-        let is_authorized =
-            |address: &str| authorize_change(address.parse().unwrap(), &HeaderMap::new()).is_ok();
+    fn only_local_clients_may_change_state() {
+        let is_authorized = |address: &str| {
+            let client_ip = address.parse::<std::net::SocketAddr>().unwrap().ip();
+            let endpoints = Endpoints { client_ip, server_ip: [192, 0, 2, 2].into() };
+            authorize_change(endpoints, &HeaderMap::new()).is_ok()
+        };
+        assert!(is_authorized("192.0.2.2:1"));
         assert!(["127.0.0.1:1", "[::1]:1", "[::ffff:127.0.0.1]:1"].into_iter().all(is_authorized));
         assert!(!["192.0.2.1:1", "[2001:db8::1]:1"].into_iter().any(is_authorized));
     }

@@ -1,11 +1,12 @@
 //! Accepts HTTP connections, within limits on their number and idle time.
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Extension;
 use axum::serve::Listener;
+use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -15,7 +16,8 @@ use tokio::task::JoinSet;
 use tower_layer::Layer;
 
 use super::Api;
-use super::routes::build_router;
+use super::events::EVENTS_PATH;
+use super::routes::{Endpoints, build_router};
 
 const MAX_BUFFER_LENGTH: usize = 32 * 1024;
 /// Longest wait for a request. Above the usual scrape intervals, so that keep-alive works.
@@ -33,13 +35,7 @@ impl Api {
         loop {
             let slot = slots.clone().acquire_owned().await;
             let (stream, client_address) = Listener::accept(&mut listener).await;
-            configure_socket(&stream);
-            let service = Extension(client_address).layer(router.clone());
-            let connection = http1::Builder::new()
-                .timer(TokioTimer::new())
-                .header_read_timeout(REQUEST_TIMEOUT)
-                .max_buf_size(MAX_BUFFER_LENGTH)
-                .serve_connection(TokioIo::new(stream), TowerToHyperService::new(service));
+            let connection = serve_connection(stream, router.clone());
             while connections.try_join_next().is_some() {}
             connections.spawn(async move {
                 if let Err(error) = connection.await {
@@ -49,6 +45,24 @@ impl Api {
             });
         }
     }
+}
+
+async fn serve_connection(stream: TcpStream, router: Router) -> io::Result<()> {
+    configure_socket(&stream);
+    let endpoints =
+        Endpoints { client_ip: stream.peer_addr()?.ip(), server_ip: stream.local_addr()?.ip() };
+    let mut request_prefix = [0; "GET ".len() + EVENTS_PATH.len()];
+    tokio::time::timeout(REQUEST_TIMEOUT, stream.peek(&mut request_prefix)).await??;
+    let service = TowerToHyperService::new(Extension(endpoints).layer(router));
+    http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(REQUEST_TIMEOUT)
+        .max_buf_size(MAX_BUFFER_LENGTH)
+        // A subscriber that has left would otherwise keep its slot until a write fails.
+        .half_close(!request_prefix.ends_with(EVENTS_PATH.as_bytes()))
+        .serve_connection(TokioIo::new(stream), service)
+        .await
+        .map_err(io::Error::other)
 }
 
 /// The options only bound delays, so a failure to set them is ignored.

@@ -7,9 +7,11 @@ use std::time::{Duration, Instant};
 
 use chainsync_core::SyncState;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use super::StatusDocument;
 use crate::NodeHandle;
+use crate::descriptors::count_api_descriptors;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// Long enough to smooth group commits, and short enough to follow a change in block size.
@@ -20,13 +22,20 @@ const ESTIMATION_WINDOW: Duration = Duration::from_secs(30);
 pub struct Api {
     pub(super) node: NodeHandle,
     pub(super) is_config_current: Arc<AtomicBool>,
+    /// An event stream never ends, so an eighth of the connections is kept for other requests.
+    pub(super) subscription_slots: Arc<Semaphore>,
     estimator: Arc<Mutex<EtaEstimator>>,
 }
 
 impl Api {
     /// Creates the API of `node`.
     pub fn new(node: NodeHandle) -> Self {
-        Self { node, is_config_current: Arc::new(true.into()), estimator: Arc::default() }
+        Self {
+            node,
+            is_config_current: Arc::new(true.into()),
+            subscription_slots: Arc::new(Semaphore::new(count_api_descriptors() * 7 / 8)),
+            estimator: Arc::default(),
+        }
     }
 
     /// Returns the reply to `GET /status`. Each call also samples the commit rate for the ETA.

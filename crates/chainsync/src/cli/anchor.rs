@@ -1,8 +1,9 @@
 //! `chainsync anchor export` and `chainsync anchor keygen`.
 
+use std::fs::{self, File};
 use std::io::{self, Write};
 use std::num::NonZeroU64;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
@@ -19,6 +20,9 @@ pub(super) struct Arguments {
     /// Blocks between checkpoints
     #[arg(long, value_name = "BLOCKS", default_value = "2000")]
     interval: NonZeroU64,
+    /// A new file to write the anchor to, instead of printing it
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
 }
 
 pub(super) fn print_anchor(arguments: &Arguments) -> anyhow::Result<ExitCode> {
@@ -27,8 +31,20 @@ pub(super) fn print_anchor(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let anchor = export_anchor(chain, &settings.file.data_directory, arguments.interval)?;
     let Anchor { signers, signer_quorum, .. } = settings.anchor;
     let anchor = Anchor { signers, signer_quorum, ..anchor };
-    io::stdout().write_all(AnchorTable::from_anchor(&anchor, chain).to_string().as_bytes())?;
+    let text = AnchorTable::from_anchor(&anchor, chain).to_string();
+    match &arguments.output {
+        Some(path) => create_anchor_file(path, &text)
+            .with_context(|| format!("cannot create {}", path.display()))?,
+        None => io::stdout().write_all(text.as_bytes())?,
+    }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Never replaces a file: the node's own anchor may have checkpoints above those of the export.
+fn create_anchor_file(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = File::create_new(path)?;
+    let result = file.write_all(text.as_bytes()).and_then(|()| file.sync_all());
+    result.inspect_err(|_| drop(fs::remove_file(path)))
 }
 
 #[derive(Debug, clap::Args)]

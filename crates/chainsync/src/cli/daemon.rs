@@ -30,6 +30,8 @@ pub(super) struct Signals {
 
 impl Signals {
     pub(super) fn install() -> io::Result<Self> {
+        // The handler stays installed, so a write past `RLIMIT_FSIZE` fails instead of killing.
+        drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
         Ok(Self {
             hangup: signal(SignalKind::hangup())?,
             terminate: signal(SignalKind::terminate())?,
@@ -133,13 +135,14 @@ impl Daemon {
             loaded.definition.chain.genesis_header() == self.node.chain().genesis_header(),
             "chain now names another chain; restore it, or restart with a new data_directory"
         );
-        let (node, anchor) = (self.node.clone(), loaded.anchor.clone());
-        tokio::task::spawn_blocking(move || check_committed_checkpoints(&node, &anchor)).await??;
+        let (signing_key, fleet_keys) = (loaded.read_signing_key()?, loaded.read_fleet_keys()?);
+        let anchor = loaded.anchor.clone();
+        self.node.run_reads(move |node| check_committed_checkpoints(node, &anchor)).await??;
         self.node.set_sources(loaded.file.sources.clone());
         self.settings.file.sources.clone_from(&loaded.file.sources);
-        self.node.set_signing_key(loaded.read_signing_key()?);
+        self.node.set_signing_key(signing_key);
         self.settings.file.signing_key_file.clone_from(&loaded.file.signing_key_file);
-        self.node.set_fleet_keys(loaded.read_fleet_keys()?);
+        self.node.set_fleet_keys(fleet_keys);
         self.settings.file.fleet_key_file.clone_from(&loaded.file.fleet_key_file);
         list_warnings(&loaded).for_each(|warning| tracing::warn!("{warning}"));
         let ConfigFile { peers, anchor, anchor_file, execution_rate, .. } = loaded.file.clone();
@@ -147,7 +150,7 @@ impl Daemon {
         self.settings.file = ConfigFile { peers, anchor, anchor_file, execution_rate, ..file };
         self.settings.anchor = loaded.anchor;
         self.apply_settings()?;
-        let keys = list_changed_keys(&self.settings.file, &loaded.file)?;
+        let keys = list_changed_keys(&self.settings.file, &loaded.file);
         if !keys.is_empty() {
             tracing::warn!(keys = keys.join(", "), "these changes need a restart");
         }
@@ -183,10 +186,10 @@ fn check_committed_checkpoints(node: &NodeHandle, anchor: &Anchor) -> anyhow::Re
     Ok(())
 }
 
-fn list_changed_keys(old: &ConfigFile, new: &ConfigFile) -> serde_json::Result<Vec<String>> {
-    let (old, new) = (serde_json::to_value(old)?, serde_json::to_value(new)?);
-    let keys = old.as_object().into_iter().flat_map(|object| object.keys());
-    Ok(keys.filter(|key| old[key] != new[key]).cloned().collect())
+fn list_changed_keys(old: &ConfigFile, new: &ConfigFile) -> Vec<String> {
+    let (old, new) = (old.to_document(), new.to_document());
+    let keys = old.keys().chain(new.keys().filter(|key| !old.contains_key(*key)));
+    keys.filter(|key| old.get(*key) != new.get(*key)).cloned().collect()
 }
 
 /// The usual soft limit of 1,024 descriptors is too low for a long list of peers.

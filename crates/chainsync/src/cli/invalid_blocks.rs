@@ -16,7 +16,7 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
 pub(super) struct Arguments {
-    /// The node's API address, on loopback
+    /// The node's API address, on this host
     #[arg(long = "api", value_name = "ADDRESS", value_parser = parse_api_address)]
     #[arg(env = "CHAINSYNC_API_ADDRESS", default_value_t = DEFAULT_API_ADDRESS.to_string())]
     address: String,

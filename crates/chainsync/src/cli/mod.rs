@@ -25,7 +25,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::ensure;
-use chainsync::config::{ChainCatalog, Settings};
+use chainsync::config::{ChainCatalog, ConfigError, Settings, contains_secret};
 use clap::{Args, CommandFactory, FromArgMatches, Parser, Subcommand};
 
 /// Syncs a blockchain node from untrusted peers within a memory budget.
@@ -116,6 +116,11 @@ pub fn run_command(
     arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>,
     chains: &ChainCatalog,
 ) -> ExitCode {
+    let arguments: Vec<OsString> = arguments.into_iter().map(Into::into).collect();
+    if let Some(name) = find_secret_input(&arguments) {
+        writeln!(io::stderr(), "error: {}", ConfigError::Secret { name }).ok();
+        return ExitCode::FAILURE;
+    }
     let chain_help = format!("The path of a chain spec, or a preset: {}", chains.format_names());
     let matches = Arguments::command()
         .mut_subcommand("init", |init| init.mut_arg("chain", |chain| chain.help(chain_help)))
@@ -132,6 +137,15 @@ pub fn run_command(
         }
         ExitCode::FAILURE
     })
+}
+
+/// Names an input of the argument parser that has a secret key, which its errors would quote.
+fn find_secret_input(arguments: &[OsString]) -> Option<String> {
+    let variables = ["CHAINSYNC_CONFIG", "CHAINSYNC_API_ADDRESS"]
+        .map(|name| (name.to_owned(), std::env::var_os(name).unwrap_or_default()));
+    let names = (0..).map(|index| format!("argument {index}"));
+    let mut inputs = names.zip(arguments.iter().cloned()).chain(variables);
+    inputs.find(|(_, text)| contains_secret(&text.to_string_lossy())).map(|(name, _)| name)
 }
 
 impl Arguments {

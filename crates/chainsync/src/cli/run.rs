@@ -17,8 +17,6 @@ use super::progress::create_bar;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 /// One thread sends at most about 2 GB/s of bodies; see `journal/operator-tools.md`.
 const API_THREAD_COUNT: usize = 4;
-/// Threads for the API's disk reads.
-const MAX_BLOCKING_THREADS: usize = 16;
 
 #[derive(Debug, clap::Args)]
 pub(super) struct Arguments {
@@ -32,7 +30,7 @@ pub(super) struct Arguments {
 pub(super) fn run_node(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.thread_name("api").worker_threads(API_THREAD_COUNT);
-    let runtime = builder.max_blocking_threads(MAX_BLOCKING_THREADS).enable_all().build()?;
+    let runtime = builder.enable_all().build()?;
     let result = runtime.block_on(async {
         // Installed first, so that a signal during a slow start is queued instead of fatal.
         let mut signals = Signals::install()?;

@@ -1,13 +1,15 @@
 //! Resolves the host names of `[sites]` while the node runs.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::net::{IpAddr, ToSocketAddrs};
 use std::time::Duration;
-use std::{io, thread};
 
 use chainsync::NodeHandle;
 use chainsync::config::SitesTable;
 use tokio::sync::{oneshot, watch};
+
+use crate::lookup_queue::submit_lookup;
 
 /// The delay after a failed lookup doubles within this range.
 const RETRY_DELAYS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
@@ -55,12 +57,10 @@ async fn repeat_lookup(name: String, answers: watch::Sender<Answers>) {
     }
 }
 
-/// Returns the addresses in ascending order. Each lookup has its own thread, because in the
-/// runtime's pool those that block would stop the API's disk reads.
+/// Returns the addresses in ascending order.
 async fn resolve_host(name: String) -> io::Result<Vec<IpAddr>> {
     let (sender, receiver) = oneshot::channel();
-    let builder = thread::Builder::new().name("resolver".into());
-    builder.spawn(move || sender.send((name, 0).to_socket_addrs()).ok())?;
+    submit_lookup(move || drop(sender.send((name, 0).to_socket_addrs())))?;
     let mut ips = Vec::from_iter(receiver.await.map_err(io::Error::other)??.map(|it| it.ip()));
     ips.sort();
     Ok(ips)

@@ -5,7 +5,7 @@ use std::ffi::OsString;
 
 use serde_json::{Value, json};
 
-use super::{AnchorTable, ConfigError, ConfigFile};
+use super::{AnchorTable, ConfigError, ConfigFile, contains_secret};
 
 const PREFIX: &str = "CHAINSYNC_";
 /// What follows [`PREFIX`] in the variables of the command line, the tests and the test tools.
@@ -33,6 +33,9 @@ impl ConfigFile {
         };
         let mut document = serde_json::to_value(&*self).map_err(blame_all)?;
         for (name, text) in overrides {
+            if contains_secret(&text.to_string_lossy()) {
+                return Err(ConfigError::Secret { name });
+            }
             let text = text.to_str().ok_or_else(|| "the value is not UTF-8".to_owned());
             text.and_then(|text| override_key(&mut document, &find_key(&name)?, text.trim()))
                 .map_err(|cause| ConfigError::Environment { name, cause })?;
@@ -60,6 +63,13 @@ fn is_service_link(suffix: &str, text: &str) -> bool {
         ["PORT"] => text.contains("://"),
         _ => false,
     })
+}
+
+/// Whether one of the variables `names` replaces `key` or its table.
+pub(super) fn is_overridden(key: &str, names: &[String]) -> bool {
+    let table = key.split_once('.').map_or(key, |(table, _)| table);
+    let is_set = |expected: &String| names.iter().any(|name| name.eq_ignore_ascii_case(expected));
+    [key, table].map(format_variable_name).iter().any(is_set)
 }
 
 fn format_variable_name(key: &str) -> String {

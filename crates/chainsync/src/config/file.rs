@@ -1,10 +1,11 @@
 //! The keys of the config file.
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use chainsync_core::Policy;
-use serde::{Deserialize, Deserializer, Serialize, de};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use serde_json::{Map, Value};
 
 use super::{AnchorTable, FullNodeTable, SitesTable};
 use crate::units::{ByteRate, ByteSize, TimeSpan};
@@ -21,6 +22,7 @@ pub struct ConfigFile {
     /// A preset name or the path of a chain spec. Required.
     pub chain: String,
     /// Where the store is. Required.
+    #[serde(serialize_with = "serialize_path")]
     pub data_directory: PathBuf,
     /// Limit on buffered headers and bodies.
     pub memory_budget: Option<ByteSize>,
@@ -67,14 +69,18 @@ pub struct ConfigFile {
     /// Throttles the built-in executor; zero blocks it.
     pub execution_rate: Option<ByteRate>,
     /// Unix socket of an external executor, which replaces the built-in one.
+    #[serde(serialize_with = "serialize_optional_path")]
     pub executor_socket: Option<PathBuf>,
     /// The format of log lines.
     pub log_format: Option<LogFormat>,
     /// A key from `chainsync anchor keygen`, with which the node signs what it commits.
+    #[serde(serialize_with = "serialize_optional_path")]
     pub signing_key_file: Option<PathBuf>,
     /// A key from `chainsync fleet keygen`, which the members of a fleet prove to each other.
+    #[serde(serialize_with = "serialize_optional_path")]
     pub fleet_key_file: Option<PathBuf>,
     /// A file that holds the `[anchor]` table, as `chainsync anchor export` prints it.
+    #[serde(serialize_with = "serialize_optional_path")]
     pub anchor_file: Option<PathBuf>,
     /// The trust anchor.
     pub anchor: Option<AnchorTable>,
@@ -85,6 +91,28 @@ pub struct ConfigFile {
     pub full_node: Option<FullNodeTable>,
     /// Alternatives that lost a measurement.
     pub policy: PolicyTable,
+}
+
+impl ConfigFile {
+    /// Returns the value of each top-level key. Some keys are omitted while they have their default.
+    pub(crate) fn to_document(&self) -> Map<String, Value> {
+        match serde_json::to_value(self) {
+            Ok(Value::Object(document)) => document,
+            _ => unreachable!("every field can be serialized"),
+        }
+    }
+}
+
+/// A path that is resolved against the config's directory may not be UTF-8.
+fn serialize_path<S: Serializer>(path: &Path, serializer: S) -> Result<S::Ok, S::Error> {
+    path.to_string_lossy().serialize(serializer)
+}
+
+pub(super) fn serialize_optional_path<S: Serializer>(
+    path: &Option<PathBuf>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    path.as_deref().map(Path::to_string_lossy).serialize(serializer)
 }
 
 /// Accepts an IP address or `localhost`, with a port.

@@ -21,6 +21,7 @@ pub struct FullNodeTable {
     /// `host:port`. Required.
     pub rpc_address: String,
     /// The cookie that the full node writes into its data directory.
+    #[serde(serialize_with = "super::file::serialize_optional_path")]
     pub cookie_file: Option<PathBuf>,
     /// With `rpc_password`, replaces `cookie_file`.
     pub rpc_user: Option<String>,

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use chainsync_core::{FleetKeys, PublicKey, SigningKey};
 
-use super::secret_file::{create_secret_file, read_secret_file};
+use super::secret_file::{check_file_mode, create_secret_file, read_secret_file};
 use crate::toml_file::read_text;
 
 const KIND: &str = "signing";
@@ -18,9 +18,9 @@ pub fn create_key_file(path: &Path) -> io::Result<PublicKey> {
 
 /// Reads a file that [`create_key_file`] wrote.
 pub fn read_key_file(path: &Path) -> io::Result<SigningKey> {
-    // Release 0.2.0 wrote only the digits, and accepted any mode.
+    // Release 0.2.0 wrote only the digits.
     if let Ok(key) = read_text(path)?.parse() {
-        return Ok(key);
+        return check_file_mode(path).map(|()| key);
     }
     match &read_secret_file(path, KIND)?[..] {
         [secret] => Ok(SigningKey::from_secret(secret)),

@@ -18,6 +18,7 @@ pub use chain::{ChainCatalog, ChainDefinition};
 pub use file::{ConfigFile, DEFAULT_API_ADDRESS, LogFormat, PolicyTable};
 pub use full_node::FullNodeTable;
 pub use key_file::{create_fleet_key_file, create_key_file, read_fleet_key_file, read_key_file};
+pub(crate) use secret_file::contains_secret;
 pub use settings::{Settings, normalize_address, normalize_peer};
 pub use sites::SitesTable;
 
@@ -37,6 +38,11 @@ pub enum ConfigError {
     MissingKey { key: &'static str, example: &'static str },
     #[error("{key} is invalid: {cause}")]
     InvalidValue { key: &'static str, cause: String },
+    #[error(
+        "{name} has a secret key; signing_key_file and fleet_key_file take the path of its file, \
+         and anchor.signers takes public keys"
+    )]
+    Secret { name: String },
     #[error(transparent)]
     Anchor(#[from] AnchorError),
     #[error(transparent)]

@@ -15,8 +15,10 @@ use crate::toml_file::read_text;
 const PREFIX: &str = "chainsync-secret-";
 
 /// Whether `text` has a line of a secret file, which no message may quote.
-pub(super) fn contains_secret(text: &str) -> bool {
-    text.to_lowercase().contains(PREFIX)
+pub(crate) fn contains_secret(text: &str) -> bool {
+    let text = text.to_lowercase();
+    let mut labels = text.split(PREFIX).skip(1);
+    labels.any(|label| label.trim_start_matches(char::is_alphabetic).starts_with("-key:"))
 }
 
 /// Whether users other than the owner and the group may read or write the file at `path`.
@@ -36,6 +38,14 @@ pub(super) fn create_secret_file(path: &Path, kind: &str) -> io::Result<[u8; 32]
     Ok(secret)
 }
 
+/// Refuses a file that every user can access.
+pub(super) fn check_file_mode(path: &Path) -> io::Result<()> {
+    if is_world_accessible(path) {
+        return Err(io::Error::other("every user can access this secret; run `chmod o-rw` on it"));
+    }
+    Ok(())
+}
+
 /// Returns the secrets of `kind` in the file at `path`, in order; there is at least one. Refuses a
 /// file that every user can access.
 pub(super) fn read_secret_file(path: &Path, kind: &str) -> io::Result<Vec<[u8; 32]>> {
@@ -48,8 +58,5 @@ pub(super) fn read_secret_file(path: &Path, kind: &str) -> io::Result<Vec<[u8; 3
             "expected 64 hex digits after the label of a {kind} key"
         )));
     };
-    if is_world_accessible(path) {
-        return Err(io::Error::other("every user can access this secret; run `chmod o-rw` on it"));
-    }
-    Ok(secrets)
+    check_file_mode(path).map(|()| secrets)
 }

@@ -11,6 +11,7 @@ use chainsync_core::wire::Protocol;
 use chainsync_core::{Anchor, Config, FleetKeys, NATIVE_SCHEME, SigningKey};
 
 use super::anchor::{check_secret_is_unlisted, check_signers};
+use super::environment::is_overridden;
 use super::secret_file::{contains_secret, is_world_accessible};
 use super::{
     AnchorDocument, AnchorTable, ChainCatalog, ChainDefinition, ConfigError, ConfigFile,
@@ -45,9 +46,9 @@ impl Settings {
         chains: &ChainCatalog,
     ) -> Result<Self, ConfigError> {
         let mut file: ConfigFile = read_toml_file(path)?;
-        resolve_paths(&mut file, path.parent().unwrap_or(Path::new("")), chains);
         let has_password = file.full_node.as_ref().is_some_and(|it| it.rpc_password.is_some());
         let override_names = file.apply_environment(variables)?;
+        resolve_paths(&mut file, path.parent().unwrap_or(Path::new("")), &override_names, chains);
         let mut settings = Self { override_names, ..Self::from_file(file, chains)? };
         if has_password && is_world_accessible(path) {
             settings.exposed_keys.push("full_node.rpc_password");
@@ -57,6 +58,7 @@ impl Settings {
 
     /// Checks `file`, whose paths are relative to the working directory.
     pub fn from_file(mut file: ConfigFile, chains: &ChainCatalog) -> Result<Self, ConfigError> {
+        check_secrets_are_absent(&file)?;
         check_values(&file)?;
         file.sites.validate()?;
         file.peers = normalize_peers("peers", &file.peers)?;
@@ -78,8 +80,6 @@ impl Settings {
             }
             None => None,
         };
-        let is_key_exposed = file.signing_key_file.as_deref().is_some_and(is_world_accessible);
-        let exposed_keys = Vec::from_iter(is_key_exposed.then_some("signing_key_file"));
         Ok(Self {
             file,
             definition,
@@ -87,7 +87,7 @@ impl Settings {
             overrides_signers,
             sidecar,
             override_names: Vec::new(),
-            exposed_keys,
+            exposed_keys: Vec::new(),
         })
     }
 
@@ -183,6 +183,12 @@ fn describe_key_error(
     path: &Path,
     error: &io::Error,
 ) -> ConfigError {
+    // A secret without its label.
+    if path.file_name().is_some_and(|name| name.to_string_lossy().parse::<SigningKey>().is_ok())
+        && !path.exists()
+    {
+        return ConfigError::Secret { name: key.into() };
+    }
     let cause = match error.kind() {
         ErrorKind::NotFound => format!("it is missing; `chainsync {command} keygen` writes one"),
         _ => error.to_string(),
@@ -190,23 +196,38 @@ fn describe_key_error(
     ConfigError::invalid_value(key, format!("{}: {cause}", path.display()))
 }
 
-fn resolve_paths(file: &mut ConfigFile, directory: &Path, chains: &ChainCatalog) {
+/// Joins `directory` to each path that none of the variables `override_names` has replaced.
+fn resolve_paths(
+    file: &mut ConfigFile,
+    directory: &Path,
+    override_names: &[String],
+    chains: &ChainCatalog,
+) {
+    let is_from_file = |key| !is_overridden(key, override_names);
     let paths = [
-        Some(&mut file.data_directory),
-        file.anchor_file.as_mut(),
-        file.signing_key_file.as_mut(),
-        file.fleet_key_file.as_mut(),
-        file.executor_socket.as_mut(),
-        file.full_node.as_mut().and_then(|table| table.cookie_file.as_mut()),
+        ("data_directory", Some(&mut file.data_directory)),
+        ("anchor_file", file.anchor_file.as_mut()),
+        ("signing_key_file", file.signing_key_file.as_mut()),
+        ("fleet_key_file", file.fleet_key_file.as_mut()),
+        ("executor_socket", file.executor_socket.as_mut()),
+        ("full_node.cookie_file", file.full_node.as_mut().and_then(|it| it.cookie_file.as_mut())),
     ];
-    for path in paths.into_iter().flatten() {
+    for path in paths.into_iter().filter_map(|(key, path)| path.filter(|_| is_from_file(key))) {
         if !path.as_os_str().is_empty() && !path.starts_with("~") {
             *path = directory.join(&path);
         }
     }
     let chain = file.chain.trim();
-    if !chain.is_empty() && chains.find_chain(chain).is_none() {
+    if is_from_file("chain") && !chain.is_empty() && chains.find_chain(chain).is_none() {
         file.chain = directory.join(chain).to_string_lossy().into_owned();
+    }
+}
+
+/// Runs before any check whose message quotes a value.
+fn check_secrets_are_absent(file: &ConfigFile) -> Result<(), ConfigError> {
+    match file.to_document().into_iter().find(|(_, value)| contains_secret(&value.to_string())) {
+        Some((name, _)) => Err(ConfigError::Secret { name }),
+        None => Ok(()),
     }
 }
 
@@ -233,11 +254,6 @@ fn check_values(file: &ConfigFile) -> Result<(), ConfigError> {
     check_ports(file)?;
     let faults = [
         ("data_directory", file.data_directory.starts_with("~"), "~ is not expanded; spell it out"),
-        (
-            "signing_key_file",
-            file.signing_key_file.as_ref().is_some_and(|it| contains_secret(&it.to_string_lossy())),
-            "it is a secret key, expected the path of the file that holds it",
-        ),
         ("max_peers", file.max_peers == Some(0), "0 allows no peer; set it to at least 1"),
         (
             "max_tip_age",

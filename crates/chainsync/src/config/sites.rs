@@ -7,7 +7,10 @@ use chainsync_core::SiteMap;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use super::{ConfigError, normalize_address};
+use super::{ConfigError, ConfigFile, normalize_address};
+
+/// The limit of DNS. It also keeps a public key, which has 64 digits, from passing as a host name.
+const MAX_LABEL_LENGTH: usize = 63;
 
 /// The host names, addresses and address ranges of each site, by the site's name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,7 +28,9 @@ impl Entry {
         if let Some(range) = text.parse().ok().or(text.parse::<IpAddr>().ok().map(IpNet::from)) {
             return Some(Self::Range(IpNet::trunc(&range)));
         }
-        let is_name = text.contains(char::is_alphabetic) && !text.contains([':', '/']);
+        let is_name = text.contains(char::is_alphabetic)
+            && !text.contains([':', '/'])
+            && text.split('.').all(|label| label.len() <= MAX_LABEL_LENGTH);
         (is_name && normalize_address(&format!("{text}:1")).is_ok()).then_some(Self::HostName(text))
     }
 }
@@ -38,6 +43,7 @@ impl SitesTable {
 
     /// Checks every entry without using the network.
     pub(super) fn validate(&self) -> Result<(), ConfigError> {
+        self.0.keys().try_for_each(|site| check_site_name(site))?;
         self.parse_entries().map(drop)
     }
 
@@ -109,6 +115,21 @@ impl SitesTable {
         }
         map
     }
+}
+
+/// Refuses a config key that was written below `[sites]`, where it would have no effect.
+fn check_site_name(site: &str) -> Result<(), ConfigError> {
+    for key in ConfigFile::list_keys() {
+        let (position, name) = match key.split_once('.') {
+            Some((table, name)) => (format!("directly below [{table}]"), name),
+            None => ("above the first [table]".into(), &*key),
+        };
+        if site.eq_ignore_ascii_case(name) {
+            let cause = format!("{site:?} is a config key; move it {position}, or rename the site");
+            return Err(ConfigError::invalid_value("sites", cause));
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

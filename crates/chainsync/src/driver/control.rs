@@ -27,6 +27,8 @@ pub(crate) struct Control {
     pub(super) components: Arc<Components>,
     /// Caps the bodies that callers of [`Control::read_body`] hold. Peers cannot use it up.
     pub(super) read_quota: Budget,
+    #[cfg(feature = "api")]
+    pub(crate) read_pool: crate::worker_pool::WorkerPool,
     pub(crate) listen_addresses: BTreeMap<ProtocolKind, SocketAddr>,
     pub(crate) status: watch::Receiver<NodeStatus>,
     pub(crate) peers: Mutex<Vec<PeerStatus>>,

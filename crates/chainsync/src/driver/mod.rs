@@ -106,6 +106,7 @@ impl Driver {
             });
             if std::mem::take(&mut session.has_committed)
                 || is_pruning
+                || !session.fork_heights.is_empty()
                 || now.monotonic >= status_at
             {
                 status_at = now.monotonic + STATUS_INTERVAL;
@@ -115,7 +116,7 @@ impl Driver {
                 *self.components.network.server.side_branches.lock() = side_branches;
                 let status = session.coordinator.get_status(now);
                 session.update_clients(now, &status)?;
-                self.publish_status(status);
+                self.publish_status(status, &std::mem::take(&mut session.fork_heights));
                 self.update_coalescing(session, now.monotonic);
             }
             session.start_commit();
@@ -174,7 +175,7 @@ impl Driver {
         Ok(())
     }
 
-    fn publish_status(&mut self, mut status: Status) {
+    fn publish_status(&mut self, mut status: Status, fork_heights: &[u64]) {
         let has_advanced = status.committed.height > self.status.borrow().sync.committed.height;
         let has_lasted =
             self.session_start.is_some_and(|start| start.elapsed() >= FAULT_CLEAR_DELAY);
@@ -191,7 +192,14 @@ impl Driver {
             status.stall_reason = Some(fault.clone());
             status.bottleneck = Bottleneck::Disk;
         }
-        self.status.send_replace(build_status(&self.components, status));
+        let status = build_status(&self.components, status);
+        // Whoever borrows a snapshot has been sent exactly the notices of the reorgs before it.
+        self.status.send_modify(|snapshot| {
+            *snapshot = status;
+            for height in fork_heights {
+                self.control.reorgs.send(*height).ok();
+            }
+        });
     }
 
     /// Shows the fault with the heights that were last reported.
@@ -208,7 +216,7 @@ impl Driver {
         self.fault = Some(fault);
         (status.peer_count, status.download_rate) = (0, 0.0);
         self.control.peers.lock().clear();
-        self.publish_status(status);
+        self.publish_status(status, &[]);
     }
 
     /// Starts the next session once the store opens. Returns `None` at shutdown.
@@ -238,10 +246,11 @@ impl Driver {
                     deferred_inputs
                         .into_iter()
                         .for_each(|input| self.components.inputs.send(input));
-                    // Headers that were not yet durable are gone, and may come back changed.
-                    self.control.reorgs.send(reported_height).ok();
                     let (network, id) = (self.network.create_handle(), self.session_id);
-                    return Ok(Some(create_session(coordinator, &self.control, network, id)));
+                    let mut session = create_session(coordinator, &self.control, network, id);
+                    // Headers that were not yet durable are gone, and may come back changed.
+                    session.fork_heights.push(reported_height);
+                    return Ok(Some(session));
                 }
                 Err(Interruption::Exit(result)) => return result.map(|()| None),
                 Err(Interruption::Fault(error)) => {
@@ -276,6 +285,11 @@ impl Driver {
     /// Stops the executor, closes the store, and then tells the handles.
     fn finish(self, result: Result<(), NodeError>) {
         let Self { components, control, receiver, network, executor_exit, status, .. } = self;
+        status.send_modify(|NodeStatus { sync, .. }| {
+            if sync.state == SyncState::Synced {
+                sync.state = SyncState::Syncing;
+            }
+        });
         components.executor.link.stop();
         components.reader.corruption.stop();
         network.shut_down(STATUS_INTERVAL);

@@ -11,7 +11,6 @@ use chainsync_core::{
     Action, CommitState, Coordinator, DisconnectCause, Event, Now, PeerId, Status, WasteKind,
 };
 use chainsync_store::Store;
-use tokio::sync::broadcast;
 
 use super::sidecar::{ClientAction, SidecarClients};
 use super::{Components, describe_panic};
@@ -54,9 +53,10 @@ pub(super) struct Session {
     pub(super) has_committed: bool,
     /// The record that [`Session::start_commit`] writes next.
     pub(super) requested_commit: Option<CommitState>,
+    /// The reorg notices that go out with the next status.
+    pub(super) fork_heights: Vec<u64>,
     components: Arc<Components>,
     network: NetworkHandle,
-    reorgs: broadcast::Sender<u64>,
     connections: HashMap<PeerId, (ConnectionHandle, Direction)>,
     clients: SidecarClients,
 }
@@ -67,7 +67,6 @@ impl Session {
         components: Arc<Components>,
         id: u64,
         network: NetworkHandle,
-        reorgs: broadcast::Sender<u64>,
     ) -> Self {
         *components.network.server.claims.lock() = coordinator.get_claims();
         components.reader.store.set(coordinator.storage().clone());
@@ -77,9 +76,9 @@ impl Session {
             inputs: components.inputs.bind_to_session(id),
             has_committed: false,
             requested_commit: None,
+            fork_heights: Vec::new(),
             components,
             network,
-            reorgs,
             connections: HashMap::new(),
             clients: SidecarClients::default(),
         }
@@ -250,7 +249,7 @@ impl Session {
                 }
                 Action::Reorg { height } => {
                     self.components.reader.cache.lock().truncate(height);
-                    self.reorgs.send(height).ok();
+                    self.fork_heights.push(height);
                 }
                 Action::Abort { reason } => {
                     return Err(Interruption::Exit(Err(NodeError::Aborted { reason })));

@@ -30,6 +30,8 @@ use crate::{Executor, Node, NodeError, NodeHandle};
 /// The default limit of a socket's send buffer. The kernel then holds at most one budget for them.
 const BUDGET_PER_SUBFLOW: usize = 4_000_000;
 const REORG_QUEUE_LENGTH: usize = 64;
+#[cfg(feature = "api")]
+const API_READ_THREAD_COUNT: usize = 16;
 
 /// What executes the blocks.
 pub(crate) enum Engine {
@@ -60,22 +62,8 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
     })?;
     let listeners = bind_listeners(&node)?;
     let run_engine = prepare_engine(engine, &node, &components);
-    let initial_status =
-        build_status(&components, coordinator.get_status(components.clocks.read()));
-    let (status, status_receiver) = watch::channel(initial_status);
-    let control = Arc::new(Control {
-        components: components.clone(),
-        read_quota: Budget::new(components.network.connections.uplink.get_quota_limit()),
-        listen_addresses: listeners
-            .iter()
-            .filter_map(|(protocol, listener)| Some((*protocol, listener.local_addr().ok()?)))
-            .collect(),
-        status: status_receiver,
-        peers: coordinator.get_peers(components.clocks.read()).into(),
-        total_bytes: Arc::new(node.config.anchor.total_bytes.clone()).into(),
-        reorgs: broadcast::Sender::new(REORG_QUEUE_LENGTH),
-        outcome: OnceLock::new(),
-    });
+    let (control, status) =
+        create_control(&node, &components, &coordinator, &listeners).map_err(internal)?;
     let network = start_network(listeners, &control.components.network.subflows, &inputs)
         .map_err(internal)?;
     let session = create_session(coordinator, &control, network.create_handle(), 0);
@@ -109,6 +97,37 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
     })
     .map_err(internal)?;
     Ok(handle)
+}
+
+/// Also returns the sender of the snapshots.
+fn create_control(
+    node: &Node,
+    components: &Arc<Components>,
+    coordinator: &Coordinator<Store>,
+    listeners: &[(ProtocolKind, TcpListener)],
+) -> io::Result<(Arc<Control>, watch::Sender<crate::NodeStatus>)> {
+    let initial_status = build_status(components, coordinator.get_status(components.clocks.read()));
+    let (status, status_receiver) = watch::channel(initial_status);
+    let control = Arc::new(Control {
+        components: components.clone(),
+        read_quota: Budget::new(components.network.connections.uplink.get_quota_limit()),
+        #[cfg(feature = "api")]
+        read_pool: crate::worker_pool::WorkerPool::start(
+            "api-read",
+            API_READ_THREAD_COUNT,
+            &components.inputs,
+        )?,
+        listen_addresses: listeners
+            .iter()
+            .filter_map(|(protocol, listener)| Some((*protocol, listener.local_addr().ok()?)))
+            .collect(),
+        status: status_receiver,
+        peers: coordinator.get_peers(components.clocks.read()).into(),
+        total_bytes: Arc::new(node.config.anchor.total_bytes.clone()).into(),
+        reorgs: broadcast::Sender::new(REORG_QUEUE_LENGTH),
+        outcome: OnceLock::new(),
+    });
+    Ok((control, status))
 }
 
 /// Returns the body of the executor's thread.
@@ -206,5 +225,5 @@ pub(super) fn create_session(
     network: NetworkHandle,
     id: u64,
 ) -> Session {
-    Session::new(coordinator, control.components.clone(), id, network, control.reorgs.clone())
+    Session::new(coordinator, control.components.clone(), id, network)
 }

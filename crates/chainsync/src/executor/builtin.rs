@@ -231,7 +231,12 @@ impl BuiltinExecutor {
         if height != self.durable_height && self.saved_at.elapsed() >= interval {
             let path = self.path.clone();
             let builder = thread::Builder::new().name("executor-save".into());
-            self.pending_save = Some(builder.spawn(move || state.save(&path).map(|()| height))?);
+            self.pending_save = builder.spawn(move || state.save(&path).map(|()| height)).ok();
+            if self.pending_save.is_none() {
+                // The process is at its thread limit.
+                state.save(&self.path)?;
+                self.durable_height = height;
+            }
             (self.saved_at, self.unsaved_bytes) = (Instant::now(), 0);
         }
         Ok(())

@@ -1,6 +1,8 @@
 //! The HTTP API.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::process::Command;
 
 use chainsync::api::{HeaderDocument, ReorgDocument, UnconfirmedDocument};
 use chainsync::{PeerState, PeerStatus};
@@ -99,4 +101,48 @@ fn web_page_cannot_clear_invalid_marks() {
     assert_eq!(agent.delete(&url).header("origin", origin).call().unwrap().status(), 403);
     let mut command = create_command(&["invalid-blocks", "clear", "--api", &daemon.api_address]);
     assert_contains(&expect_success(&mut command), &[&branch.format_hash(21), "height 21"]);
+}
+
+#[test]
+fn client_that_half_closes_gets_its_reply() {
+    let installation = Installation::new(&Branch::mine(1), &[]);
+    let daemon = Daemon::start(&installation);
+    for path in ["/healthz", "/metrics", "/headers/0"].repeat(20) {
+        let (mut stream, mut reply) =
+            (TcpStream::connect(&daemon.api_address).unwrap(), String::new());
+        stream.write_all(format!("GET {path} HTTP/1.1\r\nHost: node\r\n\r\n").as_bytes()).unwrap();
+        stream.shutdown(Shutdown::Write).unwrap();
+        stream.read_to_string(&mut reply).unwrap();
+        assert!(reply.starts_with("HTTP/1.1 200"), "{path}: {reply:?}");
+    }
+}
+
+#[test]
+fn event_subscribers_leave_connections_for_other_requests() {
+    let installation = Installation::new(&Branch::mine(1), &[]);
+    let daemon = Daemon::start(&installation);
+    let subscribe = || daemon.get_response("/unconfirmed/events");
+    let responses = Vec::from_iter((0..200).map(|_| subscribe()));
+    assert_eq!([responses[0].status(), responses[199].status()], [200, 503]);
+    assert_eq!(daemon.get_response("/healthz").status(), 200);
+    drop(responses);
+    wait_until("a subscription is accepted again", || subscribe().status() == 200);
+}
+
+#[test]
+#[ignore = "needs unshare, nsenter, ip and user namespaces"]
+fn marks_can_be_cleared_on_the_host_of_a_node_with_a_private_api_address() {
+    const SCRIPT: &str =
+        r#"ip link set lo up && ip address add 192.0.2.1 dev lo && exec "$0" "$@""#;
+    let mut installation = Installation::new(&Branch::mine(1), &[]);
+    installation.config.api_address = "192.0.2.1:9334".parse().ok();
+    let (mut command, program) = (Command::new("unshare"), env!("CARGO_BIN_EXE_chainsync"));
+    command.args(["--map-root-user", "--net", "sh", "-c", SCRIPT]);
+    command.args([program, "run", "--config", &installation.write_config()]);
+    let daemon = Daemon::start_command(&mut command, &installation);
+    let mut command = Command::new("nsenter");
+    command.args(["--user", "--net", "--preserve-credentials", "--target"]);
+    command.arg(daemon.process.get_pid().as_raw_nonzero().to_string());
+    command.args([program, "invalid-blocks", "clear", "--api", &daemon.api_address]);
+    assert_contains(&expect_success(&mut command), &["no block is marked"]);
 }

@@ -106,6 +106,18 @@ fn divergence_alert_names_the_forked_node() {
     let trunk = Branch::mine(20);
     let (honest, forked) = (trunk.clone().extend(100, 1), trunk.extend(102, 2));
     let fleet = [(honest.clone(), 110), (honest.extend(5, 1), 115), (forked, 112)];
+    assert_only_last_node_diverged(fleet);
+}
+
+#[test]
+#[ignore = "needs prometheus"]
+fn divergence_alert_names_a_forked_node_below_the_fleets_last_hundred() {
+    let trunk = Branch::mine(20);
+    let (honest, forked) = (trunk.clone().extend(90, 1), trunk.extend(80, 2));
+    assert_only_last_node_diverged([(honest.clone(), 100), (honest, 100), (forked, 90)]);
+}
+
+fn assert_only_last_node_diverged(fleet: [(Branch, u64); 3]) {
     let fleet = fleet.map(|(branch, height)| start_synced_node(&branch, height));
     let targets = fleet.each_ref().map(|(daemon, ..)| &*daemon.api_address);
     let prometheus = Prometheus::start(&fleet[0].1, &targets);

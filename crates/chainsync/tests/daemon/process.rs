@@ -83,8 +83,12 @@ impl Process {
         Self { child: command.spawn().unwrap(), log_path: PathBuf::new() }
     }
 
+    pub(crate) fn get_pid(&self) -> Pid {
+        Pid::from_child(&self.child)
+    }
+
     pub(crate) fn send_signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(&self.child), signal).unwrap();
+        kill_process(self.get_pid(), signal).unwrap();
     }
 
     pub(crate) fn wait_for_exit(&mut self) -> ExitStatus {
@@ -127,7 +131,12 @@ pub(crate) struct Daemon {
 impl Daemon {
     pub(crate) fn start(installation: &Installation) -> Self {
         let mut command = create_command(&["run", "--config", &installation.write_config()]);
-        let process = Process::spawn(&mut command, installation.get_path("node.log"));
+        Self::start_command(&mut command, installation)
+    }
+
+    /// `command` must end in `chainsync run`, in the same process.
+    pub(crate) fn start_command(command: &mut Command, installation: &Installation) -> Self {
+        let process = Process::spawn(command, installation.get_path("node.log"));
         let api_address = process.wait_for_log("started")["api_address"].as_str().unwrap().into();
         Self { process, api_address }
     }

@@ -43,6 +43,31 @@ fn secret_key_is_refused_as_a_signer_and_never_shown() {
 }
 
 #[test]
+fn secret_in_place_of_any_value_is_never_shown() {
+    let directory = tempfile::tempdir().unwrap();
+    let digits = "5a".repeat(32);
+    let secret = format!("chainsync-secret-fleet-key:{digits}");
+    let check_output = |command: &mut Command| {
+        let output = expect_failure(command);
+        assert!(output.contains("secret key") && !output.contains(&digits), "{output}");
+    };
+    let write_config =
+        |text: &str| fs::write(directory.path().join("chainsync.toml"), text).unwrap();
+    let lines = ["chain = 'bitcoin-regtest'\n", "data_directory = 'data'\n"];
+    for key in chainsync::config::ConfigFile::list_keys() {
+        let other_lines = String::from_iter(lines.into_iter().filter(|it| !it.starts_with(&key)));
+        write_config(&format!("{other_lines}{key} = '{secret}'"));
+        check_output(&mut build_command(&directory, "config check"));
+        write_config(&lines.concat());
+        let name = format!("CHAINSYNC_{}", key.to_uppercase().replace('.', "__"));
+        check_output(build_command(&directory, "config check").env(name, &secret));
+    }
+    check_output(build_command(&directory, "run").env("CHAINSYNC_CONFIG", &secret));
+    check_output(build_command(&directory, "run").env("CHAINSYNC_SIGNING_KEY_FILE", &digits));
+    check_output(&mut build_command(&directory, &format!("init --chain bitcoin --peer {secret}")));
+}
+
+#[test]
 fn unlabeled_secret_of_a_known_key_is_refused_as_a_signer() {
     let directory = tempfile::tempdir().unwrap();
     // One secret in 16 is also a valid public key.
@@ -50,6 +75,7 @@ fn unlabeled_secret_of_a_known_key_is_refused_as_a_signer() {
     let secret = secrets.find(|digits| digits.parse::<PublicKey>().is_ok()).unwrap();
     let public_key = secret.parse::<SigningKey>().unwrap().public_key();
     fs::write(directory.path().join("old.key"), &secret).unwrap();
+    set_mode(&directory, "old.key", 0o600);
     for options in [format!("--signer {public_key}"), "--signing-key-file old.key".into()] {
         let line = format!("init --chain bitcoin --signer {secret} {options}");
         let output = expect_failure(&mut build_command(&directory, &line));
@@ -59,7 +85,7 @@ fn unlabeled_secret_of_a_known_key_is_refused_as_a_signer() {
 }
 
 #[test]
-fn key_that_every_user_can_read_is_refused_unless_an_earlier_release_wrote_it() {
+fn key_that_every_user_can_read_is_refused_with_or_without_its_label() {
     let directory = tempfile::tempdir().unwrap();
     let key = expect_success(&mut build_command(&directory, "anchor keygen --output signer.key"));
     let line = format!("init --chain bitcoin --signing-key-file signer.key --signer {key}");
@@ -71,9 +97,11 @@ fn key_that_every_user_can_read_is_refused_unless_an_earlier_release_wrote_it() 
     assert_contains(&output, &["signer.key", "chmod o-rw"]);
 
     fs::write(directory.path().join("signer.key"), format!("{}\n", "09".repeat(32))).unwrap();
+    let output = expect_failure(&mut build_command(&directory, "config check"));
+    assert_contains(&output, &["signing_key_file", "chmod o-rw"]);
+    set_mode(&directory, "signer.key", 0o600);
     let output = expect_success(&mut build_command(&directory, "config check"));
     assert_contains(&output, &[&SigningKey::from_secret(&[9; 32]).public_key().to_string()]);
-    assert_contains(&read_warnings(&directory), &["signing_key_file", "chmod o-rw"]);
 }
 
 #[test]

@@ -10,6 +10,7 @@
 
 use std::fs;
 use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use chainsync::Executor;
@@ -32,7 +33,9 @@ fn install_fixture(name: &str) -> Installation {
         if entry.file_type().is_dir() {
             fs::create_dir_all(target).unwrap();
         } else {
-            fs::copy(entry.path(), target).unwrap();
+            fs::copy(entry.path(), &target).unwrap();
+            // Git does not store the mode with which a release wrote its key file.
+            fs::set_permissions(target, fs::Permissions::from_mode(0o600)).unwrap();
         }
     }
     // Git stores no empty directory.

@@ -1,0 +1,31 @@
+//! The guide's command that exports an anchor to a file.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use crate::fixture::{Archive, Branch, Installation};
+use crate::process::{Daemon, assert_contains, expect_failure, expect_success};
+
+#[test]
+fn documented_export_writes_a_new_file_and_never_replaces_the_nodes_anchor() {
+    let guide = include_str!("../../../../docs/guide/single-node.md");
+    let line = guide.lines().find(|line| line.starts_with("chainsync anchor export")).unwrap();
+    let file_name = line.split_whitespace().last().unwrap();
+    let branch = Branch::mine(50);
+    let archive = Archive::start(&branch);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    Daemon::start(&installation).wait_until_synced(40);
+    let mut command = Command::new("/bin/sh");
+    command.args(["-c", line]).current_dir(installation.get_path("")).env_clear();
+    command.env("PATH", Path::new(env!("CARGO_BIN_EXE_chainsync")).parent().unwrap());
+    expect_success(&mut command);
+    let text = fs::read_to_string(installation.get_path(file_name)).unwrap();
+    assert_contains(&text, &[&branch.format_hash(40)]);
+
+    installation.config.anchor_file = Some(file_name.into());
+    installation.write_config();
+    let output = expect_failure(&mut command);
+    assert_eq!(fs::read_to_string(installation.get_path(file_name)).unwrap(), text);
+    assert_contains(&output, &[file_name, "exists"]);
+}

@@ -1,0 +1,40 @@
+//! What a reload reports agrees with what it applied.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+
+use rustix::process::Signal;
+
+use crate::fixture::{Branch, Installation};
+use crate::process::{Daemon, create_command};
+
+#[test]
+fn added_and_removed_sites_are_named_as_needing_a_restart() {
+    let mut installation = Installation::new(&Branch::mine(1), &[]);
+    for text in ["east = ['127.0.0.0/8']", ""] {
+        let daemon = Daemon::start(&installation);
+        installation.config.sites = toml::from_str(text).unwrap();
+        daemon.reload(&installation);
+        daemon.process.wait_for_log("reloaded");
+        assert!(daemon.process.read_log().contains(r#""keys":"sites""#));
+    }
+}
+
+#[test]
+fn reload_and_overrides_work_in_a_directory_whose_name_is_not_utf8() {
+    let mut installation = Installation::new(&Branch::mine(1), &[]);
+    installation.config.chain = installation.get_path("chain.toml").display().to_string();
+    let directory = installation.get_path("").join(OsStr::from_bytes(b"caf\xe9"));
+    fs::create_dir(&directory).unwrap();
+    fs::rename(installation.write_config(), directory.join("node.toml")).unwrap();
+    for variables in [vec![], vec![("CHAINSYNC_MAX_PEERS", "9")]] {
+        let mut command = create_command(&["run", "--config"]);
+        command.arg(directory.join("node.toml")).envs(variables);
+        let daemon = Daemon::start_command(&mut command, &installation);
+        daemon.process.send_signal(Signal::HUP);
+        assert_eq!(daemon.process.wait_for_log("reload")["message"], "reloaded");
+        daemon.stop();
+        fs::remove_dir_all(directory.join("data")).unwrap();
+    }
+}

@@ -1,0 +1,11 @@
+# 426: a file size limit killed the node, and `max_body_length = 0` panicked
+
+**Found by:** the model tester who replayed public bug reports, and the model tester of the wire protocols.
+
+**Symptom:** With `RLIMIT_FSIZE` below a segment, the node died with no message.
+
+**Cause:** `SIGXFSZ` had its default action.
+
+**Fix:** The daemon installs a handler, so the write fails and the node stalls with `disk_error`.
+
+**Test:** `file_size_limit_is_a_stall_that_ends_with_the_limit`.
