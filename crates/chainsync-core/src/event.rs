@@ -139,11 +139,13 @@ pub struct CommitState {
     pub backfill: Option<Range<u64>>,
     /// Blocks that failed execution, oldest first. At most [`CommitState::MAX_INVALID_BLOCKS`].
     pub invalid_blocks: Vec<BlockId>,
-    /// A heavier chain that forks below `released`.
+    /// A verified chain with more work than the main log, which forked below `released`.
     pub deep_fork: Option<DeepFork>,
-    /// Each signer's highest signature of a block in the main log. At most
-    /// [`CommitState::MAX_SIGNATURES`].
+    /// Each signer's highest signature of a block in the main log, or else the signatures that
+    /// contradict it. At most [`CommitState::MAX_SIGNATURES`].
     pub signatures: Vec<BlockSignature>,
+    /// If present, `signatures` are those that prove it.
+    pub signer_conflict: Option<crate::SignerConflict>,
 }
 
 impl CommitState {
@@ -163,6 +165,7 @@ impl CommitState {
             invalid_blocks: Vec::new(),
             deep_fork: None,
             signatures: Vec::new(),
+            signer_conflict: None,
         }
     }
 

@@ -62,7 +62,7 @@ pub use headers_batch::HeaderBatch;
 pub use memory::{Memory, MemoryClass};
 pub use peers::{AddressSource, DiscoveredAddress, NATIVE_SCHEME, split_scheme};
 pub use primitives::{BlockHash, BlockId, Now, PeerId, RequestId, Work};
-pub use signatures::{BlockSignature, KeyError, PublicKey, SigningKey};
+pub use signatures::{BlockSignature, KeyError, PublicKey, SignerConflict, SigningKey};
 pub use sites::{SiteId, SiteMap, SitesStatus};
 pub use status::{
     Bottleneck, Counters, PeerState, PeerStatus, SignerStatus, SignersStatus, StallReason, Status,

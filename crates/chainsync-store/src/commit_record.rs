@@ -8,7 +8,9 @@ use std::ops::Range;
 use std::path::Path;
 
 use bytes::{Buf, BufMut, TryGetError};
-use chainsync_core::{BlockHash, BlockId, BlockSignature, CommitState, DeepFork, PublicKey, Work};
+use chainsync_core::{
+    BlockHash, BlockId, BlockSignature, CommitState, DeepFork, PublicKey, SignerConflict, Work,
+};
 
 use crate::OpenError;
 use crate::checksum::{verify_checksum, write_checksum};
@@ -21,9 +23,10 @@ const MAGIC: &[u8; 16] = b"chainsync store\n";
 pub(crate) const COPY_LENGTH: usize = 4096;
 const SLOT_LENGTH: usize = 2 * COPY_LENGTH;
 /// With signatures, only the newest marks of invalid blocks may fit: 41 beside 16 signatures.
-const LIST_CAPACITY: usize = COPY_LENGTH - 272;
+const LIST_CAPACITY: usize = COPY_LENGTH - 273;
 const BLOCK_LENGTH: usize = 40;
 const SIGNATURE_LENGTH: usize = 32 + BLOCK_LENGTH + 64;
+const CONFLICT_LENGTH: usize = 2 * BLOCK_LENGTH + 8;
 pub(crate) const FILE_LENGTH: usize = 2 * SLOT_LENGTH;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -80,7 +83,9 @@ impl CommitRecord {
         copy.put_u32_le(self.segments.start);
         copy.put_u32_le(self.segments.end);
         copy.put_u64_le(state.first_body_height);
-        let max_count = (LIST_CAPACITY - state.signatures.len() * SIGNATURE_LENGTH) / BLOCK_LENGTH;
+        let evidence_length = state.signatures.len() * SIGNATURE_LENGTH
+            + state.signer_conflict.map_or(0, |_| CONFLICT_LENGTH);
+        let max_count = (LIST_CAPACITY - evidence_length) / BLOCK_LENGTH;
         let invalid_blocks = state.invalid_blocks.rchunks(max_count).next().unwrap_or_default();
         copy.put_u8(invalid_blocks.len() as u8);
         let positions = [&state.committed, &state.released, &state.limit];
@@ -99,6 +104,7 @@ impl CommitRecord {
             encode_block(&mut copy, block);
             copy.put_slice(signature);
         }
+        encode_conflict(&mut copy, state.signer_conflict);
         copy.resize(COPY_LENGTH, 0);
         write_checksum(0, &mut copy);
         copy
@@ -131,6 +137,7 @@ impl CommitRecord {
             signatures: (0..payload.try_get_u8()?)
                 .map(|_| decode_signature(payload))
                 .collect::<Result<_, _>>()?,
+            signer_conflict: decode_conflict(payload)?,
         };
         Ok(Self { genesis_hash, sequence, header_count, segments, state })
     }
@@ -163,6 +170,24 @@ fn decode_deep_fork(payload: &mut &[u8]) -> Result<Option<DeepFork>, TryGetError
     let fork_height = payload.try_get_u64_le()?;
     let work = Work::from_le_bytes(decode_hash(payload)?.0);
     Ok((!work.is_zero()).then_some(DeepFork { fork_height, work }))
+}
+
+fn encode_conflict(copy: &mut Vec<u8>, conflict: Option<SignerConflict>) {
+    copy.put_u8(conflict.is_some().into());
+    if let Some(SignerConflict { signed, other, max_fork_height }) = conflict {
+        encode_block(copy, &signed);
+        encode_block(copy, &other);
+        copy.put_u64_le(max_fork_height.unwrap_or(u64::MAX));
+    }
+}
+
+fn decode_conflict(payload: &mut &[u8]) -> Result<Option<SignerConflict>, TryGetError> {
+    if payload.try_get_u8()? == 0 {
+        return Ok(None);
+    }
+    let (signed, other) = (decode_block(payload)?, decode_block(payload)?);
+    let max_fork_height = Some(payload.try_get_u64_le()?).filter(|height| *height != u64::MAX);
+    Ok(Some(SignerConflict { signed, other, max_fork_height }))
 }
 
 fn encode_block(copy: &mut Vec<u8>, block: &BlockId) {

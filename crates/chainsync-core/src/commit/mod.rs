@@ -48,6 +48,9 @@ pub(crate) trait MainChain {
     fn get_deep_fork(&self) -> Option<DeepFork> {
         None
     }
+    fn get_signer_conflict(&self) -> Option<crate::SignerConflict> {
+        None
+    }
     fn list_signatures(&self) -> Vec<BlockSignature> {
         Vec::new()
     }
@@ -412,6 +415,7 @@ impl Committer {
             || ranges.first_body_height != self.durable.first_body_height
             || ranges.backfill != self.durable.backfill
             || signatures != self.durable.signatures
+            || chain.get_signer_conflict() != self.durable.signer_conflict
             || chain.get_deep_fork() != self.durable.deep_fork
             || chain.get_invalid_blocks() != self.durable.invalid_blocks;
         let is_blocked =
@@ -429,6 +433,7 @@ impl Committer {
             backfill: ranges.backfill.clone(),
             deep_fork: chain.get_deep_fork(),
             signatures,
+            signer_conflict: chain.get_signer_conflict(),
             invalid_blocks: chain.get_invalid_blocks().to_vec(),
         };
         self.retention.apply_ranges(ranges);

@@ -36,6 +36,10 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
         self.tree.deep_fork
     }
 
+    fn get_signer_conflict(&self) -> Option<crate::SignerConflict> {
+        self.signatures.get_conflict()
+    }
+
     fn list_signatures(&self) -> Vec<BlockSignature> {
         self.signatures.list_stored_signatures()
     }

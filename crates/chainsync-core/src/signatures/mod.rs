@@ -17,6 +17,7 @@ pub use heartbeat::{Heartbeat, HeartbeatTime, SignerState};
 use history::History;
 use inbox::{Class, Inbox, Received};
 pub use key::{BlockSignature, KeyError, PublicKey, SigningKey};
+pub use quorum::SignerConflict;
 use quorum::{Quorum, Vote};
 use relay::Relay;
 use signing::Signer;
@@ -75,19 +76,23 @@ pub(crate) struct Signatures {
     relay: Relay,
     /// [`Tree::version`] at the last evaluation, unless a statement was added or has expired since.
     evaluated_version: Option<u64>,
+    /// The released block at the last evaluation.
+    evaluated_release: BlockId,
     /// Whether a quorum of keys has signed blocks above the signed one that the main log lacks.
     lacks_signed_block: bool,
 }
 
 impl Signatures {
-    /// `stored` are the signatures of the commit record.
+    /// `stored` is the recovered commit record.
     pub(crate) fn new(
         key: Option<SigningKey>,
-        stored: &[BlockSignature],
+        stored: &CommitState,
         tree: &mut Tree<impl Storage>,
     ) -> Self {
         let mut signatures = Self { quorum: Quorum::from_stored(stored), ..Self::default() };
-        stored.iter().for_each(|it| signatures.relay.insert(Statement::Commit(*it), None));
+        for signature in &stored.signatures {
+            signatures.relay.insert(Statement::Commit(*signature), None);
+        }
         signatures.set_signing_key(key, tree);
         signatures
     }
@@ -135,8 +140,11 @@ impl Signatures {
     /// The highest signature of each signer on the main log, for the commit record. A signer whose
     /// chain a quorum contradicts stores that evidence instead, so that a restart does not clear it.
     pub(crate) fn list_stored_signatures(&self) -> Vec<BlockSignature> {
-        let is_contradicted = self.quorum.get_conflict().is_some() || self.lacks_signed_block;
-        self.quorum.select_signatures(self.signer.is_some() && is_contradicted)
+        self.quorum.select_signatures(self.signer.is_some() && self.lacks_signed_block)
+    }
+
+    pub(crate) fn get_conflict(&self) -> Option<SignerConflict> {
+        self.quorum.get_conflict()
     }
 
     /// Queues the statements of listed signers. Anyone can make other keys, so theirs are dropped.
@@ -285,7 +293,9 @@ impl Signatures {
         durable: &CommitState,
         tree: &mut Tree<impl Storage>,
     ) -> Result<()> {
-        if self.evaluated_version == Some(tree.version) {
+        if (self.evaluated_version, self.evaluated_release)
+            == (Some(tree.version), durable.released)
+        {
             return Ok(());
         }
         tree.remove_discarded_copies()?;
@@ -298,7 +308,7 @@ impl Signatures {
         self.quorum.locate_votes(tree)?;
         // Below the last checkpoint, the checkpoint decides.
         let min_height = tree.anchor.last_checkpoint_height();
-        let signed = self.quorum.find_signed_node(tree, self.quorum_size, durable.committed)?;
+        let signed = self.quorum.find_signed_node(tree, self.quorum_size, durable)?;
         let signed = signed.filter(|node| node.id.height >= min_height);
         let signed_height = signed.map_or(min_height, |node| tree.find_fork(node).id.height);
         self.lacks_signed_block =
@@ -326,7 +336,7 @@ impl Signatures {
         let max_height = self.find_quorum_height().saturating_add(KEY_HEADER_QUOTA);
         missing.retain(|block: &BlockId| block.height <= max_height);
         tree.set_named_nodes(nodes, missing, requested);
-        self.evaluated_version = Some(tree.version);
+        (self.evaluated_version, self.evaluated_release) = (Some(tree.version), durable.released);
         Ok(())
     }
 

@@ -4,7 +4,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use crate::tree::{HeaderNode, Result, Tree};
-use crate::{BlockId, BlockSignature, LogId, PublicKey, Storage};
+use crate::{BlockId, BlockSignature, CommitState, LogId, PublicKey, Storage};
+
+/// A block, and its header if the tree has that.
+type NamedBlock = (BlockId, Option<HeaderNode>);
 
 /// Where a signed block is in the tree of verified headers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,12 +49,23 @@ impl Vote {
     }
 }
 
-/// Two blocks that cannot both be on one chain. A quorum has signed `signed`; `other` is signed
-/// by a quorum too, or committed.
+/// Two blocks that cannot both be on one chain. It is part of the commit record, because a restart
+/// loses the headers that prove it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Conflict {
-    pub(super) signed: BlockId,
-    pub(super) other: BlockId,
+pub struct SignerConflict {
+    /// A quorum has signed this block.
+    pub signed: BlockId,
+    /// A quorum has signed this one too, or the node has released it for execution.
+    pub other: BlockId,
+    /// If `other` was released: the node's chain leaves that of `signed` at or below this height.
+    pub max_fork_height: Option<u64>,
+}
+
+impl SignerConflict {
+    /// Whether it holds for a node whose blocks are irreversible up to `released_height`.
+    pub fn applies_at(&self, released_height: u64) -> bool {
+        self.max_fork_height.is_none_or(|height| height < released_height)
+    }
 }
 
 /// Keeps at most seven signatures of each signer: the highest in each [`Position`], and outside the
@@ -61,14 +75,21 @@ pub(super) struct Quorum {
     votes: Vec<Vote>,
     /// Never moves to another branch, and never decreases, while the signers stay the same.
     signed: Option<BlockId>,
-    conflict: Option<Conflict>,
+    conflict: Option<SignerConflict>,
+    /// During a conflict, one signature of each key that it depends on.
+    evidence: Vec<BlockSignature>,
 }
 
 impl Quorum {
     /// Assumes that the main log still has the blocks, until [`Quorum::locate_votes`] has run.
-    pub(super) fn from_stored(signatures: &[BlockSignature]) -> Self {
+    pub(super) fn from_stored(state: &CommitState) -> Self {
         let create_vote = |&signature| Vote { signature, position: Position::MainLog, node: None };
-        Self { votes: signatures.iter().map(create_vote).collect(), ..Self::default() }
+        Self {
+            votes: state.signatures.iter().map(create_vote).collect(),
+            signed: None,
+            conflict: state.signer_conflict,
+            evidence: state.signatures.clone(),
+        }
     }
 
     pub(super) fn contains(&self, signature: &BlockSignature) -> bool {
@@ -81,8 +102,11 @@ impl Quorum {
     }
 
     /// One signature of each signer: the highest on the main log, or with `prefers_evidence` the
-    /// highest of a block that the main log lacks.
+    /// highest of a block that the main log lacks. During a conflict, those that prove it.
     pub(super) fn select_signatures(&self, prefers_evidence: bool) -> Vec<BlockSignature> {
+        if self.conflict.is_some() {
+            return self.evidence.clone();
+        }
         let is_off_main = |vote: &Vote| vote.position != Position::MainLog;
         let mut votes =
             Vec::from_iter(self.votes.iter().filter(|it| prefers_evidence || !is_off_main(it)));
@@ -122,7 +146,7 @@ impl Quorum {
         self.signed.map_or(0, |block| block.height)
     }
 
-    pub(super) fn get_conflict(&self) -> Option<Conflict> {
+    pub(super) fn get_conflict(&self) -> Option<SignerConflict> {
         self.conflict
     }
 
@@ -156,10 +180,11 @@ impl Quorum {
         }
     }
 
-    /// Forgets every conclusion, and the votes of keys that are not in `signers`.
+    /// Forgets the signed block, and all that depends on a key that is not in `signers`.
     pub(super) fn reset(&mut self, signers: &BTreeSet<PublicKey>) {
         self.votes.retain(|vote| signers.contains(&vote.signature.signer));
-        (self.signed, self.conflict) = (None, None);
+        self.signed = None;
+        self.conflict.take_if(|_| self.evidence.iter().any(|it| !signers.contains(&it.signer)));
     }
 
     /// Finds each signed block again after a change of `tree`.
@@ -176,26 +201,57 @@ impl Quorum {
         &mut self,
         tree: &Tree<impl Storage>,
         quorum: usize,
-        irreversible: BlockId,
+        durable: &CommitState,
     ) -> Result<Option<HeaderNode>> {
-        let covered =
-            self.votes.iter().filter(|vote| self.count_covering_signers(tree, vote) >= quorum);
-        let mut blocks: Vec<_> = covered.map(|vote| (vote.signature.block, vote.node)).collect();
+        // A rejected block leaves the main log before the record withdraws its release.
+        let released =
+            if tree.is_on_main(durable.released)? { durable.released } else { durable.committed };
+        let mut blocks = Vec::from_iter(self.votes.iter().map(|it| (it.signature.block, it.node)));
+        blocks.retain(|block| count_signers(self.iter_covering_votes(tree, *block)) >= quorum);
         let locate = |block| tree.locate_named(block).map(|node| (block, node));
         blocks.extend(self.signed.map(locate).transpose()?);
         blocks.sort_by_key(|(block, _)| *block);
         blocks.dedup();
         let highest = blocks.iter().rev().find_map(|(_, node)| *node);
+        let (committed, released) = (locate(durable.committed)?, locate(released)?);
+        let mut conflict = self.conflict.filter(|it| it.applies_at(released.0.height));
         // Blocks that are all ancestors of the highest one agree with each other.
-        let references = [Some(locate(irreversible)?), highest.map(|node| (node.id, Some(node)))];
+        let references = [Some(committed), Some(released), highest.map(|it| (it.id, Some(it)))];
         let pairs = references.iter().flatten().flat_map(|it| blocks.iter().map(move |b| (b, it)));
-        for (signed, other) in pairs.chain(blocks.iter().zip(blocks.iter().skip(1))) {
-            if self.conflict.is_none() && are_conflicting(tree, *signed, *other)? {
-                self.conflict = Some(Conflict { signed: signed.0, other: other.0 });
+        for (&signed, &other) in pairs.chain(blocks.iter().zip(blocks.iter().skip(1))) {
+            if conflict.is_none() && are_conflicting(tree, signed, other)? {
+                let is_released = other == committed || other == released;
+                let max_fork_height = is_released.then(|| match signed.1 {
+                    Some(node) => tree.find_fork(node).id.height,
+                    None => signed.0.height.saturating_sub(1),
+                });
+                conflict =
+                    Some(SignerConflict { signed: signed.0, other: other.0, max_fork_height });
+                let disputed = if is_released { &[signed][..] } else { &[signed, other] };
+                self.evidence = self.list_evidence(tree, disputed, quorum);
             }
         }
-        self.signed = highest.map(|node| node.id).max(self.signed);
-        Ok(highest.filter(|_| self.conflict.is_none()))
+        (self.conflict, self.signed) = (conflict, highest.map(|node| node.id).max(self.signed));
+        Ok(highest.filter(|_| conflict.is_none()))
+    }
+
+    /// Returns one signature of each key that covers one of `blocks`. If later votes have replaced
+    /// those of a quorum, any key may have been in it.
+    fn list_evidence(
+        &self,
+        tree: &Tree<impl Storage>,
+        blocks: &[NamedBlock],
+        quorum: usize,
+    ) -> Vec<BlockSignature> {
+        let mut votes: Vec<&Vote> = Vec::new();
+        for &block in blocks {
+            let covering = self.iter_covering_votes(tree, block);
+            let is_complete = count_signers(covering.clone()) >= quorum;
+            votes.extend(covering.chain(self.votes.iter().filter(|_| !is_complete)));
+        }
+        votes.sort_by_key(|vote| vote.signature.signer);
+        votes.dedup_by_key(|vote| vote.signature.signer);
+        votes.into_iter().map(|vote| vote.signature).collect()
     }
 
     /// The blocks of the votes above `signed_height` whose headers are not stored, if `quorum`
@@ -213,11 +269,16 @@ impl Quorum {
         missing.map(|vote| vote.signature.block).collect()
     }
 
-    fn count_covering_signers(&self, tree: &Tree<impl Storage>, target: &Vote) -> usize {
-        count_signers(self.votes.iter().filter(|vote| match target.node.zip(vote.node) {
+    /// Iterates over the votes for `block` or a descendant.
+    fn iter_covering_votes(
+        &self,
+        tree: &Tree<impl Storage>,
+        (block, node): NamedBlock,
+    ) -> impl Iterator<Item = &Vote> + Clone {
+        self.votes.iter().filter(move |vote| match node.zip(vote.node) {
             Some((target, node)) => tree.is_ancestor(target, node),
-            None => vote.signature.block == target.signature.block,
-        }))
+            None => vote.signature.block == block,
+        })
     }
 }
 
@@ -226,11 +287,7 @@ fn count_signers<'a>(votes: impl Iterator<Item = &'a Vote>) -> usize {
 }
 
 /// Whether it is proven that neither block is an ancestor of the other.
-fn are_conflicting(
-    tree: &Tree<impl Storage>,
-    left: (BlockId, Option<HeaderNode>),
-    right: (BlockId, Option<HeaderNode>),
-) -> Result<bool> {
+fn are_conflicting(tree: &Tree<impl Storage>, left: NamedBlock, right: NamedBlock) -> Result<bool> {
     let ((lower, _), (higher, node)) = if left.0 < right.0 { (left, right) } else { (right, left) };
     Ok(match node {
         _ if lower.height == higher.height => lower != higher,

@@ -1,8 +1,7 @@
 //! What the signers' statements mean for the node's state.
 
 use super::history::History;
-use super::quorum::Conflict;
-use super::{Signatures, find_nth_highest};
+use super::{Signatures, SignerConflict, find_nth_highest};
 use crate::meter::Seconds;
 use crate::progress::QuorumSummary;
 use crate::tree::{Role, Tree};
@@ -14,7 +13,7 @@ const SILENCE_TIMEOUT: Seconds = 15.0;
 impl Signatures {
     /// Returns the stall of a node that has seen a quorum contradict another or its own commits.
     pub(crate) fn find_conflict(&self, chain: &dyn Chain) -> Option<StallReason> {
-        let Conflict { signed, other } = self.quorum.get_conflict()?;
+        let SignerConflict { signed, other, .. } = self.quorum.get_conflict()?;
         let format_block = |block: BlockId| (block.height, chain.format_hash(&block.hash));
         let ((height, hash), (other_height, other_hash)) =
             (format_block(signed), format_block(other));

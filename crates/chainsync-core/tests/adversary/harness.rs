@@ -125,7 +125,9 @@ pub(crate) struct Harness {
     pub servers: Vec<Server>,
     /// The wall clock, which starts at the timestamp of the honest tip and never runs by itself.
     pub unix_seconds: u64,
-    honest: Rc<Branch>,
+    /// The last commit record.
+    pub record: CommitState,
+    pub honest: Rc<Branch>,
     capabilities: Capabilities,
     connections: BTreeMap<PeerId, Connection>,
     time: Duration,
@@ -150,14 +152,37 @@ impl Harness {
             features: Default::default(),
         };
         let recovered = Recovered { state: CommitState::at_genesis(genesis), header_count: 1 };
+        let record = recovered.state.clone();
         let (chain, budget, now) = (Arc::new(CHAIN), Budget::new(memory_budget), Now::default());
         let coordinator = Coordinator::new(config, chain, budget, storage, recovered, now).unwrap();
         let (honest, connections, time) = (honest.clone(), BTreeMap::new(), Duration::ZERO);
         let unix_seconds = honest.get_tip_height();
-        let mut harness =
-            Self { coordinator, servers, unix_seconds, honest, capabilities, connections, time };
+        let mut harness = Self {
+            coordinator,
+            servers,
+            unix_seconds,
+            record,
+            honest,
+            capabilities,
+            connections,
+            time,
+        };
         harness.emit(Event::ExecutorReady { position: genesis });
         harness
+    }
+
+    /// Starts a new coordinator on `record` and the first `header_count` headers of the main log.
+    pub(crate) fn restart_node(&mut self, config: Config, header_count: u64) {
+        let records =
+            self.coordinator.storage().read_headers(LogId::MAIN, 0, header_count as usize);
+        let mut storage = HeaderLogs::default();
+        storage.append_headers(LogId::MAIN, &records.unwrap()).unwrap();
+        let recovered = Recovered { state: self.record.clone(), header_count };
+        let (chain, budget, now) = (Arc::new(CHAIN), Budget::new(256 << 20), self.read_clocks());
+        self.coordinator =
+            Coordinator::new(config, chain, budget, storage, recovered, now).unwrap();
+        self.connections.clear();
+        self.emit(Event::ExecutorReady { position: self.record.committed });
     }
 
     pub(crate) fn read_clocks(&self) -> Now {
@@ -260,7 +285,9 @@ impl Harness {
                     connection.replies.remove(index);
                 }
             }
-            Action::Commit(CommitState { released, .. }) => {
+            Action::Commit(record) => {
+                let released = record.released;
+                self.record = record;
                 let expected = self.honest.hashes.get(released.height as usize);
                 assert_eq!(Some(&released.hash), expected, "forged block at {:?}", self.time);
                 self.emit(Event::Committed);

@@ -1,5 +1,7 @@
 //! Peers that forge, replay and flood signatures.
 
+mod evidence;
+
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;

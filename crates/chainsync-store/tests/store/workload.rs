@@ -119,6 +119,11 @@ impl Workload {
                 .is_multiple_of(3)
                 .then(|| DeepFork { fork_height: previous, work: Work::from(released + 1) }),
             signatures: Vec::new(),
+            signer_conflict: committed.is_multiple_of(2).then(|| chainsync_core::SignerConflict {
+                signed: self.chain.get_block(committed),
+                other: self.chain.get_block(released),
+                max_fork_height: committed.is_multiple_of(4).then_some(previous),
+            }),
         };
         self.attempted = Some(state.clone());
         store.commit(&state)?;
