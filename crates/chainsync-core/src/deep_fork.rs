@@ -3,7 +3,7 @@
 use crate::Work;
 
 /// A verified chain that the node cannot switch to. It is part of the commit record, so that a
-/// restart does not make the node commit, sign or export its own chain again.
+/// restart or a rewind does not make the node commit, sign or export a lighter chain again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DeepFork {
     /// Height of the last block that both chains have.
@@ -16,23 +16,20 @@ pub struct DeepFork {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct MainChain {
     pub(crate) work: Work,
-    pub(crate) irreversible_height: u64,
     /// The highest of its blocks that a checkpoint or a quorum of signers vouches for.
     pub(crate) trusted_height: u64,
 }
 
 impl DeepFork {
     /// Returns the heavier of the `known` fork and the one that fork choice has just `observed`.
-    /// A known fork ends when `main` overtakes it, is trusted above it, or may be replaced by it.
+    /// A known fork ends when `main` has its work, or is trusted above it.
     pub(crate) fn merge(
         known: Option<Self>,
         observed: Option<Self>,
         main: MainChain,
     ) -> Option<Self> {
-        let known = known.filter(|fork| {
-            fork.work > main.work
-                && (main.trusted_height..main.irreversible_height).contains(&fork.fork_height)
-        });
+        let known =
+            known.filter(|fork| fork.work > main.work && main.trusted_height <= fork.fork_height);
         known.into_iter().chain(observed).max_by_key(|fork| fork.work)
     }
 }
@@ -42,16 +39,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn fork_is_remembered_until_it_is_overtaken_excluded_or_reachable() {
+    fn fork_is_remembered_until_it_is_overtaken_or_excluded() {
         let fork = Some(DeepFork { fork_height: 50, work: Work::from(200) });
-        let main = MainChain { work: Work::from(199), irreversible_height: 51, trusted_height: 50 };
+        let main = MainChain { work: Work::from(199), trusted_height: 50 };
         assert_eq!(DeepFork::merge(None, fork, main), fork);
         assert_eq!(DeepFork::merge(fork, None, main), fork);
-        for main in [
-            MainChain { work: Work::from(200), ..main },
-            MainChain { trusted_height: 51, ..main },
-            MainChain { irreversible_height: 50, ..main },
-        ] {
+        for main in
+            [MainChain { work: Work::from(200), ..main }, MainChain { trusted_height: 51, ..main }]
+        {
             assert_eq!(DeepFork::merge(fork, None, main), None, "{main:?}");
         }
     }

@@ -60,6 +60,12 @@ pub enum StallReason {
     )]
     DeepFork { fork_height: u64, height: u64 },
     #[error(
+        "no peer supplies the chain with more work that forks at height {fork_height}, which this \
+         node has verified before; add a peer on that chain, or to follow another one, add a \
+         checkpoint of it above the fork"
+    )]
+    HeavierChainUnavailable { fork_height: u64 },
+    #[error(
         "no source has the signed block at height {height}, and one has a chain with more work \
          that forks at height {fork_height}; to stay, add a source on the signed chain; to \
          switch, rewind every node and replace the keys"
@@ -137,7 +143,9 @@ impl StallReason {
             Self::BodyUnavailable { .. } => "body_unavailable",
             Self::BackfillUnavailable { .. } => "backfill_unavailable",
             Self::ClockSkew { .. } => "clock_skew",
-            Self::HeaderUnavailable { .. } | Self::BehindSigners { .. } => "header_unavailable",
+            Self::HeaderUnavailable { .. }
+            | Self::BehindSigners { .. }
+            | Self::HeavierChainUnavailable { .. } => "header_unavailable",
             Self::DeepFork { .. } | Self::SourcesOnFork { .. } => "deep_fork",
             Self::NoSignerQuorum { .. }
             | Self::NoHeartbeats { .. }

@@ -236,8 +236,16 @@ impl Store {
         if let Some(heights) = state.backfill.take_if(|heights| heights.end > height) {
             state.first_body_height = state.first_body_height.min(heights.start);
         }
-        state.deep_fork.take_if(|fork| fork.fork_height >= height);
-        state.signatures.retain(|signature| signature.block.height <= height);
+        // Evidence against the removed blocks stays, so that they are not committed again.
+        state.signatures.retain(|signature| {
+            let records = self.read_headers(
+                LogId::MAIN,
+                signature.block.height.min(record.header_count - 1),
+                1,
+            );
+            signature.block.height <= height
+                || !records.is_ok_and(|it| it.get(0).hash == signature.block.hash)
+        });
         record.header_count = height + 1;
         self.shared.write_record(&commit_file, record)?;
         self.shared.headers.main.truncate(height + 1);

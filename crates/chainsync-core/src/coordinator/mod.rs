@@ -133,10 +133,7 @@ impl<S: Storage> Coordinator<S> {
             Event::RetainFrom { height } => self.commit.set_consumer_height(height),
             Event::StagingQuota { bytes } => self.bodies.set_staging_quota(bytes),
             Event::Reload { addresses, anchor } => return self.reload(&addresses, anchor),
-            Event::SetSources(sources) => {
-                self.config.sources = sources;
-                self.connector.set_addresses(self.clock.now(), &self.config);
-            }
+            Event::SetSources(sources) => return self.set_sources(sources),
             Event::SetSigningKey(key) => self.signatures.set_signing_key(key, &mut self.tree),
             Event::SetSites(sites) => {
                 self.bodies.set_sites(sites.clone());

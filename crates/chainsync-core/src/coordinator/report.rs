@@ -117,7 +117,8 @@ impl<S: Storage> Coordinator<S> {
     fn find_chain_conflict(&self) -> Option<StallReason> {
         self.signatures.find_conflict(&*self.chain).or_else(|| {
             let fork_height = self.tree.deep_fork?.fork_height;
-            Some(StallReason::DeepFork { fork_height, height: self.commit.irreversible_height() })
+            let height = self.commit.irreversible_height();
+            (fork_height < height).then_some(StallReason::DeepFork { fork_height, height })
         })
     }
 

@@ -31,6 +31,23 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
+    /// Replaces the configured sources. The chain of a removed one stops counting at once.
+    pub(super) fn set_sources(&mut self, sources: Vec<String>) -> Result<()> {
+        let has_removal = self.config.sources.iter().any(|source| !sources.contains(source));
+        self.config.sources = sources;
+        self.connector.set_addresses(self.clock.now(), &self.config);
+        if !has_removal || self.tree.trust.role != Role::Signer {
+            return Ok(());
+        }
+        self.update_sources();
+        match self.tree.forget_source_nodes(self.commit.irreversible_height())? {
+            Some(height) => {
+                self.run_header_step(|it, context| it.truncate_main_log(context, height))
+            }
+            None => Ok(()),
+        }
+    }
+
     pub(super) fn update_signatures(&mut self) -> Result<()> {
         self.update_sources();
         let local = LocalState {

@@ -80,7 +80,7 @@ impl HeaderSync {
     }
 
     /// Drops the main log above `height` together with the branches that grow from there.
-    pub(super) fn truncate_main_log<S: Storage>(
+    pub(crate) fn truncate_main_log<S: Storage>(
         &mut self,
         context: &mut Context<'_, S>,
         height: u64,

@@ -55,8 +55,19 @@ impl HeaderSync {
     ) -> Result<()> {
         let (now, tip_height) = (context.now, context.tree.get_main_tip().id.height);
         let mut unlocated = context.tree.trust.unlocated_blocks.clone();
+        let missing_heights = context.tree.trust.get_missing_heights();
+        let is_near = |block: BlockId, height: u64| block.height <= height + MAX_BRANCH_LENGTH;
+        // The main log is far below a block that the first quorum depends on, but a relay's pin is not.
+        let is_missing =
+            |block: BlockId| missing_heights.as_ref().is_some_and(|it| it.contains(&block.height));
+        let relays = context.peers.iter().filter(|(_, peer)| peer.relays_statements(now));
+        let relay_ids: Vec<_> = relays.map(|(id, _)| *id).collect();
+        let pin_heights = relay_ids.iter().map(|id| context.tree.get_pin(*id).id.height);
+        let pin_height = pin_heights.max().unwrap_or(0);
         unlocated.retain(|_, blocks| {
-            blocks.retain(|block| block.height <= tip_height + MAX_BRANCH_LENGTH);
+            blocks.retain(|block| {
+                is_near(*block, tip_height) || (is_missing(*block) && is_near(*block, pin_height))
+            });
             !blocks.is_empty()
         });
         self.named.fetches.retain(|key, _| unlocated.contains_key(key));
@@ -71,8 +82,7 @@ impl HeaderSync {
             if now < fetch.retry_at {
                 continue;
             }
-            let relays = context.peers.iter().filter(|(_, peer)| peer.relays_heartbeats(now));
-            let mut ids: Vec<_> = relays.map(|(id, _)| *id).collect();
+            let mut ids = relay_ids.clone();
             ids.sort_by_key(|id| *id <= fetch.last_peer);
             for id in ids.into_iter().take(1 << fetch.round) {
                 let Some(session) = self.sessions.get_mut(&id) else { continue };
@@ -83,7 +93,11 @@ impl HeaderSync {
                 }
                 let overlap = compute_header_count(&context.peers[&id]).min(8 << fetch.round);
                 for &block in &blocks {
-                    let count = block.height.saturating_sub(tip_height) + overlap;
+                    let mut heights = [tip_height, context.tree.get_pin(id).id.height].into_iter();
+                    let Some(base_height) = heights.find(|it| is_near(block, *it)) else {
+                        continue;
+                    };
+                    let count = block.height.saturating_sub(base_height) + overlap;
                     if session.jobs().values().all(|job| job.end != Some(block))
                         && let Some(buffer) = session.reserve_reply(
                             context,

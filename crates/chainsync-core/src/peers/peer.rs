@@ -45,6 +45,8 @@ pub(crate) struct Peer {
     target_height: u64,
     /// When it last relayed a signer's latest heartbeat.
     heartbeat_at: Option<Seconds>,
+    /// The same for any current statement of a signer.
+    statement_at: Option<Seconds>,
     /// When it last delivered something valid and needed.
     useful_at: Seconds,
     /// It gets no ordinary body request before this time.
@@ -54,6 +56,8 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
+    const RELAY_TIMEOUT: Seconds = 15.0;
+
     pub(crate) fn new(
         now: Seconds,
         remote: Remote,
@@ -79,6 +83,7 @@ impl Peer {
             relayed_at: None,
             target_height: 0,
             heartbeat_at: None,
+            statement_at: None,
             useful_at: now,
             resume_at: now,
             is_in_debt: false,
@@ -192,8 +197,11 @@ impl Peer {
         }
     }
 
-    pub(crate) fn record_heartbeat(&mut self, now: Seconds) {
-        self.heartbeat_at = Some(now);
+    pub(crate) fn record_statement(&mut self, now: Seconds, is_heartbeat: bool) {
+        self.statement_at = Some(now);
+        if is_heartbeat {
+            self.heartbeat_at = Some(now);
+        }
     }
 
     pub(crate) fn record_delivery(&mut self, now: Seconds) {
@@ -225,8 +233,12 @@ impl Peer {
 
     /// Whether it is one of the node's paths to the signers.
     pub(crate) fn relays_heartbeats(&self, now: Seconds) -> bool {
-        const TIMEOUT: Seconds = 15.0;
-        self.heartbeat_at.is_some_and(|at| now - at < TIMEOUT)
+        self.heartbeat_at.is_some_and(|at| now - at < Self::RELAY_TIMEOUT)
+    }
+
+    /// The same for heartbeats or commit signatures.
+    pub(crate) fn relays_statements(&self, now: Seconds) -> bool {
+        self.statement_at.is_some_and(|at| now - at < Self::RELAY_TIMEOUT)
     }
 
     /// Whether the peer says that it holds every body of `run`.

@@ -50,7 +50,8 @@ impl Signatures {
     }
 
     /// Returns the quorum tip, and the last header that belongs in the main log. `base` is the
-    /// highest block that is signed or irreversible.
+    /// highest block that is signed or irreversible. The main log is announced to all peers, so it
+    /// never gets a block that fewer keys than a quorum have named.
     pub(super) fn select_tips(
         &self,
         tree: &Tree<impl Storage>,
@@ -64,14 +65,7 @@ impl Signatures {
         // Signers that are still syncing get their bodies from followers that stage them.
         let (quorum_tip, staging_tip) = (find_tip(History::is_synced_at_node), find_tip(|_| true));
         let extend = |from, to| if tree.is_ancestor(from, to) { to } else { from };
-        let target = quorum_tip.into_iter().chain(staging_tip).fold(base, extend);
-        let fresh_count = self.histories.values().filter_map(History::get_latest).count();
-        if fresh_count >= self.quorum_size || self.quorum.get_signed_height() == 0 {
-            return (quorum_tip, target);
-        }
-        // Without heartbeats, a peer needs these headers to see which block the signatures share.
-        let tip = if target.log == LogId::MAIN { tree.get_main_tip() } else { target };
-        (None, self.quorum.iter_nodes().map(|(_, node)| node).fold(tip, extend))
+        (quorum_tip, quorum_tip.into_iter().chain(staging_tip).fold(base, extend))
     }
 
     /// Returns the tips whose headers are missing, if they could move the main log beyond `target`

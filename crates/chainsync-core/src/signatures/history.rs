@@ -30,6 +30,8 @@ pub(super) struct History {
     entries: VecDeque<Entry>,
     /// The tip of the first entry, as of the last [`History::locate_tip`].
     node: Option<HeaderNode>,
+    /// The newest later tip that is in the tree, as of the last [`History::locate_side_tip`].
+    side_node: Option<HeaderNode>,
     received_at: Option<Seconds>,
     /// How far the last discarded heartbeat was ahead of the local clock, and when it arrived.
     skew: Option<(i64, Seconds)>,
@@ -106,6 +108,27 @@ impl History {
             }
         }
         Ok(())
+    }
+
+    /// Finds the newest tip that `locate` knows and [`History::locate_tip`] has passed over.
+    pub(super) fn locate_side_tip(
+        &mut self,
+        locate: impl Fn(BlockId) -> Result<Option<HeaderNode>>,
+    ) -> Result<()> {
+        let mut entries = self.entries.iter().skip(usize::from(self.node.is_some())).rev();
+        self.side_node =
+            entries.find_map(|it| locate(it.heartbeat.state.tip).transpose()).transpose()?;
+        Ok(())
+    }
+
+    pub(super) fn get_side_node(&self) -> Option<HeaderNode> {
+        self.side_node
+    }
+
+    /// The newest tip, if no branch has it.
+    pub(super) fn get_missing_tip(&self) -> Option<BlockId> {
+        let [_, newest] = self.get_unlocated_tips()?;
+        self.side_node.is_none_or(|node| node.id != newest).then_some(newest)
     }
 
     /// The newest located tip.

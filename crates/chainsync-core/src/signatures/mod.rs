@@ -166,8 +166,8 @@ impl Signatures {
             };
             if !self.relay.contains(&statement) {
                 self.inbox.push(class, Received { peer: id, statement, unix_seconds });
-            } else if class == Class::Heartbeat(key) {
-                peer.record_heartbeat(now);
+            } else {
+                peer.record_statement(now, class == Class::Heartbeat(key));
             }
         }
     }
@@ -304,6 +304,8 @@ impl Signatures {
             // A signer only compares the other tips with its own chain.
             let is_usable = |node: &HeaderNode| is_follower || node.log == LogId::MAIN;
             history.locate_tip(|id| Ok(tree.locate_named(id)?.filter(is_usable)))?;
+            history
+                .locate_side_tip(|id| if is_follower { Ok(None) } else { tree.locate_named(id) })?;
         }
         self.quorum.locate_votes(tree)?;
         // Below the last checkpoint, the checkpoint decides.
@@ -315,7 +317,6 @@ impl Signatures {
             self.quorum.count_signers_off_main(signed_height) >= self.quorum_size;
         let mut missing = self.quorum.list_missing_blocks(tree, self.quorum_size, signed_height);
         let mut nodes = NamedNodes { signed, ..NamedNodes::default() };
-        let mut requested = BTreeMap::new();
         if is_follower && self.quorum.get_conflict().is_none() {
             let released = tree.locate(tree.get_genesis(), durable.released)?;
             let base = released.into_iter().chain(signed).max_by_key(|node| node.id.height);
@@ -324,15 +325,18 @@ impl Signatures {
             let is_anchored = |node: &HeaderNode| node.id.height >= min_height;
             nodes.quorum_tip = quorum_tip.filter(is_anchored);
             nodes.target = Some(target).filter(is_anchored);
-            for (key, history) in &self.histories {
-                let tip = history.get_unlocated_tips().map(|[_, newest]| newest);
-                let blocks =
-                    self.quorum.find_unlocated_block(*key, signed_height).into_iter().chain(tip);
-                requested.insert(*key, blocks.collect());
+        }
+        nodes.others = self.quorum.iter_nodes().map(|(_, node)| node).collect();
+        // A signer does not choose these blocks, but a follower behind it needs them.
+        let mut requested = BTreeMap::new();
+        for (key, history) in &self.histories {
+            nodes.others.extend(history.get_node().into_iter().chain(history.get_side_node()));
+            if self.quorum.get_conflict().is_none() {
+                let signed = self.quorum.find_unlocated_block(*key, signed_height);
+                requested
+                    .insert(*key, signed.into_iter().chain(history.get_missing_tip()).collect());
             }
         }
-        let tips = self.histories.values().filter_map(History::get_node);
-        nodes.others = self.quorum.iter_nodes().map(|(_, node)| node).chain(tips).collect();
         let max_height = self.find_quorum_height().saturating_add(KEY_HEADER_QUOTA);
         missing.retain(|block: &BlockId| block.height <= max_height);
         tree.set_named_nodes(nodes, missing, requested);

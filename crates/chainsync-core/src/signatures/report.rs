@@ -56,8 +56,10 @@ impl Signatures {
     ) -> QuorumSummary {
         let (role, quorum, tip_height) =
             (tree.trust.role, self.quorum_size, tree.get_main_tip().id.height);
+        let missing_chain = (tree.deep_fork)
+            .map(|fork| StallReason::HeavierChainUnavailable { fork_height: fork.fork_height });
         if role == Role::Standalone {
-            return QuorumSummary::default();
+            return QuorumSummary { limit_fault: missing_chain, ..QuorumSummary::default() };
         }
         let heartbeat_fault = self.find_heartbeat_fault(now, role);
         let overdue = self.histories.values().filter(|it| it.is_synced() && it.is_overdue(now));
@@ -73,7 +75,8 @@ impl Signatures {
                     height: tree.get_trusted_height(),
                 }),
                 None => (tree.trust.sources.is_empty())
-                    .then_some(StallReason::NoSources { height: tip_height + 1 }),
+                    .then_some(StallReason::NoSources { height: tip_height + 1 })
+                    .or(missing_chain),
             };
             return QuorumSummary {
                 heartbeat_fault,

@@ -144,7 +144,7 @@ impl<S: Storage> Tree<S> {
             _ => None,
         };
         let (work, trusted_height) = (self.get_main_tip().work, self.get_trusted_height());
-        let main = MainChain { work, irreversible_height, trusted_height };
+        let main = MainChain { work, trusted_height };
         let deep_fork = DeepFork::merge(self.deep_fork, observed, main);
         self.deep_fork = deep_fork.filter(|_| self.trust.role != Role::Follower);
         Ok(selection)
@@ -213,6 +213,8 @@ impl<S: Storage> Tree<S> {
     /// Removes the branches whose discarded headers may include `block`, which was cut from the main
     /// log. A branch that is known to leave the main log below it or at it keeps its work.
     pub(crate) fn remove_possible_descendants(&mut self, block: BlockId) -> Result<()> {
+        // A remembered chain that forks above the block has it too.
+        self.deep_fork.take_if(|fork| fork.fork_height >= block.height);
         let mut logs = Vec::new();
         for Branch { base, tip, stored_height, first_hash, .. } in self.iter_truncated_branches() {
             let height = base.id.height + 1;

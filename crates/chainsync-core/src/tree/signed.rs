@@ -87,6 +87,18 @@ impl<S: Storage> Tree<S> {
         self.trust = Trust { role, sources, confirmed_tip, ..Trust::default() };
     }
 
+    /// Forgets the chains of all but the connected sources, which must confirm the main log again.
+    /// Returns the height above which it only extends their chains, where no reorg would cut it.
+    pub(crate) fn forget_source_nodes(&mut self, irreversible_height: u64) -> Result<Option<u64>> {
+        self.pins.retain(|id, _| ![TARGET_PIN, RIVAL_PIN].contains(id));
+        self.trust.confirmed_tip = Some(self.get_genesis());
+        self.confirm_main_log(irreversible_height)?;
+        let Some(confirmed_tip) = self.trust.confirmed_tip else { return Ok(None) };
+        let heaviest = self.iter_source_nodes().max_by_key(|node| node.work);
+        let prefix = heaviest.filter(|node| node.log == LogId::MAIN);
+        Ok(prefix.map(|node| node.id.height.max(confirmed_tip.id.height)))
+    }
+
     /// The main tip, unless this is a signer whose sources have yet to confirm its stored headers.
     pub(crate) fn get_chosen_tip(&self) -> HeaderNode {
         let tip = self.get_main_tip();

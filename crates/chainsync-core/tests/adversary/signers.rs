@@ -1,6 +1,7 @@
 //! Peers that forge, replay and flood signatures.
 
 mod evidence;
+mod named_blocks;
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -71,6 +72,11 @@ fn relay_quorum(harness: &mut Harness, branch: &Branch) {
         harness.send_message(0, Message::Signatures(vec![sign_block(key, branch, heights[0])]));
         harness.send_message(0, sign_heartbeat(key, harness, branch, heights));
     }
+}
+
+fn send_signatures(harness: &mut Harness, server_index: usize, branch: &Branch, heights: [u64; 2]) {
+    let signatures = (0..).zip(heights).map(|(key, height)| sign_block(key, branch, height));
+    harness.send_message(server_index, Message::Signatures(signatures.collect()));
 }
 
 /// Advances both clocks. With `branch`, a quorum names its tip every second.
@@ -332,8 +338,15 @@ fn follower_that_becomes_a_signer_takes_no_stored_header_that_its_source_lacks()
     let mut harness = start_with_settings(&[&honest, &fork], Settings { config, ..settings });
     harness.send_message(1, Message::Signatures(vec![sign_block(1, &fork, 500)]));
     harness.send_message(0, Message::Signatures(vec![sign_block(0, &honest, 90)]));
+    harness.unix_seconds -= 60;
+    for key in 0..2 {
+        harness.send_message(1, sign_heartbeat(key, &harness, &fork, [90, 500]));
+    }
     harness.run_to_height(90, 10.0);
     harness.run_for(2.0);
+    // The quorum tip expires, and stays in the main log.
+    harness.unix_seconds += 60;
+    harness.run_for(1.0);
     assert_eq!(harness.get_status().main_tip.height, 500);
 
     let event = Event::SetSigningKey(Some(SigningKey::from_secret(&[2; 32])));

@@ -9,7 +9,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use chainsync::Anchor;
 use chainsync::config::{AnchorTable, create_key_file};
-use chainsync::offline::export_anchor;
+use chainsync::offline::export_signed_anchor;
 
 use super::ConfigArgument;
 
@@ -28,7 +28,12 @@ pub(super) struct Arguments {
 pub(super) fn print_anchor(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let settings = arguments.config.load_settings()?;
     let chain = &*settings.definition.chain;
-    let anchor = export_anchor(chain, &settings.file.data_directory, arguments.interval)?;
+    let anchor = export_signed_anchor(
+        chain,
+        &settings.anchor,
+        &settings.file.data_directory,
+        arguments.interval,
+    )?;
     let Anchor { signers, signer_quorum, .. } = settings.anchor;
     let anchor = Anchor { signers, signer_quorum, ..anchor };
     let text = AnchorTable::from_anchor(&anchor, chain).to_string();

@@ -56,7 +56,7 @@ fn list_next_steps(settings: &Settings, rewind: &Rewind) -> Vec<String> {
             "pruning: a replay from below height {pruned_height} downloads the pruned blocks again"
         ));
     }
-    if let Some(fork) = current.deep_fork {
+    if let Some(fork) = current.deep_fork.filter(|fork| fork.fork_height < height) {
         steps.push(format!(
             "fork: the chain with more work forks at height {}; rewind to that height to follow it",
             fork.fork_height

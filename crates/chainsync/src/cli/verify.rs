@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use chainsync::NodeError;
-use chainsync::offline::{Damage, Verification, VerificationReport};
+use chainsync::offline::{Damage, Verification, VerificationReport, check_disputes};
 use chainsync_core::CommitState;
 use crossbeam_channel::RecvTimeoutError;
 
@@ -55,6 +55,8 @@ fn describe_failure(
              and the disk, and verify again",
             report.read_error_count
         )
+    } else if let Err(dispute) = check_disputes(state) {
+        format!("DISPUTED: the store is intact, but {dispute}")
     } else if report.is_unanchored {
         "UNANCHORED: the store is intact, but its headers reach neither a checkpoint at or above \
          the committed block nor min_chain_work; it predates the anchor or is on another chain"

@@ -4,7 +4,9 @@ use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
-use chainsync_core::{Anchor, Chain, LogId, Storage, StorageError};
+use chainsync_core::{
+    Anchor, BlockId, Chain, CommitState, LogId, Recovered, Storage, StorageError,
+};
 use chainsync_store::{Access, Store};
 
 use super::{OfflineError, open_store};
@@ -19,18 +21,33 @@ pub fn export_anchor(
     data_directory: &Path,
     interval: NonZeroU64,
 ) -> Result<Anchor, OfflineError> {
-    let (store, recovered) = open_store(chain, data_directory, Access::Snapshot)?;
-    let committed_height = recovered.state.committed.height;
-    if committed_height == 0 {
+    export_signed_anchor(chain, &Anchor::default(), data_directory, interval)
+}
+
+/// Like [`export_anchor`], for a node whose own anchor is `trusted`. If that has signers, the result
+/// ends at the last commit that it or their quorum covers: a signer's own commits may be forged.
+pub fn export_signed_anchor(
+    chain: &dyn Chain,
+    trusted: &Anchor,
+    data_directory: &Path,
+    interval: NonZeroU64,
+) -> Result<Anchor, OfflineError> {
+    let (store, Recovered { state, .. }) = open_store(chain, data_directory, Access::Snapshot)?;
+    if state.committed.height == 0 {
         return Err(OfflineError::NothingCommitted);
     }
-    if let Some(fork) = recovered.state.deep_fork {
-        return Err(OfflineError::DeepFork { fork_height: fork.fork_height });
+    check_disputes(&state)?;
+    let last_height = match trusted.signers.is_empty() {
+        true => state.committed.height,
+        false => find_trusted_height(&store, &state, trusted)?.min(state.committed.height),
+    };
+    if last_height == 0 {
+        return Err(OfflineError::NothingSigned);
     }
     let mut anchor = Anchor::default();
     let mut total_bytes = Some(0);
-    for index in 1..=committed_height.div_ceil(interval.get()) {
-        let height = committed_height.min(index.saturating_mul(interval.get()));
+    for index in 1..=last_height.div_ceil(interval.get()) {
+        let height = last_height.min(index.saturating_mul(interval.get()));
         let records = store.read_headers(LogId::MAIN, height, 1)?;
         if let Some(previous) = total_bytes {
             let heights = anchor.last_checkpoint_height() + 1..=height;
@@ -41,6 +58,42 @@ pub fn export_anchor(
         anchor.min_chain_work = records.get(0).total_work;
     }
     Ok(anchor)
+}
+
+/// Fails if `state` has evidence that committed blocks are of the wrong chain.
+pub fn check_disputes(state: &CommitState) -> Result<(), OfflineError> {
+    let height = state.committed.height;
+    if let Some(conflict) = state.signer_conflict.filter(|it| it.applies_at(height)) {
+        return Err(OfflineError::SignerConflict { signed_height: conflict.signed.height });
+    }
+    match state.deep_fork.filter(|fork| fork.fork_height < height) {
+        Some(fork) => Err(OfflineError::DeepFork { fork_height: fork.fork_height }),
+        None => Ok(()),
+    }
+}
+
+/// Returns the highest stored header that a checkpoint or a quorum of `anchor` covers.
+fn find_trusted_height(
+    store: &Store,
+    state: &CommitState,
+    anchor: &Anchor,
+) -> Result<u64, StorageError> {
+    let is_stored = |BlockId { height, hash }| -> Result<bool, StorageError> {
+        Ok(height < store.get_header_count()
+            && store.read_headers(LogId::MAIN, height, 1)?.get(0).hash == hash)
+    };
+    let mut heights = Vec::new();
+    for signature in state.signatures.iter().filter(|it| anchor.signers.contains(&it.signer)) {
+        heights.extend(is_stored(signature.block)?.then_some(signature.block.height));
+    }
+    heights.sort_unstable();
+    let signed_height = heights.into_iter().nth_back(anchor.get_quorum() - 1).unwrap_or(0);
+    for (&height, &hash) in anchor.checkpoints.range(signed_height..).rev() {
+        if is_stored(BlockId { height, hash })? {
+            return Ok(height);
+        }
+    }
+    Ok(signed_height)
 }
 
 /// Returns `None` if a length is unknown. A corrupt header record costs only the totals.

@@ -11,7 +11,7 @@ use std::path::Path;
 
 use chainsync_core::{Chain, Recovered, StorageError};
 use chainsync_store::{Access, Genesis, OpenError, Options, Store};
-pub use export::export_anchor;
+pub use export::{check_disputes, export_anchor, export_signed_anchor};
 pub use import::import_blocks;
 pub use rewind::{Rewind, rewind_store};
 pub use verify::{Damage, Verification, VerificationReport};
@@ -31,10 +31,21 @@ pub enum OfflineError {
     NothingCommitted,
     #[error(
         "the node knows of a chain with more work that forks at height {fork_height}, below its \
-         commits, so they may be forged; export from another node, or end the deep_fork stall with \
+         commits, so they may be forged; use another node, or end the deep_fork stall with \
          a checkpoint or `chainsync rewind`"
     )]
     DeepFork { fork_height: u64 },
+    #[error(
+        "a quorum of signers has signed a block at height {signed_height} that conflicts with a \
+         committed or signed block, so the node's commits may be forged; use another node, \
+         or end the signer_conflict stall first"
+    )]
+    SignerConflict { signed_height: u64 },
+    #[error(
+        "neither a checkpoint nor a quorum of anchor.signers covers a committed block, so the node \
+         has no anchor to export; connect it to the signers first"
+    )]
+    NothingSigned,
     #[error(
         "height {height} is above the committed height {committed_height}; nothing was changed"
     )]

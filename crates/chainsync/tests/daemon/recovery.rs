@@ -96,10 +96,41 @@ fn deep_fork_stops_export_and_signing_across_a_restart_until_a_rewind() {
     installation.config.sources = vec![archives[1].get_address()];
     let stored_bytes = assert_same_state(&installation, &heavier, &archives[1], 215);
     assert!(stored_bytes <= (201..=225).map(|height| heavier.get_body(height).len() as u64).sum());
+    // With signers, the export ends at the signed block.
+    get_anchor(&mut installation).signers.clear();
+    installation.config.signing_key_file = None;
+    installation.config.peers = std::mem::take(&mut installation.config.sources);
     assert_contains(
         &expect_success(&mut create_export_command(&installation)),
         &[&heavier.format_hash(215)],
     );
+}
+
+#[test]
+fn rewound_node_waits_for_the_heavier_chain() {
+    let trunk = Branch::mine(20);
+    let (lighter, heavier) = (trunk.clone().extend(20, 1), trunk.extend(25, 2));
+    let archives = [&lighter, &heavier].map(Archive::start);
+    let mut installation = Installation::new(&lighter, &[&archives[0]]);
+    let daemon = Daemon::start(&installation);
+    daemon.wait_until_synced(30);
+    installation.config.peers.push(archives[1].get_address());
+    daemon.reload(&installation);
+    wait_until("the deep fork is durable", || {
+        !create_export_command(&installation).output().unwrap().status.success()
+    });
+    daemon.stop();
+
+    expect_success(&mut create_rewind_command(&installation, 20));
+    let address = installation.config.peers.pop();
+    let daemon = Daemon::start(&installation);
+    let status = daemon.wait_for_status("a stall or a commit", |status| {
+        status.stall_code.as_deref() == Some("header_unavailable") || status.committed_height > 20
+    });
+    assert_eq!(status.committed_height, 20);
+    installation.config.peers.extend(address);
+    daemon.reload(&installation);
+    assert_eq!(daemon.wait_until_synced(35).committed_hash, heavier.format_hash(35));
 }
 
 #[test]

@@ -251,6 +251,41 @@ fn deceived_signer_remembers_the_conflict_after_a_restart() {
 }
 
 #[test]
+fn deceived_signer_exports_no_forged_block_and_keeps_the_signatures_across_a_rewind() {
+    let trunk = Branch::mine(20);
+    let (honest, fork) = (&trunk.clone().extend(30, 1), &trunk.extend(25, 2));
+    let [source, liar] = &[honest, fork].map(Archive::start);
+    let mut signers = Signers::start(honest, &[source; 3]);
+    signers.members[0].assert_synced(honest, 40);
+    let create_offline_command = |installation: &Installation, arguments: &[&str]| {
+        create_command(&[arguments, &["--config", &installation.write_config()]].concat())
+    };
+    let create_export_command = |it| create_offline_command(it, &["anchor", "export"]);
+    wait_until("the signed block is exported", || {
+        let output = expect_success(&mut create_export_command(&signers.members[0].installation));
+        output.contains(&honest.format_hash(40))
+    });
+
+    let mut deceived = signers.members.pop().unwrap().wipe(liar, Vec::new());
+    deceived.assert_synced(fork, 35);
+    let mut export = create_offline_command(&deceived.installation, &["anchor", "export"]);
+    assert!(!expect_success(&mut export).contains(&fork.format_hash(35)));
+    deceived.set_peers(signers.list_addresses());
+    wait_until("export refuses", || !export.output().unwrap().status.success());
+    assert_contains(&expect_failure(&mut export), &["signer_conflict"]);
+    deceived.set_peers(Vec::new());
+    deceived.daemon.stop();
+
+    let installation = &deceived.installation;
+    let mut verify = create_offline_command(installation, &["verify"]);
+    assert_contains(&expect_failure(&mut verify), &["DISPUTED"]);
+    expect_success(&mut create_offline_command(installation, &["rewind", "--height", "20"]));
+    expect_success(&mut verify);
+    let status = Daemon::start(installation).wait_until_stalled("header_unavailable");
+    assert_eq!(status.committed_height, 20);
+}
+
+#[test]
 fn follower_that_is_cut_off_shows_no_block_of_a_heavier_fork() {
     let ([honest, extended, _], [source, extended_source, liar]) = &mine_contest();
     let mut signers = Signers::start(honest, &[source; 3]);

@@ -347,7 +347,7 @@ fn crowded_link_keeps_the_oldest_relay_of_heartbeats() {
         let peer = fixture.peers.get_mut(&id).unwrap();
         peer.link_mut().active_at = 0.0;
         if id != ids[0] {
-            peer.record_heartbeat(fixture.now);
+            peer.record_statement(fixture.now, true);
         }
         fixture.charge(id, WasteKind::Unrequested, 1024.0);
     }

@@ -6,11 +6,6 @@ fn list_public_keys<const N: usize>(keys: [u8; N]) -> [chainsync_core::PublicKey
     keys.map(|key| SigningKey::from_secret(&[key; 32]).public_key())
 }
 
-fn send_signatures(harness: &mut Harness, server_index: usize, branch: &Branch, heights: [u64; 2]) {
-    let signatures = (0..).zip(heights).map(|(key, height)| sign_block(key, branch, height));
-    harness.send_message(server_index, Message::Signatures(signatures.collect()));
-}
-
 fn has_conflict(harness: &Harness) -> bool {
     matches!(harness.get_status().stall_reason, Some(StallReason::SignerConflict { .. }))
 }
@@ -34,5 +29,54 @@ fn conflict_outlives_a_restart_until_a_key_of_its_quorum_is_removed() {
             harness.run_for(2.0);
             assert_eq!(harness.get_status().stall_reason, expected.clone().filter(|_| is_kept));
         }
+    }
+}
+
+#[test]
+fn rewound_node_commits_no_lighter_chain_than_the_one_that_it_has_verified() {
+    let lighter = Branch::new(100);
+    let heavier = lighter.create_fork(60, 110, 1, 1);
+    let mut config = Settings::default().config;
+    let mut harness = Harness::new(Settings::default(), &lighter, vec![Server::new(&lighter, 1e8)]);
+    harness.run_to_height(90, 20.0);
+    harness.servers.push(Server { is_inbound: true, ..Server::new(&heavier, 1e8) });
+    harness.run_for(3.0);
+    let (inbound, block) =
+        (harness.servers.pop().unwrap(), BlockId { height: 60, hash: lighter.hashes[60] });
+    let record = &mut harness.record;
+    (record.committed, record.released, record.limit) = (block, block, block);
+    (config.addresses, harness.honest) = (vec!["192.0.2.255:0".into()], heavier);
+    harness.restart_node(config, 61);
+    harness.run_for(40.0);
+    let status = harness.get_status();
+    let code = status.stall_reason.map(|reason| reason.code());
+    assert_eq!((status.committed, code), (block, Some("header_unavailable")));
+    harness.servers.push(inbound);
+    harness.run_to_height(100, 20.0);
+}
+
+#[test]
+fn chain_of_a_removed_source_stops_counting() {
+    let honest = Branch::new(100);
+    for fork_height in [60, 100] {
+        let fork = honest.create_fork(fork_height, 105, 1, 1);
+        let liar = Server::new(&fork, 1e8).with_script(move |_, request| match *request {
+            Message::GetBodies { id, .. } => vec![(0.0, Reply::Message(Message::NotFound(id)))],
+            _ => vec![(0.0, build_reply(&fork, request))],
+        });
+        let mut settings = create_signer_settings();
+        let sources = settings.config.sources.clone();
+        settings.config.sources.push("192.0.2.255:1".into());
+        let mut harness =
+            start_with_servers(&honest, vec![Server::new(&honest, 1e8), liar], settings);
+        harness.run_for(10.0);
+        assert_eq!(harness.get_status().main_tip.height, 105);
+        harness
+            .coordinator
+            .handle_event(harness.read_clocks(), Event::SetSources(sources))
+            .unwrap();
+        harness.run_for(10.0);
+        let status = harness.get_status();
+        assert_eq!((status.state, status.main_tip.hash), (SyncState::Synced, honest.hashes[100]));
     }
 }

@@ -1,0 +1,85 @@
+//! Blocks that fewer keys than a quorum name are fetched and served by name only.
+
+use super::*;
+
+/// Returns a server that claims `claimed`, and serves the tip of each of `named` on request.
+fn create_relay(claimed: &Rc<Branch>, named: &[&Rc<Branch>]) -> Server {
+    let (branch, named) = (claimed.clone(), Vec::from_iter(named.iter().copied().cloned()));
+    Server::new(claimed, 1e8).with_script(move |_, request| match *request {
+        Message::GetHeaders { id, ref locator, stop, max_count }
+            if Some(locator[0].hash) == stop =>
+        {
+            let headers = named.iter().find(|it| it.hashes.last().copied() == stop).map(|it| {
+                let end_height = it.get_tip_height() + 1;
+                it.encode_headers(end_height.saturating_sub(max_count.into()).max(1)..end_height)
+            });
+            vec![(0.0, Reply::Headers(id, headers.unwrap_or_default()))]
+        }
+        _ => vec![(0.0, build_reply(&branch, request))],
+    })
+}
+
+#[test]
+fn follower_without_heartbeats_neither_stages_nor_announces_the_branch_of_one_key() {
+    let honest = Branch::new(100);
+    let fork = honest.create_fork(100, 230, 1, 1);
+    let mut settings = Settings::default();
+    settings.config.is_serving = true;
+    let servers = vec![Server::new(&honest, 1e8), create_relay(&fork, &[&fork])];
+    let mut harness = start_with_servers(&honest, servers, settings);
+    run_with_clock(&mut harness, 5, Some(&honest));
+    for _ in 0..70 {
+        harness.send_message(1, Message::Signatures(vec![sign_block(2, &fork, 230)]));
+        harness.send_message(1, sign_heartbeat(2, &harness, &fork, [230, 230]));
+        run_with_clock(&mut harness, 1, None);
+    }
+    let (status, claims) = (harness.get_status(), harness.coordinator.get_claims());
+    assert_eq!((status.main_tip.height, status.downloaded_height), (100, 100));
+    assert_eq!((claims.header_tip.height, claims.body_tip.height), (100, 100));
+}
+
+#[test]
+fn one_key_cannot_raise_the_height_up_to_which_named_blocks_are_fetched() {
+    let honest = Branch::new(100);
+    let forks = [600, 1100, 1600].map(|height| honest.create_fork(100, height, 1, 1));
+    let servers = vec![Server::new(&honest, 1e8), create_relay(&honest, &forks.each_ref())];
+    let mut harness = start_with_servers(&honest, servers, Settings::default());
+    run_with_clock(&mut harness, 5, Some(&honest));
+    harness.unix_seconds += 60;
+    for fork in &forks {
+        let signature = sign_block(2, fork, fork.get_tip_height());
+        harness.send_message(1, Message::Signatures(vec![signature]));
+        harness.send_message(1, sign_heartbeat(2, &harness, &honest, [90, 100]));
+        harness.send_message(1, Message::Claim(fork.create_claim()));
+        run_with_clock(&mut harness, 3, None);
+    }
+    let spool_length: usize = harness.coordinator.storage().list_spool_lengths().iter().sum();
+    let spooled_count = spool_length / crate::storage::RECORD_LENGTH;
+    assert_eq!((harness.get_status().main_tip.height, spooled_count), (100, 500));
+}
+
+#[test]
+fn empty_follower_without_heartbeats_commits_behind_a_relay_that_claims_only_the_signed_block() {
+    let honest = Branch::new(1003);
+    let shared = honest.create_fork(1000, 1000, 1, 0);
+    let servers = vec![create_relay(&shared, &[&honest])];
+    let mut harness = start_with_servers(&honest, servers, Settings::default());
+    send_signatures(&mut harness, 0, &honest, [1000, 1003]);
+    harness.run_for(5.0);
+    assert_eq!(harness.get_status().commit_limit, 1000);
+}
+
+#[test]
+fn signer_keeps_the_tips_of_other_signers_for_its_followers_outside_its_chain() {
+    let own = Branch::new(100);
+    let other = own.create_fork(99, 101, 1, 1);
+    let servers = vec![Server::new(&own, 1e8), create_relay(&other, &[&other])];
+    let mut harness = start_with_servers(&own, servers, create_signer_settings());
+    for key in 0..2 {
+        harness.send_message(1, sign_heartbeat(key, &harness, &other, [90, 101]));
+    }
+    harness.run_for(4.0);
+    let served_bytes = harness.coordinator.get_side_branches().count_reserved_bytes();
+    assert_eq!(served_bytes, 2 * crate::storage::RECORD_LENGTH);
+    assert_eq!(harness.get_status().main_tip.hash, own.hashes[100]);
+}
