@@ -2,7 +2,8 @@
 //!
 //! A request needs the hash below its headers, so a chain is fetched in series from each hash that
 //! is known: from the leading tip, called the front, and from each checkpoint above it. The fastest
-//! peer gets the front. The others show with one header at a time that they are on its chain.
+//! peer gets the front. The others show with one header at a time that they are on its chain. Each
+//! competing branch has a front of its own.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -12,9 +13,9 @@ use super::{Context, Pass};
 use crate::fan_out::FanOut;
 use crate::meter::Seconds;
 use crate::peers::link::Link;
-use crate::tree::{Result, ignore_corruption};
+use crate::tree::{HeaderNode, Result, ignore_corruption};
 use crate::wire::MAX_HEADER_COUNT;
-use crate::{Anchor, BlockId, PeerId, Storage};
+use crate::{Anchor, BlockId, LogId, PeerId, Storage};
 
 const BATCH_COUNT: u64 = MAX_HEADER_COUNT as u64;
 /// A peer is probed at this interval while the front advances. It gets body requests only below
@@ -72,6 +73,8 @@ pub(super) struct Locator {
     deferred_at: Option<Seconds>,
     /// The gap that it has begun. No other peer is asked to continue from its unverified hash.
     gap: Option<Gap>,
+    /// Whether most headers of its last reply were new.
+    pub(super) was_first: bool,
 }
 
 impl Locator {
@@ -99,7 +102,7 @@ impl Locator {
     }
 }
 
-/// The requests in flight for the headers above the leading tip.
+/// The requests in flight for the headers above one tip.
 #[derive(Clone, Copy, Debug)]
 struct Front {
     request_count: usize,
@@ -144,6 +147,8 @@ pub(super) struct LocatorScheduler {
     /// When the front last advanced by a batch, and when it last did so over a skeleton.
     advanced_at: Seconds,
     skeleton_advanced_at: Option<Seconds>,
+    /// When each competing branch last advanced by a batch.
+    branch_advanced_at: BTreeMap<LogId, Seconds>,
     batch_count: u64,
     trial_count: u64,
 }
@@ -167,6 +172,13 @@ impl LocatorScheduler {
         }
     }
 
+    /// The same for the competing branch `log`.
+    pub(super) fn record_branch_growth(&mut self, now: Seconds, header_count: u64, log: LogId) {
+        if header_count >= BATCH_COUNT / 2 {
+            self.branch_advanced_at.insert(log, now);
+        }
+    }
+
     /// Sends the requests of one pass: to measured peers by speed, then to the nearest others.
     pub(super) fn request_headers<S: Storage>(
         &mut self,
@@ -175,14 +187,22 @@ impl LocatorScheduler {
         pass: &Pass<'_>,
     ) -> Result<()> {
         let now = context.now;
+        self.branch_advanced_at.retain(|log, _| context.tree.get_stored_range(*log).is_some());
         let is_idle = |it: &Session| !it.has_skeleton() && it.is_due(now) && it.jobs().is_empty();
         if !sessions.values().any(is_idle) || pass.lookahead.has_linkable_segment() {
             return Ok(());
         }
-        let mut front = self.measure_front(now, sessions, pass.leader.id);
         let stride = sessions.values().find(|it| is_idle(it)).map_or(1, |session| session.stride());
         let batch_rate = context.download_rate / (BATCH_COUNT as f64 * stride as f64);
-        front.carried_count = (batch_rate * TRANSFER_DURATION) as usize;
+        let carried_count = (batch_rate * TRANSFER_DURATION) as usize;
+        let find_tip = |id| context.tree.find_branch_front(context.tree.get_pin(id), pass.leader);
+        let mut fronts = BTreeMap::new();
+        for tip in sessions.values().filter(|it| is_idle(it)).map(|it| find_tip(it.id())) {
+            fronts.entry(tip.id).or_insert_with(|| Front {
+                carried_count,
+                ..self.measure_front(now, sessions, tip.id, tip == pass.leader)
+            });
+        }
         let mut gaps =
             find_gaps(context, sessions, pass, 2 + (batch_rate * LOOKAHEAD_DURATION) as usize);
         let mut order = Vec::new();
@@ -197,13 +217,17 @@ impl LocatorScheduler {
             let arrival = link.estimate_start(now)
                 + transfer_time.unwrap_or((FIRST_BATCH_ROUND_TRIPS - 1.0) * link.round_trip);
             // Liars can be the nearest peers, so a fan-out takes the unmeasured ones in dial order.
-            let is_ranked = transfer_time.is_some() || front.request_count < 2;
+            let tip = find_tip(session.id());
+            let is_ranked = transfer_time.is_some() || fronts[&tip.id].request_count < 2;
             let rank = if is_ranked { arrival } else { Seconds::INFINITY };
-            order.push(((batch_time.is_none(), rank.to_bits()), arrival, session));
+            let is_proving = tip != pass.leader && locator.was_first;
+            let key = (!is_proving, batch_time.is_none(), rank.to_bits());
+            order.push((key, tip, arrival, session));
         }
         order.sort_by_key(|(key, ..)| *key);
-        for (_, arrival, session) in order {
-            self.request_from(context, session, pass, (&mut front, arrival), &mut gaps)?;
+        for (_, tip, arrival, session) in order {
+            let front = fronts.entry(tip.id).or_insert(Front::EMPTY);
+            self.request_from(context, session, pass, (tip, front, arrival), &mut gaps)?;
         }
         Ok(())
     }
@@ -220,9 +244,11 @@ impl LocatorScheduler {
         now: Seconds,
         sessions: &BTreeMap<PeerId, Session>,
         tip: BlockId,
+        is_leading: bool,
     ) -> Front {
         // Skeleton peers pass each request at once, and every peer would be asked in turn.
-        let counts_passed = self.skeleton_advanced_at.is_some_and(|at| now - at < SKELETON_TIMEOUT);
+        let counts_passed =
+            is_leading && self.skeleton_advanced_at.is_some_and(|at| now - at < SKELETON_TIMEOUT);
         let mut front = Front::EMPTY;
         for session in sessions.values().filter(|session| !session.has_failed()) {
             let Strategy::Locator(locator) = session.strategy() else { continue };
@@ -245,7 +271,7 @@ impl LocatorScheduler {
         context: &mut Context<'_, S>,
         session: &mut Session,
         pass: &Pass<'_>,
-        (front, arrival): (&mut Front, Seconds),
+        (tip, front, arrival): (HeaderNode, &mut Front, Seconds),
         gaps: &mut VecDeque<Gap>,
     ) -> Result<()> {
         let (id, stride) = (session.id(), session.stride());
@@ -254,15 +280,13 @@ impl LocatorScheduler {
         let claimed_height = context.peers[&id].claim().height;
         // The claimed height is that of the handshake, so it says nothing once the pin is above it.
         let tip_height = if pin.id.height > claimed_height { u64::MAX } else { claimed_height };
-        if !context.tree.is_ancestor(pin, leader) {
-            return request_linked(context, session, pass, u64::MAX).map(drop);
-        }
-        if tip_height <= leader.id.height {
+        if tip_height <= tip.id.height {
             // Starting below the peer's tip makes the reply non-empty, which verifies that tip.
             let max_height = tip_height.saturating_sub(1).max(pin.id.height);
             return request_linked(context, session, pass, max_height).map(drop);
         }
-        locator.gap.take_if(|gap| gap.start.height <= leader.id.height);
+        let is_leading = tip == leader;
+        locator.gap.take_if(|gap| !is_leading || gap.start.height <= leader.id.height);
         let (batch_time, own_gap) = (locator.batch_time, locator.gap);
         let is_finishing = own_gap.is_some_and(|gap| {
             gap.end.is_some_and(|end| end.height - gap.start.height <= BATCH_COUNT)
@@ -270,17 +294,23 @@ impl LocatorScheduler {
         let link = context.peers[&id].link();
         // Before the first batch, a peer that connects after the liars must not wait for all of them.
         let since = now - if leader.id.height == 0 { front.age } else { 0.0 };
-        let wait_time = now - locator.deferred_at.get_or_insert(since).max(self.advanced_at);
+        let advanced_at = match is_leading {
+            true => self.advanced_at,
+            false => self.branch_advanced_at.get(&tip.log).copied().unwrap_or(0.0),
+        };
+        let wait_time = now - locator.deferred_at.get_or_insert(since).max(advanced_at);
         let interval = (2.0 * link.round_trip).clamp(MIN_FAN_OUT_INTERVAL, MAX_FAN_OUT_INTERVAL);
         let is_on_time = front.arrival.is_finite() && wait_time < interval;
-        let is_trial = is_on_time && locator.batch_count < 2;
+        // A competing branch races the hold, so the peer that is proving it never waits for a liar.
+        let is_proving = !is_leading && locator.was_first;
+        let is_trial = is_on_time && locator.batch_count < 2 && !is_proving;
         let is_needed = match is_trial {
             true => self.allows_trial(
                 front,
                 link.estimate_start(now)
                     + estimate_transfer_time(link, stride).unwrap_or(0.0) / 2.0,
             ),
-            false => front.needs_request(arrival, wait_time, interval),
+            false => is_proving || front.needs_request(arrival, wait_time, interval),
         };
         if is_needed && !is_finishing {
             self.trial_count += u64::from(is_trial);
@@ -291,14 +321,15 @@ impl LocatorScheduler {
             return Ok(());
         }
         let is_probe_due = pin.id.height == 0 || now - session.advanced_at() > PROBE_INTERVAL;
-        if !is_finishing && is_probe_due && pin.id.height < leader.id.height {
-            return request_probe(context, session, pass);
+        if !is_finishing && is_probe_due && pin.id.height < tip.id.height {
+            return request_probe(context, session, pass, tip);
         }
         let is_eligible = |gap: &mut Gap| {
             gap.end.map_or(gap.start.height + 1, |end| end.height) <= tip_height
                 && !session.has_failed()
         };
-        if (own_gap.is_some() || !gaps.is_empty())
+        if is_leading
+            && (own_gap.is_some() || !gaps.is_empty())
             && let Some(buffer) = session.reserve_reply(context, JobKind::Lookahead, BATCH_COUNT)
             && let Some(gap) = own_gap.or_else(|| gaps.pop_front_if(is_eligible))
         {
@@ -349,7 +380,8 @@ fn request_linked<S: Storage>(
         session.defer_until(context.now + BATCH_COUNT as f64 * session.stride() as f64 / rate);
     }
     let tree = &*context.tree;
-    let locator = build_locator(tree, tree.get_pin(session.id()), pass.leader, max_height)?;
+    let pin = tree.get_pin(session.id());
+    let locator = build_locator(tree, pin, tree.find_branch_front(pin, pass.leader), max_height)?;
     // The headers above the next checkpoint are left to lookahead, if that has begun with them.
     let end = locator.first().and_then(|top| find_checkpoint_above(&tree.anchor, top.height));
     let end = end.filter(|end| pass.lookahead.has_child(*end));
@@ -357,13 +389,14 @@ fn request_linked<S: Storage>(
     Ok(true)
 }
 
-/// Asks for the leading tip alone. A peer on another chain answers with a batch from its fork.
+/// Asks for `tip` alone. A peer on another chain answers with a batch from its fork.
 fn request_probe<S: Storage>(
     context: &mut Context<'_, S>,
     session: &mut Session,
     pass: &Pass<'_>,
+    tip: HeaderNode,
 ) -> Result<()> {
-    let (tree, tip) = (&*context.tree, pass.leader);
+    let tree = &*context.tree;
     // Without the parent in the locator, every reply would be a batch of known headers.
     if ignore_corruption(tree.read_ancestor(tip, tip.id.height - 1))?.is_none() {
         return request_linked(context, session, pass, u64::MAX).map(drop);

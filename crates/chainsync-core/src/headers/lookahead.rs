@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Context;
-use super::session::{Session, Strategy};
+use super::session::{JobKind, Session, Strategy};
 use crate::meter::Seconds;
 use crate::{BlockHash, BlockId, HeaderBatch, PeerId, Storage};
 
@@ -34,6 +34,16 @@ pub(super) struct Lookahead {
     segments: BTreeMap<Key, Segment>,
     /// The segments whose parent is in the tree.
     linkable: BTreeSet<Key>,
+    /// The last peer for which memory was to be revoked.
+    last_requester: Option<PeerId>,
+}
+
+fn restart_lookahead(sessions: &mut BTreeMap<PeerId, Session>) {
+    for session in sessions.values_mut() {
+        if let Strategy::Skeleton(skeleton) = session.strategy_mut() {
+            skeleton.restart_lookahead();
+        }
+    }
 }
 
 impl Lookahead {
@@ -88,11 +98,61 @@ impl Lookahead {
                 || sessions.get(&segment.sender).is_some_and(is_approaching)
         });
         if self.segments.len() < segment_count {
-            for session in sessions.values_mut() {
-                if let Strategy::Skeleton(skeleton) = session.strategy_mut() {
-                    skeleton.restart_lookahead();
-                }
+            restart_lookahead(sessions);
+        }
+    }
+
+    /// Frees memory for one of `requesters`, which have found the share full. The peer that holds the
+    /// most for another chain loses its farthest segments, until it holds no more than this chain will.
+    pub(super) fn revoke_segments<S>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        sessions: &mut BTreeMap<PeerId, Session>,
+        requesters: &BTreeSet<PeerId>,
+    ) {
+        let next = requesters.iter().find(|id| Some(**id) > self.last_requester);
+        let Some(&requester) = next.or(requesters.first()) else { return };
+        self.last_requester = Some(requester);
+        let Strategy::Skeleton(skeleton) = sessions[&requester].strategy() else { return };
+        let waiting = self.segments.iter().filter(|(key, _)| !self.linkable.contains(key));
+        let waiting = waiting.map(|(_, it)| (it.sender, it.parent, it.get_last(), None));
+        let requested = sessions.values().filter(|it| it.has_skeleton()).flat_map(|session| {
+            let jobs = session.jobs().iter().filter(|(_, job)| job.kind == JobKind::Lookahead);
+            jobs.filter_map(|(id, job)| {
+                Some((session.id(), *job.locator.first()?, job.end?, Some(*id)))
+            })
+        });
+        let (mut own_count, mut holders) = (0, BTreeMap::<_, (u64, Vec<_>)>::new());
+        for (sender, parent, last, request) in waiting.chain(requested) {
+            if sender == requester || skeleton.has_entry(last) {
+                own_count += last.height - parent.height;
+            } else {
+                let (header_count, segments) = holders.entry(sender).or_default();
+                *header_count += last.height - parent.height;
+                segments.push((parent, last, request));
             }
+        }
+        let Some((sender, (mut held_count, mut segments))) =
+            holders.into_iter().max_by_key(|(_, (header_count, _))| *header_count)
+        else {
+            return;
+        };
+        segments.sort_unstable();
+        let segment_count = segments.len();
+        while let Some((parent, last, request)) = segments
+            .pop_if(|(parent, last, _)| own_count + 2 * (last.height - parent.height) <= held_count)
+        {
+            own_count += last.height - parent.height;
+            held_count -= last.height - parent.height;
+            if request.is_none() {
+                self.segments.remove(&(parent, last.hash));
+            }
+            if let Some(session) = sessions.get_mut(&sender) {
+                session.revoke_lookahead(context, request);
+            }
+        }
+        if segments.len() < segment_count {
+            restart_lookahead(sessions);
         }
     }
 }

@@ -11,6 +11,7 @@ mod lookahead;
 mod low_work_branches;
 mod main_log;
 mod named;
+mod pace;
 mod peer_updates;
 mod prefetch;
 mod repair;
@@ -284,8 +285,10 @@ impl HeaderSync {
             lookahead: &self.lookahead,
             low_work_peers,
         };
-        skeleton::request_headers(context, &mut self.sessions, &pass)?;
-        self.locators.request_headers(context, &mut self.sessions, &pass)
+        let memory_requesters = skeleton::request_headers(context, &mut self.sessions, &pass)?;
+        self.locators.request_headers(context, &mut self.sessions, &pass)?;
+        self.lookahead.revoke_segments(context, &mut self.sessions, &memory_requesters);
+        Ok(())
     }
 
     pub(crate) fn poll_outcome(&mut self) -> Option<Outcome> {

@@ -234,6 +234,8 @@ impl HeaderSync {
         }
         if last.work > front.work {
             self.locators.record_growth(context.now, extension.new_count, session.has_skeleton());
+        } else {
+            self.locators.record_branch_growth(context.now, extension.new_count, last.log);
         }
         session.record_link(batch.hashes().len(), extension.new_count, is_useful);
         // The sender of a lookahead segment may have moved to another chain since.

@@ -3,9 +3,10 @@
 //! A peer's skeleton is every 1,024th hash of its chain. Peers on one chain have the same entries,
 //! so they share the segments between them, while a liar's invented segments are asked of it only.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::low_work_branches::Throttle;
+use super::pace::Pace;
 use super::session::{Job, JobKind, REQUEST_ROUND_TRIPS, Session, Strategy, build_locator};
 use super::{Context, Pass};
 use crate::fan_out::FanOut;
@@ -27,6 +28,9 @@ const REQUEST_DURATION: Seconds = 0.5;
 const MIN_ENTRY_COUNT: usize = 256;
 /// The peers asked for the segment that follows the tree.
 const FAN_OUT: FanOut = FanOut::new(2, 0.25);
+/// The lookahead replies in flight on one chain take at most this long at the recent download rate,
+/// because the segment that follows the tree gets only an equal part of a full link.
+const LOOKAHEAD_DURATION: Seconds = 5.0;
 
 /// The unverified entries above a peer's pin.
 #[derive(Debug, Default)]
@@ -36,11 +40,16 @@ pub(super) struct Skeleton {
     refill_base: Option<BlockId>,
     /// Segments that end at or below this height need no lookahead request from this peer.
     lookahead_height: u64,
+    pub(super) pace: Pace,
 }
 
 impl Skeleton {
     pub(super) fn is_empty(&self) -> bool {
         self.entries.is_empty()
+    }
+
+    pub(super) fn has_entry(&self, id: BlockId) -> bool {
+        self.entries.binary_search(&id).is_ok()
     }
 
     pub(super) fn refill_base(&self) -> Option<BlockId> {
@@ -116,34 +125,50 @@ fn request_skeleton<S: Storage>(
 #[derive(Clone, Copy, Debug)]
 struct Coverage {
     request_count: usize,
+    /// Time until the fastest of their peers has delivered the entry.
     arrival: Seconds,
+    /// The highest header that has arrived in their replies.
+    height: u64,
 }
 
 #[derive(Debug)]
 struct Scheduler<'a> {
     pass: &'a Pass<'a>,
     coverage: BTreeMap<BlockHash, Coverage>,
+    /// The lookahead requests in flight, by the first entry of their peer's skeleton.
+    lookahead_counts: BTreeMap<BlockHash, usize>,
+    /// The highest stored pin, by the same key. Peers off the leading chain continue from there.
+    highest_pins: BTreeMap<BlockHash, HeaderNode>,
+    memory_requesters: BTreeSet<PeerId>,
 }
 
-/// Sends the requests of one pass, to the fastest peers first.
+/// Sends the requests of one pass, to the fastest peers first. Returns those that lack lookahead memory.
 pub(super) fn request_headers<S: Storage>(
     context: &mut Context<'_, S>,
     sessions: &mut BTreeMap<PeerId, Session>,
     pass: &Pass<'_>,
-) -> Result<()> {
-    let mut scheduler = Scheduler { pass, coverage: BTreeMap::new() };
+) -> Result<BTreeSet<PeerId>> {
+    let mut scheduler = Scheduler {
+        pass,
+        coverage: BTreeMap::new(),
+        lookahead_counts: BTreeMap::new(),
+        highest_pins: BTreeMap::new(),
+        memory_requesters: BTreeSet::new(),
+    };
     let mut order = Vec::new();
     for session in sessions.values_mut().filter(|it| it.has_skeleton() && !it.is_resolved()) {
         let peer = &context.peers[&session.id()];
         if !session.has_failed() {
             scheduler.cover_jobs(context.now, session, peer);
+            scheduler.add_pin(context.tree, session);
         }
         if session.is_due(context.now) {
             order.push((peer.link().get_rate(), session));
         }
     }
     order.sort_by(|left, right| right.0.total_cmp(&left.0));
-    order.into_iter().try_for_each(|(_, session)| scheduler.request_from(context, session))
+    order.into_iter().try_for_each(|(_, session)| scheduler.request_from(context, session))?;
+    Ok(scheduler.memory_requesters)
 }
 
 /// Returns how many headers one linked request may ask of `peer`.
@@ -156,12 +181,28 @@ pub(super) fn compute_header_count(peer: &Peer) -> u64 {
     (length as u64 / peer.capabilities().header_stride as u64).max(MIN_HEADER_COUNT)
 }
 
+fn estimate_header_time(peer: &Peer) -> Seconds {
+    peer.capabilities().header_stride as f64 / peer.link().get_rate()
+}
+
 impl Scheduler<'_> {
-    fn add_coverage(&mut self, end: BlockId, arrival: Seconds) {
-        let first = Coverage { request_count: 0, arrival };
+    fn add_coverage(&mut self, end: BlockId, arrival: Seconds, height: u64) {
+        let first = Coverage { request_count: 0, arrival, height: 0 };
         let coverage = self.coverage.entry(end.hash).or_insert(first);
         coverage.request_count += 1;
         coverage.arrival = coverage.arrival.min(arrival);
+        coverage.height = coverage.height.max(height.min(end.height));
+    }
+
+    fn add_pin<S: Storage>(&mut self, tree: &Tree<S>, session: &Session) {
+        let (Strategy::Skeleton(skeleton), pin) = (session.strategy(), tree.get_pin(session.id()))
+        else {
+            return;
+        };
+        if let Some(first) = skeleton.entries.front().filter(|_| tree.is_stored(pin)) {
+            let highest = self.highest_pins.entry(first.hash).or_insert(pin);
+            *highest = std::cmp::max_by_key(*highest, pin, |it| it.id.height);
+        }
     }
 
     fn cover_jobs(&mut self, now: Seconds, session: &Session, peer: &Peer) {
@@ -170,7 +211,17 @@ impl Scheduler<'_> {
             let Some((end, top)) = job.end.zip(job.locator.first()) else { continue };
             // A request that the leading chain has passed brings nothing to wait for.
             if !(top.height + job.count..end.height).contains(&leader_height) {
-                self.add_coverage(end, peer.link().estimate_arrival(now, *request));
+                let remaining_count = end.height.saturating_sub(top.height + job.count);
+                let arrival = peer.link().estimate_arrival(now, *request)
+                    + remaining_count as f64 * estimate_header_time(peer);
+                let height = top.height + (job.received_length / session.stride()) as u64;
+                self.add_coverage(end, arrival, height);
+            }
+            if let (JobKind::Lookahead, Strategy::Skeleton(skeleton)) =
+                (job.kind, session.strategy())
+                && let Some(first) = skeleton.entries.front()
+            {
+                *self.lookahead_counts.entry(first.hash).or_default() += 1;
             }
         }
     }
@@ -210,28 +261,45 @@ impl Scheduler<'_> {
         context: &mut Context<'_, S>,
         session: &mut Session,
     ) -> Result<usize> {
-        let Strategy::Skeleton(skeleton) = session.strategy() else { return Ok(0) };
+        let (peer, pin) = (&context.peers[&session.id()], context.tree.get_pin(session.id()));
+        let has_jobs = !session.jobs().is_empty();
+        let Strategy::Skeleton(skeleton) = session.strategy_mut() else { return Ok(0) };
         let Some(&end) = skeleton.entries.front() else { return Ok(0) };
+        let height = self.coverage.get(&end.hash).map_or(0, |it| it.height).max(pin.id.height);
+        let header_time = estimate_header_time(peer);
+        skeleton.pace.record_height(context.now, height, header_time);
+        if has_jobs {
+            skeleton.pace.record_measurement(context.now);
+        }
+        // The queue of a full link lengthens the round trips by which other requests are sized.
+        let max_copy_count =
+            match self.coverage.contains_key(&end.hash) && !skeleton.pace.was_first() {
+                true => ((REQUEST_DURATION / header_time) as u64).max(MIN_HEADER_COUNT),
+                false => STRIDE,
+            };
         let is_duplicate = |job: &Job| job.kind == JobKind::Linked || job.end == Some(end);
         if session.jobs().values().any(is_duplicate) || self.pass.lookahead.has_linkable_segment() {
             return Ok(0);
         }
-        let (peer, pin) = (&context.peers[&session.id()], context.tree.get_pin(session.id()));
         let gap = end.height.saturating_sub(pin.id.height).clamp(1, STRIDE);
         let max_count = if session.has_wasted_headers() { FIRST_HEADER_COUNT } else { STRIDE };
-        let count = compute_header_count(peer).min(gap).min(max_count);
+        let count = compute_header_count(peer).min(gap).min(max_count).min(max_copy_count);
         let length = count as usize * session.stride();
-        let arrival =
-            peer.link().estimate_start(context.now) + length as f64 / peer.link().get_rate();
+        let arrival = peer.link().estimate_start(context.now) + gap as f64 * header_time;
         if peer.link().received_bytes > 0 && self.is_covered(context, session, end, arrival) {
             return Ok(0);
         }
         let Some(buffer) = session.reserve_reply(context, JobKind::Linked, count) else {
             return Ok(0);
         };
-        let locator = build_locator(context.tree, pin, self.pass.leader, end.height - 1)?;
+        let (tree, leader) = (&*context.tree, self.pass.leader);
+        let top = self.highest_pins.get(&end.hash).filter(|_| !tree.is_ancestor(pin, leader));
+        let locator = build_locator(tree, pin, *top.unwrap_or(&leader), end.height - 1)?;
         session.send_request(context, buffer, locator, Some(end));
-        self.add_coverage(end, arrival);
+        if let Strategy::Skeleton(skeleton) = session.strategy_mut() {
+            skeleton.pace.record_request(context.now);
+        }
+        self.add_coverage(end, arrival, pin.id.height);
         Ok(length)
     }
 
@@ -243,16 +311,22 @@ impl Scheduler<'_> {
         end: BlockId,
         arrival: Seconds,
     ) -> bool {
-        let Some(coverage) = self.coverage.get(&end.hash) else { return false };
+        let (Some(coverage), Strategy::Skeleton(skeleton)) =
+            (self.coverage.get(&end.hash), session.strategy())
+        else {
+            return false;
+        };
         let (tree, leader) = (&*context.tree, self.pass.leader);
         let wait_time = context.now - session.advanced_at();
         // A challenge to an anchored chain has a deadline, which no other peer may run down.
         let is_challenge = tree.anchor.is_satisfied_by(leader.id.height, leader.work)
             && (end.height <= leader.id.height
                 || !tree.is_ancestor(tree.get_pin(session.id()), leader));
+        let timeout = if is_challenge { 0.2 } else { 1.5 };
+        let is_late = skeleton.pace.allows_duplicate(context.now, timeout);
         let is_faster = coverage.arrival > 1.5 * arrival + 0.05
             && FAN_OUT.allows_attempt(coverage.request_count, wait_time);
-        !is_faster && wait_time < if is_challenge { 0.2 } else { 1.5 }
+        !(is_faster || (is_late && wait_time >= timeout))
     }
 
     /// Asks for the next segment that nobody is fetching. Returns whether to call again.
@@ -273,11 +347,18 @@ impl Scheduler<'_> {
             && !tree.is_ancestor(tree.get_pin(session.id()), leader);
         let is_linking = compute_header_count(peer) < STRIDE
             && (is_challenge || session.jobs().values().any(|job| job.kind == JobKind::Linked));
+        let segment_length = STRIDE as f64 * session.stride() as f64;
         let Strategy::Skeleton(skeleton) = session.strategy_mut() else { return false };
-        if !has_credit || is_linking {
+        let Skeleton { entries, lookahead_height, .. } = skeleton;
+        let Some(first) = entries.front().filter(|_| has_credit && !is_linking) else {
+            return false;
+        };
+        // A peer that is fast by itself is not limited, or liars could fill the count.
+        let request_count = self.lookahead_counts.entry(first.hash).or_default();
+        let rate = link.get_rate().max(context.download_rate / *request_count as f64);
+        if *request_count > 0 && rate * LOOKAHEAD_DURATION < segment_length {
             return false;
         }
-        let Skeleton { entries, lookahead_height, .. } = skeleton;
         let first_index = entries.partition_point(|entry| entry.height <= *lookahead_height).max(1);
         let mut segments = (first_index..entries.len()).map(|it| (entries[it - 1], entries[it]));
         let segment = segments.find(|(start, end)| {
@@ -288,13 +369,15 @@ impl Scheduler<'_> {
         let Some((start, end)) = segment else { return false };
         let count = end.height - start.height;
         let Some(buffer) = session.reserve_reply(context, JobKind::Lookahead, count) else {
+            if session.lacks_lookahead_memory(context.memory, count) {
+                self.memory_requesters.insert(session.id());
+            }
             return false;
         };
         let request = session.send_request(context, buffer, vec![start], Some(end));
-        self.add_coverage(
-            end,
-            context.peers[&session.id()].link().estimate_arrival(context.now, request),
-        );
+        *request_count += 1;
+        let arrival = context.peers[&session.id()].link().estimate_arrival(context.now, request);
+        self.add_coverage(end, arrival, start.height);
         true
     }
 }

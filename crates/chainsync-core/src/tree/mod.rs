@@ -421,6 +421,17 @@ impl<S: Storage> Tree<S> {
         self.branches[&log].tip
     }
 
+    /// The header that the peer at `pin` probably has too: `front` if that follows `pin`, or else the
+    /// tip of its branch. Peers that share it need not each send the headers below it.
+    pub(crate) fn find_branch_front(&self, pin: HeaderNode, front: HeaderNode) -> HeaderNode {
+        if self.is_ancestor(pin, front) {
+            return front;
+        }
+        // A discarded header cannot be extended, and a locator has none of those below the tip.
+        let tip = self.get_tip(pin.log);
+        if self.is_stored(tip) || !self.is_extendable(pin) { tip } else { pin }
+    }
+
     /// Overwrites corrupt records of `log` with their original content.
     pub(crate) fn repair_records(
         &mut self,

@@ -353,3 +353,44 @@ fn slow_proof_of_a_shallow_fork_on_a_long_chain_keeps_its_hold() {
         }
     }
 }
+
+/// Each liar sends a lighter fork, and then the segments above a gap that it never closes.
+#[test]
+fn liars_cannot_keep_the_lookahead_memory_from_a_distant_proof() {
+    const GAP_HEIGHT: u64 = 140 * 1024;
+    let honest = Branch::new(160_000);
+    let served = honest.clone();
+    let server = Server { round_trip: 0.3, ..Server::new(&honest, 6e6) };
+    let mut servers = vec![server.with_script(move |now, request| {
+        vec![((2.0 - now).max(0.0), build_reply(&served, request))]
+    })];
+    for salt in [1, 2] {
+        let fork = honest.create_fork(10, 300_000, 1, salt);
+        let liar = Server { round_trip: 0.002, ..Server::new(&fork, 1e9) };
+        servers.push(liar.with_script(move |_, request| match request {
+            Message::GetHeaders { stop, .. }
+                if *stop == Some(fork.hashes[GAP_HEIGHT as usize + 1024]) =>
+            {
+                vec![(0.1, build_short_reply(&fork, request, 1))]
+            }
+            _ => vec![(0.0, build_reply(&fork, request))],
+        }));
+    }
+    let settings = Settings { memory_budget: 64 << 20, ..Settings::default() };
+    Harness::new(settings, &honest, servers).run_to_height(11, 30.0);
+}
+
+/// The liars name the honest segments, and answer each request at once with one header.
+#[test]
+fn liars_that_trickle_the_honest_segments_do_not_displace_the_honest_peer() {
+    let honest = Branch::new(20_000);
+    let fork = honest.create_fork(0, 19_000, 1, 1);
+    let rate = (20_000 * HEADER_LENGTH) as f64 / 10.0;
+    let mut servers = vec![Server::new(&honest, rate), Server::new(&fork, 50e6)];
+    for _ in 0..16 {
+        let served = honest.clone();
+        let script = move |_, request: &_| vec![(0.0, build_short_reply(&served, request, 1))];
+        servers.push(Server::new(&honest, 50e6).with_script(script));
+    }
+    Harness::new(Settings::default(), &honest, servers).run_to_height(1, 20.0);
+}

@@ -15,6 +15,7 @@ mod resources;
 mod rotation;
 mod scenarios;
 mod search;
+mod shared_proofs;
 mod slow_clock;
 mod stalls;
 mod states;

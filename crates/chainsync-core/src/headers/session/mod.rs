@@ -377,6 +377,10 @@ impl Session {
     /// Records a linked reply of `header_count`, with `new_count` headers that the tree lacked.
     pub(super) fn record_link(&mut self, header_count: usize, new_count: u64, is_useful: bool) {
         self.has_refused = false;
+        match &mut self.strategy {
+            Strategy::Skeleton(skeleton) => skeleton.pace.record_reply(header_count, new_count),
+            Strategy::Locator(locator) => locator.was_first = 2 * new_count > header_count as u64,
+        }
         if new_count > 0 {
             self.is_polled = false;
             self.linked_bytes += header_count * self.stride;

@@ -98,7 +98,39 @@ pub(in crate::headers) struct ReplyBuffer {
     reservation: Reservation,
 }
 
+/// A third of the header `share` stays free for linked requests, which always make progress.
+fn has_lookahead_space(share: &Budget, capacity: usize) -> bool {
+    share.available() >= capacity + share.limit() / 3
+}
+
 impl Session {
+    /// Whether it has earned more lookahead memory of the header `share`.
+    fn has_allowance(&self, share: &Budget) -> bool {
+        // A gap between checkpoints earns nothing until the whole chain below is linked.
+        let allowance = share.limit() / if self.has_skeleton() { 128 } else { 32 };
+        self.lookahead_share.used() <= allowance + 2 * self.linked_bytes
+    }
+
+    /// Whether only the memory that others hold denies it a lookahead request for `count` headers.
+    pub(in crate::headers) fn lacks_lookahead_memory(&self, memory: &Memory, count: u64) -> bool {
+        let share = memory.get_share(MemoryClass::Headers);
+        let capacity = HeaderBatch::compute_capacity(count as usize, self.stride);
+        self.has_allowance(share) && !has_lookahead_space(share, capacity)
+    }
+
+    /// Withdraws `request`, if given, and makes the peer earn its lookahead memory again.
+    pub(in crate::headers) fn revoke_lookahead<S>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        request: Option<RequestId>,
+    ) {
+        self.linked_bytes = 0;
+        if let Some(request) = request {
+            self.jobs.remove(&request);
+            context.peers.cancel_request(self.id, request);
+        }
+    }
+
     /// Reserves memory for `count` headers. Without skeletons a server ignores that count.
     pub(in crate::headers) fn reserve_reply<S>(
         &self,
@@ -112,11 +144,7 @@ impl Session {
         let share = memory.get_share(MemoryClass::Headers);
         let reservation = match kind {
             JobKind::Lookahead => {
-                // A gap between checkpoints earns nothing until the whole chain below is linked.
-                let allowance = share.limit() / if self.has_skeleton() { 128 } else { 32 };
-                // A third of the share stays free for linked requests, which always make progress.
-                let is_allowed = share.available() >= capacity + share.limit() / 3
-                    && self.lookahead_share.used() <= allowance + 2 * self.linked_bytes;
+                let is_allowed = has_lookahead_space(share, capacity) && self.has_allowance(share);
                 let headroom = memory.get_headroom(MemoryClass::Body);
                 is_allowed.then(|| self.lookahead_share.try_reserve(capacity, headroom)).flatten()
             }
