@@ -17,7 +17,8 @@ const RETRY_COUNT: u64 = 64;
 pub(crate) struct CommitLimit {
     rule: WorkRule,
     hold: Hold,
-    /// The highest block that is irreversible or an ancestor of a checkpoint or a signed block.
+    /// The highest block that is committed, released with no conflict since, or an ancestor
+    /// of a checkpoint or a signed block.
     base_height: u64,
     /// The highest block that has passed the work rule. It does not fail later as it ages.
     passed_height: u64,
@@ -87,15 +88,19 @@ impl CommitLimit {
     pub(crate) fn evaluate<S: Storage>(
         &mut self,
         tree: &Tree<S>,
-        irreversible_height: u64,
+        (committed_height, released_height): (u64, u64),
         allows_work_rule: bool,
         unix_seconds: u64,
     ) -> Result<()> {
         let (best, main_tip) = (tree.find_best(), tree.get_main_tip());
-        let base_height = irreversible_height.max(tree.get_trusted_height());
         let common = best.map_or(main_tip, |best| tree.find_fork(best));
         self.rival = tree.find_future_rival()?;
         let max_height = common.id.height.min(self.rival.map_or(u64::MAX, |it| it.fork_height));
+        // A released block is not held again, unless a start, an anchor or a rival has questioned it.
+        let has_conflict = tree.deep_fork.is_some() || !allows_work_rule;
+        let kept_height = if has_conflict { 0 } else { self.height().min(max_height) };
+        let base_height =
+            released_height.min(kept_height).max(committed_height).max(tree.get_trusted_height());
         // Blocks that passed because of work on an invalid branch must pass again without it.
         let has_lost_work = best.map(|best| best.work) < self.best.map(|best| best.work);
         self.lower_to(if has_lost_work { base_height } else { base_height.max(max_height) });
@@ -106,7 +111,7 @@ impl CommitLimit {
         self.full_rate_height =
             self.full_rate_height.max(base_height).max(self.hold.height().min(self.passed_height));
 
-        if tree.deep_fork.is_some() || !allows_work_rule {
+        if has_conflict {
             self.lower_to(base_height);
             (self.is_incomplete, self.cause, self.evaluation) = (false, None, None);
             return Ok(());

@@ -127,7 +127,8 @@ pub struct HeaderRequest {
 pub struct CommitState {
     /// Verified, durable and executed. Never decreases.
     pub committed: BlockId,
-    /// Durable and within the commit limit, so the executor may persist it.
+    /// The executor may have persisted it. Falls only after a rejection, a new position of the
+    /// executor, or a checkpoint that contradicts it.
     pub released: BlockId,
     /// The commit limit, so that a restart need not wait for claims again.
     pub limit: BlockId,
@@ -332,7 +333,11 @@ pub enum Action {
     Commit(CommitState),
     /// Lets the executor run up to `height`, reading from the cache or the store. After an
     /// [`Event::BodyLost`] or [`Event::HeaderLost`] from the executor, it waits for the next one.
-    Execute { height: u64, epoch: u64 },
+    /// The blocks up to `staged_height` wait only for the executor to get near them.
+    Execute { height: u64, staged_height: u64, epoch: u64 },
+    /// Revokes every [`Action::Execute`] so far, and starts the executor again, which ends in
+    /// [`Event::ExecutorReady`].
+    RestartExecutor,
     /// The main chain above `height` was replaced. Cached bodies above it are stale.
     Reorg { height: u64 },
     /// The node cannot continue without the operator; it exits with this error.

@@ -14,6 +14,11 @@ pub enum NodeError {
          prints on a node that you trust"
     )]
     EmptyAnchor,
+    #[error(
+        "anchor.checkpoints contradicts a committed block; correct the checkpoint, or sync into a \
+         new data_directory"
+    )]
+    CheckpointConflict,
     #[error("{reason}")]
     Signer { reason: String },
     #[error(

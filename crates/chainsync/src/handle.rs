@@ -126,7 +126,8 @@ impl NodeHandle {
         self.control().total_bytes.lock().clone()
     }
 
-    /// Replaces the peer addresses and the trust anchor.
+    /// Replaces the peer addresses and the trust anchor. If a checkpoint contradicts a committed
+    /// block, the node keeps both and logs an error; [`NodeHandle::reload_and_wait`] returns it.
     pub fn reload(&self, addresses: Vec<String>, anchor: Anchor) -> Result<(), NodeError> {
         if anchor.is_empty() {
             return Err(NodeError::EmptyAnchor);
@@ -134,6 +135,17 @@ impl NodeHandle {
         *self.control().total_bytes.lock() = Arc::new(anchor.total_bytes.clone());
         self.control().inputs().send(Event::Reload { addresses, anchor });
         Ok(())
+    }
+
+    /// Like [`NodeHandle::reload`], but blocks until the node has applied or refused the change.
+    /// During a storage fault it returns at once, and the change precedes the next commit.
+    pub fn reload_and_wait(&self, addresses: Vec<String>, anchor: Anchor) -> Result<(), NodeError> {
+        self.reload(addresses, anchor.clone())?;
+        let (sender, reply) = crossbeam_channel::bounded(1);
+        self.control().inputs().send(Input::AnchorQuery(sender));
+        let Some(kept) = reply.recv().ok().filter(|it| *it != anchor) else { return Ok(()) };
+        *self.control().total_bytes.lock() = Arc::new(kept.total_bytes);
+        Err(NodeError::CheckpointConflict)
     }
 
     /// Replaces [`crate::Config::sources`].

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Instant;
 
 use chainsync_core::wire::ProtocolKind;
-use chainsync_core::{Event, Reservation, Run};
+use chainsync_core::{Anchor, Event, Reservation, Run};
 use chainsync_store::Extent;
 use crossbeam_channel::{Receiver, Sender};
 use tokio::net::TcpStream;
@@ -45,6 +45,8 @@ pub(crate) enum Input {
         length: usize,
         bodies: Bodies,
     },
+    /// Asks for the anchor in force. Gets no reply while the store is closed.
+    AnchorQuery(Sender<Anchor>),
     /// A store operation failed.
     Fault(io::Error),
     Panic {

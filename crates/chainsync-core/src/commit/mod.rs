@@ -1,11 +1,16 @@
 //! The commit sequence: written, then durable and released, then executed, then committed.
+//!
+//! A release only keeps fork choice away from blocks that the executor may have. It is no licence:
+//! a block is granted and committed only while it is within the commit limit.
 
+mod lead;
 mod retention;
 #[cfg(test)]
 mod tests;
 
 use std::ops::Range;
 
+use lead::ReleaseLead;
 use retention::{BodyRanges, Retention};
 
 use crate::meter::Seconds;
@@ -38,8 +43,12 @@ pub(crate) enum ExecutorState {
 
 /// What a [`Committer`] reads of the selected chain.
 pub(crate) trait MainChain {
-    /// The commit limit.
+    /// The commit limit. It may fall.
     fn get_limit_height(&self) -> u64;
+    /// Whether the block at `height` is outside the limit for a reason other than a delay.
+    fn is_excluded(&self, height: u64) -> bool {
+        height > self.get_limit_height()
+    }
     /// Blocks up to this height are valid whatever the executor says.
     fn get_trusted_height(&self) -> u64;
     /// Height up to which the window lacks no body above `height`.
@@ -89,9 +98,11 @@ pub(crate) struct Committer {
     irreversible_height: u64,
     /// Whether recovery has withdrawn a release, whose bodies the store still has.
     has_withdrawn_release: bool,
+    lead: ReleaseLead,
+    staged_height: u64,
     executable_height: u64,
-    /// The height in the last [`Action::Execute`], unless the executor has stopped since.
-    granted_height: Option<u64>,
+    /// The heights in the last [`Action::Execute`], unless the executor has stopped since.
+    granted_heights: Option<(u64, u64)>,
     executed_height: u64,
     executed_at: Seconds,
     executor_durable_height: u64,
@@ -114,8 +125,10 @@ impl Committer {
             is_behind: false,
             irreversible_height: durable.released.height,
             has_withdrawn_release: false,
+            lead: ReleaseLead::default(),
+            staged_height: durable.committed.height,
             executable_height: durable.committed.height,
-            granted_height: None,
+            granted_heights: None,
             executed_height: durable.committed.height,
             executed_at: now,
             executor_durable_height: 0,
@@ -151,7 +164,18 @@ impl Committer {
         self.irreversible_height
     }
 
-    /// Every body above the executed height and up to here is durable and within the limit.
+    /// Blocks up to here are committed, or will be whatever happens to the limit.
+    pub(crate) fn get_committing_height(&self) -> u64 {
+        let pending_height = self.pending.as_ref().map_or(0, |it| it.state.committed.height);
+        pending_height.max(self.get_recorded_height())
+    }
+
+    /// What the executable height would be without the bound on the lead.
+    pub(crate) fn staged_height(&self) -> u64 {
+        self.staged_height
+    }
+
+    /// Every body above the executed height and up to here is durable, released and within the limit.
     pub(crate) fn executable_height(&self) -> u64 {
         self.executable_height
     }
@@ -237,16 +261,17 @@ impl Committer {
 
     /// Makes the executor wait at `height` until a later commit covers more.
     pub(crate) fn lower_executable_height(&mut self, height: u64) {
+        self.staged_height = self.staged_height.min(height);
         self.executable_height = self.executable_height.min(height);
         if let Some(pending) = &mut self.pending {
             pending.executable_height = pending.executable_height.min(height);
         }
-        self.granted_height = None;
+        self.granted_heights = None;
     }
 
     /// Makes an executor that is waiting for a repaired header try again.
     pub(crate) fn wake_executor(&mut self) {
-        self.granted_height = None;
+        self.granted_heights = None;
     }
 
     pub(crate) fn handle_executor_ready(&mut self, position: BlockId) {
@@ -263,7 +288,10 @@ impl Committer {
     }
 
     pub(crate) fn handle_rejection(&mut self, block: BlockId, reason: String) {
-        self.executor = ExecutorState::Rejected { block, reason };
+        // Until its position is verified, the executor cannot be resumed. It repeats the verdict.
+        if !matches!(self.executor, ExecutorState::Unavailable(_) | ExecutorState::Attaching(_)) {
+            self.executor = ExecutorState::Rejected { block, reason };
+        }
     }
 
     /// Drops a rejection that is not applied yet.
@@ -278,6 +306,7 @@ impl Committer {
             return;
         }
         if height > self.executed_height {
+            self.lead.record_execution(height - self.executed_height, now - self.executed_at);
             (self.executed_height, self.executed_at) = (height, now);
         }
         self.executor_durable_height = durable_height;
@@ -292,6 +321,7 @@ impl Committer {
             self.executed_at = now;
         }
         self.executable_height = self.executable_height.max(executable_height);
+        self.lead.record_commit(now - self.requested_at);
         self.retention.handle_committed(&state);
         std::mem::replace(&mut self.durable, state).committed != self.durable.committed
     }
@@ -302,6 +332,7 @@ impl Committer {
         now: Seconds,
         chain: &impl MainChain,
     ) -> Result<Option<ExecutorOutcome>> {
+        self.apply_limit(chain);
         match self.executor.clone() {
             ExecutorState::Attaching(position) => return self.attach_executor(position, chain),
             ExecutorState::Rejected { block, reason } => {
@@ -313,13 +344,55 @@ impl Committer {
         Ok(None)
     }
 
+    /// Stops the grants and the commits at the limit, and returns it.
+    fn apply_limit(&mut self, chain: &impl MainChain) -> u64 {
+        let limit_height = chain.get_limit_height().max(self.get_committing_height());
+        let pending_height = self.pending.as_ref().map_or(0, |it| it.executable_height);
+        if self.executable_height.max(pending_height) > limit_height {
+            self.lower_executable_height(limit_height);
+        }
+        limit_height
+    }
+
+    fn is_executor_attached(&self) -> bool {
+        matches!(self.executor, ExecutorState::Ready | ExecutorState::Retrying { .. })
+    }
+
+    /// Returns the [`Action::RestartExecutor`] that takes back released blocks which the limit now
+    /// excludes. Only a new position proves that the executor has not persisted them.
+    pub(crate) fn revoke_grant(&mut self, chain: &impl MainChain) -> Option<Action> {
+        let kept_height = self.executor_durable_height.max(self.get_committing_height());
+        (self.is_executor_attached()
+            && self.irreversible_height > kept_height
+            && chain.is_excluded(self.irreversible_height))
+        .then(|| self.restart_executor())
+    }
+
+    /// Withdraws the release of the blocks above `height`, which a checkpoint has cut off.
+    pub(crate) fn withdraw_release(&mut self, height: u64) -> Option<Action> {
+        if height >= self.irreversible_height {
+            return None;
+        }
+        self.irreversible_height = height;
+        self.lower_executable_height(height);
+        (self.is_executor_attached() || matches!(self.executor, ExecutorState::Rejected { .. }))
+            .then(|| self.restart_executor())
+    }
+
+    fn restart_executor(&mut self) -> Action {
+        tracing::info!("released blocks are outside the commit limit; restarting the executor");
+        self.executor = ExecutorState::Unavailable("it has not reported its position".into());
+        Action::RestartExecutor
+    }
+
     fn resume_executor(&mut self) {
         self.executor = ExecutorState::Ready;
         self.epoch += 1;
-        self.granted_height = None;
+        self.granted_heights = None;
     }
 
-    /// Accepts the executor's position once it is irreversible or within the commit limit.
+    /// Accepts the executor's position once it is irreversible or within the commit limit. The
+    /// executor has nothing above its position, so that ends the release.
     fn attach_executor(
         &mut self,
         position: BlockId,
@@ -329,6 +402,10 @@ impl Committer {
         if height > self.irreversible_height.max(chain.get_limit_height()) {
             return Ok(None);
         }
+        // The record in flight may name blocks that fork choice could then remove.
+        if height < self.irreversible_height && self.pending.is_some() {
+            return Ok(None);
+        }
         if !chain.contains_block(position)? {
             return Ok(Some(ExecutorOutcome::Mismatch(position)));
         }
@@ -336,7 +413,8 @@ impl Committer {
             || self.find_first_retained_height(height) > self.irreversible_height + 1;
         let is_skipping =
             is_store_obsolete && chain.get_written_height(self.get_consumed_height()) < height;
-        self.irreversible_height = self.irreversible_height.max(height);
+        self.irreversible_height = self.get_committing_height().max(height);
+        self.lower_executable_height(self.irreversible_height);
         (self.executed_height, self.executor_durable_height) = (height, height);
         if is_skipping {
             self.retention.skip_bodies(height);
@@ -386,11 +464,12 @@ impl Committer {
 
     /// Returns the [`Action::Execute`] for newly executable blocks.
     pub(crate) fn grant_execution(&mut self) -> Option<Action> {
-        let height = self.executable_height;
+        let (height, staged_height) = (self.executable_height, self.staged_height);
         (self.executor == ExecutorState::Ready
             && height > self.executed_height
-            && self.granted_height.replace(height) != Some(height))
-        .then_some(Action::Execute { height, epoch: self.epoch })
+            && self.granted_heights.replace((height, staged_height))
+                != Some((height, staged_height)))
+        .then_some(Action::Execute { height, staged_height, epoch: self.epoch })
     }
 
     /// Returns the next [`Action::Commit`], if it is due and would record anything new.
@@ -399,19 +478,26 @@ impl Committer {
         now: Seconds,
         chain: &impl MainChain,
     ) -> Result<Option<Action>> {
+        let limit_height = self.apply_limit(chain);
         let consumed_height = self.get_consumed_height();
         let committed_height = consumed_height.max(self.get_recorded_height());
         let ranges = self.plan_body_ranges();
-        // An empty store stays empty until the executor has said from which height it needs bodies.
-        let is_attaching = matches!(self.executor, ExecutorState::Attaching(_))
-            || (self.irreversible_height == 0 && self.executor != ExecutorState::Ready);
-        let allowed_height = if is_attaching { 0 } else { chain.get_limit_height() };
-        let executable_height = (chain.get_written_height(consumed_height))
+        let staged_height = (chain.get_written_height(consumed_height))
             .min(ranges.find_covered_height(consumed_height))
-            .min(allowed_height.max(self.irreversible_height));
+            .min(limit_height);
+        self.staged_height = self.staged_height.min(staged_height);
+        let lead_height = match self.is_executor_attached() {
+            true => self.executed_height.saturating_add(self.lead.count_blocks()),
+            false => 0,
+        };
+        let executable_height = staged_height.min(lead_height.max(self.irreversible_height));
+        // An empty store stays empty until the executor has said from which height it needs bodies.
+        let needs_sync = staged_height > self.staged_height && self.irreversible_height > 0;
         let signatures = chain.list_signatures();
         let has_changes = committed_height > self.durable.committed.height
+            || needs_sync
             || executable_height > self.executable_height
+            || self.irreversible_height.max(committed_height) < self.durable.released.height
             || ranges.first_body_height != self.durable.first_body_height
             || ranges.backfill != self.durable.backfill
             || signatures != self.durable.signatures
@@ -428,7 +514,7 @@ impl Committer {
         let state = CommitState {
             committed: chain.read_block_id(committed_height)?,
             released: chain.read_block_id(released_height)?,
-            limit: chain.read_block_id(chain.get_limit_height().max(released_height))?,
+            limit: chain.read_block_id(limit_height.max(released_height))?,
             first_body_height: ranges.first_body_height,
             backfill: ranges.backfill.clone(),
             deep_fork: chain.get_deep_fork(),
@@ -437,6 +523,7 @@ impl Committer {
             invalid_blocks: chain.get_invalid_blocks().to_vec(),
         };
         self.retention.apply_ranges(ranges);
+        self.staged_height = staged_height;
         (self.irreversible_height, self.requested_at) = (released_height, now);
         self.pending = Some(PendingCommit { state: state.clone(), executable_height });
         Ok(Some(Action::Commit(state)))

@@ -3,6 +3,7 @@
 use super::Coordinator;
 use crate::bodies::Window;
 use crate::commit::{Committer, ExecutorOutcome, MainChain};
+use crate::commit_limit::CommitLimit;
 use crate::headers::HeaderSync;
 use crate::signatures::Signatures;
 use crate::tree::{Result, Tree};
@@ -12,12 +13,17 @@ struct MainChainView<'a, S> {
     tree: &'a Tree<S>,
     window: &'a Window,
     signatures: &'a Signatures,
+    limit: &'a CommitLimit,
     limit_height: u64,
 }
 
 impl<S: Storage> MainChain for MainChainView<'_, S> {
     fn get_limit_height(&self) -> u64 {
         self.limit_height
+    }
+
+    fn is_excluded(&self, height: u64) -> bool {
+        height > self.limit.unheld_height() && !self.limit.is_incomplete()
     }
 
     fn get_trusted_height(&self) -> u64 {
@@ -60,6 +66,7 @@ impl<S: Storage> Coordinator<S> {
             &mut self.commit,
             MainChainView {
                 tree,
+                limit: &self.limit,
                 window,
                 signatures: &self.signatures,
                 limit_height: self.limit.height(),
@@ -100,6 +107,9 @@ impl<S: Storage> Coordinator<S> {
             Some(ExecutorOutcome::Rejected(block)) => self.apply_rejection(block)?,
             None => {}
         }
+        let (committer, chain) = self.split_committer();
+        let revocation = committer.revoke_grant(&chain);
+        self.actions.extend(revocation);
         let bytes =
             self.bodies.set_consumed_height(self.clock.now(), self.commit.get_consumed_height());
         self.commit.set_relay_height(self.bodies.get_relay_height());

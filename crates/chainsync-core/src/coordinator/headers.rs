@@ -79,7 +79,7 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn update_commit_limit(&mut self) -> Result<()> {
         let result = self.limit.evaluate(
             &self.tree,
-            self.commit.irreversible_height(),
+            (self.commit.get_committing_height(), self.commit.irreversible_height()),
             self.signatures.allows_work_rule(&self.tree),
             self.clock.unix_seconds(),
         );

@@ -141,9 +141,9 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn find_bottleneck(&self) -> Bottleneck {
         let commit = &self.commit;
         let execution_rate = self.progress.get_execution_rate(self.clock.now());
-        let backlog = commit.executable_height().saturating_sub(commit.executed_height()) as f64;
+        let backlog = commit.staged_height().saturating_sub(commit.executed_height()) as f64;
         if backlog > 0.0
-            && self.bodies.window().count_written_up_to(commit.executable_height()) as f64
+            && self.bodies.window().count_written_up_to(commit.staged_height()) as f64
                 > execution_rate
         {
             Bottleneck::Executor

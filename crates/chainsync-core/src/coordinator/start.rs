@@ -126,7 +126,7 @@ impl<S: Storage> Coordinator<S> {
             coordinator.commit.mark_withdrawn_release();
         }
         let anchor = coordinator.config.anchor.clone();
-        coordinator.run_header_step(|headers, context| headers.apply_anchor(context, anchor))?;
+        coordinator.apply_anchor(anchor)?;
         if main_tip.work.is_zero() {
             let height = main_tip.id.height;
             coordinator
@@ -138,20 +138,35 @@ impl<S: Storage> Coordinator<S> {
         Ok(coordinator)
     }
 
+    fn apply_anchor(&mut self, anchor: Anchor) -> std::result::Result<(), StartError> {
+        let height = self.commit.get_committing_height();
+        self.run_header_step(|headers, context| headers.apply_anchor(context, anchor, height))?;
+        self.actions.extend(self.commit.withdraw_release(self.tree.get_main_tip().id.height));
+        Ok(())
+    }
+
+    /// The addresses of the last reload whose anchor was usable.
+    pub fn get_addresses(&self) -> &[String] {
+        &self.config.addresses
+    }
+
+    /// Changes nothing if `anchor` contradicts a committed block.
     pub(super) fn reload(&mut self, addresses: &[String], anchor: Anchor) -> Result<()> {
-        self.config.addresses = addresses.to_vec();
-        self.connector.set_addresses(self.clock.now(), &self.config);
-        if anchor == self.tree.anchor {
-            return Ok(());
-        }
-        match self.run_header_step(|headers, context| headers.apply_anchor(context, anchor)) {
-            Err(StartError::Storage(error)) => return Err(error),
-            Err(error) => tracing::error!("keeping the previous anchor: {error}"),
-            Ok(()) => {
-                self.signatures.apply_anchor(&mut self.tree);
-                self.limit.lower_to(self.commit.irreversible_height());
+        if anchor != self.tree.anchor {
+            match self.apply_anchor(anchor) {
+                Err(StartError::Storage(error)) => return Err(error),
+                Err(error) => {
+                    tracing::error!("keeping the previous anchor and addresses: {error}");
+                    return Ok(());
+                }
+                Ok(()) => {
+                    self.signatures.apply_anchor(&mut self.tree);
+                    self.limit.lower_to(self.commit.get_committing_height());
+                }
             }
         }
+        self.config.addresses = addresses.to_vec();
+        self.connector.set_addresses(self.clock.now(), &self.config);
         Ok(())
     }
 }

@@ -125,12 +125,13 @@ impl HeaderSync {
         &mut self,
         context: &mut Context<'_, S>,
         anchor: Anchor,
+        committed_height: u64,
     ) -> std::result::Result<(), StartError> {
         if anchor.is_empty() {
             return Err(StartError::EmptyAnchor);
         }
         let main_tip = context.tree.get_main_tip();
-        let mut kept_height = context.irreversible_height;
+        let mut kept_height = committed_height;
         for (&height, &hash) in anchor.checkpoints.range(..=main_tip.id.height) {
             match context.tree.is_on_main(BlockId { height, hash }) {
                 Ok(true) => kept_height = kept_height.max(height),
@@ -139,7 +140,8 @@ impl HeaderSync {
                 }
                 Err(StorageError::Corrupt { .. }) if height <= kept_height => {}
                 Ok(false) | Err(StorageError::Corrupt { .. }) => {
-                    self.truncate_main_log_between(context, kept_height, height)?;
+                    let min_height = context.irreversible_height.clamp(kept_height, height - 1);
+                    self.truncate_main_log_between(context, min_height, height)?;
                     break;
                 }
                 Err(error) => return Err(error.into()),

@@ -295,6 +295,11 @@ impl Harness {
             Action::Execute { height, .. } => {
                 self.emit(Event::Executed { height, durable_height: height });
             }
+            Action::RestartExecutor => {
+                let height = self.get_status().executed_height;
+                let position = BlockId { height, hash: self.honest.hashes[height as usize] };
+                self.emit(Event::ExecutorReady { position });
+            }
             Action::Abort { reason } => panic!("{reason}"),
             Action::Resolve { .. }
             | Action::SaveAddresses(_)

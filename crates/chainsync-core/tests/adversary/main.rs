@@ -7,6 +7,7 @@ mod headers;
 mod holds;
 mod inbound;
 mod progress;
+mod release;
 mod resources;
 mod signers;
 mod storage;

@@ -306,7 +306,12 @@ impl Driver<'_> {
                     self.send_command(peer, Command::PauseServing(is_paused))?
                 }
                 Action::Commit(state) => self.begin_commit(state)?,
-                Action::Execute { height, epoch } => self.process.executor.grant(height, epoch),
+                Action::Execute { height, staged_height, epoch } => {
+                    self.process.executor.grant(height, staged_height, epoch)
+                }
+                Action::RestartExecutor => {
+                    self.set_executor_running(!self.machine.is_executor_down)?
+                }
                 Action::Reorg { height } => self.process.cache.truncate(height),
                 Action::Abort { reason } => return self.check_abort(&reason),
             }

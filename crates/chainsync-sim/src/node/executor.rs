@@ -7,7 +7,7 @@ use chainsync_core::{BlockId, Event, Reservation, round_up_capacity};
 use super::driver::{Driver, Outcome};
 use crate::check::check_execution;
 
-/// The cache takes no new bodies while the executor needs longer than this for the granted ones.
+/// The cache takes no new bodies while the executor needs longer than this for the staged ones.
 const MAX_CACHE_WAIT: Duration = Duration::from_secs(1);
 
 /// The executor's state as the checkers need it. It outlives a process.
@@ -42,6 +42,7 @@ struct Work {
 pub(super) struct ExecutorThread {
     is_running: bool,
     granted_height: u64,
+    staged_height: u64,
     last_epoch: u64,
     min_epoch: u64,
     work: Option<Work>,
@@ -52,8 +53,8 @@ pub(super) struct ExecutorThread {
 }
 
 impl ExecutorThread {
-    pub(super) fn grant(&mut self, height: u64, epoch: u64) {
-        self.last_epoch = epoch;
+    pub(super) fn grant(&mut self, height: u64, staged_height: u64, epoch: u64) {
+        (self.staged_height, self.last_epoch) = (staged_height, epoch);
         if self.is_running && epoch >= self.min_epoch {
             self.granted_height = height;
         }
@@ -159,7 +160,8 @@ impl Driver<'_> {
         check_execution(oracle, process.coordinator.storage(), position, block)?;
         let length = oracle[&block.hash].body_length;
         let duration = Duration::from_secs_f64(f64::from(length) / rate);
-        let backlog = duration.mul_f64((process.executor.granted_height - height) as f64);
+        let backlog =
+            duration.mul_f64(process.executor.staged_height.saturating_sub(height) as f64);
         process.cache.advance(position.height, backlog > MAX_CACHE_WAIT);
         let mut finish_at = start + duration;
         if reservation.is_some() {

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use chainsync_core::connection::{Context, TICK_INTERVAL};
 use chainsync_core::{
-    BlockId, Budget, CommitState, Coordinator, DisconnectCause, Event, Now, PeerStatus, Status,
+    BlockId, Budget, Coordinator, DisconnectCause, Event, Now, PeerStatus, Status,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -218,14 +218,6 @@ impl Node {
         port: &mut Port,
     ) -> Verdict {
         let State::Stopped { store, .. } = &mut self.state else { return Ok(()) };
-        // A node refuses a checkpoint against a block that its executor may have, even one that will
-        // fail. The operator then removes it.
-        let CommitState { committed, released, .. } = *store.commit_state();
-        self.machine.settings.config.anchor.checkpoints.retain(|&height, &mut hash| {
-            !(committed.height + 1..=released.height).contains(&height)
-                || !store.is_on_main(released)
-                || store.is_on_main(BlockId { height, hash })
-        });
         let (store, settings) = (std::mem::take(&mut **store), &self.machine.settings);
         let mut config = settings.config.clone();
         config.seed = self.machine.rng.random();

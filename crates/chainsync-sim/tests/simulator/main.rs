@@ -11,6 +11,7 @@ mod local_faults;
 mod lying_peers;
 mod pieces;
 mod proofs;
+mod release;
 mod resources;
 mod rotation;
 mod scenarios;

@@ -136,8 +136,12 @@ impl Daemon {
             "chain now names another chain; restore it, or restart with a new data_directory"
         );
         let (signing_key, fleet_keys) = (loaded.read_signing_key()?, loaded.read_fleet_keys()?);
-        let anchor = loaded.anchor.clone();
-        self.node.run_reads(move |node| check_committed_checkpoints(node, &anchor)).await??;
+        let (peers, anchor) = (loaded.file.peers.clone(), loaded.anchor.clone());
+        let apply_anchor = move |node: &NodeHandle| {
+            check_committed_checkpoints(node, &anchor)?;
+            anyhow::Ok(node.reload_and_wait(peers, anchor)?)
+        };
+        self.node.run_reads(apply_anchor).await??;
         self.node.set_sources(loaded.file.sources.clone());
         self.settings.file.sources.clone_from(&loaded.file.sources);
         self.node.set_signing_key(signing_key);

@@ -167,7 +167,8 @@ impl Driver {
                 let is_reload = matches!(envelope.input, Input::Event(Event::Reload { .. }));
                 session.handle_input(now, envelope.input)?;
                 if is_reload {
-                    // The coordinator keeps its previous anchor if the new one is unusable.
+                    // The coordinator keeps its previous settings if the new anchor is unusable.
+                    self.node.config.addresses = session.coordinator.get_addresses().to_vec();
                     self.node.config.anchor = session.coordinator.anchor().clone();
                 }
             }

@@ -86,6 +86,12 @@ impl Session {
 
     pub(super) fn handle_input(&mut self, now: Now, input: Input) -> Result<(), Interruption> {
         match input {
+            Input::Event(event @ Event::Reload { .. }) => {
+                self.handle_event(now, event)?;
+                // A checkpoint may have cut off granted blocks, which later inputs could replace.
+                self.run_actions()?;
+            }
+            Input::AnchorQuery(reply) => drop(reply.send(self.coordinator.anchor().clone())),
             Input::Event(event) => self.handle_event(now, event)?,
             Input::PeerEvent { event, reservations } => {
                 self.handle_event(now, event)?;
@@ -244,8 +250,13 @@ impl Session {
                     self.send(peer, Command::PauseServing(is_paused))
                 }
                 Action::Commit(state) => self.requested_commit = Some(state),
-                Action::Execute { height, epoch } => {
-                    self.components.executor.link.grant_height(height, epoch)
+                Action::Execute { height, staged_height, epoch } => {
+                    self.components.executor.link.grant_height(height, staged_height, epoch)
+                }
+                Action::RestartExecutor => {
+                    // A full node's position is at most the commit limit that the status shows.
+                    self.has_committed = true;
+                    self.components.executor.link.restart_executor();
                 }
                 Action::Reorg { height } => {
                     self.components.reader.cache.lock().truncate(height);

@@ -12,6 +12,7 @@ use crate::input::{Input, InputSender};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Grant {
     pub(crate) height: u64,
+    pub(crate) staged_height: u64,
     pub(crate) epoch: u64,
 }
 
@@ -21,6 +22,8 @@ pub(crate) struct Directive {
     /// The session whose coordinator is running.
     pub(crate) session: Option<u64>,
     pub(crate) grant: Option<Grant>,
+    /// Each change asks for a new `Event::ExecutorReady`.
+    pub(crate) restart_count: u64,
     pub(crate) is_stopping: bool,
 }
 
@@ -57,12 +60,19 @@ impl ExecutorLink {
         self.update(|state| state.directive = Directive { is_stopping: true, ..<_>::default() });
     }
 
-    pub(crate) fn grant_height(&self, height: u64, epoch: u64) {
+    pub(crate) fn grant_height(&self, height: u64, staged_height: u64, epoch: u64) {
         self.update(|state| {
             state.last_epoch = epoch;
             if state.pending_interrupt_count == 0 && epoch >= state.min_epoch {
-                state.directive.grant = Some(Grant { height, epoch });
+                state.directive.grant = Some(Grant { height, staged_height, epoch });
             }
+        });
+    }
+
+    pub(crate) fn restart_executor(&self) {
+        self.update(|state| {
+            state.directive.grant = None;
+            state.directive.restart_count += 1;
         });
     }
 

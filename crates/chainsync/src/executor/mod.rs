@@ -90,8 +90,9 @@ pub trait Executor: Send + 'static {
     /// Returns the last durable block, or `None` if the state is empty. The next batch starts
     /// above it, so the executor persists or discards everything later.
     ///
-    /// Called once the data directory is locked, and again after an [`ExecutorError::Failure`]
-    /// or a storage fault. The position may differ each time.
+    /// Called once the data directory is locked, and again after an [`ExecutorError::Failure`], a
+    /// storage fault, or a conflict over blocks that the executor has not yet reported as durable.
+    /// The position may differ each time.
     fn start(&mut self) -> Result<Option<BlockId>, ExecutorError>;
 
     /// Takes a prefix of `blocks`, which are consecutive and start above the last

@@ -19,7 +19,7 @@ const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PIPELINE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const RESTART_DELAY: Duration = Duration::from_millis(250);
 const RATE_WINDOW: Duration = Duration::from_millis(500);
-/// New bodies are not cached while the executor needs longer than this for the granted ones.
+/// New bodies are not cached while the executor needs longer than this for the staged ones.
 const MAX_CACHE_WAIT: Duration = Duration::from_secs(1);
 
 /// Runs `executor` until the node stops.
@@ -40,7 +40,7 @@ pub(crate) fn run_executor(context: &Arc<ExecutorContext>, mut executor: Box<dyn
         if result.is_ok() {
             last_failure = None;
         }
-        if let Err(error) = result.and_then(Attachment::run) {
+        if let Err(error) = result.and_then(|attachment| attachment.run(directive.restart_count)) {
             let reason = error.to_string();
             if last_failure.replace(reason.clone()).as_ref() != Some(&reason) {
                 tracing::warn!(reason, "the executor is unavailable; starting it again");
@@ -72,13 +72,14 @@ impl Throughput {
         }
     }
 
-    fn is_backlogged(&self, granted_count: u64) -> bool {
+    fn is_backlogged(&self, staged_count: u64) -> bool {
         let limit = self.blocks_per_second.map(|rate| rate * MAX_CACHE_WAIT.as_secs_f64());
-        limit.is_some_and(|limit| granted_count as f64 > limit)
+        limit.is_some_and(|limit| staged_count as f64 > limit)
     }
 }
 
-/// The time from one successful [`Executor::start`] until a failure or the end of the session.
+/// The time from one successful [`Executor::start`] until a failure, a restart or the end of the
+/// session.
 struct Attachment<'a> {
     context: &'a Arc<ExecutorContext>,
     executor: &'a mut dyn Executor,
@@ -117,10 +118,12 @@ impl<'a> Attachment<'a> {
         })
     }
 
-    fn run(mut self) -> Result<(), ExecutorError> {
+    fn run(mut self, restart_count: u64) -> Result<(), ExecutorError> {
+        let session = self.inputs.session();
+        let has_ended = |it: Directive| (it.session, it.restart_count) != (session, restart_count);
         loop {
             let directive = self.context.link.get_directive();
-            if directive.session != self.inputs.session() {
+            if has_ended(directive) {
                 return Ok(());
             }
             if let Some(grant) = directive.grant
@@ -129,10 +132,15 @@ impl<'a> Attachment<'a> {
                 self.reset_feed(self.feed.taken_height());
             }
             let max_height = directive.grant.map_or(0, |grant| grant.height);
-            if let Err(error) = self.feed.fill(max_height, 10 * PIPELINE_POLL_INTERVAL) {
+            let result = self.feed.fill(max_height, 10 * PIPELINE_POLL_INTERVAL);
+            // The heights of a revoked grant may have other blocks by now.
+            if has_ended(self.context.link.get_directive()) {
+                return Ok(());
+            }
+            if let Err(error) = result {
                 self.handle_load_error(error, directive);
             }
-            match self.offer_batch(max_height) {
+            match self.offer_batch(max_height, directive.grant.map_or(0, |it| it.staged_height)) {
                 Err(ExecutorError::InvalidBlock { block, reason }) => self.reject(block, reason)?,
                 result => result?,
             }
@@ -169,7 +177,7 @@ impl<'a> Attachment<'a> {
         }
     }
 
-    fn offer_batch(&mut self, max_height: u64) -> Result<(), ExecutorError> {
+    fn offer_batch(&mut self, max_height: u64, staged_height: u64) -> Result<(), ExecutorError> {
         let previous_height = self.feed.taken_height();
         let (mut blocks, mut decoded) = self.feed.get_batch(max_height);
         if let Some((index, event)) =
@@ -206,8 +214,8 @@ impl<'a> Attachment<'a> {
             self.throughput.record_batch(taken_count, started_at.elapsed());
         }
         self.feed.advance(received_height, executed_height);
-        let granted_count = max_height.saturating_sub(received_height);
-        let is_backlogged = self.throughput.is_backlogged(granted_count);
+        let staged_count = staged_height.saturating_sub(received_height);
+        let is_backlogged = self.throughput.is_backlogged(staged_count);
         self.context.reader.cache.lock().advance(received_height, is_backlogged);
         let previous = std::mem::replace(&mut self.acknowledged, acknowledgement);
         *self.context.link.acknowledgement.lock() = acknowledgement;

@@ -21,6 +21,7 @@ pub struct Rewind {
 
 /// Makes the block at `height` the last committed one. An external executor that is above it must
 /// be rolled back before the node starts. If the call is interrupted, it can be repeated.
+/// `height` may also be that of a block which only the executor has; the committed height then stays.
 pub fn rewind_store(
     chain: &dyn Chain,
     data_directory: &Path,
@@ -30,10 +31,10 @@ pub fn rewind_store(
     open_store(chain, data_directory, Access::ReadOnly)?;
     let (store, recovered) = open_store(chain, data_directory, Access::ReadWrite)?;
     let committed_height = recovered.state.committed.height;
-    if height > committed_height {
+    if height > committed_height.max(recovered.state.released.height) {
         return Err(OfflineError::AboveCommitted { height, committed_height });
     }
-    let current = store.rewind(height)?;
+    let current = store.rewind(height.min(committed_height))?;
     let is_executor_reset = BuiltinExecutor::remove_state_above(data_directory, height)?;
     Ok(Rewind { previous: recovered.state, current, is_executor_reset })
 }

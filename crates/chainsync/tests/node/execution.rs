@@ -7,8 +7,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use chainsync::config::ChainCatalog;
+use chainsync::offline::rewind_store;
 use chainsync::{
-    Acknowledgement, Block, BlockId, BuiltinExecutor, Config, Executor, ExecutorError, NodeError,
+    Acknowledgement, Block, BlockHash, BlockId, BuiltinExecutor, Config, Executor, ExecutorError,
+    NodeError,
 };
 
 use crate::fixture::{
@@ -307,4 +309,41 @@ fn body_is_not_pruned_while_the_status_names_it() {
     };
     // A status that is published after the commit is stale for less than a millisecond.
     assert!(wait_until(|| (0..10_000).any(|_| check_first_body())));
+}
+
+#[test]
+fn reload_applies_a_checkpoint_against_a_released_block_and_refuses_one_against_a_commit() {
+    let (chain, directory) = (TestChain::generate(100, |_| 5000), create_directory());
+    let (executor, peer) = (create_executor(directory.path()), start_honest_peer(&chain));
+    let rate = executor.rate();
+    rate.set(Some(0));
+    let node = chain.describe_server(directory.path(), &[peer]).start(executor).unwrap();
+    wait_for_status(&node, |it| (it.sync.commit_limit, it.sync.downloaded_height) == (100, 100));
+    let mut anchor = chain.anchor.clone();
+    anchor.checkpoints.insert(2, BlockHash([7; 32]));
+    node.reload_and_wait(vec![peer.to_string()], anchor.clone()).unwrap();
+    wait_for_status(&node, |status| status.sync.main_tip.height < 2);
+
+    node.reload_and_wait(vec![start_honest_peer(&chain).to_string()], chain.anchor.clone())
+        .unwrap();
+    rate.set(None);
+    chain.wait_for_tip(&node);
+    assert_eq!(node.reload_and_wait(Vec::new(), anchor), Err(NodeError::CheckpointConflict));
+}
+
+#[test]
+fn rewind_accepts_a_height_that_only_the_executor_has() {
+    let (chain, directory) = (TestChain::generate(100, |_| 5000), create_directory());
+    let mut received_height = 0;
+    let executor = ClosureExecutor(move |blocks: &[Block<'_>]| {
+        received_height += blocks.len() as u64;
+        let acknowledgement = Acknowledgement::durable_at(received_height.min(5));
+        Ok(Acknowledgement { received_height, ..acknowledgement })
+    });
+    let node = chain.describe_server(directory.path(), &[start_honest_peer(&chain)]);
+    let node = node.start(executor).unwrap();
+    wait_for_status(&node, |it| it.sync.committed.height == 5 && it.execution.received_height > 5);
+    stop_node(&node);
+    let state = rewind_store(&*chain.rules, directory.path(), 6).unwrap().current;
+    assert_eq!((state.committed.height, state.released.height), (5, 5));
 }

@@ -116,8 +116,12 @@ impl FullNodeExecutor {
     pub(crate) fn run(mut self) {
         let (context, monitor) = (self.context.clone(), self.monitor.clone());
         let ExecutorContext { link, reader, .. } = &*context;
+        let mut restart_count = 0;
         loop {
             let directive = link.get_directive();
+            if std::mem::replace(&mut restart_count, directive.restart_count) != restart_count {
+                self.acknowledged = None;
+            }
             if directive.is_stopping {
                 return;
             }

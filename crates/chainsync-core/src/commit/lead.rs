@@ -1,0 +1,80 @@
+//! How many blocks above the executor's position are released to it.
+
+use crate::meter::Seconds;
+
+/// The execution time that the lead covers, before the latencies around the executor are added.
+const MIN_DURATION: Seconds = 1.0;
+/// One acknowledgement for a whole grant looks like latency, however slow the execution was.
+const MAX_DURATION: Seconds = 8.0;
+/// A shorter measurement counts as this long, so a few quick blocks release only a few more.
+const MIN_BUSY_TIME: Seconds = 0.125;
+/// The lead before the first measurement.
+const INITIAL_BLOCK_COUNT: f64 = 64.0;
+
+/// Measures the executor while it has blocks, so that a short lead does not limit its own growth.
+#[derive(Debug)]
+pub(super) struct ReleaseLead {
+    /// The blocks of about the last [`MIN_DURATION`] of execution, and the time that they took.
+    block_count: f64,
+    busy_time: Seconds,
+    acknowledgement_latency: Seconds,
+    commit_latency: Seconds,
+}
+
+impl Default for ReleaseLead {
+    fn default() -> Self {
+        Self {
+            block_count: INITIAL_BLOCK_COUNT * MIN_BUSY_TIME / MIN_DURATION,
+            busy_time: 0.0,
+            acknowledgement_latency: 0.0,
+            commit_latency: 0.0,
+        }
+    }
+}
+
+impl ReleaseLead {
+    pub(super) fn record_execution(&mut self, block_count: u64, duration: Seconds) {
+        let weight = (-duration / MIN_DURATION).exp();
+        let busy_time = weight * self.busy_time + duration;
+        let scale = MIN_DURATION / busy_time.max(MIN_DURATION);
+        self.block_count = scale * (weight * self.block_count + block_count as f64);
+        (self.busy_time, self.acknowledgement_latency) = (scale * busy_time, duration);
+    }
+
+    pub(super) fn record_commit(&mut self, duration: Seconds) {
+        self.commit_latency = duration;
+    }
+
+    /// At least 1. An acknowledgement waits for the commit in progress, and its release for the next.
+    pub(super) fn count_blocks(&self) -> u64 {
+        let duration = 2.0 * (self.acknowledgement_latency + self.commit_latency);
+        let rate = self.block_count / self.busy_time.max(MIN_BUSY_TIME);
+        ((rate * duration.clamp(MIN_DURATION, MAX_DURATION)).ceil() as u64).max(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lead_follows_the_execution_rate_in_both_directions() {
+        let mut lead = ReleaseLead::default();
+        for (block_count, duration, expected) in
+            [(100, 0.01, 10_000), (1, 0.1, 10), (1, 20.0, 1), (100, 0.01, 10_000)]
+        {
+            (0..2000).for_each(|_| lead.record_execution(block_count, duration));
+            assert!(lead.count_blocks().abs_diff(expected) <= 1, "{expected}: {lead:?}");
+        }
+    }
+
+    #[test]
+    fn lead_grows_for_an_executor_that_acknowledges_each_grant_after_a_fixed_delay() {
+        for delay in [0.0, 0.05, 1.0, 5.0] {
+            let mut lead = ReleaseLead::default();
+            lead.record_execution(1, 1000.0);
+            (0..20).for_each(|_| lead.record_execution(lead.count_blocks(), delay));
+            assert!(lead.count_blocks() > 5000, "{delay}: {lead:?}");
+        }
+    }
+}
