@@ -120,6 +120,13 @@ impl Trial {
         self.check_pruning(&store)
     }
 
+    /// Checks that the state which a store reports without being able to write it is durable.
+    fn check_poisoned_recovery(&mut self) -> anyhow::Result<()> {
+        self.run_process(0, 0, (Fault::DiskFullCopyOnWrite, None))?;
+        self.disk.file_system.cut_power(Tail::Lost);
+        self.open_store(false).map(drop)
+    }
+
     /// Prunes every body, and checks that no segment is left below the one that receives writes.
     fn check_pruning(&self, store: &Store) -> anyhow::Result<()> {
         const MARKER: &[u8] = b"last segment";
@@ -155,6 +162,11 @@ fn run_trials(
                     .with_context(describe)?;
                 trial.workload.rng = rand::SeedableRng::seed_from_u64(trial_count + (offset << 32));
                 trial.finish().with_context(describe)?;
+                if *failure == IO_ERROR {
+                    let mut trial = Trial::new(seed, omission);
+                    trial.run_process(STEP_COUNT, mutation_count, *failure)?;
+                    trial.check_poisoned_recovery().with_context(describe)?;
+                }
                 (trial_count, fault_count) = (trial_count + 1, fault_count + trial.fault_count);
                 if !was_injected {
                     break;
