@@ -67,7 +67,8 @@ impl BitcoinProtocol {
 
     /// Returns the protocol of a sidecar listener. It paces blocks to a full node's receive buffer,
     /// and advertises `NODE_NETWORK` even after pruning, since a full node in initial sync downloads
-    /// from no other peer.
+    /// from no other peer. Its user agent repeats the client's nonce, so that the full node's list
+    /// of peers tells which connection is its own.
     #[must_use]
     pub fn for_sidecar(self) -> Self {
         Self { is_sidecar: true, ..self }
@@ -193,7 +194,8 @@ impl BitcoinCodec {
         if self.protocol.is_sidecar {
             services |= ServiceFlags::NETWORK;
         }
-        self.send_message(build_version(&self.hello, services), output);
+        let peer_nonce = self.peer.filter(|_| self.protocol.is_sidecar).map(|peer| peer.nonce);
+        self.send_message(build_version(&self.hello, services, peer_nonce), output);
     }
 
     fn accepts_transactions(&self) -> bool {

@@ -18,7 +18,6 @@ pub(crate) const PROTOCOL_VERSION: u32 = 70016;
 /// Length of the magic, the command, the content length and the checksum.
 pub(crate) const FRAME_HEADER_LENGTH: usize = 24;
 const COMMAND_LENGTH: usize = 12;
-const USER_AGENT: &str = concat!("/chainsync:", env!("CARGO_PKG_VERSION"), "/");
 
 impl From<ParseError> for WireError {
     fn from(error: ParseError) -> Self {
@@ -71,7 +70,13 @@ pub(crate) fn encode_frame(magic: Magic, message: NetworkMessage, output: &mut V
     message.consensus_encode(output).expect("writing to a vector cannot fail");
 }
 
-pub(crate) fn build_version(hello: &Hello, services: ServiceFlags) -> NetworkMessage {
+/// `peer_nonce` becomes a comment in the user agent (BIP14).
+pub(crate) fn build_version(
+    hello: &Hello,
+    services: ServiceFlags,
+    peer_nonce: Option<u64>,
+) -> NetworkMessage {
+    let comment = peer_nonce.map(|nonce| format!("({nonce:016x})")).unwrap_or_default();
     let unspecified = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
     NetworkMessage::Version(VersionMessage {
         version: PROTOCOL_VERSION,
@@ -80,7 +85,7 @@ pub(crate) fn build_version(hello: &Hello, services: ServiceFlags) -> NetworkMes
         receiver: Address::new(&unspecified, ServiceFlags::NONE),
         sender: Address::new(&unspecified, services),
         nonce: hello.nonce,
-        user_agent: USER_AGENT.to_owned(),
+        user_agent: format!("/chainsync:{}{comment}/", env!("CARGO_PKG_VERSION")),
         start_height: get_served_height(&hello.claim).try_into().unwrap_or(i32::MAX),
         relay: false,
     })

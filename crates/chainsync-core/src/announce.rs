@@ -24,6 +24,9 @@ pub(crate) struct Inventory {
     pub(crate) header_tip: (BlockId, Work),
     /// The last contiguous body, with its total work.
     pub(crate) body_tip: (BlockId, Work),
+    /// `body_tip`, or its last ancestor that a sidecar's full node has connected. Another full node
+    /// would disconnect a sidecar that relays an invalid block.
+    pub(crate) valid_tip: (BlockId, Work),
     pub(crate) first_body_height: u64,
     /// If not, the main log is still moving to the best chain, and a new tip is not urgent.
     pub(crate) is_selection_complete: bool,
@@ -188,7 +191,7 @@ impl Announcer {
         };
         update_claim(&mut self.claims.header_tip, inventory.header_tip);
         if !self.serves_native_only {
-            update_claim(&mut self.claims.body_tip, inventory.body_tip);
+            update_claim(&mut self.claims.body_tip, inventory.valid_tip);
         }
         if self.claims.header_tip != previous.header_tip {
             self.claimed_at = now;
@@ -215,7 +218,13 @@ mod tests {
 
     fn create_inventory(header_height: u8, body_height: u8) -> Inventory {
         let (header_tip, body_tip) = (create_tip(header_height), create_tip(body_height));
-        Inventory { header_tip, body_tip, first_body_height: 1, is_selection_complete: true }
+        Inventory {
+            header_tip,
+            body_tip,
+            valid_tip: body_tip,
+            first_body_height: 1,
+            is_selection_complete: true,
+        }
     }
 
     #[test]

@@ -287,6 +287,8 @@ pub enum Event {
     ExecutionRejected { block: BlockId, reason: String },
     /// The executor is unavailable until the next [`Event::ExecutorReady`]. Not a verdict.
     ExecutorFailed { reason: String },
+    /// `block` and its ancestors are valid; see [`crate::Coordinator::require_validation`].
+    Validated { block: BlockId },
     /// Bodies from `height` up must not be pruned, because a consumer has yet to fetch them.
     RetainFrom { height: u64 },
     /// Replaces [`crate::Config::staging_quota`], and caps [`crate::Config::relay_cache`].

@@ -60,13 +60,15 @@ pub use fleet_key::{FleetKey, FleetKeys};
 pub use headers::Awaited;
 pub use headers_batch::HeaderBatch;
 pub use memory::{Memory, MemoryClass};
-pub use peers::{AddressSource, DiscoveredAddress, NATIVE_SCHEME, split_scheme};
+pub use peers::{
+    AddressSource, DiscoveredAddress, NATIVE_SCHEME, SIDECAR_SLOT_COUNT, split_scheme,
+};
 pub use primitives::{BlockHash, BlockId, Now, PeerId, RequestId, Work};
 pub use signatures::{BlockSignature, KeyError, PublicKey, SignerConflict, SigningKey};
 pub use sites::{SiteId, SiteMap, SitesStatus};
 pub use status::{
     Bottleneck, Counters, PeerState, PeerStatus, SignerStatus, SignersStatus, StallReason, Status,
-    SyncState,
+    SyncState, ValidationStatus,
 };
 pub use storage::{HeaderRecord, HeaderRecords, LogId, Storage, StorageError};
 pub use token_bucket::TokenBucket;

@@ -251,6 +251,16 @@ impl SignersStatus {
     }
 }
 
+/// What a sidecar's full node has found valid of the main log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ValidationStatus {
+    /// The highest block that it has connected.
+    pub valid_height: u64,
+    /// The highest block that a checkpoint, a signature or the work of valid blocks confirms. No
+    /// higher one is executed, whatever the commit limit.
+    pub confirmed_height: u64,
+}
+
 /// A snapshot of the coordinator. Depends on verified headers only, never on a claim.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Status {
@@ -275,6 +285,8 @@ pub struct Status {
     /// The highest block of the main log that the full node and the API may get. On a follower it
     /// is the quorum tip, and falls to the commit limit without one; otherwise it is `main_tip`.
     pub offered_tip: BlockId,
+    /// Present on a sidecar.
+    pub validation: Option<ValidationStatus>,
     /// Seconds from the timestamp of `main_tip` to the local clock.
     pub tip_age_seconds: u64,
     /// The age above which the node is not synced.

@@ -255,6 +255,11 @@ impl Bodies {
         }
     }
 
+    /// Exempts the bodies up to `height` from the staging quota.
+    pub(crate) fn set_awaited_height(&mut self, height: u64) {
+        self.transfers.window.set_awaited_height(height);
+    }
+
     pub(crate) fn set_staging_quota(&mut self, bytes: u64) {
         self.transfers.window.set_quota(bytes);
         self.distribution.lower_cache_quota(bytes);

@@ -21,9 +21,14 @@ impl<S: Storage> Coordinator<S> {
         let written_height = self.bodies.window().get_written_height(held_height);
         let main_tip = self.tree.get_main_tip();
         let body_tip = self.tree.read_ancestor(main_tip, written_height)?.unwrap_or(main_tip);
+        let valid_height = self
+            .get_validation_status()
+            .map_or(u64::MAX, |it| it.valid_height.min(self.offered_tip.height));
+        let valid_tip = self.tree.read_ancestor(body_tip, valid_height)?.unwrap_or(body_tip);
         let inventory = Inventory {
             header_tip: (main_tip.id, main_tip.work),
             body_tip: (body_tip.id, body_tip.work),
+            valid_tip: (valid_tip.id, valid_tip.work),
             first_body_height: self.commit.first_body_height(),
             is_selection_complete: self.headers.is_selection_complete(),
         };

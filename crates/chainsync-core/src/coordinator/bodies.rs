@@ -10,13 +10,14 @@ use crate::{BodyError, Bottleneck, DisconnectCause, Now, PeerId, RequestId, Run,
 
 impl<S: Storage> Coordinator<S> {
     fn borrow_bodies(&mut self) -> (&mut Bodies, Context<'_>, &mut Committer) {
+        let commit_limit = self.get_required_height();
         let context = Context {
             now: self.clock.now(),
             peers: &mut self.peers,
             log: &mut self.tree,
             memory: &self.memory,
             counters: &mut self.counters,
-            commit_limit: self.limit.unheld_height(),
+            commit_limit,
             prefetch_window: self.headers.get_prefetch_window(self.clock.now()),
         };
         (&mut self.bodies, context, &mut self.commit)

@@ -61,6 +61,7 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
 
 impl<S: Storage> Coordinator<S> {
     fn split_committer(&mut self) -> (&mut Committer, MainChainView<'_, S>) {
+        let limit_height = self.limit.height().min(self.get_confirmed_height());
         let (tree, window) = (&self.tree, self.bodies.window());
         (
             &mut self.commit,
@@ -69,7 +70,7 @@ impl<S: Storage> Coordinator<S> {
                 limit: &self.limit,
                 window,
                 signatures: &self.signatures,
-                limit_height: self.limit.height(),
+                limit_height,
             },
         )
     }

@@ -8,6 +8,7 @@ mod headers;
 mod report;
 mod signers;
 mod start;
+mod validation;
 
 use std::collections::VecDeque;
 use std::io;
@@ -68,6 +69,7 @@ pub struct Coordinator<S> {
     offered_tip: BlockId,
     headers: HeaderSync,
     limit: CommitLimit,
+    validation: Option<validation::Validation>,
     bodies: Bodies,
     commit: Committer,
     announcer: Announcer,
@@ -130,6 +132,7 @@ impl<S: Storage> Coordinator<S> {
                 self.commit.handle_rejection(block, reason)
             }
             Event::ExecutorFailed { reason } => self.commit.handle_executor_failure(reason),
+            Event::Validated { block } => return self.handle_validated(block),
             Event::RetainFrom { height } => self.commit.set_consumer_height(height),
             Event::StagingQuota { bytes } => self.bodies.set_staging_quota(bytes),
             Event::Reload { addresses, anchor } => return self.reload(&addresses, anchor),
@@ -207,6 +210,7 @@ impl<S: Storage> Coordinator<S> {
             |this| this.run_header_step(HeaderSync::request_headers),
             |this| this.run_header_step(HeaderSync::update_named_blocks),
             Self::update_commit_limit,
+            Self::update_validation,
             Self::synchronize_executor,
             Self::fill_window,
             Self::request_bodies,

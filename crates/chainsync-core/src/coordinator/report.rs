@@ -29,6 +29,7 @@ impl<S: Storage> Coordinator<S> {
             height: self.limit.height(),
             unheld_height: self.progress.select_due_limit(self.clock.now(), held_heights),
             cause: self.limit.cause(),
+            validation: self.summarize_validation(),
             rival_header: self.limit.get_future_rival().map(|rival| rival.header),
         };
         let observation = Observation {
@@ -194,6 +195,7 @@ impl<S: Storage> Coordinator<S> {
             header_height: self.find_reported_header().id.height,
             main_tip: main_tip.id,
             offered_tip: self.offered_tip,
+            validation: self.get_validation_status(),
             tip_age_seconds: self.get_tip_age(),
             max_tip_age_seconds: self.config.get_max_tip_age(&*self.chain).as_secs(),
             main_work: main_tip.work,

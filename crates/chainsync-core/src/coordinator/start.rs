@@ -112,6 +112,7 @@ impl<S: Storage> Coordinator<S> {
             peers: Default::default(),
             subflows: SubflowController::new(config.max_subflows),
             tip_timer: Default::default(),
+            validation: None,
             signatures: Signatures::new(config.signing_key.clone(), &state, &mut tree),
             offered_tip: state.committed,
             tree,

@@ -15,8 +15,8 @@ const MAX_COUNT_PER_HOST: usize = 8;
 /// Requests and claims do not count, because they cost a hostile peer nothing. Too low interrupts
 /// honest clients of a full server often; too high excludes the others for as long.
 const EVICTION_AGE: Seconds = 20.0;
-/// Slots of the sidecar listener, which only the full node uses.
-const SIDECAR_SLOT_COUNT: usize = 8;
+/// Slots of the sidecar listener for connections from the address of the full node.
+pub const SIDECAR_SLOT_COUNT: usize = 8;
 
 /// The decision on a new connection.
 #[derive(Debug, PartialEq, Eq)]

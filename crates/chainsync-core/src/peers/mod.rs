@@ -17,6 +17,7 @@ mod waste;
 
 pub use address_book::{AddressSource, DiscoveredAddress};
 pub(crate) use connector::{Connector, Remote, SyncPosition};
+pub use inbound::SIDECAR_SLOT_COUNT;
 pub use names::{NATIVE_SCHEME, split_scheme};
 pub(crate) use peer::{MAX_FOLLOWER_LAG, Peer};
 pub(crate) use slots::{Demand, MAX_LISTED_COUNT, TipTimer, count_search_slots};

@@ -163,6 +163,11 @@ impl Progress {
         (self.advanced_at, self.committed_at) = (now, now);
     }
 
+    /// A full node that connects blocks is on its way to the next commit.
+    pub(crate) fn handle_validated(&mut self, now: Seconds) {
+        self.advanced_at = now;
+    }
+
     pub(crate) fn handle_backfill(&mut self, now: Seconds) {
         self.backfilled_at = now;
     }
@@ -429,6 +434,8 @@ impl Progress {
                 true => StallReason::BackfillUnavailable { height: head.height },
                 false => StallReason::BodyUnavailable { height: head.height },
             }
+        } else if let Some(height) = observation.find_unvalidated_height() {
+            StallReason::Executor { height, detail: "it has not validated the block".into() }
         } else if headers.is_blocked_by_invalid_block {
             StallReason::InvalidBlock { height: headers.tip_height + 1 }
         } else if !headers.has_anchored_chain {

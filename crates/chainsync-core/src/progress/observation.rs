@@ -3,7 +3,7 @@
 use crate::commit::Committer;
 use crate::meter::Seconds;
 use crate::tree::{FutureHeader, Rejection};
-use crate::{Anchor, Chain, LimitCause, StallReason, Work};
+use crate::{Anchor, Chain, LimitCause, StallReason, ValidationStatus, Work};
 
 #[derive(Debug)]
 pub(crate) struct Observation<'a> {
@@ -44,6 +44,8 @@ pub(crate) struct LimitSummary {
     pub(crate) height: u64,
     pub(crate) unheld_height: u64,
     pub(crate) cause: Option<LimitCause>,
+    /// Present while blocks within the limit wait for a full node to connect those above them.
+    pub(crate) validation: Option<ValidationStatus>,
     /// The first header ahead of the clock of a heavier chain, whose fork the limit has reached.
     pub(crate) rival_header: Option<FutureHeader>,
 }
@@ -132,7 +134,14 @@ impl Observation<'_> {
         self.head.filter(|head| {
             head.height <= self.limit.unheld_height.clamp(height, height + 1)
                 || (head.offered_count > 0 && self.get_due_height() <= height)
+                || self.find_unvalidated_height().is_some_and(|height| head.height <= height)
         })
+    }
+
+    /// Returns the block that the full node must connect, if the next commit waits for that.
+    pub(super) fn find_unvalidated_height(&self) -> Option<u64> {
+        let ValidationStatus { valid_height, confirmed_height } = self.limit.validation?;
+        (self.get_committed_height() >= confirmed_height).then_some(valid_height + 1)
     }
 
     pub(super) fn get_tip_age(&self) -> u64 {

@@ -147,6 +147,24 @@ impl WorkRule {
         self.check_fork_points(headers, base_height..end_height, tip_work, now)
     }
 
+    /// Counts the blocks of `headers` above `base_height` that have enough work on top, whenever
+    /// that was done. Returns at most `max_count`.
+    pub(crate) fn count_deep_blocks(
+        &self,
+        headers: &impl HeaderChain,
+        base_height: u64,
+        max_count: u64,
+    ) -> Result<u64> {
+        let tip_height = headers.get_tip_height();
+        let heights = base_height..tip_height.min(base_height + max_count);
+        if heights.is_empty() {
+            return Ok(0);
+        }
+        let tip_work = headers.read_header(tip_height)?.total_work;
+        let rule = Self { checks_rate: false, ..*self };
+        Ok(rule.check_fork_points(headers, heights, tip_work, 0)?.height - base_height)
+    }
+
     /// Returns the first of `heights` that fails as a fork point, or their end.
     fn check_fork_points(
         &self,

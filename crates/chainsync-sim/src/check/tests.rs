@@ -353,6 +353,7 @@ fn create_status(honest: &Branch) -> Status {
         header_height: 40,
         main_tip: honest.get_id(40),
         offered_tip: honest.get_id(40),
+        validation: None,
         main_work: honest.get_total_work(40),
         tip_age_seconds: 0,
         max_tip_age_seconds: 0,

@@ -44,6 +44,7 @@ pub(crate) struct TestChain {
     heights: HashMap<BlockHash, usize>,
     block_length: usize,
     start_time: u32,
+    last_body_height: usize,
 }
 
 impl TestChain {
@@ -58,7 +59,13 @@ impl TestChain {
             heights: HashMap::from([(genesis.block_hash(), 0)]),
             block_length,
             start_time: now - current_height * BLOCK_INTERVAL_SECONDS,
+            last_body_height: usize::MAX,
         }
+    }
+
+    /// Returns a copy that has only headers above `last_body_height`.
+    pub(crate) fn withhold_bodies_above(&self, last_body_height: usize) -> Self {
+        Self { last_body_height, ..self.clone() }
     }
 
     /// Returns a copy with `count` more blocks.
@@ -94,7 +101,7 @@ impl TestChain {
     }
 
     pub(crate) fn find_block(&self, hash: &BlockHash) -> Option<Block> {
-        let height = *self.heights.get(hash)?;
+        let height = *self.heights.get(hash).filter(|height| **height <= self.last_body_height)?;
         let (header, reward) = self.entries[height];
         Some(Block { header, ..self.build_transactions(height, reward) })
     }
@@ -198,13 +205,19 @@ pub(crate) struct MockClient(BufReader<TcpStream>);
 impl MockClient {
     /// Returns once the daemon has announced the tip of `chain`.
     pub(crate) fn connect(address: SocketAddr, chain: &TestChain) -> Self {
+        let mut client = Self::complete_handshake(address);
+        while client.receive_reply().unwrap() != chain.build_announcement() {}
+        client
+    }
+
+    pub(crate) fn complete_handshake(address: SocketAddr) -> Self {
         let stream = TcpStream::connect(address).unwrap();
         stream.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
         send_message(&stream, build_version(0));
         send_message(&stream, NetworkMessage::Verack);
-        let mut client = Self(BufReader::new(stream));
-        while client.receive_reply().unwrap() != chain.build_announcement() {}
-        client
+        let mut input = BufReader::new(stream);
+        while receive_message(&mut input).unwrap() != NetworkMessage::Verack {}
+        Self(input)
     }
 
     /// Returns at once, because the daemon reads a long request only as its replies are read.

@@ -109,7 +109,14 @@ impl Session {
                 // loopback address is subject to bans.
                 let is_exempt =
                     service.is_sidecar && DEFAULT_SOURCE_ADDRESSES.contains(&address.ip());
+                if let Some(peer) = self.clients.find_evicted_peer().filter(|_| is_exempt) {
+                    let cause = DisconnectCause::closed("evicted by another local client");
+                    self.handle_event(now, Event::Disconnected { peer, cause })?;
+                }
                 if let Some(peer) = self.coordinator.handle_inbound(now, address, is_exempt) {
+                    if is_exempt {
+                        self.clients.add_local_peer(peer);
+                    }
                     self.connect(peer, protocol, Origin::Accepted(stream));
                 }
                 drop(permit);
@@ -146,7 +153,7 @@ impl Session {
     fn handle_event(&mut self, now: Now, event: Event) -> io::Result<()> {
         match event {
             Event::Connected { peer, info, .. } => match self.connections.get(&peer) {
-                Some((_, Direction::SidecarClient)) => self.clients.add_client(peer),
+                Some((_, Direction::SidecarClient)) => self.clients.add_client(peer, info.node_id),
                 Some((_, direction)) => {
                     let is_outbound = *direction == Direction::Outbound;
                     self.components.relay.lock().add_peer(peer, info.capabilities, is_outbound);
@@ -190,8 +197,7 @@ impl Session {
                     self.send(peer, Command::Send(Message::Claim(claim)))
                 }
                 ClientAction::Close => {
-                    let cause =
-                        DisconnectCause::closed("the full node's invalid marks have changed");
+                    let cause = DisconnectCause::closed("the full node needs a new connection");
                     self.handle_event(now, Event::Disconnected { peer, cause })?;
                 }
             }
@@ -232,7 +238,7 @@ impl Session {
                 }
                 Action::Disconnect { peer } => self.close_connection(peer),
                 Action::Send { peer, message: Message::Claim(_) }
-                    if self.clients.contains(peer) => {}
+                    if self.clients.is_full_node(peer) => {}
                 Action::Send { peer, message: Message::Claim(claim) } => {
                     // The peer's next request must find at least what the claim announces.
                     *self.components.network.server.claims.lock() = self.coordinator.get_claims();

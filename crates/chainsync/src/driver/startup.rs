@@ -213,10 +213,16 @@ pub(super) fn open_coordinator(
     config.saved_addresses = load_cache_file(&node.data_directory.join(ADDRESSES_FILE_NAME));
     config.saved_hold_charges = load_cache_file(&node.data_directory.join(HOLD_FILE_NAME));
     let now = components.clocks.read();
-    Coordinator::new(config, chain, budget, store, recovered, now).map_err(|error| match error {
-        StartError::Storage(StorageError::Io(error)) => Interruption::Fault(error),
-        error => Interruption::Exit(Err(NodeError::Aborted { reason: error.to_string() })),
-    })
+    let mut coordinator = Coordinator::new(config, chain, budget, store, recovered, now).map_err(
+        |error| match error {
+            StartError::Storage(StorageError::Io(error)) => Interruption::Fault(error),
+            error => Interruption::Exit(Err(NodeError::Aborted { reason: error.to_string() })),
+        },
+    )?;
+    if components.full_node.is_some() {
+        coordinator.require_validation();
+    }
+    Ok(coordinator)
 }
 
 pub(super) fn create_session(

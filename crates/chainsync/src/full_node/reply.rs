@@ -9,6 +9,8 @@ const MAX_QUOTED_LENGTH: usize = 200;
 
 /// The reject reason of a block that the full node has marked, for whatever cause.
 pub(super) const MARKED_INVALID_REASON: &str = "duplicate-invalid";
+/// The same for a new header above such a block.
+pub(super) const MARKED_PARENT_REASON: &str = "bad-prevblk";
 /// The body with which a full node refuses a call that it cannot queue.
 const FULL_QUEUE_BODY: &[u8] = b"Work queue depth exceeded";
 /// Reject reasons that blame the submitted bytes instead of the block.

@@ -93,6 +93,7 @@ impl Retention {
     }
 
     /// Returns the limit on staged bytes, of which the full node has connected `connected_bytes`.
+    /// Neither includes the connected blocks that confirm the others.
     pub(super) fn compute_staging_quota(&self, connected_bytes: u64) -> u64 {
         self.staging_quota.min(self.lead_bytes + connected_bytes)
     }

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::thread;
 use std::time::Duration;
 
+use chainsync_core::Work;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -33,6 +34,15 @@ pub(super) struct Tip {
     /// Whether the tip is old or lacks `minimumchainwork`, or the full node is importing blocks.
     #[serde(rename = "initialblockdownload", default)]
     pub(super) is_initial_sync: bool,
+    /// In hex. The reply to a flush has none.
+    #[serde(default)]
+    chainwork: String,
+}
+
+impl Tip {
+    pub(super) fn parse_work(&self) -> Work {
+        Work::from_str_radix(&self.chainwork, 16).unwrap_or_default()
+    }
 }
 
 #[derive(Debug, Deserialize)]
@@ -86,6 +96,13 @@ impl PeerInfo {
         self.is_sidecar() && self.inflight.contains(&height)
     }
 
+    /// Returns the full node's handshake nonce, which a sidecar repeats in its user agent.
+    fn parse_nonce(&self) -> Option<u64> {
+        let comment =
+            self.subver.split(['(', ')']).nth(1).filter(|_| self.is_sidecar() && !self.inbound);
+        u64::from_str_radix(comment?, 16).ok()
+    }
+
     fn is_sidecar(&self) -> bool {
         self.subver.starts_with("/chainsync:")
     }
@@ -98,6 +115,11 @@ impl PeerInfo {
     pub(super) fn takes_transactions(&self) -> bool {
         self.is_ordinary() && self.relaytxes && self.minfeefilter < CLOSED_FEE_RATE
     }
+}
+
+/// Identifies the full node's connections to sidecars.
+pub(super) fn list_nonces(peers: &[PeerInfo]) -> Vec<u64> {
+    peers.iter().filter_map(PeerInfo::parse_nonce).collect()
 }
 
 #[derive(Debug)]
@@ -274,7 +296,12 @@ mod tests {
         send_result(scan, json!({ "success": false, "height": 7, "bestblock": "ab" }));
         assert_eq!(
             flush.join().unwrap(),
-            Ok(Some(Tip { height: 7, hash: "ab".into(), is_initial_sync: false }))
+            Ok(Some(Tip {
+                height: 7,
+                hash: "ab".into(),
+                is_initial_sync: false,
+                chainwork: String::new()
+            }))
         );
     }
 }

@@ -82,7 +82,10 @@ pub struct FullNodeStatus {
 pub(super) struct Offer {
     /// The full node gets nothing above this block.
     pub(super) tip: BlockId,
+    /// At most `confirmed_height`.
     pub(super) commit_limit: u64,
+    /// See [`chainsync_core::ValidationStatus::confirmed_height`].
+    pub(super) confirmed_height: u64,
     /// At most the height of `tip`.
     pub(super) downloaded_height: u64,
     /// Present on a follower: the last block that a quorum has signed.
@@ -96,6 +99,7 @@ impl Default for Offer {
         Self {
             tip: BlockId { height: 0, hash: BlockHash::default() },
             commit_limit: 0,
+            confirmed_height: 0,
             downloaded_height: 0,
             signed_height: None,
             is_quorum_tip: false,
@@ -104,7 +108,7 @@ impl Default for Offer {
 }
 
 /// What the listener needs to know of the full node.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Position {
     /// The highest block of the main log that it has connected; 0 while it is down.
     pub(crate) connected_height: u64,
@@ -112,12 +116,16 @@ pub(crate) struct Position {
     pub(crate) is_initial_sync: bool,
     /// Counts the times that it needed a new connection.
     pub(crate) reconnect_count: u64,
+    /// The handshake nonce of each of its connections to a sidecar.
+    pub(crate) nonces: Vec<u64>,
 }
 
 #[derive(Debug, Default)]
 struct Observation {
     offer: Offer,
     position: Position,
+    /// The nonce of the listener's newest client that is not known to be the full node.
+    unknown_client: Option<u64>,
     status: FullNodeStatus,
     /// The start of the first poll since the last one that succeeded.
     unanswered_since: Option<Instant>,
@@ -189,16 +197,26 @@ impl FullNodeMonitor {
     }
 
     pub(crate) fn get_position(&self) -> Position {
-        self.observation.lock().position
+        self.observation.lock().position.clone()
+    }
+
+    pub(crate) fn set_unknown_client(&self, nonce: Option<u64>) {
+        self.observation.lock().unknown_client = nonce;
+    }
+
+    pub(super) fn get_unknown_client(&self) -> Option<u64> {
+        self.observation.lock().unknown_client
     }
 
     /// Returns the full node's status, and logs a change. Corrects `sync`, because a sidecar is
     /// synced only while its full node is.
     pub(crate) fn merge_status(&self, sync: &mut Status) -> FullNodeStatus {
         let (observation, tip) = (&mut *self.observation.lock(), sync.offered_tip);
+        let confirmed_height = sync.validation.unwrap_or_default().confirmed_height;
         observation.offer = Offer {
             tip,
-            commit_limit: sync.commit_limit,
+            commit_limit: sync.commit_limit.min(confirmed_height),
+            confirmed_height,
             downloaded_height: sync.downloaded_height.min(tip.height),
             signed_height: sync.signers.signed_height,
             is_quorum_tip: sync.signers.quorum_tip_height == Some(tip.height),
@@ -221,6 +239,14 @@ impl FullNodeMonitor {
         }
         match (status.state, &sync.stall_reason) {
             (_, Some(StallReason::DiskFull { .. } | StallReason::DiskError { .. })) => {}
+            (
+                _,
+                Some(
+                    StallReason::DeepFork { .. }
+                    | StallReason::SourcesOnFork { .. }
+                    | StallReason::SignerConflict { .. },
+                ),
+            ) => {}
             (FullNodeState::Down | FullNodeState::Rejecting | FullNodeState::Forked, _) => {
                 let (height, detail) = (sync.executed_height + 1, status.detail.clone());
                 sync.stall_reason =

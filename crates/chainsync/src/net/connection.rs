@@ -56,7 +56,8 @@ pub(super) struct ConnectionTask {
     unsent_limit: usize,
     /// Whether new bodies were announced since the last tick, as between the relays of a fleet.
     has_announced: bool,
-    is_full_node: bool,
+    peer: PeerId,
+    is_sidecar_client: bool,
     hash_search: Arc<parking_lot::Mutex<HashSearch>>,
     failed_sequence: Option<u64>,
     _reservation: Reservation,
@@ -109,7 +110,8 @@ impl ConnectionTask {
             sent_bytes: 0,
             unsent_limit: MIN_UNSENT_BYTES,
             has_announced: false,
-            is_full_node: service.is_sidecar,
+            peer,
+            is_sidecar_client: service.is_sidecar,
             hash_search: Arc::default(),
             failed_sequence: None,
             _reservation: reservation,
@@ -240,9 +242,9 @@ impl ConnectionTask {
             return;
         }
         while let Some(load) = self.connection.serve_queue_mut().poll_load(now) {
-            let Self { is_full_node, failed_sequence, .. } = *self;
+            let Self { peer, is_sidecar_client, failed_sequence, .. } = *self;
             let capabilities = self.connection.capabilities();
-            let client = Client { capabilities, is_full_node, failed_sequence };
+            let client = Client { peer, capabilities, is_sidecar_client, failed_sequence };
             self.context.server.submit_load(
                 load,
                 client,
@@ -255,7 +257,7 @@ impl ConnectionTask {
     fn finish_load(&mut self, loaded: Loaded) -> ConnectionResult {
         let Loaded { sequence, reply, failed_sequence } = loaded;
         // A full node ignores `notfound`: only a new connection frees that request slot.
-        if self.is_full_node && matches!(reply, Some(Reply::Message(Message::NotFound(_)))) {
+        if self.is_sidecar_client && matches!(reply, Some(Reply::Message(Message::NotFound(_)))) {
             return Err(DisconnectCause::closed("a requested block is pruned or was replaced"));
         }
         self.failed_sequence = failed_sequence.or(self.failed_sequence);
@@ -299,7 +301,7 @@ impl ConnectionTask {
             tracing::debug!(%error, "cannot set the congestion control of a connection");
         }
         // A full node neither reads nor answers pings while it flushes its state, for minutes.
-        if self.is_full_node && self.connection.is_ready() {
+        if self.is_sidecar_client && self.connection.is_ready() {
             return Ok(());
         }
         if self.outbox.count_second(self.connection.output_mut(), now) {

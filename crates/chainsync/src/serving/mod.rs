@@ -9,8 +9,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use chainsync_core::connection::{Load, LoadKind, Uplink};
-use chainsync_core::serve::{self, Reply, SideBranches};
-use chainsync_core::wire::{Capabilities, LocalClaims, Message};
+use chainsync_core::serve::{self, HeaderSource, Reply, SideBranches};
+use chainsync_core::wire::{Capabilities, Claim, LocalClaims, Message};
+use chainsync_core::{BlockId, PeerId};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -21,15 +22,24 @@ use crate::worker_pool::WorkerPool;
 pub(crate) use hash_search::HashSearch;
 use reply::{ReplyError, Responder};
 
-/// A peer asks for an announced header only once, possibly before the full node is polled again.
-const MAX_UNVALIDATED_HEADER_COUNT: u64 = 8;
+/// What a sidecar serves to its full node. Other Bitcoin clients get only what that has connected.
+#[derive(Debug)]
+pub(crate) struct FullNodeOffer {
+    /// The last header.
+    pub(crate) tip: BlockId,
+    /// Requests for higher bodies wait.
+    pub(crate) downloaded_height: u64,
+    /// The connections of the full node.
+    pub(crate) peers: Vec<PeerId>,
+}
 
 /// What a load knows about its connection.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Client {
+    pub(crate) peer: PeerId,
     pub(crate) capabilities: Capabilities,
     /// Whether it connected to a sidecar listener.
-    pub(crate) is_full_node: bool,
+    pub(crate) is_sidecar_client: bool,
     /// The last load that found stored data unusable. Its retries report nothing.
     pub(crate) failed_sequence: Option<u64>,
 }
@@ -49,9 +59,9 @@ pub(crate) struct Server {
     /// What the node has announced.
     pub(crate) claims: Mutex<LocalClaims>,
     pub(crate) side_branches: Mutex<SideBranches>,
-    /// The last header that the clients of a sidecar listener get.
-    pub(crate) offered_height: AtomicU64,
-    /// The last block that a sidecar's full node has connected; `u64::MAX` on other nodes.
+    /// Present on a sidecar.
+    pub(crate) full_node_offer: Mutex<Option<FullNodeOffer>>,
+    /// The last block that a sidecar's full node has connected.
     pub(crate) connected_height: AtomicU64,
     /// Absent if compression is off.
     pub(crate) compressor: Option<Compressor>,
@@ -69,11 +79,11 @@ impl Server {
         clocks: Clocks,
         compressor: Option<Compressor>,
     ) -> Self {
-        let (claims, offered_height, connected_height) = Default::default();
+        let (claims, full_node_offer, connected_height) = Default::default();
         Self {
             claims,
             side_branches: Mutex::default(),
-            offered_height,
+            full_node_offer,
             connected_height,
             compressor,
             reader,
@@ -98,10 +108,11 @@ impl Server {
     }
 
     fn run_load(&self, load: &Load, client: Client, search: &Mutex<HashSearch>) -> Loaded {
-        if !client.is_full_node && search.lock().is_in_debt(self.clocks.get_uptime()) {
+        if !client.is_sidecar_client && search.lock().is_in_debt(self.clocks.get_uptime()) {
             return Loaded { sequence: load.sequence, reply: None, failed_sequence: None };
         }
-        let mut responder = self.create_responder(load, client, search);
+        let sidecar_tip = self.find_sidecar_tip(client);
+        let mut responder = self.create_responder(load, client, search, sidecar_tip);
         let mut failed_sequence = None;
         let quota = responder.quota;
         let side_branches = self.side_branches.lock().clone();
@@ -127,7 +138,22 @@ impl Server {
             Some(compressor) => compressor.encode_reply(load, quota, load_reply),
             None => load_reply(),
         };
+        // After a reorg, the height of that block says nothing about the blocks that were read.
+        let is_current = |tip: BlockId| responder.get_hash(tip.height) == Some(tip.hash);
+        let reply = reply.filter(|_| sidecar_tip.is_none_or(is_current));
         Loaded { sequence: load.sequence, reply, failed_sequence }
+    }
+
+    /// Returns the last block that a sidecar offers to a Bitcoin client.
+    fn find_sidecar_tip(&self, client: Client) -> Option<BlockId> {
+        if client.capabilities.answers_every_request {
+            return None;
+        }
+        let Claim { height, hash, .. } = self.claims.lock().body_tip;
+        match self.full_node_offer.lock().as_ref()? {
+            offer if offer.peers.contains(&client.peer) => Some(offer.tip),
+            _ => Some(BlockId { height, hash: hash? }),
+        }
     }
 
     /// Whether the node is fetching the data again for a client that would not retry a refusal.
@@ -136,7 +162,7 @@ impl Server {
             LoadError::CorruptBody { .. } | LoadError::CorruptHeader { .. } => true,
             LoadError::Missing { height } => {
                 height >= self.claims.lock().body_tip.first_body_height
-                    || (client.is_full_node && height > self.connected_height.load(Relaxed))
+                    || (client.is_sidecar_client && height > self.connected_height.load(Relaxed))
             }
             _ => false,
         };
@@ -148,26 +174,22 @@ impl Server {
         load: &Load,
         client: Client,
         search: &'a Mutex<HashSearch>,
+        sidecar_tip: Option<BlockId>,
     ) -> Responder<'a> {
         let reader = &*self.reader;
         let mut tip_height = reader.store.with(|store| store.get_header_count() - 1).unwrap_or(0);
         let mut downloaded_height = u64::MAX;
         if !client.capabilities.answers_every_request {
             // Such a client assumes that a server has the body of every header that it sends.
-            downloaded_height = self.claims.lock().body_tip.height;
-            if client.is_full_node {
-                tip_height = tip_height.min(self.offered_height.load(Relaxed));
-            } else {
-                // Another full node would disconnect a sidecar that relays an invalid block.
-                let connected_height = self.connected_height.load(Relaxed);
-                let max_height = connected_height.saturating_add(MAX_UNVALIDATED_HEADER_COUNT);
-                tip_height = tip_height.min(downloaded_height).min(max_height);
-                downloaded_height = downloaded_height.min(connected_height);
-            }
+            let offered_height =
+                self.full_node_offer.lock().as_ref().map(|it| it.downloaded_height);
+            downloaded_height =
+                offered_height.unwrap_or_else(|| self.claims.lock().body_tip.height);
+            tip_height = tip_height.min(sidecar_tip.map_or(downloaded_height, |tip| tip.height));
         }
         let quota = self.uplink.select_quota(load.kind);
         let refetch_height =
-            if client.is_full_node { self.connected_height.load(Relaxed) } else { 0 };
+            if client.is_sidecar_client { self.connected_height.load(Relaxed) } else { 0 };
         let hint_height = match *load.request {
             Message::GetHeaders { .. } => search.lock().header_hint,
             _ => search.lock().body_hint,

@@ -41,6 +41,8 @@ pub(crate) struct Window {
     /// Total size of the verified slots.
     verified_size: u64,
     quota: u64,
+    /// No quota is freed before the bodies up to this height are written, so they always fit.
+    awaited_height: u64,
     /// The chain's maximum body length if headers commit to no length.
     max_unknown_length: Option<u64>,
     lengths: Lengths,
@@ -57,6 +59,7 @@ impl Window {
             written: WrittenRuns::default(),
             verified_size: 0,
             quota,
+            awaited_height: 0,
             max_unknown_length: max_unknown_length.map(compute_disk_bytes),
             lengths: Lengths::default(),
         }
@@ -207,7 +210,7 @@ impl Window {
         self.slots.len() < MAX_SLOT_COUNT
             && queued_count < MAX_QUEUED_COUNT
             && self.end_height < written_height + MAX_BLOCK_COUNT
-            && self.written.total_bytes() < self.quota
+            && (self.written.total_bytes() < self.quota || self.end_height < self.awaited_height)
             // Without lengths, bodies from before a restart may be far above what the quota now allows.
             && (self.max_unknown_length.is_some()
                 || self.get_head(self.queue.max_height.max(self.queue.consumed_height)).is_none())
@@ -235,6 +238,10 @@ impl Window {
 
     pub(super) fn set_quota(&mut self, bytes: u64) {
         self.quota = bytes;
+    }
+
+    pub(super) fn set_awaited_height(&mut self, height: u64) {
+        self.awaited_height = height;
     }
 
     /// Decides which runs may be requested. The quota is counted in height order, so far runs never
@@ -265,7 +272,9 @@ impl Window {
         // Blocks that cannot be committed yet must not slow down the last ones that can.
         let is_allowed = |slot: &&Slot| {
             let height = slot.run.first_height;
-            (slot.get_run_end() <= max_offset || height == consumed_height + 1)
+            (slot.get_run_end() <= max_offset
+                || height == consumed_height + 1
+                || height <= self.awaited_height)
                 && (height <= commit_limit || head_height > commit_limit)
         };
         let previous = self.queue.max_height.max(consumed_height);
@@ -304,7 +313,7 @@ impl Window {
         }
         let (bytes, consumed_height) = (compute_disk_bytes(length), self.queue.consumed_height);
         if slot.length.is_none()
-            && run.first_height > consumed_height + 1
+            && run.first_height > self.awaited_height.max(consumed_height + 1)
             && self.written.total_bytes() + bytes + self.compute_gap_reserve(run) > self.quota
         {
             self.insert(Slot { is_verified: false, ..slot });

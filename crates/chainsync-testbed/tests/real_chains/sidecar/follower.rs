@@ -134,3 +134,25 @@ fn invalid_quorum_tip_is_still_rejected() {
     fleet.replace_quorum_tip(&honest);
     fleet.wait_for_synced_tip(&honest);
 }
+
+#[test]
+#[ignore = "needs litecoind"]
+fn rollback_mark_that_a_crash_restores_is_no_verdict() {
+    let trunk = build_trunk();
+    let chain = trunk.extend(2, Reward::Valid);
+    let mut fleet = Fleet::start(&trunk);
+    fleet.source.set_chain(&chain);
+    fleet.wait_for_synced_tip(&chain);
+    fleet.replace_quorum_tip(&trunk);
+    fleet.wait_for_synced_tip(&trunk);
+    // This flushes the mark.
+    fleet.host.full_node.call_rpc::<Value>("gettxoutsetinfo", json!([]));
+    fleet.source.set_chain(&chain);
+    fleet.wait_for_synced_tip(&chain);
+
+    fleet.host.restart_full_node();
+    fleet.host.sidecar.wait_for_status("the full node has the tip again", |status| {
+        assert_eq!(status.invalid_blocks, []);
+        fleet.host.full_node.try_fetch_height() == Some(chain.tip_height())
+    });
+}

@@ -11,3 +11,4 @@ mod rpc;
 mod serving;
 mod status;
 mod transactions;
+mod validation;

@@ -40,15 +40,19 @@ fn other_client_causes_neither_commits_nor_pruning() {
     host.sidecar.config.retain_blocks = Some(RETAINED_COUNT);
     host.sidecar.restart();
     host.full_node.restart(&[], &[]);
-    let mut client = create_daemon(&chain, &[host.listen_address]);
-    client.restart();
-    client.wait_for_tip(1500);
+    let mut second_node = create_daemon(&chain, &[host.listen_address]);
+    second_node.restart();
     let status = host.sidecar.wait_for_status("the sidecar stalls", |it| it.stall_code.is_some());
     assert_eq!((status.committed_height, status.first_body_height), (0, 1));
     assert_eq!(host.wait_for_state(FullNodeState::Behind, "connect=").height, Some(0));
+    assert_eq!(
+        second_node.wait_for_status("it is connected", |it| it.peer_count == 1).header_height,
+        0
+    );
 
     host.restart_full_node();
     host.wait_for_chain(&chain);
+    second_node.wait_for_tip(1500);
     wait_for_pruning(&host, &chain);
     let mut client = MockClient::connect(host.listen_address, &chain);
     client.send(NetworkMessage::GetData(vec![Inventory::WitnessBlock(chain.get_hash(1))]));

@@ -6,8 +6,8 @@ use super::{FullNodeExecutor, PollError};
 use crate::Rejection;
 use crate::full_node::fork::Fork;
 use crate::full_node::prober::Prober;
-use crate::full_node::reply::{MARKED_INVALID_REASON, Verdict};
-use crate::full_node::rpc::{PeerInfo, Tip};
+use crate::full_node::reply::{MARKED_INVALID_REASON, MARKED_PARENT_REASON, RpcError, Verdict};
+use crate::full_node::rpc::{PeerInfo, Tip, list_nonces};
 use crate::full_node::status::Offer;
 use crate::reader::{Lease, LoadError};
 
@@ -45,14 +45,13 @@ impl FullNodeExecutor {
             }
             "it has peers of its own, so the sidecar does not roll it back".into()
         } else {
-            match self.rpc.invalidate_block(&hash) {
+            match self.record_mark_change(self.rpc.invalidate_block(&hash)) {
                 Ok(()) => {
                     tracing::warn!(
                         height = fork.height,
                         hash,
                         "rolled the full node back to the signers' chain"
                     );
-                    self.record_mark_change(None);
                     "the sidecar is rolling it back".into()
                 }
                 Err(error) => format!("it cannot be rolled back, because it {error}"),
@@ -65,10 +64,13 @@ impl FullNodeExecutor {
     }
 
     /// The full node keeps the heaviest header of each connection as the one to download toward, so
-    /// each change to its invalid marks needs a new connection.
-    fn record_mark_change(&mut self, reconsidered_block: Option<BlockId>) {
-        (self.reconsidered_block, self.prober) = (reconsidered_block, Prober::default());
-        self.monitor.update_position(|position| position.reconnect_count += 1);
+    /// each change to its invalid marks needs a new connection. A call without a reply may be one.
+    fn record_mark_change(&mut self, result: Result<(), RpcError>) -> Result<(), RpcError> {
+        if !matches!(result, Err(RpcError::Forbidden { .. } | RpcError::Refused { .. })) {
+            self.prober = Prober::default();
+            self.monitor.update_position(|position| position.reconnect_count += 1);
+        }
+        result
     }
 
     /// Asks for the verdict on the block at `height`.
@@ -92,7 +94,13 @@ impl FullNodeExecutor {
             return Ok(());
         }
         // A full node that takes no blocks from peers may be reindexing, and must not get any.
-        let result = self.fetch_verdict(height, peers.iter().any(PeerInfo::has_sent_block));
+        let mut result = self.fetch_verdict(height, peers.iter().any(PeerInfo::has_sent_block));
+        if let Ok((block, Verdict::Invalid(reason))) = &result
+            && reason == MARKED_INVALID_REASON
+            && offer.signed_height.is_some()
+        {
+            result = self.reconsider_block(*block, &peers);
+        }
         if !matches!(result, Ok((_, Verdict::NotRejected))) {
             self.prober.end_sweep(self.started_at.elapsed());
         }
@@ -110,16 +118,8 @@ impl FullNodeExecutor {
             }
             (_, Verdict::NotRejected) => {}
             (block, Verdict::Refused(reason)) => self.record_rejection(block, &reason, false),
-            // The mark may be from a rollback, even by an earlier process. If the block is invalid,
-            // the full node marks it again.
-            (block, Verdict::Invalid(reason))
-                if reason == MARKED_INVALID_REASON
-                    && offer.signed_height.is_some()
-                    && self.reconsidered_block != Some(block) =>
-            {
-                self.rpc.reconsider_block(&self.context.reader.chain.format_hash(&block.hash))?;
-                self.record_mark_change(Some(block));
-            }
+            // The next sweep reaches the marked block first.
+            (_, Verdict::Invalid(reason)) if reason == MARKED_PARENT_REASON => {}
             (block, Verdict::Invalid(reason)) => {
                 self.record_rejection(block, &reason, true);
                 let event = Event::ExecutionRejected { block, reason };
@@ -127,6 +127,28 @@ impl FullNodeExecutor {
             }
         }
         Ok(())
+    }
+
+    /// A mark may be from a rollback, even by an earlier process, and a crash restores one that was
+    /// cleared. So it counts only if the same process sets it again at once.
+    fn reconsider_block(
+        &mut self,
+        block: BlockId,
+        peers: &[PeerInfo],
+    ) -> Result<(BlockId, Verdict), PollError> {
+        let hash = self.context.reader.chain.format_hash(&block.hash);
+        let result = self.rpc.reconsider_block(&hash);
+        let fetch_verdict = || {
+            let (actual, verdict) =
+                self.fetch_verdict(block.height, peers.iter().any(PeerInfo::has_sent_block))?;
+            let nonces = list_nonces(&self.rpc.fetch_peers()?);
+            let is_conclusive =
+                actual == block && !nonces.is_empty() && nonces == list_nonces(peers);
+            Ok((block, if is_conclusive { verdict } else { Verdict::NotRejected }))
+        };
+        let verdict = result.clone().map_err(PollError::from).and_then(|()| fetch_verdict());
+        self.record_mark_change(result)?;
+        verdict
     }
 
     fn fetch_verdict(

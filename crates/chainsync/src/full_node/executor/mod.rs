@@ -2,6 +2,7 @@
 
 mod branches;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -13,7 +14,7 @@ use super::fork::{Fork, ForkTimer};
 use super::prober::{LostReplyDetector, Prober};
 use super::reply::RpcError;
 use super::retention::{FlushNeed, Retention};
-use super::rpc::{RpcClient, Tip};
+use super::rpc::{RpcClient, Tip, list_nonces};
 use super::status::Offer;
 use super::{FullNode, FullNodeMonitor, FullNodeState};
 use crate::executor::ExecutorContext;
@@ -25,6 +26,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A synced full node may take this long to connect new blocks before it counts as behind.
 const MAX_SYNCED_LAG: Duration = Duration::from_secs(5);
+/// Time between checks whether the same client of the listener is the full node.
+const IDENTIFICATION_INTERVAL: Duration = Duration::from_secs(1);
 /// If the full node is this many blocks ahead of the download, the commit record rolls forward.
 const MIN_SKIPPED_COUNT: u64 = 256;
 /// Most header records in one read.
@@ -77,10 +80,11 @@ pub(crate) struct FullNodeExecutor {
     /// The last probed block that the full node was not downloading, and why.
     idle_cause: Option<(u64, &'static str)>,
     fork_timer: ForkTimer,
-    /// The last block whose invalid mark was cleared, since the last rollback.
-    reconsidered_block: Option<BlockId>,
-    /// The offered height at the previous poll, and when the full node last reached such a height.
-    target_height: Option<u64>,
+    /// The last client that was looked up among the full node's connections, and when.
+    identification: Option<(u64, Instant)>,
+    /// An offered height that the full node has yet to reach, and when it was offered.
+    target: Option<(u64, Instant)>,
+    /// The full node has connected all that was offered at this time.
     caught_up_at: Option<Instant>,
     started_at: Instant,
 }
@@ -105,8 +109,8 @@ impl FullNodeExecutor {
             rejection_detail: None,
             idle_cause: None,
             fork_timer: ForkTimer::default(),
-            reconsidered_block: None,
-            target_height: None,
+            identification: None,
+            target: None,
             caught_up_at: None,
             started_at: Instant::now(),
         }
@@ -163,12 +167,17 @@ impl FullNodeExecutor {
             (position.connected_height, position.is_initial_sync) =
                 (common.height, tip.is_initial_sync);
         });
+        self.identify_connection()?;
+        self.inputs.send(Event::Validated { block: common });
         let fork = Fork::find(tip.height, common.height, &offer);
         let is_far_ahead = |executed_height: u64| {
             let stored_height = offer.downloaded_height.max(executed_height);
             common.height.min(offer.commit_limit) >= stored_height + MIN_SKIPPED_COUNT
         };
-        let is_synced = self.update_lag(&tip, common.height, offer);
+        let offered_work = self.context.reader.read_headers(offer.tip.height, 1)?.get(0).total_work;
+        let is_tied = tip.parse_work() == offered_work && common.height >= offer.commit_limit;
+        let is_synced =
+            self.update_lag(if is_tied { offer.tip.height } else { common.height }, offer);
         match self.acknowledged {
             Some(previous @ Acknowledgement { executed_height, .. })
                 if common.height >= executed_height && !is_far_ahead(executed_height) =>
@@ -179,7 +188,8 @@ impl FullNodeExecutor {
                     height,
                     is_synced && height >= offer.commit_limit,
                 )?;
-                self.update_staging_quota(height, common.height.min(offer.downloaded_height))?;
+                let connected_height = common.height.min(offer.downloaded_height);
+                self.update_staging_quota(height..connected_height, offer)?;
             }
             // Its position would make a pruned sidecar download blocks that the full node has.
             _ if self.rpc.is_importing(&tip)? => {
@@ -192,7 +202,9 @@ impl FullNodeExecutor {
         }
         self.context.reader.cache.lock().advance(common.height, false);
         let fork = self.fork_timer.update(self.started_at.elapsed(), fork);
-        let fork_detail = match fork.filter(|fork| fork.is_overruled || !is_synced) {
+        // A full node leaves a lighter branch by itself, once it has the offered blocks.
+        let is_stuck = !is_synced && tip.parse_work() >= offered_work;
+        let fork_detail = match fork.filter(|fork| fork.is_overruled || is_stuck) {
             Some(fork) => self.resolve_fork(fork, &tip, offer)?,
             None => None,
         };
@@ -203,6 +215,20 @@ impl FullNodeExecutor {
             Some(height) => self.probe_block(height, &tip, offer),
             None => Ok(()),
         }
+    }
+
+    /// Tells the listener which of its clients is the full node.
+    fn identify_connection(&mut self) -> Result<(), RpcError> {
+        let Some(nonce) = self.monitor.get_unknown_client() else { return Ok(()) };
+        let is_due = |(previous, time): (u64, Instant)| {
+            previous != nonce || time.elapsed() >= IDENTIFICATION_INTERVAL
+        };
+        if self.identification.is_none_or(is_due) {
+            let nonces = list_nonces(&self.rpc.fetch_peers()?);
+            self.monitor.update_position(|position| position.nonces = nonces);
+            self.identification = Some((nonce, Instant::now()));
+        }
+        Ok(())
     }
 
     /// Returns the highest block of the main log that the full node has connected.
@@ -240,7 +266,7 @@ impl FullNodeExecutor {
         if self.read_block_id(common.height)? == common {
             self.acknowledged = Some(Acknowledgement::durable_at(position.height));
             self.prober = Prober::default();
-            self.update_staging_quota(0, 0)?;
+            self.update_staging_quota(0..0, offer)?;
             self.context.link.interrupt_execution(&self.inputs, Event::ExecutorReady { position });
         }
         Ok(())
@@ -286,13 +312,17 @@ impl FullNodeExecutor {
     }
 
     /// The coordinator counts staged bytes from the executed height, but the lead starts at the
-    /// full node's, which may be `confirmation_depth` blocks higher.
-    fn update_staging_quota(&self, executed_height: u64, height: u64) -> Result<(), LoadError> {
-        if self.retention.is_limited_by_disk() {
-            let connected_bytes = self.sum_body_lengths(executed_height, height)?;
-            let bytes = self.retention.compute_staging_quota(connected_bytes);
-            self.inputs.send(Event::StagingQuota { bytes });
-        }
+    /// full node's. `heights` spans from one to the other. The connected blocks that lack their
+    /// depth never count, because no commit would free their quota.
+    fn update_staging_quota(&self, heights: Range<u64>, offer: Offer) -> Result<(), LoadError> {
+        let confirmed_height = offer.confirmed_height.min(heights.end).max(heights.start);
+        let confirmed_bytes = match self.retention.is_limited_by_disk() {
+            true => self.sum_body_lengths(heights.start, confirmed_height)?,
+            false => 0,
+        };
+        let bytes = (self.retention.compute_staging_quota(confirmed_bytes))
+            .saturating_add(self.sum_body_lengths(confirmed_height, heights.end)?);
+        self.inputs.send(Event::StagingQuota { bytes });
         Ok(())
     }
 
@@ -309,16 +339,12 @@ impl FullNodeExecutor {
         (base_height + 1..=last_height).step_by(MAX_READ_COUNT).map(sum_from).sum()
     }
 
-    /// Returns whether the full node keeps up with the offered blocks. Above the commit limit it
-    /// may be on another branch of the same length.
-    fn update_lag(&mut self, tip: &Tip, common_height: u64, offer: Offer) -> bool {
-        let offered_height = offer.downloaded_height.max(offer.commit_limit);
-        let target_height = self.target_height.replace(offered_height).unwrap_or(offered_height);
-        if target_height > 0
-            && tip.height >= target_height
-            && common_height >= offer.commit_limit.min(target_height)
-        {
-            self.caught_up_at = Some(Instant::now());
+    /// Returns whether the full node, which has the offered blocks up to `height`, keeps up.
+    fn update_lag(&mut self, height: u64, offer: Offer) -> bool {
+        let current = (offer.tip.height.max(1), Instant::now());
+        let previous = *self.target.get_or_insert(current);
+        if let Some((_, time)) = [current, previous].into_iter().find(|target| height >= target.0) {
+            (self.target, self.caught_up_at) = (None, Some(time));
         }
         self.caught_up_at.is_some_and(|time| time.elapsed() < MAX_SYNCED_LAG)
     }

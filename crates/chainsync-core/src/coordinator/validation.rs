@@ -1,0 +1,113 @@
+//! The blocks that an executor has found valid ahead of their execution, as a full node does.
+//!
+//! The commit limit counts the work of headers, and so that of invalid blocks. Where the executor
+//! can tell, a block also needs its depth at the highest valid one.
+
+use super::Coordinator;
+use crate::tree::{Result, Role};
+use crate::{BlockId, Storage, ValidationStatus, WorkRule};
+
+/// Blocks evaluated in one pass.
+const STEP_COUNT: u64 = 4096;
+
+/// Heights in the main log.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Validation {
+    valid_height: u64,
+    /// The highest block that has had its depth at a valid one.
+    deep_height: u64,
+    is_evaluated: bool,
+}
+
+impl Validation {
+    pub(super) fn handle_reorg(&mut self, height: u64) {
+        self.valid_height = self.valid_height.min(height);
+        self.deep_height = self.deep_height.min(height);
+    }
+}
+
+impl<S: Storage> Coordinator<S> {
+    /// Makes commits above checkpoints and signatures wait for [`crate::Event::Validated`], and
+    /// offers only such blocks on the chain's own protocol. Must precede the first tick.
+    pub fn require_validation(&mut self) {
+        let valid_height = self.commit.durable().committed.height;
+        self.validation = Some(Validation { valid_height, ..Validation::default() });
+    }
+
+    pub(super) fn handle_validated(&mut self, block: BlockId) -> Result<()> {
+        let is_awaited = self.summarize_validation().is_some();
+        if let Some(validation) = &mut self.validation
+            && block.height > validation.valid_height
+            && self.tree.is_on_main(block)?
+        {
+            (validation.valid_height, validation.is_evaluated) = (block.height, false);
+            if is_awaited {
+                self.progress.handle_validated(self.clock.now());
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn update_validation(&mut self) -> Result<()> {
+        let result = self.evaluate_depth();
+        let is_blocked =
+            |it: &ValidationStatus| self.commit.executed_height() >= it.confirmed_height;
+        let blocked = self.summarize_validation().filter(is_blocked);
+        self.bodies.set_awaited_height(blocked.map_or(0, |it| it.valid_height + 1));
+        result
+    }
+
+    fn evaluate_depth(&mut self) -> Result<()> {
+        let base_height = self.get_base_height();
+        // A follower commits by signatures alone.
+        let is_due =
+            |it: &&mut Validation| !it.is_evaluated && self.tree.trust.role != Role::Follower;
+        let Some(validation) = self.validation.as_mut().filter(is_due) else { return Ok(()) };
+        let (tree, height) = (&self.tree, validation.deep_height.max(base_height));
+        let Some(tip) = tree.read_ancestor(tree.get_main_tip(), validation.valid_height)? else {
+            return Ok(());
+        };
+        let rule = WorkRule::new(&*self.chain, self.config.confirmation_depth);
+        let count = rule.count_deep_blocks(&tree.get_chain(tip), height, STEP_COUNT)?;
+        if count > 0 {
+            validation.deep_height = height + count;
+        }
+        validation.is_evaluated = count < STEP_COUNT;
+        self.has_pending_work |= !validation.is_evaluated;
+        Ok(())
+    }
+
+    /// Blocks up to this height need no work on top.
+    fn get_base_height(&self) -> u64 {
+        self.commit.durable().committed.height.max(self.tree.get_trusted_height())
+    }
+
+    /// See [`ValidationStatus::confirmed_height`].
+    pub(super) fn get_confirmed_height(&self) -> u64 {
+        let Some(validation) = self.validation else { return u64::MAX };
+        let (height, tip) =
+            (validation.deep_height.max(self.get_base_height()), self.tree.get_main_tip());
+        // A later, heavier header does not take its depth from a block that has passed the rule.
+        let is_complete =
+            validation.valid_height == tip.id.height && self.tree.find_best() == Some(tip);
+        if is_complete { height.max(self.limit.unheld_height()) } else { height }
+    }
+
+    /// The highest block whose body the commits up to the commit limit may need.
+    pub(super) fn get_required_height(&self) -> u64 {
+        match self.summarize_validation() {
+            Some(_) => self.tree.get_main_tip().id.height,
+            None => self.limit.unheld_height(),
+        }
+    }
+
+    /// Returns `None` unless blocks within the commit limit lack valid work on top.
+    pub(super) fn summarize_validation(&self) -> Option<ValidationStatus> {
+        self.get_validation_status().filter(|it| it.confirmed_height < self.limit.unheld_height())
+    }
+
+    pub(super) fn get_validation_status(&self) -> Option<ValidationStatus> {
+        let valid_height = self.validation?.valid_height;
+        Some(ValidationStatus { valid_height, confirmed_height: self.get_confirmed_height() })
+    }
+}

@@ -1,0 +1,150 @@
+//! Blocks that the sidecar has and its full node has not connected.
+
+use bitcoin::p2p::message::NetworkMessage;
+use bitcoin::p2p::message_blockdata::Inventory;
+use chainsync::FullNodeState;
+use chainsync::units::ByteSize;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use super::fixture::{BLOCK_LENGTH, Host, create_network};
+use crate::daemon::CONFIRMATION_DEPTH;
+use crate::full_node::FullNode;
+use crate::mock_peer::{MockClient, MockPeer, Reward, TestChain};
+
+fn convert_to_signer(host: &mut Host) {
+    let (public_key, config) = (host.sidecar.create_signing_key(), &mut host.sidecar.config);
+    config.sources = std::mem::take(&mut config.peers);
+    config.anchor.as_mut().unwrap().signers = vec![public_key];
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn full_node_downloads_the_valid_chain_after_a_heavier_invalid_one() {
+    let base = TestChain::new(BLOCK_LENGTH, 1190).extend(150, Reward::Valid);
+    let (honest, forged) =
+        (base.extend(1040, Reward::Valid), base.extend(1050, Reward::AboveSubsidy));
+    let (source, liar) = (MockPeer::start(&base), MockPeer::start(&forged));
+    let mut host = Host::for_chain(&base, &[&source, &liar]);
+    convert_to_signer(&mut host);
+    host.start();
+    host.sidecar.wait_for_status("a block is invalid", |status| !status.invalid_blocks.is_empty());
+    source.set_chain(&honest);
+    host.wait_for_chain(&honest);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn work_of_invalid_blocks_confirms_nothing() {
+    let base = TestChain::new(BLOCK_LENGTH, 220).extend(200, Reward::Valid);
+    let forged = base.extend(1, Reward::OtherValid).extend(29, Reward::AboveSubsidy);
+    let (source, liar) = (MockPeer::start(&base), MockPeer::start(&forged));
+    let mut host = Host::for_chain(&base, &[&source, &liar]);
+    host.start();
+    host.sidecar.wait_for_status("a block is invalid", |status| {
+        assert!(status.committed_height + CONFIRMATION_DEPTH <= 201, "{status:?}");
+        !status.invalid_blocks.is_empty()
+    });
+    let honest = base.extend(20, Reward::Valid);
+    source.set_chain(&honest);
+    host.wait_for_chain(&honest);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn other_client_gets_no_unconnected_block_above_or_beside_the_connected_tip() {
+    let base = TestChain::new(BLOCK_LENGTH, 200).extend(199, Reward::Valid);
+    let (honest, forged) = (base.extend(1, Reward::Valid), base.extend(2, Reward::AboveSubsidy));
+    let source = MockPeer::start(&honest);
+    let mut host = Host::for_chain(&base, &[&source]);
+    host.start();
+    host.wait_for_chain(&honest);
+    let clients = [200, 201].map(|it| (it, MockClient::connect(host.listen_address, &honest)));
+    host.full_node.process.as_ref().unwrap().send_signal(Signal::STOP);
+    source.set_chain(&forged);
+    host.sidecar.wait_for_status("the fork is stored", |status| status.downloaded_height == 201);
+    for (height, mut client) in clients {
+        client
+            .send(NetworkMessage::GetData(vec![Inventory::WitnessBlock(forged.get_hash(height))]));
+        let mut replies = std::iter::from_fn(|| client.receive_reply());
+        assert!(!replies.any(|reply| matches!(reply, NetworkMessage::Block(_))), "{height}");
+    }
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn bitcoin_peer_gets_a_burst_of_blocks_once_they_are_connected() {
+    let (chain, source, mut host) = create_network(200);
+    let peer = FullNode::start(&[], &[]);
+    host.sidecar.config.peers.push(peer.listen_address.to_string());
+    host.start();
+    peer.wait_for_height(200);
+    let process = host.full_node.process.as_ref().unwrap();
+    process.send_signal(Signal::STOP);
+    source.set_chain(&chain.extend(20, Reward::Valid));
+    host.wait_for_state(FullNodeState::Down, "");
+    process.send_signal(Signal::CONT);
+    peer.wait_for_height(220);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn sidecar_is_not_ready_while_its_full_node_lacks_the_last_bodies() {
+    let chain = TestChain::new(BLOCK_LENGTH, 200).extend(200, Reward::Valid);
+    let source = MockPeer::start(&chain.withhold_bodies_above(195));
+    let mut host = Host::for_chain(&chain, &[&source]);
+    host.start();
+    host.full_node.wait_for_height(195);
+    let status = host.sidecar.wait_for_status("the stall names the missing body", |status| {
+        assert!(!host.sidecar.is_ready(), "{status:?}");
+        status.stall_code.as_deref() == Some("body_unavailable")
+    });
+    assert!(status.stall_reason.unwrap().contains("196"));
+    assert_eq!(status.full_node.unwrap().state, FullNodeState::Behind);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn full_node_reaches_the_tip_with_a_staging_quota_below_the_confirmation_depth() {
+    // The second quota is below the maximum body length.
+    for (block_length, quota) in [(200_000, 10_000_000), (BLOCK_LENGTH, 100_000)] {
+        let chain = TestChain::new(block_length, 300).extend(300, Reward::Valid);
+        let mut host = Host::for_chain(&chain, &[&MockPeer::start(&chain)]);
+        host.sidecar.config.confirmation_depth = Some(150);
+        host.sidecar.config.staging_quota = Some(ByteSize(quota));
+        host.start();
+        host.wait_for_full_node_tip(&chain);
+        host.sidecar.wait_for_status("150 is committed", |status| status.committed_height == 150);
+    }
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn signer_reports_a_full_node_on_a_fork_above_the_commit_limit() {
+    let base = TestChain::new(BLOCK_LENGTH, 200).extend(197, Reward::Valid);
+    let (chain, fork) = (base.extend(3, Reward::Valid), base.extend(4, Reward::OtherValid));
+    let mut host = Host::for_chain(&chain, &[&MockPeer::start(&chain)]);
+    convert_to_signer(&mut host);
+    host.start();
+    host.wait_for_chain(&chain);
+    host.full_node.call_rpc::<Value>("addnode", json!([MockPeer::start(&fork).address, "onetry"]));
+    host.wait_for_state(FullNodeState::Forked, "4 blocks above height 197");
+    assert!(!host.sidecar.is_ready());
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn idle_clients_neither_lock_out_nor_replace_the_full_node() {
+    let (chain, _source, mut host) = create_network(200);
+    host.sidecar.restart();
+    host.sidecar.wait_for_status("the bodies are stored", |status| status.downloaded_height == 200);
+    let address = host.listen_address;
+    let connect_clients = || [(); 8].map(|()| MockClient::complete_handshake(address));
+    let _earlier_clients = connect_clients();
+    host.restart_full_node();
+    host.wait_for_chain(&chain);
+    let fetch_peer_id =
+        || host.full_node.call_rpc::<Value>("getpeerinfo", json!([]))[0]["id"].take();
+    let (peer_id, _later_clients) = (fetch_peer_id(), connect_clients());
+    assert_eq!(fetch_peer_id(), peer_id);
+}

@@ -1,0 +1,24 @@
+# 209: The work of invalid blocks confirms the blocks below them
+
+**Found by** the model tester of the Bitcoin connectors.
+
+**Symptom.** A new sidecar committed the one valid block of a liar's fork, and stalled with `deep_fork`. Synced signers committed
+and signed a tip that had 105 invalid blocks on top, and a one-block reorg then stopped them all.
+
+**Cause.** The work rule counts headers, and the sidecar committed every connected block within the limit.
+
+**Fix.** The sidecar reports the full node's highest connected block by its hash. Above checkpoints and signatures, a block is
+released only if the depth check also passes at that block. The checks of rate, age and anchor still use the headers, since an
+old connected block would fail them. Commits now depend on bodies above the limit, so those are scheduled as urgently, a missing
+one is reported as `body_unavailable`, and they do not count against `staging_quota`. The next body fits whatever the quota.
+
+**Not built.** Withholding only the acknowledgement, in the executor's thread. The block would still be released, and the
+coordinator would take the wait for a busy executor and search for no other peers.
+
+**Cost.** The first commit above the last checkpoint waits for `confirmation_depth` further bodies, which can take more than
+30 s. A header whose body is withheld pauses commits at once, not `confirmation_depth` blocks later.
+
+**Still open** for other executors. They give a verdict only by executing a block, which is irreversible, so the confirmations
+of the next block are always unjudged. An engine would need speculative execution, which its protocol lacks.
+
+**Test.** `work_of_invalid_blocks_confirms_nothing`.
