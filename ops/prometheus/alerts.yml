@@ -99,7 +99,9 @@ groups:
           summary: "{{ $labels.instance }} started on an older or empty data directory"
 
       - alert: ChainsyncInvalidBlock
-        expr: delta(chainsync_invalid_blocks[30m]) > 0
+        expr: >-
+          delta(chainsync_invalid_blocks[30m]) > 0
+          or (chainsync_invalid_blocks > 0 unless last_over_time(chainsync_invalid_blocks[1d] offset 30m))
         labels: { severity: warning }
         annotations:
           summary: "The executor of {{ $labels.instance }} rejected a block with valid proof of work"

@@ -264,3 +264,15 @@ tests:
         exp_alerts:
           - exp_labels: { instance: bad, genesis: main, interval: "1", severity: warning }
             exp_annotations: { summary: "bad reports that it is synced, but is behind the fleet" }
+
+  # "bad" rejected a block before its first scrape. The mark of "good" is older than its downtime.
+  - interval: 1m
+    input_series:
+      - { series: 'chainsync_invalid_blocks{instance="bad"}', values: _x120 1x5 }
+      - { series: 'chainsync_invalid_blocks{instance="good"}', values: 1x40 _x79 1x5 }
+    alert_rule_test:
+      - alertname: ChainsyncInvalidBlock
+        eval_time: 125m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations: { summary: The executor of bad rejected a block with valid proof of work }

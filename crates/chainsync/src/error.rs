@@ -19,6 +19,8 @@ pub enum NodeError {
          new data_directory"
     )]
     CheckpointConflict,
+    #[error(transparent)]
+    Anchor(#[from] crate::AnchorError),
     #[error("{reason}")]
     Signer { reason: String },
     #[error(
@@ -40,6 +42,8 @@ pub enum NodeError {
     DescriptorLimit { limit: usize, minimum: usize },
     #[error("upload_limit is 0; raise it, or remove listen_address to serve nobody")]
     ZeroUploadLimit,
+    #[error("staging_quota is 0, so no block could be stored; raise it")]
+    ZeroStagingQuota,
     #[error("cannot listen on {key} {address}: {reason}")]
     Listen { key: &'static str, address: SocketAddr, reason: String },
     #[error("cannot open data_directory {}: {reason}", path.display())]

@@ -9,6 +9,7 @@ use chainsync_core::wire::ProtocolKind;
 use chainsync_core::{Anchor, BlockId, Chain, Event, PeerStatus, SigningKey, SiteMap, Work};
 use tokio::sync::{broadcast, watch};
 
+use crate::anchor_check::check_anchor;
 use crate::driver::Control;
 use crate::input::Input;
 use crate::{NodeError, NodeStatus, ReadError};
@@ -129,9 +130,7 @@ impl NodeHandle {
     /// Replaces the peer addresses and the trust anchor. If a checkpoint contradicts a committed
     /// block, the node keeps both and logs an error; [`NodeHandle::reload_and_wait`] returns it.
     pub fn reload(&self, addresses: Vec<String>, anchor: Anchor) -> Result<(), NodeError> {
-        if anchor.is_empty() {
-            return Err(NodeError::EmptyAnchor);
-        }
+        check_anchor(&anchor)?;
         *self.control().total_bytes.lock() = Arc::new(anchor.total_bytes.clone());
         self.control().inputs().send(Event::Reload { addresses, anchor });
         Ok(())

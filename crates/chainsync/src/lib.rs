@@ -8,6 +8,7 @@
 #[cfg(feature = "cli")]
 extern crate self as chainsync;
 
+mod anchor_check;
 #[cfg(feature = "api")]
 pub mod api;
 mod bodies;
@@ -53,6 +54,7 @@ mod verifier;
 mod worker_pool;
 mod write_queue;
 
+pub use anchor_check::AnchorError;
 pub use chainsync_core::{
     Ancestor, Anchor, BlockHash, BlockId, BlockSignature, BodyError, Bottleneck, Chain, Config,
     Counters, FleetKey, FleetKeys, HeaderError, HeaderFields, PeerState, PeerStatus, Policy,

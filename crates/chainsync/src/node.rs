@@ -12,6 +12,7 @@ use chainsync_store::Options;
 use chainsync_store::fs::FileSystem;
 use chainsync_wire::NativeProtocol;
 
+use crate::anchor_check::check_anchor;
 use crate::driver::{Engine, start};
 use crate::memory_limit::MemoryLimit;
 use crate::net::Protocols;
@@ -161,8 +162,9 @@ impl Node {
 
     /// Checks the settings without touching the store or the network.
     pub fn validate(&self) -> Result<(), NodeError> {
-        if self.config.anchor.is_empty() {
-            return Err(NodeError::EmptyAnchor);
+        check_anchor(&self.config.anchor)?;
+        if self.config.staging_quota == 0 {
+            return Err(NodeError::ZeroStagingQuota);
         }
         self.config
             .check_signer()

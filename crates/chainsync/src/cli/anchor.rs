@@ -1,14 +1,13 @@
 //! `chainsync anchor export` and `chainsync anchor keygen`.
 
-use std::fs::{self, File};
 use std::io::{self, Write};
 use std::num::NonZeroU64;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
 use chainsync::Anchor;
-use chainsync::config::{AnchorTable, create_key_file};
+use chainsync::config::{AnchorTable, create_complete_file, create_key_file};
 use chainsync::offline::export_signed_anchor;
 
 use super::ConfigArgument;
@@ -38,18 +37,12 @@ pub(super) fn print_anchor(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let anchor = Anchor { signers, signer_quorum, ..anchor };
     let text = AnchorTable::from_anchor(&anchor, chain).to_string();
     match &arguments.output {
-        Some(path) => create_anchor_file(path, &text)
+        // The node's own anchor is not replaced, since it may have higher checkpoints.
+        Some(path) => create_complete_file(path, &text, 0o666)
             .with_context(|| format!("cannot create {}", path.display()))?,
         None => io::stdout().write_all(text.as_bytes())?,
     }
     Ok(ExitCode::SUCCESS)
-}
-
-/// Never replaces a file: the node's own anchor may have checkpoints above those of the export.
-fn create_anchor_file(path: &Path, text: &str) -> io::Result<()> {
-    let mut file = File::create_new(path)?;
-    let result = file.write_all(text.as_bytes()).and_then(|()| file.sync_all());
-    result.inspect_err(|_| drop(fs::remove_file(path)))
 }
 
 #[derive(Debug, clap::Args)]

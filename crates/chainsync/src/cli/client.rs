@@ -1,13 +1,18 @@
 //! A client of the HTTP API.
 
+use std::io::{self, Write};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use chainsync::api::ErrorDocument;
-use chainsync::config::{DEFAULT_API_ADDRESS, normalize_address};
+use chainsync::config::{ConfigFile, DEFAULT_API_ADDRESS, normalize_address};
+use chainsync::read_toml_file;
 use serde::de::DeserializeOwned;
 use ureq::Agent;
 use ureq::http::{Method, Request};
+
+use super::ConfigArgument;
 
 /// Accepts `host:port`, an `http://` URL, a host with the default port, or a loopback port.
 pub(super) fn parse_api_address(text: &str) -> Result<String, String> {
@@ -18,6 +23,22 @@ pub(super) fn parse_api_address(text: &str) -> Result<String, String> {
     let address = text.strip_prefix("http://").unwrap_or(text).trim_end_matches('/');
     normalize_address(&format!("{address}:{}", DEFAULT_API_ADDRESS.port()))
         .or_else(|_| normalize_address(address))
+}
+
+/// Returns where a client on this host reaches the node of `config`, or without that file, the default.
+pub(super) fn find_api_address(config: &ConfigArgument) -> String {
+    let file = config.path.exists().then(|| read_toml_file::<ConfigFile>(&config.path));
+    let file = file.transpose().unwrap_or_else(|error| {
+        writeln!(io::stderr(), "warning: using {DEFAULT_API_ADDRESS}; cannot read {error}").ok();
+        None
+    });
+    let mut address = file.and_then(|file| file.api_address).unwrap_or(DEFAULT_API_ADDRESS);
+    match address.ip() {
+        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => address.set_ip(Ipv4Addr::LOCALHOST.into()),
+        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
+        _ => {}
+    }
+    address.to_string()
 }
 
 #[derive(Debug)]

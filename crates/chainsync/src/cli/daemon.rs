@@ -89,8 +89,8 @@ impl Daemon {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
-                _ = signals.terminate.recv() => return Ok(()),
-                _ = signals.interrupt.recv() => return Ok(()),
+                _ = signals.terminate.recv() => break,
+                _ = signals.interrupt.recv() => break,
                 outcome = self.node.wait_async() => return Ok(outcome?),
                 _ = signals.hangup.recv() => {
                     let result = self.reload_config(config).await;
@@ -108,6 +108,8 @@ impl Daemon {
                 }
             }
         }
+        ensure!(!exit_at_tip, "a signal stopped the node before it reached the tip");
+        Ok(())
     }
 
     async fn bind_api(&self) -> anyhow::Result<TcpListener> {

@@ -1,15 +1,14 @@
 //! `chainsync init`.
 
-use std::fs::File;
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{self, Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, bail};
 use chainsync::Config;
 use chainsync::config::{
-    AnchorTable, ConfigFile, FullNodeTable, Settings, SitesTable, normalize_peer,
+    AnchorTable, ConfigFile, FullNodeTable, Settings, SitesTable, create_complete_file,
+    normalize_peer,
 };
 use chainsync_core::StartError;
 
@@ -154,8 +153,7 @@ pub(super) fn write_config(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let text = render_config(arguments)?;
     // The [full_node] table may be given a password.
     let mode = if arguments.full_node.is_some() { 0o640 } else { 0o666 };
-    let file = File::options().write(true).create_new(true).mode(mode).open(path);
-    match file.and_then(|mut file| file.write_all(text.as_bytes())) {
+    match create_complete_file(path, &text, mode) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {
             bail!("{} exists; remove it or pass another --config", path.display())
         }

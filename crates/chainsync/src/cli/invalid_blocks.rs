@@ -6,23 +6,26 @@ use std::time::Duration;
 
 use anyhow::Context;
 use chainsync::api::BlockReference;
-use chainsync::config::DEFAULT_API_ADDRESS;
 use ureq::http::Method;
 
-use super::client::{Client, describe_failure, parse_api_address};
+use super::ConfigArgument;
+use super::client::{Client, describe_failure, find_api_address, parse_api_address};
 use super::format::escape_text;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
 pub(super) struct Arguments {
-    /// The node's API address, on this host
+    #[command(flatten)]
+    pub(super) config: ConfigArgument,
+    /// The node's API address, on this host [default: the config's api_address]
     #[arg(long = "api", value_name = "ADDRESS", value_parser = parse_api_address)]
-    #[arg(env = "CHAINSYNC_API_ADDRESS", default_value_t = DEFAULT_API_ADDRESS.to_string())]
-    address: String,
+    #[arg(env = "CHAINSYNC_API_ADDRESS")]
+    address: Option<String>,
 }
 
-pub(super) fn clear_marks(Arguments { address }: &Arguments) -> anyhow::Result<ExitCode> {
+pub(super) fn clear_marks(Arguments { config, address }: &Arguments) -> anyhow::Result<ExitCode> {
+    let address = &address.clone().unwrap_or_else(|| find_api_address(config));
     let marks: Vec<BlockReference> = Client::new(TIMEOUT)
         .request_json(Method::DELETE, address, "/invalid-blocks")
         .with_context(|| describe_failure(address))?;

@@ -6,22 +6,25 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use chainsync::api::StatusDocument;
-use chainsync::config::DEFAULT_API_ADDRESS;
 use chainsync::units::TimeSpan;
 use chainsync::{PeerState, PeerStatus, SignerStatus, SyncState};
 use serde::Serialize;
 use ureq::http::Method;
 
-use super::client::{Client, describe_failure, parse_api_address};
+use super::ConfigArgument;
+use super::client::{Client, describe_failure, find_api_address, parse_api_address};
 use super::fleet_status::{FleetRow, fetch_fleet, format_fleet};
 use super::format::{format_eta, format_rate, format_size, format_table, format_variant};
 
 #[derive(Debug, clap::Args)]
 pub(super) struct Arguments {
+    #[command(flatten)]
+    pub(super) config: ConfigArgument,
     /// API addresses, separated by commas or spaces; several give one row for each node
+    /// [default: the config's api_address]
     #[arg(long = "api", value_name = "ADDRESS", num_args = 1.., value_delimiter = ',')]
     #[arg(value_parser = parse_api_address)]
-    #[arg(env = "CHAINSYNC_API_ADDRESS", default_values_t = [DEFAULT_API_ADDRESS.to_string()])]
+    #[arg(env = "CHAINSYNC_API_ADDRESS")]
     addresses: Vec<String>,
     /// Print JSON: an object for one node, an array for several
     #[arg(long)]
@@ -40,12 +43,16 @@ struct NodeReport {
 
 pub(super) fn print_status(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let client = Client::new(arguments.timeout.0);
-    let (text, is_healthy) = if let [address] = &arguments.addresses[..] {
+    let mut addresses = arguments.addresses.clone();
+    if addresses.is_empty() {
+        addresses.push(find_api_address(&arguments.config));
+    }
+    let (text, is_healthy) = if let [address] = &addresses[..] {
         let report = fetch_node(&client, address).with_context(|| describe_failure(address))?;
         let is_healthy = report.status.state != SyncState::Stalled;
         (if arguments.json { format_json(&report)? } else { format_node(&report) }, is_healthy)
     } else {
-        let rows = fetch_fleet(&client, &arguments.addresses)?;
+        let rows = fetch_fleet(&client, &addresses)?;
         let is_healthy = rows.iter().all(FleetRow::is_healthy);
         (if arguments.json { format_json(&rows)? } else { format_fleet(&rows) }, is_healthy)
     };

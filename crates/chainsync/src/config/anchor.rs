@@ -4,13 +4,11 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::num::NonZeroUsize;
 
-use chainsync_core::{Anchor, Chain, KeyError, PublicKey, SigningKey, Work};
+use chainsync_core::{Anchor, Chain, Work};
 use serde::{Deserialize, Serialize};
 
 use super::secret_file::contains_secret;
-
-/// Every node verifies and relays each signer's signatures, about five a second.
-const MAX_SIGNER_COUNT: usize = 16;
+use crate::anchor_check::{AnchorError, check_signers};
 
 /// A file that holds only an `[anchor]` table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,39 +43,6 @@ pub struct Checkpoint {
     pub hash: String,
     /// Body bytes of the chain up to and including this block, for the ETA.
     pub total_bytes: Option<u64>,
-}
-
-/// A value in the `[anchor]` table is invalid.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "each variant's message describes it and its fields")]
-pub enum AnchorError {
-    #[error(
-        "anchor.min_chain_work = {value:?} is invalid; expected \"0x\" and at most 64 hex digits"
-    )]
-    Work { value: String },
-    #[error("anchor.checkpoints: hash {value:?} at height {height} is not 64 hex digits")]
-    Hash { height: u64, value: String },
-    #[error("anchor.checkpoints has two different hashes at height {height}; remove one")]
-    Conflict { height: u64 },
-    #[error("anchor.signers: key {number} is invalid: {cause}; use what `anchor keygen` printed")]
-    Signer { number: usize, cause: KeyError },
-    #[error(
-        "anchor.signers has a secret key; list the public key that `anchor keygen` printed, and \
-         replace the secret if others have seen it"
-    )]
-    SecretSigner,
-    #[error("anchor.signers lists {key} twice; each signer needs its own key")]
-    RepeatedSigner { key: PublicKey },
-    #[error("anchor.signers has {count} keys, expected at most {MAX_SIGNER_COUNT}")]
-    SignerCount { count: usize },
-    #[error("anchor.signer_quorum is {quorum}, but anchor.signers has only {count} keys")]
-    Quorum { quorum: usize, count: usize },
-    #[error(
-        "anchor.signer_quorum is {quorum}, so two groups of the {count} signers could approve \
-         different chains; remove it, or set it to at least {}",
-        count / 2 + 1
-    )]
-    MinorityQuorum { quorum: usize, count: usize },
 }
 
 impl AnchorTable {
@@ -146,31 +111,13 @@ impl AnchorTable {
         if anchor.signers.is_empty() {
             anchor.signers = signers;
         } else if !signers.is_empty() && signers != anchor.signers {
+            // A quorum that is no majority of the other list is below its default.
+            let quorum = self.signer_quorum.filter(|it| it.get() > anchor.signers.len() / 2);
+            anchor.signer_quorum = anchor.signer_quorum.or(quorum);
             return Ok(true);
         }
         Ok(self.signer_quorum.is_some_and(|it| *anchor.signer_quorum.get_or_insert(it) != it))
     }
-}
-
-pub(super) fn check_signers(anchor: &Anchor) -> Result<(), AnchorError> {
-    let (count, quorum) = (anchor.signers.len(), anchor.signer_quorum.map_or(0, NonZeroUsize::get));
-    if count > MAX_SIGNER_COUNT {
-        return Err(AnchorError::SignerCount { count });
-    }
-    if quorum > count {
-        return Err(AnchorError::Quorum { quorum, count });
-    }
-    if (1..=count / 2).contains(&quorum) {
-        return Err(AnchorError::MinorityQuorum { quorum, count });
-    }
-    anchor.signers.iter().try_for_each(|key| check_secret_is_unlisted(anchor, *key))
-}
-
-/// Refuses a list of signers that has the secret of `key`: without its label, one secret in 16 is
-/// also a valid public key.
-pub(super) fn check_secret_is_unlisted(anchor: &Anchor, key: PublicKey) -> Result<(), AnchorError> {
-    let is_secret = |signer: &PublicKey| SigningKey::from_secret(&signer.0).public_key() == key;
-    if anchor.signers.iter().any(is_secret) { Err(AnchorError::SecretSigner) } else { Ok(()) }
 }
 
 fn strip_hex_prefix(text: &str) -> Option<&str> {

@@ -7,21 +7,24 @@ mod file;
 mod full_node;
 mod key_file;
 mod keys;
+mod new_file;
 #[cfg(feature = "presets")]
 mod presets;
 mod secret_file;
 mod settings;
 mod sites;
 
-pub use anchor::{AnchorDocument, AnchorError, AnchorTable, Checkpoint};
+pub use anchor::{AnchorDocument, AnchorTable, Checkpoint};
 pub use chain::{ChainCatalog, ChainDefinition};
 pub use file::{ConfigFile, DEFAULT_API_ADDRESS, LogFormat, PolicyTable};
 pub use full_node::FullNodeTable;
 pub use key_file::{create_fleet_key_file, create_key_file, read_fleet_key_file, read_key_file};
+pub(crate) use new_file::create_complete_file;
 pub(crate) use secret_file::contains_secret;
 pub use settings::{Settings, normalize_address, normalize_peer};
 pub use sites::SitesTable;
 
+pub use crate::AnchorError;
 use crate::NodeError;
 use crate::toml_file::TomlFileError;
 

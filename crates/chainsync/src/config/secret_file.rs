@@ -1,15 +1,15 @@
 //! Files that hold secret keys. Each line is `chainsync-secret-KIND-key:` and 64 hex digits, so that
 //! a secret is mistaken neither for a public key nor for a secret of another kind.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::{fs, io};
 
 use hex::FromHex;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 
+use super::create_complete_file;
 use crate::toml_file::read_text;
 
 const PREFIX: &str = "chainsync-secret-";
@@ -31,10 +31,7 @@ pub(super) fn is_world_accessible(path: &Path) -> bool {
 pub(super) fn create_secret_file(path: &Path, kind: &str) -> io::Result<[u8; 32]> {
     let mut secret = [0; 32];
     OsRng.try_fill_bytes(&mut secret).map_err(io::Error::other)?;
-    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-    file.write_all(format!("{PREFIX}{kind}-key:{}\n", hex::encode(secret)).as_bytes())?;
-    file.sync_all()?;
-    File::open(path.with_file_name("."))?.sync_all()?;
+    create_complete_file(path, &format!("{PREFIX}{kind}-key:{}\n", hex::encode(secret)), 0o600)?;
     Ok(secret)
 }
 

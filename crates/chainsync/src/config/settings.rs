@@ -10,13 +10,13 @@ use std::sync::Arc;
 use chainsync_core::wire::Protocol;
 use chainsync_core::{Anchor, Config, FleetKeys, NATIVE_SCHEME, SigningKey};
 
-use super::anchor::{check_secret_is_unlisted, check_signers};
 use super::environment::is_overridden;
 use super::secret_file::{contains_secret, is_world_accessible};
 use super::{
     AnchorDocument, AnchorTable, ChainCatalog, ChainDefinition, ConfigError, ConfigFile,
     DEFAULT_API_ADDRESS, read_fleet_key_file, read_key_file,
 };
+use crate::anchor_check::{check_secret_is_unlisted, check_signers};
 use crate::{FullNode, Node, read_toml_file};
 
 /// A config with its chain and anchor loaded.

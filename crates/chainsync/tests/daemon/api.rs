@@ -146,3 +146,25 @@ fn marks_can_be_cleared_on_the_host_of_a_node_with_a_private_api_address() {
     command.args([program, "invalid-blocks", "clear", "--api", &daemon.api_address]);
     assert_contains(&expect_success(&mut command), &["no block is marked"]);
 }
+
+/// The client reads 400 bytes a second for 25 s, and then the rest at once.
+#[test]
+#[should_panic(expected = "bug 609: the connection of a steady reader was closed")]
+fn client_that_reads_slowly_gets_its_whole_reply() {
+    let branch = Branch::mine(20);
+    let archive = Archive::start(&branch);
+    let installation = Installation::new(&branch, &[&archive]);
+    let daemon = Daemon::start(&installation);
+    daemon.wait_until_synced(10);
+    let height = (1..=10).max_by_key(|height| branch.get_body(*height).len()).unwrap();
+    let mut stream = TcpStream::connect(&daemon.api_address).unwrap();
+    let request = format!("GET /blocks/{height} HTTP/1.1\r\nHost: node\r\n\r\n");
+    stream.write_all(request.repeat(100).as_bytes()).unwrap();
+    for index in 0..branch.get_body(height).len() {
+        let result = stream.read_exact(&mut [0; 100]);
+        result.expect("bug 609: the connection of a steady reader was closed");
+        if index < 100 {
+            std::thread::sleep(std::time::Duration::from_millis(250));
+        }
+    }
+}

@@ -2,6 +2,7 @@
 
 mod anchor_export;
 mod api;
+mod command_results;
 mod config;
 mod descriptors;
 mod embedded_api;
@@ -13,6 +14,7 @@ mod offline;
 mod process;
 mod process_limits;
 mod python_engine;
+mod quorum_settings;
 mod recovery;
 mod reload_report;
 mod run;

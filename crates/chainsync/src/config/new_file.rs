@@ -1,0 +1,19 @@
+//! Creates a file completely or not at all.
+
+use std::fs::{File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+/// Durably writes `text` to a new file with `mode`, less the umask. Never replaces a file, and
+/// leaves no partial one at `path`: a config without its last lines may be valid.
+pub(crate) fn create_complete_file(path: &Path, text: &str, mode: u32) -> io::Result<()> {
+    let directory = path.with_file_name(".");
+    let mut file = tempfile::Builder::new()
+        .permissions(Permissions::from_mode(mode))
+        .tempfile_in(&directory)?;
+    file.write_all(text.as_bytes())?;
+    file.as_file().sync_all()?;
+    file.persist_noclobber(path)?;
+    File::open(directory)?.sync_all()
+}
