@@ -288,7 +288,8 @@ pub enum Event {
     /// The executor is unavailable until the next [`Event::ExecutorReady`]. Not a verdict.
     ExecutorFailed { reason: String },
     /// `block` and its ancestors are valid; see [`crate::Coordinator::require_validation`].
-    Validated { block: BlockId },
+    /// The executor validates no more before it has the bodies up to `awaited_height`.
+    Validated { block: BlockId, awaited_height: u64 },
     /// Bodies from `height` up must not be pruned, because a consumer has yet to fetch them.
     RetainFrom { height: u64 },
     /// Replaces [`crate::Config::staging_quota`], and caps [`crate::Config::relay_cache`].

@@ -256,6 +256,8 @@ impl SignersStatus {
 pub struct ValidationStatus {
     /// The highest block that it has connected.
     pub valid_height: u64,
+    /// The highest block that a checkpoint or a quorum's signatures cover.
+    pub trusted_height: u64,
     /// The highest block that a checkpoint, a signature or the work of valid blocks confirms. No
     /// higher one is executed, whatever the commit limit.
     pub confirmed_height: u64,

@@ -19,7 +19,7 @@ const COMMON_OPTIONS: &str = "-regtest -dnsseed=0 -dns=0 -listenonion=0 -discove
 const RPC_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// One `litecoind` installation. The caller owns the process.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Litecoind {
     data_directory: PathBuf,
     rpc_address: SocketAddr,

@@ -16,6 +16,8 @@ pub(super) struct Validation {
     valid_height: u64,
     /// The highest block that has had its depth at a valid one.
     deep_height: u64,
+    /// See [`crate::Event::Validated`].
+    awaited_height: u64,
     is_evaluated: bool,
 }
 
@@ -34,7 +36,8 @@ impl<S: Storage> Coordinator<S> {
         self.validation = Some(Validation { valid_height, ..Validation::default() });
     }
 
-    pub(super) fn handle_validated(&mut self, block: BlockId) -> Result<()> {
+    pub(super) fn handle_validated(&mut self, block: BlockId, awaited_height: u64) -> Result<()> {
+        self.validation.iter_mut().for_each(|it| it.awaited_height = awaited_height);
         let is_awaited = self.summarize_validation().is_some();
         if let Some(validation) = &mut self.validation
             && block.height > validation.valid_height
@@ -50,10 +53,10 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn update_validation(&mut self) -> Result<()> {
         let result = self.evaluate_depth();
-        let is_blocked =
-            |it: &ValidationStatus| self.commit.executed_height() >= it.confirmed_height;
-        let blocked = self.summarize_validation().filter(is_blocked);
-        self.bodies.set_awaited_height(blocked.map_or(0, |it| it.valid_height + 1));
+        let blocked = self
+            .validation
+            .filter(|_| self.commit.executed_height() >= self.get_confirmed_height());
+        self.bodies.set_awaited_height(blocked.map_or(0, |it| it.awaited_height));
         result
     }
 
@@ -108,6 +111,10 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn get_validation_status(&self) -> Option<ValidationStatus> {
         let valid_height = self.validation?.valid_height;
-        Some(ValidationStatus { valid_height, confirmed_height: self.get_confirmed_height() })
+        Some(ValidationStatus {
+            valid_height,
+            trusted_height: self.tree.get_trusted_height(),
+            confirmed_height: self.get_confirmed_height(),
+        })
     }
 }

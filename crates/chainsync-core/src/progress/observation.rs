@@ -140,7 +140,7 @@ impl Observation<'_> {
 
     /// Returns the block that the full node must connect, if the next commit waits for that.
     pub(super) fn find_unvalidated_height(&self) -> Option<u64> {
-        let ValidationStatus { valid_height, confirmed_height } = self.limit.validation?;
+        let ValidationStatus { valid_height, confirmed_height, .. } = self.limit.validation?;
         (self.get_committed_height() >= confirmed_height).then_some(valid_height + 1)
     }
 

@@ -110,6 +110,12 @@ impl FullNode {
         self.litecoind.fetch_hash(height).unwrap()
     }
 
+    /// Counts the times that the current process has made the block with `hash` its tip.
+    pub(crate) fn count_tip_updates(&self, hash: bitcoin::BlockHash) -> usize {
+        let log = std::fs::read_to_string(self.directory.path().join("litecoind.log")).unwrap();
+        log.matches(&format!("UpdateTip: new best={hash}")).count()
+    }
+
     /// Returns a hash of the tip and of all unspent outputs.
     pub(crate) fn fetch_state_hash(&self) -> String {
         let summary: Value = self.call_rpc("gettxoutsetinfo", json!([]));

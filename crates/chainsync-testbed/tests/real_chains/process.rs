@@ -1,9 +1,10 @@
 //! Child processes and their addresses.
 
 use std::fs::{self, File};
+use std::io::Read;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use chainsync_testbed::run;
@@ -67,5 +68,31 @@ impl Drop for Process {
             let tail = lines[lines.len().saturating_sub(PRINTED_LINE_COUNT)..].join("\n");
             eprintln!("{}:\n{tail}\n", self.log_path.display());
         }
+    }
+}
+
+/// A file system in a private mount namespace, which lasts until its shell's input closes.
+pub(crate) struct Tmpfs {
+    pub(crate) path: PathBuf,
+    shell: Child,
+    _mount_point: tempfile::TempDir,
+}
+
+impl Tmpfs {
+    pub(crate) fn mount(bytes: u64) -> Self {
+        let mount_point = tempfile::tempdir().unwrap();
+        let script = format!(r#"mount -t tmpfs -o size={bytes} tmpfs "$0" && echo && read line"#);
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount", "sh", "-c", &script]).arg(mount_point.path());
+        let mut shell = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        shell.stdout.take().unwrap().read_exact(&mut [0]).expect("cannot mount a tmpfs");
+        let path = format!("/proc/{}/root{}", shell.id(), mount_point.path().display()).into();
+        Self { path, shell, _mount_point: mount_point }
+    }
+}
+
+impl Drop for Tmpfs {
+    fn drop(&mut self) {
+        self.shell.wait().ok();
     }
 }

@@ -28,11 +28,9 @@ impl Fork {
         // Signers that are silent have withdrawn nothing.
         let is_overruled = offer.is_quorum_tip
             || (is_conflict && offer.signed_height.is_some_and(|signed| height <= signed));
-        (height <= tip_height && (is_conflict || is_overruled)).then_some(Self {
-            height,
-            is_conflict,
-            is_overruled,
-        })
+        // Any other sidecar takes the blocks that its full node has above the tip.
+        let is_excluded = is_conflict || is_overruled || offer.is_synced_signer;
+        (height <= tip_height && is_excluded).then_some(Self { height, is_conflict, is_overruled })
     }
 }
 

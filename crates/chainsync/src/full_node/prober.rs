@@ -25,6 +25,8 @@ pub(super) struct Prober {
     next_height: u64,
     due_at: Duration,
     delay: Duration,
+    /// Whether the full node gets its blocks only from probes, so that waiting is pointless.
+    is_only_source: bool,
 }
 
 impl Prober {
@@ -36,7 +38,8 @@ impl Prober {
     ) -> Option<u64> {
         let first_height = unconnected.clone().next();
         if first_height != self.first_height {
-            *self = Self { first_height, progress_at: now, ..Self::default() };
+            let next_height = first_height.filter(|_| self.is_only_source).unwrap_or(0);
+            *self = Self { first_height, progress_at: now, next_height, ..Self::default() };
         }
         if !unconnected.contains(&self.next_height) {
             self.end_sweep(now);
@@ -55,6 +58,11 @@ impl Prober {
     /// Whether the full node has had time to request the first block.
     pub(super) fn has_waited_long(&self, now: Duration) -> bool {
         now >= self.progress_at + REQUEST_TIMEOUT
+    }
+
+    /// Starts the next sweep without a delay, if the full node advances.
+    pub(super) fn skip_delay(&mut self) {
+        self.is_only_source = true;
     }
 
     /// Schedules the next sweep.

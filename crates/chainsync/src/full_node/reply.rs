@@ -9,8 +9,6 @@ const MAX_QUOTED_LENGTH: usize = 200;
 
 /// The reject reason of a block that the full node has marked, for whatever cause.
 pub(super) const MARKED_INVALID_REASON: &str = "duplicate-invalid";
-/// The same for a new header above such a block.
-pub(super) const MARKED_PARENT_REASON: &str = "bad-prevblk";
 /// The body with which a full node refuses a call that it cannot queue.
 const FULL_QUEUE_BODY: &[u8] = b"Work queue depth exceeded";
 /// Reject reasons that blame the submitted bytes instead of the block.
@@ -87,6 +85,8 @@ fn quote_text(text: &str) -> String {
 pub(super) enum Verdict {
     /// It knows of no fault. It validates a side branch only once that has the most work.
     NotRejected,
+    /// It lacks the parent or has marked it, which a rollback also does.
+    NoParent,
     /// The block breaks a consensus rule.
     Invalid(String),
     /// It refuses the block for a reason that may be local or temporary, such as its clock.
@@ -100,6 +100,11 @@ impl Verdict {
         match reason {
             None | Some("duplicate" | "inconclusive" | "duplicate-inconclusive") => {
                 Self::NotRejected
+            }
+            Some(reason)
+                if reason == "bad-prevblk" || reason.starts_with("Must submit previous header") =>
+            {
+                Self::NoParent
             }
             Some(reason)
                 if matches!(reason, MARKED_INVALID_REASON | "time-too-old")
@@ -184,6 +189,14 @@ mod tests {
     }
 
     #[test]
+    fn state_of_the_parent_is_no_verdict_on_a_block() {
+        for reason in ["bad-prevblk", "Must submit previous header (00ab) first"] {
+            let verdict = Verdict::from_reason(Some(reason));
+            assert!(!matches!(verdict, Verdict::Invalid(_) | Verdict::Refused(_)), "{verdict:?}");
+        }
+    }
+
+    #[test]
     fn mutated_replies_yield_a_result_or_a_short_printable_error() {
         let mut rng = StdRng::seed_from_u64(1);
         let mut accepted_counts = [0; 7];
@@ -192,7 +205,7 @@ mod tests {
             let status = *[200, 200, 200, 500].choose(&mut rng).unwrap();
             let describe_verdict =
                 |reason: Option<String>| match Verdict::from_reason(reason.as_deref()) {
-                    Verdict::NotRejected => String::new(),
+                    Verdict::NotRejected | Verdict::NoParent => String::new(),
                     Verdict::Invalid(reason) | Verdict::Refused(reason) => reason,
                 };
             let results = [

@@ -1,8 +1,6 @@
 //! The RPC calls that the sidecar makes. Bitcoin Core has had all of them since version 0.20.
 
 use std::collections::HashMap;
-use std::thread;
-use std::time::Duration;
 
 use chainsync_core::Work;
 use serde::Deserialize;
@@ -11,14 +9,13 @@ use serde_json::{Value, json};
 
 use super::FullNode;
 use super::reply::{MARKED_INVALID_REASON, RpcError, Verdict};
-use super::transport::{MAX_REPLY_LENGTH, Transport};
+use super::transport::{MAX_REPLY_LENGTH, Parameters, Transport};
 
 /// An id in hex, with its quotes and its comma.
 const LISTED_ID_LENGTH: u64 = 67;
 /// A full node in initial sync ignores transactions, and sends a fee filter of at least this many
 /// coins per 1,000 virtual bytes.
 const CLOSED_FEE_RATE: f64 = 0.09;
-const SCAN_ABORT_INTERVAL: Duration = Duration::from_millis(250);
 
 const RPC_INVALID_ADDRESS_OR_KEY: i64 = -5;
 const RPC_INVALID_PARAMETER: i64 = -8;
@@ -161,7 +158,11 @@ impl RpcClient {
 
     /// Returns the ids in the mempool, parents first. Fails if there are more than `max_count`.
     pub(super) fn fetch_mempool(&self, max_count: usize) -> Result<Vec<String>, RpcError> {
-        self.0.call_method("getrawmempool", json!([]), max_count as u64 * LISTED_ID_LENGTH)
+        self.0.call_method(
+            "getrawmempool",
+            Parameters::Json(json!([])),
+            max_count as u64 * LISTED_ID_LENGTH,
+        )
     }
 
     /// Returns `None` if the transaction has left the mempool.
@@ -195,8 +196,8 @@ impl RpcClient {
     }
 
     pub(super) fn submit_block(&self, block: &[u8]) -> Result<Verdict, RpcError> {
-        let parameters = Value::Array(vec![hex::encode(block).into()]);
-        let reason: Option<String> = self.call_method("submitblock", parameters)?;
+        let reason: Option<String> =
+            self.0.call_method("submitblock", Parameters::Hex(block), MAX_REPLY_LENGTH)?;
         Ok(Verdict::from_reason(reason.as_deref()))
     }
 
@@ -206,18 +207,15 @@ impl RpcClient {
     /// No method only flushes. `scantxoutset` reads the database on disk, so it flushes first, and
     /// it names the flushed block even if the scan is then aborted.
     pub(super) fn flush_state(&self) -> Result<Option<Tip>, RpcError> {
-        let (scan_guard, scan_end) = crossbeam_channel::bounded::<()>(0);
-        thread::scope(|scope| {
-            scope.spawn(|| {
-                while scan_end.recv_timeout(SCAN_ABORT_INTERVAL).is_err_and(|end| end.is_timeout())
-                {
-                    self.call_method::<bool>("scantxoutset", json!(["abort"])).ok();
-                }
-            });
-            let result = self.call_method("scantxoutset", json!(["start", []]));
-            drop(scan_guard);
-            allow_invalid_parameter(result)
-        })
+        allow_invalid_parameter(self.0.call_method(
+            "scantxoutset",
+            Parameters::AbortedScan,
+            MAX_REPLY_LENGTH,
+        ))
+    }
+
+    pub(super) fn is_scanning(&self) -> Result<bool, RpcError> {
+        Ok(!self.call_method::<Value>("scantxoutset", json!(["status"]))?.is_null())
     }
 
     fn call_method<T: DeserializeOwned>(
@@ -225,7 +223,7 @@ impl RpcClient {
         method: &'static str,
         parameters: Value,
     ) -> Result<T, RpcError> {
-        self.0.call_method(method, parameters, MAX_REPLY_LENGTH)
+        self.0.call_method(method, Parameters::Json(parameters), MAX_REPLY_LENGTH)
     }
 }
 
@@ -238,8 +236,10 @@ fn allow_invalid_parameter<T>(result: Result<T, RpcError>) -> Result<Option<T>, 
 
 #[cfg(test)]
 mod tests {
-    use std::io::{BufRead, BufReader, Write};
+    use std::io::{BufRead, BufReader, Read, Write};
     use std::net::{TcpListener, TcpStream};
+    use std::thread;
+    use std::time::Duration;
 
     use super::*;
     use crate::Credentials;
@@ -280,14 +280,64 @@ mod tests {
         assert_eq!(results, [true, true, false, false]);
     }
 
-    #[test]
-    fn long_flush_is_awaited_and_aborts_its_scan_until_that_ends() {
+    fn create_client() -> (TcpListener, RpcClient) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let client = RpcClient::new(FullNode {
             rpc_address: listener.local_addr().unwrap().to_string(),
             credentials: Credentials::Password { user: "a".into(), password: String::new().into() },
             flush_interval: FullNode::DEFAULT_FLUSH_INTERVAL,
         });
+        (listener, client)
+    }
+
+    #[test]
+    fn flush_does_not_abort_an_older_scan() {
+        let (listener, client) = create_client();
+        let flush = thread::spawn(move || client.flush_state());
+        let _unanswered = accept_call(&listener, "start");
+        let commands = json!([{ "method": "scantxoutset", "duration": 3_600_000_000u64 }]);
+        for _ in 0..2 {
+            send_result(
+                accept_call(&listener, "getrpcinfo"),
+                json!({ "active_commands": commands }),
+            );
+        }
+        drop(listener);
+        assert!(flush.join().unwrap().unwrap_err().is_transient());
+    }
+
+    /// The process may be at its thread limit.
+    #[test]
+    fn flush_runs_on_the_thread_of_its_caller() {
+        let (listener, client) = create_client();
+        let flush = thread::Builder::new().name("flush".into()).spawn(move || client.flush_state());
+        let scan = accept_call(&listener, "start");
+        // A thread without a name inherits that of its parent.
+        let tasks = std::fs::read_dir("/proc/self/task").unwrap().flatten();
+        let names = tasks.flat_map(|task| std::fs::read_to_string(task.path().join("comm")));
+        assert_eq!(names.filter(|name| matches!(name.trim(), "flush" | "rpc")).count(), 1);
+        drop(listener);
+        send_result(scan, json!({ "height": 7, "bestblock": "ab" }));
+        flush.unwrap().join().unwrap().unwrap();
+    }
+
+    #[test]
+    fn lost_call_has_ended_with_its_connection_when_it_is_given_up() {
+        let ((listener, client), block) =
+            (create_client(), Vec::from_iter((0..=255).cycle().take(300_001)));
+        let expected = format!(r#""params":["{}"]}}"#, hex::encode(&block));
+        let call = thread::spawn(move || (client.submit_block(&block), client));
+        let mut stream = accept_call(&listener, &expected);
+        drop(listener);
+        let (result, _client) = call.join().unwrap();
+        assert!(result.unwrap_err().is_transient());
+        stream.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+        assert_eq!(stream.read(&mut [0]).ok(), Some(0));
+    }
+
+    #[test]
+    fn long_flush_is_awaited_and_aborts_its_scan_until_that_ends() {
+        let (listener, client) = create_client();
         let flush = thread::spawn(move || client.flush_state());
         let scan = accept_call(&listener, "start");
         // This takes longer than a call that is not running would be awaited.

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use chainsync_core::{BlockHash, BlockId, Bottleneck, StallReason, Status, SyncState};
+use chainsync_core::{
+    BlockHash, BlockId, Bottleneck, StallReason, Status, SyncState, ValidationStatus,
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -86,10 +88,15 @@ pub(super) struct Offer {
     pub(super) commit_limit: u64,
     /// See [`chainsync_core::ValidationStatus::confirmed_height`].
     pub(super) confirmed_height: u64,
+    /// The store has every body above this height.
+    pub(super) pruned_height: u64,
     /// At most the height of `tip`.
     pub(super) downloaded_height: u64,
-    /// Present on a follower: the last block that a quorum has signed.
+    /// The last block of the main log that a quorum has signed. Absent in a conflict of signers.
     pub(super) signed_height: Option<u64>,
+    pub(super) is_follower: bool,
+    /// Whether the sidecar is a signer that has all that its sources have.
+    pub(super) is_synced_signer: bool,
     /// Whether a quorum of signers names `tip` as its tip now.
     pub(super) is_quorum_tip: bool,
 }
@@ -100,8 +107,11 @@ impl Default for Offer {
             tip: BlockId { height: 0, hash: BlockHash::default() },
             commit_limit: 0,
             confirmed_height: 0,
+            pruned_height: 0,
             downloaded_height: 0,
             signed_height: None,
+            is_follower: false,
+            is_synced_signer: false,
             is_quorum_tip: false,
         }
     }
@@ -212,14 +222,21 @@ impl FullNodeMonitor {
     /// synced only while its full node is.
     pub(crate) fn merge_status(&self, sync: &mut Status) -> FullNodeStatus {
         let (observation, tip) = (&mut *self.observation.lock(), sync.offered_tip);
-        let confirmed_height = sync.validation.unwrap_or_default().confirmed_height;
+        let ValidationStatus { trusted_height, confirmed_height, .. } =
+            sync.validation.unwrap_or_default();
+        let is_signer = sync.signers.signing_key.is_some();
+        let has_conflict = matches!(sync.stall_reason, Some(StallReason::SignerConflict { .. }));
+        let signed_height = sync.signers.signed_height.filter(|_| !has_conflict);
         observation.offer = Offer {
             tip,
             commit_limit: sync.commit_limit.min(confirmed_height),
             confirmed_height,
+            pruned_height: sync.first_body_height.saturating_sub(1),
             downloaded_height: sync.downloaded_height.min(tip.height),
-            signed_height: sync.signers.signed_height,
-            is_quorum_tip: sync.signers.quorum_tip_height == Some(tip.height),
+            signed_height: signed_height.map(|height| height.min(trusted_height)),
+            is_follower: sync.signers.signed_height.is_some() && !is_signer,
+            is_synced_signer: is_signer && sync.state == SyncState::Synced,
+            is_quorum_tip: sync.signers.quorum_tip_height == Some(tip.height) && !has_conflict,
         };
         let mut status = observation.status.clone();
         status.transactions = observation.describe_transactions(&self.relay.lock());

@@ -2,28 +2,37 @@
 //!
 //! No timeout can: a flush blocks a call for minutes, and calls that were given up would occupy the
 //! full node's RPC threads. So while a call is unanswered, the full node is asked on a new
-//! connection whether it is running that method.
+//! connection whether it is running that method. All of that happens on the caller's thread, so a
+//! call needs no new thread, and one that is given up leaves nothing behind.
 
+use std::fs;
+use std::io::{self, Read};
 use std::sync::Arc;
-use std::time::Duration;
-use std::{fs, io, thread};
+use std::time::{Duration, Instant};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use crossbeam_channel::RecvTimeoutError;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use ureq::Agent;
+use ureq::unversioned::resolver::DefaultResolver;
+use ureq::unversioned::transport::{
+    self, Buffers, ConnectionDetails, Connector, NextTimeout, TcpConnector,
+};
+use ureq::{Agent, SendBody};
 
 use super::reply::{RpcError, parse_reply};
 use super::{Credentials, FullNode};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
-/// Ends the thread of a lost call, and a call to a full node that forbids `getrpcinfo`.
+/// Ends a lost call to a full node that forbids `getrpcinfo`.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30 * 60);
 /// Time before each check of an unanswered call, and for the reply of a call that has finished.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Time between the attempts to abort a scan.
+const READ_INTERVAL: Duration = Duration::from_millis(250);
+/// A full node reads requests even while all its RPC threads are blocked.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The timeout of a check doubles between these values while all RPC threads are blocked.
 const MIN_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CHECK_TIMEOUT: Duration = Duration::from_secs(16);
@@ -38,31 +47,179 @@ pub(super) struct RpcInfo {
 #[derive(Deserialize)]
 struct ActiveCommand {
     method: String,
+    /// Microseconds since its start.
+    #[serde(default)]
+    duration: u64,
+}
+
+/// The parameters of a call.
+#[derive(Debug)]
+pub(super) enum Parameters<'a> {
+    Json(Value),
+    /// One string, which is encoded while it is sent.
+    Hex(&'a [u8]),
+    /// Those of a scan for nothing, which is aborted once it runs.
+    AbortedScan,
+}
+
+struct HexReader<'a> {
+    bytes: &'a [u8],
+    digit_count: usize,
+}
+
+impl Read for HexReader<'_> {
+    fn read(&mut self, output: &mut [u8]) -> io::Result<usize> {
+        let count = output.len().min(2 * self.bytes.len() - self.digit_count);
+        for (digit, index) in output[..count].iter_mut().zip(self.digit_count..) {
+            let byte = self.bytes[index / 2];
+            *digit = b"0123456789abcdef"[usize::from([byte >> 4, byte & 15][index % 2])];
+        }
+        self.digit_count += count;
+        Ok(count)
+    }
+}
+
+/// A call whose reply is awaited.
+#[derive(Debug)]
+struct Call {
+    full_node: Arc<FullNode>,
+    method: &'static str,
+    started_at: Instant,
+    checked_at: Instant,
+    check_timeout: Duration,
+    /// Consecutive checks that did not find it running.
+    idle_count: u32,
+    /// Whether it is a scan, and every check has found it running. Later scans are not its own.
+    is_own_scan: bool,
+    is_abort_due: bool,
+}
+
+impl Call {
+    /// Returns whether to go on waiting, after [`READ_INTERVAL`] without input.
+    fn handle_silence(&mut self) -> bool {
+        // If the scan of the last check was another client's, the refusal has arrived since.
+        if std::mem::take(&mut self.is_abort_due) {
+            self.call_on_new_connection::<bool>(self.method, json!(["abort"])).ok();
+        }
+        if !self.is_own_scan && self.checked_at.elapsed() < CHECK_INTERVAL {
+            return true;
+        }
+        // One check may fall into the transfer of a long request or reply.
+        if self.idle_count == 2 || self.started_at.elapsed() > CALL_TIMEOUT {
+            return false;
+        }
+        match self.is_running() {
+            Ok(true) => (self.idle_count, self.is_abort_due) = (0, self.is_own_scan),
+            Ok(false) | Err(RpcError::Unreachable(_)) => {
+                (self.idle_count, self.is_own_scan) = (self.idle_count + 1, false);
+            }
+            Err(RpcError::Forbidden { .. }) => self.is_abort_due = self.is_own_scan,
+            Err(_) => self.check_timeout = MAX_CHECK_TIMEOUT.min(self.check_timeout * 2),
+        }
+        self.checked_at = Instant::now();
+        true
+    }
+
+    /// The full node starts calls in order, so an earlier one is running or finished by then.
+    fn is_running(&self) -> Result<bool, RpcError> {
+        let info: RpcInfo = self.call_on_new_connection("getrpcinfo", json!([]))?;
+        // The two clocks may differ in rate.
+        let max_duration = self.started_at.elapsed().mul_f64(1.01);
+        Ok(info.active_commands.iter().any(|command| {
+            command.method == self.method && Duration::from_micros(command.duration) <= max_duration
+        }))
+    }
+
+    fn call_on_new_connection<T: DeserializeOwned>(
+        &self,
+        method: &'static str,
+        parameters: Value,
+    ) -> Result<T, RpcError> {
+        let (agent, parameters) =
+            (build_config(Some(self.check_timeout)).into(), Parameters::Json(parameters));
+        let (status, body) =
+            send_request(&agent, &self.full_node, method, parameters, MAX_REPLY_LENGTH)?;
+        parse_reply(method, status, &body)
+    }
+}
+
+/// The current call, which the connections of one agent share.
+#[derive(Clone, Debug, Default)]
+struct CallSlot(Arc<Mutex<Option<Call>>>);
+
+impl<T: transport::Transport> Connector<T> for CallSlot {
+    type Out = CheckedConnection<T>;
+
+    fn connect(
+        &self,
+        _: &ConnectionDetails<'_>,
+        inner: Option<T>,
+    ) -> Result<Option<Self::Out>, ureq::Error> {
+        Ok(inner.map(|inner| CheckedConnection { inner, call: self.clone() }))
+    }
+}
+
+/// A connection whose reads time out once the current call is lost.
+#[derive(Debug)]
+struct CheckedConnection<T> {
+    inner: T,
+    call: CallSlot,
+}
+
+impl<T: transport::Transport> transport::Transport for CheckedConnection<T> {
+    fn buffers(&mut self) -> &mut dyn Buffers {
+        self.inner.buffers()
+    }
+
+    fn transmit_output(&mut self, length: usize, timeout: NextTimeout) -> Result<(), ureq::Error> {
+        self.inner.transmit_output(length, NextTimeout { after: WRITE_TIMEOUT.into(), ..timeout })
+    }
+
+    fn await_input(&mut self, timeout: NextTimeout) -> Result<bool, ureq::Error> {
+        loop {
+            match self.inner.await_input(NextTimeout { after: READ_INTERVAL.into(), ..timeout }) {
+                Err(ureq::Error::Timeout(_))
+                    if self.call.0.lock().as_mut().is_some_and(Call::handle_silence) => {}
+                result => return result,
+            }
+        }
+    }
+
+    fn is_open(&mut self) -> bool {
+        self.inner.is_open()
+    }
 }
 
 #[derive(Debug)]
 pub(super) struct Transport {
     full_node: Arc<FullNode>,
-    /// Keeps connections open between calls.
+    call: CallSlot,
+    /// Keeps connections open between calls. Locked during each call.
     agent: Mutex<Agent>,
 }
 
 /// Ignores proxy variables and redirects, so that only `rpc_address` gets the credentials.
-fn create_agent(timeout: Duration) -> Agent {
+fn build_config(timeout: Option<Duration>) -> ureq::config::Config {
     let config = Agent::config_builder()
         .proxy(None)
         .max_redirects(0)
         .http_status_as_error(false)
         .timeout_connect(Some(CONNECT_TIMEOUT))
-        .timeout_send_body(Some(timeout))
-        .timeout_recv_response(Some(timeout))
-        .timeout_recv_body(Some(timeout));
-    config.build().into()
+        .timeout_send_body(timeout)
+        .timeout_recv_response(timeout)
+        .timeout_recv_body(timeout);
+    config.build()
+}
+
+fn create_agent(call: &CallSlot) -> Agent {
+    let connector = ().chain(TcpConnector::default()).chain(call.clone());
+    Agent::with_parts(build_config(None), connector, DefaultResolver::default())
 }
 
 impl Transport {
     pub(super) fn new(full_node: FullNode) -> Self {
-        Self { full_node: Arc::new(full_node), agent: create_agent(CALL_TIMEOUT).into() }
+        let call = CallSlot::default();
+        Self { full_node: Arc::new(full_node), agent: create_agent(&call).into(), call }
     }
 
     pub(super) fn address(&self) -> &str {
@@ -73,44 +230,22 @@ impl Transport {
     pub(super) fn call_method<T: DeserializeOwned>(
         &self,
         method: &'static str,
-        parameters: Value,
+        parameters: Parameters<'_>,
         max_length: u64,
     ) -> Result<T, RpcError> {
-        let (full_node, agent) = (self.full_node.clone(), self.agent.lock().clone());
-        let (sender, receiver) = crossbeam_channel::bounded(1);
-        let send = move || {
-            sender.send(send_request(&agent, &full_node, method, &parameters, max_length)).ok();
-        };
-        let spawned = thread::Builder::new().name("rpc".into()).spawn(send);
-        spawned.map_err(|error| RpcError::Interrupted { method, cause: error.to_string() })?;
-        let (mut check_timeout, mut idle_count) = (MIN_CHECK_TIMEOUT, 0);
-        loop {
-            match receiver.recv_timeout(CHECK_INTERVAL) {
-                Ok(reply) => {
-                    return reply.and_then(|(status, body)| parse_reply(method, status, &body));
-                }
-                // One check may fall into the transfer of a long request or reply.
-                Err(RecvTimeoutError::Timeout) if idle_count < 2 => {}
-                Err(_) => break,
-            }
-            match self.is_method_running(method, check_timeout) {
-                Ok(is_running) => idle_count = if is_running { 0 } else { idle_count + 1 },
-                Err(RpcError::Unreachable(_)) => idle_count += 1,
-                Err(_) => check_timeout = MAX_CHECK_TIMEOUT.min(check_timeout * 2),
-            }
-        }
-        // Whatever broke this connection may have broken the idle ones too.
-        *self.agent.lock() = create_agent(CALL_TIMEOUT);
-        Err(RpcError::Interrupted { method, cause: "the connection went silent".into() })
-    }
-
-    /// The full node starts calls in order, so an earlier one is running or finished by then.
-    fn is_method_running(&self, method: &str, timeout: Duration) -> Result<bool, RpcError> {
-        let (agent, name) = (create_agent(timeout), "getrpcinfo");
-        let (status, body) =
-            send_request(&agent, &self.full_node, name, &json!([]), MAX_REPLY_LENGTH)?;
-        let info: RpcInfo = parse_reply(name, status, &body)?;
-        Ok(info.active_commands.iter().any(|command| command.method == method))
+        let agent = self.agent.lock();
+        *self.call.0.lock() = Some(Call {
+            full_node: self.full_node.clone(),
+            method,
+            started_at: Instant::now(),
+            checked_at: Instant::now(),
+            check_timeout: MIN_CHECK_TIMEOUT,
+            idle_count: 0,
+            is_own_scan: matches!(parameters, Parameters::AbortedScan),
+            is_abort_due: false,
+        });
+        let (status, body) = send_request(&agent, &self.full_node, method, parameters, max_length)?;
+        parse_reply(method, status, &body)
     }
 }
 
@@ -119,7 +254,7 @@ fn send_request(
     agent: &Agent,
     full_node: &FullNode,
     method: &'static str,
-    parameters: &Value,
+    parameters: Parameters<'_>,
     max_length: u64,
 ) -> Result<(u16, Vec<u8>), RpcError> {
     // At the trace level, the HTTP client logs each request with its credentials.
@@ -136,16 +271,30 @@ fn send_request(
             _ => false,
         };
         match is_connected {
+            true if matches!(error, ureq::Error::Timeout(_)) => {
+                RpcError::Interrupted { method, cause: "the connection went silent".into() }
+            }
             true => RpcError::Interrupted { method, cause: error.to_string() },
             false => RpcError::Unreachable(error.to_string()),
         }
     };
-    let mut response = agent
+    let request = agent
         .post(format!("http://{}/", full_node.rpc_address))
         .header("Authorization", build_authorization(&full_node.credentials)?)
-        .content_type("application/json")
-        .send(format!(r#"{{"id":0,"method":"{method}","params":{parameters}}}"#))
-        .map_err(convert_error)?;
+        .content_type("application/json");
+    let prefix = format!(r#"{{"id":0,"method":"{method}","params":"#);
+    let result = match parameters {
+        Parameters::Json(value) => request.send(format!("{prefix}{value}}}")),
+        Parameters::AbortedScan => request.send(prefix + r#"["start",[]]}"#),
+        Parameters::Hex(bytes) => {
+            let (prefix, suffix) = (prefix + r#"[""#, r#""]}"#);
+            let length = prefix.len() + 2 * bytes.len() + suffix.len();
+            let digits = HexReader { bytes, digit_count: 0 };
+            let mut body = prefix.as_bytes().chain(digits).chain(suffix.as_bytes());
+            request.header("Content-Length", length).send(SendBody::from_reader(&mut body))
+        }
+    };
+    let mut response = result.map_err(convert_error)?;
     let body = response.body_mut().with_config().limit(max_length).read_to_vec();
     Ok((response.status().as_u16(), body.map_err(convert_error)?))
 }

@@ -35,6 +35,13 @@ impl Host {
         Self::new(create_daemon(chain, &addresses))
     }
 
+    /// Makes the sidecar the only signer, with its peers as its sources.
+    pub(super) fn convert_to_signer(&mut self) {
+        let (public_key, config) = (self.sidecar.create_signing_key(), &mut self.sidecar.config);
+        config.sources = std::mem::take(&mut config.peers);
+        config.anchor.as_mut().unwrap().signers = vec![public_key];
+    }
+
     pub(super) fn start(&mut self) {
         self.sidecar.restart();
         self.restart_full_node();

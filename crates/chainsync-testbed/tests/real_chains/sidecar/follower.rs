@@ -156,3 +156,29 @@ fn rollback_mark_that_a_crash_restores_is_no_verdict() {
         fleet.host.full_node.try_fetch_height() == Some(chain.tip_height())
     });
 }
+
+/// Withdraws a fork above height 200, then block 200, and then names the honest block at `height`.
+/// Returns how often the full node has connected the fork.
+fn count_fork_connections(height: usize) -> usize {
+    let base = TestChain::new(BLOCK_LENGTH, 200).extend(199, Reward::Valid);
+    let fork = base.extend(1, Reward::Valid).extend(4, Reward::OtherValid);
+    let mut fleet = Fleet::start(&fork);
+    for chain in [3, 0, height - 199].map(|count| base.extend(count, Reward::Valid)) {
+        fleet.replace_quorum_tip(&chain);
+        fleet.wait_for_synced_tip(&chain);
+    }
+    fleet.host.full_node.count_tip_updates(fork.get_hash(204))
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn withdrawn_fork_stays_marked_when_a_lower_rollback_is_undone() {
+    assert_eq!(count_fork_connections(202), 1);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 320: the withdrawn fork was connected again")]
+fn withdrawn_fork_stays_marked_when_the_quorum_returns_to_its_fork_point() {
+    assert_eq!(count_fork_connections(200), 1, "bug 320: the withdrawn fork was connected again");
+}

@@ -5,7 +5,10 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::ops::Range;
 use std::thread;
 
+use serde_json::{Value, json};
+
 use super::fixture::create_network;
+use crate::mock_peer::{MockPeer, Reward};
 
 /// Forwards whole messages, except for the blocks whose indices are in `dropped_indices`.
 fn forward_messages(
@@ -55,4 +58,18 @@ fn full_node_that_drops_replies_gets_a_new_connection() {
     host.full_node.restart(&[proxy_address], &[]);
     host.wait_for_chain(&chain);
     host.sidecar.wait_for_log("the full node has dropped replies");
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn synced_full_node_gets_blocks_although_its_connection_carries_none() {
+    let (chain, source, mut host) = create_network(200);
+    host.start();
+    host.wait_for_chain(&chain);
+    host.full_node.call_rpc::<Value>("gettxoutsetinfo", json!([]));
+    // To the full node, a peer without new blocks is the same as a half-open connection.
+    host.full_node.restart(&[MockPeer::start(&chain).address], &[]);
+    let chain = chain.extend(3, Reward::Valid);
+    source.set_chain(&chain);
+    host.wait_for_chain(&chain);
 }

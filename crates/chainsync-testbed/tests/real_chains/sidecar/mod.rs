@@ -9,6 +9,7 @@ mod pruning;
 mod rejection;
 mod rpc;
 mod serving;
+mod signer;
 mod status;
 mod transactions;
 mod validation;

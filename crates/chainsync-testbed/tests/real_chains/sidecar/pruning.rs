@@ -1,7 +1,5 @@
 //! Flushes of the full node, and a sidecar with `retain_blocks`.
 
-use std::io::Read;
-use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
@@ -16,6 +14,7 @@ use serde_json::{Value, json};
 use super::fixture::{BLOCK_LENGTH, Host, create_daemon, create_network};
 use crate::daemon::CONFIRMATION_DEPTH;
 use crate::mock_peer::{MockClient, MockPeer, Reward, TestChain};
+use crate::process::Tmpfs;
 
 const RETAINED_COUNT: u64 = 10;
 
@@ -228,19 +227,11 @@ fn new_sidecar_skips_the_blocks_that_its_full_node_has() {
 #[ignore = "needs litecoind, unshare and user namespaces"]
 fn chain_ten_times_the_disk_syncs_without_tuning() {
     const BLOCK_COUNT: u32 = 3000;
-    let mount_point = tempfile::tempdir().unwrap();
-    // The shell keeps the mount alive until its standard input closes.
-    let script = r#"mount -t tmpfs -o size=300000000 tmpfs "$0" && echo && read line"#;
-    let mut command = Command::new("unshare");
-    command.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(mount_point.path());
-    let mut shell = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-    shell.stdout.take().unwrap().read_exact(&mut [0]).expect("cannot mount a tmpfs");
-
+    let disk = Tmpfs::mount(300_000_000);
     let chain = TestChain::new(1_000_000, BLOCK_COUNT).extend(BLOCK_COUNT as usize, Reward::Valid);
     let mut host = Host::for_chain(&chain, &[&MockPeer::start(&chain), &MockPeer::start(&chain)]);
     let config = &mut host.sidecar.config;
-    config.data_directory =
-        format!("/proc/{}/root{}/data", shell.id(), mount_point.path().display()).into();
+    config.data_directory = disk.path.join("data");
     // The unconfirmed blocks exceed the lead, which is an eighth of the disk.
     (config.retain_blocks, config.confirmation_depth) = (Some(RETAINED_COUNT), Some(60));
     host.sidecar.restart();
@@ -251,5 +242,4 @@ fn chain_ten_times_the_disk_syncs_without_tuning() {
     }
     host.wait_for_full_node_tip(&chain);
     assert!(host.sidecar.fetch_text("/metrics").contains("\nchainsync_storage_faults_total 0\n"));
-    shell.wait().unwrap();
 }

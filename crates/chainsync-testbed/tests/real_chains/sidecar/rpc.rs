@@ -114,3 +114,31 @@ fn documented_option_lets_the_group_read_each_new_cookie() {
         host.wait_for_state(FullNodeState::Synced, "");
     }
 }
+
+#[test]
+#[ignore = "needs litecoind"]
+fn pruned_sidecar_commits_during_the_scan_of_another_client() {
+    let (chain, source, mut host) = create_network(200);
+    host.sidecar.config.retain_blocks = Some(10);
+    host.start();
+    host.sidecar.wait_for_status("blocks are pruned", |status| status.first_body_height == 185);
+    host.sidecar.stop_and_verify();
+    // Deriving these addresses takes minutes, during which the scan excludes any other.
+    let key = bitcoin::bip32::Xpriv::new_master(bitcoin::Network::Regtest, &[1; 32]).unwrap();
+    let descriptors = vec![json!({ "desc": format!("pk({key}/*h)"), "range": 100_000 }); 1000];
+    let litecoind = host.full_node.litecoind.clone();
+    let scan = thread::spawn(move || {
+        litecoind.call_rpc::<Value>("scantxoutset", json!(["start", descriptors])).ok()
+    });
+    let is_scanning = |host: &Host| {
+        !host.full_node.call_rpc::<Value>("scantxoutset", json!(["status"])).is_null()
+    };
+    wait_until("the scan runs", || is_scanning(&host));
+    host.sidecar.restart();
+    let chain = chain.extend(5, Reward::Valid);
+    source.set_chain(&chain);
+    assert_eq!(host.wait_for_chain(&chain).first_body_height, 185);
+    assert!(is_scanning(&host));
+    host.full_node.process = None;
+    scan.join().unwrap();
+}

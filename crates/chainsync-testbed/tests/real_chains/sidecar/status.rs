@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use super::fixture::{BLOCK_LENGTH, Host, create_network};
 use crate::mock_peer::{MockPeer, Reward, TestChain};
+use crate::process::Tmpfs;
 
 #[test]
 #[ignore = "needs litecoind"]
@@ -108,4 +109,23 @@ fn full_node_on_a_heavier_fork_is_reported_with_the_remedy() {
 
     host.full_node.call_rpc::<Value>("invalidateblock", json!([fork.get_hash(51).to_string()]));
     host.wait_for_full_node_tip(&chain);
+}
+
+#[test]
+#[ignore = "needs litecoind, unshare and user namespaces"]
+fn full_node_is_watched_while_the_disk_is_full() {
+    let (chain, source, mut host) = create_network(200);
+    let disk = Tmpfs::mount(200_000_000);
+    host.sidecar.config.data_directory = disk.path.join("data");
+    host.start();
+    host.wait_for_chain(&chain);
+    let mut file = std::fs::File::create(disk.path.join("filler")).unwrap();
+    std::io::copy(&mut std::io::repeat(1), &mut file).unwrap_err();
+    source.set_chain(&chain.extend(40, Reward::Valid));
+    host.sidecar
+        .wait_for_status("the disk is full", |it| it.stall_code.as_deref() == Some("disk_full"));
+    host.full_node.call_rpc::<Value>("invalidateblock", json!([chain.get_hash(200).to_string()]));
+    host.sidecar.wait_for_metric("chainsync_full_node_height", 199);
+    host.full_node.process = None;
+    host.wait_for_state(FullNodeState::Down, "is unreachable");
 }

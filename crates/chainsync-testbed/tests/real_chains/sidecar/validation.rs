@@ -12,12 +12,6 @@ use crate::daemon::CONFIRMATION_DEPTH;
 use crate::full_node::FullNode;
 use crate::mock_peer::{MockClient, MockPeer, Reward, TestChain};
 
-fn convert_to_signer(host: &mut Host) {
-    let (public_key, config) = (host.sidecar.create_signing_key(), &mut host.sidecar.config);
-    config.sources = std::mem::take(&mut config.peers);
-    config.anchor.as_mut().unwrap().signers = vec![public_key];
-}
-
 #[test]
 #[ignore = "needs litecoind"]
 fn full_node_downloads_the_valid_chain_after_a_heavier_invalid_one() {
@@ -26,7 +20,7 @@ fn full_node_downloads_the_valid_chain_after_a_heavier_invalid_one() {
         (base.extend(1040, Reward::Valid), base.extend(1050, Reward::AboveSubsidy));
     let (source, liar) = (MockPeer::start(&base), MockPeer::start(&forged));
     let mut host = Host::for_chain(&base, &[&source, &liar]);
-    convert_to_signer(&mut host);
+    host.convert_to_signer();
     host.start();
     host.sidecar.wait_for_status("a block is invalid", |status| !status.invalid_blocks.is_empty());
     source.set_chain(&honest);
@@ -83,6 +77,7 @@ fn bitcoin_peer_gets_a_burst_of_blocks_once_they_are_connected() {
     process.send_signal(Signal::STOP);
     source.set_chain(&chain.extend(20, Reward::Valid));
     host.wait_for_state(FullNodeState::Down, "");
+    assert_eq!(peer.call_rpc::<Value>("getblockchaininfo", json!([]))["headers"], 200);
     process.send_signal(Signal::CONT);
     peer.wait_for_height(220);
 }
@@ -124,7 +119,7 @@ fn signer_reports_a_full_node_on_a_fork_above_the_commit_limit() {
     let base = TestChain::new(BLOCK_LENGTH, 200).extend(197, Reward::Valid);
     let (chain, fork) = (base.extend(3, Reward::Valid), base.extend(4, Reward::OtherValid));
     let mut host = Host::for_chain(&chain, &[&MockPeer::start(&chain)]);
-    convert_to_signer(&mut host);
+    host.convert_to_signer();
     host.start();
     host.wait_for_chain(&chain);
     host.full_node.call_rpc::<Value>("addnode", json!([MockPeer::start(&fork).address, "onetry"]));
@@ -147,4 +142,20 @@ fn idle_clients_neither_lock_out_nor_replace_the_full_node() {
         || host.full_node.call_rpc::<Value>("getpeerinfo", json!([]))[0]["id"].take();
     let (peer_id, _later_clients) = (fetch_peer_id(), connect_clients());
     assert_eq!(fetch_peer_id(), peer_id);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn full_node_follows_a_reorg_that_exceeds_the_staging_quota() {
+    let base = TestChain::new(400_000, 160).extend(120, Reward::Valid);
+    let (chain, fork) = (base.extend(40, Reward::Valid), base.extend(45, Reward::OtherValid));
+    let source = MockPeer::start(&chain);
+    let mut host = Host::for_chain(&chain, &[&source]);
+    host.sidecar.config.confirmation_depth = Some(50);
+    host.sidecar.config.staging_quota = Some(ByteSize(8_000_000));
+    host.start();
+    host.wait_for_full_node_tip(&chain);
+    source.set_chain(&fork);
+    host.wait_for_full_node_tip(&fork);
+    host.sidecar.wait_for_status("115 is committed", |status| status.committed_height == 115);
 }

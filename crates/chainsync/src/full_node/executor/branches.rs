@@ -6,7 +6,7 @@ use super::{FullNodeExecutor, PollError};
 use crate::Rejection;
 use crate::full_node::fork::Fork;
 use crate::full_node::prober::Prober;
-use crate::full_node::reply::{MARKED_INVALID_REASON, MARKED_PARENT_REASON, RpcError, Verdict};
+use crate::full_node::reply::{MARKED_INVALID_REASON, RpcError, Verdict};
 use crate::full_node::rpc::{PeerInfo, Tip, list_nonces};
 use crate::full_node::status::Offer;
 use crate::reader::{Lease, LoadError};
@@ -22,6 +22,7 @@ impl FullNodeExecutor {
         &mut self,
         fork: Fork,
         tip: &Tip,
+        common: BlockId,
         offer: Offer,
     ) -> Result<Option<String>, PollError> {
         let Some(hash) = self.rpc.fetch_hash(fork.height)? else { return Ok(None) };
@@ -36,7 +37,7 @@ impl FullNodeExecutor {
         {
             return Ok(None);
         }
-        let remedy = if !fork.is_overruled {
+        let remedy = if fork.is_conflict && !fork.is_overruled {
             format!("if that is wrong, call invalidateblock {hash} on it")
         } else if self.rpc.fetch_peers()?.iter().any(PeerInfo::is_ordinary) {
             // It would disconnect every peer that has the marked block.
@@ -44,7 +45,14 @@ impl FullNodeExecutor {
                 return Ok(None);
             }
             "it has peers of its own, so the sidecar does not roll it back".into()
+        } else if !fork.is_overruled {
+            format!(
+                "no source has them, so submit them to one, or call invalidateblock {hash} on it"
+            )
         } else {
+            self.rolled_back_block = (self.rolled_back_block)
+                .filter(|block| block.height > common.height && self.is_on_main(*block))
+                .or(Some(common));
             match self.record_mark_change(self.rpc.invalidate_block(&hash)) {
                 Ok(()) => {
                     tracing::warn!(
@@ -93,13 +101,14 @@ impl FullNodeExecutor {
             self.prober.end_sweep(self.started_at.elapsed());
             return Ok(());
         }
-        // A full node that takes no blocks from peers may be reindexing, and must not get any.
-        let mut result = self.fetch_verdict(height, peers.iter().any(PeerInfo::has_sent_block));
+        // A full node whose initial sync takes no blocks from peers may be reindexing.
+        let may_submit_body = !tip.is_initial_sync || peers.iter().any(PeerInfo::has_sent_block);
+        let mut result = self.fetch_verdict(height, may_submit_body);
         if let Ok((block, Verdict::Invalid(reason))) = &result
             && reason == MARKED_INVALID_REASON
-            && offer.signed_height.is_some()
+            && (offer.is_follower || offer.signed_height >= Some(height))
         {
-            result = self.reconsider_block(*block, &peers);
+            result = self.reconsider_block(*block, offer, &peers, may_submit_body);
         }
         if !matches!(result, Ok((_, Verdict::NotRejected))) {
             self.prober.end_sweep(self.started_at.elapsed());
@@ -110,16 +119,17 @@ impl FullNodeExecutor {
         }
         match result? {
             (_, Verdict::NotRejected) if self.prober.is_first_height(height) => {
+                if may_submit_body && !peers.iter().any(PeerInfo::has_block_requests) {
+                    self.prober.skip_delay();
+                }
                 let is_requested = peers.iter().any(|peer| peer.has_request_for(height));
                 if self.lost_replies.record_probe(height, is_requested) {
                     tracing::info!(height, "the full node has dropped replies; reconnecting it");
                     self.monitor.update_position(|position| position.reconnect_count += 1);
                 }
             }
-            (_, Verdict::NotRejected) => {}
+            (_, Verdict::NotRejected | Verdict::NoParent) => {}
             (block, Verdict::Refused(reason)) => self.record_rejection(block, &reason, false),
-            // The next sweep reaches the marked block first.
-            (_, Verdict::Invalid(reason)) if reason == MARKED_PARENT_REASON => {}
             (block, Verdict::Invalid(reason)) => {
                 self.record_rejection(block, &reason, true);
                 let event = Event::ExecutionRejected { block, reason };
@@ -134,13 +144,19 @@ impl FullNodeExecutor {
     fn reconsider_block(
         &mut self,
         block: BlockId,
+        offer: Offer,
         peers: &[PeerInfo],
+        may_submit_body: bool,
     ) -> Result<(BlockId, Verdict), PollError> {
-        let hash = self.context.reader.chain.format_hash(&block.hash);
+        // The call clears the ancestors too, but not their other descendants.
+        let highest = self.rolled_back_block.filter(|highest| self.is_on_main(*highest));
+        let height = highest.map_or(0, |it| it.height).min(offer.tip.height).max(block.height);
+        let hash = self.context.reader.chain.format_hash(&self.read_block_id(height)?.hash);
+        tracing::info!(height, hash, "clearing the full node's mark on the signers' chain");
+        self.has_cleared_marks = true;
         let result = self.rpc.reconsider_block(&hash);
         let fetch_verdict = || {
-            let (actual, verdict) =
-                self.fetch_verdict(block.height, peers.iter().any(PeerInfo::has_sent_block))?;
+            let (actual, verdict) = self.fetch_verdict(block.height, may_submit_body)?;
             let nonces = list_nonces(&self.rpc.fetch_peers()?);
             let is_conclusive =
                 actual == block && !nonces.is_empty() && nonces == list_nonces(peers);

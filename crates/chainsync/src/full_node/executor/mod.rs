@@ -80,6 +80,10 @@ pub(crate) struct FullNodeExecutor {
     /// The last probed block that the full node was not downloading, and why.
     idle_cause: Option<(u64, &'static str)>,
     fork_timer: ForkTimer,
+    /// The highest block of the main log that a rollback has disconnected.
+    rolled_back_block: Option<BlockId>,
+    /// Whether the previous poll has called `reconsiderblock`.
+    has_cleared_marks: bool,
     /// The last client that was looked up among the full node's connections, and when.
     identification: Option<(u64, Instant)>,
     /// An offered height that the full node has yet to reach, and when it was offered.
@@ -109,6 +113,8 @@ impl FullNodeExecutor {
             rejection_detail: None,
             idle_cause: None,
             fork_timer: ForkTimer::default(),
+            rolled_back_block: None,
+            has_cleared_marks: false,
             identification: None,
             target: None,
             caught_up_at: None,
@@ -129,31 +135,46 @@ impl FullNodeExecutor {
             if directive.is_stopping {
                 return;
             }
-            if let Some(session) = directive.session {
-                if self.inputs.session() != Some(session) {
-                    (self.inputs, self.acknowledged) = (self.inputs.bind_to_session(session), None);
-                    self.inputs.send(Event::StagingQuota {
-                        bytes: self.retention.compute_staging_quota(0),
-                    });
-                }
-                let granted_height = directive.grant.map_or(0, |grant| grant.height);
-                monitor.start_poll();
-                let mut transient_failure = None;
-                match self.poll_full_node(granted_height) {
-                    Ok(()) => {}
-                    Err(PollError::Transient(cause)) => {
-                        transient_failure = Some(self.describe_failure(&cause));
-                    }
-                    Err(PollError::FullNode(cause)) => self.report_failure(&cause),
-                    Err(PollError::Store(error)) => reader.report_error(&error),
-                }
-                monitor.finish_poll(transient_failure);
+            if let Some(session) = directive.session
+                && self.inputs.session() != Some(session)
+            {
+                (self.inputs, self.acknowledged) = (self.inputs.bind_to_session(session), None);
+                self.inputs
+                    .send(Event::StagingQuota { bytes: self.retention.compute_staging_quota(0) });
             }
+            monitor.start_poll();
+            let result = match directive.session {
+                Some(_) => self.poll_full_node(directive.grant.map_or(0, |grant| grant.height)),
+                None => self.poll_tip(),
+            };
+            let mut transient_failure = None;
+            match result {
+                Ok(()) => {}
+                Err(PollError::Transient(cause)) => {
+                    transient_failure = Some(self.describe_failure(&cause));
+                }
+                Err(PollError::FullNode(cause)) => self.report_failure(&cause),
+                Err(PollError::Store(error)) => reader.report_error(&error),
+            }
+            monitor.finish_poll(transient_failure);
             match monitor.get_state() {
                 FullNodeState::Behind => std::thread::sleep(POLL_INTERVAL),
                 _ => link.wait_for_change(directive, IDLE_POLL_INTERVAL),
             }
         }
+    }
+
+    /// Keeps the status current while the store is unusable.
+    fn poll_tip(&self) -> Result<(), PollError> {
+        let (tip, offer) = (self.rpc.fetch_tip()?, self.monitor.get_offer());
+        let state = match offer.tip.height > 0
+            && tip.hash == self.context.reader.chain.format_hash(&offer.tip.hash)
+        {
+            true => FullNodeState::Synced,
+            false => FullNodeState::Behind,
+        };
+        self.publish_state(&tip, state, None);
+        Ok(())
     }
 
     /// `granted_height` was read before the main log is. No reorg replaces a granted block, so one
@@ -168,7 +189,8 @@ impl FullNodeExecutor {
                 (common.height, tip.is_initial_sync);
         });
         self.identify_connection()?;
-        self.inputs.send(Event::Validated { block: common });
+        let awaited_height = self.find_awaited_height(&tip, common, offer)?;
+        self.inputs.send(Event::Validated { block: common, awaited_height });
         let fork = Fork::find(tip.height, common.height, &offer);
         let is_far_ahead = |executed_height: u64| {
             let stored_height = offer.downloaded_height.max(executed_height);
@@ -180,7 +202,9 @@ impl FullNodeExecutor {
             self.update_lag(if is_tied { offer.tip.height } else { common.height }, offer);
         match self.acknowledged {
             Some(previous @ Acknowledgement { executed_height, .. })
-                if common.height >= executed_height && !is_far_ahead(executed_height) =>
+                if common.height >= executed_height
+                    && (!is_far_ahead(executed_height)
+                        || (self.retention.is_pruning() && self.rpc.is_scanning()?)) =>
             {
                 let height = common.height.min(granted_height).max(executed_height);
                 self.acknowledge_blocks(
@@ -188,7 +212,7 @@ impl FullNodeExecutor {
                     height,
                     is_synced && height >= offer.commit_limit,
                 )?;
-                let connected_height = common.height.min(offer.downloaded_height);
+                let connected_height = (awaited_height - 1).min(offer.downloaded_height);
                 self.update_staging_quota(height..connected_height, offer)?;
             }
             // Its position would make a pruned sidecar download blocks that the full node has.
@@ -201,13 +225,17 @@ impl FullNodeExecutor {
             _ => self.report_position(common, offer)?,
         }
         self.context.reader.cache.lock().advance(common.height, false);
-        let fork = self.fork_timer.update(self.started_at.elapsed(), fork);
+        // `reconsiderblock` also clears the marks of withdrawn descendants.
+        let fork = (self.fork_timer.update(self.started_at.elapsed(), fork))
+            .or(fork.filter(|_| self.has_cleared_marks));
+        self.has_cleared_marks = false;
         // A full node leaves a lighter branch by itself, once it has the offered blocks.
         let is_stuck = !is_synced && tip.parse_work() >= offered_work;
-        let fork_detail = match fork.filter(|fork| fork.is_overruled || is_stuck) {
-            Some(fork) => self.resolve_fork(fork, &tip, offer)?,
-            None => None,
-        };
+        let fork_detail =
+            match fork.filter(|fork| fork.is_overruled || !fork.is_conflict || is_stuck) {
+                Some(fork) => self.resolve_fork(fork, &tip, common, offer)?,
+                None => None,
+            };
         let (state, detail) = self.find_state(common.height, is_synced, fork_detail);
         self.publish_state(&tip, state, detail);
         let unconnected = common.height + 1..=offer.downloaded_height;
@@ -251,6 +279,29 @@ impl FullNodeExecutor {
         })
     }
 
+    /// Returns the height up to which the full node needs bodies before it connects one. On another
+    /// branch, those must outweigh that branch.
+    fn find_awaited_height(
+        &self,
+        tip: &Tip,
+        common: BlockId,
+        offer: Offer,
+    ) -> Result<u64, LoadError> {
+        let find_lighter = |height| {
+            let work = self.context.reader.read_headers(height, 1)?.get(0).total_work;
+            Ok::<_, LoadError>((work <= tip.parse_work()).then_some(height))
+        };
+        let height = match tip.height > common.height {
+            true => search_downward(offer.tip.height, find_lighter)?,
+            false => None,
+        };
+        Ok(height.filter(|height| *height < offer.tip.height).unwrap_or(common.height) + 1)
+    }
+
+    fn is_on_main(&self, block: BlockId) -> bool {
+        self.read_block_id(block.height).ok() == Some(block)
+    }
+
     fn read_block_id(&self, height: u64) -> Result<BlockId, LoadError> {
         Ok(BlockId { height, hash: self.context.reader.read_headers(height, 1)?.get(0).hash })
     }
@@ -259,7 +310,11 @@ impl FullNodeExecutor {
     /// lost blocks. A position counts as durable, and is at most the commit limit.
     fn report_position(&mut self, mut common: BlockId, offer: Offer) -> Result<(), PollError> {
         if self.retention.is_pruning() {
-            common = self.flush_state()?.ok_or_else(describe_running_scan)?;
+            common = match self.flush_state()? {
+                Some(flushed) => flushed,
+                // A position that lets nothing more be pruned needs no flush.
+                None => self.read_block_id(common.height.min(offer.pruned_height))?,
+            };
         }
         let position = self.read_block_id(common.height.min(offer.commit_limit))?;
         // After a reorg in between, `position` need not be an ancestor of `common`.
@@ -305,6 +360,9 @@ impl FullNodeExecutor {
     /// Returns the highest block of the main log that is now on the full node's disk, or `None`
     /// while another client's scan is running.
     fn flush_state(&mut self) -> Result<Option<BlockId>, PollError> {
+        if self.rpc.is_scanning()? {
+            return Ok(None);
+        }
         let start = self.started_at.elapsed();
         let Some(tip) = self.rpc.flush_state()? else { return Ok(None) };
         self.retention.record_flush(start..self.started_at.elapsed());
@@ -312,7 +370,7 @@ impl FullNodeExecutor {
     }
 
     /// The coordinator counts staged bytes from the executed height, but the lead starts at the
-    /// full node's. `heights` spans from one to the other. The connected blocks that lack their
+    /// full node's. `heights` spans from one to the other. The blocks of that span that lack their
     /// depth never count, because no commit would free their quota.
     fn update_staging_quota(&self, heights: Range<u64>, offer: Offer) -> Result<(), LoadError> {
         let confirmed_height = offer.confirmed_height.min(heights.end).max(heights.start);
@@ -355,9 +413,7 @@ impl FullNodeExecutor {
         is_synced: bool,
         fork_detail: Option<String>,
     ) -> (FullNodeState, Option<String>) {
-        let is_offered = |block: BlockId| {
-            block.height > common_height && self.read_block_id(block.height).ok() == Some(block)
-        };
+        let is_offered = |block: BlockId| block.height > common_height && self.is_on_main(block);
         if !self.rejected_block.is_some_and(is_offered) {
             (self.rejected_block, self.rejection_detail) = (None, None);
         }
