@@ -236,6 +236,8 @@ impl Store {
         if let Some(heights) = state.backfill.take_if(|heights| heights.end > height) {
             state.first_body_height = state.first_body_height.min(heights.start);
         }
+        // A wrong mark may be why the removed blocks were committed. An invalid block is rejected again.
+        state.invalid_blocks.retain(|block| block.height <= height);
         // Evidence against the removed blocks stays, so that they are not committed again.
         state.signatures.retain(|signature| {
             let records = self.read_headers(

@@ -35,11 +35,16 @@ fn list_next_steps(settings: &Settings, rewind: &Rewind) -> Vec<String> {
     let Rewind { previous, current, is_executor_reset } = rewind;
     let (height, pruned_height) = (current.committed.height, current.first_body_height - 1);
     let mut steps = vec![if settings.file.sidecar {
+        let (fork_height, condition) = match previous.deep_fork {
+            Some(fork) => (fork.fork_height, String::new()),
+            None => {
+                (height, format!(" only if block {height} is the last one that both chains share"))
+            }
+        };
         format!(
-            "full node: it keeps its blocks; if those above height {height} are of the wrong chain, \
-             call invalidateblock on it with the result of `getblockhash {}` before you start the \
-             node",
-            height + 1
+            "full node: it keeps its blocks; if it is on the wrong chain, call invalidateblock on its \
+             first wrong block before you start the node; that is `getblockhash {}`{condition}",
+            fork_height + 1
         )
     } else if settings.file.executor_socket.is_some() {
         format!(
@@ -56,13 +61,26 @@ fn list_next_steps(settings: &Settings, rewind: &Rewind) -> Vec<String> {
             "pruning: a replay from below height {pruned_height} downloads the pruned blocks again"
         ));
     }
+    for block in previous.invalid_blocks.iter().filter(|it| !current.invalid_blocks.contains(it)) {
+        let hash = settings.definition.chain.format_hash(&block.hash);
+        let advice = match settings.file.sidecar {
+            true => {
+                "if the full node was wrong to reject it, call reconsiderblock before the start"
+            }
+            false => "it will be executed again",
+        };
+        steps.push(format!(
+            "invalid blocks: block {hash} at height {} is no longer marked invalid; {advice}",
+            block.height
+        ));
+    }
     if let Some(fork) = current.deep_fork.filter(|fork| fork.fork_height < height) {
         steps.push(format!(
             "fork: the chain with more work forks at height {}; rewind to that height to follow it",
             fork.fork_height
         ));
     }
-    if settings.file.signing_key_file.is_some() && height < previous.committed.height {
+    if settings.file.signing_key_file.is_some() {
         steps.push(
             "signing: this node's signatures of the removed blocks stay valid; if they were of \
              the wrong chain, run `chainsync anchor keygen` and replace its key in every node's \

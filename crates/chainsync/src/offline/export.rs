@@ -37,6 +37,11 @@ pub fn export_signed_anchor(
         return Err(OfflineError::NothingCommitted);
     }
     check_disputes(&state)?;
+    for (&height, &hash) in trusted.checkpoints.range(..=state.committed.height) {
+        if !has_header(&store, BlockId { height, hash })? {
+            return Err(OfflineError::CheckpointConflict { height });
+        }
+    }
     let last_height = match trusted.signers.is_empty() {
         true => state.committed.height,
         false => find_trusted_height(&store, &state, trusted)?.min(state.committed.height),
@@ -72,24 +77,25 @@ pub fn check_disputes(state: &CommitState) -> Result<(), OfflineError> {
     }
 }
 
+fn has_header(store: &Store, BlockId { height, hash }: BlockId) -> Result<bool, StorageError> {
+    Ok(height < store.get_header_count()
+        && store.read_headers(LogId::MAIN, height, 1)?.get(0).hash == hash)
+}
+
 /// Returns the highest stored header that a checkpoint or a quorum of `anchor` covers.
 fn find_trusted_height(
     store: &Store,
     state: &CommitState,
     anchor: &Anchor,
 ) -> Result<u64, StorageError> {
-    let is_stored = |BlockId { height, hash }| -> Result<bool, StorageError> {
-        Ok(height < store.get_header_count()
-            && store.read_headers(LogId::MAIN, height, 1)?.get(0).hash == hash)
-    };
     let mut heights = Vec::new();
     for signature in state.signatures.iter().filter(|it| anchor.signers.contains(&it.signer)) {
-        heights.extend(is_stored(signature.block)?.then_some(signature.block.height));
+        heights.extend(has_header(store, signature.block)?.then_some(signature.block.height));
     }
     heights.sort_unstable();
     let signed_height = heights.into_iter().nth_back(anchor.get_quorum() - 1).unwrap_or(0);
     for (&height, &hash) in anchor.checkpoints.range(signed_height..).rev() {
-        if is_stored(BlockId { height, hash })? {
+        if has_header(store, BlockId { height, hash })? {
             return Ok(height);
         }
     }

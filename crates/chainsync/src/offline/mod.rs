@@ -47,6 +47,11 @@ pub enum OfflineError {
     )]
     NothingSigned,
     #[error(
+        "the configured checkpoint at height {height} contradicts a committed block, so the node's \
+         commits may be forged; use another node, or correct the checkpoint"
+    )]
+    CheckpointConflict { height: u64 },
+    #[error(
         "height {height} is above the committed height {committed_height}; nothing was changed"
     )]
     AboveCommitted { height: u64, committed_height: u64 },

@@ -2,7 +2,11 @@
 
 use std::process::Command;
 
-use chainsync::SigningKey;
+use chainsync::config::AnchorTable;
+use chainsync::offline::rewind_store;
+use chainsync::{BlockId, SigningKey};
+use chainsync_core::{CommitState, DeepFork, LogId, Storage, Work};
+use chainsync_store::{Genesis, Options, Store};
 
 use crate::fixture::{Archive, Branch, Installation};
 use crate::process::{
@@ -22,6 +26,24 @@ fn create_rewind_command(installation: &Installation, height: u64) -> Command {
 
 fn create_export_command(installation: &Installation) -> Command {
     create_command(&["anchor", "export", "--config", &installation.write_config()])
+}
+
+/// Commits the imported blocks up to `height`.
+fn commit_headers(
+    installation: &Installation,
+    branch: &Branch,
+    height: u64,
+    invalid_blocks: Vec<BlockId>,
+) {
+    let (directory, genesis) = (installation.get_path("data"), Genesis::from_chain(&*branch.chain));
+    let (store, _) = Store::open(&directory, &genesis, &Options::default()).unwrap();
+    let hash = store.read_headers(LogId::MAIN, height, 1).unwrap().get(0).hash;
+    store
+        .commit(&CommitState {
+            invalid_blocks,
+            ..CommitState::at_genesis(BlockId { height, hash })
+        })
+        .unwrap();
 }
 
 /// Syncs `installation` to `height`, and checks that its state equals that of a fresh node.
@@ -159,4 +181,64 @@ fn pruned_node_rewinds_below_its_first_body() {
     let output = expect_success(&mut create_rewind_command(&installation, 100));
     assert_contains(&output, &["downloads the pruned blocks again"]);
     assert_same_state(&installation, &branch, &archive, 290);
+}
+
+#[test]
+fn export_refuses_commits_that_contradict_a_configured_checkpoint() {
+    let trunk = Branch::mine(10);
+    let (fork, honest) = (trunk.clone().extend(10, 1), trunk.extend(10, 2));
+    let mut installation = Installation::new(&fork, &[]);
+    fork.import_into(&installation.get_path("data"));
+    commit_headers(&installation, &fork, 20, Vec::new());
+    expect_success(&mut create_export_command(&installation));
+    *get_anchor(&mut installation) =
+        AnchorTable::from_anchor(&honest.create_anchor(15), &*fork.chain);
+    assert_contains(&expect_failure(&mut create_export_command(&installation)), &["height 15"]);
+}
+
+#[test]
+fn rewind_removes_the_invalid_marks_above_its_height() {
+    let branch = Branch::mine(20);
+    let installation = Installation::new(&branch, &[]);
+    let directory = installation.get_path("data");
+    branch.import_into(&directory);
+    let marks = [10, 11].map(|height| BlockId { height, ..BlockId::default() });
+    commit_headers(&installation, &branch, 20, marks.into());
+    let output = expect_success(&mut create_rewind_command(&installation, 10));
+    assert_contains(&output, &["at height 11 is no longer marked invalid"]);
+    let rewind = rewind_store(&*branch.chain, &directory, 10).unwrap();
+    assert_eq!(rewind.previous.invalid_blocks, [marks[0]]);
+}
+
+#[test]
+fn repeated_rewind_of_a_signer_names_the_key_replacement() {
+    let branch = Branch::mine(20);
+    let mut installation = Installation::new(&branch, &[]);
+    branch.import_into(&installation.get_path("data"));
+    let public_key = install_key(&mut installation, "signer.key");
+    get_anchor(&mut installation).signers = vec![public_key];
+    installation.config.sources = vec!["127.0.0.1:1".into()];
+    for _ in 0..2 {
+        let output = expect_success(&mut create_rewind_command(&installation, 0));
+        assert_contains(&output, &["anchor keygen"]);
+    }
+}
+
+#[test]
+fn rewind_below_the_fork_names_the_first_wrong_block_of_the_full_node() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("chainsync.toml");
+    let config = "chain = 'bitcoin-regtest'\ndata_directory = 'data'\npeers = ['127.0.0.1:1']\n\
+                  sidecar = true\nlisten_address = '127.0.0.1:0'\nanchor.min_chain_work = '0x2'\n\
+                  full_node = { rpc_address = '127.0.0.1:1', rpc_user = 'u', rpc_password = 'p' }";
+    std::fs::write(&path, config).unwrap();
+    let chain =
+        chainsync::config::Settings::load(&path, [], &Default::default()).unwrap().definition.chain;
+    let (data_directory, genesis) = (directory.path().join("data"), Genesis::from_chain(&*chain));
+    let (store, recovered) = Store::open(&data_directory, &genesis, &Options::default()).unwrap();
+    let deep_fork = Some(DeepFork { fork_height: 700, work: Work::from(9000) });
+    store.commit(&CommitState { deep_fork, ..recovered.state }).unwrap();
+    drop(store);
+    let output = expect_success(create_command(&["rewind", "--height", "0", "--config"]).arg(path));
+    assert_contains(&output, &["`getblockhash 701`\n"]);
 }
