@@ -21,6 +21,9 @@ use crate::{NodeError, NodeStatus, ReadError, StoredBody, StoredHeader};
 
 const MEMORY_TIMEOUT: Duration = Duration::from_secs(1);
 const MEMORY_RETRY_DELAY: Duration = Duration::from_millis(2);
+/// The same for the status that follows a reorg.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const STATUS_RETRY_DELAY: Duration = Duration::from_millis(2);
 
 #[derive(Debug)]
 pub(crate) struct Control {
@@ -52,14 +55,20 @@ impl Control {
     }
 
     pub(crate) fn read_header(&self, height: u64) -> Result<StoredHeader, ReadError> {
-        let committed_height = self.check_height(height)?;
+        self.read_offered(height, Self::load_header)
+    }
+
+    pub(crate) fn read_body(&self, height: u64) -> Result<StoredBody, ReadError> {
+        self.read_offered(height, Self::load_body)
+    }
+
+    fn load_header(&self, height: u64, committed_height: u64) -> Result<StoredHeader, ReadError> {
         let records = self.components.reader.read_headers(height, 1);
         let records = records.map_err(|error| self.convert_error(error, height))?;
         Ok(describe_header(records.get(0), height, committed_height))
     }
 
-    pub(crate) fn read_body(&self, height: u64) -> Result<StoredBody, ReadError> {
-        let committed_height = self.check_height(height)?;
+    fn load_body(&self, height: u64, committed_height: u64) -> Result<StoredBody, ReadError> {
         let deadline = Instant::now() + MEMORY_TIMEOUT;
         let lease = loop {
             match Lease::acquire(&self.components.reader, height, (1, 0), (&self.read_quota, 0)) {
@@ -76,13 +85,34 @@ impl Control {
         Ok(StoredBody { header, bytes: lease.into_body(height) })
     }
 
-    /// Refuses what a follower has only staged. Returns the committed height, which is read before
-    /// the data, so that a block that a reorg then replaces is not called committed.
-    fn check_height(&self, height: u64) -> Result<u64, ReadError> {
-        let status = &self.status.borrow().sync;
-        match status.signers.is_follower() && height > status.offered_tip.height {
-            true => Err(ReadError::NotFound { height }),
-            false => Ok(status.committed.height),
+    /// Calls `load` with `height` and the committed height, and refuses what a follower has only
+    /// staged. The status is read first, so that a block that a reorg replaces is not called committed.
+    fn read_offered<T>(
+        &self,
+        height: u64,
+        load: fn(&Self, u64, u64) -> Result<T, ReadError>,
+    ) -> Result<T, ReadError> {
+        let deadline = Instant::now() + STATUS_TIMEOUT;
+        loop {
+            let (is_follower, committed_height, offered_tip) = {
+                let status = &self.status.borrow().sync;
+                (status.signers.is_follower(), status.committed.height, status.offered_tip)
+            };
+            if !is_follower || height <= committed_height {
+                return load(self, height, committed_height);
+            } else if height > offered_tip.height {
+                return Err(ReadError::NotFound { height });
+            }
+            let result = load(self, height, committed_height);
+            // The main log changes before the status does, so it must still have that tip.
+            match self.load_header(offered_tip.height, committed_height) {
+                Ok(header) if header.id == offered_tip => return result,
+                Ok(_) | Err(ReadError::NotFound { .. }) => thread::sleep(STATUS_RETRY_DELAY),
+                Err(error) => return Err(error),
+            }
+            if Instant::now() > deadline {
+                return Err(ReadError::Busy);
+            }
         }
     }
 

@@ -6,6 +6,7 @@ mod compression;
 mod discovery;
 mod execution;
 mod fixture;
+mod follower;
 mod hostile;
 mod mock;
 mod pieces;
