@@ -92,8 +92,8 @@ impl CommitLimit {
         allows_work_rule: bool,
         unix_seconds: u64,
     ) -> Result<()> {
-        let (best, main_tip) = (tree.find_best(), tree.get_main_tip());
-        let common = best.map_or(main_tip, |best| tree.find_fork(best));
+        let best = tree.find_best();
+        let common = best.map_or(tree.get_chosen_tip(), |best| tree.find_fork(best));
         self.rival = tree.find_future_rival()?;
         let max_height = common.id.height.min(self.rival.map_or(u64::MAX, |it| it.fork_height));
         // A released block is not held again, unless a start, an anchor or a rival has questioned it.

@@ -40,6 +40,7 @@ impl<S: Storage> Coordinator<S> {
             return Ok(());
         }
         self.update_sources();
+        self.limit.lower_to(self.commit.get_committing_height());
         match self.tree.forget_source_nodes(self.commit.irreversible_height())? {
             Some(height) => {
                 self.run_header_step(|it, context| it.truncate_main_log(context, height))

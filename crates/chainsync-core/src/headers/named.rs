@@ -14,7 +14,8 @@ use crate::meter::Seconds;
 use crate::serve::{SideBranch, SideBranches};
 use crate::tree::{HeaderNode, Rejection, Result};
 use crate::{
-    BlockId, DisconnectCause, HeaderBatch, HeaderRecords, MemoryClass, PeerId, PublicKey, Storage,
+    BlockId, DisconnectCause, HeaderBatch, HeaderRecords, LogId, MemoryClass, PeerId, PublicKey,
+    Storage,
 };
 
 /// Most headers between the main log and a block that is fetched or served in this way.
@@ -37,8 +38,17 @@ struct Fetch {
     requested: Vec<BlockId>,
 }
 
+/// The last time that a peer's skeleton was requested only to move its pin.
+#[derive(Debug)]
+struct Renewal {
+    pin: BlockId,
+    count: u32,
+    retry_at: Seconds,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct NamedBlocks {
+    renewals: BTreeMap<PeerId, Renewal>,
     fetches: BTreeMap<PublicKey, Fetch>,
     side_branches: SideBranches,
 }
@@ -114,7 +124,34 @@ impl HeaderSync {
             fetch.round = LAST_ROUND.min(fetch.round + 1);
             fetch.requested = blocks;
         }
+        self.renew_skeletons(context);
         self.named.update_side_branches(context)
+    }
+
+    /// The tip of a peer whose headers are not needed never enters the tree, so only a new skeleton
+    /// shows how much of the main log it has. That is repeated while it moves the pin.
+    fn renew_skeletons<S: Storage>(&mut self, context: &mut Context<'_, S>) {
+        let (now, leader) = (context.now, context.tree.find_leader());
+        let (renewals, tip_height) =
+            (&mut self.named.renewals, context.tree.get_main_tip().id.height);
+        renewals.retain(|id, _| self.sessions.contains_key(id));
+        for (id, session) in &mut self.sessions {
+            if !session.has_skeleton() || !session.is_due(now) || !session.jobs().is_empty() {
+                continue;
+            }
+            let (pin, claim) = (context.tree.get_pin(*id), context.peers[id].claim());
+            let previous = renewals.get(id);
+            if pin.log == LogId::MAIN
+                && pin.id.height < tip_height.min(claim.height.saturating_sub(1))
+                && previous.is_none_or(|it| it.pin != pin.id && it.retry_at <= now)
+                && !context.needs_headers(*id, &claim, leader)
+            {
+                let count = previous.map_or(0, |it| LAST_ROUND.min(it.count + 1));
+                let delay = RETRY_INTERVAL.min(ROUND_INTERVAL * f64::from(1 << count));
+                renewals.insert(*id, Renewal { pin: pin.id, count, retry_at: now + delay });
+                session.cancel_plan(context);
+            }
+        }
     }
 
     /// Links the reply to a [`JobKind::Named`] request. It says nothing about its sender's chain.

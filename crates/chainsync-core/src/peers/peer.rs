@@ -8,6 +8,7 @@ use crate::height_set::HeightSet;
 use crate::meter::Seconds;
 use crate::peers::Remote;
 use crate::peers::link::Link;
+use crate::peers::waste::ControlCredit;
 use crate::wire::{Capabilities, Claim};
 
 /// A peer that lacks at most this many blocks below its tip is following that tip.
@@ -53,6 +54,7 @@ pub(crate) struct Peer {
     resume_at: Seconds,
     is_in_debt: bool,
     is_throttled: bool,
+    control_credit: ControlCredit,
 }
 
 impl Peer {
@@ -88,7 +90,12 @@ impl Peer {
             resume_at: now,
             is_in_debt: false,
             is_throttled: false,
+            control_credit: ControlCredit::default(),
         }
+    }
+
+    pub(crate) fn control_credit_mut(&mut self) -> &mut ControlCredit {
+        &mut self.control_credit
     }
 
     pub(crate) fn address(&self) -> SocketAddr {

@@ -71,14 +71,16 @@ impl PeerTable {
 
     /// Sends a message that has no reply.
     pub(crate) fn send(&mut self, peer: PeerId, message: Message) {
+        self.peers.entry(peer).and_modify(|it| it.control_credit_mut().record_output(&message));
         self.actions.push_back(Action::Send { peer, message });
     }
 
     /// Sends each peer the message that `create_message` returns for it, if any.
     pub(crate) fn broadcast(&mut self, mut create_message: impl FnMut(&Peer) -> Option<Message>) {
-        for (&id, peer) in &self.peers {
-            let action = create_message(peer).map(|message| Action::Send { peer: id, message });
-            self.actions.extend(action);
+        for (&id, peer) in &mut self.peers {
+            let Some(message) = create_message(peer) else { continue };
+            peer.control_credit_mut().record_output(&message);
+            self.actions.push_back(Action::Send { peer: id, message });
         }
     }
 

@@ -1,7 +1,8 @@
 //! Charges each peer for the bytes that it wastes, and limits their sum to a part of the link.
 //!
 //! An account outlives its connections. Its income is a fixed allowance, a part of the bodies that
-//! its peer delivers, and an equal part of a pool that grows with the download rate.
+//! its peer delivers, and an equal part of a pool that grows with the download rate. What a
+//! connection's [`ControlCredit`] covers is not charged.
 //!
 //! | State of the account | Effect |
 //! | --- | --- |
@@ -11,8 +12,12 @@
 //!
 //! See `journal/waste.md`.
 
+mod credit;
+
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
+
+pub(super) use credit::ControlCredit;
 
 use super::link::Usage;
 use super::subnet::{identify_host, is_localhost};
@@ -258,9 +263,18 @@ impl WasteLedger {
         (kind, bytes): (WasteKind, f64),
         peers: &mut PeerTable,
     ) {
+        let peer = peers.get_mut(&id).filter(|_| kind != WasteKind::Decoding);
+        let is_follower =
+            peer.as_ref().is_some_and(|it| it.is_inbound() && it.relays_statements(now));
+        let uncovered_bytes = peer.map_or(bytes, |it| it.control_credit_mut().spend_bytes(bytes));
+        // Or one slow block would close all followers, whose shared allowance takes minutes to repay that.
+        if is_follower && uncovered_bytes == 0.0 {
+            return;
+        }
         if kind == WasteKind::Unrequested {
             self.unrequested_meter.add(now, bytes);
         }
+        let bytes = uncovered_bytes;
         let is_crowding = self.is_crowding(now, id, peers);
         let Some(&(owner, _)) = self.connections.get(&id) else { return };
         let Some(account) = self.accounts.get_mut(&owner) else { return };

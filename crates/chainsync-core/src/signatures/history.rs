@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::{Heartbeat, SignerState};
+use super::{Heartbeat, HeartbeatTime, SignerState};
 use crate::BlockId;
 use crate::meter::Seconds;
 use crate::tree::{HeaderNode, Result};
@@ -14,12 +14,28 @@ const HEADER_TIMEOUT: Seconds = 5.0;
 /// The offset of a discarded heartbeat is measured this often, and reported for this long.
 const SKEW_INTERVAL: Seconds = 1.0;
 const SKEW_LIFETIME: Seconds = 15.0;
+/// A signer counts as lost after this long without a new heartbeat. The stall follows within 30 s.
+const ARRIVAL_TIMEOUT: Seconds = 21.0;
+/// The other signers have this long to reach the heights that one names. It exceeds a hold.
+const AGREEMENT_TIMEOUT: Seconds = 30.0;
+/// The heights of a first heartbeat have an unknown age, so all but this many blocks are due at once.
+pub(super) const MAX_LAG_COUNT: u64 = 16;
+/// Least time between two samples of those heights.
+const SAMPLE_INTERVAL: Seconds = 1.0;
+
+/// The heights that a heartbeat names.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Heights {
+    pub(super) committed: u64,
+    pub(super) tip: u64,
+}
 
 #[derive(Debug)]
 struct Entry {
     heartbeat: Heartbeat,
     /// When its tip was first named.
     named_at: Seconds,
+    received_at: Seconds,
 }
 
 /// On a fast chain the newest tip is always ahead of the headers, so older ones are kept until a
@@ -33,6 +49,14 @@ pub(super) struct History {
     /// The newest later tip that is in the tree, as of the last [`History::locate_side_tip`].
     side_node: Option<HeaderNode>,
     received_at: Option<Seconds>,
+    /// Whether that was within [`ARRIVAL_TIMEOUT`], as of the last [`History::expire_by_arrival`].
+    is_current: bool,
+    /// The latest time of a heartbeat that was not too far ahead of the clock, and of one that was.
+    /// They outlive the entries, so that a replay is never new.
+    last_time: Option<HeartbeatTime>,
+    last_future_time: Option<HeartbeatTime>,
+    /// Named heights, each with the time from which it is due. Oldest first.
+    samples: VecDeque<(Seconds, Heights)>,
     /// How far the last discarded heartbeat was ahead of the local clock, and when it arrived.
     skew: Option<(i64, Seconds)>,
 }
@@ -47,8 +71,37 @@ impl History {
         self.entries.iter().rev().map(|entry| entry.heartbeat.state)
     }
 
+    /// The latest heartbeat, unless its signer counts as lost.
+    pub(super) fn get_current(&self) -> Option<&Heartbeat> {
+        self.get_latest().filter(|_| self.is_current)
+    }
+
     pub(super) fn is_synced(&self) -> bool {
-        self.get_latest().is_some_and(|heartbeat| heartbeat.state.is_synced)
+        self.get_current().is_some_and(|heartbeat| heartbeat.state.is_synced)
+    }
+
+    /// If the signer is synced, the heights that it has named for [`AGREEMENT_TIMEOUT`].
+    pub(super) fn find_due_heights(&self, now: Seconds) -> Option<Heights> {
+        let state = self.get_current().filter(|it| it.state.is_synced)?.state;
+        let (_, due) = self.samples.iter().rfind(|(due_at, _)| *due_at <= now)?;
+        let committed = due.committed.min(state.committed.height);
+        Some(Heights { committed, tip: due.tip.min(state.tip.height) })
+    }
+
+    fn record_heights(&mut self, now: Seconds, state: SignerState) {
+        let subtract_lag = |count| Heights {
+            committed: state.committed.height.saturating_sub(count),
+            tip: state.tip.height.saturating_sub(count),
+        };
+        if self.get_current().is_none() {
+            self.samples = [(now, subtract_lag(MAX_LAG_COUNT))].into();
+        }
+        let due_at = now + AGREEMENT_TIMEOUT;
+        if self.samples.back().is_none_or(|(last, _)| due_at - last >= SAMPLE_INTERVAL) {
+            self.samples.push_back((due_at, subtract_lag(0)));
+        }
+        let due_count = self.samples.partition_point(|(due_at, _)| *due_at <= now);
+        self.samples.drain(..due_count.saturating_sub(1));
     }
 
     pub(super) fn get_received_at(&self) -> Option<Seconds> {
@@ -57,28 +110,40 @@ impl History {
 
     /// Whether `heartbeat` is worth verifying. One that is not fresh only explains a silence.
     pub(super) fn is_new(&self, now: Seconds, unix_seconds: u64, heartbeat: &Heartbeat) -> bool {
-        match (heartbeat.is_fresh(unix_seconds), self.get_latest()) {
-            (true, latest) => latest.is_none_or(|latest| latest.time < heartbeat.time),
-            (false, None) => self.skew.is_none_or(|(_, at)| now - at >= SKEW_INTERVAL),
-            (false, Some(_)) => false,
+        let time = Some(heartbeat.time);
+        if heartbeat.is_fresh(unix_seconds) {
+            // The signer's clock and the local one may both have been corrected since.
+            let max_seconds = unix_seconds.saturating_add(Heartbeat::MAX_AGE_SECONDS);
+            return time > self.last_time.filter(|last| last.unix_seconds < max_seconds)
+                && time > self.get_latest().map(|latest| latest.time);
         }
+        self.entries.is_empty()
+            && time > self.last_time
+            && (heartbeat.time.unix_seconds < unix_seconds || time > self.last_future_time)
+            && self.skew.is_none_or(|(_, at)| now - at >= SKEW_INTERVAL)
     }
 
     /// Adds a valid heartbeat for which [`History::is_new`] holds. Returns whether it is fresh.
     pub(super) fn insert(&mut self, now: Seconds, unix_seconds: u64, heartbeat: Heartbeat) -> bool {
-        if !heartbeat.is_fresh(unix_seconds) {
+        let is_fresh = heartbeat.is_fresh(unix_seconds);
+        match is_fresh || heartbeat.time.unix_seconds < unix_seconds {
+            true => self.last_time = Some(heartbeat.time),
+            false => self.last_future_time = Some(heartbeat.time),
+        }
+        if !is_fresh {
             let offset = heartbeat.time.unix_seconds.checked_signed_diff(unix_seconds);
             self.skew = Some((offset.unwrap_or(i64::MAX), now));
             return false;
         }
-        (self.received_at, self.skew) = (Some(now), None);
+        self.record_heights(now, heartbeat.state);
+        (self.received_at, self.is_current, self.skew) = (Some(now), true, None);
         let previous = self.entries.pop_back_if(|it| it.heartbeat.state.tip == heartbeat.state.tip);
         if self.entries.len() == MAX_ENTRY_COUNT {
             // The first may be located, and the second has waited longest.
             self.entries.remove(2);
         }
-        self.entries
-            .push_back(Entry { heartbeat, named_at: previous.map_or(now, |it| it.named_at) });
+        let named_at = previous.map_or(now, |it| it.named_at);
+        self.entries.push_back(Entry { heartbeat, named_at, received_at: now });
         true
     }
 
@@ -91,6 +156,14 @@ impl History {
     pub(super) fn remove_expired(&mut self, unix_seconds: u64) -> bool {
         let entry_count = self.entries.len();
         self.entries.retain(|entry| entry.heartbeat.is_fresh(unix_seconds));
+        self.entries.len() < entry_count
+    }
+
+    /// The same by the time since their arrival, which no offset of the clocks can extend.
+    pub(super) fn expire_by_arrival(&mut self, now: Seconds) -> bool {
+        self.is_current = self.received_at.is_some_and(|at| now - at < ARRIVAL_TIMEOUT);
+        let entry_count = self.entries.len();
+        self.entries.retain(|it| now - it.received_at < Heartbeat::MAX_AGE_SECONDS as f64);
         self.entries.len() < entry_count
     }
 
@@ -141,9 +214,10 @@ impl History {
         self.entries.front().map(|entry| entry.heartbeat.time.unix_seconds)
     }
 
-    /// Whether the signer is synced, and was so at that tip.
+    /// Whether the signer was synced at that tip, and in its latest heartbeat.
     pub(super) fn is_synced_at_node(&self) -> bool {
-        self.is_synced() && self.entries.front().is_some_and(|it| it.heartbeat.state.is_synced)
+        let entries = [self.entries.front(), self.entries.back()];
+        entries.iter().all(|entry| entry.is_some_and(|it| it.heartbeat.state.is_synced))
     }
 
     /// The oldest and the newest of the tips after that one.
@@ -162,7 +236,6 @@ impl History {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::signatures::HeartbeatTime;
     use crate::{LogId, PublicKey, Work};
 
     fn build_heartbeat(unix_seconds: u64, height: u64) -> Heartbeat {

@@ -39,6 +39,16 @@ pub(crate) enum Statement {
 }
 
 impl Statement {
+    /// An upper bound on the bytes of a message that holds only this statement.
+    fn get_frame_length(&self) -> usize {
+        const FRAMING_LENGTH: usize = 16;
+        FRAMING_LENGTH
+            + match self {
+                Self::Commit(signature) => size_of_val(signature),
+                Self::Heartbeat(heartbeat) => size_of_val(heartbeat),
+            }
+    }
+
     fn get_signer(&self) -> PublicKey {
         match self {
             Self::Commit(signature) => signature.signer,
@@ -156,8 +166,13 @@ impl Signatures {
         statements: impl Iterator<Item = Statement>,
     ) {
         let Some(peer) = peers.get_mut(&id) else { return };
-        for statement in statements.filter(|it| self.histories.contains_key(&it.get_signer())) {
+        for statement in statements {
+            // A peer cannot know which keys this node lists.
+            peer.control_credit_mut().record_statement(now, statement.get_frame_length());
             let key = statement.get_signer();
+            if !self.histories.contains_key(&key) {
+                continue;
+            }
             let is_highest = |height| self.quorum.iter_key_heights(key).all(|it| it < height);
             let class = match statement {
                 Statement::Heartbeat(_) => Class::Heartbeat(key),
@@ -183,7 +198,7 @@ impl Signatures {
             return Ok(());
         }
         for history in self.histories.values_mut() {
-            if history.remove_expired(local.unix_seconds) {
+            if history.remove_expired(local.unix_seconds) | history.expire_by_arrival(local.now) {
                 // The evaluation that restores it may fail on a corrupt record.
                 tree.withdraw_quorum_tip();
                 self.evaluated_version = None;
@@ -193,7 +208,9 @@ impl Signatures {
         let results = [self.check_received(local, tree, peers), self.evaluate(local.durable, tree)];
         let result = results.into_iter().try_for_each(|result| result);
         // A signer with evidence against its own chain names no block of it.
-        let is_disputed = tree.deep_fork.is_some() || self.quorum.get_conflict().is_some();
+        let is_disputed = tree.deep_fork.is_some()
+            || self.quorum.get_conflict().is_some()
+            || tree.find_source_fork_height().is_some();
         let genesis = tree.get_genesis().id;
         let (committed, tip) = match is_disputed {
             true => (genesis, genesis),
@@ -209,7 +226,7 @@ impl Signatures {
         self.relay.retain(|statement| match statement {
             Statement::Commit(signature) => self.quorum.contains(signature),
             Statement::Heartbeat(heartbeat) => {
-                self.histories.get(&heartbeat.signer).and_then(History::get_latest)
+                self.histories.get(&heartbeat.signer).and_then(History::get_current)
                     == Some(heartbeat)
             }
         });

@@ -1,6 +1,6 @@
 //! What the signers' statements mean for the node's state.
 
-use super::history::History;
+use super::history::{Heights, History, MAX_LAG_COUNT};
 use super::{Signatures, SignerConflict, find_nth_highest};
 use crate::meter::Seconds;
 use crate::progress::QuorumSummary;
@@ -34,7 +34,7 @@ impl Signatures {
     /// Returns why fewer than a quorum of signers have a fresh heartbeat, if that is so.
     fn find_heartbeat_fault(&self, now: Seconds, role: Role) -> Option<StallReason> {
         let (signer_count, quorum) =
-            (self.count_signers(|it| it.get_latest().is_some()), self.quorum_size);
+            (self.count_signers(|it| it.get_current().is_some()), self.quorum_size);
         let mut skews =
             self.histories.iter().filter_map(|(key, it)| Some((key, it.get_skew(now)?)));
         match skews.next() {
@@ -46,6 +46,24 @@ impl Signatures {
             None if role == Role::Signer => None,
             None => Some(StallReason::NoHeartbeats { signer_count, quorum }),
         }
+    }
+
+    /// Returns the lowest height that a quorum of synced signers has not passed. One of them is
+    /// honest, so a stolen key cannot make a lower one look like the fleet's.
+    fn find_due_height(&self, now: Seconds, get_height: fn(Heights) -> u64) -> u64 {
+        let heights = self.histories.values().filter_map(|history| history.find_due_heights(now));
+        let mut heights = Vec::from_iter(heights.map(get_height));
+        heights.sort_unstable();
+        heights.get(self.quorum_size - 1).copied().unwrap_or(0)
+    }
+
+    /// Returns the height that the located tips of a synced quorum reach. In a tie between branches,
+    /// that is a few blocks above the quorum tip.
+    fn find_reached_height(&self, tree: &Tree<impl Storage>) -> u64 {
+        let tips =
+            self.histories.values().filter(|it| it.is_synced()).filter_map(History::get_node);
+        let height = find_nth_highest(tips.map(|tip| tip.id.height), self.quorum_size);
+        height.min(tree.get_quorum_tip().map(|tip| tip.id.height + MAX_LAG_COUNT)).unwrap_or(0)
     }
 
     /// Describes how the node stands to the signers, after fork choice.
@@ -68,16 +86,14 @@ impl Signatures {
         if role == Role::Signer {
             let is_behind =
                 self.lacks_signed_block || find_nth_highest(heights, quorum) > Some(tip_height);
-            let tip_fault = is_behind.then_some(missing_headers);
-            let limit_fault = match tree.find_source_fork_height() {
-                Some(fork_height) => Some(StallReason::SourcesOnFork {
-                    fork_height,
-                    height: tree.get_trusted_height(),
-                }),
-                None => (tree.trust.sources.is_empty())
-                    .then_some(StallReason::NoSources { height: tip_height + 1 })
-                    .or(missing_chain),
-            };
+            let source_fork = tree.find_source_fork_height().map(|fork_height| {
+                StallReason::SourcesOnFork { fork_height, height: tree.get_trusted_height() }
+            });
+            // The signatures of the others may keep commits going, as without heartbeats.
+            let heartbeat_fault = source_fork.clone().or(heartbeat_fault);
+            let tip_fault = source_fork.or(is_behind.then_some(missing_headers));
+            let no_sources = StallReason::NoSources { height: tip_height + 1 };
+            let limit_fault = tree.trust.sources.is_empty().then_some(no_sources).or(missing_chain);
             return QuorumSummary {
                 heartbeat_fault,
                 tip_fault,
@@ -91,9 +107,13 @@ impl Signatures {
             let reason = StallReason::SignersNotSynced { signer_count, quorum };
             heartbeat_fault.clone().or(Some(reason))
         } else {
-            (!has_quorum_tip || signer_count - heights.count() < quorum).then_some(missing_headers)
+            let is_behind = !has_quorum_tip
+                || signer_count - heights.count() < quorum
+                || self.find_due_height(now, |it| it.tip) > self.find_reached_height(tree);
+            is_behind.then_some(missing_headers)
         };
-        let committed_height = self.find_quorum_commit_height();
+        let committed_height =
+            self.find_quorum_commit_height().max(self.find_due_height(now, |it| it.committed));
         let height = tree.get_trusted_height() + 1;
         let has_signed = |key: &&_| self.quorum.find_main_height(**key) >= Some(height);
         let signer_count = self.histories.keys().filter(has_signed).count();

@@ -1,7 +1,9 @@
 //! Peers that forge, replay and flood signatures.
 
 mod evidence;
+mod many_followers;
 mod named_blocks;
+mod readiness;
 
 use std::rc::Rc;
 use std::sync::Arc;

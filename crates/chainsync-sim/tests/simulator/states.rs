@@ -82,8 +82,15 @@ fn source_that_confirms_the_stored_headers_of_a_signer_does_not_end_its_stall() 
     let stalled = fixture.status().clone();
     assert_eq!((stalled.state, stalled.header_height), (SyncState::Stalled, 500));
     fixture.apply_fault(1, Fault::SetDown(false));
+    // Its 200 headers lack min_chain_work, and those above them are still unconfirmed.
+    while fixture.world.now().as_secs() < 75 {
+        let status = fixture.status();
+        assert_eq!((status.state, status.committed), (SyncState::Stalled, stalled.committed));
+        fixture.run_for(0.01);
+    }
+    fixture.apply_fault(0, Fault::SetDown(false));
     while fixture.status().state == SyncState::Stalled {
-        assert!(fixture.world.now().as_secs() < 75, "{:?}", fixture.status());
+        assert!(fixture.world.now().as_secs() < 105, "{:?}", fixture.status());
         fixture.run_for(0.01);
     }
     assert!(fixture.status().committed.height > stalled.committed.height);

@@ -80,3 +80,40 @@ fn chain_of_a_removed_source_stops_counting() {
         assert_eq!((status.state, status.main_tip.hash), (SyncState::Synced, honest.hashes[100]));
     }
 }
+
+#[test]
+fn quorum_that_forks_below_a_released_block_is_a_conflict() {
+    let released = Branch::new(100);
+    let signed = released.create_fork(40, 120, 1, 1);
+    let mut harness = start_harness(&[&released]);
+    send_signatures(&mut harness, 0, &released, [90, 90]);
+    harness.run_to_height(90, 20.0);
+    let state = CommitState {
+        committed: BlockId { height: 30, hash: released.hashes[30] },
+        signatures: [0, 1].map(|key| sign_block(key, &signed, 80)).into(),
+        ..harness.record.clone()
+    };
+    let recovered = Recovered { state, header_count: 91 };
+    let config = Config::new(harness.coordinator.anchor().clone(), Vec::new());
+    let (storage, now) = (std::mem::take(harness.coordinator.storage_mut()), harness.read_clocks());
+    let (chain, budget) = (Arc::new(CHAIN), Budget::new(256 << 20));
+    let mut coordinator = Coordinator::new(config, chain, budget, storage, recovered, now).unwrap();
+    coordinator.handle_tick(now).unwrap();
+    let reason = coordinator.get_status(now).stall_reason;
+    assert_eq!(reason.map(|reason| reason.code()), Some("signer_conflict"));
+}
+
+#[test]
+fn restarted_signer_below_min_chain_work_commits_no_header_that_no_source_has_confirmed() {
+    let honest = Branch::new(100);
+    let mut harness = start_with_settings(&[&honest], create_signer_settings());
+    harness.run_for(2.0);
+    // Its source is unreachable after the restart, and an inbound peer has the bodies.
+    harness.servers[0].round_trip = f64::INFINITY;
+    harness.servers.push(Server { is_inbound: true, ..Server::new(&honest, 1e8) });
+    harness.record = CommitState::at_genesis(BlockId { height: 0, hash: honest.hashes[0] });
+    let anchor = harness.coordinator.anchor().clone();
+    harness.restart_node(Config { anchor, ..create_signer_settings().config }, 101);
+    harness.run_for(40.0);
+    assert_eq!(harness.get_status().commit_limit, 0);
+}

@@ -83,3 +83,16 @@ fn signer_keeps_the_tips_of_other_signers_for_its_followers_outside_its_chain() 
     assert_eq!(served_bytes, 2 * crate::storage::RECORD_LENGTH);
     assert_eq!(harness.get_status().main_tip.hash, own.hashes[100]);
 }
+
+#[test]
+fn follower_gets_bodies_from_an_archive_whose_tip_no_signer_names() {
+    let honest = Branch::new(1900);
+    for archive in [honest.create_fork(1899, 1900, 1, 1), honest.create_fork(1900, 1901, 1, 0)] {
+        let mut member = Server::new(&honest, 1e9);
+        member.claim.first_body_height = 1891;
+        let archive = Server { round_trip: 0.3, ..Server::new(&archive, 1e9) };
+        let mut harness = start_with_servers(&honest, vec![member, archive], Settings::default());
+        run_with_clock(&mut harness, 30, Some(&honest));
+        assert_eq!(harness.get_status().committed.height, 1890);
+    }
+}

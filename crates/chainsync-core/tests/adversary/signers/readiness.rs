@@ -1,0 +1,103 @@
+//! The state that a signer or a follower reports.
+
+use super::*;
+
+fn get_stall_code(harness: &Harness) -> Option<&'static str> {
+    harness.get_status().stall_reason.map(|reason| reason.code())
+}
+
+#[test]
+fn stolen_key_does_not_keep_a_follower_ready_behind_the_honest_signer() {
+    let honest = Branch::new(300);
+    // The heights that the stolen key names, and the seconds until the follower must be unready.
+    for (heights, timeout) in [([50, 50], 0), ([50, 300], 0), ([289, 300], 40), ([290, 299], 40)] {
+        let mut harness = start_harness(&[&honest]);
+        send_signatures(&mut harness, 0, &honest, [heights[0]; 2]);
+        for second in 0..60 {
+            harness.send_message(0, sign_heartbeat(0, &harness, &honest, [290, 300]));
+            harness.send_message(0, sign_heartbeat(2, &harness, &honest, heights));
+            run_with_clock(&mut harness, 1, None);
+            let is_synced = harness.get_status().state == SyncState::Synced;
+            assert!(second < timeout || !is_synced, "synced with {heights:?} after {second} s");
+        }
+        assert_eq!(harness.get_status().state, SyncState::Stalled, "{heights:?}");
+    }
+}
+
+#[test]
+fn stolen_key_does_not_make_a_follower_of_two_honest_signers_unready() {
+    let honest = Branch::new(100);
+    let fork = honest.create_fork(100, 300, 1, 1);
+    for heights in [[10, 10], [290, 300]] {
+        let mut harness = start_harness(&[&honest, &fork]);
+        run_with_clock(&mut harness, 5, Some(&honest));
+        for _ in 0..50 {
+            harness.send_message(1, sign_heartbeat(2, &harness, &fork, heights));
+            run_with_clock(&mut harness, 1, Some(&honest));
+            assert_eq!(harness.get_status().state, SyncState::Synced);
+        }
+    }
+}
+
+#[test]
+fn follower_reports_a_lost_quorum_within_30_seconds_despite_replays_and_a_slow_clock() {
+    let honest = Branch::new(100);
+    for clock_lag in [0, 50] {
+        let mut harness = start_harness(&[&honest]);
+        run_with_clock(&mut harness, 5, Some(&honest));
+        let heartbeats = [0, 1].map(|key| sign_heartbeat(key, &harness, &honest, [90, 100]));
+        harness.unix_seconds -= clock_lag;
+        for second in 1..=61 {
+            heartbeats.iter().for_each(|message| harness.send_message(0, message.clone()));
+            run_with_clock(&mut harness, 1, None);
+            match second {
+                ..=20 => assert_eq!(harness.get_status().state, SyncState::Synced),
+                30.. => assert_eq!(get_stall_code(&harness), Some("no_signer_quorum")),
+                _ => {}
+            }
+        }
+        assert_eq!(harness.get_status().signers.quorum_tip_height, None);
+    }
+}
+
+#[test]
+fn replayed_heartbeat_is_no_clock_skew() {
+    let honest = Branch::new(100);
+    let mut signer_settings = create_signer_settings();
+    signer_settings.config.max_tip_age = Some(Duration::from_secs(3600));
+    for settings in [Settings::default(), signer_settings] {
+        let mut harness = start_with_settings(&[&honest], settings);
+        let heartbeat = sign_heartbeat(1, &harness, &honest, [90, 100]);
+        run_with_clock(&mut harness, 5, Some(&honest));
+        for _ in 0..80 {
+            harness.send_message(0, heartbeat.clone());
+            run_with_clock(&mut harness, 1, None);
+            assert_ne!(get_stall_code(&harness), Some("clock_skew"));
+            let signers = harness.get_status().signers.signers;
+            assert!(signers.iter().all(|it| it.clock_offset_seconds.is_none()), "{signers:?}");
+        }
+    }
+}
+
+#[test]
+fn signer_whose_source_has_left_the_signed_chain_says_so_and_stops_signing_while_it_grows() {
+    let honest = Branch::new(100);
+    let fork = honest.create_fork(40, 200, 1, 1);
+    let mut harness = start_with_settings(&[&honest, &honest], create_signer_settings());
+    run_with_clock(&mut harness, 8, Some(&honest));
+    harness.servers[0] = Server::new(&fork, 1e8);
+    harness.send_message(0, Message::Claim(fork.create_claim()));
+    harness.run_for(2.0);
+    for height in 101..=115 {
+        let extended = honest.create_fork(100, height, 1, 0);
+        (harness.servers[1], harness.honest) = (Server::new(&extended, 1e8), extended.clone());
+        harness.send_message(1, Message::Claim(extended.create_claim()));
+        run_with_clock(&mut harness, 1, Some(&extended));
+    }
+    let status = harness.get_status();
+    let own_height = status.signers.signers.iter().map(|it| it.signed_height).min();
+    assert_eq!(
+        (get_stall_code(&harness), status.committed.height, own_height),
+        (Some("deep_fork"), 105, Some(90))
+    );
+}

@@ -1,0 +1,16 @@
+# 314: a replayed heartbeat caused a false `clock_skew`
+
+**Found by** the model tester of signed fleets, on real processes.
+
+**Symptom.** With two signers down, a peer without any key repeated one old heartbeat. The third signer and the follower stalled with
+`clock_skew`, although every clock was right.
+
+**Cause.** Any valid heartbeat that was not fresh counted as a measurement of the signer's clock.
+
+**Fix.** It counts only if it is later than every heartbeat that the node has seen of that key. Those that are dated ahead of the clock have
+their own maximum, so that one of them cannot hide a later skew in the other direction.
+
+**Cost and limits.** Other nodes no longer show the offset of a signer whose clock steps back, until it passes its earlier time; that signer
+still reports it. A node that has just started has seen no heartbeat, so an old recording that is played in order looks exactly like a local clock that is ahead.
+
+**Test.** `replayed_heartbeat_is_no_clock_skew` in the core's adversary tests.
