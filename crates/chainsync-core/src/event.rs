@@ -133,7 +133,7 @@ pub struct CommitState {
     /// The commit limit, so that a restart need not wait for claims again.
     pub limit: BlockId,
     /// The store holds every body from this height up to `committed`. At least 1. It decreases
-    /// only when `backfill` reaches it.
+    /// only when `backfill` reaches it. See also [`CommitState::get_resume_height`].
     pub first_body_height: u64,
     /// While pruned bodies are fetched again in ascending order, the heights of those that are
     /// durable. It may be empty, and ends below `first_body_height`.
@@ -168,6 +168,12 @@ impl CommitState {
             signatures: Vec::new(),
             signer_conflict: None,
         }
+    }
+
+    /// The height above which new bodies are downloaded. It is above the committed one while the
+    /// bodies that an executor had skipped are fetched.
+    pub fn get_resume_height(&self) -> u64 {
+        self.committed.height.max(self.first_body_height.saturating_sub(1))
     }
 
     /// Bodies below this height may be deleted once the record is durable.
@@ -270,6 +276,8 @@ pub enum Event {
     PiecesVerified { peer: PeerId, request: RequestId, run: Run },
     /// The stored body at `height` is missing or failed verification when it was read back.
     BodyLost { height: u64 },
+    /// The answer to [`Action::CheckBodies`]: the prefix of its heights that is verified, maybe empty.
+    BodiesChecked { heights: Range<u64> },
     /// The verified body of `block` uses `feature`; see [`Chain::find_unsupported_feature`].
     BodyUnsupported { block: BlockId, feature: &'static str },
     /// The main log's record at `height` failed its checksum when the driver read it.
@@ -341,6 +349,9 @@ pub enum Action {
     /// Revokes every [`Action::Execute`] so far, and starts the executor again, which ends in
     /// [`Event::ExecutorReady`].
     RestartExecutor,
+    /// Reads and verifies stored bodies that the executor is past, and reports the first bad one as
+    /// [`Event::BodyLost`]. Ends in [`Event::BodiesChecked`]. One at a time.
+    CheckBodies { heights: Range<u64> },
     /// The main chain above `height` was replaced. Cached bodies above it are stale.
     Reorg { height: u64 },
     /// The node cannot continue without the operator; it exits with this error.

@@ -315,6 +315,15 @@ pub struct Status {
 }
 
 impl Status {
+    /// Returns [`Status::downloaded_height`], or the committed height while the bodies that an
+    /// executor had skipped are still missing.
+    pub fn get_stored_height(&self) -> u64 {
+        match self.committed.height + 1 < self.first_body_height {
+            true => self.committed.height,
+            false => self.downloaded_height,
+        }
+    }
+
     /// Returns the number of [`Status::backfill_heights`].
     pub fn count_backfill_blocks(&self) -> u64 {
         self.backfill_heights.as_ref().map_or(0, |heights| heights.end - heights.start)

@@ -4,6 +4,7 @@ import contextlib
 import socket
 import struct
 import sys
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple, Protocol
@@ -15,6 +16,8 @@ FRAME_PREFIX = struct.Struct("<IB")
 BATCH_PREFIX = struct.Struct("<QI")
 DESCRIPTOR = struct.Struct("<32sI")
 MAX_REASON_LENGTH = 4056
+# The node commits only what is acknowledged, so a slow frame is acknowledged in parts.
+ACK_INTERVAL_SECONDS = 0.5
 
 
 class Block(NamedTuple):
@@ -99,6 +102,12 @@ def decode_blocks(payload: memoryview, header_length: int) -> Iterator[Block]:
         yield Block(first_height + index, block_hash, header, body)
 
 
+def acknowledge_height(connection: Connection, engine: Engine, height: int) -> None:
+    """Persist the state, which is at `height`, and let the node commit it."""
+    engine.persist_state()
+    connection.send_frame(ACK, struct.pack("<QQ", height, height))
+
+
 def serve_connection(connection: Connection, engine: Engine, credit_bytes: int) -> None:
     """Execute the node's batches until NodeDisconnectedError is raised."""
     frame_type, payload = connection.receive_frame()
@@ -115,7 +124,11 @@ def serve_connection(connection: Connection, engine: Engine, credit_bytes: int) 
         elif frame_type != BLOCKS:
             raise NodeDisconnectedError(f"unexpected frame type {frame_type:#04x}")
         elif verdict is None:
+            deadline = time.monotonic() + ACK_INTERVAL_SECONDS
             for block in decode_blocks(payload, header_length):
+                if time.monotonic() > deadline:
+                    acknowledge_height(connection, engine, height)
+                    deadline = time.monotonic() + ACK_INTERVAL_SECONDS
                 try:
                     engine.execute_block(block)
                 except InvalidBlockError as error:
@@ -123,8 +136,7 @@ def serve_connection(connection: Connection, engine: Engine, credit_bytes: int) 
                     verdict = struct.pack("<Q32s", block.height, block.hash) + reason
                     break
                 height = block.height
-            engine.persist_state()
-            connection.send_frame(ACK, struct.pack("<QQ", height, height))
+            acknowledge_height(connection, engine, height)
             if verdict is not None:
                 connection.send_frame(INVALID, verdict)
 

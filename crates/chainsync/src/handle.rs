@@ -168,9 +168,19 @@ impl NodeHandle {
         self.control().set_fleet_keys(keys);
     }
 
-    /// Clears the marks of blocks that failed execution, so that they are executed again.
+    /// Clears the marks of blocks that failed execution, so that they are executed again. A restart
+    /// right after this call may restore them; see [`NodeHandle::clear_invalid_blocks_durably`].
     pub fn clear_invalid_blocks(&self) {
         self.control().inputs().send(Event::ClearInvalidBlocks);
+    }
+
+    /// Clears those marks, and waits until that is durable. Returns `false` if a storage fault or a
+    /// shutdown came first.
+    #[must_use]
+    pub async fn clear_invalid_blocks_durably(&self) -> bool {
+        let (sender, reply) = tokio::sync::oneshot::channel();
+        self.control().inputs().send(Input::ClearMarks(sender));
+        reply.await.is_ok()
     }
 
     /// Keeps the bodies from `height` up, whatever `retain_blocks` says, until the next call.

@@ -47,6 +47,9 @@ pub(crate) enum Input {
     },
     /// Asks for the anchor in force. Gets no reply while the store is closed.
     AnchorQuery(Sender<Anchor>),
+    /// Clears the marks of invalid blocks, and replies once that is durable. Is dropped while the
+    /// store is closed.
+    ClearMarks(tokio::sync::oneshot::Sender<()>),
     /// A store operation failed.
     Fault(io::Error),
     Panic {

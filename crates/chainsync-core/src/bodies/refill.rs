@@ -69,6 +69,13 @@ impl Bodies {
         let needed_height = self.pruned_heights.iter().copied().min().unwrap_or(lowest_height);
         self.transfers.window.remove_unrequested_below(needed_height);
         for _ in 0..FILL_STEP_COUNT {
+            if let Some(heights) = committer.find_uncounted_heights() {
+                let count = FILL_COUNT.min(heights.end - heights.start);
+                let blocks = read_blocks(context.log, &*self.chain, heights.start, count as usize)?;
+                self.transfers.window.insert_stored(&blocks);
+                committer.mark_counted(heights.start + count);
+                continue;
+            }
             let (window, Some(heights)) = (self.window(), committer.find_unqueued_heights()) else {
                 break;
             };
@@ -97,6 +104,7 @@ impl Bodies {
     ) -> Result<bool> {
         self.queue_repairs(&mut context, committer)?;
         let window = &mut self.transfers.window;
+        window.set_replay_end_height(committer.get_replay_end_height());
         let is_limit_final =
             max_height < context.commit_limit.saturating_add(MAX_UNCONFIRMED_COUNT);
         let limit_height = context.commit_limit.max(self.distribution.get_min_limit(max_height));

@@ -4,6 +4,7 @@
 //! a block is granted and committed only while it is within the commit limit.
 
 mod lead;
+mod replay;
 mod retention;
 #[cfg(test)]
 mod tests;
@@ -11,6 +12,8 @@ mod tests;
 use std::ops::Range;
 
 use lead::ReleaseLead;
+use rangemap::RangeSet;
+use replay::Replay;
 use retention::{BodyRanges, Retention};
 
 use crate::meter::Seconds;
@@ -29,6 +32,11 @@ pub(crate) enum ExecutorState {
     Unavailable(String),
     /// Its position is not yet verified against the chain.
     Attaching(BlockId),
+    /// Its position is not on the selected chain, which may still change.
+    Diverged {
+        position: BlockId,
+        reason: String,
+    },
     Ready,
     /// Its rejection is not yet applied.
     Rejected {
@@ -53,6 +61,10 @@ pub(crate) trait MainChain {
     fn get_trusted_height(&self) -> u64;
     /// Height up to which the window lacks no body above `height`.
     fn get_written_height(&self, height: u64) -> u64;
+    /// Whether the store's index has the body at `height`, even beyond the window.
+    fn has_body(&self, _height: u64) -> Result<bool> {
+        Ok(false)
+    }
     fn get_invalid_blocks(&self) -> &[BlockId];
     fn get_deep_fork(&self) -> Option<DeepFork> {
         None
@@ -107,32 +119,44 @@ pub(crate) struct Committer {
     executed_at: Seconds,
     executor_durable_height: u64,
     executor: ExecutorState,
+    /// A failure that followed a rejection, which is applied first.
+    deferred_failure: Option<String>,
+    replay: Replay,
     epoch: u64,
     /// Bodies from this height up are kept for a consumer.
     consumer_height: u64,
     /// Bodies from this height up are kept for other members of the fleet.
     relay_height: u64,
     retention: Retention,
+    /// The uncommitted heights whose bodies this process has neither written nor read. An index
+    /// entry alone does not prove that its body exists.
+    unchecked_heights: RangeSet<u64>,
+    is_checking: bool,
 }
 
 impl Committer {
     pub(crate) fn new(now: Seconds, durable: CommitState, retain_blocks: Option<u64>) -> Self {
+        let height = durable.get_resume_height();
         Self {
+            unchecked_heights: std::iter::once(height + 1..u64::MAX).collect(),
+            is_checking: false,
             retain_blocks,
             pending: None,
             requested_at: now - COMMIT_INTERVAL,
             interval: COMMIT_INTERVAL,
             is_behind: false,
-            irreversible_height: durable.released.height,
+            irreversible_height: durable.released.height.max(height),
             has_withdrawn_release: false,
             lead: ReleaseLead::default(),
-            staged_height: durable.committed.height,
-            executable_height: durable.committed.height,
+            staged_height: height,
+            executable_height: height,
             granted_heights: None,
-            executed_height: durable.committed.height,
+            executed_height: height,
             executed_at: now,
             executor_durable_height: 0,
             executor: ExecutorState::Unavailable("it has not started".into()),
+            deferred_failure: None,
+            replay: Replay::default(),
             epoch: 0,
             consumer_height: u64::MAX,
             relay_height: u64::MAX,
@@ -166,8 +190,23 @@ impl Committer {
 
     /// Blocks up to here are committed, or will be whatever happens to the limit.
     pub(crate) fn get_committing_height(&self) -> u64 {
-        let pending_height = self.pending.as_ref().map_or(0, |it| it.state.committed.height);
-        pending_height.max(self.get_recorded_height())
+        self.pending.as_ref().map_or(&self.durable, |pending| &pending.state).committed.height
+    }
+
+    /// No release up to here is withdrawn: the blocks are committed, or wait only for the backfill.
+    pub(crate) fn get_final_height(&self) -> u64 {
+        self.get_committing_height().max(self.get_recorded_height())
+    }
+
+    /// Whether the next commit waits for the bodies that an executor had skipped.
+    pub(crate) fn is_waiting_for_backfill(&self) -> bool {
+        self.durable.committed.height < self.get_recorded_height()
+    }
+
+    /// While the executor needs pruned bodies, the last of them.
+    pub(crate) fn get_replay_end_height(&self) -> Option<u64> {
+        let height = self.retention.ranges().first_body_height - 1;
+        (self.get_consumed_height() < height).then_some(height)
     }
 
     /// What the executable height would be without the bound on the lead.
@@ -188,6 +227,11 @@ impl Committer {
     /// When the executor last advanced, or got blocks after it had none.
     pub(crate) fn executed_at(&self) -> Seconds {
         self.executed_at
+    }
+
+    /// When the executor last got further than in its previous attempts from the same position.
+    pub(crate) fn get_replayed_at(&self) -> Option<Seconds> {
+        self.replay.advanced_at
     }
 
     pub(crate) fn executor(&self) -> &ExecutorState {
@@ -222,9 +266,8 @@ impl Committer {
     /// Whether the window should grow. An executor that attaches to an empty store decides where
     /// it starts, and one that replays pruned blocks needs the staging quota for those.
     pub(crate) fn needs_new_bodies(&self) -> bool {
-        let is_attaching = matches!(self.executor, ExecutorState::Attaching(_));
-        !(is_attaching && self.is_store_empty())
-            && self.get_consumed_height() + 1 >= self.retention.ranges().first_body_height
+        let is_attaching = self.is_executor_attaching();
+        !(is_attaching && self.is_store_empty()) && self.get_replay_end_height().is_none()
     }
 
     /// Returns the heights below [`Committer::first_body_height`] whose bodies the retention or the
@@ -238,7 +281,24 @@ impl Committer {
 
     /// Returns the next heights of the backfill that are neither written nor in the window.
     pub(crate) fn find_unqueued_heights(&self) -> Option<Range<u64>> {
-        self.retention.find_unqueued_heights()
+        // Until the executor is back, the rest of its replay is protected, but nothing consumes it.
+        let is_needed = |heights: &Range<u64>| {
+            self.is_executor_attached() || heights.start >= self.find_required_height()
+        };
+        self.retention.find_unqueued_heights().filter(is_needed)
+    }
+
+    /// Returns the bodies that an earlier process fetched for the replay, and that the window has
+    /// yet to count against the staging quota.
+    pub(crate) fn find_uncounted_heights(&self) -> Option<Range<u64>> {
+        let heights = self.retention.get_uncounted_heights();
+        let heights = heights.start.max(self.get_consumed_height() + 1)
+            ..heights.end.min(self.find_first_retained_height(self.get_recorded_height()));
+        (!heights.is_empty()).then_some(heights)
+    }
+
+    pub(crate) fn mark_counted(&mut self, end_height: u64) {
+        self.retention.mark_counted(end_height);
     }
 
     /// Records that the window has taken the unqueued heights below `end_height`.
@@ -248,7 +308,31 @@ impl Committer {
 
     /// Records a run that is added to the store's index. Returns whether it advances the backfill.
     pub(crate) fn handle_written(&mut self, run: Run) -> bool {
+        self.unchecked_heights.remove(run.first_height..run.last.height + 1);
         self.retention.handle_written(run.heights())
+    }
+
+    /// The lowest unchecked heights that the executor will not read, because it is past them.
+    fn find_unchecked_heights(&self) -> Option<Range<u64>> {
+        let passed = self.get_consumed_height() + 1..self.executed_height + 1;
+        let heights = self.unchecked_heights.iter().find(|heights| heights.end > passed.start)?;
+        Some(heights.start.max(passed.start)..heights.end.min(passed.end))
+            .filter(|it| !it.is_empty())
+    }
+
+    /// Returns the next [`Action::CheckBodies`].
+    pub(crate) fn request_check(&mut self, chain: &impl MainChain) -> Option<Action> {
+        let mut heights = self.find_unchecked_heights()?;
+        heights.end = heights.end.min(chain.get_written_height(self.get_consumed_height()) + 1);
+        (!heights.is_empty() && !std::mem::replace(&mut self.is_checking, true))
+            .then_some(Action::CheckBodies { heights })
+    }
+
+    pub(crate) fn handle_checked(&mut self, heights: Range<u64>) {
+        self.is_checking = false;
+        if !heights.is_empty() {
+            self.unchecked_heights.remove(heights);
+        }
     }
 
     pub(crate) fn set_interval(&mut self, interval: Seconds) {
@@ -275,7 +359,7 @@ impl Committer {
     }
 
     pub(crate) fn handle_executor_ready(&mut self, position: BlockId) {
-        self.executor = ExecutorState::Attaching(position);
+        (self.executor, self.deferred_failure) = (ExecutorState::Attaching(position), None);
     }
 
     #[cfg(feature = "test-utils")]
@@ -284,14 +368,29 @@ impl Committer {
     }
 
     pub(crate) fn handle_executor_failure(&mut self, reason: String) {
-        self.executor = ExecutorState::Unavailable(reason);
+        match self.executor {
+            ExecutorState::Rejected { .. } => self.deferred_failure = Some(reason),
+            _ => self.executor = ExecutorState::Unavailable(reason),
+        }
     }
 
     pub(crate) fn handle_rejection(&mut self, block: BlockId, reason: String) {
         // Until its position is verified, the executor cannot be resumed. It repeats the verdict.
-        if !matches!(self.executor, ExecutorState::Unavailable(_) | ExecutorState::Attaching(_)) {
+        if !matches!(self.executor, ExecutorState::Unavailable(_)) && !self.is_executor_attaching()
+        {
             self.executor = ExecutorState::Rejected { block, reason };
         }
+    }
+
+    /// Makes the executor wait until the selected chain has `position`.
+    pub(crate) fn handle_divergence(&mut self, position: BlockId, reason: String) {
+        self.executor = ExecutorState::Diverged { position, reason };
+    }
+
+    /// Whether the record has `invalid_blocks`, and no record in flight changes that.
+    pub(crate) fn has_durable_marks(&self, invalid_blocks: &[BlockId]) -> bool {
+        let mut states = self.pending.iter().map(|pending| &pending.state).chain([&self.durable]);
+        states.all(|state| state.invalid_blocks == invalid_blocks)
     }
 
     /// Drops a rejection that is not applied yet.
@@ -302,12 +401,13 @@ impl Committer {
     }
 
     pub(crate) fn handle_executed(&mut self, now: Seconds, height: u64, durable_height: u64) {
-        if matches!(self.executor, ExecutorState::Attaching(_)) {
+        if self.is_executor_attaching() {
             return;
         }
         if height > self.executed_height {
             self.lead.record_execution(height - self.executed_height, now - self.executed_at);
             (self.executed_height, self.executed_at) = (height, now);
+            self.replay.record_execution(now, height, self.irreversible_height);
         }
         self.executor_durable_height = durable_height;
     }
@@ -334,7 +434,9 @@ impl Committer {
     ) -> Result<Option<ExecutorOutcome>> {
         self.apply_limit(chain);
         match self.executor.clone() {
-            ExecutorState::Attaching(position) => return self.attach_executor(position, chain),
+            ExecutorState::Attaching(position) | ExecutorState::Diverged { position, .. } => {
+                return self.attach_executor(position, chain);
+            }
             ExecutorState::Rejected { block, reason } => {
                 return self.check_rejection(now, block, &reason, chain);
             }
@@ -346,12 +448,16 @@ impl Committer {
 
     /// Stops the grants and the commits at the limit, and returns it.
     fn apply_limit(&mut self, chain: &impl MainChain) -> u64 {
-        let limit_height = chain.get_limit_height().max(self.get_committing_height());
+        let limit_height = chain.get_limit_height().max(self.get_final_height());
         let pending_height = self.pending.as_ref().map_or(0, |it| it.executable_height);
         if self.executable_height.max(pending_height) > limit_height {
             self.lower_executable_height(limit_height);
         }
         limit_height
+    }
+
+    fn is_executor_attaching(&self) -> bool {
+        matches!(self.executor, ExecutorState::Attaching(_) | ExecutorState::Diverged { .. })
     }
 
     fn is_executor_attached(&self) -> bool {
@@ -361,7 +467,7 @@ impl Committer {
     /// Returns the [`Action::RestartExecutor`] that takes back released blocks which the limit now
     /// excludes. Only a new position proves that the executor has not persisted them.
     pub(crate) fn revoke_grant(&mut self, chain: &impl MainChain) -> Option<Action> {
-        let kept_height = self.executor_durable_height.max(self.get_committing_height());
+        let kept_height = self.executor_durable_height.max(self.get_final_height());
         (self.is_executor_attached()
             && self.irreversible_height > kept_height
             && chain.is_excluded(self.irreversible_height))
@@ -379,14 +485,17 @@ impl Committer {
             .then(|| self.restart_executor())
     }
 
-    fn restart_executor(&mut self) -> Action {
-        tracing::info!("released blocks are outside the commit limit; restarting the executor");
+    pub(crate) fn restart_executor(&mut self) -> Action {
+        tracing::info!(
+            "blocks that the executor may have are outside the commit limit; restarting it"
+        );
         self.executor = ExecutorState::Unavailable("it has not reported its position".into());
         Action::RestartExecutor
     }
 
     fn resume_executor(&mut self) {
-        self.executor = ExecutorState::Ready;
+        self.executor =
+            self.deferred_failure.take().map_or(ExecutorState::Ready, ExecutorState::Unavailable);
         self.epoch += 1;
         self.granted_heights = None;
     }
@@ -409,14 +518,12 @@ impl Committer {
         if !chain.contains_block(position)? {
             return Ok(Some(ExecutorOutcome::Mismatch(position)));
         }
-        let is_store_obsolete = self.is_store_empty()
-            || self.find_first_retained_height(height) > self.irreversible_height + 1;
-        let is_skipping =
-            is_store_obsolete && chain.get_written_height(self.get_consumed_height()) < height;
-        self.irreversible_height = self.get_committing_height().max(height);
+        let skipped_height = self.find_skipped_height(height, chain)?;
+        self.irreversible_height = self.get_final_height().max(height);
         self.lower_executable_height(self.irreversible_height);
         (self.executed_height, self.executor_durable_height) = (height, height);
-        if is_skipping {
+        self.replay.start_attempt(height, self.durable.committed.height);
+        if let Some(height) = skipped_height {
             self.retention.skip_bodies(height);
             self.executable_height = height;
         } else if height + 1 < self.first_body_height() {
@@ -426,7 +533,23 @@ impl Committer {
         let replayed_height = height.min(self.get_recorded_height());
         self.executable_height = self.executable_height.max(replayed_height);
         self.resume_executor();
-        Ok(is_skipping.then_some(ExecutorOutcome::Skipped(height)))
+        Ok(skipped_height.map(ExecutorOutcome::Skipped))
+    }
+
+    /// Returns the height above which the window restarts for an executor at `height`, unless that
+    /// would give up a body that the retention or a consumer covers.
+    fn find_skipped_height(&self, height: u64, chain: &impl MainChain) -> Result<Option<u64>> {
+        let retained_height = self.find_first_retained_height(height);
+        let kept_height = retained_height.min(self.consumer_height).max(1);
+        // The backfill fetches only the retention, so the window covers a consumer's bodies.
+        let skipped_height = if kept_height < retained_height { kept_height - 1 } else { height };
+        let is_skipping = (self.is_store_empty() || kept_height > self.irreversible_height + 1)
+            && chain.get_written_height(self.get_consumed_height()) < skipped_height;
+        // The window may not have reached imported bodies yet, and no peer need have them.
+        let is_imported = kept_height <= skipped_height
+            && self.unchecked_heights.contains(&kept_height)
+            && chain.has_body(kept_height)?;
+        Ok((is_skipping && !is_imported).then_some(skipped_height))
     }
 
     fn check_rejection(
@@ -440,8 +563,7 @@ impl Committer {
             self.resume_executor();
             return Ok(None);
         }
-        let record = self.pending.as_ref().map_or(&self.durable, |pending| &pending.state);
-        let accepted_height = record.committed.height.max(self.executed_height);
+        let accepted_height = self.get_final_height().max(self.executed_height);
         if block.height <= chain.get_trusted_height().max(accepted_height) {
             let reason = format!("it rejects a block that is known to be valid: {reason}");
             self.executor = ExecutorState::Retrying { at: now + EXECUTION_RETRY_DELAY, reason };
@@ -480,10 +602,14 @@ impl Committer {
     ) -> Result<Option<Action>> {
         let limit_height = self.apply_limit(chain);
         let consumed_height = self.get_consumed_height();
-        let committed_height = consumed_height.max(self.get_recorded_height());
-        let ranges = self.plan_body_ranges();
+        self.unchecked_heights.remove(0..consumed_height + 1);
+        let (ranges, previous_height) = (self.plan_body_ranges(), self.durable.committed.height);
+        let committed_height = (consumed_height.min(chain.get_limit_height()))
+            .min(ranges.find_committable_height(previous_height))
+            .max(previous_height);
         let staged_height = (chain.get_written_height(consumed_height))
             .min(ranges.find_covered_height(consumed_height))
+            .min(self.find_unchecked_heights().map_or(u64::MAX, |heights| heights.start - 1))
             .min(limit_height);
         self.staged_height = self.staged_height.min(staged_height);
         let lead_height = match self.is_executor_attached() {
@@ -541,7 +667,14 @@ impl Committer {
 
     /// The lowest height whose body the node must hold.
     fn find_required_height(&self) -> u64 {
-        self.find_first_retained_height(self.get_recorded_height()).min(self.executed_height + 1)
+        // A skipped body that the executor has left behind by more than the retention delays no commit.
+        let skipped_height = self.find_first_retained_height(self.get_consumed_height());
+        let skipped_height = match self.is_waiting_for_backfill() {
+            true => skipped_height.min(self.retention.ranges().first_body_height),
+            false => 0,
+        };
+        let retained_height = self.find_first_retained_height(self.get_recorded_height());
+        retained_height.max(skipped_height).min(self.executed_height + 1)
     }
 
     /// Never prunes what the executor has not made durable, or a consumer has yet to fetch.

@@ -18,6 +18,13 @@ impl BodyRanges {
         self.backfill.as_ref().map_or(self.first_body_height, |backfill| backfill.start)
     }
 
+    /// Returns the height up to which every body above `height` is durable or not required, as far
+    /// as the backfill is concerned.
+    pub(super) fn find_committable_height(&self, height: u64) -> u64 {
+        let backfill = self.backfill.as_ref().filter(|_| height + 1 < self.first_body_height);
+        backfill.map_or(u64::MAX, |heights| heights.end - 1)
+    }
+
     /// Returns the height up to which no body above `height` waits for the backfill.
     pub(super) fn find_covered_height(&self, height: u64) -> u64 {
         match &self.backfill {
@@ -38,6 +45,8 @@ pub(super) struct Retention {
     written: RangeSet<u64>,
     /// Every height of the backfill below this one is written or in the window.
     unqueued_height: u64,
+    /// The part of the recovered backfill that the window does not know.
+    uncounted_heights: Range<u64>,
 }
 
 impl Retention {
@@ -47,6 +56,7 @@ impl Retention {
             durable_lowest_height: durable.get_lowest_body_height(),
             written: backfill.iter().filter(|heights| !heights.is_empty()).cloned().collect(),
             unqueued_height: 0,
+            uncounted_heights: backfill.clone().unwrap_or_default(),
             ranges: BodyRanges { first_body_height: durable.first_body_height, backfill },
         }
     }
@@ -102,6 +112,14 @@ impl Retention {
         let protected = self.get_protected_heights()?;
         let start = self.unqueued_height.clamp(protected.start, protected.end);
         self.written.gaps(&(start..protected.end)).next()
+    }
+
+    pub(super) fn get_uncounted_heights(&self) -> Range<u64> {
+        self.uncounted_heights.clone()
+    }
+
+    pub(super) fn mark_counted(&mut self, end_height: u64) {
+        self.uncounted_heights.start = end_height;
     }
 
     pub(super) fn mark_queued(&mut self, end_height: u64) {

@@ -162,13 +162,19 @@ fn replay_of_pruned_blocks_prunes_behind_the_executor() {
 }
 
 #[test]
-fn executor_far_ahead_rolls_forward_and_the_retention_is_fetched() {
+fn executor_far_ahead_continues_and_the_commits_follow_the_retained_bodies() {
     for (height, retain_blocks, start) in [(0, None, 1), (0, Some(10), 191), (50, Some(10), 191)] {
         let mut fixture = Fixture::new(height, 1, retain_blocks);
         assert_eq!(fixture.attach_executor(200), None, "the position is above the commit limit");
         fixture.chain.limit_height = 200;
         assert_eq!(fixture.update_executor(), Some(ExecutorOutcome::Skipped(200)));
         assert_eq!(fixture.run_commit(), (201, Some(start..start)));
+        assert_eq!(fixture.committer.durable().committed.height, start - 1);
+        fixture.write_run(start, 195);
+        assert_eq!(fixture.run_commit(), (201, Some(start..196)));
+        assert_eq!(fixture.committer.durable().committed.height, 195);
+        fixture.write_run(196, 200);
+        assert_eq!(fixture.run_commit(), (start, None));
         assert_eq!(fixture.committer.durable().committed.height, 200);
     }
     let mut archive = Fixture::new(50, 1, None);

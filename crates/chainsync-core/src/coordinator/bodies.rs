@@ -5,12 +5,21 @@ use std::ops::RangeInclusive;
 use super::Coordinator;
 use crate::bodies::{Bodies, Context};
 use crate::commit::Committer;
+use crate::meter::Seconds;
 use crate::tree::Result;
 use crate::{BodyError, Bottleneck, DisconnectCause, Now, PeerId, RequestId, Run, Storage};
 
+/// A commit that waits for the backfill gives it the priority after this long.
+const MAX_BACKFILL_DELAY: Seconds = 2.0;
+
 impl<S: Storage> Coordinator<S> {
     fn borrow_bodies(&mut self) -> (&mut Bodies, Context<'_>, &mut Committer) {
-        let commit_limit = self.get_required_height();
+        // The backfill yields to the runs up to this height, unless that has stopped the commits.
+        let is_backfill_late = self.commit.is_waiting_for_backfill()
+            && self.progress.get_wait_time(self.clock.now()) > MAX_BACKFILL_DELAY;
+        let max_height =
+            if is_backfill_late { self.commit.first_body_height() - 1 } else { u64::MAX };
+        let commit_limit = self.get_required_height().min(max_height);
         let context = Context {
             now: self.clock.now(),
             peers: &mut self.peers,
@@ -59,7 +68,7 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn handle_body_lost(&mut self, height: u64) {
-        let is_needed = height > self.commit.executed_height();
+        let is_needed = height > self.commit.get_consumed_height();
         if is_needed {
             self.commit.lower_executable_height(height - 1);
         }

@@ -34,6 +34,10 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
         self.window.get_written_height(height)
     }
 
+    fn has_body(&self, height: u64) -> Result<bool> {
+        Ok(self.tree.storage.find_bodies(height, &self.tree.read_main(height, 1)?)?[0].is_some())
+    }
+
     fn get_invalid_blocks(&self) -> &[BlockId] {
         &self.tree.invalid_blocks
     }
@@ -80,6 +84,11 @@ impl<S: Storage> Coordinator<S> {
         self.run_header_step(HeaderSync::clear_invalid_blocks);
     }
 
+    /// Whether a restart would find the current marks of invalid blocks.
+    pub fn has_durable_marks(&self) -> bool {
+        self.commit.has_durable_marks(&self.tree.invalid_blocks)
+    }
+
     pub(super) fn handle_committed(&mut self) {
         if self.commit.handle_committed(self.clock.now()) {
             self.progress.handle_commit(self.clock.now());
@@ -93,14 +102,27 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn synchronize_executor(&mut self) -> Result<()> {
         let (now, (committer, chain)) = (self.clock.now(), self.split_committer());
         match committer.update_executor(now, &chain)? {
-            Some(ExecutorOutcome::Mismatch(BlockId { height, hash })) => {
+            // A full node's position comes from the main log, so a reorg has replaced it since.
+            Some(ExecutorOutcome::Mismatch(_)) if self.validation.is_some() => {
+                self.actions.push_back(self.commit.restart_executor());
+            }
+            Some(ExecutorOutcome::Mismatch(position @ BlockId { height, hash })) => {
                 let hash = self.chain.format_hash(&hash);
                 let reason = format!(
                     "the executor is at block {hash}, which is not the chain's block at height \
                      {height}"
                 );
-                self.commit.handle_executor_failure(reason.clone());
-                self.actions.push_back(Action::Abort { reason });
+                if height <= self.commit.get_final_height().max(self.tree.get_trusted_height()) {
+                    self.commit.handle_executor_failure(reason.clone());
+                    self.actions.push_back(Action::Abort { reason });
+                } else {
+                    // Work alone has chosen the chain's block, so its branch may be invalid.
+                    let reason = format!(
+                        "{reason}; if the executor is right, add a checkpoint with that height and \
+                         hash; otherwise roll the executor back"
+                    );
+                    self.commit.handle_divergence(position, reason);
+                }
             }
             Some(ExecutorOutcome::Skipped(height)) => {
                 self.bodies.skip_to(&mut self.peers, height);
@@ -129,7 +151,8 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn request_commit(&mut self) -> Result<()> {
         let (now, (committer, chain)) = (self.clock.now(), self.split_committer());
         let action = committer.request_commit(now, &chain)?;
-        self.actions.extend(action);
+        let check = committer.request_check(&chain);
+        self.actions.extend(action.into_iter().chain(check));
         Ok(())
     }
 }

@@ -114,6 +114,7 @@ impl<S: Storage> Coordinator<S> {
             Event::PiecesVerified { peer, request, run } => {
                 self.handle_pieces_verified(peer, request, run)
             }
+            Event::BodiesChecked { heights } => self.commit.handle_checked(heights),
             Event::BodyLost { height } => self.handle_body_lost(height),
             Event::BodyUnsupported { block, feature } => {
                 if self.tree.is_on_main(block)? {

@@ -84,7 +84,7 @@ impl<S: Storage> Coordinator<S> {
         }
         config.max_outbound_connections = count_search_slots(&config, actual - minimum);
         let mut storage = storage;
-        let main_tip = recover_main_tip(&mut storage, &recovered)?;
+        let main_tip = recover_main_tip(&mut storage, &include_skipped_blocks(recovered.clone()))?;
         let mut tree = Tree::new(chain.clone(), storage, &config, main_tip, &recovered.state);
         let (released, mut state) = (recovered.state.released, recovered.state);
         for id in [&mut state.released, &mut state.limit] {
@@ -100,7 +100,13 @@ impl<S: Storage> Coordinator<S> {
         let progress =
             Progress::new(seconds, chain.block_interval(), chain.max_future_drift(), max_tip_age);
         let mut coordinator = Self {
-            bodies: Bodies::new(seconds, &config, chain.clone(), &memory, state.committed.height),
+            bodies: Bodies::new(
+                seconds,
+                &config,
+                chain.clone(),
+                &memory,
+                state.get_resume_height(),
+            ),
             chain,
             memory,
             clock: Clock::new(now),
@@ -140,7 +146,7 @@ impl<S: Storage> Coordinator<S> {
     }
 
     fn apply_anchor(&mut self, anchor: Anchor) -> std::result::Result<(), StartError> {
-        let height = self.commit.get_committing_height();
+        let height = self.commit.get_final_height();
         self.run_header_step(|headers, context| headers.apply_anchor(context, anchor, height))?;
         self.actions.extend(self.commit.withdraw_release(self.tree.get_main_tip().id.height));
         Ok(())
@@ -170,4 +176,13 @@ impl<S: Storage> Coordinator<S> {
         self.connector.set_addresses(self.clock.now(), &self.config);
         Ok(())
     }
+}
+
+/// Treats the blocks that an executor has skipped as committed, since the backfill needs their headers.
+fn include_skipped_blocks(mut recovered: Recovered) -> Recovered {
+    let Recovered { state, header_count } = &mut recovered;
+    if state.get_resume_height() > state.committed.height && state.released.height < *header_count {
+        state.committed = state.released;
+    }
+    recovered
 }

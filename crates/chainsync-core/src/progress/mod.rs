@@ -400,9 +400,9 @@ impl Progress {
         let Observation { now, committer, headers, limit, peers, .. } = observation;
         let height = observation.get_committed_height() + 1;
         let executor_detail = match committer.executor() {
-            ExecutorState::Unavailable(reason) | ExecutorState::Retrying { reason, .. } => {
-                Some(&**reason)
-            }
+            ExecutorState::Unavailable(reason)
+            | ExecutorState::Retrying { reason, .. }
+            | ExecutorState::Diverged { reason, .. } => Some(&**reason),
             ExecutorState::Attaching(position)
                 if position.height > limit.unheld_height && headers.has_anchored_chain =>
             {
@@ -471,5 +471,6 @@ impl Progress {
 
 fn is_replaying(observation: &Observation<'_>) -> bool {
     observation.committer.executed_height() < observation.get_committed_height()
-        && observation.now - observation.committer.executed_at() < STALL_TIMEOUT
+        && (observation.committer.get_replayed_at())
+            .is_some_and(|at| observation.now - at < STALL_TIMEOUT)
 }

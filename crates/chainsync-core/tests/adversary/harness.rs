@@ -300,6 +300,7 @@ impl Harness {
                 let position = BlockId { height, hash: self.honest.hashes[height as usize] };
                 self.emit(Event::ExecutorReady { position });
             }
+            Action::CheckBodies { heights } => self.emit(Event::BodiesChecked { heights }),
             Action::Abort { reason } => panic!("{reason}"),
             Action::Resolve { .. }
             | Action::SaveAddresses(_)

@@ -116,6 +116,9 @@ impl Fixture {
                     }
                     Action::Execute { height, .. } => self.granted_height = height,
                     Action::RestartExecutor => self.start_executor(),
+                    Action::CheckBodies { heights } => {
+                        self.emit_event(Event::BodiesChecked { heights })
+                    }
                     Action::Abort { reason } => panic!("{reason}"),
                     _ => {}
                 }
@@ -193,4 +196,11 @@ fn follower_commits_no_released_block_of_a_key_that_a_reload_removed() {
     fixture.run_for(1);
     fixture.max_executed_height = u64::MAX;
     assert_eq!((fixture.run_for(30).committed.height, fixture.executed_height), (105, 105));
+}
+
+#[test]
+fn released_blocks_must_pass_the_work_rule_again_after_a_start() {
+    let mut fixture = Fixture::start(COMMITTED_HEIGHT, |_, _, _| {});
+    fixture.now.unix_seconds = 10 * TIP_HEIGHT;
+    assert_eq!((fixture.run_for(30).committed.height, fixture.executed_height), (100, 100));
 }

@@ -228,7 +228,8 @@ impl SafetyChecker {
             "reported {committed:?}, but the durable record has {:?}",
             record.committed
         );
-        for height in (previous.height + 1).max(record.first_body_height)..=committed.height {
+        for height in (previous.height + 1).max(record.get_lowest_body_height())..=committed.height
+        {
             let block = BlockId { height, hash: store.find_main_hash(height).unwrap_or_default() };
             require!(store.is_durable(block), CommitDurability, "{block:?} is not durable");
         }

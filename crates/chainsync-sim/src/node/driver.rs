@@ -33,9 +33,6 @@ pub(super) enum Halt {
     Violation(Violation),
     /// An injected I/O error. The driver reopens the store.
     StorageFault,
-    /// The node refuses its executor for a branch that it has yet to find invalid. The operator
-    /// adds the executor's block as a checkpoint, and starts the node again.
-    ExecutorMismatch,
 }
 
 pub(super) type Outcome<T = ()> = Result<T, Halt>;
@@ -313,7 +310,8 @@ impl Driver<'_> {
                     self.set_executor_running(!self.machine.is_executor_down)?
                 }
                 Action::Reorg { height } => self.process.cache.truncate(height),
-                Action::Abort { reason } => return self.check_abort(&reason),
+                Action::CheckBodies { heights } => self.check_bodies(heights)?,
+                Action::Abort { reason } => require!(false, Contract, "the node exits: {reason}"),
             }
         }
         Ok(())
@@ -352,15 +350,18 @@ impl Driver<'_> {
 
     /// The only correct exit: an executor attaches to an empty store, and the main log has a block
     /// of an invalid branch at its height.
-    fn check_abort(&self, reason: &str) -> Outcome {
+    /// Follows the advice of the stall `reason`: the operator adds the executor's block as a checkpoint.
+    pub(super) fn resolve_divergence(&mut self, reason: &str) -> Outcome {
         let (oracle, position) = (&self.environment.oracle, self.machine.position);
         let hash = self.process.coordinator.storage().find_main_hash(position.durable.height);
         let is_on_invalid_branch = hash.and_then(|hash| oracle.get(&hash)).is_some_and(|facts| {
             !facts.is_honest && oracle.branches[facts.branch_index].find_invalid_height().is_some()
         });
         let is_attaching = position.attached_height == position.durable.height;
-        require!(is_attaching && is_on_invalid_branch, Contract, "the node exits: {reason}");
-        Err(Halt::ExecutorMismatch)
+        require!(is_attaching && is_on_invalid_branch, Contract, "the node stalls: {reason}");
+        let checkpoints = &mut self.machine.settings.config.anchor.checkpoints;
+        checkpoints.insert(position.durable.height, position.durable.hash);
+        self.reload_config()
     }
 
     fn begin_commit(&mut self, state: CommitState) -> Outcome {

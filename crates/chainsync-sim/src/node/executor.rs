@@ -1,5 +1,6 @@
 //! The executor, and the driver's part in feeding it.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use chainsync_core::{BlockId, Event, Reservation, round_up_capacity};
@@ -85,6 +86,16 @@ impl Driver<'_> {
             false => Event::ExecutorFailed { reason: "injected failure".into() },
         };
         self.emit(event)
+    }
+
+    pub(super) fn check_bodies(&mut self, mut heights: Range<u64>) -> Outcome {
+        let store = self.process.coordinator.storage();
+        let find_loss = |height| Some((height, store.read_body(height).err()?));
+        if let Some((height, loss)) = heights.clone().find_map(find_loss) {
+            heights.end = height;
+            self.emit(loss.into())?;
+        }
+        self.emit(Event::BodiesChecked { heights })
     }
 
     /// Finishes the blocks that are due, and starts the next.

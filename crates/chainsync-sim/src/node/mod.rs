@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use chainsync_core::connection::{Context, TICK_INTERVAL};
 use chainsync_core::{
-    BlockId, Budget, Coordinator, DisconnectCause, Event, Now, PeerStatus, Status,
+    BlockId, Budget, Coordinator, DisconnectCause, Event, Now, PeerStatus, StallReason, Status,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -179,7 +179,19 @@ impl Node {
         }
         self.drive(environment, port, |driver| driver.run_step(now))?;
         self.now = now;
-        self.check_process(environment)
+        self.check_process(environment)?;
+        let BlockId { height, .. } = self.machine.position.durable;
+        match self.status().and_then(|status| status.stall_reason.as_ref()) {
+            Some(StallReason::Executor { detail, .. })
+                if detail.contains("not the chain's block")
+                    && !self.settings().config.anchor.checkpoints.contains_key(&height) =>
+            {
+                let detail = detail.clone();
+                self.monitor.handle_resume(now);
+                self.drive(environment, port, |driver| driver.resolve_divergence(&detail))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn check_process(&mut self, environment: &Environment) -> Verdict {
@@ -201,12 +213,6 @@ impl Node {
             Err(Halt::Violation(violation)) => Err(violation),
             Err(Halt::StorageFault) => {
                 self.stop_process(environment, port, false, now + REOPEN_DELAY)
-            }
-            Err(Halt::ExecutorMismatch) => {
-                self.stop_process(environment, port, false, now + REOPEN_DELAY)?;
-                let BlockId { height, hash } = self.machine.position.durable;
-                self.machine.settings.config.anchor.checkpoints.insert(height, hash);
-                Ok(())
             }
         }
     }
@@ -330,6 +336,11 @@ impl Node {
                 if std::mem::replace(&mut machine.is_executor_down, is_down) != is_down {
                     self.drive(environment, port, |it| it.set_executor_running(!is_down))?;
                 }
+            }
+            NodeFault::ResetExecutor => {
+                machine.position.durable = environment.oracle.branches[0].get_id(0);
+                let is_running = !machine.is_executor_down;
+                self.drive(environment, port, |it| it.set_executor_running(is_running))?;
             }
             NodeFault::RejectNextBlock => machine.rejects_next_block = true,
             NodeFault::ClearInvalidBlocks => {

@@ -74,6 +74,8 @@ pub enum NodeFault {
     SetClockOffset(i64),
     /// Stops the executor, or starts it again from its durable position.
     SetExecutorDown(bool),
+    /// Restarts the executor with an empty state.
+    ResetExecutor,
     /// Makes the executor reject the next block although it is valid.
     RejectNextBlock,
     /// The operator repairs the executor and clears the marks.

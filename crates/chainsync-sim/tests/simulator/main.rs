@@ -3,6 +3,7 @@
 mod chaos;
 mod commits;
 mod discarded_headers;
+mod executor;
 mod fixture;
 mod fleet;
 mod header_sync;

@@ -147,7 +147,7 @@ impl StatusDocument {
             commit_limit: sync.commit_limit,
             executed_height: status.execution.executed_height,
             state_digest: status.execution.state_digest.map(hex::encode),
-            downloaded_height: sync.downloaded_height,
+            downloaded_height: sync.get_stored_height(),
             header_height: sync.header_height,
             tip_age_seconds: sync.tip_age_seconds,
             first_body_height: sync.first_body_height,

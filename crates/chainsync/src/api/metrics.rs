@@ -139,7 +139,7 @@ impl Metrics {
             ("committed_height", "Height of the last durable commit.", sync.committed.height),
             ("executed_height", "Last block the executor accepted.", execution.executed_height),
             ("durable_height", "Last block the executor persisted.", execution.durable_height),
-            ("downloaded_height", "End of the contiguous stored bodies.", sync.downloaded_height),
+            ("downloaded_height", "End of the contiguous stored bodies.", sync.get_stored_height()),
             ("commit_limit_height", "Highest block that may be committed.", sync.commit_limit),
             ("header_height", "Height of the most-work verified header.", sync.header_height),
             ("first_body_height", "Lowest height whose body is kept.", sync.first_body_height),

@@ -87,8 +87,11 @@ async fn clear_invalid_blocks(
 ) -> Result<Json<Vec<BlockReference>>, ApiError> {
     authorize_change(endpoints, &headers)?;
     let marks = api.get_status().invalid_blocks;
-    api.node.clear_invalid_blocks();
-    tracing::info!(count = marks.len(), "clearing invalid marks");
+    if !api.node.clear_invalid_blocks_durably().await {
+        let message = "the store is unavailable, so the marks may remain; try again";
+        return Err(ApiError(StatusCode::SERVICE_UNAVAILABLE, message.into()));
+    }
+    tracing::info!(count = marks.len(), "cleared invalid marks");
     Ok(Json(marks))
 }
 

@@ -59,6 +59,8 @@ pub(super) struct Session {
     network: NetworkHandle,
     connections: HashMap<PeerId, (ConnectionHandle, Direction)>,
     clients: SidecarClients,
+    /// Answered once the commit record has the current marks of invalid blocks.
+    clear_replies: Vec<tokio::sync::oneshot::Sender<()>>,
 }
 
 impl Session {
@@ -80,6 +82,7 @@ impl Session {
             components,
             network,
             connections: HashMap::new(),
+            clear_replies: Vec::new(),
             clients: SidecarClients::default(),
         }
     }
@@ -90,6 +93,10 @@ impl Session {
                 self.handle_event(now, event)?;
                 // A checkpoint may have cut off granted blocks, which later inputs could replace.
                 self.run_actions()?;
+            }
+            Input::ClearMarks(reply) => {
+                self.handle_event(now, Event::ClearInvalidBlocks)?;
+                self.clear_replies.push(reply);
             }
             Input::AnchorQuery(reply) => drop(reply.send(self.coordinator.anchor().clone())),
             Input::Event(event) => self.handle_event(now, event)?,
@@ -259,6 +266,9 @@ impl Session {
                 Action::Execute { height, staged_height, epoch } => {
                     self.components.executor.link.grant_height(height, staged_height, epoch)
                 }
+                Action::CheckBodies { heights } => {
+                    self.components.executor.start_check(heights, self.inputs.clone())
+                }
                 Action::RestartExecutor => {
                     // A full node's position is at most the commit limit that the status shows.
                     self.has_committed = true;
@@ -296,6 +306,9 @@ impl Session {
     }
 
     pub(super) fn start_commit(&mut self) {
+        if !self.clear_replies.is_empty() && self.coordinator.has_durable_marks() {
+            self.clear_replies.drain(..).for_each(|reply| _ = reply.send(()));
+        }
         let Some(state) = self.requested_commit.take() else { return };
         // The clone ties the job to this session's store, and delays reopening until it is done.
         let (store, inputs) = (self.coordinator.storage().clone(), self.inputs.clone());

@@ -1,6 +1,7 @@
 //! The interface to the engine that executes blocks.
 
 mod builtin;
+mod check;
 mod context;
 mod feed;
 mod link;
@@ -103,13 +104,25 @@ pub trait Executor: Send + 'static {
     /// received blocks are not yet executed, and otherwise about every 100 ms.
     fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError>;
 
+    /// Like [`Executor::execute`], for a [`crate::SocketExecutor`]: passes to `report` what the engine
+    /// acknowledges while the call is blocked.
+    #[doc(hidden)]
+    fn execute_with_reports(
+        &mut self,
+        blocks: &[Block<'_>],
+        _report: &mut dyn FnMut(Acknowledgement),
+    ) -> Result<Acknowledgement, ExecutorError> {
+        self.execute(blocks)
+    }
+
     /// Gives the node the throttle and the decoder of a [`BuiltinExecutor`].
     #[doc(hidden)]
     fn as_builtin(&mut self) -> Option<&mut BuiltinExecutor> {
         None
     }
 
-    /// Persists the state at shutdown.
+    /// Persists the state at shutdown. Called only if [`Executor::start`] has succeeded since the
+    /// last [`ExecutorError::Failure`].
     fn stop(&mut self) -> Result<(), ExecutorError> {
         Ok(())
     }
@@ -122,6 +135,14 @@ impl Executor for Box<dyn Executor> {
 
     fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
         (**self).execute(blocks)
+    }
+
+    fn execute_with_reports(
+        &mut self,
+        blocks: &[Block<'_>],
+        report: &mut dyn FnMut(Acknowledgement),
+    ) -> Result<Acknowledgement, ExecutorError> {
+        (**self).execute_with_reports(blocks, report)
     }
 
     fn as_builtin(&mut self) -> Option<&mut BuiltinExecutor> {

@@ -24,12 +24,14 @@ const MAX_CACHE_WAIT: Duration = Duration::from_secs(1);
 
 /// Runs `executor` until the node stops.
 pub(crate) fn run_executor(context: &Arc<ExecutorContext>, mut executor: Box<dyn Executor>) {
+    // After a failure the state may hold part of a block, which only `start` discards.
+    let mut is_started = false;
     let link = &context.link;
     let mut last_failure = None;
     loop {
         let directive = link.get_directive();
         if directive.is_stopping {
-            break;
+            if is_started { break } else { return }
         }
         let Some(session) = directive.session else {
             link.wait_for_change(directive, IDLE_POLL_INTERVAL);
@@ -40,7 +42,9 @@ pub(crate) fn run_executor(context: &Arc<ExecutorContext>, mut executor: Box<dyn
         if result.is_ok() {
             last_failure = None;
         }
-        if let Err(error) = result.and_then(|attachment| attachment.run(directive.restart_count)) {
+        let result = result.and_then(|attachment| attachment.run(directive.restart_count));
+        is_started = result.is_ok();
+        if let Err(error) = result {
             let reason = error.to_string();
             if last_failure.replace(reason.clone()).as_ref() != Some(&reason) {
                 tracing::warn!(reason, "the executor is unavailable; starting it again");
@@ -100,6 +104,11 @@ impl<'a> Attachment<'a> {
     ) -> Result<Self, ExecutorError> {
         let genesis = || Genesis::from_chain(&*context.reader.chain).to_block_id();
         let position = executor.start()?.unwrap_or_else(genesis);
+        if position.height == u64::MAX {
+            return Err(ExecutorError::Failure(
+                "its position has the invalid height 2^64 - 1".into(),
+            ));
+        }
         // The status shows the position once the first batch has returned its digest.
         let acknowledged = Acknowledgement::durable_at(position.height);
         context.reader.cache.lock().advance(position.height, false);
@@ -192,7 +201,14 @@ impl<'a> Attachment<'a> {
         let started_at = Instant::now();
         let acknowledgement = match self.executor.as_builtin() {
             Some(builtin) => builtin.execute_decoded(&blocks, &decoded)?,
-            None => self.executor.execute(&blocks)?,
+            None => self.executor.execute_with_reports(&blocks, &mut |acknowledgement| {
+                report_progress(
+                    self.context,
+                    &self.inputs,
+                    &mut self.acknowledged,
+                    acknowledgement,
+                );
+            })?,
         };
         let Acknowledgement { received_height, executed_height, durable_height, .. } =
             acknowledgement;
@@ -217,12 +233,7 @@ impl<'a> Attachment<'a> {
         let staged_count = staged_height.saturating_sub(received_height);
         let is_backlogged = self.throughput.is_backlogged(staged_count);
         self.context.reader.cache.lock().advance(received_height, is_backlogged);
-        let previous = std::mem::replace(&mut self.acknowledged, acknowledgement);
-        *self.context.link.acknowledgement.lock() = acknowledgement;
-        if (executed_height, durable_height) != (previous.executed_height, previous.durable_height)
-        {
-            self.inputs.send(Event::Executed { height: executed_height, durable_height });
-        }
+        report_progress(self.context, &self.inputs, &mut self.acknowledged, acknowledgement);
         Ok(())
     }
 
@@ -278,5 +289,20 @@ impl<'a> Attachment<'a> {
             tracing::error!(height, %error, "a verified body changed in memory; check the host's RAM");
         }
         Ok(result.is_ok())
+    }
+}
+
+/// Replaces `reported` with `current`, and tells the coordinator of new heights.
+fn report_progress(
+    context: &ExecutorContext,
+    inputs: &InputSender,
+    reported: &mut Acknowledgement,
+    current: Acknowledgement,
+) {
+    let Acknowledgement { executed_height: height, durable_height, .. } = current;
+    let previous = std::mem::replace(reported, current);
+    *context.link.acknowledgement.lock() = current;
+    if (height, durable_height) != (previous.executed_height, previous.durable_height) {
+        inputs.send(Event::Executed { height, durable_height });
     }
 }

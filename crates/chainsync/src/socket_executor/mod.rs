@@ -53,9 +53,22 @@ impl Executor for SocketExecutor {
     }
 
     fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
+        self.execute_with_reports(blocks, &mut |_| {})
+    }
+
+    fn execute_with_reports(
+        &mut self,
+        blocks: &[Block<'_>],
+        report: &mut dyn FnMut(Acknowledgement),
+    ) -> Result<Acknowledgement, ExecutorError> {
         let session = self.session.as_mut().ok_or_else(|| io::ErrorKind::NotConnected.into());
-        let result = session.and_then(|session| session.exchange_blocks(blocks));
-        result.map_err(|error| self.close_after(&error))?
+        let result = session.and_then(|session| session.exchange_blocks(blocks, report));
+        result.map_err(|error| {
+            // A verdict counts although the engine then closes. The next call reports the failure.
+            let verdict = self.session.take().and_then(|session| session.window.verdict);
+            let verdict = verdict.filter(|_| error.kind() != io::ErrorKind::InvalidData);
+            verdict.unwrap_or_else(|| self.close_after(&error))
+        })?
     }
 
     fn stop(&mut self) -> Result<(), ExecutorError> {
@@ -93,6 +106,7 @@ impl Session {
     fn exchange_blocks(
         &mut self,
         blocks: &[Block<'_>],
+        report: &mut dyn FnMut(Acknowledgement),
     ) -> io::Result<Result<Acknowledgement, ExecutorError>> {
         self.read_replies()?;
         if self.window.verdict.is_none() && !blocks.is_empty() {
@@ -101,14 +115,13 @@ impl Session {
                     self.connection.wait_for_input(CREDIT_TIMEOUT)?;
                     self.read_replies()?;
                 }
-                batch => self.send(&frame::encode_blocks_prefix(batch), batch)?,
+                batch => self.send(&frame::encode_blocks_prefix(batch), batch, report)?,
             }
         }
-        let Some(verdict) = self.window.verdict.take() else {
-            return Ok(Ok(self.window.acknowledgement));
-        };
-        self.send(&frame::encode_resume(), &[])?;
-        Ok(Err(verdict))
+        if self.window.verdict.is_some() {
+            self.send(&frame::encode_resume(), &[], report)?;
+        }
+        Ok(self.window.verdict.take().map_or(Ok(self.window.acknowledgement), Err))
     }
 
     fn read_replies(&mut self) -> io::Result<()> {
@@ -118,9 +131,16 @@ impl Session {
         Ok(())
     }
 
-    fn send(&mut self, prefix: &[u8], blocks: &[Block<'_>]) -> io::Result<()> {
+    fn send(
+        &mut self,
+        prefix: &[u8],
+        blocks: &[Block<'_>],
+        report: &mut dyn FnMut(Acknowledgement),
+    ) -> io::Result<()> {
         let parts = [prefix].into_iter().chain(blocks.iter().map(|block| block.body));
         let mut slices: Vec<_> = parts.map(IoSlice::new).collect();
-        self.connection.send(&mut slices, |reply| self.window.handle_reply(reply))
+        self.connection.send(&mut slices, |reply| {
+            self.window.handle_reply(reply).map(|()| report(self.window.acknowledgement))
+        })
     }
 }

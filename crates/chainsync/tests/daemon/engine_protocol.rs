@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
 
 use bytes::Buf;
+use chainsync::config::AnchorTable;
 use chainsync::{Block, BlockHash, BlockId, Executor, ExecutorError, SocketExecutor};
 
 use crate::fixture::{Archive, Branch, Installation};
@@ -157,7 +158,15 @@ fn engine_that_blocks_on_sending_acks_causes_no_deadlock() {
 }
 
 fn start_with_engine(branch: &Branch, archive: &Archive) -> (Daemon, UnixListener, Installation) {
-    let mut installation = Installation::new(branch, &[archive]);
+    start_installation(Installation::new(branch, &[archive]))
+}
+
+fn set_checkpoint(installation: &mut Installation, branch: &Branch, height: u64) {
+    let anchor = AnchorTable::from_anchor(&branch.create_anchor(height), &*branch.chain);
+    installation.config.anchor = Some(anchor);
+}
+
+fn start_installation(mut installation: Installation) -> (Daemon, UnixListener, Installation) {
     installation.config.executor_socket = Some("engine.sock".into());
     let listener = UnixListener::bind(installation.get_path("engine.sock")).unwrap();
     (Daemon::start(&installation), listener, installation)
@@ -186,11 +195,34 @@ fn engine_on_another_branch_is_refused() {
     let trunk = Branch::mine(50);
     let (branch, fork) = (trunk.clone().extend(60, 1), trunk.extend(20, 2));
     let archive = Archive::start(&branch);
-    let (mut daemon, listener, _installation) = start_with_engine(&branch, &archive);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    set_checkpoint(&mut installation, &branch, 70);
+    let (mut daemon, listener, _installation) = start_installation(installation);
     let mut engine = Engine::accept(&listener, fork.get_block_id(70), u64::MAX);
     assert_eq!(daemon.process.wait_for_exit().code(), Some(1));
     assert_contains(&daemon.process.read_log(), &["executor", "70"]);
     assert_eq!(engine.0.read(&mut [0]).unwrap(), 0, "no block may be sent");
+}
+
+#[test]
+fn engine_on_another_branch_waits_for_a_checkpoint() {
+    let trunk = Branch::mine(50);
+    let (valid, invalid) =
+        (trunk.clone().extend(40, 1), trunk.append_invalid_block().extend(60, 2));
+    let archives = [&valid, &invalid].map(Archive::start);
+    let installation = Installation::new(&valid, &[&archives[1]]);
+    let (daemon, listener, mut installation) = start_installation(installation);
+    let mut engine = Engine::accept(&listener, valid.get_block_id(70), u64::MAX);
+    let status = daemon.wait_until_stalled("executor");
+    assert_contains(&status.stall_reason.unwrap(), &[&valid.format_hash(70), "add a checkpoint"]);
+    assert_eq!(status.committed_height, 0);
+
+    installation.config.peers.push(archives[0].get_address());
+    set_checkpoint(&mut installation, &valid, 70);
+    daemon.reload(&installation);
+    engine.receive_heights(71, 80);
+    engine.send_ack(80, 80);
+    assert_eq!(daemon.wait_until_synced(80).committed_hash, valid.format_hash(80));
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 
+use chainsync::offline::import_blocks;
 use chainsync::{Config, NodeHandle, SyncState};
 use tempfile::TempDir;
 
@@ -64,4 +65,75 @@ fn pruned_node_replays_the_chain_to_an_empty_executor() {
         (status.sync.state, status.sync.first_body_height) == (SyncState::Synced, 1491)
     });
     assert_eq!(status.sync.counters.repairs, 0);
+}
+
+/// Returns the directory of a built-in executor that is at the tip of `chain`.
+fn create_executor_state(chain: &Arc<TestChain>) -> TempDir {
+    let directory = create_directory();
+    let node = chain.start_node(directory.path(), &[start_honest_peer(chain)]);
+    chain.wait_for_tip(&node);
+    stop_node(&node);
+    directory
+}
+
+/// Returns a store that has staged the blocks up to `last_height`.
+fn import_chain(chain: &TestChain, last_height: usize) -> TempDir {
+    let directory = create_directory();
+    let blocks = chain.headers[1..=last_height].iter().zip(&chain.bodies[1..]);
+    import_blocks(&*chain.rules, directory.path(), blocks).unwrap();
+    directory
+}
+
+#[track_caller]
+fn assert_has_all_bodies(chain: &TestChain, node: &NodeHandle) {
+    for height in 1..=chain.tip_height() {
+        assert!(node.read_body(height).unwrap().bytes == chain.bodies[height as usize]);
+    }
+}
+
+#[test]
+fn imported_bodies_are_kept_below_an_executor_with_state() {
+    let chain = TestChain::generate(1500, |_| 1000);
+    let (state, directory) = (create_executor_state(&chain), import_chain(&chain, 1500));
+    // The window never holds the whole import.
+    let config = Config { staging_quota: 100_000, ..chain.create_config(&[]) };
+    let node = chain.describe_node(directory.path(), config);
+    let node = node.start(create_executor(state.path())).unwrap();
+    assert_eq!(chain.wait_for_tip(&node).sync.first_body_height, 1);
+    assert_has_all_bodies(&chain, &node);
+}
+
+#[test]
+fn index_entries_without_bodies_are_not_committed_below_an_executor_with_state() {
+    let chain = TestChain::generate(300, |_| 1000);
+    let (state, directory) = (create_executor_state(&chain), import_chain(&chain, 300));
+    for entry in std::fs::read_dir(directory.path().join("segments")).unwrap() {
+        let path = entry.unwrap().path();
+        let mut bytes = std::fs::read(&path).unwrap();
+        if let Some(offset) = bytes.windows(1000).position(|it| it == chain.bodies[200]) {
+            bytes[offset..offset + 50_000].fill(0);
+            std::fs::write(path, bytes).unwrap();
+        }
+    }
+    let node = chain.describe_server(directory.path(), &[]);
+    let node = node.start(create_executor(state.path())).unwrap();
+    let status = wait_for_status(&node, |status| {
+        status.sync.stall_reason.is_some() && status.sync.committed.height >= 199
+    });
+    assert_eq!(status.sync.committed.height, 199);
+    node.reload(vec![start_honest_peer(&chain).to_string()], chain.anchor.clone()).unwrap();
+    chain.wait_for_tip(&node);
+    assert_has_all_bodies(&chain, &node);
+}
+
+#[test]
+fn retain_from_keeps_the_bodies_below_an_executor_with_state() {
+    let chain = TestChain::generate(1500, |_| 1000);
+    let (state, directory) = (create_executor_state(&chain), create_directory());
+    let config = chain.create_config(&[start_honest_peer(&chain)]);
+    let config = Config { retain_blocks: Some(10), staging_quota: 500_000, ..config };
+    let node = chain.describe_node(directory.path(), config).retain_from(1);
+    let node = node.start(create_executor(state.path())).unwrap();
+    chain.wait_for_tip(&node);
+    assert_has_all_bodies(&chain, &node);
 }

@@ -1,8 +1,11 @@
 //! Executors that are slow, blocked, pipelined or failing.
 
+use std::io::{Read, Write};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::sync::mpsc::{Receiver, channel};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -10,8 +13,9 @@ use chainsync::config::ChainCatalog;
 use chainsync::offline::rewind_store;
 use chainsync::{
     Acknowledgement, Block, BlockHash, BlockId, BuiltinExecutor, Config, Executor, ExecutorError,
-    NodeError,
+    NodeError, NodeHandle, SocketExecutor,
 };
+use chainsync_store::fs::memory::{Fault, MemoryFileSystem};
 
 use crate::fixture::{
     TestChain, create_directory, create_executor, get_stall_code, stop_node, wait_for_status,
@@ -346,4 +350,148 @@ fn rewind_accepts_a_height_that_only_the_executor_has() {
     stop_node(&node);
     let state = rewind_store(&*chain.rules, directory.path(), 6).unwrap().current;
     assert_eq!((state.committed.height, state.released.height), (5, 5));
+}
+
+#[test]
+fn stop_never_follows_a_failure_without_a_successful_start() {
+    /// Fails in every batch, and starts `start_count` times.
+    struct FailingExecutor {
+        start_count: u32,
+        calls: Sender<&'static str>,
+    }
+
+    impl Executor for FailingExecutor {
+        fn start(&mut self) -> Result<Option<BlockId>, ExecutorError> {
+            let Some(count) = self.start_count.checked_sub(1) else {
+                self.calls.send("failed start").ok();
+                return Err(ExecutorError::Failure("no database".into()));
+            };
+            self.start_count = count;
+            Ok(None)
+        }
+
+        fn execute(&mut self, _: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
+            Err(ExecutorError::Failure("half a block is applied".into()))
+        }
+
+        fn stop(&mut self) -> Result<(), ExecutorError> {
+            self.calls.send("stop").ok();
+            Ok(())
+        }
+    }
+
+    for start_count in [0, 1] {
+        let (chain, directory) = (TestChain::generate(1, |_| 0), create_directory());
+        let (calls, receiver) = channel();
+        let node = chain.describe_server(directory.path(), &[]);
+        let node = node.start(FailingExecutor { start_count, calls }).unwrap();
+        assert_eq!(receiver.recv(), Ok("failed start"));
+        stop_node(&node);
+        assert!(receiver.iter().all(|call| call != "stop"));
+    }
+}
+
+#[test]
+fn position_at_the_maximum_height_is_an_executor_failure() {
+    struct MaximumExecutor;
+
+    impl Executor for MaximumExecutor {
+        fn start(&mut self) -> Result<Option<BlockId>, ExecutorError> {
+            Ok(Some(BlockId { height: u64::MAX, ..BlockId::default() }))
+        }
+
+        fn execute(&mut self, _: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
+            Ok(Acknowledgement::durable_at(u64::MAX))
+        }
+    }
+
+    let (chain, directory) = (TestChain::generate(1, |_| 0), create_directory());
+    let node = chain.describe_server(directory.path(), &[]).start(MaximumExecutor).unwrap();
+    let status = wait_for_status(&node, |status| status.sync.stall_reason.is_some());
+    assert_eq!((get_stall_code(&status), status.corruption.found_blocks), (Some("executor"), 0));
+}
+
+/// Starts a node whose engine has answered the handshake, with unlimited credit, and has read
+/// one batch.
+fn start_with_engine(chain: &Arc<TestChain>, directory: &Path) -> (NodeHandle, UnixStream) {
+    let path = directory.join("engine.sock");
+    let node = chain.describe_server(&directory.join("data"), &[start_honest_peer(chain)]);
+    let node = node.start(SocketExecutor::new(&path, chain.rules.clone())).unwrap();
+    let height = chain.tip_height();
+    wait_for_status(&node, |it| it.sync.commit_limit.min(it.sync.downloaded_height) == height);
+    let mut stream = UnixListener::bind(path).unwrap().accept().unwrap().0;
+    receive_frame(&mut stream);
+    send_frame(&mut stream, 0x81, &[&[0; 40], &[0xff; 8]]);
+    receive_frame(&mut stream);
+    (node, stream)
+}
+
+fn receive_frame(stream: &mut UnixStream) {
+    let mut length = [0; 4];
+    stream.read_exact(&mut length).unwrap();
+    stream.read_exact(&mut vec![0; 1 + u32::from_le_bytes(length) as usize]).unwrap();
+}
+
+fn send_frame(stream: &mut UnixStream, frame_type: u8, parts: &[&[u8]]) {
+    let length = (parts.concat().len() as u32).to_le_bytes();
+    stream.write_all(&[&length[..], &[frame_type], &parts.concat()].concat()).unwrap();
+}
+
+#[test]
+fn acknowledgement_is_committed_while_the_engine_reads_no_frame() {
+    let (chain, directory) = (TestChain::generate(30, |_| 1_000_000), create_directory());
+    let (node, mut stream) = start_with_engine(&chain, directory.path());
+    // Each empty ACK makes the node write again, until the socket is full in mid-frame.
+    let mut previous = (0, Instant::now());
+    assert!(wait_until(|| {
+        send_frame(&mut stream, 0x82, &[&[0; 16]]);
+        let queued_bytes = rustix::io::ioctl_fionread(&stream).unwrap();
+        if queued_bytes != previous.0 {
+            previous = (queued_bytes, Instant::now());
+        }
+        queued_bytes > 0 && previous.1.elapsed() > Duration::from_millis(300)
+    }));
+    send_frame(&mut stream, 0x82, &[&1u64.to_le_bytes(), &1u64.to_le_bytes()]);
+    wait_for_status(&node, |status| status.sync.committed.height == 1);
+}
+
+#[test]
+fn verdict_counts_if_the_engine_closes_right_after_it() {
+    let (chain, directory) = (TestChain::generate(1, |_| 100), create_directory());
+    let (node, mut stream) = start_with_engine(&chain, directory.path());
+    send_frame(&mut stream, 0x83, &[&1u64.to_le_bytes(), &chain.hashes[1].0, b"rule"]);
+    drop(stream);
+    wait_for_status(&node, |status| status.sync.invalid_blocks.len() == 1);
+}
+
+#[test]
+fn clearing_the_marks_succeeds_only_once_it_is_durable() {
+    let (chain, file_system) = (TestChain::generate(1, |_| 100), MemoryFileSystem::new(1, true));
+    let mut has_rejected = false;
+    let executor = ClosureExecutor(move |blocks: &[Block<'_>]| match blocks.first() {
+        Some(block) if !std::mem::replace(&mut has_rejected, true) => {
+            Err(ExecutorError::InvalidBlock { block: block.id(), reason: "faulty rule".into() })
+        }
+        _ => Ok(Acknowledgement::default()),
+    });
+    let builder = chain.describe_server(Path::new("/data"), &[start_honest_peer(&chain)]);
+    let builder = builder.file_system(Arc::new(file_system.clone()));
+    let node = builder.clone().start(executor).unwrap();
+    wait_for_status(&node, |status| get_stall_code(status) == Some("invalid_block"));
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let url = format!("http://{}/invalid-blocks", listener.local_addr().unwrap());
+    runtime.spawn(chainsync::api::Api::new(node.clone()).serve(listener));
+    let agent =
+        ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().new_agent();
+    let clear_marks = || agent.delete(&url).call().unwrap().status().as_u16();
+
+    file_system.schedule_fault(0, Fault::Halt);
+    assert_eq!(clear_marks(), 503);
+    file_system.clear_faults();
+    assert!(wait_until(|| clear_marks() == 200));
+    stop_node(&node);
+    let executor = ClosureExecutor(|_: &[Block<'_>]| Ok(Acknowledgement::default()));
+    assert_eq!(builder.start(executor).unwrap().get_status().sync.invalid_blocks, []);
 }

@@ -38,6 +38,8 @@ pub(crate) struct Window {
     /// Offset of the lowest run that has never been requested.
     front_offset: u64,
     written: WrittenRuns,
+    /// The part of `written` that lies above a replay of pruned blocks, which has a quota of its own.
+    deferred_bytes: u64,
     /// Total size of the verified slots.
     verified_size: u64,
     quota: u64,
@@ -57,6 +59,7 @@ impl Window {
             end_offset: 0,
             front_offset: 0,
             written: WrittenRuns::default(),
+            deferred_bytes: 0,
             verified_size: 0,
             quota,
             awaited_height: 0,
@@ -210,7 +213,7 @@ impl Window {
         self.slots.len() < MAX_SLOT_COUNT
             && queued_count < MAX_QUEUED_COUNT
             && self.end_height < written_height + MAX_BLOCK_COUNT
-            && (self.written.total_bytes() < self.quota || self.end_height < self.awaited_height)
+            && (self.count_quota_bytes() < self.quota || self.end_height < self.awaited_height)
             // Without lengths, bodies from before a restart may be far above what the quota now allows.
             && (self.max_unknown_length.is_some()
                 || self.get_head(self.queue.max_height.max(self.queue.consumed_height)).is_none())
@@ -218,7 +221,7 @@ impl Window {
 
     /// Whether every run is requested that the quota allows, and that is at least a quarter used.
     pub(super) fn is_at_quota(&self) -> bool {
-        !self.has_queued_runs() && self.written.total_bytes() > self.quota / 4
+        !self.has_queued_runs() && self.count_quota_bytes() > self.quota / 4
     }
 
     /// Frees the quota of the runs up to `height`, and returns their bytes.
@@ -230,6 +233,16 @@ impl Window {
         }
         self.lengths.remove_step_up_to(height);
         self.written.remove_up_to(height)
+    }
+
+    pub(super) fn set_replay_end_height(&mut self, height: Option<u64>) {
+        let count_above = |height| self.written.total_bytes() - self.written.count_up_to(height);
+        let head_height = self.get_written_height(self.queue.consumed_height) + 1;
+        self.deferred_bytes = height.filter(|height| head_height <= *height).map_or(0, count_above);
+    }
+
+    fn count_quota_bytes(&self) -> u64 {
+        self.written.total_bytes().saturating_sub(self.deferred_bytes)
     }
 
     pub(super) fn quota(&self) -> u64 {
@@ -255,9 +268,9 @@ impl Window {
             // Two thirds of the quota are granted by the mean length, and the rest by the maximum.
             Some(max_length) => {
                 let mean_length = compute_disk_bytes(self.get_scale() as usize);
-                let free_bytes = self.quota.saturating_sub(self.written.total_bytes());
+                let free_bytes = self.quota.saturating_sub(self.count_quota_bytes());
                 let likely_quota = self.quota / 3 * 2;
-                let likely = match self.written.total_bytes() < likely_quota {
+                let likely = match self.count_quota_bytes() < likely_quota {
                     true => (likely_quota - self.count_written_up_to(head_height)) / mean_length,
                     false => 0,
                 };
@@ -314,7 +327,7 @@ impl Window {
         let (bytes, consumed_height) = (compute_disk_bytes(length), self.queue.consumed_height);
         if slot.length.is_none()
             && run.first_height > self.awaited_height.max(consumed_height + 1)
-            && self.written.total_bytes() + bytes + self.compute_gap_reserve(run) > self.quota
+            && self.count_quota_bytes() + bytes + self.compute_gap_reserve(run) > self.quota
         {
             self.insert(Slot { is_verified: false, ..slot });
             return false;

@@ -20,6 +20,13 @@ impl Window {
         self.end_offset = self.insert_runs(blocks, self.end_offset);
     }
 
+    /// Counts those of `blocks` that are stored, which are below the end of the window.
+    pub(in crate::bodies) fn insert_stored(&mut self, blocks: &[Block]) {
+        for stored in blocks.split(|block| !block.is_stored) {
+            self.insert_runs(stored, 0);
+        }
+    }
+
     /// Queues consecutive blocks below the end of the window that are in no slot.
     pub(in crate::bodies) fn insert_missing(&mut self, blocks: &[Block]) {
         let is_background = |block: &Block| block.id.height <= self.queue.consumed_height;

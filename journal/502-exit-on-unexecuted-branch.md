@@ -1,0 +1,17 @@
+# 502: an invalid branch made a wiped node exit at every start
+
+**Found by** the model tester of the clients.
+
+**Symptom.** With an emptied directory, an engine at height 900 and one peer with a heavier invalid branch, 9 of 9 starts ended with exit code 1, and blamed the engine.
+
+**Cause.** The mark of the invalid block was lost with the directory, and the engine was past the fork, so it could not reject the
+branch again. The node exited on any mismatch between the engine and the chain that work had selected.
+
+**Fix.** It exits only if the chain's block is committed, checkpointed or signed. Otherwise it stalls with `executor`, names the
+checkpoint to add, and attaches the engine as soon as the selected chain has its block. A reload is enough.
+
+**What remains.** The node does not leave the heavier branch by itself. It cannot tell this case from an engine on a lighter fork without
+executing the other branch, which the engine cannot do, so safety wins over progress.
+
+**Tests.** `engine_on_another_branch_waits_for_a_checkpoint`. `engine_on_another_branch_is_refused` now has a checkpoint, and the
+simulator no longer accepts any exit.
