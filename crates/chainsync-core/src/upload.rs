@@ -25,6 +25,11 @@ const CONTENTION_PERIOD: Duration = Duration::from_secs(1);
 /// A few slow receivers look like a saturated uplink. So refused connections take turns to exceed
 /// the backlog limit, and a fast one raises the measured rate. A turn covers a whole rate window.
 const PROBE_DURATION: Duration = RATE_WINDOW.saturating_mul(2);
+/// Many slow receivers would each wait for the turns of all others. So a connection that has been
+/// refused for this long gets one request at a time, for as long as each reply is quick.
+const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(4);
+/// A client that does not ask again within this time has another server.
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(2500);
 /// Above this part of the backlog limit, content that was requested within the following time is
 /// refused. Its first receiver will relay it, and the uplink sends something new instead.
 const REPEAT_BACKLOG_FRACTION: f64 = 0.25;
@@ -73,6 +78,8 @@ pub struct UploadScheduler {
     probe: Option<(PeerId, Duration)>,
     /// Refused connections in the order of their turns.
     probe_queue: VecDeque<PeerId>,
+    /// For each connection that waits for admission, its first refusal and its last request.
+    waits: BTreeMap<PeerId, (Duration, Duration)>,
     members: BTreeSet<PeerId>,
     /// The rate to members, the last of them that was served, and when it followed another.
     member_meter: Meter,
@@ -95,6 +102,7 @@ impl Default for UploadScheduler {
             refused_at: None,
             probe: None,
             probe_queue: VecDeque::new(),
+            waits: BTreeMap::new(),
             members: BTreeSet::new(),
             member_meter: Meter::new(MEMBER_RATE_SECONDS),
             last_member: (None, Duration::ZERO),
@@ -122,7 +130,10 @@ impl UploadScheduler {
         let slow_seconds = (16.0 * self.mean_reply_length / self.bytes_per_second)
             .max(SLOW_RECEIVER_FACTOR * self.mean_reply_seconds)
             .clamp(1.0, 10.0);
-        let backlog: f64 = (self.queues.values())
+        let is_member = self.members.contains(&peer);
+        let backlog: f64 = (self.queues.iter())
+            .filter(|(other, _)| !is_member || self.members.contains(other))
+            .map(|(_, queue)| queue)
             .filter(|queue| now.saturating_sub(queue.advanced_at).as_secs_f64() < slow_seconds)
             .map(|queue| queue.estimate_load(now, share))
             .sum();
@@ -136,9 +147,11 @@ impl UploadScheduler {
         if is_full {
             self.refused_at = Some(now);
         }
-        if (is_full || is_repeat || (is_contended && own_count as f64 > share))
-            && !self.request_probe(now, peer)
+        if !(is_full || is_repeat || (is_contended && own_count as f64 > share))
+            || self.request_probe(now, peer)
         {
+            self.waits.remove(&peer);
+        } else if own_count > 0 || self.record_wait(now, peer) < MAX_REFUSAL_DURATION {
             return false;
         }
         let queue = self.queues.entry(peer).or_insert(Queue {
@@ -150,6 +163,15 @@ impl UploadScheduler {
         self.recent.push_front((now, content));
         queue.request_count += 1;
         true
+    }
+
+    /// Returns the time for which `peer` has kept asking without admission.
+    fn record_wait(&mut self, now: Duration, peer: PeerId) -> Duration {
+        let (started_at, asked_at) = self.waits.entry(peer).or_insert((now, now));
+        if now > std::mem::replace(asked_at, now) + MAX_RETRY_INTERVAL {
+            *started_at = now;
+        }
+        now.saturating_sub(*started_at)
     }
 
     /// Whether members need the uplink, and `peer` is neither one nor has the turn of the others.
@@ -214,6 +236,9 @@ impl UploadScheduler {
             }
             let reply_time = now.saturating_sub(std::mem::replace(&mut queue.advanced_at, now));
             queue.last_reply_time = reply_time;
+            if reply_time > MAX_BACKLOG {
+                self.waits.remove(&peer);
+            }
             self.mean_reply_seconds += (reply_time.as_secs_f64() - self.mean_reply_seconds) / 8.0;
             self.mean_reply_length += (length.max(1) as f64 - self.mean_reply_length) / 16.0;
         }
@@ -225,6 +250,7 @@ impl UploadScheduler {
     /// Forgets the requests of a closed connection.
     pub fn remove(&mut self, peer: PeerId) {
         self.members.remove(&peer);
+        self.waits.remove(&peer);
         self.queues.remove(&peer);
         self.probe_queue.retain(|other| *other != peer);
     }
@@ -327,5 +353,58 @@ mod tests {
             count_admitted(&mut scheduler, 0, peer);
         }
         assert_eq!(count_admitted(&mut scheduler, 2, 50), 100);
+    }
+
+    /// Runs 95 clients that take 5 s for each reply, and from second 20 on one that takes 0.1 s.
+    /// Each has one request at a time. Returns the longest wait for admission among the slow
+    /// clients, that of the fast one, and its reply count.
+    fn serve_slow_clients(is_fast_client_member: bool) -> (Duration, Duration, usize) {
+        const STEP: Duration = Duration::from_millis(100);
+        const FAST_INDEX: usize = 95;
+        let mut scheduler = UploadScheduler::default();
+        if is_fast_client_member {
+            scheduler.add_member(PeerId(FAST_INDEX as u64));
+        }
+        // The remaining steps of each client's reply, and its current and longest wait in steps.
+        let (mut clients, mut reply_count) = ([(0, 0, 0); FAST_INDEX + 1], 0);
+        for step in 0..800 {
+            let (now, client_count) = (STEP * step, FAST_INDEX + usize::from(step >= 200));
+            for (index, (remaining, wait, max_wait)) in
+                clients[..client_count].iter_mut().enumerate()
+            {
+                let (peer, step_count) =
+                    (PeerId(index as u64), if index == FAST_INDEX { 1 } else { 50 });
+                if *remaining > 0 {
+                    *remaining -= 1;
+                    scheduler.record_sent(now, 1_000_000 / step_count);
+                    if *remaining == 0 {
+                        scheduler.finish(now, peer, Some(1_000_000));
+                        reply_count += usize::from(index == FAST_INDEX);
+                    }
+                } else if scheduler.try_admit(now, peer, UNIQUE) {
+                    (*remaining, *wait) = (step_count, 0);
+                } else {
+                    *wait += 1;
+                    *max_wait = (*wait).max(*max_wait);
+                }
+            }
+        }
+        let slow_wait = clients[..FAST_INDEX].iter().map(|client| client.2).max().unwrap();
+        (STEP * slow_wait, STEP * clients[FAST_INDEX].2, reply_count)
+    }
+
+    #[test]
+    fn slow_clients_exclude_neither_each_other_nor_a_fast_one() {
+        let (slow_wait, fast_wait, reply_count) = serve_slow_clients(false);
+        assert!(
+            slow_wait.max(fast_wait).as_secs() < 5,
+            "waits are {slow_wait:?} and {fast_wait:?}"
+        );
+        assert!(reply_count > 200, "reply_count is {reply_count} of at most 300");
+    }
+
+    #[test]
+    fn backlog_of_other_peers_refuses_no_member() {
+        assert_eq!(serve_slow_clients(true).1, Duration::ZERO);
     }
 }
