@@ -20,6 +20,7 @@ use self::requests::{ExpectedReply, Pending, Requests};
 pub use self::serve_queue::{Encoding, Load, ServeQueue};
 pub use self::transactions::SharedTransaction;
 use self::transactions::TransactionQueue;
+use self::uplink::UploadCredit;
 pub use self::uplink::{LoadKind, Uplink};
 use self::waste::WasteCounter;
 use crate::pieces::{AssemblyIndex, BodyPart, BodyScope};
@@ -44,6 +45,8 @@ const SILENCE_TIMEOUT_SECONDS: u32 = 15;
 const HAVE_BACKLOG_LIMIT: usize = 16 * 1024;
 /// An honest peer never leaves this many control bytes unread.
 const MAX_CONTROL_BACKLOG: usize = 128 * 1024;
+/// The most bytes that a protocol takes for one hash of a skeleton.
+const SKELETON_ENTRY_LENGTH: usize = 36;
 
 /// An error ends the connection.
 pub type ConnectionResult<T = ()> = Result<T, DisconnectCause>;
@@ -133,7 +136,9 @@ pub struct Connection<B, P> {
     subflow_message: Option<SubflowMessage>,
     /// Whether the handshake offered bodies. If not, every request gets an empty reply.
     is_serving: bool,
+    is_outbound: bool,
     server: ServeQueue<P>,
+    upload_credit: UploadCredit,
     transactions: TransactionQueue,
     /// A request that waits for room in `server`. Decoding is paused meanwhile.
     blocked_request: Option<(RequestId, Message)>,
@@ -170,6 +175,8 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             is_input_mapped: false,
             subflow_message: None,
             is_serving: hello.claim.first_body_height != u64::MAX,
+            is_outbound: hello.is_outbound,
+            upload_credit: UploadCredit::default(),
             blocked_request: None,
             transactions: TransactionQueue::default(),
             waste: WasteCounter::default(),
@@ -281,9 +288,12 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
     /// Encodes the loaded replies up to the next payload, which follows the output so far. The
     /// driver calls this only while it holds no payload. After [`ServeQueue::release_replies`], it
     /// gets the released payload again, with no second prefix.
+    ///
+    /// The driver paces a payload with [`Uplink::acquire_turn`] only on an inbound connection. On an
+    /// outbound one, requests must not wait behind a paced payload, so it has had its turns already.
     pub fn poll_upload(&mut self, now: Duration) -> ConnectionResult<Option<P>> {
         self.encode_next_transaction();
-        while self.admit_next_reply()
+        while self.admit_next_reply(now)
             && let Some((reply, is_started)) = self.server.pop_reply()
         {
             let payload = match reply {
@@ -303,9 +313,30 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         Ok(None)
     }
 
-    fn admit_next_reply(&mut self) -> bool {
-        let length = self.server.peek_bodies().map(|payload| payload.as_ref().len());
-        length.is_none_or(|length| self.codec.admit_bodies(length, &mut self.output))
+    /// Whether the upload limit and the peer allow the next reply to start.
+    fn admit_next_reply(&mut self, now: Duration) -> bool {
+        let reply = self.server.peek_reply();
+        let length = match reply {
+            Some(Reply::Payload { payload, .. }) if self.is_outbound => payload.as_ref().len(),
+            Some(Reply::Message(Message::Skeleton { hashes, .. })) => {
+                hashes.len() * SKELETON_ENTRY_LENGTH
+            }
+            _ => 0,
+        };
+        if length > 0
+            && let Some(time) =
+                self.upload_credit.accumulate_turns(&self.context.uplink, length, now)
+        {
+            self.server.retry_at = Some(time);
+            return false;
+        }
+        if let Some(Reply::Payload { kind: PayloadKind::Bodies, payload, .. }) = reply
+            && !self.codec.admit_bodies(payload.as_ref().len(), &mut self.output)
+        {
+            return false;
+        }
+        self.upload_credit.consume_bytes(length);
+        true
     }
 
     /// Returns the payload that follows what is encoded.
@@ -323,6 +354,11 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             }
             Reply::NoHeaders(id) => {
                 self.codec.encode_payload_prefix(id, PayloadKind::Headers, &[], &mut self.output);
+            }
+            Reply::Message(message @ Message::Skeleton { .. }) => {
+                let start = self.output.len();
+                self.encode(&message);
+                self.context.uplink.record_skeleton(self.output.len() - start);
             }
             Reply::Message(message) => self.encode(&message),
         }

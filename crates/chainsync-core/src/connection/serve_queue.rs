@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::{LoadKind, Uplink};
 use crate::serve::Reply;
-use crate::wire::{BlockReference, Message, PayloadKind};
+use crate::wire::{BlockReference, Message};
 use crate::{Budget, PeerId, RequestId, Reservation};
 
 /// Replies that are loaded or being loaded ahead of the one in transfer.
@@ -101,7 +101,7 @@ pub struct ServeQueue<P> {
     /// Unfinished loads, including those of cancelled requests.
     load_count: usize,
     budgets: [Budget; 2],
-    retry_at: Option<Duration>,
+    pub(super) retry_at: Option<Duration>,
 }
 
 impl<P> ServeQueue<P> {
@@ -122,7 +122,8 @@ impl<P> ServeQueue<P> {
         }
     }
 
-    /// The time at which [`ServeQueue::poll_load`] retries a load.
+    /// The time at which [`ServeQueue::poll_load`] retries a load, or
+    /// [`super::Connection::poll_upload`] a reply that waits for the upload limit.
     pub fn retry_at(&self) -> Option<Duration> {
         self.retry_at
     }
@@ -252,14 +253,10 @@ impl<P> ServeQueue<P> {
         }
     }
 
-    /// Returns the next reply if it is a loaded body payload of which nothing is sent.
-    pub(super) fn peek_bodies(&self) -> Option<&P> {
-        let Entry { stage: Stage::Ready(reply), is_started: false, .. } = self.entries.front()?
-        else {
-            return None;
-        };
-        match &**reply {
-            Reply::Payload { kind: PayloadKind::Bodies, payload, .. } => Some(payload),
+    /// Returns the next reply if it is loaded, and nothing of it is sent.
+    pub(super) fn peek_reply(&self) -> Option<&Reply<P>> {
+        match self.entries.front()? {
+            Entry { stage: Stage::Ready(reply), is_started: false, .. } => Some(reply),
             _ => None,
         }
     }

@@ -105,7 +105,7 @@ impl Uplink {
         (length, now + delay)
     }
 
-    /// Payload bytes sent so far.
+    /// Bytes of payloads and skeletons sent so far.
     pub fn get_served_bytes(&self) -> u64 {
         self.served_bytes.load(Relaxed)
     }
@@ -120,7 +120,40 @@ impl Uplink {
         self.scheduler.lock().record_sent(now, length);
     }
 
+    pub(super) fn record_skeleton(&self, length: usize) {
+        self.served_bytes.fetch_add(length as u64, Relaxed);
+    }
+
     pub(super) fn record_busy_reply(&self) {
         self.busy_reply_count.fetch_add(1, Relaxed);
+    }
+}
+
+/// The turns that a connection has taken for a reply that has not started. They outlast a cancel,
+/// so a client whose requests time out is served in the end.
+#[derive(Debug, Default)]
+pub(super) struct UploadCredit {
+    bytes: usize,
+    /// The start of the last turn.
+    valid_at: Duration,
+}
+
+impl UploadCredit {
+    /// Takes turns until they cover `length` bytes. Returns the time of the next call, unless they do.
+    pub(super) fn accumulate_turns(
+        &mut self,
+        uplink: &Uplink,
+        length: usize,
+        now: Duration,
+    ) -> Option<Duration> {
+        while self.valid_at <= now && self.bytes < length {
+            let (bytes, valid_at) = uplink.acquire_turn(length - self.bytes, now);
+            *self = Self { bytes: self.bytes + bytes, valid_at };
+        }
+        (self.valid_at > now).then_some(self.valid_at)
+    }
+
+    pub(super) fn consume_bytes(&mut self, length: usize) {
+        self.bytes = self.bytes.saturating_sub(length);
     }
 }

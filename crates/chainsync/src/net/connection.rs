@@ -226,7 +226,8 @@ impl ConnectionTask {
             && let Some(payload) = self.connection.poll_upload(now)?
         {
             if !self.outbox.has_released_payload() {
-                self.outbox.start_transfer(self.connection.output_mut().len(), payload, now);
+                let prefix_length = self.connection.output_mut().len();
+                self.outbox.start_transfer(prefix_length, payload, !self.is_outbound, now);
             } else if !self.outbox.restore_payload(payload, now) {
                 return Err(DisconnectCause::closed("the reply in transfer has changed"));
             }

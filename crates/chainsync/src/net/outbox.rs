@@ -47,6 +47,12 @@ struct Transfer {
     blocked_seconds: usize,
 }
 
+impl Transfer {
+    fn needs_turn(&self) -> bool {
+        self.turn.0 == 0 && self.sent_length < self.length
+    }
+}
+
 /// The outcome of one write.
 #[derive(Debug, Default)]
 pub(super) struct Written {
@@ -116,15 +122,22 @@ impl Outbox {
         self.has_released_payload() && self.release_at.is_none()
     }
 
-    /// Sends `payload` after `prefix_length` control bytes, which end with its prefix.
-    pub(super) fn start_transfer(&mut self, prefix_length: usize, payload: Bytes, now: Duration) {
+    /// Sends `payload` after `prefix_length` control bytes, which end with its prefix. Unless it
+    /// `is_paced`, it takes no turns under the upload limit.
+    pub(super) fn start_transfer(
+        &mut self,
+        prefix_length: usize,
+        payload: Bytes,
+        is_paced: bool,
+        now: Duration,
+    ) {
         self.transfer = Some(Transfer {
             length: payload.len(),
+            turn: (if is_paced { 0 } else { payload.len() }, now),
             prefix_length,
             content: Content::Loaded(payload),
             held_until: now + RELEASE_DELAY,
             sent_length: 0,
-            turn: (0, now),
             blocked_seconds: 0,
         });
     }
@@ -142,7 +155,7 @@ impl Outbox {
         let Some(transfer) = &mut self.transfer else {
             return (!control.is_empty()).then_some(now);
         };
-        if transfer.turn.0 == 0 {
+        if transfer.needs_turn() {
             transfer.turn = uplink.acquire_turn(transfer.length - transfer.sent_length, now);
         }
         Some(transfer.turn.1)
@@ -223,7 +236,7 @@ impl Outbox {
         let (mut is_too_slow, is_reloading) = (false, self.is_reloading());
         match &mut self.transfer {
             // Waiting for the upload limit or for a reload is a local cause.
-            Some(transfer) if is_reloading || transfer.turn.0 == 0 || transfer.turn.1 > now => {
+            Some(transfer) if is_reloading || transfer.needs_turn() || transfer.turn.1 > now => {
                 return false;
             }
             Some(transfer) => {
@@ -250,7 +263,7 @@ mod tests {
         let (uplink, now) =
             (Uplink::new(&Memory::with_max_body_length(Budget::new(0), 0), None), Duration::ZERO);
         let mut outbox = Outbox { release_at: Some(now), ..Outbox::default() };
-        outbox.start_transfer(0, "abc".into(), now);
+        outbox.start_transfer(0, "abc".into(), true, now);
         assert!(!outbox.try_release_payload(&uplink, now));
         uplink.record_shortage(now);
         assert!(!outbox.try_release_payload(&uplink, now + RELEASE_DELAY / 2));
@@ -261,5 +274,15 @@ mod tests {
             );
         }
         assert!(outbox.restore_payload("abcd".into(), now) && outbox.has_loaded_payload());
+    }
+
+    #[test]
+    fn empty_payload_needs_no_turn() {
+        let memory = Memory::with_max_body_length(Budget::new(0), 0);
+        let (uplink, now) = (Uplink::new(&memory, Some(1000)), Duration::ZERO);
+        (0..10).for_each(|_| _ = uplink.acquire_turn(1000, now));
+        let mut outbox = Outbox::default();
+        outbox.start_transfer(1, Bytes::new(), true, now);
+        assert_eq!(outbox.schedule_write(&uplink, &[0], now), Some(now));
     }
 }

@@ -7,12 +7,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use chainsync::NodeHandle;
-use chainsync::wire::{Decoded, Message};
+use chainsync::wire::{BlockReference, Decoded, Message, PayloadKind};
 use chainsync_core::RequestId;
 use tempfile::TempDir;
 
 use crate::fixture::{MAX_BODY_LENGTH, TestChain, create_directory, create_executor, wait_until};
-use crate::mock::{Incoming, MockConnection, start_honest_peer};
+use crate::mock::{Incoming, MockConnection, start_honest_peer, start_mock_peer};
 
 fn start_server(chain: &Arc<TestChain>, upload_limit: Option<u64>) -> (NodeHandle, TempDir) {
     let directory = create_directory();
@@ -155,4 +155,46 @@ fn steady_slow_readers_do_not_starve_another_client() {
         is_stopped.store(true, Relaxed);
         assert!(readers.into_iter().all(|reader| reader.join().unwrap()), "a reader ended first");
     });
+}
+
+#[test]
+fn upload_limit_covers_skeletons() {
+    let chain = TestChain::generate(500, |_| 0);
+    let (node, _directory) = start_server(&chain, Some(100_000));
+    let (mut client, started_at) = (connect(&chain, &node), Instant::now());
+    for id in (1..=10).map(RequestId) {
+        let locator = vec![BlockReference { hash: chain.hashes[0], height: Some(0) }];
+        client.send(&Message::GetSkeleton { id, locator, stride: 1 }).unwrap();
+        let expected = Message::Skeleton { id, base_height: 0, hashes: chain.hashes[1..].to_vec() };
+        assert!(client.receive_reply() == Incoming::Message(expected));
+    }
+    assert!(started_at.elapsed() >= Duration::from_millis(1500), "160 kB exceeded 100 kB/s");
+    assert!(wait_until(|| node.get_status().served_bytes >= 160_000));
+}
+
+/// The reply that the peer asks for takes 1,000 s at the upload limit.
+#[test]
+fn upload_limit_does_not_delay_requests_to_a_peer_that_downloads_from_the_node() {
+    let (chain, directory) = (TestChain::generate(30, |_| MAX_BODY_LENGTH), create_directory());
+    let peer = start_mock_peer(&chain, |connection, id, payload| {
+        connection.request_bodies(1, 1)?;
+        connection.send_payload(id, PayloadKind::Bodies, &payload)
+    });
+    // With this quota, most requests follow the commit of block 1.
+    let config = chainsync::Config { staging_quota: 8 << 20, ..chain.create_config(&[peer]) };
+    let node = chain.describe_node(directory.path(), config).upload_limit(1000);
+    let node = node.listen_address(std::net::SocketAddr::from(([127, 0, 0, 1], 0)));
+    chain.wait_for_tip(&node.start(create_executor(directory.path())).unwrap());
+}
+
+#[test]
+fn upload_limit_holds_on_a_connection_that_the_server_dialed() {
+    let chain = TestChain::generate(3, |_| MAX_BODY_LENGTH);
+    let (server, _directory) = start_server(&chain, Some(2_000_000));
+    let directory = create_directory();
+    let (client, started_at) = (chain.start_node(directory.path(), &[]), Instant::now());
+    let address = client.listen_address().unwrap().to_string();
+    server.reload(vec![address], chain.anchor.clone()).unwrap();
+    chain.wait_for_tip(&client);
+    assert!(started_at.elapsed() >= Duration::from_millis(1400));
 }
