@@ -10,6 +10,8 @@ The same five restarts now keep the height. The format is unchanged.
 
 Refusing to start with one bad slot was rejected, because an ordinary power loss leaves the same state.
 
+**The same mistake elsewhere.** `EIO` on one page of `commit` refused the store despite three intact copies. It now costs only that copy.
+
 **Cost.** One more write of 8 KiB and one more sync per commit.
 
 **Test.** `loss_of_either_commit_slot_keeps_the_height` in the store's `damage.rs`.

@@ -340,7 +340,7 @@ def check_stopped_chain(harness: Harness) -> None:
 
 
 def check_lost_segments(harness: Harness) -> None:
-    """An archive that finds its segment files gone is not synced until it has the bodies."""
+    """An archive that starts without its segment files is not synced until it has the bodies."""
     node = harness.start_node(peers=[harness.start_honest_peer()])
     node.wait_until_synced()
     node.expect_steady_status(2.5, state="synced")
@@ -349,8 +349,6 @@ def check_lost_segments(harness: Harness) -> None:
         path.unlink()
     node.write_config(peers=[harness.start_peer(harness.honest_chain, BodyAttack)])
     node.start_process()
-    node.wait_until_synced()
-    node.fetch_path("/blocks/1")
     node.wait_for_status(state="syncing")
     node.expect_steady_status(3, state="syncing")
     node.reload_config(peers=[harness.start_honest_peer()])

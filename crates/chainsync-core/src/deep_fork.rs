@@ -30,6 +30,8 @@ impl DeepFork {
     ) -> Option<Self> {
         let known =
             known.filter(|fork| fork.work > main.work && main.trusted_height <= fork.fork_height);
+        // The work of `main` is unknown, and zero, until a corrupt record of its tip is repaired.
+        let observed = observed.filter(|_| !main.work.is_zero());
         known.into_iter().chain(observed).max_by_key(|fork| fork.work)
     }
 }
@@ -37,6 +39,14 @@ impl DeepFork {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_fork_is_observed_against_a_tip_of_unknown_work() {
+        let fork = Some(DeepFork { fork_height: 50, work: Work::from(200) });
+        let main = MainChain { work: Work::ZERO, trusted_height: 0 };
+        assert_eq!(DeepFork::merge(None, fork, main), None);
+        assert_eq!(DeepFork::merge(fork, None, main), fork);
+    }
 
     #[test]
     fn fork_is_remembered_until_it_is_overtaken_or_excluded() {

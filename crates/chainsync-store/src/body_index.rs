@@ -13,10 +13,10 @@ use bytes::{Buf, BufMut};
 use chainsync_core::BlockHash;
 use parking_lot::Mutex;
 
-use crate::ALIGNMENT;
 use crate::checksum::{compute_tag, verify_checksum, write_checksum};
 use crate::directory::Handle;
 use crate::segments::{DATA_OFFSET, Extent, Segment};
+use crate::{ALIGNMENT, is_media_error};
 
 pub(crate) const INDEX_FILE: &str = "index";
 /// Divides the sector size, so that no entry spans two sectors.
@@ -128,8 +128,30 @@ impl BodyIndex {
         first_height: u64,
         hashes: impl ExactSizeIterator<Item = BlockHash>,
     ) -> io::Result<Vec<Option<BodyLocation>>> {
-        let mut entries = vec![None; hashes.len()];
-        let heights = first_height..first_height.saturating_add(entries.len() as u64);
+        let heights = first_height..first_height.saturating_add(hashes.len() as u64);
+        let locations = self.read_entries(heights)?.into_iter().zip(hashes).map(|(entry, hash)| {
+            entry.filter(|entry| entry.tag == compute_tag(&hash)).map(|entry| entry.location)
+        });
+        Ok(locations.collect())
+    }
+
+    /// Returns the tags at `heights`, or none at all if a read-only file has an unreadable page.
+    pub(crate) fn read_tags(&self, heights: Range<u64>) -> io::Result<Vec<Option<u128>>> {
+        match self.read_entries(heights) {
+            Err(error) if is_media_error(&error) => Ok(Vec::new()),
+            entries => Ok(entries?.into_iter().map(|entry| Some(entry?.tag)).collect()),
+        }
+    }
+
+    pub(crate) fn check_not_removed(&self) -> io::Result<()> {
+        self.file.check_not_removed()
+    }
+
+    pub(crate) fn read_entries(&self, heights: Range<u64>) -> io::Result<Vec<Option<Entry>>> {
+        if heights.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (first_height, mut entries) = (heights.start, vec![None; heights.clone().count()]);
         // Memory is read before the file, because a flush moves entries in that direction.
         let batches = self.batches.lock();
         for batch in [&*batches.flushing, &batches.pending] {
@@ -147,10 +169,7 @@ impl BodyIndex {
                 *entry = entry.or_else(|| Entry::decode(height, bytes));
             }
         }
-        let locations = entries.into_iter().zip(hashes).map(|(entry, hash)| {
-            entry.filter(|entry| entry.tag == compute_tag(&hash)).map(|entry| entry.location)
-        });
-        Ok(locations.collect())
+        Ok(entries)
     }
 
     /// Calls `visit` for each entry from `first_height` up, in any order. An entry that is replaced

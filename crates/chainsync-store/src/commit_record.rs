@@ -50,12 +50,15 @@ impl CommitRecord {
     /// Returns the valid copy with the highest sequence number.
     pub(crate) fn read(file: &Handle, directory: &Path) -> Result<Self, OpenError> {
         let mut bytes = vec![0; FILE_LENGTH];
-        file.read_at(0, &mut bytes)?;
+        let unreadable_page = file.read_pages(0, &mut bytes)?;
         let copies = || bytes.chunks_exact(COPY_LENGTH);
         let records: Vec<Self> = copies().filter_map(Self::decode).collect();
         let valid_count = records.len();
         let directory = directory.to_owned();
         let Some(record) = records.into_iter().max_by_key(|record| record.sequence) else {
+            if let Some(page) = unreadable_page {
+                return Err(page.error.into());
+            }
             let mut versions = copies().filter_map(|mut copy| decode_version(&mut copy));
             return Err(match versions.find(|version| *version != FORMAT_VERSION) {
                 Some(version) => OpenError::UnsupportedVersion { directory, version },

@@ -91,6 +91,11 @@ impl Directory {
         Ok(())
     }
 
+    /// Returns `u64::MAX` if the filesystem does not tell.
+    pub(crate) fn get_free_bytes(&self) -> u64 {
+        self.file_system.get_free_bytes(&self.path).unwrap_or(u64::MAX)
+    }
+
     pub(crate) fn list(&self) -> io::Result<Vec<String>> {
         run_operation("list", &self.path, || self.file_system.list_directory(&self.path))
     }
@@ -257,6 +262,14 @@ impl Handle {
         Ok(())
     }
 
+    /// Poisons the store if another process has removed the file, since its content would be lost.
+    pub(crate) fn check_not_removed(&self) -> io::Result<()> {
+        self.poison.run_mutation("use", &self.path, || match self.file.is_removed()? {
+            true => Err(io::Error::other("another process has removed or replaced it")),
+            false => Ok(()),
+        })
+    }
+
     pub(crate) fn get_length(&self) -> io::Result<u64> {
         run_operation("stat", &self.path, || self.file.get_length())
     }
@@ -295,6 +308,12 @@ impl Handle {
             return Ok(());
         }
         self.poison.run_mutation("truncate", &self.path, || self.file.set_length(length))
+    }
+
+    /// Like [`Handle::truncate`], but works on a poisoned store too.
+    pub(crate) fn free_space_from(&self, offset: u64) -> io::Result<()> {
+        let length = self.get_length()?.min(offset);
+        run_operation("truncate", &self.path, || self.file.set_length(length))
     }
 
     /// Makes every completed [`Handle::write_at`] durable. Does no I/O if they already are.

@@ -39,8 +39,8 @@ pub fn measure_direct_write_rate(directory: &Path, file_length: u64) -> io::Resu
     let path = directory.join(format!("write-rate-{}", std::process::id()));
     let length = file_length.max(1).next_multiple_of(LONG_LENGTH as u64);
     run_operation("measure the write rate of", directory, || {
-        let file = OsFileSystem.open_file(&path, OpenMode::Create, true)?;
-        OsFileSystem.remove_file(&path)?;
+        let file = OsFileSystem::default().open_file(&path, OpenMode::Create, true)?;
+        OsFileSystem::default().remove_file(&path)?;
         file.preallocate(length)?;
         // A node's buffers are huge pages too, which allow longer block requests.
         let mut buffer = MmapMut::map_anon(length.min(MAX_SOURCE_LENGTH) as usize)?;
@@ -75,7 +75,8 @@ fn write_concurrently(
             })
     };
     std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..thread_count).map(|_| scope.spawn(write_remaining)).collect();
+        let spawn_writer = |_| std::thread::Builder::new().spawn_scoped(scope, write_remaining);
+        let threads: Vec<_> = (0..thread_count).map(spawn_writer).collect::<io::Result<_>>()?;
         threads.into_iter().try_for_each(|thread| thread.join().expect("a writer does not panic"))
     })
 }

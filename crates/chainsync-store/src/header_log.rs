@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use chainsync_core::{HeaderRecords, LogId, StorageError};
+use chainsync_core::{BlockHash, HeaderRecords, LogId, StorageError};
 
 use crate::checksum::{CHECKSUM_LENGTH, verify_checksum, write_checksum};
 use crate::directory::Handle;
@@ -17,8 +17,8 @@ const MAX_FOLIO_LENGTH: u64 = 2 << 20;
 /// One thread mutates a log; any number read it without a lock.
 #[derive(Debug)]
 pub(crate) struct HeaderLog {
-    id: LogId,
-    file: Handle,
+    pub(crate) id: LogId,
+    pub(crate) file: Handle,
     header_length: usize,
     count: AtomicU64,
     /// Counts truncations, so that a reader can tell that its records may have been replaced.
@@ -98,6 +98,19 @@ impl HeaderLog {
                 return self.decode(first_index, count, bytes).map(Some);
             }
         }
+    }
+
+    /// Returns the hash in each of `count` records, or `None` if the record is corrupt.
+    pub(crate) fn read_hashes(
+        &self,
+        first_index: u64,
+        count: usize,
+    ) -> io::Result<Vec<Option<BlockHash>>> {
+        let mut bytes = vec![0; count * self.get_stride()];
+        self.file.read_records(self.compute_offset(first_index), &mut bytes)?;
+        let records = (first_index..).zip(bytes.chunks_exact(self.get_stride()));
+        let hashes = records.map(|(index, record)| verify_checksum(index, record)?.first_chunk());
+        Ok(hashes.map(|hash| hash.copied().map(BlockHash)).collect())
     }
 
     /// Verifies and removes the checksums in place.

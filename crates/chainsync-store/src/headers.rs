@@ -1,6 +1,5 @@
 //! The main header log with its hash column, and the temporary spool logs.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -8,38 +7,29 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use chainsync_core::{BlockHash, HeaderRecords, LogId, StorageError};
 use parking_lot::Mutex;
 
-use crate::checksum::compute_tag;
-use crate::directory::{Directory, Handle};
+use crate::directory::Directory;
 use crate::error::build_input_error;
 use crate::fs::OpenMode;
+use crate::hash_column::{HashColumn, compute_key};
 use crate::header_log::HeaderLog;
-
-pub(crate) const SPOOL_DIRECTORY: &str = "spools";
+use crate::spools::Spools;
+use crate::store::Shared;
 
 /// Writeback starts whenever this many bytes have been appended to all logs together.
 const WRITEBACK_THRESHOLD_BYTES: usize = 4 << 20;
 /// A read of this many records below the tip of a spool is taken for a copy to the main log. Its
 /// pages are evicted so that the main log reuses them; see `journal/store-headers.md`.
 const BULK_READ_RECORDS: usize = 256;
-const KEY_LENGTH: usize = 4;
 /// Keys read per step of a scan of the hash column.
 const SCAN_CHUNK_KEYS: u64 = 16_384;
-
-fn compute_key(hash: &BlockHash) -> u32 {
-    let tag = compute_tag(hash);
-    (tag ^ (tag >> 32) ^ (tag >> 64) ^ (tag >> 96)) as u32
-}
 
 #[derive(Debug)]
 pub(crate) struct Headers {
     pub(crate) main: Arc<HeaderLog>,
     /// One key per height of the main log. Only a hint: each match is checked against the log.
-    hash_column: Handle,
+    pub(crate) hash_column: HashColumn,
     header_length: usize,
-    spool_directory: Directory,
-    spools: Mutex<BTreeMap<LogId, Arc<HeaderLog>>>,
-    /// Deleted spools. Closing one frees its pages and blocks, which is too slow for the caller.
-    deleted_spools: Mutex<Vec<Arc<HeaderLog>>>,
+    pub(crate) spools: Mutex<Spools>,
     dirty_bytes: AtomicUsize,
 }
 
@@ -53,20 +43,18 @@ impl Headers {
         let file = root.open_repairable_file("headers", mode)?;
         Ok(Self {
             main: Arc::new(HeaderLog::new(LogId::MAIN, file, header_length, count)),
-            hash_column: root.open_repairable_file("hashes", mode)?,
+            hash_column: HashColumn(root.open_repairable_file("hashes", mode)?),
             header_length,
-            spool_directory: root.join(SPOOL_DIRECTORY),
-            spools: Mutex::default(),
-            deleted_spools: Mutex::default(),
+            spools: Mutex::new(Spools::new(root, header_length)),
             dirty_bytes: 0.into(),
         })
     }
 
-    fn get_log(&self, id: LogId) -> Option<Arc<HeaderLog>> {
+    fn get_log(&self, id: LogId) -> io::Result<Option<Arc<HeaderLog>>> {
         if id == LogId::MAIN {
-            Some(self.main.clone())
+            Ok(Some(self.main.clone()))
         } else {
-            self.spools.lock().get(&id).cloned()
+            self.spools.lock().get_spool(id)
         }
     }
 
@@ -74,30 +62,22 @@ impl Headers {
         if id == LogId::MAIN {
             self.write_main(self.main.get_count(), records)?;
         } else {
-            let spool = self.get_log(id).map_or_else(|| self.create_spool(id), Ok)?;
+            let spool = self.spools.lock().get_or_create_spool(id)?;
             spool.write(spool.get_count(), records)?;
         }
         let length = records.as_bytes().len();
         if self.dirty_bytes.fetch_add(length, Relaxed) + length >= WRITEBACK_THRESHOLD_BYTES {
             self.dirty_bytes.store(0, Relaxed);
-            let spools: Vec<_> = self.spools.lock().values().cloned().collect();
+            let spools = self.spools.lock().list_open_spools();
             spools.iter().chain([&self.main]).try_for_each(|log| log.start_writeback())?;
         }
         Ok(())
     }
 
-    fn create_spool(&self, id: LogId) -> io::Result<Arc<HeaderLog>> {
-        let file = self.spool_directory.open_file(&id.0.to_string(), OpenMode::Create, false)?;
-        let spool = Arc::new(HeaderLog::new(id, file, self.header_length, 0));
-        self.spools.lock().insert(id, spool.clone());
-        Ok(spool)
-    }
-
     /// Writes the keys first, so that every record that a reader or a commit counts has its key.
     fn write_main(&self, first_height: u64, records: &HeaderRecords) -> io::Result<()> {
-        let keys: Vec<[u8; KEY_LENGTH]> =
-            records.iter().map(|record| compute_key(&record.hash).to_le_bytes()).collect();
-        self.hash_column.write_records(first_height * KEY_LENGTH as u64, keys.as_flattened())?;
+        let keys = records.iter().map(|record| compute_key(&record.hash));
+        self.hash_column.write_keys(first_height, keys)?;
         self.main.write(first_height, records)
     }
 
@@ -107,7 +87,7 @@ impl Headers {
         first_index: u64,
         records: &HeaderRecords,
     ) -> io::Result<()> {
-        match self.get_log(id).filter(|log| log.contains(first_index, records.len())) {
+        match self.get_log(id)?.filter(|log| log.contains(first_index, records.len())) {
             None => Err(build_range_error(id, first_index, records.len())),
             Some(_) if id == LogId::MAIN => self.write_main(first_index, records),
             Some(spool) => spool.write(first_index, records),
@@ -124,7 +104,7 @@ impl Headers {
             return Ok(HeaderRecords::with_capacity(self.header_length, 0));
         }
         let build_error = || build_range_error(id, first_index, count);
-        let log = self.get_log(id).ok_or_else(build_error)?;
+        let log = self.get_log(id)?.ok_or_else(build_error)?;
         let records = log.read(first_index, count)?.ok_or_else(build_error)?;
         if id != LogId::MAIN && count >= BULK_READ_RECORDS && log.contains(first_index, count + 1) {
             log.evict_records(first_index, count)?;
@@ -133,40 +113,45 @@ impl Headers {
     }
 
     pub(crate) fn truncate_spool(&self, id: LogId, count: u64) -> io::Result<()> {
-        let Some(spool) = self.get_log(id) else { return Ok(()) };
-        if count > 0 {
-            spool.truncate(count);
-            return spool.trim_file();
+        if count == 0 {
+            return self.spools.lock().delete_spool(id);
         }
-        self.spools.lock().remove(&id);
-        self.deleted_spools.lock().push(spool);
-        self.spool_directory.remove_file(&id.0.to_string())
+        let Some(spool) = self.get_log(id)? else { return Ok(()) };
+        spool.truncate(count);
+        spool.trim_file()
     }
 
     pub(crate) fn close_deleted_spools(&self) {
-        let spools = std::mem::take(&mut *self.deleted_spools.lock());
+        let spools = self.spools.lock().take_deleted_spools();
         drop(spools);
     }
 
     /// Frees the disk space beyond the end of the main log.
     pub(crate) fn trim_main(&self) -> io::Result<()> {
         self.main.trim_file()?;
-        self.hash_column.truncate(self.main.get_count() * KEY_LENGTH as u64)
+        self.hash_column.truncate(self.main.get_count())
     }
 
     pub(crate) fn sync_main(&self) -> io::Result<()> {
         self.main.sync()?;
-        self.hash_column.sync()
+        self.hash_column.0.sync()
     }
 
+    pub(crate) fn check_not_removed(&self) -> io::Result<()> {
+        self.main.file.check_not_removed()?;
+        self.hash_column.0.check_not_removed()
+    }
+}
+
+impl Shared {
     /// See [`crate::Store::find_heights`].
     pub(crate) fn find_heights(
         &self,
         hashes: &[BlockHash],
         hint_height: Option<u64>,
     ) -> Result<Vec<Option<u64>>, StorageError> {
-        let mut search = HashSearch::new(&self.main, hashes);
-        let count = self.main.get_count();
+        let mut search = HashSearch::new(self, hashes);
+        let count = self.headers.main.get_count();
         if let Some(hint) = hint_height.filter(|hint| *hint < count) {
             self.scan_keys(&mut search, hint, count.min(hint + SCAN_CHUNK_KEYS / 8))?;
         }
@@ -180,10 +165,7 @@ impl Headers {
     }
 
     fn scan_keys(&self, search: &mut HashSearch, start: u64, end: u64) -> Result<(), StorageError> {
-        let mut bytes = vec![0; (end - start) as usize * KEY_LENGTH];
-        let length = self.hash_column.read_at(start * KEY_LENGTH as u64, &mut bytes)?;
-        for (key, height) in bytes[..length].as_chunks().0.iter().zip(start..) {
-            let key = u32::from_le_bytes(*key);
+        for (key, height) in self.read_restored_keys(start..end)?.into_iter().zip(start..) {
             if search.may_contain(key) {
                 search.check_height(key, height)?;
             }
@@ -192,13 +174,13 @@ impl Headers {
     }
 }
 
-fn build_range_error(id: LogId, first_index: u64, count: usize) -> io::Error {
+pub(crate) fn build_range_error(id: LogId, first_index: u64, count: usize) -> io::Error {
     build_input_error(format!("log {} does not have {count} records from {first_index}", id.0))
 }
 
 /// The state of one batch lookup.
 struct HashSearch<'a> {
-    log: &'a HeaderLog,
+    store: &'a Shared,
     hashes: &'a [BlockHash],
     /// Pairs of a key and an index into `hashes`, sorted.
     keys: Vec<(u32, usize)>,
@@ -209,7 +191,7 @@ struct HashSearch<'a> {
 }
 
 impl<'a> HashSearch<'a> {
-    fn new(log: &'a HeaderLog, hashes: &'a [BlockHash]) -> Self {
+    fn new(store: &'a Shared, hashes: &'a [BlockHash]) -> Self {
         let mut keys: Vec<_> = hashes.iter().map(compute_key).zip(0..).collect();
         keys.sort_unstable();
         let mut filter = [0; 1024];
@@ -217,7 +199,7 @@ impl<'a> HashSearch<'a> {
             filter[usize::from(*key as u16) / 64] |= 1 << (key % 64);
         }
         let missing_count = hashes.len();
-        Self { log, hashes, keys, filter, heights: vec![None; missing_count], missing_count }
+        Self { store, hashes, keys, filter, heights: vec![None; missing_count], missing_count }
     }
 
     fn may_contain(&self, key: u32) -> bool {
@@ -232,7 +214,7 @@ impl<'a> HashSearch<'a> {
         if matches.peek().is_none() {
             return Ok(());
         }
-        let Some(records) = self.log.read(height, 1)? else { return Ok(()) };
+        let Some(records) = self.store.read_linked_headers(height, 1)? else { return Ok(()) };
         for (_, index) in matches.filter(|(_, index)| self.hashes[*index] == records.get(0).hash) {
             self.missing_count -= usize::from(self.heights[*index].replace(height).is_none());
         }

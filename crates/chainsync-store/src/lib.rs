@@ -9,7 +9,7 @@
 //!   [`Store::locate_bodies`] and [`Store::read_bodies`].
 //!
 //! After a failed write or sync the store is poisoned: reads still work and every mutation fails.
-//! Drop all clones and open it again.
+//! [`Store::reopen`] returns its successor.
 
 mod aligned_buffer;
 mod body_checksums;
@@ -20,13 +20,17 @@ mod directory;
 mod disk_rate;
 mod error;
 pub mod fs;
+mod hash_column;
+mod header_links;
 mod header_log;
 mod headers;
 mod maintenance;
 mod options;
+mod pinned_directory;
 mod read_plan;
 mod recovery;
 mod segments;
+mod spools;
 mod store;
 mod write_gate;
 
@@ -37,6 +41,7 @@ pub use commit_record::FORMAT_VERSION;
 pub use disk_rate::measure_direct_write_rate;
 pub use error::{OpenError, is_disk_full, is_media_error};
 pub use options::{Access, Genesis, Options};
+pub use pinned_directory::PinnedDirectory;
 pub use read_plan::ReadPlan;
 pub use segments::{Extent, RunData};
 pub use store::Store;

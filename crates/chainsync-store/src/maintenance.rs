@@ -6,6 +6,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use parking_lot::Mutex;
 
 use crate::store::Shared;
 
@@ -21,7 +22,7 @@ const MIN_SPARE_COUNT: usize = 4;
 
 /// Stops the thread and waits for it when dropped.
 #[derive(Debug)]
-pub(crate) struct Maintenance(Option<(Sender<()>, JoinHandle<()>)>);
+pub(crate) struct Maintenance(Mutex<Option<(Sender<()>, JoinHandle<()>)>>);
 
 impl Maintenance {
     pub(crate) fn start(shared: Arc<Shared>) -> io::Result<Self> {
@@ -31,24 +32,28 @@ impl Maintenance {
                 shared.poison.set(&error);
             }
         })?;
-        Ok(Self(Some((sender, thread))))
+        Ok(Self(Mutex::new(Some((sender, thread)))))
     }
 
     pub(crate) fn wake(&self) {
-        if let Some((sender, _)) = &self.0 {
+        if let Some((sender, _)) = &*self.0.lock() {
             // A full channel already holds a wake-up.
             let _ = sender.try_send(());
         }
+    }
+
+    /// Stops the thread and waits for it.
+    pub(crate) fn stop(&self) {
+        let Some((sender, thread)) = self.0.lock().take() else { return };
+        drop(sender);
+        // The panic hook has already reported a panic of the thread.
+        let _ = thread.join();
     }
 }
 
 impl Drop for Maintenance {
     fn drop(&mut self) {
-        if let Some((sender, thread)) = self.0.take() {
-            drop(sender);
-            // The panic hook has already reported a panic of the thread.
-            let _ = thread.join();
-        }
+        self.stop();
     }
 }
 
@@ -58,6 +63,7 @@ fn run_loop(shared: &Shared, wake_ups: &Receiver<()>) -> io::Result<()> {
     let mut filled_count = u32::MAX;
     loop {
         shared.prune(filled_count)?;
+        shared.segments.restore_reserved_space()?;
         if trimmed_at.elapsed() >= SPARE_TRIM_INTERVAL {
             let previous_end_number = end_number;
             (trimmed_at, end_number) = (Instant::now(), shared.segments.get_numbers().end);

@@ -17,6 +17,8 @@ pub struct Genesis {
     pub work: Work,
     /// The raw header. Every header of the chain has this length.
     pub header: Vec<u8>,
+    /// The offset of the parent's hash in every header. Without it, the store checks no links.
+    pub parent_offset: Option<usize>,
 }
 
 impl Genesis {
@@ -24,7 +26,8 @@ impl Genesis {
     pub fn from_chain(chain: &dyn Chain) -> Self {
         let header = chain.genesis_header();
         let work = chain.compute_work(chain.parse_header(header).difficulty);
-        Self { hash: chain.hash_header(header), work, header: header.to_vec() }
+        let parent_offset = find_parent_offset(chain);
+        Self { hash: chain.hash_header(header), work, header: header.to_vec(), parent_offset }
     }
 
     /// Returns height 0 and the hash.
@@ -37,6 +40,16 @@ impl Genesis {
         records.push(HeaderRecord { hash: self.hash, total_work: self.work, header: &self.header });
         records
     }
+}
+
+/// Returns `None` if the headers of `chain` do not contain the parent's hash byte for byte.
+fn find_parent_offset(chain: &dyn Chain) -> Option<usize> {
+    let marker = BlockHash(std::array::from_fn(|index| index as u8 + 1));
+    (0..=chain.header_length().checked_sub(marker.0.len())?).find(|offset| {
+        let mut header = chain.genesis_header().to_vec();
+        header[*offset..][..marker.0.len()].copy_from_slice(&marker.0);
+        chain.parse_header(&header).parent == marker
+    })
 }
 
 /// What the process may do with a store, and which other processes it excludes.
@@ -83,7 +96,7 @@ impl Default for Options {
             max_spare_segments: 64,
             background_maintenance: true,
             body_checksums: false,
-            file_system: Arc::new(OsFileSystem),
+            file_system: Arc::new(OsFileSystem::default()),
         }
     }
 }
@@ -97,7 +110,13 @@ impl Options {
     /// Whether the filesystem of `directory` has space for a new segment and for the headers and
     /// index entries that go with it. Costs one `statvfs` call and needs no open store.
     pub fn has_space_to_resume(&self, directory: &Path) -> io::Result<bool> {
-        let required_bytes = u64::from(self.segment_length) * 5 / 4;
+        let required_bytes =
+            u64::from(self.segment_length) + compute_reserved_bytes(self.segment_length);
         Ok(self.file_system.get_free_bytes(directory)? >= required_bytes)
     }
+}
+
+/// Returns the space that segments leave free, so that commits and pruning go on.
+pub(crate) fn compute_reserved_bytes(segment_length: u32) -> u64 {
+    u64::from(segment_length) / 4
 }

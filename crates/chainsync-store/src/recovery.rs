@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::path::Path;
+use std::sync::Arc;
 
 use chainsync_core::{CommitState, LogId, StorageError};
 use parking_lot::Mutex;
@@ -9,36 +10,76 @@ use parking_lot::Mutex;
 use crate::body_checksums::BodyChecksums;
 use crate::body_index::{BodyIndex, INDEX_FILE};
 use crate::commit_record::CommitRecord;
-use crate::directory::{Directory, Handle, run_operation};
+use crate::directory::{Directory, run_operation};
 use crate::error::allow_missing;
 use crate::fs::{DirectoryLock, OpenMode};
-use crate::headers::{Headers, SPOOL_DIRECTORY};
+use crate::header_links::HeaderLinks;
+use crate::headers::Headers;
 use crate::segments::{SEGMENT_DIRECTORY, Segments};
+use crate::spools::SPOOL_DIRECTORY;
 use crate::store::Shared;
 use crate::write_gate::WriteGate;
-use crate::{Access, Genesis, OpenError, Options, is_disk_full};
+use crate::{Access, Genesis, OpenError, Options, PinnedDirectory, is_disk_full};
 
 pub(crate) const COMMIT_FILE: &str = "commit";
 /// The commit file until creation finishes. It marks the other files as incomplete.
 const NEW_COMMIT_FILE: &str = "commit.new";
 
+/// The data directory and its lock, which every reopened store shares.
+#[derive(Debug)]
+pub(crate) struct LockedDirectory {
+    pub(crate) pinned: PinnedDirectory,
+    _lock: Option<DirectoryLock>,
+}
+
+impl LockedDirectory {
+    /// With [`Access::ReadWrite`], also creates a missing directory or store.
+    pub(crate) fn open(
+        path: &Path,
+        genesis: &Genesis,
+        options: &Options,
+    ) -> Result<Self, OpenError> {
+        let path = run_operation("resolve", path, || std::path::absolute(path))?;
+        let root = Directory::new(options.file_system.clone(), &path);
+        let is_writable = options.access == Access::ReadWrite;
+        if is_writable && allow_missing(root.list())?.is_none() {
+            root.create()?;
+        }
+        let lock = || {
+            let pinned = PinnedDirectory::open(&*options.file_system, &path)?;
+            let lock = (options.access != Access::Snapshot)
+                .then(|| pinned.file_system.lock_directory(&path, is_writable));
+            Ok(Self { _lock: lock.transpose()?, pinned })
+        };
+        let directory = run_operation("lock", &path, lock).map_err(|error| match error.kind() {
+            ErrorKind::WouldBlock => OpenError::Locked { directory: path },
+            ErrorKind::NotFound => OpenError::Missing { directory: path },
+            _ => error.into(),
+        })?;
+        let root = directory.create_root();
+        if is_writable
+            && allow_missing(root.open_file(COMMIT_FILE, OpenMode::Read, false))?.is_none()
+        {
+            create_store(&root, genesis)?;
+        }
+        Ok(directory)
+    }
+
+    fn create_root(&self) -> Directory {
+        Directory::new(self.pinned.file_system.clone(), &self.pinned.path)
+    }
+}
+
 pub(crate) fn open_store(
-    path: &Path,
+    directory: Arc<LockedDirectory>,
     genesis: &Genesis,
     options: &Options,
 ) -> Result<Shared, OpenError> {
-    let path = run_operation("resolve", path, || std::path::absolute(path))?;
-    let root = Directory::new(options.file_system.clone(), &path);
+    let (root, path) = (directory.create_root(), directory.pinned.path.clone());
     let is_writable = options.access == Access::ReadWrite;
     let mode = if is_writable { OpenMode::Write } else { OpenMode::Read };
-    if is_writable && allow_missing(root.list())?.is_none() {
-        root.create()?;
-    }
-    let lock = lock_directory(&root, options)?;
-    let commit_file = match allow_missing(root.open_file(COMMIT_FILE, mode, false))? {
-        Some(file) => file,
-        None if is_writable => create_store(&root, genesis)?,
-        None => return Err(OpenError::Missing { directory: path }),
+    let Some(commit_file) = allow_missing(root.open_file(COMMIT_FILE, mode, false))? else {
+        return Err(OpenError::Missing { directory: path });
     };
     if is_writable {
         commit_file.revalidate_cache()?;
@@ -71,7 +112,9 @@ pub(crate) fn open_store(
         write_gate: WriteGate::default(),
         commit_file: Mutex::new(commit_file),
         record: Mutex::new(record),
-        _lock: lock,
+        links: HeaderLinks::new(genesis.parent_offset),
+        is_writable,
+        directory,
     };
     if !is_writable {
         let message = format!("data directory {path:?} is open with access {:?}", options.access);
@@ -85,23 +128,9 @@ pub(crate) fn open_store(
     Ok(shared)
 }
 
-fn lock_directory(root: &Directory, options: &Options) -> Result<Option<DirectoryLock>, OpenError> {
-    if options.access == Access::Snapshot {
-        return Ok(None);
-    }
-    let directory = root.path.clone();
-    let lock =
-        || options.file_system.lock_directory(&root.path, options.access == Access::ReadWrite);
-    run_operation("lock", &root.path, lock).map(Some).map_err(|error| match error.kind() {
-        ErrorKind::WouldBlock => OpenError::Locked { directory },
-        ErrorKind::NotFound => OpenError::Missing { directory },
-        _ => error.into(),
-    })
-}
-
-/// Creates the files of an empty store, and returns the commit file. Restarts an interrupted
-/// creation, and refuses any other directory that is not empty.
-fn create_store(root: &Directory, genesis: &Genesis) -> Result<Handle, OpenError> {
+/// Creates the files of an empty store. Restarts an interrupted creation, and refuses any other
+/// directory that is not empty.
+fn create_store(root: &Directory, genesis: &Genesis) -> Result<(), OpenError> {
     let entries = root.list()?;
     // A data directory is often the root of its own filesystem.
     if let Some(entry) = entries.iter().filter(|entry| *entry != "lost+found").min()
@@ -134,8 +163,7 @@ fn create_store(root: &Directory, genesis: &Genesis) -> Result<Handle, OpenError
         record.write(&commit_file)?;
     }
     commit_file.sync()?;
-    root.rename_file(NEW_COMMIT_FILE, COMMIT_FILE)?;
-    Ok(root.open_file(COMMIT_FILE, OpenMode::Write, false)?)
+    Ok(root.rename_file(NEW_COMMIT_FILE, COMMIT_FILE)?)
 }
 
 /// Discards what the commit record does not cover, and makes the rest durable and redundant.

@@ -5,6 +5,7 @@
 
 mod pruning;
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::ops::Range;
@@ -20,7 +21,8 @@ use crate::checksum::{verify_checksum, write_checksum};
 use crate::directory::{Directory, Handle};
 use crate::error::allow_missing;
 use crate::fs::OpenMode;
-use crate::{ALIGNMENT, AlignedBuffer, Options};
+use crate::options::compute_reserved_bytes;
+use crate::{ALIGNMENT, AlignedBuffer, BodyLocation, Options, is_media_error};
 
 pub(crate) const SEGMENT_DIRECTORY: &str = "segments";
 /// Bodies start after the seal.
@@ -198,6 +200,45 @@ impl Segments {
         Ok(segment.read(offset, buffer)? && !self.sealed.lock().is_pruned(number, offsets))
     }
 
+    /// Clears each of `locations` whose segment is missing or too short. Reads no body.
+    pub(crate) fn remove_lost_locations(
+        &self,
+        locations: &mut [Option<BodyLocation>],
+    ) -> io::Result<()> {
+        let mut lengths = BTreeMap::new();
+        for slot in locations {
+            let Some(location) = slot.filter(|location| location.length > 0) else { continue };
+            let segment_length = match lengths.entry(location.segment) {
+                Entry::Occupied(entry) => *entry.get(),
+                Entry::Vacant(entry) => *entry.insert(self.read_length(location.segment)?),
+            };
+            slot.take_if(|it| u64::from(it.offset) + u64::from(it.length) > segment_length);
+        }
+        Ok(())
+    }
+
+    /// Returns the length of the file that now has the segment's name, or 0 without one.
+    fn read_length(&self, number: u32) -> io::Result<u64> {
+        match self.open(number, OpenMode::Read).and_then(|segment| segment.file.get_length()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound || is_media_error(&error) => {
+                // An open handle would hide the loss from readers until the process ends.
+                self.cache.lock().retain(|segment| segment.number != number);
+                Ok(0)
+            }
+            result => result,
+        }
+    }
+
+    pub(crate) fn check_tail_not_removed(&self) -> io::Result<()> {
+        // The lock keeps the segment from being filled and pruned meanwhile.
+        self.tail.lock().as_ref().map_or(Ok(()), |tail| tail.segment.file.check_not_removed())
+    }
+
+    /// Frees the descriptors of the segments that are open for reading.
+    pub(crate) fn clear_cache(&self) {
+        self.cache.lock().clear();
+    }
+
     /// Returns a segment for reading, or `None` if it does not exist.
     fn get(&self, number: u32) -> io::Result<Option<Arc<Segment>>> {
         let cached = self.cache.lock().iter().find(|segment| segment.number == number).cloned();
@@ -213,6 +254,25 @@ impl Segments {
             cache.pop_front();
         }
         Ok(Some(segment))
+    }
+
+    /// See [`crate::Store::has_space_for`].
+    pub(crate) fn has_space_for(&self, length: u64) -> bool {
+        let segment_length = u64::from(self.segment_length);
+        let tail_length = self.tail.lock().as_ref().map(|tail| u64::from(tail.length));
+        let has_spare = !self.spares.lock().is_empty();
+        let required_bytes =
+            segment_length.max(length) + compute_reserved_bytes(self.segment_length);
+        tail_length.is_some_and(|tail_length| tail_length + length <= segment_length)
+            || has_spare
+            || self.directory.get_free_bytes() >= required_bytes
+    }
+
+    /// Removes a spare if the other files need its space.
+    pub(crate) fn restore_reserved_space(&self) -> io::Result<()> {
+        let Some(max_count) = self.spares.lock().len().checked_sub(1) else { return Ok(()) };
+        let is_full = self.directory.get_free_bytes() < compute_reserved_bytes(self.segment_length);
+        if is_full { self.trim_spares(max_count) } else { Ok(()) }
     }
 
     /// Writes `runs`, whose buffers end with their padding, with one call per segment.
@@ -308,6 +368,14 @@ impl Segments {
     /// Seals the segment that receives writes.
     pub(crate) fn close_tail(&self) -> io::Result<()> {
         self.tail.lock().take().map_or(Ok(()), Tail::close)
+    }
+
+    /// Frees the space that the tail of a poisoned store did not use.
+    pub(crate) fn trim_tail(&self) {
+        let Some(tail) = self.tail.lock().take() else { return };
+        if let Err(error) = tail.segment.file.free_space_from(tail.length.into()) {
+            tracing::debug!(%error, "last segment keeps its unused space");
+        }
     }
 
     /// Whether a write, an unpublished run or an index entry in memory refers to the segment.

@@ -1,6 +1,7 @@
 //! The public interface, and the order of syncs that makes a commit.
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -16,14 +17,16 @@ use crate::body_index::BodyIndex;
 use crate::commit_record::{CommitRecord, MAX_HEIGHT};
 use crate::directory::{Handle, Poison};
 use crate::error::build_input_error;
-use crate::fs::DirectoryLock;
-use crate::headers::Headers;
+use crate::hash_column::compute_key;
+use crate::header_links::HeaderLinks;
+use crate::headers::{Headers, build_range_error};
 use crate::maintenance::{MAX_PENDING_ENTRIES, Maintenance};
+use crate::recovery::{LockedDirectory, open_store};
 use crate::segments::{DATA_OFFSET, Limits, MAX_RUN_LENGTH, Pass, Pruner, RunData, Segments};
 use crate::write_gate::WriteGate;
 use crate::{
     ALIGNMENT, AlignedBuffer, BodyChecksum, BodyLocation, Extent, Genesis, OpenError, Options,
-    ReadPlan,
+    PinnedDirectory, ReadPlan, is_media_error,
 };
 
 /// The headers, bodies and commit record of one chain. Clones share them; dropping the last clone
@@ -46,12 +49,55 @@ impl Store {
         genesis: &Genesis,
         options: &Options,
     ) -> Result<(Self, Recovered), OpenError> {
-        let shared = Arc::new(crate::recovery::open_store(directory, genesis, options)?);
+        let directory = Arc::new(LockedDirectory::open(directory, genesis, options)?);
+        Self::open_locked(directory, genesis, options)
+    }
+
+    fn open_locked(
+        directory: Arc<LockedDirectory>,
+        genesis: &Genesis,
+        options: &Options,
+    ) -> Result<(Self, Recovered), OpenError> {
+        let shared = Arc::new(open_store(directory, genesis, options)?);
         let CommitRecord { state, header_count, .. } = shared.get_record();
         let maintenance = (options.background_maintenance && shared.poison.check().is_ok())
             .then(|| Maintenance::start(shared.clone()).map(Arc::new))
             .transpose()?;
         Ok((Self { maintenance, shared }, Recovered { state, header_count }))
+    }
+
+    /// Makes every later mutation fail with `error`, unless the store is poisoned already.
+    pub fn poison(&self, error: &io::Error) {
+        self.shared.poison.set(error);
+    }
+
+    /// Recovers a poisoned store as [`Store::open`] would, in the same directory and under the same
+    /// lock. This store can still be read, also if the call fails. No [`Store::write_runs`] may be
+    /// in progress.
+    pub fn reopen(
+        &self,
+        genesis: &Genesis,
+        options: &Options,
+    ) -> Result<(Self, Recovered), OpenError> {
+        let shared = &self.shared;
+        let Err(error) = self.check_health() else {
+            return Err(build_input_error("only a poisoned store can be reopened".into()).into());
+        };
+        // A commit that started before the failure may still write.
+        drop(shared.commit_file.try_lock().ok_or(error)?);
+        self.maintenance.iter().for_each(|maintenance| maintenance.stop());
+        shared.hide_main_headers(shared.get_record().header_count);
+        shared.headers.spools.lock().clear();
+        shared.segments.clear_cache();
+        shared.segments.trim_tail();
+        let (store, recovered) = Self::open_locked(shared.directory.clone(), genesis, options)?;
+        store.check_health()?;
+        Ok((store, recovered))
+    }
+
+    /// Returns the directory that the store was opened in.
+    pub fn get_directory(&self) -> &PinnedDirectory {
+        &self.shared.directory.pinned
     }
 
     /// Fails with the error that poisoned the store, which may come from its background thread.
@@ -76,7 +122,7 @@ impl Store {
         first_height: u64,
         count: usize,
     ) -> Result<Option<HeaderRecords>, StorageError> {
-        self.shared.headers.main.read(first_height, count)
+        self.shared.read_linked_headers(first_height, count)
     }
 
     /// Returns the height of each of `hashes` in the main log. Looks at the 2,048 heights from
@@ -86,7 +132,42 @@ impl Store {
         hashes: &[BlockHash],
         hint_height: Option<u64>,
     ) -> Result<Vec<Option<u64>>, StorageError> {
-        self.shared.headers.find_heights(hashes, hint_height)
+        self.shared.find_heights(hashes, hint_height)
+    }
+
+    /// Returns the heights at which a lookup by hash would miss one of `headers`, which start at
+    /// `first_height`. A store that is open for writing corrects those by itself.
+    pub fn find_wrong_keys(
+        &self,
+        first_height: u64,
+        headers: &HeaderRecords,
+    ) -> io::Result<Vec<u64>> {
+        let keys = self.shared.headers.hash_column.read_keys(first_height, headers.len())?;
+        let matches =
+            headers.iter().zip(keys).map(|(record, key)| key == compute_key(&record.hash));
+        Ok((first_height..).zip(matches).filter(|(_, is_match)| !is_match).map(|it| it.0).collect())
+    }
+
+    /// Returns those of `heights` whose bodies are committed and not pruned, but have no index entry
+    /// or a missing or short segment. Reads no body. Also restores the lost keys at `heights`.
+    pub fn find_lost_bodies(&self, heights: Range<u64>) -> io::Result<Vec<u64>> {
+        self.shared.read_restored_keys(heights.start..heights.end.min(self.get_header_count()))?;
+        let state = self.get_commit_state();
+        let heights = heights.start.max(state.get_lowest_body_height())
+            ..heights.end.min(state.committed.height + 1);
+        let entries = self.shared.index.read_entries(heights.clone())?;
+        let mut locations: Vec<_> =
+            entries.into_iter().map(|entry| Some(entry?.location)).collect();
+        self.shared.segments.remove_lost_locations(&mut locations)?;
+        let lost_heights = heights.zip(locations).filter(|(_, it)| it.is_none()).map(|it| it.0);
+        Ok(lost_heights.filter(|height| state.holds_body(*height)).collect())
+    }
+
+    /// Whether the disk can take `runs` and keep some space for the other files. A caller that waits
+    /// for this instead of writing keeps the store usable, so that it can commit and prune.
+    pub fn has_space_for(&self, runs: &[RunData<'_>]) -> bool {
+        let lengths = runs.iter().map(|data| data.length.next_multiple_of(ALIGNMENT) as u64);
+        self.shared.segments.has_space_for(lengths.sum())
     }
 
     /// Writes the bodies of `run`, which are the first `length` bytes of `buffer`, and waits for
@@ -158,13 +239,18 @@ impl Store {
     }
 
     /// Executes `plan` into the aligned `buffer`. Returns `false` if a segment is pruned, missing
-    /// or truncated. The caller must verify each body against its header.
+    /// or truncated, or in a store that is open for writing, unreadable. The caller must verify
+    /// each body against its header.
     pub fn read_bodies(&self, plan: &ReadPlan, buffer: &mut [u8]) -> io::Result<bool> {
         check_buffer(buffer, plan.get_buffer_length())?;
         for read in &plan.reads {
             let target = &mut buffer[read.buffer_range.clone()];
-            if !self.shared.segments.read(read.segment, read.offset as u64, target)? {
-                return Ok(false);
+            match self.shared.segments.read(read.segment, read.offset as u64, target) {
+                Ok(true) => {}
+                Err(error) if self.shared.is_writable && is_media_error(&error) => {
+                    return Ok(false);
+                }
+                result => return result,
             }
         }
         Ok(true)
@@ -250,7 +336,7 @@ impl Store {
         });
         record.header_count = height + 1;
         self.shared.write_record(&commit_file, record)?;
-        self.shared.headers.main.truncate(height + 1);
+        self.shared.hide_main_headers(height + 1);
         self.shared.headers.trim_main()?;
         if is_pruned {
             self.shared.index.truncate(height + 1)?;
@@ -288,7 +374,11 @@ impl Storage for Store {
         first_index: u64,
         count: usize,
     ) -> Result<HeaderRecords, StorageError> {
-        self.shared.headers.read(log, first_index, count)
+        if log != LogId::MAIN || count == 0 {
+            return self.shared.headers.read(log, first_index, count);
+        }
+        let records = self.read_main_headers(first_index, count)?;
+        Ok(records.ok_or_else(|| build_range_error(log, first_index, count))?)
     }
 
     fn repair_headers(
@@ -297,7 +387,10 @@ impl Storage for Store {
         first_index: u64,
         records: &HeaderRecords,
     ) -> Result<(), StorageError> {
-        Ok(self.shared.headers.repair(log, first_index, records)?)
+        let main_count = if log == LogId::MAIN { records.len() as u64 } else { 0 };
+        let heights = first_index..first_index.saturating_add(main_count);
+        let repair = || self.shared.headers.repair(log, first_index, records);
+        Ok(self.shared.links.run_mutation(heights, repair)?)
     }
 
     fn truncate_headers(&mut self, log: LogId, count: u64) -> Result<(), StorageError> {
@@ -315,7 +408,8 @@ impl Storage for Store {
         first_height: u64,
         records: &HeaderRecords,
     ) -> Result<Vec<Option<u32>>, StorageError> {
-        let locations = self.locate_bodies(first_height, records)?;
+        let mut locations = self.locate_bodies(first_height, records)?;
+        self.shared.segments.remove_lost_locations(&mut locations)?;
         Ok(locations.into_iter().map(|location| Some(location?.length)).collect())
     }
 }
@@ -335,7 +429,9 @@ pub(crate) struct Shared {
     pub(crate) commit_file: Mutex<Handle>,
     /// The last durable record. Never locked during I/O.
     pub(crate) record: Mutex<CommitRecord>,
-    pub(crate) _lock: Option<DirectoryLock>,
+    pub(crate) links: HeaderLinks,
+    pub(crate) is_writable: bool,
+    pub(crate) directory: Arc<LockedDirectory>,
 }
 
 impl Shared {
@@ -384,6 +480,11 @@ impl Shared {
             }
             self.index.finish_flush(&batch)?;
             self.headers.sync_main()?;
+            // A removed file accepts writes and syncs, and loses them when the process ends.
+            commit_file.check_not_removed()?;
+            self.index.check_not_removed()?;
+            self.headers.check_not_removed()?;
+            self.segments.check_tail_not_removed()?;
             if record == previous { Ok(()) } else { self.write_record(commit_file, record) }
         })
     }
@@ -409,6 +510,11 @@ impl Shared {
         self.commit(&commit_file, self.get_record().state)
     }
 
+    /// Hides the records of the main log from `count` up.
+    fn hide_main_headers(&self, count: u64) {
+        self.links.run_mutation(count..MAX_HEIGHT, || self.headers.main.truncate(count));
+    }
+
     /// Lowers the durable header count before any record is overwritten, so that a crash cannot
     /// leave a mix of two branches.
     fn truncate_main(&self, count: u64) -> io::Result<()> {
@@ -424,7 +530,7 @@ impl Shared {
                 format!("truncation to {count} headers removes committed height {height}");
             return Err(build_input_error(message));
         }
-        self.headers.main.truncate(count);
+        self.hide_main_headers(count);
         if count < record.header_count {
             let tip = match self.headers.main.read(count - 1, 1) {
                 Ok(Some(records)) => BlockId { height: count - 1, hash: records.get(0).hash },

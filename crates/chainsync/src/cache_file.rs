@@ -1,8 +1,8 @@
 //! Small JSON files that keep state across restarts. Each is a cache, whose loss only costs time.
 
-use std::path::Path;
-use std::{fs, io};
+use std::io;
 
+use chainsync_store::PinnedDirectory;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -10,28 +10,31 @@ use serde::de::DeserializeOwned;
 pub(crate) const ADDRESSES_FILE_NAME: &str = "addresses.json";
 /// Holds [`crate::Config::saved_hold_charges`].
 pub(crate) const HOLD_FILE_NAME: &str = "hold.json";
+/// Holds the unfinished repairs and scan. Without it, the periodic scan finds the damage again.
+pub(crate) const DAMAGE_FILE_NAME: &str = "damage.json";
 
-pub(crate) fn load_cache_file<T: DeserializeOwned>(path: &Path) -> Vec<T> {
-    let result = fs::read(path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
+pub(crate) fn load_cache_file<T: DeserializeOwned>(
+    directory: &PinnedDirectory,
+    name: &str,
+) -> Vec<T> {
+    let result = directory.read_file(name).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
     result.unwrap_or_else(|error| {
         if error.kind() != io::ErrorKind::NotFound {
-            tracing::warn!(path = &*path.to_string_lossy(), %error, "ignoring a cache file");
+            tracing::warn!(file = name, %error, "ignoring a cache file");
         }
         Vec::new()
     })
 }
 
 /// Removes the file if there are no `entries`.
-pub(crate) fn save_cache_file<T: Serialize>(path: &Path, entries: &[T]) {
-    let write_file = || {
-        let temporary_path = path.with_extension("new");
-        fs::write(&temporary_path, serde_json::to_vec(entries)?)?;
-        // Otherwise a power loss can keep the rename and drop the content.
-        fs::File::open(&temporary_path)?.sync_data()?;
-        fs::rename(temporary_path, path)
-    };
-    let result = if entries.is_empty() { fs::remove_file(path) } else { write_file() };
+pub(crate) fn save_cache_file<T: Serialize>(
+    directory: &PinnedDirectory,
+    name: &str,
+    entries: &[T],
+) {
+    let write_file = || directory.replace_file(name, &serde_json::to_vec(entries)?);
+    let result = if entries.is_empty() { directory.remove_file(name) } else { write_file() };
     if let Some(error) = result.err().filter(|error| error.kind() != io::ErrorKind::NotFound) {
-        tracing::warn!(path = &*path.to_string_lossy(), %error, "cannot save a cache file");
+        tracing::warn!(file = name, %error, "cannot save a cache file");
     }
 }

@@ -3,8 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use chainsync_store::PinnedDirectory;
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
+
+use crate::cache_file::{DAMAGE_FILE_NAME, load_cache_file, save_cache_file};
 
 /// The scan waits while this many heights are unrepaired, which bounds the repair queue.
 pub(crate) const MAX_UNREPAIRED_COUNT: usize = 1024;
@@ -16,8 +19,16 @@ pub struct CorruptionStatus {
     pub found_blocks: u64,
     /// Those of them that are not repaired yet.
     pub unrepaired_blocks: u64,
-    /// The next height of the background scan, while it runs.
+    /// The next height of the scan that follows a find, while it runs.
     pub scan_height: Option<u64>,
+}
+
+/// Work that a restart continues.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum PendingWork {
+    UnrepairedHeight(u64),
+    ScanHeight(u64),
 }
 
 #[derive(Debug, Default)]
@@ -25,7 +36,12 @@ struct State {
     unrepaired_heights: BTreeSet<u64>,
     found_count: u64,
     scan_height: Option<u64>,
+    /// Whether the last block that the scan read was damaged, so that the next one is suspect.
+    is_scan_at_damage: bool,
     has_scanned: bool,
+    /// Whether an inventory has covered the whole store, and has found no loss since.
+    is_inventory_complete: bool,
+    is_inventory_requested: bool,
     is_stopping: bool,
 }
 
@@ -34,9 +50,40 @@ struct State {
 pub(crate) struct CorruptionLog {
     state: Mutex<State>,
     changed: Condvar,
+    /// The content of the file, once it is loaded.
+    saved_work: Mutex<Option<Vec<PendingWork>>>,
 }
 
 impl CorruptionLog {
+    /// Continues the repairs below `end_height` and the scan of the previous process.
+    pub(crate) fn load_work(&self, directory: &PinnedDirectory, end_height: u64) {
+        let mut saved_work = self.saved_work.lock();
+        let is_scanning = self.get_status().scan_height.is_some();
+        for work in saved_work.insert(load_cache_file(directory, DAMAGE_FILE_NAME)) {
+            match *work {
+                PendingWork::UnrepairedHeight(height) if height < end_height => {
+                    self.record_corruption(height, "a stored block was damaged at the last stop");
+                }
+                PendingWork::ScanHeight(height) if !is_scanning => {
+                    self.set_scan_height(Some(height))
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub(crate) fn save_work(&self, directory: &PinnedDirectory) {
+        let Some(saved_work) = &mut *self.saved_work.lock() else { return };
+        let state = self.state.lock();
+        let repairs = state.unrepaired_heights.iter().copied().map(PendingWork::UnrepairedHeight);
+        let work: Vec<_> = repairs.chain(state.scan_height.map(PendingWork::ScanHeight)).collect();
+        drop(state);
+        if work != *saved_work {
+            save_cache_file(directory, DAMAGE_FILE_NAME, &work);
+            *saved_work = work;
+        }
+    }
+
     /// Counts `height` once until it is repaired, and starts a scan unless one is running.
     pub(crate) fn record_corruption(&self, height: u64, cause: &str) {
         let mut state = self.state.lock();
@@ -73,6 +120,30 @@ impl CorruptionLog {
         }
     }
 
+    /// Whether the store has every block that it must hold, as far as is known.
+    pub(crate) fn is_store_complete(&self) -> bool {
+        let state = self.state.lock();
+        state.is_inventory_complete
+            && !state.is_scan_at_damage
+            && state.unrepaired_heights.is_empty()
+    }
+
+    pub(crate) fn set_inventory_complete(&self, is_complete: bool) {
+        let mut state = self.state.lock();
+        state.is_inventory_complete = is_complete && !state.is_inventory_requested;
+    }
+
+    /// Makes the store count as incomplete until a new inventory has covered it.
+    pub(crate) fn request_inventory(&self) {
+        let mut state = self.state.lock();
+        (state.is_inventory_requested, state.is_inventory_complete) = (true, false);
+        self.changed.notify_one();
+    }
+
+    pub(crate) fn take_inventory_request(&self) -> bool {
+        std::mem::take(&mut self.state.lock().is_inventory_requested)
+    }
+
     pub(crate) fn list_unrepaired_heights(&self) -> BTreeSet<u64> {
         self.state.lock().unrepaired_heights.clone()
     }
@@ -87,7 +158,11 @@ impl CorruptionLog {
 
     /// Moves the scan to `height`; `None` ends it.
     pub(crate) fn set_scan_height(&self, height: Option<u64>) {
-        self.state.lock().scan_height = height;
+        let mut state = self.state.lock();
+        let last_height = height.and_then(|height| height.checked_sub(1));
+        state.is_scan_at_damage =
+            last_height.is_some_and(|it| state.unrepaired_heights.contains(&it));
+        state.scan_height = height;
     }
 
     pub(crate) fn stop(&self) {
@@ -95,13 +170,12 @@ impl CorruptionLog {
         self.changed.notify_one();
     }
 
-    /// Waits for `delay`, and then until there is work. Returns false once the node stops.
+    /// Waits for `delay`, or until a scan or an inventory starts. Returns false once the node stops.
     pub(crate) fn wait_for_work(&self, delay: Duration) -> bool {
         let mut state = self.state.lock();
-        self.changed.wait_while_for(&mut state, |state| !state.is_stopping, delay);
-        self.changed.wait_while(&mut state, |state| {
-            !state.is_stopping && state.scan_height.is_none() && state.unrepaired_heights.is_empty()
-        });
+        if !(state.is_stopping || state.is_inventory_requested) {
+            self.changed.wait_for(&mut state, delay);
+        }
         !state.is_stopping
     }
 }

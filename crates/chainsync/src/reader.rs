@@ -66,26 +66,43 @@ pub(crate) struct BlockReader {
 }
 
 impl BlockReader {
-    /// Makes the coordinator repair the cause. For readers other than the executor, to which a
-    /// missing body is an error only if it is committed.
-    pub(crate) fn report_error(&self, error: &LoadError) {
-        let Some(state) = self.store.with(Store::get_commit_state) else { return };
+    /// Makes the coordinator repair the cause, and returns whether there is one. For readers other
+    /// than the executor, to which a missing body is an error only if it is committed.
+    pub(crate) fn request_repair(&self, error: &LoadError) -> bool {
+        let Some(state) = self.store.with(Store::get_commit_state) else { return false };
         let input = match *error {
-            LoadError::Missing { height } if height > state.committed.height => return,
-            // A body that is pruned during its read fails verification.
-            LoadError::Missing { height } | LoadError::CorruptBody { height }
-                if state.holds_body(height) =>
-            {
+            // The body may have arrived, and been committed, since the read.
+            LoadError::Missing { height } if self.is_committed_body_missing(height) => {
                 Input::from(Event::BodyLost { height })
+            }
+            // A body that is pruned during its read fails verification.
+            LoadError::CorruptBody { height } if state.holds_body(height) => {
+                Event::BodyLost { height }.into()
             }
             LoadError::CorruptHeader { height } => Event::HeaderLost { height }.into(),
             LoadError::Io(ref error) => {
                 Input::Fault(io::Error::new(error.kind(), error.to_string()))
             }
-            _ => return,
+            _ => return false,
         };
         self.record_error(error);
         self.inputs.send(input);
+        true
+    }
+
+    /// Like [`BlockReader::request_repair`], without the result.
+    pub(crate) fn report_error(&self, error: &LoadError) {
+        self.request_repair(error);
+    }
+
+    fn is_committed_body_missing(&self, height: u64) -> bool {
+        let is_required = || {
+            let state = self.store.with(Store::get_commit_state);
+            state.is_some_and(|state| height <= state.committed.height && state.holds_body(height))
+        };
+        is_required()
+            && matches!(LoadPlan::new(self, height, 1, 0), Err(LoadError::Missing { .. }))
+            && is_required()
     }
 
     /// Logs and counts `error` if it is about a record, which the store must have.
@@ -268,5 +285,47 @@ impl Lease {
 impl AsRef<[u8]> for Lease {
     fn as_ref(&self) -> &[u8] {
         &self.bodies.buffer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chainsync_native::{ChainSpec, Miner, NativeChain, compute_body_root};
+    use chainsync_store::{Genesis, Options};
+
+    use super::*;
+
+    #[test]
+    fn miss_from_before_a_commit_is_not_corruption() {
+        let chain = Arc::new(NativeChain::new(ChainSpec::default()).unwrap());
+        let timestamp = chain.parse_header(chain.genesis_header()).timestamp + 1;
+        let header = Miner::new(&chain).mine_header(timestamp, 0, compute_body_root(&[]));
+        let directory = tempfile::tempdir().unwrap();
+        crate::offline::import_blocks(&*chain, directory.path(), [(header.to_vec(), Vec::new())])
+            .unwrap();
+        let memory = Memory::new(Budget::new(256 << 20), &*chain);
+        let reader = BlockReader {
+            pool: BufferPool::new(0).unwrap(),
+            cache: Default::default(),
+            pruned: Arc::new(PrunedBodies::new(&memory, &*chain)),
+            assemblies: Default::default(),
+            outlines: Default::default(),
+            store: StoreSlot::default(),
+            corruption: Default::default(),
+            inputs: InputSender::create_channel().0,
+            memory,
+            chain,
+        };
+        let genesis = Genesis::from_chain(&*reader.chain);
+        let store = Store::open(directory.path(), &genesis, &Options::default()).unwrap().0;
+        let mut state = store.get_commit_state();
+        (state.committed.height, state.committed.hash) = (1, reader.chain.hash_header(&header));
+        store.commit(&state).unwrap();
+        reader.store.set(store);
+        reader.report_error(&LoadError::Missing { height: 1 });
+        assert_eq!(reader.corruption.get_status().found_blocks, 0);
+        std::fs::write(directory.path().join("index"), []).unwrap();
+        reader.report_error(&LoadError::Missing { height: 1 });
+        assert_eq!(reader.corruption.get_status().found_blocks, 1);
     }
 }

@@ -1,6 +1,12 @@
-//! Scans the rest of the store after the first corrupt record.
+//! Looks for damage that no reader has met, in three ways:
+//!
+//! - the *inventory* finds lost index entries and missing or short segments, and reads no block;
+//! - the *scan* reads every block, after any find;
+//! - the *periodic scan* does the same at all other times, far more slowly.
 
 use std::time::{Duration, Instant};
+
+use chainsync_store::Store;
 
 use crate::corruption::MAX_UNREPAIRED_COUNT;
 use crate::reader::{BlockReader, LoadError, LoadPlan};
@@ -9,20 +15,104 @@ const MAX_READ_COUNT: u64 = 256;
 const MAX_READ_LENGTH: usize = 1 << 20;
 /// The scan is idle for this multiple of its busy time, which leaves most of the disk to the node.
 const IDLE_FACTOR: u32 = 3;
+const PERIODIC_IDLE_FACTOR: u32 = 49;
+/// Bounds the idle time after a step that a pause of the process or of the disk has stretched.
+const MAX_PERIODIC_DELAY: Duration = Duration::from_secs(10);
+/// The time from the end of an inventory, or of a periodic scan, to the start of the next.
+const PASS_INTERVAL: Duration = Duration::from_secs(60);
+const INVENTORY_STEP_COUNT: u64 = 16_384;
 const RECHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The position of a pass over all heights that repeats.
+#[derive(Debug)]
+struct Cursor {
+    height: u64,
+    due_at: Instant,
+}
+
+impl Cursor {
+    fn new(height: u64, delay: Duration) -> Self {
+        Self { height, due_at: Instant::now() + delay }
+    }
+}
 
 /// Scans, and follows up on repairs, until the corruption log is stopped.
 pub(crate) fn run_scrubber(reader: &BlockReader) {
-    let (mut delay, mut recheck_at) = (Duration::ZERO, None);
+    let (mut delay, mut recheck_at) = (Duration::ZERO, Instant::now() + RECHECK_INTERVAL);
+    let mut inventory = Cursor::new(0, Duration::ZERO);
+    reader.store.with(|it| reader.corruption.load_work(it.get_directory(), it.get_header_count()));
+    // A random start covers the store of a node that restarts more often than a pass takes.
+    let chunk_index = rand::random_range(0..=get_end_height(reader).unwrap_or(0) / MAX_READ_COUNT);
+    let mut periodic_scan = Cursor::new(chunk_index * MAX_READ_COUNT, MAX_PERIODIC_DELAY);
     while reader.corruption.wait_for_work(delay) {
-        let started_at = Instant::now();
-        if started_at >= *recheck_at.get_or_insert(started_at + RECHECK_INTERVAL) {
-            let failed_time = recheck_heights(reader);
-            recheck_at = Some(Instant::now() + RECHECK_INTERVAL.max(10 * failed_time));
+        if reader.corruption.take_inventory_request() {
+            inventory = Cursor::new(0, Duration::ZERO);
         }
-        let min_delay = if advance_scan(reader) { Duration::ZERO } else { RECHECK_INTERVAL };
-        delay = min_delay.max(IDLE_FACTOR * started_at.elapsed());
+        let started_at = Instant::now();
+        delay = RECHECK_INTERVAL;
+        let Some(end_height) = get_end_height(reader) else { continue };
+        if started_at >= recheck_at {
+            reader.store.with(|store| reader.corruption.save_work(store.get_directory()));
+            let failed_time = recheck_heights(reader);
+            recheck_at = Instant::now() + RECHECK_INTERVAL.max(10 * failed_time);
+        }
+        if reader.corruption.get_status().unrepaired_blocks >= MAX_UNREPAIRED_COUNT as u64 {
+            continue;
+        }
+        if started_at >= inventory.due_at {
+            inventory = advance_inventory(reader, inventory.height, end_height);
+            delay = Duration::ZERO;
+        } else if advance_scan(reader, end_height) {
+            delay = IDLE_FACTOR * started_at.elapsed();
+        } else {
+            if started_at >= periodic_scan.due_at {
+                periodic_scan = advance_periodic_scan(reader, periodic_scan.height, end_height);
+            }
+            delay = delay.min(periodic_scan.due_at.saturating_duration_since(Instant::now()));
+        }
     }
+}
+
+/// Returns the height above the last header, unless the store has failed and can repair nothing.
+fn get_end_height(reader: &BlockReader) -> Option<u64> {
+    reader.store.with(|store| store.check_health().map(|()| store.get_header_count()))?.ok()
+}
+
+fn advance_inventory(reader: &BlockReader, first_height: u64, end_height: u64) -> Cursor {
+    if first_height >= end_height {
+        reader.corruption.set_inventory_complete(true);
+        return Cursor::new(0, PASS_INTERVAL);
+    }
+    let heights = first_height..first_height + INVENTORY_STEP_COUNT;
+    let find_lost_bodies = |store: &Store| store.find_lost_bodies(heights.clone());
+    let lost_heights = match reader.store.with(find_lost_bodies).transpose() {
+        Ok(heights) => heights.unwrap_or_default(),
+        Err(error) => {
+            tracing::warn!(first_height, %error, "cannot check the store for lost bodies");
+            return Cursor::new(first_height, MAX_PERIODIC_DELAY);
+        }
+    };
+    for height in lost_heights.into_iter().filter(|it| !reader.corruption.is_unrepaired(*it)) {
+        reader.corruption.set_inventory_complete(false);
+        if reader.corruption.get_status().unrepaired_blocks >= MAX_UNREPAIRED_COUNT as u64 {
+            return Cursor::new(height, Duration::ZERO);
+        }
+        if scan_blocks(reader, height, height + 1).is_none() {
+            return Cursor::new(height, RECHECK_INTERVAL);
+        }
+    }
+    Cursor::new(heights.end, Duration::ZERO)
+}
+
+fn advance_periodic_scan(reader: &BlockReader, height: u64, end_height: u64) -> Cursor {
+    if height >= end_height {
+        return Cursor::new(0, PASS_INTERVAL);
+    }
+    let started_at = Instant::now();
+    let Some(count) = scan_blocks(reader, height, end_height) else {
+        return Cursor::new(height, RECHECK_INTERVAL);
+    };
+    Cursor::new(height + count, MAX_PERIODIC_DELAY.min(PERIODIC_IDLE_FACTOR * started_at.elapsed()))
 }
 
 /// Forgets the repaired heights, and reports the others again, which a new coordinator needs.
@@ -37,7 +127,7 @@ fn recheck_heights(reader: &BlockReader) -> Duration {
         let repaired_count = match check_blocks(reader, height, max_count.count() as u64) {
             Ok(count) => count,
             Err(LoadError::NoMemory | LoadError::Closed | LoadError::Io(_)) => 0,
-            // A staged body that is missing was replaced by a reorg, or is in the window.
+            // A reorg has removed the header.
             Err(LoadError::Missing { .. }) if committed_height.is_some_and(|it| it < height) => 1,
             Err(error) => {
                 reader.report_error(&error);
@@ -54,35 +144,32 @@ fn recheck_heights(reader: &BlockReader) -> Duration {
 }
 
 /// Checks the next blocks. Returns false if the scan has ended or must wait.
-fn advance_scan(reader: &BlockReader) -> bool {
+fn advance_scan(reader: &BlockReader, end_height: u64) -> bool {
     let status = reader.corruption.get_status();
-    let end_height = reader.store.with(|store| store.get_commit_state().committed.height + 1);
-    let (Some(height), Some(end_height)) = (status.scan_height, end_height) else { return false };
+    let Some(height) = status.scan_height else { return false };
     if height >= end_height {
         tracing::warn!(found_blocks = status.found_blocks, "the scan of the store is complete");
         reader.corruption.set_scan_height(None);
         return false;
     }
-    if status.unrepaired_blocks >= MAX_UNREPAIRED_COUNT as u64 {
-        return false;
-    }
-    let count = match check_blocks(reader, height, MAX_READ_COUNT.min(end_height - height)) {
-        Ok(count) => count,
-        Err(LoadError::NoMemory | LoadError::Closed) => return false,
-        // Reopening the store, as other readers have it done, would only repeat the error.
-        Err(LoadError::Io(error)) => {
-            tracing::warn!(height, %error, "the scan cannot read a block");
-            1
-        }
-        // A second report could arrive after the repair, and repeat it.
-        Err(_) if reader.corruption.is_unrepaired(height) => 1,
-        Err(error) => {
-            reader.report_error(&error);
-            1
-        }
-    };
+    let Some(count) = scan_blocks(reader, height, end_height) else { return false };
     reader.corruption.set_scan_height(Some(height + count));
     true
+}
+
+/// Checks some blocks from `height`, and reports the first if it is damaged. Returns their number,
+/// or `None` if the call must be repeated later.
+fn scan_blocks(reader: &BlockReader, height: u64, end_height: u64) -> Option<u64> {
+    match check_blocks(reader, height, MAX_READ_COUNT.min(end_height - height)) {
+        Ok(count) => return Some(count),
+        Err(LoadError::NoMemory | LoadError::Closed) => return None,
+        // Reopening the store, as other readers have it done, would only repeat the error.
+        Err(LoadError::Io(error)) => tracing::warn!(height, %error, "the scan cannot read a block"),
+        // A second report could arrive after the repair, and repeat it.
+        Err(_) if reader.corruption.is_unrepaired(height) => {}
+        Err(error) => reader.report_error(&error),
+    }
+    Some(1)
 }
 
 /// Reads from 1 to `max_count` headers, and their bodies unless they are pruned. Returns their
@@ -98,6 +185,13 @@ fn check_blocks(reader: &BlockReader, first_height: u64, max_count: u64) -> Resu
     } else {
         reader.read_headers(first_height, count).map(|records| records.len())
     };
+    let result = match result {
+        // A staged body that is missing was replaced by a reorg, or is yet to be downloaded.
+        Err(LoadError::Missing { .. }) if first_height > state.committed.height => {
+            count_absent_bodies(reader, first_height, count)
+        }
+        result => result,
+    };
     match result {
         Err(LoadError::CorruptHeader { height } | LoadError::CorruptBody { height })
             if height > first_height =>
@@ -106,4 +200,15 @@ fn check_blocks(reader: &BlockReader, first_height: u64, max_count: u64) -> Resu
         }
         result => result.map(|count| count as u64),
     }
+}
+
+/// Returns how many of the `count` blocks from `first_height` precede the next stored body, or 1.
+fn count_absent_bodies(
+    reader: &BlockReader,
+    first_height: u64,
+    count: usize,
+) -> Result<usize, LoadError> {
+    let headers = reader.read_headers(first_height, count)?;
+    let locate = |store: &Store| store.locate_bodies(first_height, &headers).map_err(LoadError::Io);
+    Ok(reader.read_store(locate)?.iter().take_while(|location| location.is_none()).count().max(1))
 }

@@ -24,6 +24,11 @@ impl StoreSlot {
         self.0.read().as_ref().map(operation)
     }
 
+    /// Waits for up to `timeout` until every operation that is running has ended.
+    pub(crate) fn wait_until_idle(&self, timeout: Duration) -> Result<(), StoreInUse> {
+        self.0.try_write_for(timeout).map(drop).ok_or(StoreInUse)
+    }
+
     /// Empties the slot once no operation runs, waiting for up to `timeout`.
     pub(crate) fn take(&self, timeout: Duration) -> Result<Option<Store>, StoreInUse> {
         self.0.try_write_for(timeout).map(|mut store| store.take()).ok_or(StoreInUse)

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Instant;
 
 use chainsync_core::Run;
 use chainsync_store::{ALIGNMENT, BodyChecksum, RunData};
@@ -42,6 +43,8 @@ pub(crate) struct Writer {
     coalescing: Arc<Coalescing>,
     /// Capacity of the queued runs for which no job has been submitted.
     deferred_bytes: AtomicUsize,
+    /// Since when the queue has waited for disk space.
+    disk_full_since: Mutex<Option<Instant>>,
 }
 
 impl Writer {
@@ -58,6 +61,7 @@ impl Writer {
             executor_readers,
             coalescing,
             deferred_bytes: 0.into(),
+            disk_full_since: Mutex::default(),
         }
     }
 
@@ -75,19 +79,26 @@ impl Writer {
         }
         // There is one job per run, so a job may find that an earlier one has taken its run.
         let writer = self.clone();
-        self.workers.submit_batched(move || write_batch(&writer));
+        self.workers.submit_batched(move || _ = write_batch(&writer));
     }
 
-    /// Starts to write the runs that wait for a longer batch.
+    /// Starts to write the runs that wait for a longer batch, or for disk space.
     pub(crate) fn start_deferred_writes(self: &Arc<Self>) {
         if self.deferred_bytes.swap(0, SeqCst) > 0 {
             let writer = self.clone();
-            self.workers.submit(move || {
-                while !writer.queue.0.lock().is_empty() {
-                    write_batch(&writer);
-                }
-            });
+            self.workers.submit(move || while write_batch(&writer) {});
         }
+    }
+
+    /// Returns since when the queue has waited for disk space.
+    pub(crate) fn get_disk_full_time(&self) -> Option<Instant> {
+        *self.disk_full_since.lock()
+    }
+
+    /// Drops the runs of a session that has ended.
+    pub(crate) fn clear_queue(&self) {
+        self.queue.0.lock().clear();
+        *self.disk_full_since.lock() = None;
     }
 
     /// Whether a full batch is waiting for a thread.
@@ -134,17 +145,28 @@ impl WriteQueue {
     }
 }
 
-fn write_batch(writer: &Writer) {
+/// Returns false if the queue is empty or must wait for disk space.
+fn write_batch(writer: &Writer) -> bool {
     // Long writes would take most of the disk from an executor that is behind, and keep it there.
     let is_reading = writer.executor_readers.has_queued_jobs();
     let batch = writer.queue.take_batch(if is_reading { 0 } else { MAX_BATCH_BYTES });
-    let Some(first) = batch.first() else { return };
+    let Some(first) = batch.first() else { return false };
     let runs = batch.iter().map(|PendingWrite { run, length, bodies, .. }| RunData {
         run: *run,
         buffer: &bodies.buffer,
         length: *length,
     });
     let runs: Vec<_> = runs.collect();
+    if writer.store.with(|store| store.has_space_for(&runs)) == Some(false) {
+        writer.disk_full_since.lock().get_or_insert_with(Instant::now);
+        for write in batch {
+            let bytes = write.bodies.reservation.bytes().max(1);
+            writer.queue.insert(write);
+            writer.deferred_bytes.fetch_add(bytes, SeqCst);
+        }
+        return false;
+    }
+    *writer.disk_full_since.lock() = None;
     let result = writer.store.with(|store| {
         for write in &batch {
             store.write_checksums(write.run.first_height, &write.checksums).ok();
@@ -162,6 +184,7 @@ fn write_batch(writer: &Writer) {
         Some(Err(error)) => first.inputs.send(Input::Fault(error)),
         None => {}
     }
+    true
 }
 
 #[cfg(test)]

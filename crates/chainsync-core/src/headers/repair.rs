@@ -1,14 +1,14 @@
 //! Fetches stored headers again after they failed their checksum.
 
+use std::collections::BTreeMap;
+
 use super::session::{JobKind, Session};
 use super::{Context, HeaderSync, Outcome};
 use crate::fan_out::FanOut;
 use crate::meter::Seconds;
 use crate::tree::{HeaderNode, Result, Tree};
 use crate::wire::MAX_HEADER_COUNT;
-use crate::{
-    BlockId, HeaderBatch, HeaderRecord, HeaderRecords, LogId, PeerId, Storage, StorageError,
-};
+use crate::{BlockId, Chain, HeaderBatch, HeaderRecord, HeaderRecords, LogId, PeerId, Storage};
 
 /// Time between two rounds of requests, and the number of peers that a round asks.
 const ROUND_INTERVAL: Seconds = 0.5;
@@ -18,6 +18,8 @@ const FAN_OUT: FanOut = FanOut::new(1, ROUND_INTERVAL);
 const BODY_DELAY: Seconds = 0.5;
 /// Rounds after which the records are taken to be on a branch that every peer has left.
 const MAX_ROUND_COUNT: u32 = 8;
+/// No further peer is asked for this long after a reply has advanced a long repair.
+const SURVEY_TIMEOUT: Seconds = 2.0;
 
 /// Peers are asked in the order of their last turn. These come first: a challenger whose branch has
 /// the record and that has not been asked yet, and the peer that answered the last repair.
@@ -25,13 +27,22 @@ const OWNER_TURN: Seconds = Seconds::NEG_INFINITY;
 const LAST_SENDER_TURN: Seconds = Seconds::MIN;
 
 /// Corrupt records between two known hashes.
-#[derive(Clone, Copy, Debug)]
+///
+/// Only a reply that ends with a known hash is written. So a range that is longer than one reply is
+/// fetched twice: first as a *survey*, which keeps only the last hash of each reply.
+#[derive(Debug)]
 pub(super) struct Repair {
     log: LogId,
     parent: HeaderNode,
     last: BlockId,
     round_count: u32,
     next_round_at: Seconds,
+    /// Ancestors of `last` that are one reply apart. The lowest is last.
+    proven_blocks: Vec<BlockId>,
+    /// For each peer, the ends of its consecutive replies above `parent`.
+    surveys: BTreeMap<PeerId, Vec<BlockId>>,
+    /// Whether a survey has ended without reaching `last`. All peers then continue theirs.
+    has_failed_survey: bool,
 }
 
 impl Repair {
@@ -45,15 +56,83 @@ impl Repair {
         let parent = tree.find_intact_node(log, height)?.unwrap_or(base);
         let tip = Some(tree.get_tip(log)).filter(|tip| tip.id.height == stored_height);
         let last = (height + 1..=stored_height).find_map(read).transpose()?.or(tip);
-        Ok(last.map(|last| Self { log, parent, last: last.id, round_count: 0, next_round_at: 0.0 }))
+        Ok(last.map(|last| Self {
+            log,
+            parent,
+            last: last.id,
+            round_count: 0,
+            next_round_at: 0.0,
+            proven_blocks: Vec::new(),
+            surveys: BTreeMap::new(),
+            has_failed_survey: false,
+        }))
+    }
+
+    /// Returns the lowest known block above the corrupt record that follows `parent`.
+    fn get_target(&self) -> BlockId {
+        self.proven_blocks.last().copied().unwrap_or(self.last)
     }
 
     fn count_headers(&self) -> u64 {
-        self.last.height - self.parent.id.height
+        self.get_target().height - self.parent.id.height
     }
 
     fn fits_in_reply(&self) -> bool {
         self.count_headers() <= MAX_HEADER_COUNT.into()
+    }
+
+    /// Returns the parent and the number of the headers that `peer` should send next.
+    fn plan_request(&self, peer: PeerId) -> (BlockId, u64) {
+        let parent = *self.surveys.get(&peer).and_then(|it| it.last()).unwrap_or(&self.parent.id);
+        (parent, (self.get_target().height - parent.height).min(MAX_HEADER_COUNT.into()))
+    }
+
+    fn send_request<S>(&self, context: &mut Context<'_, S>, peer: PeerId, session: &mut Session) {
+        let (parent, count) = self.plan_request(peer);
+        if let Some(buffer) = session.reserve_reply(context, JobKind::Repair, count) {
+            session.send_request(context, buffer, vec![parent], Some(self.get_target()));
+            session.set_repair_asked_at(context.now);
+        }
+    }
+
+    /// Adds `batch` to the survey of `peer`. Returns whether to ask that peer again at once.
+    fn extend_survey(
+        &mut self,
+        now: Seconds,
+        chain: &dyn Chain,
+        peer: PeerId,
+        batch: &HeaderBatch,
+    ) -> bool {
+        let ((parent, count), hashes) = (self.plan_request(peer), batch.hashes());
+        let Some(&hash) = hashes.last().filter(|_| {
+            hashes.len() as u64 == count
+                && chain.parse_header(batch.header(0)).parent == parent.hash
+        }) else {
+            return false;
+        };
+        let end = BlockId { height: parent.height + count, hash };
+        let mut survey = self.surveys.remove(&peer).unwrap_or_default();
+        if end == self.last {
+            survey.reverse();
+            (self.proven_blocks, self.surveys) = (survey, BTreeMap::new());
+            self.postpone_rounds(now);
+            return true;
+        }
+        if end.height == self.last.height {
+            (self.has_failed_survey, self.next_round_at) = (true, now);
+            return false;
+        }
+        survey.push(end);
+        let is_longest = self.surveys.values().all(|other| other.len() < survey.len());
+        self.surveys.insert(peer, survey);
+        if is_longest && !self.has_failed_survey {
+            self.postpone_rounds(now);
+        }
+        is_longest || self.has_failed_survey
+    }
+
+    fn postpone_rounds(&mut self, now: Seconds) {
+        (self.round_count, self.next_round_at) = (0, now + SURVEY_TIMEOUT);
     }
 }
 
@@ -64,7 +143,7 @@ fn has_repair_job(session: &Session) -> bool {
 impl HeaderSync {
     /// Returns the first height that is being repaired.
     pub(crate) fn get_repair_height(&self) -> Option<u64> {
-        self.repair.map(|repair| repair.parent.id.height + 1)
+        self.repair.as_ref().map(|repair| repair.parent.id.height + 1)
     }
 
     /// Repairs the record `index` of `log`, or cuts that spool below it.
@@ -95,7 +174,7 @@ impl HeaderSync {
                 self.sessions.entry(id).and_modify(|it| it.set_repair_asked_at(OWNER_TURN));
             }
         }
-        if self.repair.is_some_and(|repair| repair.log == log) {
+        if self.repair.as_ref().is_some_and(|repair| repair.log == log) {
             return Ok(());
         }
         self.cut_corrupt_spool(tree, log, height)
@@ -155,20 +234,13 @@ impl HeaderSync {
         {
             repair.last = released;
         }
-        if repair.fits_in_reply() {
-            tracing::warn!(height, "a stored header is corrupt; fetching it again");
-            self.repair = Some(repair);
-            return Ok(());
-        }
-        if parent_height >= context.irreversible_height {
+        if !repair.fits_in_reply() && parent_height >= context.irreversible_height {
             self.outcomes.push_back(Outcome::ProofLost);
             return self.truncate_main_log(context, parent_height);
         }
-        Err(StorageError::Io(std::io::Error::other(format!(
-            "the stored headers between heights {parent_height} and {} are corrupt, which is more \
-             than can be repaired; sync into an empty data_directory",
-            repair.last.height
-        ))))
+        tracing::warn!(height, "a stored header is corrupt; fetching it again");
+        self.repair = Some(repair);
+        Ok(())
     }
 
     pub(crate) fn request_repair<S: Storage>(
@@ -186,33 +258,30 @@ impl HeaderSync {
             return Ok(());
         }
         (repair.round_count, repair.next_round_at) = (repair.round_count + 1, now + ROUND_INTERVAL);
-        let repair = *repair;
-        if repair.round_count > MAX_ROUND_COUNT {
-            return self.abandon_repair(context, repair);
+        // A liar could otherwise reconnect just before the end of each survey, and always lead.
+        let survey_count = repair.surveys.len();
+        repair.surveys.retain(|peer, _| self.sessions.contains_key(peer));
+        repair.has_failed_survey |= repair.surveys.len() < survey_count;
+        if !(repair.fits_in_reply() && repair.proven_blocks.is_empty()) {
+            repair.round_count = repair.round_count.min(MAX_ROUND_COUNT);
+        } else if repair.round_count > MAX_ROUND_COUNT {
+            return self.abandon_repair(context);
         }
-        let available = self.sessions.values_mut().filter(|session| {
+        let available = self.sessions.iter_mut().filter(|(_, session)| {
             session.jobs().is_empty() || (session.has_skeleton() && !has_repair_job(session))
         });
         let mut available: Vec<_> = available.collect();
-        available.sort_by(|left, right| left.repair_asked_at().total_cmp(&right.repair_asked_at()));
+        available
+            .sort_by(|left, right| left.1.repair_asked_at().total_cmp(&right.1.repair_asked_at()));
         let peer_count = FAN_OUT.compute_limit(f64::from(repair.round_count) * ROUND_INTERVAL);
-        for session in available.into_iter().take(peer_count) {
-            if let Some(buffer) =
-                session.reserve_reply(context, JobKind::Repair, repair.count_headers())
-            {
-                session.send_request(context, buffer, vec![repair.parent.id], Some(repair.last));
-                session.set_repair_asked_at(now);
-            }
+        for (peer, session) in available.into_iter().take(peer_count) {
+            repair.send_request(context, *peer, session);
         }
         Ok(())
     }
 
-    fn abandon_repair<S: Storage>(
-        &mut self,
-        context: &mut Context<'_, S>,
-        repair: Repair,
-    ) -> Result<()> {
-        self.repair = None;
+    fn abandon_repair<S: Storage>(&mut self, context: &mut Context<'_, S>) -> Result<()> {
+        let Some(repair) = self.repair.take() else { return Ok(()) };
         self.outcomes.push_back(Outcome::RepairEnded);
         if repair.log != LogId::MAIN {
             return self.cut_corrupt_spool(context.tree, repair.log, repair.parent.id.height + 1);
@@ -229,19 +298,39 @@ impl HeaderSync {
         self.truncate_main_log_between(context, min_height, parent_height + 1)
     }
 
-    /// A batch that ends with the known hash holds exactly the original headers.
+    /// Applies the reply to a repair request.
     pub(super) fn finish_repair<S: Storage>(
         &mut self,
         context: &mut Context<'_, S>,
         sender: PeerId,
         batch: &HeaderBatch,
     ) -> Result<()> {
+        let Some(repair) = &mut self.repair else { return Ok(()) };
+        let has_progressed = match repair.fits_in_reply() {
+            true => self.write_repaired_headers(context, sender, batch)?,
+            false => repair.extend_survey(context.now, context.tree.chain(), sender, batch),
+        };
+        if let (Some(repair), Some(session)) = (&self.repair, self.sessions.get_mut(&sender))
+            && has_progressed
+        {
+            repair.send_request(context, sender, session);
+        }
+        Ok(())
+    }
+
+    /// Returns whether `batch` ends with the known hash, and so holds exactly the original headers.
+    fn write_repaired_headers<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        sender: PeerId,
+        batch: &HeaderBatch,
+    ) -> Result<bool> {
         let (tree, hashes) = (&mut *context.tree, batch.hashes());
-        let Some(repair) = self.repair.take_if(|repair| {
-            hashes.last() == Some(&repair.last.hash)
+        let Some(mut repair) = self.repair.take_if(|repair| {
+            hashes.last() == Some(&repair.get_target().hash)
                 && hashes.len() as u64 == repair.count_headers()
         }) else {
-            return Ok(());
+            return Ok(false);
         };
         self.outcomes.push_back(Outcome::RepairEnded);
         self.sessions.entry(sender).and_modify(|it| it.set_repair_asked_at(LAST_SENDER_TURN));
@@ -250,7 +339,7 @@ impl HeaderSync {
         if repair.log != LogId::MAIN
             && Repair::find(tree, repair.log, first_height)?.is_none_or(|it| it.last != repair.last)
         {
-            return Ok(());
+            return Ok(false);
         }
         let (chain, mut total_work) = (tree.chain(), repair.parent.work);
         let mut records = HeaderRecords::with_capacity(chain.header_length(), hashes.len());
@@ -260,6 +349,12 @@ impl HeaderSync {
             records.push(HeaderRecord { hash, total_work, header });
         }
         self.outcomes.push_back(Outcome::Repaired);
-        tree.repair_records(repair.log, first_height, &records)
+        tree.repair_records(repair.log, first_height, &records)?;
+        if let Some(id) = repair.proven_blocks.pop() {
+            repair.parent = HeaderNode { log: repair.log, id, work: total_work };
+            repair.postpone_rounds(context.now);
+            self.repair = Some(repair);
+        }
+        Ok(true)
     }
 }

@@ -16,7 +16,12 @@ pub(crate) fn derive_block(height: u64) -> BlockId {
 }
 
 pub(crate) fn build_genesis() -> Genesis {
-    Genesis { hash: derive_block(0).hash, work: Work::ZERO, header: HEADER.to_vec() }
+    Genesis {
+        hash: derive_block(0).hash,
+        work: Work::ZERO,
+        header: HEADER.to_vec(),
+        parent_offset: None,
+    }
 }
 
 pub(crate) fn derive_records(heights: Range<u64>) -> HeaderRecords {

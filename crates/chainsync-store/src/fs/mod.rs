@@ -4,6 +4,7 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
 #[cfg(feature = "test-utils")]
 pub mod memory;
@@ -28,6 +29,13 @@ pub type DirectoryLock = Box<dyn Debug + Send + Sync>;
 /// A tree of directories. A change to a directory's entries is durable only after
 /// [`FileSystem::sync_directory`] on that directory.
 pub trait FileSystem: Debug + Send + Sync {
+    /// Returns a view in which `path` always names the directory that it names now, whatever is
+    /// mounted, renamed or linked there later.
+    fn pin_directory(&self, path: &Path) -> io::Result<Arc<dyn FileSystem>>;
+
+    /// Whether the pinned path names another directory, or none, outside of this view.
+    fn is_pinned_directory_replaced(&self) -> bool;
+
     /// Creates one directory; succeeds if it exists.
     fn create_directory(&self, path: &Path) -> io::Result<()>;
 
@@ -54,7 +62,8 @@ pub trait FileSystem: Debug + Send + Sync {
     /// Removes a file's name. Open handles stay valid.
     fn remove_file(&self, path: &Path) -> io::Result<()>;
 
-    /// Returns the bytes that an unprivileged process can allocate under `path`.
+    /// Returns the bytes that an unprivileged process can allocate under `path`, or `u64::MAX` if
+    /// the filesystem reports no size.
     fn get_free_bytes(&self, path: &Path) -> io::Result<u64>;
 }
 
@@ -84,6 +93,9 @@ pub trait File: Debug + Send + Sync {
 
     /// Returns the length in bytes.
     fn get_length(&self) -> io::Result<u64>;
+
+    /// Whether the file has lost its last name, so that closing it frees its content.
+    fn is_removed(&self) -> io::Result<bool>;
 
     /// Truncates or extends the file.
     fn set_length(&self, length: u64) -> io::Result<()>;

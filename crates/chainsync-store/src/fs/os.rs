@@ -3,18 +3,45 @@
 use std::io::{self, ErrorKind, IoSlice};
 use std::num::NonZeroU64;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use rustix::fs::{Advice, FallocateFlags, OFlags};
+use rustix::fs::{Advice, AtFlags, FallocateFlags, Mode, OFlags};
 use rustix::io::Errno;
 
 use super::{DirectoryLock, File, FileSystem, OpenMode};
 use crate::ALIGNMENT;
 
 /// The Linux implementation of [`FileSystem`].
-#[derive(Clone, Copy, Debug, Default)]
-pub struct OsFileSystem;
+#[derive(Debug, Default)]
+pub struct OsFileSystem {
+    /// Paths that start with this one are resolved through its descriptor.
+    pinned: Option<(PathBuf, std::fs::File)>,
+}
+
+impl OsFileSystem {
+    /// Returns the arguments that name `path` in an `*at` system call.
+    fn resolve_path<'a>(&'a self, path: &'a Path) -> (BorrowedFd<'a>, &'a Path) {
+        if let Some((prefix, directory)) = &self.pinned
+            && let Ok(rest) = path.strip_prefix(prefix)
+        {
+            return (
+                directory.as_fd(),
+                if rest.as_os_str().is_empty() { ".".as_ref() } else { rest },
+            );
+        }
+        (rustix::fs::CWD, path)
+    }
+
+    fn open_path(&self, path: &Path, flags: OFlags) -> io::Result<std::fs::File> {
+        let (directory, path) = self.resolve_path(path);
+        let open =
+            || rustix::fs::openat(directory, path, flags | OFlags::CLOEXEC, Mode::from(0o666));
+        Ok(rustix::io::retry_on_intr(open)?.into())
+    }
+}
 
 /// Unlocks on drop. Closing is not enough: a child that another thread is spawning shares the
 /// descriptor, and so the lock, until its `exec`.
@@ -28,25 +55,45 @@ impl Drop for LockedDirectory {
 }
 
 impl FileSystem for OsFileSystem {
+    fn pin_directory(&self, path: &Path) -> io::Result<Arc<dyn FileSystem>> {
+        let directory = self.open_path(path, OFlags::PATH | OFlags::DIRECTORY)?;
+        Ok(Arc::new(Self { pinned: Some((path.to_owned(), directory)) }))
+    }
+
+    fn is_pinned_directory_replaced(&self) -> bool {
+        let Some((path, directory)) = &self.pinned else { return false };
+        match (path.metadata(), directory.metadata()) {
+            (Ok(actual), Ok(pinned)) => {
+                (actual.dev(), actual.ino()) != (pinned.dev(), pinned.ino())
+            }
+            (Err(error), _) => {
+                matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+            }
+            (Ok(_), Err(_)) => false,
+        }
+    }
+
     fn create_directory(&self, path: &Path) -> io::Result<()> {
-        match std::fs::create_dir(path) {
-            Err(_) if path.is_dir() => Ok(()),
-            result => result,
+        let (directory, relative_path) = self.resolve_path(path);
+        match rustix::fs::mkdirat(directory, relative_path, Mode::from(0o777)) {
+            Err(_) if self.open_path(path, OFlags::PATH | OFlags::DIRECTORY).is_ok() => Ok(()),
+            result => Ok(result?),
         }
     }
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
-        std::fs::read_dir(path)?
+        rustix::fs::Dir::new(self.open_path(path, OFlags::DIRECTORY)?)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .filter(|name| !matches!(name.as_deref(), Ok("." | "..")))
             .collect()
     }
 
     fn sync_directory(&self, path: &Path) -> io::Result<()> {
-        std::fs::File::open(path)?.sync_all()
+        self.open_path(path, OFlags::DIRECTORY)?.sync_all()
     }
 
     fn lock_directory(&self, path: &Path, is_exclusive: bool) -> io::Result<DirectoryLock> {
-        let directory = std::fs::File::open(path)?;
+        let directory = self.open_path(path, OFlags::DIRECTORY)?;
         if is_exclusive { directory.try_lock() } else { directory.try_lock_shared() }?;
         Ok(Box::new(LockedDirectory(directory)))
     }
@@ -57,12 +104,12 @@ impl FileSystem for OsFileSystem {
         mode: OpenMode,
         prefer_direct: bool,
     ) -> io::Result<Box<dyn File>> {
-        let file = std::fs::File::options()
-            .read(true)
-            .write(mode != OpenMode::Read)
-            .create(mode == OpenMode::Create)
-            .truncate(mode == OpenMode::Create)
-            .open(path)?;
+        let flags = match mode {
+            OpenMode::Read => OFlags::RDONLY,
+            OpenMode::Write => OFlags::RDWR,
+            OpenMode::Create => OFlags::RDWR | OFlags::CREATE | OFlags::TRUNC,
+        };
+        let file = self.open_path(path, flags)?;
         let is_direct = prefer_direct
             && match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
                 Ok(()) => true,
@@ -73,15 +120,20 @@ impl FileSystem for OsFileSystem {
     }
 
     fn rename_file(&self, source: &Path, target: &Path) -> io::Result<()> {
-        std::fs::rename(source, target)
+        let [source, target] = [source, target].map(|path| self.resolve_path(path));
+        Ok(rustix::fs::renameat(source.0, source.1, target.0, target.1)?)
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
-        std::fs::remove_file(path)
+        let (directory, path) = self.resolve_path(path);
+        Ok(rustix::fs::unlinkat(directory, path, AtFlags::empty())?)
     }
 
     fn get_free_bytes(&self, path: &Path) -> io::Result<u64> {
-        let statistics = rustix::fs::statvfs(path)?;
+        let statistics = rustix::fs::fstatvfs(self.open_path(path, OFlags::PATH)?)?;
+        if statistics.f_blocks == 0 {
+            return Ok(u64::MAX);
+        }
         Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
     }
 }
@@ -148,6 +200,10 @@ impl File for OsFile {
 
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
+    }
+
+    fn is_removed(&self) -> io::Result<bool> {
+        Ok(self.file.metadata()?.nlink() == 0)
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! Stale content that passes its checksum, unreadable pages, and missing files.
 
 use chainsync_core::{LogId, Storage};
+use chainsync_store::fs::FileSystem;
 use chainsync_store::fs::memory::{Fault, Operation, Tail};
 use chainsync_store::{Options, Store};
 
@@ -74,7 +75,7 @@ fn unreadable_index_page_neither_stops_pruning_nor_frees_its_bodies() {
 
 #[test]
 fn loss_of_either_commit_slot_keeps_the_height() {
-    for (offset, is_unreadable) in [(0, false), (8192, false)] {
+    for (offset, is_unreadable) in [(0, false), (8192, false), (0, true), (8192, true)] {
         let (disk, chain) = Disk::with_chain(0, 8);
         for offset in [offset, offset + 4096] {
             match is_unreadable {
@@ -130,4 +131,36 @@ fn store_opens_without_any_file_but_the_commit_record() {
         assert_eq!(store.read_headers(LogId::MAIN, 0, 9).unwrap(), chain.get_records(0..9));
         assert!((1..=8).all(|height| chain.has_intact_body(&store, height)));
     }
+}
+
+#[test]
+fn commit_fails_once_a_file_that_it_writes_is_removed() {
+    for name in ["commit", "headers", "hashes", "index", "segments/0000000000"] {
+        let (disk, chain) = (Disk::new(0), TestChain::generate(0, 2));
+        let mut store = disk.open();
+        chain.populate_store(&mut store);
+        disk.file_system.remove_file(&build_path(name)).unwrap();
+        let error = store.flush().unwrap_err().to_string();
+        assert!(error.contains(name) && error.contains("removed"), "{error}");
+    }
+}
+
+#[test]
+fn store_keeps_writing_to_the_directory_that_it_locked() {
+    let (parent, chain) = (tempfile::tempdir().unwrap(), TestChain::generate(0, 100));
+    let (path, moved_path) = (parent.path().join("data"), parent.path().join("moved"));
+    let options = Options { segment_length: 65_536, ..Options::default() };
+    let mut store = Store::open(&path, &build_genesis(), &options).unwrap().0;
+    assert!(!store.get_directory().is_replaced());
+    std::fs::rename(&path, &moved_path).unwrap();
+    std::fs::create_dir(&path).unwrap();
+    assert!(store.get_directory().is_replaced());
+    store.poison(&std::io::ErrorKind::Other.into());
+    store = store.reopen(&build_genesis(), &options).unwrap().0;
+    chain.populate_store(&mut store);
+    store.get_directory().replace_file("hold.json", b"[]").unwrap();
+    drop(store);
+    assert_eq!(path.read_dir().unwrap().count(), 0);
+    let store = Store::open(&moved_path, &build_genesis(), &options).unwrap().0;
+    assert!((1..=100).all(|height| chain.has_intact_body(&store, height)));
 }

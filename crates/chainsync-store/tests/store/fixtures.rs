@@ -22,7 +22,12 @@ pub(crate) const RECORD_LENGTH: usize = HeaderRecords::PREFIX_LENGTH + HEADER_LE
 pub(crate) const DIRECTORY: &str = "/node/data";
 
 pub(crate) fn build_genesis() -> Genesis {
-    Genesis { hash: BlockHash([7; 32]), work: Work::from(1), header: vec![0; HEADER_LENGTH] }
+    Genesis {
+        hash: BlockHash([7; 32]),
+        work: Work::from(1),
+        header: vec![0; HEADER_LENGTH],
+        parent_offset: Some(0),
+    }
 }
 
 /// Derives a body of 0 to 6,000 bytes from its block's hash.

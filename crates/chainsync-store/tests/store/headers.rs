@@ -25,7 +25,7 @@ fn spools_are_independent_and_temporary() {
 }
 
 #[test]
-fn append_starts_writeback_but_never_syncs_and_read_is_one_call() {
+fn append_starts_writeback_but_never_syncs_and_read_is_one_call_per_file() {
     let (disk, chain) = (Disk::new(0), TestChain::generate(0, 50_000));
     let mut store = disk.open();
     let get_counts = || {
@@ -35,7 +35,7 @@ fn append_starts_writeback_but_never_syncs_and_read_is_one_call() {
     let [sync_count, read_count, eviction_count] = get_counts();
     store.append_headers(LogId::MAIN, &chain.get_records(1..50_001)).unwrap();
     assert_eq!(store.read_headers(LogId::MAIN, 777, 1).unwrap(), chain.get_records(777..778));
-    assert_eq!(get_counts(), [sync_count, read_count + 1, eviction_count + 1]);
+    assert_eq!(get_counts(), [sync_count, read_count + 2, eviction_count + 1]);
 }
 
 #[test]
@@ -56,7 +56,7 @@ fn finds_heights_with_any_hint() {
     }
     let read_count = disk.file_system.get_operation_count(Operation::Read);
     assert_eq!(store.find_heights(&chain.hashes[100..101], Some(90)).unwrap(), [Some(100)]);
-    assert_eq!(disk.file_system.get_operation_count(Operation::Read), read_count + 2);
+    assert_eq!(disk.file_system.get_operation_count(Operation::Read), read_count + 3);
 }
 
 #[test]
@@ -71,4 +71,28 @@ fn invalid_calls_are_refused_without_poisoning() {
     assert_eq!(store.read_main_headers(1, usize::MAX).unwrap(), None);
     store.check_health().unwrap();
     assert_eq!(store.read_main_headers(0, 11).unwrap(), Some(chain.get_records(0..11)));
+}
+
+#[test]
+fn descriptor_count_does_not_grow_with_the_spool_count() {
+    let (directory, chain) = (tempfile::tempdir().unwrap(), TestChain::generate(0, 200));
+    let options = chainsync_store::Options { background_maintenance: false, ..Default::default() };
+    let genesis = crate::fixtures::build_genesis();
+    let mut store = chainsync_store::Store::open(directory.path(), &genesis, &options).unwrap().0;
+    for height in 1..=200 {
+        let log = LogId(1 + (height - 1) % 100);
+        store.append_headers(log, &chain.get_records(height..height + 1)).unwrap();
+    }
+    (51..=100).for_each(|id| store.truncate_headers(LogId(id), 0).unwrap());
+    for id in 1..=50 {
+        assert_eq!(
+            store.read_headers(LogId(id), 1, 1).unwrap(),
+            chain.get_records(id + 100..id + 101)
+        );
+    }
+    let descriptors = std::fs::read_dir("/proc/self/fd").unwrap();
+    let paths = descriptors.filter_map(|entry| entry.ok()?.path().read_link().ok());
+    let spool_directory = directory.path().canonicalize().unwrap().join("spools");
+    let descriptor_count = paths.filter(|path| path.starts_with(&spool_directory)).count();
+    assert!((1..=12).contains(&descriptor_count), "{descriptor_count} descriptors");
 }

@@ -58,9 +58,14 @@ fn describe_failure(
     } else if let Err(dispute) = check_disputes(state) {
         format!("DISPUTED: the store is intact, but {dispute}")
     } else if report.is_unanchored {
-        "UNANCHORED: the store is intact, but its headers reach neither a checkpoint at or above \
-         the committed block nor min_chain_work; it predates the anchor or is on another chain"
-            .into()
+        let mark = state.invalid_blocks.iter().find(|block| block.height > state.committed.height);
+        let cause = mark.map_or("predates the anchor".into(), |block| {
+            format!("was cut at the invalid block at height {}", block.height)
+        });
+        format!(
+            "UNANCHORED: the store is intact, but its headers reach neither a checkpoint at or \
+             above the committed block nor min_chain_work; it {cause} or is on another chain"
+        )
     } else if required_height < state.first_body_height {
         format!(
             "INCOMPLETE: the store is intact, but its bodies are complete only from height {}, and \

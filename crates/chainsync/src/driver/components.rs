@@ -1,7 +1,6 @@
 //! Builds the parts of a node that outlive its sessions. Each gets only the handles that it uses.
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Instant;
@@ -48,7 +47,6 @@ pub(super) struct Components {
     pub(super) relay: Arc<Mutex<TransactionRelay>>,
     pub(super) committer: WorkerPool,
     pub(super) resolver: Arc<dyn Resolver>,
-    pub(super) data_directory: PathBuf,
     /// Reaches whichever session is current.
     pub(super) inputs: InputSender,
     pub(super) storage_fault_count: AtomicU64,
@@ -115,7 +113,6 @@ impl Components {
             committer: WorkerPool::start("committer", 1, &inputs)?,
             inputs,
             resolver: node.resolver.clone(),
-            data_directory: node.data_directory.clone(),
             storage_fault_count: AtomicU64::default(),
             _connection_reservation: budget.try_reserve(connection_bytes, 0),
             budget,

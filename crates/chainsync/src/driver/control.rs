@@ -117,8 +117,9 @@ impl Control {
     }
 
     fn convert_error(&self, error: LoadError, height: u64) -> ReadError {
-        self.components.reader.report_error(&error);
+        let is_being_repaired = self.components.reader.request_repair(&error);
         match error {
+            LoadError::Missing { .. } if is_being_repaired => ReadError::Corrupt { height },
             LoadError::Missing { .. } => ReadError::NotFound { height },
             LoadError::CorruptHeader { .. } | LoadError::CorruptBody { .. } => {
                 ReadError::Corrupt { height }
@@ -145,8 +146,9 @@ pub(super) fn build_status(components: &Components, mut sync: Status) -> NodeSta
     let (execution, buffered_bytes) =
         (*components.executor.link.acknowledgement.lock(), components.budget.used());
     let compressor = components.network.server.compressor.as_ref();
+    let is_complete = components.reader.corruption.is_store_complete();
     let corruption = components.reader.corruption.get_status();
-    if corruption.unrepaired_blocks > 0 && sync.state == SyncState::Synced {
+    if (!is_complete || corruption.unrepaired_blocks > 0) && sync.state == SyncState::Synced {
         (sync.state, sync.bottleneck) = (SyncState::Syncing, Bottleneck::Peers);
     }
     NodeStatus {

@@ -11,13 +11,14 @@ mod session;
 mod sidecar;
 mod startup;
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use chainsync_core::{Bottleneck, Event, Now, StallReason, Status, SyncState};
+use chainsync_core::{Bottleneck, Counters, Event, Now, StallReason, Status, SyncState};
 use chainsync_store::{Store, is_disk_full};
 use crossbeam_channel::Receiver;
 use tokio::sync::watch;
@@ -44,6 +45,8 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 const PEERS_INTERVAL: Duration = Duration::from_millis(250);
 /// A session that commits nothing shows that the store works by lasting this long.
 const FAULT_CLEAR_DELAY: Duration = Duration::from_secs(10);
+/// A shorter wait for disk space is one for pruning.
+const DISK_FULL_DELAY: Duration = Duration::from_secs(2);
 const MIN_REOPEN_DELAY: Duration = Duration::from_millis(250);
 const MAX_REOPEN_DELAY: Duration = Duration::from_secs(8);
 /// How long shutdown waits for the executor, and again for users of the store.
@@ -68,6 +71,10 @@ struct Driver {
     /// The last storage fault, until a later session shows that the store works.
     fault: Option<StallReason>,
     reopen_delay: Duration,
+    /// Changes of settings that no session has applied yet, in order.
+    deferred_events: VecDeque<Event>,
+    /// The totals of the sessions that have ended.
+    previous_counters: Counters,
 }
 
 impl Driver {
@@ -75,7 +82,9 @@ impl Driver {
         loop {
             let Err(interruption) = self.run_session(&mut session);
             drop(session);
+            self.components.network.verifier.writer.clear_queue();
             self.session_start = None;
+            self.previous_counters = self.status.borrow().sync.counters;
             session = match interruption {
                 Interruption::Exit(result) => return result,
                 Interruption::Fault(error) => match self.recover(&error)? {
@@ -94,6 +103,11 @@ impl Driver {
             session
                 .handle_input(self.components.clocks.read(), Event::RetainFrom { height }.into())?;
         }
+        // The first pass must not commit under settings that the operator has replaced.
+        while let Some(event) = self.deferred_events.pop_front() {
+            self.handle_input(session, self.components.clocks.read(), event.into())?;
+        }
+        self.handle_batch(session, self.components.clocks.read(), Duration::ZERO)?;
         self.session_start = Some(Instant::now());
         let (mut status_at, mut peers_at) = (Duration::ZERO, Duration::ZERO);
         loop {
@@ -110,11 +124,14 @@ impl Driver {
                 || now.monotonic >= status_at
             {
                 status_at = now.monotonic + STATUS_INTERVAL;
+                check_directory(session.coordinator.storage(), &self.node)
+                    .map_err(|error| Interruption::Exit(Err(error)))?;
                 session.coordinator.storage().check_health()?;
                 *self.components.network.server.claims.lock() = session.coordinator.get_claims();
                 let side_branches = session.coordinator.get_side_branches().clone();
                 *self.components.network.server.side_branches.lock() = side_branches;
-                let status = session.coordinator.get_status(now);
+                let mut status = session.coordinator.get_status(now);
+                status.counters = add_counters(self.previous_counters, status.counters);
                 session.update_clients(now, &status)?;
                 self.publish_status(status, &std::mem::take(&mut session.fork_heights));
                 self.update_coalescing(session, now.monotonic);
@@ -160,19 +177,33 @@ impl Driver {
             thread::sleep(batch_end.saturating_duration_since(Instant::now()));
         }
         let first = self.receiver.recv_deadline(started_at + deadline).ok();
-        for envelope in first.into_iter().chain(self.receiver.try_iter()).take(MAX_BATCH_COUNT) {
+        let receiver = self.receiver.clone();
+        for envelope in first.into_iter().chain(receiver.try_iter()).take(MAX_BATCH_COUNT) {
             if envelope.session.is_none_or(|id| id == self.session_id) {
                 now.monotonic = now.monotonic.max(envelope.sent_at.duration_since(started_at));
-                self.node.remember_settings(&envelope.input);
-                let is_reload = matches!(envelope.input, Input::Event(Event::Reload { .. }));
-                session.handle_input(now, envelope.input)?;
-                if is_reload {
-                    // The coordinator keeps its previous settings if the new anchor is unusable.
-                    self.node.config.addresses = session.coordinator.get_addresses().to_vec();
-                    self.node.config.anchor = session.coordinator.anchor().clone();
-                }
+                self.handle_input(session, now, envelope.input)?;
             }
         }
+        Ok(())
+    }
+
+    fn handle_input(
+        &mut self,
+        session: &mut Session,
+        now: Now,
+        input: Input,
+    ) -> Result<(), Interruption> {
+        self.node.remember_settings(&input);
+        let Input::Event(Event::Reload { addresses, anchor }) = &input else {
+            return session.handle_input(now, input);
+        };
+        let reload = Event::Reload { addresses: addresses.clone(), anchor: anchor.clone() };
+        session
+            .handle_input(now, input)
+            .inspect_err(|_| self.deferred_events.push_front(reload))?;
+        // The coordinator keeps its previous settings if the new anchor is unusable.
+        self.node.config.addresses = session.coordinator.get_addresses().to_vec();
+        self.node.config.anchor = session.coordinator.anchor().clone();
         Ok(())
     }
 
@@ -188,9 +219,9 @@ impl Driver {
         if status.counters.repairs > 0 {
             self.components.reader.corruption.start_first_scan();
         }
-        if let Some(fault) = &self.fault {
+        if let Some(fault) = self.fault.clone().or_else(|| self.check_disk_space(&status)) {
             status.state = SyncState::Stalled;
-            status.stall_reason = Some(fault.clone());
+            status.stall_reason = Some(fault);
             status.bottleneck = Bottleneck::Disk;
         }
         let status = build_status(&self.components, status);
@@ -201,6 +232,17 @@ impl Driver {
                 self.control.reorgs.send(*height).ok();
             }
         });
+    }
+
+    /// Returns the stall of a node whose bodies wait for disk space, and counts its start.
+    fn check_disk_space(&self, status: &Status) -> Option<StallReason> {
+        let writer = &self.components.network.verifier.writer;
+        writer.get_disk_full_time().filter(|time| time.elapsed() >= DISK_FULL_DELAY)?;
+        let detail = format!("{:?} has no space for another segment", self.node.data_directory);
+        if !matches!(self.status.borrow().sync.stall_reason, Some(StallReason::DiskFull { .. })) {
+            self.components.storage_fault_count.fetch_add(1, Relaxed);
+        }
+        Some(StallReason::DiskFull { height: status.committed.height + 1, detail })
     }
 
     /// Shows the fault with the heights that were last reported.
@@ -225,32 +267,42 @@ impl Driver {
         self.components.storage_fault_count.fetch_add(1, Relaxed);
         self.report_fault(error);
         let mut is_full = is_disk_full(error);
-        let mut deferred_inputs = Vec::new();
+        // The failed store keeps the lock and serves reads until the next session replaces it.
+        let store =
+            self.components.reader.store.with(Store::clone).expect("the node has not ended");
+        store.poison(error);
         loop {
-            if !self.wait_for_retry(&mut deferred_inputs)? {
+            if !self.wait_for_retry()? {
                 return Ok(None);
             }
-            // Until then the failed store stays open, which keeps its lock and its reads.
-            let (options, directory) = (&self.node.store_options, &self.node.data_directory);
-            if is_full && !options.has_space_to_resume(directory).unwrap_or(true) {
+            check_directory(&store, &self.node)?;
+            // A pruned node may free the space by itself, which takes a session.
+            let Node { config, store_options, data_directory, .. } = &self.node;
+            if is_full
+                && config.retain_blocks.is_none()
+                && !store_options.has_space_to_resume(data_directory).unwrap_or(true)
+            {
                 continue;
             }
             self.reopen_delay = (self.reopen_delay * 2).min(MAX_REOPEN_DELAY);
-            if self.components.reader.store.take(SHUTDOWN_TIMEOUT).is_err() {
+            if self.components.reader.store.wait_until_idle(SHUTDOWN_TIMEOUT).is_err() {
                 continue;
             }
-            match open_coordinator(&self.node, &self.components) {
+            // A reload is several events, and the fault may have come between them.
+            if self.node.config.check_signer().is_err() {
+                let key = self.node.config.signing_key.take();
+                self.deferred_events.push_front(Event::SetSigningKey(key));
+            }
+            match open_coordinator(&self.node, &self.components, Some(&store)) {
                 Ok(coordinator) => {
                     let reported_height = self.status.borrow().sync.committed.height;
                     check_recovered_height(coordinator.storage(), reported_height, &self.node)?;
                     self.session_id += 1;
-                    deferred_inputs
-                        .into_iter()
-                        .for_each(|input| self.components.inputs.send(input));
                     let (network, id) = (self.network.create_handle(), self.session_id);
                     let mut session = create_session(coordinator, &self.control, network, id);
                     // Headers that were not yet durable are gone, and may come back changed.
                     session.fork_heights.push(reported_height);
+                    self.components.reader.corruption.request_inventory();
                     return Ok(Some(session));
                 }
                 Err(Interruption::Exit(result)) => return result.map(|()| None),
@@ -263,16 +315,13 @@ impl Driver {
     }
 
     /// Drops inputs for the reopen delay. Returns false at shutdown.
-    fn wait_for_retry(&mut self, deferred_inputs: &mut Vec<Input>) -> Result<bool, NodeError> {
+    fn wait_for_retry(&mut self) -> Result<bool, NodeError> {
         let deadline = Instant::now() + self.reopen_delay;
         while let Ok(Envelope { input, .. }) = self.receiver.recv_deadline(deadline) {
-            self.node.remember_settings(&input);
             match input {
                 Input::Shutdown => return Ok(false),
                 Input::Panic { thread_name } => return Err(describe_panic(thread_name)),
-                Input::Event(Event::ClearInvalidBlocks | Event::Reload { .. }) => {
-                    deferred_inputs.push(input)
-                }
+                Input::Event(event) if is_setting(&event) => self.deferred_events.push_back(event),
                 _ if Instant::now() >= deadline => break,
                 _ => {}
             }
@@ -297,11 +346,14 @@ impl Driver {
         drop(receiver);
         if executor_exit.recv_timeout(SHUTDOWN_TIMEOUT).is_err_and(|error| error.is_timeout()) {
             tracing::warn!(timeout = ?SHUTDOWN_TIMEOUT, "the executor is blocked; abandoning it");
+            components.executor.link.is_abandoned.store(true, Relaxed);
         }
         // The committer runs its jobs in order, so no commit outlives this one.
         let store = components.reader.store.take(SHUTDOWN_TIMEOUT).ok().flatten();
         let (sender, flushed) = crossbeam_channel::bounded(1);
+        let reader = components.reader.clone();
         components.committer.submit(move || {
+            store.iter().for_each(|store| reader.corruption.save_work(store.get_directory()));
             sender.send(store.map(|store| store.flush())).ok();
         });
         if let Ok(Some(Err(error))) = flushed.recv() {
@@ -315,9 +367,6 @@ impl Driver {
 impl Node {
     fn remember_settings(&mut self, input: &Input) {
         match input {
-            Input::Event(Event::Reload { addresses, .. }) => {
-                self.config.addresses.clone_from(addresses)
-            }
             Input::Event(Event::SetSources(sources)) => self.config.sources.clone_from(sources),
             Input::Event(Event::SetSites(sites)) => self.config.sites.clone_from(sites),
             Input::Event(Event::SetSigningKey(key)) => self.config.signing_key.clone_from(key),
@@ -327,11 +376,51 @@ impl Node {
     }
 }
 
+/// Whether `event` comes from the operator, and so must outlast a storage fault.
+fn is_setting(event: &Event) -> bool {
+    use Event::{ClearInvalidBlocks, Reload, RetainFrom, SetSigningKey, SetSites, SetSources};
+    matches!(
+        event,
+        ClearInvalidBlocks
+            | Reload { .. }
+            | RetainFrom { .. }
+            | SetSigningKey(_)
+            | SetSites(_)
+            | SetSources(_)
+    )
+}
+
+fn add_counters(left: Counters, right: Counters) -> Counters {
+    Counters {
+        header_bytes: left.header_bytes + right.header_bytes,
+        body_bytes: left.body_bytes + right.body_bytes,
+        stored_bytes: left.stored_bytes + right.stored_bytes,
+        piece_replies: left.piece_replies + right.piece_replies,
+        duplicate_requests: left.duplicate_requests + right.duplicate_requests,
+        failed_requests: left.failed_requests + right.failed_requests,
+        repairs: left.repairs + right.repairs,
+        wasted_bytes: left.wasted_bytes + right.wasted_bytes,
+        floods: left.floods + right.floods,
+        bans: left.bans + right.bans,
+        reorgs: left.reorgs + right.reorgs,
+    }
+}
+
+/// Commits in a hidden or removed directory would be lost at the next start.
+fn check_directory(store: &Store, node: &Node) -> Result<(), NodeError> {
+    if !store.get_directory().is_replaced() {
+        return Ok(());
+    }
+    let reason = "it is no longer the directory that the node locked, because of a mount, a rename \
+                  or a removal; start the node again once the path is final";
+    Err(NodeError::Store { path: node.data_directory.clone(), reason: reason.into() })
+}
+
 fn describe_panic(thread_name: &str) -> NodeError {
     NodeError::Internal { reason: format!("the {thread_name} thread panicked") }
 }
 
-/// A disk that lost synced data, or a replaced directory, must not lower the reported height.
+/// A disk that lost synced data must not lower the reported height.
 fn check_recovered_height(
     store: &Store,
     reported_height: u64,

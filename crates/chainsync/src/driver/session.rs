@@ -235,14 +235,8 @@ impl Session {
                 Action::Resolve { name } => {
                     start_lookup(self.components.resolver.clone(), name, self.inputs.clone());
                 }
-                Action::SaveAddresses(addresses) => {
-                    let path = self.components.data_directory.join(ADDRESSES_FILE_NAME);
-                    self.components.committer.submit(move || save_cache_file(&path, &addresses));
-                }
-                Action::SaveHoldCharges(charges) => {
-                    let path = self.components.data_directory.join(HOLD_FILE_NAME);
-                    self.components.committer.submit(move || save_cache_file(&path, &charges));
-                }
+                Action::SaveAddresses(addresses) => self.save_cache(ADDRESSES_FILE_NAME, addresses),
+                Action::SaveHoldCharges(charges) => self.save_cache(HOLD_FILE_NAME, charges),
                 Action::Disconnect { peer } => self.close_connection(peer),
                 Action::Send { peer, message: Message::Claim(_) }
                     if self.clients.is_full_node(peer) => {}
@@ -284,6 +278,11 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    fn save_cache(&self, name: &'static str, entries: Vec<impl serde::Serialize + Send + 'static>) {
+        let directory = self.coordinator.storage().get_directory().clone();
+        self.components.committer.submit(move || save_cache_file(&directory, name, &entries));
     }
 
     fn connect(&mut self, peer: PeerId, protocol: ProtocolKind, origin: Origin) {

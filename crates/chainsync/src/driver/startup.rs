@@ -55,7 +55,7 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
     let (inputs, receiver) = InputSender::create_channel();
     let components =
         Arc::new(Components::new(&node, &mut engine, inputs.clone()).map_err(internal)?);
-    let coordinator = open_coordinator(&node, &components).map_err(|error| match error {
+    let coordinator = open_coordinator(&node, &components, None).map_err(|error| match error {
         Interruption::Exit(Err(error)) => error,
         Interruption::Exit(Ok(())) => unreachable!("opening is never shut down"),
         Interruption::Fault(error) => describe_store_error(&node, error),
@@ -84,6 +84,8 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
         session_start: None,
         fault: None,
         reopen_delay: MIN_REOPEN_DELAY,
+        deferred_events: Default::default(),
+        previous_counters: Default::default(),
     };
     let run_driver = move || {
         let result = catch_unwind(AssertUnwindSafe(|| driver.run(session)));
@@ -195,13 +197,18 @@ fn describe_store_error(node: &Node, error: impl ToString) -> NodeError {
     NodeError::Store { path: node.data_directory.clone(), reason: error.to_string() }
 }
 
-/// Opens the store and recovers a coordinator from it. Only a fault is worth a retry.
+/// Opens the store, or reopens `failed_store`, and recovers a coordinator from it. Only a fault is
+/// worth a retry.
 pub(super) fn open_coordinator(
     node: &Node,
     components: &Components,
+    failed_store: Option<&Store>,
 ) -> Result<Coordinator<Store>, Interruption> {
     let genesis = Genesis::from_chain(&*node.chain);
-    let opened = Store::open(&node.data_directory, &genesis, &node.store_options);
+    let opened = match failed_store {
+        Some(store) => store.reopen(&genesis, &node.store_options),
+        None => Store::open(&node.data_directory, &genesis, &node.store_options),
+    };
     let (store, recovered) = opened.map_err(|error| match error {
         OpenError::Io(error) => Interruption::Fault(error),
         OpenError::Locked { .. } => Interruption::Fault(io::Error::other(error)),
@@ -210,8 +217,8 @@ pub(super) fn open_coordinator(
     store.set_staging_quota(node.config.staging_quota);
     let (mut config, chain, budget) =
         (node.config.clone(), node.chain.clone(), components.budget.clone());
-    config.saved_addresses = load_cache_file(&node.data_directory.join(ADDRESSES_FILE_NAME));
-    config.saved_hold_charges = load_cache_file(&node.data_directory.join(HOLD_FILE_NAME));
+    config.saved_addresses = load_cache_file(store.get_directory(), ADDRESSES_FILE_NAME);
+    config.saved_hold_charges = load_cache_file(store.get_directory(), HOLD_FILE_NAME);
     let now = components.clocks.read();
     let mut coordinator = Coordinator::new(config, chain, budget, store, recovered, now).map_err(
         |error| match error {

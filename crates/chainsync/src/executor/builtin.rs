@@ -1,14 +1,15 @@
 //! The built-in executor: folds blocks into a state digest and persists it.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use chainsync_core::{BlockHash, BlockId, TokenBucket};
+use chainsync_store::fs::OsFileSystem;
+use chainsync_store::{PinnedDirectory, is_disk_full, is_media_error};
 
 use super::{Acknowledgement, Block, BodyDecoder, Executor, ExecutorError};
 
@@ -44,14 +45,14 @@ struct State {
 }
 
 impl State {
-    fn load(path: &Path) -> io::Result<Self> {
-        let bytes = match fs::read(path) {
+    fn load(directory: &PinnedDirectory) -> io::Result<Self> {
+        let bytes = match directory.read_file(STATE_FILE_NAME) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
             result => result?,
         };
         Ok(Self::decode(&bytes).unwrap_or_else(|| {
             tracing::warn!(
-                path = &*path.to_string_lossy(),
+                file = STATE_FILE_NAME,
                 "the executor state is corrupt; executing again from genesis"
             );
             Self::default()
@@ -67,17 +68,11 @@ impl State {
         (crc32fast::hash(content) == u32::from_le_bytes(*checksum)).then_some(state)
     }
 
-    /// Replaces the file at `path` atomically and durably.
-    fn save(&self, path: &Path) -> io::Result<()> {
+    fn save(&self, directory: &PinnedDirectory) -> io::Result<()> {
         let height = self.block.height.to_le_bytes();
         let mut bytes = [&height[..], &self.block.hash.0, &self.digest].concat();
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        let temporary_path = path.with_extension("tmp");
-        let mut file = File::create(&temporary_path)?;
-        file.write_all(&bytes)?;
-        file.sync_data()?;
-        fs::rename(&temporary_path, path)?;
-        File::open(path.parent().unwrap_or(Path::new(".")))?.sync_all()
+        directory.replace_file(STATE_FILE_NAME, &bytes)
     }
 }
 
@@ -87,7 +82,13 @@ type Transition = dyn FnMut(&[u8; 32], &Block<'_>, Option<u64>) -> Result<[u8; 3
 /// Folds every block into an order-dependent digest, so that a skipped, repeated or reordered
 /// block shows. Persists the digest about once a second and at shutdown.
 pub struct BuiltinExecutor {
-    path: PathBuf,
+    data_directory: PathBuf,
+    /// Opened at the first use, by which time the node has created it.
+    directory: Option<PinnedDirectory>,
+    /// Once this is set, the directory is not used again.
+    pub(super) is_abandoned: Arc<AtomicBool>,
+    /// Set if the last failure was one of the disk.
+    pub(super) disk_error_kind: Option<io::ErrorKind>,
     transition: Box<Transition>,
     decoder: Option<BodyDecoder>,
     state: State,
@@ -128,7 +129,10 @@ impl BuiltinExecutor {
         transition: Box<Transition>,
     ) -> Self {
         Self {
-            path: data_directory.join(STATE_FILE_NAME),
+            data_directory: data_directory.to_owned(),
+            directory: None,
+            is_abandoned: Arc::default(),
+            disk_error_kind: None,
             transition,
             decoder,
             state: State::default(),
@@ -145,11 +149,10 @@ impl BuiltinExecutor {
     /// Durably removes the saved state if it is above `height`, since a digest cannot be rolled
     /// back. Returns whether it did.
     pub(crate) fn remove_state_above(data_directory: &Path, height: u64) -> io::Result<bool> {
-        let path = data_directory.join(STATE_FILE_NAME);
-        let is_above = State::load(&path)?.block.height > height;
+        let directory = PinnedDirectory::open(&OsFileSystem::default(), data_directory)?;
+        let is_above = State::load(&directory)?.block.height > height;
         if is_above {
-            fs::remove_file(path)?;
-            File::open(data_directory)?.sync_all()?;
+            directory.remove_file(STATE_FILE_NAME)?;
         }
         Ok(is_above)
     }
@@ -229,12 +232,12 @@ impl BuiltinExecutor {
         let interval =
             PERSIST_INTERVAL / if self.unsaved_bytes < MAX_UNSAVED_BYTES { 1 } else { 10 };
         if height != self.durable_height && self.saved_at.elapsed() >= interval {
-            let path = self.path.clone();
+            let directory = self.open_directory()?;
             let builder = thread::Builder::new().name("executor-save".into());
-            self.pending_save = builder.spawn(move || state.save(&path).map(|()| height)).ok();
+            self.pending_save = builder.spawn(move || state.save(&directory).map(|()| height)).ok();
             if self.pending_save.is_none() {
                 // The process is at its thread limit.
-                state.save(&self.path)?;
+                self.save_state()?;
                 self.durable_height = height;
             }
             (self.saved_at, self.unsaved_bytes) = (Instant::now(), 0);
@@ -242,8 +245,24 @@ impl BuiltinExecutor {
         Ok(())
     }
 
-    fn describe_failure(&self, error: &io::Error) -> ExecutorError {
-        ExecutorError::Failure(format!("cannot access {}: {error}", self.path.display()))
+    fn open_directory(&mut self) -> io::Result<PinnedDirectory> {
+        if self.is_abandoned.load(Relaxed) {
+            return Err(io::Error::other("the node has ended"));
+        }
+        let open = || PinnedDirectory::open(&OsFileSystem::default(), &self.data_directory);
+        let directory = self.directory.take().map_or_else(open, Ok)?;
+        Ok(self.directory.insert(directory).clone())
+    }
+
+    fn save_state(&mut self) -> io::Result<()> {
+        let directory = self.open_directory()?;
+        self.state.save(&directory)
+    }
+
+    fn describe_failure(&mut self, error: &io::Error) -> ExecutorError {
+        self.disk_error_kind = (is_disk_full(error) || is_media_error(error)).then(|| error.kind());
+        let path = self.data_directory.join(STATE_FILE_NAME);
+        ExecutorError::Failure(format!("cannot access {}: {error}", path.display()))
     }
 }
 
@@ -251,13 +270,14 @@ impl Executor for BuiltinExecutor {
     fn start(&mut self) -> Result<Option<BlockId>, ExecutorError> {
         // Whatever the outcome of a pending save, the file holds one of the two states.
         self.join_save().ok();
-        self.state = State::load(&self.path).map_err(|error| self.describe_failure(&error))?;
+        let state = self.open_directory().and_then(|directory| State::load(&directory));
+        self.state = state.map_err(|error| self.describe_failure(&error))?;
         self.durable_height = self.state.block.height;
         if self.durable_height == 0 {
             return Ok(None);
         }
         // The last process may have ended between the rename and the directory sync.
-        self.state.save(&self.path).map_err(|error| self.describe_failure(&error))?;
+        self.save_state().map_err(|error| self.describe_failure(&error))?;
         Ok(Some(self.state.block))
     }
 
@@ -274,6 +294,6 @@ impl Executor for BuiltinExecutor {
         if self.state.block.height == self.durable_height {
             return Ok(());
         }
-        self.state.save(&self.path).map_err(|error| self.describe_failure(&error))
+        self.save_state().map_err(|error| self.describe_failure(&error))
     }
 }

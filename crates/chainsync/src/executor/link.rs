@@ -1,5 +1,7 @@
 //! The state through which the driver directs the executor's thread.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use chainsync_core::Event;
@@ -42,6 +44,8 @@ pub(crate) struct ExecutorLink {
     state: Mutex<State>,
     changed: Condvar,
     pub(crate) acknowledgement: Mutex<Acknowledgement>,
+    /// Whether the node has ended without the executor, whose state another owner may now use.
+    pub(crate) is_abandoned: Arc<AtomicBool>,
 }
 
 impl ExecutorLink {

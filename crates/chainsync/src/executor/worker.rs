@@ -28,6 +28,9 @@ pub(crate) fn run_executor(context: &Arc<ExecutorContext>, mut executor: Box<dyn
     let mut is_started = false;
     let link = &context.link;
     let mut last_failure = None;
+    if let Some(builtin) = executor.as_builtin() {
+        builtin.is_abandoned = link.is_abandoned.clone();
+    }
     loop {
         let directive = link.get_directive();
         if directive.is_stopping {
@@ -49,11 +52,16 @@ pub(crate) fn run_executor(context: &Arc<ExecutorContext>, mut executor: Box<dyn
             if last_failure.replace(reason.clone()).as_ref() != Some(&reason) {
                 tracing::warn!(reason, "the executor is unavailable; starting it again");
             }
+            if let Some(kind) = executor.as_builtin().and_then(|it| it.disk_error_kind.take()) {
+                inputs.send(Input::Fault(std::io::Error::new(kind, reason.clone())));
+            }
             link.interrupt_execution(&inputs, Event::ExecutorFailed { reason });
             link.wait_for_change(Directive { grant: None, ..directive }, RESTART_DELAY);
         }
     }
-    if let Err(error) = executor.stop() {
+    if !link.is_abandoned.load(Relaxed)
+        && let Err(error) = executor.stop()
+    {
         tracing::warn!(reason = error.to_string(), "the executor did not stop cleanly");
     }
 }

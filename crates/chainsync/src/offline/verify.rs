@@ -59,7 +59,7 @@ pub struct VerificationReport {
     pub is_unanchored: bool,
 }
 
-/// A check of every stored header and every committed body. Keeps a node from starting.
+/// A check of every stored header and every committed or staged body. Keeps a node from starting.
 #[derive(Debug)]
 pub struct Verification<'a> {
     chain: &'a dyn Chain,
@@ -79,7 +79,7 @@ struct Chunk {
 #[derive(Debug)]
 enum Job {
     Headers { chunk: Arc<Chunk>, parent_work: Option<Work> },
-    Bodies { chunk: Arc<Chunk>, indexes: Vec<usize>, plan: ReadPlan },
+    Bodies { chunk: Arc<Chunk>, entries: Vec<(usize, BodyLocation)>, plan: ReadPlan },
 }
 
 impl<'a> Verification<'a> {
@@ -141,10 +141,7 @@ impl<'a> Verification<'a> {
     fn scan_headers(&self, jobs: Sender<Job>) {
         let header_count = self.store.get_header_count();
         let mut context = Context::default();
-        // The headers that met the anchor are removed together with a block that fails execution.
-        let committed_height = self.state.committed.height;
-        let mut is_anchored = committed_height == 0
-            || self.state.invalid_blocks.iter().any(|block| block.height > committed_height);
+        let mut is_anchored = self.state.committed.height == 0;
         let (mut first_height, mut max_count) = (0, CHUNK_HEADER_COUNT);
         while first_height < header_count {
             let count = (header_count - first_height).min(max_count as u64) as usize;
@@ -158,6 +155,7 @@ impl<'a> Verification<'a> {
                         is_anchored |= self.check_anchor(height, record);
                     }
                     let chunk = Arc::new(Chunk { first_height, records });
+                    self.check_keys(&chunk);
                     let body_jobs = self.plan_bodies(&chunk);
                     for job in [Job::Headers { chunk, parent_work }].into_iter().chain(body_jobs) {
                         jobs.send(job).expect("a worker ends early only by a panic");
@@ -170,7 +168,10 @@ impl<'a> Verification<'a> {
                 Err(error) => {
                     match error {
                         StorageError::Corrupt { .. } => {
-                            self.record_damage(first_height, "the header fails its checksum");
+                            self.record_damage(
+                                first_height,
+                                "the header fails its checksum or is not linked to the chain",
+                            );
                         }
                         StorageError::Io(error) => {
                             self.record_read_error(first_height, "header", &error)
@@ -206,11 +207,21 @@ impl<'a> Verification<'a> {
         }
     }
 
+    fn check_keys(&self, chunk: &Chunk) {
+        match self.store.find_wrong_keys(chunk.first_height, &chunk.records) {
+            Ok(heights) => heights.into_iter().for_each(|height| {
+                self.record_damage(
+                    height,
+                    "the header's entry in the hashes file is wrong or missing",
+                )
+            }),
+            Err(error) => self.record_read_error(chunk.first_height, "hashes file", &error),
+        }
+    }
+
     fn plan_bodies(&self, chunk: &Arc<Chunk>) -> Vec<Job> {
-        let is_kept =
-            |height| height <= self.state.committed.height && self.state.holds_body(height);
         let mut indexes = (0..chunk.records.len())
-            .filter(|index| is_kept(chunk.first_height + *index as u64))
+            .filter(|index| self.state.holds_body(chunk.first_height + *index as u64))
             .peekable();
         let Some(first_index) = indexes.peek() else { return Vec::new() };
         let locations = match self.store.locate_bodies(chunk.first_height, &chunk.records) {
@@ -225,6 +236,7 @@ impl<'a> Verification<'a> {
         for index in indexes {
             match locations[index] {
                 Some(location) => entries.push((index, location)),
+                None if chunk.first_height + index as u64 > self.state.committed.height => {}
                 None => {
                     self.record_damage(chunk.first_height + index as u64, "the body is missing")
                 }
@@ -235,8 +247,7 @@ impl<'a> Verification<'a> {
             let plan = ReadPlan::new(remaining.iter().map(|(_, location)| *location), READ_LENGTH);
             let planned;
             (planned, remaining) = remaining.split_at(plan.get_body_ranges().len());
-            let indexes = planned.iter().map(|(index, _)| *index).collect();
-            jobs.push(Job::Bodies { chunk: chunk.clone(), indexes, plan });
+            jobs.push(Job::Bodies { chunk: chunk.clone(), entries: planned.to_vec(), plan });
         }
         jobs
     }
@@ -246,12 +257,12 @@ impl<'a> Verification<'a> {
         for job in jobs {
             match job {
                 Job::Headers { chunk, parent_work } => self.check_headers(&chunk, parent_work),
-                Job::Bodies { chunk, indexes, plan } => {
+                Job::Bodies { chunk, entries, plan } => {
                     if buffer.len() < plan.get_buffer_length() {
                         drop(buffer);
                         buffer = AlignedBuffer::new(plan.get_buffer_length());
                     }
-                    self.check_bodies(&chunk, &indexes, &plan, &mut buffer);
+                    self.check_bodies(&chunk, &entries, &plan, &mut buffer);
                 }
             }
         }
@@ -296,13 +307,27 @@ impl<'a> Verification<'a> {
         }
     }
 
-    fn check_bodies(&self, chunk: &Chunk, indexes: &[usize], plan: &ReadPlan, buffer: &mut [u8]) {
+    fn check_bodies(
+        &self,
+        chunk: &Chunk,
+        entries: &[(usize, BodyLocation)],
+        plan: &ReadPlan,
+        buffer: &mut [u8],
+    ) {
         let read_result = self.store.read_bodies(plan, buffer);
-        let mut body_bytes = 0;
-        for (index, range) in indexes.iter().zip(plan.get_body_ranges()) {
+        if entries.len() > 1 && !matches!(read_result, Ok(true)) {
+            for entry @ (_, location) in entries {
+                self.check_bodies(chunk, &[*entry], &ReadPlan::new([*location], 0), buffer);
+            }
+            return;
+        }
+        let (mut body_count, mut body_bytes) = (0, 0);
+        for ((index, _), range) in entries.iter().zip(plan.get_body_ranges()) {
             let height = chunk.first_height + *index as u64;
             let header = chunk.records.get(*index).header;
-            body_bytes += range.len() as u64;
+            if height <= self.state.committed.height {
+                (body_count, body_bytes) = (body_count + 1, body_bytes + range.len() as u64);
+            }
             let cause = match &read_result {
                 Ok(true) => match self.chain.verify_body(height, header, &buffer[range.clone()]) {
                     Ok(()) => match self.chain.find_unsupported_feature(&buffer[range.clone()]) {
@@ -320,7 +345,7 @@ impl<'a> Verification<'a> {
             self.record_damage(height, cause);
         }
         let mut report = self.report.lock();
-        report.body_count += indexes.len() as u64;
+        report.body_count += body_count;
         report.body_bytes += body_bytes;
     }
 }

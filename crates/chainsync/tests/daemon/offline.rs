@@ -136,7 +136,7 @@ fn verify_checks_the_anchor() {
 }
 
 #[test]
-fn verify_passes_a_store_whose_only_anchored_branch_failed_execution() {
+fn verify_names_the_invalid_block_that_cut_off_the_only_anchored_branch() {
     let branch = Branch::mine(20).append_invalid_block().extend(30, 1);
     let archive = Archive::start(&branch);
     let mut installation = Installation::new(&branch, &[&archive]);
@@ -147,8 +147,8 @@ fn verify_passes_a_store_whose_only_anchored_branch_failed_execution() {
         status.committed_height == 20 && !status.invalid_blocks.is_empty()
     });
     daemon.stop();
-    let mut command = create_command(&["verify", "--config", &installation.write_config()]);
-    assert_contains(&expect_success(&mut command), &["OK: committed height 20"]);
+    let expected = ["UNANCHORED: the store is intact", "invalid block at height 21"];
+    assert_contains(&run_failing_verify(&installation), &expected);
 }
 
 #[test]

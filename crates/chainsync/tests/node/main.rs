@@ -3,7 +3,9 @@
 mod addresses;
 mod backfill;
 mod compression;
+mod damage;
 mod discovery;
+mod disk_faults;
 mod execution;
 mod fixture;
 mod follower;

@@ -167,6 +167,7 @@ fn lost_or_corrupt_checksums_are_rebuilt_from_intact_bodies_only() {
             assert_eq!(node.read_body(30), Err(ReadError::Corrupt { height: 30 }));
         }
         stop_node(&node);
+        fs::remove_file(directory.path().join("damage.json")).ok();
         assert_eq!(fs::read(&path).unwrap()[31 * 8..][..8], original[31 * 8..][..8]);
     }
 }

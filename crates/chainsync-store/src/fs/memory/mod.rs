@@ -89,6 +89,8 @@ struct State {
     /// Per path, the guard that all holders share, and whether the lock is exclusive.
     locks: BTreeMap<PathBuf, (Arc<()>, bool)>,
     supports_direct: bool,
+    /// Most bytes in the files that have a name.
+    capacity: Option<u64>,
 }
 
 impl State {
@@ -115,6 +117,12 @@ impl State {
             Some(Fault::DiskFullCopyOnWrite) => operation != Operation::Remove || due.is_some(),
         };
         if is_full { Err(rustix::io::Errno::NOSPC.into()) } else { Ok(()) }
+    }
+
+    fn count_free_bytes(&self) -> u64 {
+        let inodes = self.directories.values().flat_map(|directory| directory.cached.values());
+        let lengths = inodes.filter_map(|inode| Some(self.files.get(inode)?.cached.len() as u64));
+        self.capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(lengths.sum()))
     }
 
     fn resolve_path(&self, path: &Path) -> io::Result<usize> {
@@ -168,12 +176,18 @@ impl MemoryFileSystem {
             counts: BTreeMap::new(),
             locks: BTreeMap::new(),
             supports_direct,
+            capacity: None,
         })))
     }
 
     /// Lets `mutation_count` mutations succeed, then injects `fault`.
     pub fn schedule_fault(&self, mutation_count: u64, fault: Fault) {
         self.0.lock().scheduled_fault = Some((mutation_count, fault));
+    }
+
+    /// Makes a mutation fail with `ENOSPC` if the lengths of all files would exceed `bytes`.
+    pub fn set_capacity(&self, bytes: u64) {
+        self.0.lock().capacity = Some(bytes);
     }
 
     /// Whether a scheduled fault has yet to be injected.
@@ -225,6 +239,16 @@ impl MemoryFileSystem {
 }
 
 impl FileSystem for MemoryFileSystem {
+    /// No directory of this filesystem can be replaced.
+    fn pin_directory(&self, path: &Path) -> io::Result<Arc<dyn FileSystem>> {
+        self.0.lock().get_directory(path)?;
+        Ok(Arc::new(self.clone()))
+    }
+
+    fn is_pinned_directory_replaced(&self) -> bool {
+        false
+    }
+
     fn create_directory(&self, path: &Path) -> io::Result<()> {
         let mut state = self.0.lock();
         if state.resolve_path(path).is_err() {
@@ -300,7 +324,7 @@ impl FileSystem for MemoryFileSystem {
     fn get_free_bytes(&self, _path: &Path) -> io::Result<u64> {
         let fault = self.0.lock().active_fault;
         let is_full = matches!(fault, Some(Fault::DiskFull | Fault::DiskFullCopyOnWrite));
-        Ok(if is_full { 0 } else { u64::MAX })
+        Ok(if is_full { 0 } else { self.0.lock().count_free_bytes() })
     }
 }
 
@@ -323,8 +347,11 @@ impl MemoryFile {
     /// Counts a mutation that extends the file to at least `end`, and injects its fault.
     fn start_mutation(&self, state: &mut State, operation: Operation, end: u64) -> io::Result<()> {
         assert_ne!(self.mode, OpenMode::Read, "{:?} is open for reading only", self.path);
-        let allocates = end as usize > state.get_file(self.inode)?.cached.len();
-        state.inject_fault(operation, allocates)
+        let added_bytes = end.saturating_sub(state.get_file(self.inode)?.cached.len() as u64);
+        if added_bytes > state.count_free_bytes() {
+            return Err(rustix::io::Errno::NOSPC.into());
+        }
+        state.inject_fault(operation, added_bytes > 0)
     }
 }
 
@@ -384,6 +411,12 @@ impl File for MemoryFile {
 
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.state.lock().get_file(self.inode)?.cached.len() as u64)
+    }
+
+    fn is_removed(&self) -> io::Result<bool> {
+        let state = self.state.lock();
+        let mut inodes = state.directories.values().flat_map(|it| it.cached.values());
+        Ok(inodes.all(|inode| *inode != self.inode))
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {

@@ -1,0 +1,218 @@
+//! Detects records of a replaced branch in the main log, which a lost write or an old copy of the
+//! file brings back with a valid checksum.
+//!
+//! Each record that is read is compared with what the other files say about its height: the key,
+//! the commit record, and for a committed block the index tag. A record that one of them disputes
+//! is valid only if the headers above link it to a record that they confirm.
+
+use std::io;
+use std::ops::Range;
+
+use chainsync_core::{BlockHash, HeaderRecords, LogId, StorageError};
+use parking_lot::Mutex;
+use rangemap::RangeMap;
+
+use crate::checksum::compute_tag;
+use crate::hash_column::{LOST_KEY, compute_key};
+use crate::store::Shared;
+
+const CHUNK_RECORD_COUNT: usize = 256;
+
+/// What the other files say about a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Evidence {
+    Confirmed,
+    Disputed,
+    Absent,
+}
+
+#[derive(Debug)]
+pub(crate) struct HeaderLinks {
+    parent_offset: Option<usize>,
+    /// Held while records change, and while anything is derived from them.
+    mutation_lock: Mutex<()>,
+    /// Whether each record is linked, for the heights whose dispute is resolved.
+    verdicts: Mutex<RangeMap<u64, bool>>,
+}
+
+impl HeaderLinks {
+    pub(crate) fn new(parent_offset: Option<usize>) -> Self {
+        Self { parent_offset, mutation_lock: Mutex::default(), verdicts: Mutex::default() }
+    }
+
+    /// Runs `mutate`, which replaces or removes the records at `heights`.
+    pub(crate) fn run_mutation<T>(&self, heights: Range<u64>, mutate: impl FnOnce() -> T) -> T {
+        let _guard = self.mutation_lock.lock();
+        if !heights.is_empty() {
+            self.verdicts.lock().remove(heights);
+        }
+        mutate()
+    }
+
+    fn is_child(&self, header: &[u8], parent: &BlockHash) -> bool {
+        self.parent_offset.is_none_or(|offset| header[offset..].starts_with(&parent.0))
+    }
+}
+
+impl Shared {
+    /// Reads `count` records of the main log, or returns `None` if it is shorter.
+    pub(crate) fn read_linked_headers(
+        &self,
+        first_height: u64,
+        count: usize,
+    ) -> Result<Option<HeaderRecords>, StorageError> {
+        let mut guard = None;
+        loop {
+            let Some(records) = self.headers.main.read(first_height, count)? else {
+                return Ok(None);
+            };
+            match self.find_open_dispute(first_height, &records, guard.is_some())? {
+                None => return Ok(Some(records)),
+                // A concurrent repair or reorg looks like a dispute.
+                Some(_) if guard.is_none() => guard = Some(self.links.mutation_lock.lock()),
+                Some(height) => self.resolve_dispute(height)?,
+            }
+        }
+    }
+
+    /// Returns the lowest disputed height without a verdict. Fails if a lower record is unlinked.
+    fn find_open_dispute(
+        &self,
+        first_height: u64,
+        records: &HeaderRecords,
+        is_locked: bool,
+    ) -> Result<Option<u64>, StorageError> {
+        let (evidence, mut parent) = (self.read_evidence(first_height, records)?, None);
+        let mut verdicts = self.links.verdicts.lock();
+        for ((height, record), evidence) in (first_height..).zip(records.iter()).zip(evidence) {
+            let is_child = parent
+                .replace(record.hash)
+                .is_none_or(|it| self.links.is_child(record.header, &it));
+            let index = match verdicts.get(&height) {
+                Some(false) => height,
+                None if evidence == Evidence::Disputed => return Ok(Some(height)),
+                // `verify` reads the store only, and reports a broken link by itself.
+                _ if is_child || !self.is_writable => continue,
+                _ if !is_locked => return Ok(Some(height)),
+                // The other files are as stale as this one, so either record may be the wrong one.
+                _ => {
+                    verdicts.insert(height - 1..height + 1, false);
+                    height - 1
+                }
+            };
+            return Err(StorageError::Corrupt { log: LogId::MAIN, index });
+        }
+        Ok(None)
+    }
+
+    fn read_evidence(
+        &self,
+        first_height: u64,
+        records: &HeaderRecords,
+    ) -> io::Result<Vec<Evidence>> {
+        let committed = self.record.lock().state.committed;
+        let keys = self.headers.hash_column.read_keys(first_height, records.len())?;
+        // Above the committed height, the index may still name the body of a replaced block.
+        let end_height = (first_height + records.len() as u64).min(committed.height + 1);
+        let mut tags = self.index.read_tags(first_height..end_height)?.into_iter();
+        let evidence =
+            (first_height..).zip(records.iter()).zip(keys).map(|((height, record), key)| {
+                let matches = [
+                    (height == committed.height).then(|| record.hash == committed.hash),
+                    (key != LOST_KEY).then(|| key == compute_key(&record.hash)),
+                    tags.next().flatten().map(|tag| tag == compute_tag(&record.hash)),
+                ];
+                match matches.into_iter().flatten().min() {
+                    Some(true) => Evidence::Confirmed,
+                    Some(false) => Evidence::Disputed,
+                    None => Evidence::Absent,
+                }
+            });
+        Ok(evidence.collect())
+    }
+
+    /// Records a verdict for `first_height` and the records that are linked to it from above.
+    /// The caller holds the mutation lock.
+    fn resolve_dispute(&self, first_height: u64) -> Result<(), StorageError> {
+        let (end_height, is_linked) = self.follow_links(first_height)?;
+        let heights = first_height..end_height.max(first_height + 1);
+        self.links.verdicts.lock().insert(heights.clone(), is_linked);
+        if is_linked {
+            for start in heights.step_by(CHUNK_RECORD_COUNT) {
+                let count = CHUNK_RECORD_COUNT.min((end_height - start) as usize);
+                self.rewrite_keys(start, count, |_| true)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the end of the chain that starts at `height`, and whether its last record is confirmed.
+    fn follow_links(&self, mut height: u64) -> Result<(u64, bool), StorageError> {
+        let (main, committed) = (&self.headers.main, self.record.lock().state.committed);
+        let (mut parent, mut end_height) = (None, main.get_count());
+        while height < end_height {
+            let records =
+                match main.read(height, CHUNK_RECORD_COUNT.min((end_height - height) as usize)) {
+                    Ok(Some(records)) => records,
+                    Ok(None) => break,
+                    Err(StorageError::Corrupt { index, .. }) => {
+                        end_height = index;
+                        continue;
+                    }
+                    Err(error) => return Err(error),
+                };
+            for (record, evidence) in records.iter().zip(self.read_evidence(height, &records)?) {
+                if parent
+                    .replace(record.hash)
+                    .is_some_and(|it| !self.links.is_child(record.header, &it))
+                {
+                    return Ok((height, false));
+                } else if height == committed.height {
+                    return Ok((height + 1, record.hash == committed.hash));
+                } else if evidence == Evidence::Confirmed {
+                    return Ok((height + 1, true));
+                }
+                height += 1;
+            }
+        }
+        Ok((height, false))
+    }
+
+    /// Returns the keys at `heights`, and first computes the lost ones again from their records.
+    pub(crate) fn read_restored_keys(&self, heights: Range<u64>) -> io::Result<Vec<u32>> {
+        let mut keys =
+            self.headers.hash_column.read_keys(heights.start, heights.clone().count())?;
+        for (start, keys) in
+            heights.step_by(CHUNK_RECORD_COUNT).zip(keys.chunks_mut(CHUNK_RECORD_COUNT))
+        {
+            if keys.contains(&LOST_KEY) {
+                let _guard = self.links.mutation_lock.lock();
+                let restored = self.rewrite_keys(start, keys.len(), |key| key == LOST_KEY)?;
+                keys[..restored.len()].copy_from_slice(&restored);
+            }
+        }
+        Ok(keys)
+    }
+
+    /// Of up to `max_count` keys, replaces those that `is_suspect` selects if their records are
+    /// intact. Returns all of them. The caller holds the mutation lock.
+    fn rewrite_keys(
+        &self,
+        first_height: u64,
+        max_count: usize,
+        is_suspect: fn(u32) -> bool,
+    ) -> io::Result<Vec<u32>> {
+        let (main, column) = (&self.headers.main, &self.headers.hash_column);
+        let count = max_count.min(main.get_count().saturating_sub(first_height) as usize);
+        let stored = column.read_keys(first_height, count)?;
+        let keys = stored.iter().zip(main.read_hashes(first_height, count)?).map(|(key, hash)| {
+            hash.filter(|_| is_suspect(*key)).map_or(*key, |hash| compute_key(&hash))
+        });
+        let keys: Vec<_> = keys.collect();
+        if keys != stored {
+            // A failure poisons the store, which the next mutation reports.
+            column.write_keys(first_height, keys.iter().copied()).ok();
+        }
+        Ok(keys)
+    }
+}

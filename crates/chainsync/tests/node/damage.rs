@@ -1,0 +1,221 @@
+//! Damage that a node must find and repair by itself, and that `verify` must locate.
+
+use std::fs;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use chainsync::offline::Verification;
+use chainsync::{NodeHandle, ReadError, SyncState};
+use chainsync_store::fs::memory::MemoryFileSystem;
+use tempfile::TempDir;
+
+use crate::fixture::{
+    TestChain, create_directory, create_executor, stop_node, wait_for_status, wait_until,
+};
+use crate::mock::start_honest_peer;
+
+pub(crate) fn create_synced_store(chain: &Arc<TestChain>) -> TempDir {
+    let directory = create_directory();
+    let node = chain.start_node(directory.path(), &[start_honest_peer(chain)]);
+    chain.wait_for_tip(&node);
+    stop_node(&node);
+    directory
+}
+
+fn edit_file(directory: &TempDir, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
+    let path = directory.path().join(name);
+    let mut bytes = fs::read(&path).unwrap();
+    edit(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+/// Returns the offsets of `heights` in `file`, which has one record for each block of `chain`.
+fn locate_records(chain: &TestChain, file: &[u8], heights: Range<usize>) -> Range<usize> {
+    let record_length = file.len() / chain.hashes.len();
+    heights.start * record_length..heights.end * record_length
+}
+
+fn add_honest_peer(chain: &Arc<TestChain>, node: &NodeHandle) {
+    node.reload(vec![start_honest_peer(chain).to_string()], chain.anchor.clone()).unwrap();
+}
+
+/// Waits without a read until the node has found and repaired damage, then checks every block.
+#[track_caller]
+fn assert_repaired(chain: &TestChain, node: &NodeHandle) {
+    wait_for_status(node, |status| {
+        status.sync.counters.repairs > 0
+            && status.corruption.scan_height.is_none()
+            && status.sync.state == SyncState::Synced
+    });
+    for height in 1..=chain.tip_height() {
+        let body = node.read_body(height).unwrap();
+        assert_eq!(body.header.id.hash, chain.hashes[height as usize]);
+        assert!(body.bytes == chain.bodies[height as usize]);
+    }
+    assert_eq!(node.get_status().storage_faults, 0);
+}
+
+fn list_damaged_heights(chain: &TestChain, directory: &TempDir) -> Vec<u64> {
+    let verification = Verification::open(&*chain.rules, &chain.anchor, directory.path()).unwrap();
+    verification.run(64 << 20).damage.iter().map(|damage| damage.height).collect()
+}
+
+/// Returns a synced store whose files `names` have another branch's records at heights 60 to 69.
+fn create_stale_store(chain: &Arc<TestChain>, names: &[&str]) -> TempDir {
+    let [directory, fork_directory] =
+        [chain, &TestChain::generate(100, |_| 4000)].map(create_synced_store);
+    for name in names {
+        let stale = fs::read(fork_directory.path().join(name)).unwrap();
+        let offsets = locate_records(chain, &stale, 60..70);
+        edit_file(&directory, name, |bytes| {
+            bytes[offsets.clone()].copy_from_slice(&stale[offsets]);
+        });
+    }
+    directory
+}
+
+#[test]
+fn records_of_a_replaced_branch_are_never_served_and_are_repaired() {
+    let chain = TestChain::generate(100, |_| 5000);
+    for names in [&["headers"][..], &["headers", "hashes"], &["headers", "index"], &["index"]] {
+        let directory = create_stale_store(&chain, names);
+        let node = chain.start_node(directory.path(), &[]);
+        if names[0] == "headers" {
+            assert_eq!(node.read_header(65), Err(ReadError::Corrupt { height: 65 }));
+        } else {
+            assert_eq!(node.read_header(65).unwrap().id.hash, chain.hashes[65]);
+        }
+        assert!(node.read_body(65).is_err());
+        add_honest_peer(&chain, &node);
+        assert_repaired(&chain, &node);
+    }
+}
+
+#[test]
+fn missing_segment_is_found_before_the_node_is_synced() {
+    let chain = TestChain::generate(3000, |_| 500);
+    let directory = create_synced_store(&chain);
+    fs::remove_file(directory.path().join("segments/0000000000")).unwrap();
+    let node = chain.start_node(directory.path(), &[start_honest_peer(&chain)]);
+    let status = wait_for_status(&node, |status| status.sync.state == SyncState::Synced);
+    assert_eq!((status.corruption.found_blocks, status.corruption.unrepaired_blocks), (3000, 0));
+    assert_repaired(&chain, &node);
+}
+
+#[test]
+fn corrupt_body_is_repaired_without_a_read() {
+    let chain = TestChain::generate(100, |_| 5000);
+    let directory = create_synced_store(&chain);
+    edit_file(&directory, "segments/0000000000", |bytes| bytes[5000] ^= 1);
+    assert_repaired(&chain, &chain.start_node(directory.path(), &[start_honest_peer(&chain)]));
+}
+
+#[test]
+fn unreadable_pages_are_repaired_without_a_storage_fault() {
+    let (chain, executor_directory) = (TestChain::generate(400, |_| 5000), create_directory());
+    let file_system = MemoryFileSystem::new(1, true);
+    let start_node = || {
+        let node = chain.describe_server(Path::new("/data"), &[start_honest_peer(&chain)]);
+        let executor = create_executor(executor_directory.path());
+        node.file_system(Arc::new(file_system.clone())).start(executor).unwrap()
+    };
+    let node = start_node();
+    chain.wait_for_tip(&node);
+    stop_node(&node);
+    let pages =
+        [("segments/0000000000", 9), ("index", 1), ("headers", 3), ("hashes", 0), ("checksums", 0)];
+    for (name, page) in pages {
+        file_system.make_page_unreadable(&Path::new("/data").join(name), page * 4096).unwrap();
+    }
+    assert_repaired(&chain, &start_node());
+}
+
+#[test]
+fn corrupt_headers_are_repaired_beyond_the_length_of_one_reply() {
+    let chain = TestChain::generate(7000, |_| 0);
+    for is_truncated in [false, true] {
+        let directory = create_synced_store(&chain);
+        edit_file(&directory, "headers", |bytes| {
+            let offsets = locate_records(&chain, bytes, 1000..6000);
+            if is_truncated { bytes.truncate(offsets.start) } else { bytes[offsets].fill(0) }
+        });
+        let node = chain.start_node(directory.path(), &[]);
+        assert_eq!(node.read_header(3000), Err(ReadError::Corrupt { height: 3000 }));
+        add_honest_peer(&chain, &node);
+        assert_repaired(&chain, &node);
+    }
+}
+
+#[test]
+fn committed_block_without_an_index_entry_is_reported_as_corrupt() {
+    let chain = TestChain::generate(100, |_| 5000);
+    let directory = create_synced_store(&chain);
+    edit_file(&directory, "index", |bytes| bytes[30 * 32] ^= 1);
+    let node = chain.start_node(directory.path(), &[]);
+    assert_eq!(node.read_body(30), Err(ReadError::Corrupt { height: 30 }));
+    assert_eq!(node.read_body(101), Err(ReadError::NotFound { height: 101 }));
+}
+
+#[test]
+fn damaged_hash_column_fails_verification_and_is_rebuilt_without_a_peer() {
+    let chain = TestChain::generate(100, |_| 5000);
+    let directory = create_synced_store(&chain);
+    let read_hashes = || fs::read(directory.path().join("hashes")).unwrap();
+    let expected = read_hashes();
+    for byte in [0, 0x55] {
+        edit_file(&directory, "hashes", |bytes| bytes[30 * 4..33 * 4].fill(byte));
+        assert_eq!(list_damaged_heights(&chain, &directory), [30, 31, 32]);
+        let node = chain.start_node(directory.path(), &[]);
+        assert!(wait_until(|| read_hashes() == expected));
+        stop_node(&node);
+        assert_eq!(list_damaged_heights(&chain, &directory), [0; 0]);
+    }
+}
+
+#[test]
+fn verification_lists_only_the_bodies_that_a_short_segment_lacks() {
+    let chain = TestChain::generate(100, |_| 8192);
+    let directory = create_synced_store(&chain);
+    edit_file(&directory, "segments/0000000000", |bytes| bytes.truncate(bytes.len() - 3 * 8192));
+    let heights = list_damaged_heights(&chain, &directory);
+    let node = chain.start_node(directory.path(), &[]);
+    let expected: Vec<_> = (1..=100).filter(|height| node.read_body(*height).is_err()).collect();
+    assert_eq!((heights, expected.len()), (expected, 3));
+}
+
+#[test]
+fn known_damage_is_repaired_before_a_restarted_node_is_synced() {
+    let chain = TestChain::generate(100, |_| 5000);
+    let directory = create_synced_store(&chain);
+    edit_file(&directory, "segments/0000000000", |bytes| bytes[5000] ^= 1);
+    let node = chain.start_node(directory.path(), &[]);
+    assert!((1..=100).any(|height| node.read_body(height).is_err()));
+    wait_for_status(&node, |it| {
+        it.corruption.found_blocks == 1 && it.corruption.scan_height.is_none()
+    });
+    stop_node(&node);
+    let node = chain.start_node(directory.path(), &[start_honest_peer(&chain)]);
+    let status = wait_for_status(&node, |status| status.sync.state == SyncState::Synced);
+    assert!(status.sync.counters.repairs > 0);
+    assert_repaired(&chain, &node);
+}
+
+#[test]
+fn damaged_staged_body_fails_verification_and_is_repaired() {
+    let (chain, directory) = (TestChain::generate(20, |_| 5000), create_directory());
+    let start_node = || {
+        let mut config = chain.create_config(&[start_honest_peer(&chain)]);
+        config.confirmation_depth = 20;
+        chain
+            .describe_node(directory.path(), config)
+            .start(create_executor(directory.path()))
+            .unwrap()
+    };
+    let node = start_node();
+    wait_for_status(&node, |status| status.sync.downloaded_height == 20);
+    stop_node(&node);
+    edit_file(&directory, "segments/0000000000", |bytes| bytes[5000] ^= 1);
+    assert_eq!(list_damaged_heights(&chain, &directory).len(), 1);
+    assert_repaired(&chain, &start_node());
+}

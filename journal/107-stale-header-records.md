@@ -1,0 +1,20 @@
+# 107: headers of a replaced branch were served as committed
+
+**Found by** the model tester of the store. With one page of `headers` from before a reorg, the node served 12 headers of the fork
+as confirmed, and replaced 5 committed bodies with the fork's.
+
+**Cause.** A record was checked only by a CRC over its content and height, which an old record passes.
+
+**Fix.** Every read of the main log compares each record with its key in `hashes`, its index tag if it is committed, the commit
+record, and its neighbors in that read. A disputed record is valid only if the headers above link it to a confirmed one. Otherwise
+it is corrupt, and the usual repair fetches it by hash. The check is in the store, so it also covers `rewind` and `anchor export`.
+
+Following the links down from the commit record once per start was rejected. It reads the whole file before the first answer, and
+misses a lost write that shows only after its page is evicted.
+
+If `headers`, `hashes` and `index` all have the old content of the same heights, a read of one record inside that range still
+passes. The scan finds the broken links at its ends, and the node then stalls.
+
+**Cost.** One more small read for each read of headers, and two for committed ones.
+
+**Tests.** `records_of_a_replaced_branch_are_never_served_and_are_repaired`.
