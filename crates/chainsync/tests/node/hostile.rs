@@ -62,7 +62,8 @@ fn second_reply_is_banned() {
 
 #[test]
 fn wrong_length_or_kind_is_banned() {
-    let state = run_against("expected 300000 bytes", |connection, id, payload| {
+    // After a slow handshake, the first request is for pieces instead of a whole body.
+    let state = run_against("bytes of Bodies, expected", |connection, id, payload| {
         connection.send_payload(id, PayloadKind::Bodies, &payload[1..])
     });
     assert_eq!(state, PeerState::Banned);
