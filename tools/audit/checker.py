@@ -11,6 +11,8 @@ from reference import Reference
 RSS_ALLOWANCE_BYTES = 64 << 20
 MAX_COMMIT_GAP_SECONDS = 30
 MAX_STALL_DELAY_SECONDS = 15
+# The documented 25 s, and one for the start of the process and the samples.
+MAX_HOLD_STALL_DELAY_SECONDS = 26
 SEGMENT_BYTES = 64 << 20
 # Four spare segments, and those in which retained bodies are mixed with pruned ones.
 DISK_ALLOWANCE_BYTES = 12 * SEGMENT_BYTES
@@ -153,7 +155,7 @@ def check_progress(record: Record) -> Iterator[str]:
 
 
 def check_stall_reports(record: Record) -> Iterator[str]:
-    """A wait that ends in a commit before any honest peer starts is a hold, and may take 30 s."""
+    """A wait that ends in a commit before any honest peer starts is a hold, and may take 26 s."""
     liar_phase = [(event, wait) for event, wait, is_over in measure_waits(record) if not is_over]
     last_height = max((event.get("committed_height", 0) for event, _ in liar_phase), default=0)
     uptime = 0.0
@@ -164,7 +166,7 @@ def check_stall_reports(record: Record) -> Iterator[str]:
             continue
         is_reported = event["state"] == "stalled" and event["stall_reason"]
         is_held = event["committed_height"] < last_height
-        max_wait = MAX_COMMIT_GAP_SECONDS if is_held else MAX_STALL_DELAY_SECONDS
+        max_wait = MAX_HOLD_STALL_DELAY_SECONDS if is_held else MAX_STALL_DELAY_SECONDS
         if min(wait, uptime) > max_wait and not is_reported:
             yield f"no commit for {wait:.1f} s: {event}"
 

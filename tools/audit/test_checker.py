@@ -165,7 +165,7 @@ DEFECTS = {
     "stall_reports": [
         prepend_liar_phase(15.1, build_status(0)),
         prepend_liar_phase(15.1, build_status(0, state="stalled")),
-        prepend_liar_phase(30.1, build_status(0), build_status(1)),
+        prepend_liar_phase(26.1, build_status(0), build_status(1)),
     ],
     "readiness": [
         build_record(build_status(3, is_ready=True)),
@@ -222,7 +222,7 @@ CORRECT_RECORDS = [
     build_record(build_event("api_block", height=2, hash="hash2", body_hash=None)),
     build_record(build_event("served_block", hash="fork", body_hash=None, was_committed=False)),
     prepend_liar_phase(40, build_status(0, state="stalled", stall_reason="no peer has the block")),
-    prepend_liar_phase(29.9, build_status(0), build_status(1)),
+    prepend_liar_phase(25.9, build_status(0), build_status(1)),
     build_record(
         SOCKET_START,
         READY,

@@ -1,5 +1,5 @@
-//! Draws the seeds of the `forks`, `outages` and `compound` profiles: fast liars with anchored forks
-//! race one slow honest peer.
+//! Draws the seeds of the `forks`, `outages`, `compound` and `slowest` profiles: fast liars with
+//! anchored forks race one slow honest peer.
 //!
 //! The forks pass the work rule, and the node has no signers. The hold must stop them, since the honest
 //! proof takes less than 20 s and no outage is longer than 2.5 s.
@@ -34,6 +34,8 @@ pub(super) struct HonestPeerRanges {
     outage_seconds: RangeInclusive<f64>,
     /// The honest peer has connected by this time.
     first_outage_seconds: f64,
+    /// What its round trips leave of the promised 20 s for the bytes of its proof.
+    transfer_seconds: f64,
 }
 
 /// A distant peer, with short outages in half of the seeds.
@@ -42,6 +44,7 @@ pub(super) const DISTANT_PEER: HonestPeerRanges = HonestPeerRanges {
     outage_counts: &[0, 0, 0, 1, 1, 2],
     outage_seconds: 0.02..=2.0 - 3.0 * MAX_ROUND_TRIP_SECONDS,
     first_outage_seconds: 1.0,
+    transfer_seconds: TRANSFER_SECONDS,
 };
 /// A near peer, with an outage that may come before it has sent any header.
 pub(super) const NEAR_PEER: HonestPeerRanges = HonestPeerRanges {
@@ -49,6 +52,14 @@ pub(super) const NEAR_PEER: HonestPeerRanges = HonestPeerRanges {
     outage_counts: &[1, 1, 2],
     outage_seconds: 1.7..=2.5,
     first_outage_seconds: 0.2,
+    transfer_seconds: TRANSFER_SECONDS,
+};
+/// A peer without outages, which is so near that its bytes may take nearly all of the 20 s.
+pub(super) const SLOWEST_PEER: HonestPeerRanges = HonestPeerRanges {
+    round_trip_seconds: 0.001..=0.01,
+    outage_counts: &[0],
+    transfer_seconds: 19.8,
+    ..NEAR_PEER
 };
 /// The least time between two outages, so that they do not form a longer one.
 const OUTAGE_INTERVAL_SECONDS: f64 = 4.0;
@@ -168,7 +179,7 @@ impl Race {
         min_probability: MinProbability,
     ) -> anyhow::Result<Self> {
         let outage_count = draw_item(rng, ranges.outage_counts);
-        let max_seconds = TRANSFER_SECONDS - 2.0 * outage_count as f64;
+        let max_seconds = ranges.transfer_seconds - 2.0 * outage_count as f64;
         let proof_seconds = max_seconds * rng.random_range(0.2..1.3_f64).min(1.0);
         let chaos_duration =
             Duration::from_secs_f64(proof_seconds + 4.0 * (1 + outage_count) as f64);

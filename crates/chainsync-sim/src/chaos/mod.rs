@@ -22,7 +22,7 @@ use self::draw::{Parameters, PlannedFault, RELIABLE_PEER, draw_duration, is_inva
 pub use self::faults::FaultKind;
 use self::faults::{Injection, Target, draw_injection};
 use self::forgers::Defense;
-use self::forks::{DISTANT_PEER, MinProbability, NEAR_PEER};
+use self::forks::{DISTANT_PEER, MinProbability, NEAR_PEER, SLOWEST_PEER};
 use crate::check::{Verdict, require};
 use crate::timeline::Timeline;
 use crate::{
@@ -51,6 +51,8 @@ pub enum Profile {
     Outages,
     /// Either race with more faults. Half have a slow clock, a small spool, an invalid branch or a reload.
     Compound,
+    /// The first race, with a near honest peer whose proof takes up to the promised 20 s.
+    Slowest,
     /// Liars mine with a quarter of the honest work rate, and any fault may hide the honest chain.
     QuarterRate,
     /// The same with a third, at which the work rule is expected to fail for rare seeds.
@@ -143,6 +145,9 @@ impl Run {
             Profile::Mixed => draw::draw_seed(seed, &mut rng),
             Profile::Forks => forks::draw_seed(seed, &mut rng, &DISTANT_PEER, MinProbability::NONE),
             Profile::Outages => forks::draw_seed(seed, &mut rng, &NEAR_PEER, MinProbability::NONE),
+            Profile::Slowest => {
+                forks::draw_seed(seed, &mut rng, &SLOWEST_PEER, MinProbability::NONE)
+            }
             Profile::Compound => {
                 let ranges = if rng.random() { &DISTANT_PEER } else { &NEAR_PEER };
                 forks::draw_seed(seed, &mut rng, ranges, MinProbability::COMPOUND)

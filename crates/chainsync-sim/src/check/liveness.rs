@@ -16,18 +16,22 @@ const MAX_UNREPORTED_STALL: Duration = Duration::from_secs(30);
 pub(crate) struct ProgressChecker {
     committed_height: u64,
     waiting_since: Duration,
+    checked_at: Duration,
     /// The longest wait for a commit while one was due.
     pub max_gap: Duration,
 }
 
 impl ProgressChecker {
-    /// Excludes the time before `now`, in which the node could not run.
+    /// Excludes the time since the last check, in which the node could not run. The uptime before
+    /// it still counts.
     pub(crate) fn restart(&mut self, now: Duration) {
-        self.waiting_since = now;
+        self.waiting_since += now.saturating_sub(self.checked_at);
+        self.checked_at = self.checked_at.max(now);
     }
 
     /// `is_commit_due`: the node runs, reaches an honest peer, and has something left to commit.
     pub(crate) fn check(&mut self, now: Duration, height: u64, is_commit_due: bool) -> Verdict {
+        self.checked_at = now;
         let has_advanced = height != std::mem::replace(&mut self.committed_height, height);
         let gap = if is_commit_due { now - self.waiting_since } else { Duration::ZERO };
         if has_advanced || !is_commit_due {

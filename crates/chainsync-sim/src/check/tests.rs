@@ -319,6 +319,15 @@ fn gap_counts_only_while_a_commit_is_due() {
 }
 
 #[test]
+fn gap_sums_the_uptime_of_several_processes() {
+    let mut checker = ProgressChecker::default();
+    checker.check(20 * SECOND, 0, true).unwrap();
+    checker.restart(100 * SECOND);
+    checker.check(110 * SECOND, 0, true).unwrap();
+    assert_fires(checker.check(111 * SECOND, 0, true), Rule::Progress);
+}
+
+#[test]
 fn only_hostile_peers_may_be_banned() {
     let peers = [PeerStatus {
         member: false,

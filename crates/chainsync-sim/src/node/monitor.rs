@@ -73,7 +73,7 @@ impl Monitor {
         self.handle_resume(now);
     }
 
-    /// Excludes the time before `now` from every timeout.
+    /// Restarts the timeouts of the status, and excludes the downtime from the commit gap.
     pub(super) fn handle_resume(&mut self, now: Duration) {
         (self.changed_at, self.connected_at) = (now, now);
         self.progress.restart(now);

@@ -35,6 +35,11 @@ fn no_profile_commits_the_deep_forged_chains_that_it_verifies() {
 }
 
 #[test]
+fn proof_that_takes_the_promised_20_seconds_beats_every_fork() {
+    assert!(run_sweep(Profile::Slowest, 60).exposed_seed_count > 0);
+}
+
+#[test]
 fn real_signers_sign_no_forged_block_and_every_node_ends_synced() {
     let totals = run_sweep(Profile::Signers, 40);
     let kinds = [FaultKind::DeceiveSigner, FaultKind::EclipseNode, FaultKind::StepClock];

@@ -163,3 +163,27 @@ fn slow_honest_proof_beats_a_fast_fork_above_the_anchor() {
         assert_eq!(fixture.status().main_tip, fixture.tree.honest_branches()[0].get_id(4000));
     }
 }
+
+/// The honest peer needs 19.6 s for the headers, and 0.2 s for a body.
+#[test]
+fn peer_that_needs_the_promised_20_seconds_gives_a_commit_within_30() {
+    for (protocol, bandwidth) in [("native", "25500B/s"), ("bitcoin", "8270B/s")] {
+        let honest = format!("behavior = 'honest', bandwidth = '{bandwidth}'");
+        for liars in [
+            "behavior = 'silent'",
+            "behavior = 'stall'",
+            "behavior = 'drip'",
+            "behavior = 'fake-tip'",
+            "behavior = 'fork', fork_height = 1, fork_blocks = 500, inflate_claim = true",
+        ] {
+            println!("{protocol}: {liars}");
+            let groups = [&*honest, &format!("count = 16, {liars}")];
+            let chain = describe_chain(protocol, 2000, "1600B");
+            let mut fixture = Fixture::with_setup(&chain, "", &groups, |setup| {
+                setup.peers[0].1.round_trip = std::time::Duration::from_millis(5);
+            });
+            let seconds = fixture.run_to_height(2);
+            assert!(seconds > 19.0 || !liars.contains("silent"), "{seconds}");
+        }
+    }
+}

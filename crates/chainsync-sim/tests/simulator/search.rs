@@ -32,6 +32,11 @@ fn random_single_nodes_keep_the_promises_and_never_beat_the_bound() {
 }
 
 #[test]
+fn random_hostile_peers_break_no_promise() {
+    check_workloads(Workload::Hostile, 30);
+}
+
+#[test]
 fn random_operator_nodes_keep_the_promises_and_never_beat_the_bound() {
     check_workloads(Workload::Operator, 30);
 }

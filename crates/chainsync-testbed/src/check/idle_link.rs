@@ -2,6 +2,8 @@
 
 /// Longer than a hold, which may leave the link idle.
 const WINDOW_SECONDS: f64 = 30.0;
+/// With more, a hold could cover the rest of the window.
+const MAX_DOWNTIME_SECONDS: f64 = 2.0;
 /// The link is idle while it carries less than this fraction of what honest peers can supply.
 const MIN_UTILIZATION: f64 = 0.1;
 /// At this many headers or blocks per second, round trips may limit the rate instead of bytes.
@@ -30,13 +32,16 @@ pub fn find_idle_link(samples: &[LinkSample], supply: &[(f64, f64)]) -> Option<S
         let start = supply.partition_point(|(time, _)| *time <= first.seconds).checked_sub(1)?;
         let rates = supply[start..].iter().take_while(|(time, _)| *time <= last.seconds);
         let rate = rates.map(|(_, rate)| *rate).reduce(f64::min)?;
-        let (min_bytes, bytes) = (
-            MIN_UTILIZATION * rate * seconds,
-            last.received_bytes.checked_sub(first.received_bytes)? as f64,
-        );
-        // A restart resets the counter, which may then pass its earlier value.
+        // A restart resets the counter.
+        let increments = window.windows(2).map(|pair| {
+            let bytes = pair[1].received_bytes;
+            bytes.checked_sub(pair[0].received_bytes).unwrap_or(bytes)
+        });
+        let (min_bytes, bytes) = (MIN_UTILIZATION * rate * seconds, increments.sum::<u64>() as f64);
+        let restarts = window.windows(2).filter(|it| it[1].received_bytes < it[0].received_bytes);
+        let downtime: f64 = restarts.map(|pair| pair[1].seconds - pair[0].seconds).sum();
         let is_idle = bytes < min_bytes
-            && window.is_sorted_by_key(|it| it.received_bytes)
+            && downtime <= MAX_DOWNTIME_SECONDS
             && last.missing_bytes as f64 > min_bytes
             && (last.height_sum.saturating_sub(first.height_sum) as f64) < MIN_BLOCK_RATE * seconds;
         is_idle.then(|| {
@@ -88,6 +93,13 @@ mod tests {
         samples[30..].iter_mut().for_each(|it| it.received_bytes -= 29_000_000);
         assert_eq!(find_idle_link(&samples, &SUPPLY), None);
         samples[40..].iter_mut().for_each(|it| it.received_bytes = 12_000_000);
+        assert!(find_idle_link(&samples, &SUPPLY).is_some());
+    }
+
+    #[test]
+    fn restart_does_not_hide_an_idle_link() {
+        let mut samples = create_samples(0, 45);
+        samples[25..].iter_mut().for_each(|it| it.received_bytes -= 11_000_000);
         assert!(find_idle_link(&samples, &SUPPLY).is_some());
     }
 
