@@ -116,13 +116,15 @@ pub(crate) fn verify_block(
 }
 
 /// Whether a verified Litecoin block commits to an MWEB extension block. Its last transaction then
-/// pays first to a version 8 witness program: `OP_8` and a push of 32 bytes.
+/// pays first to a version 8 witness program: `OP_8` and a push of 32 bytes. Unlike a payment to
+/// such an address, it spends only outputs that need no signature.
 pub(crate) fn has_extension_block(block: &[u8]) -> bool {
     let mut last = None;
     let result = walk_transactions::<ParseError>(block, |index, transaction| {
         last = Some(transaction).filter(|_| index > 0);
         Ok(())
     });
-    let first_output = result.ok().and(last).and_then(|last| last.iter_outputs().next());
+    let last = result.ok().and(last).filter(|last| !last.has_unlocking_data());
+    let first_output = last.and_then(|last| last.iter_outputs().next());
     matches!(first_output, Some((_, [0x58, 0x20, program @ ..])) if program.len() == 32)
 }

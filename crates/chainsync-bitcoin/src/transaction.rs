@@ -94,6 +94,15 @@ impl<'a> Transaction<'a> {
         matches!(self.inputs_and_outputs, [1, input @ ..] if input.starts_with(&NULL_OUTPOINT))
     }
 
+    /// Whether any input has a script or a witness.
+    pub(crate) fn has_unlocking_data(&self) -> bool {
+        let mut reader = Reader(self.inputs_and_outputs);
+        let input_count = reader.read_size().unwrap_or(0);
+        // An input without a script is an outpoint, a length of zero and a sequence number.
+        let mut inputs = reader.0.chunks_exact(NULL_OUTPOINT.len() + 5).take(input_count);
+        self.has_witness() || inputs.any(|input| input[NULL_OUTPOINT.len()] != 0)
+    }
+
     /// Iterates over the value and the script of each output.
     pub(crate) fn iter_outputs(&self) -> impl Iterator<Item = (u64, &'a [u8])> {
         let mut reader = self.outputs;

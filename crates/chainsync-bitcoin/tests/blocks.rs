@@ -235,3 +235,20 @@ fn generated_blocks_have_any_exact_length() {
         }
     }
 }
+
+#[test]
+fn signed_payment_to_a_version_8_witness_program_is_no_extension_block() {
+    let chain = BitcoinChain::new(&Preset::LITECOIN_REGTEST);
+    let inputs = [
+        TxIn::default(),
+        TxIn { witness: Witness::from_slice(&[[7; 72]]), ..TxIn::default() },
+        TxIn { script_sig: ScriptBuf::from_bytes(vec![0x51]), ..TxIn::default() },
+    ];
+    let results = inputs.map(|input| {
+        let mut block = build_block(2);
+        block.txdata[1].input.push(input);
+        block.txdata[1].output[0] = build_output(1, [&[0x58, 0x20][..], &[7; 32]].concat());
+        chain.find_unsupported_feature(&serialize(&block)).is_some()
+    });
+    assert_eq!(results, [true, false, false]);
+}
