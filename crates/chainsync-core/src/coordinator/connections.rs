@@ -33,7 +33,9 @@ impl<S: Storage> Coordinator<S> {
         round_trip: Seconds,
         info: ConnectionInfo,
     ) {
-        let is_new = !self.peers.contains_key(&id);
+        let is_member = info.capabilities.is_member();
+        let is_new = !self.peers.contains_key(&id)
+            && self.connector.confirm_admission(self.clock.now(), id, is_member, &mut self.peers);
         let Some(remote) =
             self.connector.handle_handshake(self.clock.now(), id, round_trip).filter(|_| is_new)
         else {
@@ -52,6 +54,7 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn remove_closed_peers(&mut self) {
         while let Some((id, cause)) = self.peers.poll_close() {
+            self.connector.record_local_close(id);
             self.remove_peer(id, &cause);
         }
     }

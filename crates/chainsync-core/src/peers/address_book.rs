@@ -17,7 +17,13 @@ use crate::{DisconnectCause, PeerId, PeerState};
 /// First and longest backoff of a listed address, and of a discovered one.
 const LISTED_BACKOFF: (Seconds, Seconds) = (0.1, 15.0);
 const DISCOVERED_BACKOFF: (Seconds, Seconds) = (120.0, 4.0 * 3600.0);
+/// The answer may have been a proxy's error page, so a listed address has it only at a fresh tip.
 const INCOMPATIBLE_BACKOFF: Seconds = 60.0;
+/// A node that needs blocks dials a lost discovered peer this many times with a short backoff.
+/// Dials that fail while it has no such peer do not count, because the outage may be its own.
+const MAX_RECOVERY_DIAL_COUNT: u32 = 8;
+/// A connection that lasts this long, or delivers, earns those dials again.
+const STABLE_DURATION: Seconds = 60.0;
 /// A load balancer may lead to this node once and to an honest peer the next time. So this verdict
 /// expires, and a starved node does not wait for that.
 const OWN_ADDRESS_BACKOFF: Seconds = 600.0;
@@ -90,6 +96,8 @@ pub(super) struct Entry {
     /// The same while commits wait for this address; infinite unless an outage is the likely cause.
     redial_at: Seconds,
     failure_count: u32,
+    /// What remains of [`MAX_RECOVERY_DIAL_COUNT`].
+    recovery_dial_count: u32,
 }
 
 impl Entry {
@@ -107,6 +115,7 @@ impl Entry {
             urgent_retry_at: 0.0,
             redial_at: Seconds::INFINITY,
             failure_count: 0,
+            recovery_dial_count: MAX_RECOVERY_DIAL_COUNT,
         }
     }
 
@@ -116,6 +125,17 @@ impl Entry {
 
     pub(super) fn is_discovered(&self) -> bool {
         matches!(self.origin, Origin::Discovered(_))
+    }
+
+    /// Whether its handshake is so recent that a close by the peer is probably a refusal.
+    pub(super) fn is_newly_connected(&self, now: Seconds) -> bool {
+        self.state == PeerState::Connected
+            && self.round_trip.is_some_and(|it| now - self.connected_at < 0.5 + 2.0 * it)
+    }
+
+    /// Whether it is a discovered address whose connection may have been lost in an outage.
+    pub(super) fn is_recovering(&self) -> bool {
+        self.is_discovered() && self.round_trip.is_some() && self.recovery_dial_count > 0
     }
 
     pub(super) fn is_dialable(&self, now: Seconds, demand: Demand) -> bool {
@@ -172,7 +192,8 @@ impl AddressBook {
         self.entries.iter()
     }
 
-    /// Adds an address of the config item `name`. A known address keeps its backoff and its ban.
+    /// Adds an address of the config item `name`. A known address keeps its ban, and its backoff
+    /// if it was listed with the same protocol.
     pub(super) fn insert_listed(
         &mut self,
         address: SocketAddr,
@@ -182,6 +203,11 @@ impl AddressBook {
     ) {
         let create_entry = || Entry::new(Origin::Removed, protocol, rng);
         let entry = self.entries.entry(address).or_insert_with(create_entry);
+        if entry.state == PeerState::Disconnected
+            && (entry.protocol != protocol || entry.is_discovered())
+        {
+            (entry.retry_at, entry.urgent_retry_at, entry.failure_count) = (0.0, 0.0, 0);
+        }
         (entry.origin, entry.protocol) = (Origin::Listed(name.clone()), protocol);
     }
 
@@ -257,6 +283,7 @@ impl AddressBook {
                 && largest.is_some_and(|(group, _)| group == source.identify_group());
             let is_evicted = !entry.is_active()
                 && !entry.is_banned(now)
+                && (is_full || !entry.is_recovering())
                 && (is_excess || entry.failure_count >= max_failure_count);
             excess_count -= usize::from(is_excess && is_evicted);
             is_evicted
@@ -294,6 +321,28 @@ impl AddressBook {
         self.entries.get_mut(&address)?.last_id.replace(id)
     }
 
+    /// Records that this node ends the connection to `address`, so that it is no outage.
+    pub(super) fn cancel_recovery(&mut self, address: SocketAddr) {
+        self.entries.entry(address).and_modify(|entry| entry.recovery_dial_count = 0);
+    }
+
+    /// Records that a dial has failed, or that the peer or the network has ended a connection.
+    pub(super) fn update_recovery(
+        &mut self,
+        now: Seconds,
+        address: SocketAddr,
+        was_useful: bool,
+        has_discovered_peer: bool,
+    ) {
+        let Some(entry) = self.entries.get_mut(&address) else { return };
+        let was_connected = entry.state == PeerState::Connected;
+        if was_connected && (was_useful || now - entry.connected_at >= STABLE_DURATION) {
+            entry.recovery_dial_count = MAX_RECOVERY_DIAL_COUNT;
+        } else if was_connected || has_discovered_peer {
+            entry.recovery_dial_count = entry.recovery_dial_count.saturating_sub(1);
+        }
+    }
+
     /// Starts the backoff or the ban that follows a connection.
     pub(super) fn handle_disconnect(
         &mut self,
@@ -310,8 +359,8 @@ impl AddressBook {
         let (first, longest) =
             if entry.is_discovered() { DISCOVERED_BACKOFF } else { LISTED_BACKOFF };
         let backoff = (first * f64::from(1 << entry.failure_count)).min(longest);
-        let urgent_backoff =
-            if entry.is_discovered() { backoff } else { backoff.min(MAX_URGENT_BACKOFF) };
+        let is_paced = entry.is_discovered() && !entry.is_recovering();
+        let urgent_backoff = if is_paced { backoff } else { backoff.min(MAX_URGENT_BACKOFF) };
         let (state, min_delay, error) = match cause {
             DisconnectCause::Closed(error) => (PeerState::Disconnected, 0.0, error.as_str()),
             DisconnectCause::Incompatible(error) => {
@@ -324,7 +373,11 @@ impl AddressBook {
         };
         let jitter = rng.random_range(0.5..1.0);
         entry.retry_at = now + min_delay.max(jitter * backoff);
-        let min_delay = if state == PeerState::OwnAddress { MAX_URGENT_BACKOFF } else { min_delay };
+        let min_delay = match state {
+            PeerState::OwnAddress => MAX_URGENT_BACKOFF,
+            PeerState::Disconnected if !entry.is_discovered() => 0.0,
+            _ => min_delay,
+        };
         entry.urgent_retry_at = now + min_delay.max(jitter * urgent_backoff);
         entry.redial_at = if min_delay == 0.0 { now + REDIAL_INTERVAL } else { Seconds::INFINITY };
         (entry.state, entry.closed_at) = (state, now);

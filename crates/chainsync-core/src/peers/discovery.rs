@@ -10,13 +10,17 @@ use crate::{Config, TokenBucket};
 
 /// Dials of discovered addresses that may happen at once.
 const DIAL_BURST: f64 = 100.0;
-/// Mean time between those dials at a fresh tip, with an overdue tip, and while behind. The first
-/// allows 720 a day.
+/// Mean time between those dials at a fresh tip, with an overdue tip, and while behind or cut off.
+/// The first allows 720 a day.
 const DIAL_INTERVALS: [Seconds; 3] = [120.0, 10.0, 0.5];
+/// The shortest interval outlasts an outage by this long, since the first peer may be a liar.
+const RECOVERY_DURATION: Seconds = 60.0;
 /// With fewer connected peers than this, the seeds are asked again.
 const MIN_PEER_COUNT: usize = 4;
 /// First and longest time between two rounds of seed lookups.
 const SEED_INTERVAL: (Seconds, Seconds) = (60.0, 1800.0);
+/// Time until a failed lookup is repeated while the node has no discovered peer.
+const SEED_RETRY_DELAY: Seconds = 3.0;
 /// Saved addresses get this long before the seeds are asked.
 const SAVED_ADDRESS_TIMEOUT: Seconds = 5.0;
 const MAX_ADDRESSES_PER_SEED: usize = 32;
@@ -30,6 +34,7 @@ const SAVE_INTERVAL: (Seconds, Seconds) = (3.0, 600.0);
 struct Seed {
     name: String,
     is_pending: bool,
+    retry_at: Seconds,
     last_error: Option<String>,
 }
 
@@ -39,6 +44,11 @@ pub(super) struct Discovery {
     seed_interval: Seconds,
     seeds_due_at: Seconds,
     dial_tokens: TokenBucket,
+    has_peers: bool,
+    /// The last time without a discovered peer.
+    outage_end: Seconds,
+    /// Alternates, so that neither lost peers nor other addresses take all dials.
+    prefers_lost_peers: bool,
     queue: Vec<DiscoveredAddress>,
     insert_at: Seconds,
     save_interval: Seconds,
@@ -55,6 +65,9 @@ impl Discovery {
             seed_interval: SEED_INTERVAL.0,
             seeds_due_at: now + delay,
             dial_tokens: TokenBucket::new(0.0, DIAL_BURST),
+            has_peers: false,
+            outage_end: now,
+            prefers_lost_peers: true,
             queue: config.saved_addresses.clone(),
             insert_at: now,
             save_interval: SAVE_INTERVAL.0,
@@ -69,15 +82,25 @@ impl Discovery {
         demand: Demand,
         peer_count: usize,
     ) -> Vec<String> {
-        if now < self.seeds_due_at || (peer_count >= MIN_PEER_COUNT && !demand.is_starved()) {
-            return Vec::new();
+        self.has_peers = peer_count > 0;
+        if !self.has_peers {
+            self.outage_end = now;
         }
-        self.seeds_due_at = now + self.seed_interval;
-        // Without any peer the network is probably down, and then no seed sees the lookups.
-        let factor = if peer_count == 0 { 0.0 } else { 2.0 };
-        self.seed_interval = (factor * self.seed_interval).clamp(SEED_INTERVAL.0, SEED_INTERVAL.1);
+        let is_due =
+            now >= self.seeds_due_at && (peer_count < MIN_PEER_COUNT || demand.is_starved());
+        if is_due {
+            self.seeds_due_at = now + self.seed_interval;
+            // Without any peer the network is probably down, and then no seed sees the lookups.
+            let factor = if peer_count == 0 { 0.0 } else { 2.0 };
+            self.seed_interval =
+                (factor * self.seed_interval).clamp(SEED_INTERVAL.0, SEED_INTERVAL.1);
+        }
         let start_lookup = |seed: &mut Seed| {
-            (!std::mem::replace(&mut seed.is_pending, true)).then(|| seed.name.clone())
+            let is_retry_due = peer_count == 0 && seed.last_error.is_some() && now >= seed.retry_at;
+            (!seed.is_pending && (is_due || is_retry_due)).then(|| {
+                (seed.is_pending, seed.retry_at) = (true, now + SEED_RETRY_DELAY);
+                seed.name.clone()
+            })
         };
         self.seeds.iter_mut().filter_map(start_lookup).collect()
     }
@@ -126,14 +149,25 @@ impl Discovery {
     pub(super) fn refill_dial_tokens(&mut self, now: Seconds, demand: Demand) -> usize {
         let interval = match demand {
             Demand::FreshTip => DIAL_INTERVALS[0],
-            Demand::OverdueTip => DIAL_INTERVALS[1],
-            Demand::Behind { .. } => DIAL_INTERVALS[2],
+            Demand::OverdueTip if now >= self.outage_end + RECOVERY_DURATION => DIAL_INTERVALS[1],
+            Demand::OverdueTip | Demand::Behind { .. } => DIAL_INTERVALS[2],
         };
         self.dial_tokens.set_limit(interval.recip(), DIAL_BURST);
         self.dial_tokens.refill(Duration::from_secs_f64(now)) as usize
     }
 
+    /// Whether the node needs blocks and has no discovered peer. Failed dials then say nothing about
+    /// their addresses, so only the rate limits further ones.
+    pub(super) fn is_cut_off(&self, demand: Demand) -> bool {
+        !self.has_peers && demand != Demand::FreshTip
+    }
+
+    pub(super) fn prefers_lost_peers(&self) -> bool {
+        self.prefers_lost_peers
+    }
+
     pub(super) fn charge_dial(&mut self) {
+        self.prefers_lost_peers = !self.prefers_lost_peers;
         self.dial_tokens.charge(1.0);
     }
 }

@@ -10,7 +10,10 @@ use crate::meter::Seconds;
 /// Shorter than an outbound ban, because hosts behind one NAT share an address.
 const BAN_DURATION: Seconds = 120.0;
 const MAX_BAN_COUNT: usize = 4096;
+/// Applies to the handshakes of a host, which may be those of members, and to its other peers.
 const MAX_COUNT_PER_HOST: usize = 8;
+/// Least time between two warnings about that limit.
+const WARNING_INTERVAL: Seconds = 60.0;
 /// An inbound peer that has delivered nothing for this long yields its slot to a new connection.
 /// Requests and claims do not count, because they cost a hostile peer nothing. Too low interrupts
 /// honest clients of a full server often; too high excludes the others for as long.
@@ -33,6 +36,9 @@ pub(super) struct InboundSlots {
     sidecar_ids: BTreeSet<PeerId>,
     /// Those that proved the fleet key.
     member_ids: BTreeSet<PeerId>,
+    /// Those that finished the handshake without it.
+    stranger_ids: BTreeSet<PeerId>,
+    warn_at: Seconds,
     /// When each host's ban ends.
     bans: BTreeMap<IpAddr, Seconds>,
 }
@@ -44,6 +50,8 @@ impl InboundSlots {
             connections: BTreeMap::new(),
             sidecar_ids: BTreeSet::new(),
             member_ids: BTreeSet::new(),
+            stranger_ids: BTreeSet::new(),
+            warn_at: 0.0,
             bans: BTreeMap::new(),
         }
     }
@@ -70,7 +78,8 @@ impl InboundSlots {
             *host_counts.entry(identify_host(other.ip())).or_insert(0) += 1;
         }
         let is_local = is_localhost(address.ip());
-        if !is_local && (host_counts[&host] > MAX_COUNT_PER_HOST || self.bans.contains_key(&host)) {
+        let handshake_count = host_counts[&host] - self.count_strangers(host);
+        if !is_local && (handshake_count > MAX_COUNT_PER_HOST || self.bans.contains_key(&host)) {
             return Admission::Refused;
         }
         let mut evicted = None;
@@ -109,7 +118,36 @@ impl InboundSlots {
         self.member_ids.extend(self.connections.contains_key(&id).then_some(id));
     }
 
+    /// Records that the connection `id` has no fleet key. Returns `false` if it is inbound and
+    /// exceeds the limit of its host.
+    pub(super) fn admit_stranger(&mut self, now: Seconds, id: PeerId) -> bool {
+        let is_limited = |ip: &IpAddr| !is_localhost(*ip) && !self.sidecar_ids.contains(&id);
+        let Some(ip) = self.connections.get(&id).map(SocketAddr::ip).filter(is_limited) else {
+            return true;
+        };
+        if self.count_strangers(identify_host(ip)) < MAX_COUNT_PER_HOST {
+            self.stranger_ids.insert(id);
+            return true;
+        }
+        if now >= self.warn_at {
+            self.warn_at = now + WARNING_INTERVAL;
+            tracing::warn!(
+                "refused a peer at {ip}, which has {MAX_COUNT_PER_HOST} connections without the \
+                 fleet key; more nodes behind one address need a common fleet_key_file"
+            );
+        }
+        false
+    }
+
+    fn count_strangers(&self, host: IpAddr) -> usize {
+        self.stranger_ids
+            .iter()
+            .filter(|id| identify_host(self.connections[id].ip()) == host)
+            .count()
+    }
+
     pub(super) fn remove(&mut self, id: PeerId) {
+        self.stranger_ids.remove(&id);
         self.member_ids.remove(&id);
         self.connections.remove(&id);
         self.sidecar_ids.remove(&id);

@@ -86,6 +86,7 @@ impl Network {
             };
             self.connector.maintain_connections(self.now, &self.config, position, &mut self.peers);
             while let Some((id, cause)) = self.peers.poll_close() {
+                self.connector.record_local_close(id);
                 self.disconnect(id, &cause);
             }
             while let Some(action) = self.peers.poll_action() {
@@ -229,4 +230,95 @@ fn violation_bans_after_the_connection_closed() {
     }
     assert_eq!((network.count_dials(), network.peers.len(), admit(&mut network)), (2, 0, None));
     assert_eq!(network.count_addresses(PeerState::Banned), 1);
+}
+
+fn answer_as_incompatible(_: SocketAddr) -> Option<DisconnectCause> {
+    Some(DisconnectCause::Incompatible("HTTP/1.1 503".into()))
+}
+
+#[test]
+fn incompatible_listed_address_is_dialed_within_seconds_once_it_is_needed() {
+    for demand in [BEHIND, Demand::OverdueTip] {
+        let mut network = Network::with_list(&["192.0.2.1:8333"]);
+        network.answer_dial = answer_as_incompatible;
+        network.run_for(30, Demand::FreshTip);
+        assert_eq!(network.count_dials(), 1);
+        network.run_for(10, demand);
+        network.answer_dial = |_| None;
+        network.run_for(2, demand);
+        assert_eq!(network.peers.len(), 1);
+    }
+}
+
+#[test]
+fn corrected_scheme_or_newly_listed_address_ends_the_backoff() {
+    let address = create_address(0).to_string();
+    let cases = [
+        (Network::with_list(&[&address]), format!("native://{address}")),
+        (Network::with_seed(), address),
+    ];
+    for (mut network, item) in cases {
+        network.answer_dial = answer_as_incompatible;
+        network.run_for(5, Demand::FreshTip);
+        (network.answer_dial, network.config.addresses) = (|_| None, vec![item]);
+        network.connector.set_addresses(network.now, &network.config);
+        network.run_for(1, Demand::FreshTip);
+        assert_eq!(network.peers.len(), 1);
+    }
+}
+
+#[test]
+fn discovered_peers_return_soon_after_an_outage_of_any_length() {
+    for (seconds, demand) in [(1, BEHIND), (3600, BEHIND), (600, Demand::OverdueTip)] {
+        let mut network = Network::with_seed();
+        let answer_dial = |address| (address > create_address(9)).then(describe_close);
+        network.answer_dial = answer_dial;
+        network.run_for(60, Demand::FreshTip);
+        for id in network.peers.keys().copied().collect::<Vec<_>>() {
+            network.disconnect(id, &describe_close());
+        }
+        network.answer_dial = |_| Some(describe_close());
+        network.run_for(seconds, demand);
+        network.answer_dial = answer_dial;
+        network.dial_times.clear();
+        network.run_for(3, demand);
+        assert!(!network.peers.is_empty(), "outage of {seconds} s");
+        network.run_for(12, demand);
+        assert_eq!(network.dial_times.range(..=create_address(9)).count(), 10, "{seconds} s");
+    }
+}
+
+#[test]
+fn node_that_starts_during_an_outage_connects_soon_after_it() {
+    let mut network = Network::with_seed();
+    network.answer_dial = |_| Some(describe_close());
+    network.run_for(10, BEHIND);
+    network.answer_dial = |_| None;
+    network.run_for(3, BEHIND);
+    assert!(!network.peers.is_empty());
+}
+
+#[test]
+fn failed_seed_lookup_is_repeated_within_seconds_only_without_peers() {
+    let mut network = Network::with_seed();
+    let result = std::mem::replace(&mut network.lookup_result, Err("timeout".into()));
+    network.answer_dial = |address| (address > create_address(0)).then(describe_close);
+    network.run_for(10, BEHIND);
+    network.lookup_result = result;
+    network.run_for(4, BEHIND);
+    assert_eq!(network.peers.len(), 1);
+    (network.lookup_result, network.lookup_count) = (Err("timeout".into()), 0);
+    network.run_for(100, Demand::FreshTip);
+    assert_eq!(network.lookup_count, 1);
+}
+
+#[test]
+fn close_right_after_the_handshake_names_the_host_limit() {
+    let mut network = Network::with_list(&["192.0.2.1:8333"]);
+    for (seconds, expected) in [(1, true), (10, false)] {
+        network.run_for(seconds, BEHIND);
+        network.disconnect(*network.peers.keys().next().unwrap(), &describe_close());
+        let error = network.connector.list_addresses().remove(0).1.last_error.unwrap();
+        assert_eq!(error.contains("8 connections"), expected, "{error}");
+    }
 }

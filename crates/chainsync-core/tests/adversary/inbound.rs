@@ -2,6 +2,9 @@
 
 use std::net::SocketAddr;
 
+use chainsync_core::wire::{Capabilities, Claim, Features};
+use chainsync_core::{ConnectionInfo, Event};
+
 use crate::chain::Branch;
 use crate::harness::{Harness, Server, Settings};
 
@@ -40,4 +43,27 @@ fn host_with_most_connections_yields_a_slot_at_once() {
     };
     assert_eq!([1, 1, 1, 1, 1].map(&mut admit), [true, true, true, true, false]);
     assert_eq!([2, 1, 3, 4, 1, 5].map(&mut admit), [true, false, true, true, false, false]);
+}
+
+#[test]
+fn host_limit_refuses_a_ninth_stranger_and_admits_members() {
+    let mut harness = Harness::new(Settings::default(), &Branch::new(0), Vec::new());
+    let (now, address) = (harness.read_clocks(), SocketAddr::from(([192, 0, 2, 1], 1)));
+    for (features, expected_count) in [(Features::empty(), 8), (Features::MEMBERSHIP, 28)] {
+        for _ in 0..20 {
+            let Some(peer) = harness.coordinator.handle_inbound(now, address, false) else {
+                continue;
+            };
+            let capabilities = Capabilities { features, ..Capabilities::default() };
+            let info = ConnectionInfo { capabilities, node_id: peer.0 };
+            let event = Event::Connected {
+                peer,
+                claim: Claim::default(),
+                round_trip: Default::default(),
+                info,
+            };
+            harness.coordinator.handle_event(now, event).unwrap();
+        }
+        assert_eq!(harness.coordinator.get_peers(now).len(), expected_count);
+    }
 }

@@ -24,6 +24,9 @@ use crate::{Action, Config, Counters, DisconnectCause, PeerId, PeerState, WasteK
 const POLL_INTERVAL: Seconds = 0.1;
 /// Closed connections whose address is remembered, because verification may end after the close.
 const MAX_CLOSED_COUNT: usize = 2048;
+/// Neither protocol has a message for a refusal.
+const REFUSAL_HINT: &str = "right after the handshake; a chainsync node admits only 8 connections \
+                            from one address without its fleet key";
 
 /// The other end of a connection.
 #[derive(Clone, Copy, Debug)]
@@ -64,6 +67,8 @@ pub(crate) struct Connector {
     /// Dials and outbound connections, with the time of the dial.
     outbound: BTreeMap<PeerId, (SocketAddr, Seconds)>,
     closed: VecDeque<(PeerId, Remote)>,
+    /// The last connection that this node has ended itself.
+    locally_closed_id: Option<PeerId>,
     last_id: u64,
     /// The start of the latest [round of dials](round).
     round_started_at: Seconds,
@@ -87,6 +92,7 @@ impl Connector {
             waste: WasteLedger::new(now),
             outbound: BTreeMap::new(),
             closed: VecDeque::new(),
+            locally_closed_id: None,
             last_id: 0,
             round_started_at: now,
             poll_at: now,
@@ -195,9 +201,23 @@ impl Connector {
     /// Updates a peer and its account from each other, after its handshake and before its removal.
     pub(crate) fn apply_account(&mut self, id: PeerId, peers: &mut PeerTable) {
         self.waste.update_peer(id, peers);
-        if peers.get(&id).is_some_and(|peer| peer.capabilities().is_member()) {
+    }
+
+    /// Applies the limit of an inbound host after a handshake. Returns `false` if that closes `id`.
+    pub(crate) fn confirm_admission(
+        &mut self,
+        now: Seconds,
+        id: PeerId,
+        is_member: bool,
+        peers: &mut PeerTable,
+    ) -> bool {
+        if is_member {
             self.inbound.add_member(id);
+        } else if !self.inbound.admit_stranger(now, id) {
+            peers.close(id, DisconnectCause::closed("its host has too many connections"));
+            return false;
         }
+        true
     }
 
     fn find_remote(&self, id: PeerId) -> Option<Remote> {
@@ -235,6 +255,11 @@ impl Connector {
         self.book.replace_last_id(self.outbound.get(&id)?.0, id)
     }
 
+    /// Precedes [`Connector::handle_disconnect`] if this node ends the connection `id`.
+    pub(crate) fn record_local_close(&mut self, id: PeerId) {
+        self.locally_closed_id = Some(id);
+    }
+
     /// Records the end of a connection, and returns the address if that bans it. A violation also
     /// counts after the close, and then ends a newer connection to the same address.
     pub(crate) fn handle_disconnect(
@@ -254,7 +279,7 @@ impl Connector {
         self.waste.remove_connection(id);
         self.outbound.remove(&id);
         if !remote.is_inbound {
-            self.book.handle_disconnect(now, remote.address, cause, was_useful, &mut self.rng);
+            self.start_backoff(now, (id, remote), cause.clone(), was_useful, peers);
         }
         if !is_violation {
             self.closed.drain(..self.closed.len().saturating_sub(MAX_CLOSED_COUNT - 1));
@@ -267,6 +292,28 @@ impl Connector {
             peers.close(*newer, DisconnectCause::Closed("banned".into()));
         }
         Some(remote.address)
+    }
+
+    fn start_backoff(
+        &mut self,
+        now: Seconds,
+        (id, Remote { address, is_discovered, .. }): (PeerId, Remote),
+        mut cause: DisconnectCause,
+        was_useful: bool,
+        peers: &PeerTable,
+    ) {
+        if self.locally_closed_id == Some(id) {
+            self.book.cancel_recovery(address);
+        } else if is_discovered {
+            let has_discovered_peer = peers.values().any(|peer| peer.is_discovered());
+            self.book.update_recovery(now, address, was_useful, has_discovered_peer);
+        } else if let DisconnectCause::Closed(error) = &mut cause
+            && !was_useful
+            && self.book.get(&address).is_some_and(|entry| entry.is_newly_connected(now))
+        {
+            *error = format!("{error} {REFUSAL_HINT}");
+        }
+        self.book.handle_disconnect(now, address, &cause, was_useful, &mut self.rng);
     }
 
     /// Whether [`Connector::maintain_connections`] is due.

@@ -10,7 +10,7 @@ use crate::peers::address_book::{Entry, Origin};
 use crate::peers::slots::{Candidate, Demand, Group, GroupCounts, Rank, TRIAL_DURATION};
 use crate::peers::subnet::identify_subnet;
 use crate::peers::waste::Owner;
-use crate::timeouts::PROOF_DURATION;
+use crate::timeouts::{MAX_URGENT_BACKOFF, PROOF_DURATION};
 use crate::wire::ProtocolKind;
 use crate::{Config, DisconnectCause};
 
@@ -30,8 +30,11 @@ impl Connector {
     ) -> Vec<(SocketAddr, ProtocolKind)> {
         let mut token_count =
             self.discovery.as_mut().map_or(0, |it| it.refill_dial_tokens(now, demand));
+        let is_cut_off = self.discovery.as_ref().is_some_and(|it| it.is_cut_off(demand));
         let is_dialable = |(_, entry): &(_, &Entry)| {
-            entry.is_dialable(now, demand) && (token_count > 0 || !entry.is_discovered())
+            let skips_backoff = is_cut_off && entry.is_redial_due(now - MAX_URGENT_BACKOFF);
+            (skips_backoff || entry.is_dialable(now, demand))
+                && (token_count > 0 || !entry.is_discovered())
         };
         let is_allowed = |(address, _): &(&SocketAddr, _)| {
             self.waste.allows_connection(now, Owner::Outbound(**address), demand.is_starved())
@@ -42,6 +45,16 @@ impl Connector {
             return Vec::new();
         }
         dialable.sort_by(|left, right| left.1.closed_at.total_cmp(&right.1.closed_at));
+        if let Some(discovery) = &self.discovery {
+            let mut counts = [0; 2];
+            let rank_entry = |(address, entry): (_, &Entry)| {
+                let class = usize::from(entry.is_recovering() != discovery.prefers_lost_peers());
+                counts[class] += 1;
+                (address, (counts[class], class))
+            };
+            let ranks: BTreeMap<_, _> = dialable.iter().copied().map(rank_entry).collect();
+            dialable.sort_by_cached_key(|(address, _)| ranks[address]);
+        }
         let (mut groups, mut item_counts, mut subnet_counts) =
             (GroupCounts::default(), BTreeMap::new(), BTreeMap::new());
         let mut ordered = Vec::new();
