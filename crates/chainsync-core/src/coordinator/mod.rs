@@ -140,7 +140,10 @@ impl<S: Storage> Coordinator<S> {
             Event::StagingQuota { bytes } => self.bodies.set_staging_quota(bytes),
             Event::Reload { addresses, anchor } => return self.reload(&addresses, anchor),
             Event::SetSources(sources) => return self.set_sources(sources),
-            Event::SetSigningKey(key) => self.signatures.set_signing_key(key, &mut self.tree),
+            Event::SetSigningKey(key) => {
+                self.config.signing_key.clone_from(&key);
+                self.signatures.set_signing_key(key, &mut self.tree);
+            }
             Event::SetSites(sites) => {
                 self.bodies.set_sites(sites.clone());
                 self.config.sites = sites;

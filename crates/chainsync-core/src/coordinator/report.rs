@@ -6,7 +6,7 @@ use crate::meter::Seconds;
 use crate::peers::Peer;
 use crate::progress::{HeadSummary, HeaderSummary, LimitSummary, Observation, PeerSummary};
 use crate::tree::HeaderNode;
-use crate::tree::Role;
+use crate::tree::{Rejection, Role};
 use crate::{
     Bottleneck, Now, PeerId, PeerState, PeerStatus, StallReason, Status, Storage, SyncState,
 };
@@ -127,8 +127,13 @@ impl<S: Storage> Coordinator<S> {
     /// peer's chain ends there too. One invalid block on the real tip thus stalls nothing.
     fn is_blocked_by_invalid_block(&self) -> bool {
         let tip = self.tree.get_main_tip();
+        // A mark has no parent hash, so it may be of another branch unless a peer shows otherwise.
+        let has_rejected_child = self.peers.keys().any(|id| {
+            matches!(self.headers.get_outcome(*id), Some(Err(Rejection::FailedExecution)))
+                && self.tree.get_pin(*id) == tip
+        });
         let is_at_tip = |(id, peer): (&PeerId, &Peer)| {
-            !peer.is_inbound()
+            (!peer.is_inbound() || !has_rejected_child)
                 && peer.is_source()
                 && self.headers.is_resolved(*id)
                 && self.tree.get_pin(*id) == tip

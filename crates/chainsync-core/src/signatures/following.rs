@@ -2,7 +2,7 @@
 
 use super::history::History;
 use super::{Heartbeat, Signatures, find_nth_highest};
-use crate::tree::{HeaderNode, Tree};
+use crate::tree::{HeaderNode, Result, Tree};
 use crate::{BlockId, LogId, Storage};
 
 /// Returns the highest header that `count` of `nodes` have on their chains.
@@ -66,6 +66,20 @@ impl Signatures {
         let (quorum_tip, staging_tip) = (find_tip(History::is_synced_at_node), find_tip(|_| true));
         let extend = |from, to| if tree.is_ancestor(from, to) { to } else { from };
         (quorum_tip, quorum_tip.into_iter().chain(staging_tip).fold(base, extend))
+    }
+
+    /// Returns the highest height of the main log that a synced quorum has named and not withdrawn.
+    /// Silence withdraws nothing, and a lower quorum tip would make full nodes roll back.
+    pub(super) fn find_supported_height(&mut self, tree: &Tree<impl Storage>) -> Result<u64> {
+        let mut heights = Vec::new();
+        for history in self.histories.values_mut() {
+            if let Some(block) = history.update_supported_block(|node| tree.find_fork(node))
+                && tree.is_on_main(block)?
+            {
+                heights.push(block.height);
+            }
+        }
+        Ok(find_nth_highest(heights, self.quorum_size).unwrap_or(0))
     }
 
     /// Returns the tips whose headers are missing, if they could move the main log beyond `target`

@@ -55,6 +55,10 @@ pub(super) struct History {
     /// They outlive the entries, so that a replay is never new.
     last_time: Option<HeartbeatTime>,
     last_future_time: Option<HeartbeatTime>,
+    /// The height of the last tip that it named while synced, and the highest block of the main log
+    /// on the last such tip's chain that was located. Both outlive the entries.
+    last_synced_height: Option<u64>,
+    supported_block: Option<BlockId>,
     /// Named heights, each with the time from which it is due. Oldest first.
     samples: VecDeque<(Seconds, Heights)>,
     /// How far the last discarded heartbeat was ahead of the local clock, and when it arrived.
@@ -104,6 +108,20 @@ impl History {
         self.samples.drain(..due_count.saturating_sub(1));
     }
 
+    pub(super) fn get_last_synced_height(&self) -> Option<u64> {
+        self.last_synced_height
+    }
+
+    /// Returns the block that the signer last supported. `find_fork` maps a tip to the main log.
+    pub(super) fn update_supported_block(
+        &mut self,
+        find_fork: impl Fn(HeaderNode) -> HeaderNode,
+    ) -> Option<BlockId> {
+        let node = self.node.filter(|_| self.is_synced_at_node());
+        self.supported_block = node.map(|node| find_fork(node).id).or(self.supported_block);
+        self.supported_block
+    }
+
     pub(super) fn get_received_at(&self) -> Option<Seconds> {
         self.received_at
     }
@@ -136,6 +154,9 @@ impl History {
             return false;
         }
         self.record_heights(now, heartbeat.state);
+        if heartbeat.state.is_synced {
+            self.last_synced_height = Some(heartbeat.state.tip.height);
+        }
         (self.received_at, self.is_current, self.skew) = (Some(now), true, None);
         let previous = self.entries.pop_back_if(|it| it.heartbeat.state.tip == heartbeat.state.tip);
         if self.entries.len() == MAX_ENTRY_COUNT {

@@ -217,7 +217,9 @@ impl Signatures {
             false if self.lacks_signed_block => (genesis, tree.get_chosen_tip().id),
             false => (local.durable.committed, tree.get_chosen_tip().id),
         };
-        let state = SignerState { committed, tip, is_synced: local.is_synced && !is_disputed };
+        // The state is that of the last pass, and a synced signer's lower tip would withdraw blocks.
+        let is_synced = local.is_synced && !is_disputed && tip == tree.get_main_tip().id;
+        let state = SignerState { committed, tip, is_synced };
         let heartbeat = self.create_heartbeat((local.now, local.unix_seconds), genesis, state);
         let result = result.and_then(|()| self.create_signature(local.now, committed, tree));
         for statement in heartbeat.iter().chain(result.iter().flatten()) {
@@ -340,7 +342,10 @@ impl Signatures {
             let (quorum_tip, target) = self.select_tips(tree, base.unwrap_or(tree.get_genesis()));
             missing.extend(self.list_missing_tips(tree, target));
             let is_anchored = |node: &HeaderNode| node.id.height >= min_height;
-            nodes.quorum_tip = quorum_tip.filter(is_anchored);
+            let supported_height = self.find_supported_height(tree)?;
+            let is_current =
+                |it: &HeaderNode| it.log != LogId::MAIN || it.id.height >= supported_height;
+            nodes.quorum_tip = quorum_tip.filter(is_anchored).filter(is_current);
             nodes.target = Some(target).filter(is_anchored);
         }
         nodes.others = self.quorum.iter_nodes().map(|(_, node)| node).collect();

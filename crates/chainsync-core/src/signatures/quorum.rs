@@ -180,11 +180,16 @@ impl Quorum {
         }
     }
 
-    /// Forgets the signed block, and all that depends on a key that is not in `signers`.
+    /// Forgets the signed block, and the votes and evidence of keys that are not in `signers`.
     pub(super) fn reset(&mut self, signers: &BTreeSet<PublicKey>) {
         self.votes.retain(|vote| signers.contains(&vote.signature.signer));
         self.signed = None;
-        self.conflict.take_if(|_| self.evidence.iter().any(|it| !signers.contains(&it.signer)));
+        let previous_count = self.evidence.len();
+        self.evidence.retain(|signature| signers.contains(&signature.signer));
+        // A key may be replaced for any reason, so the node's own chain stays in doubt while a
+        // listed one contradicts it.
+        let min_count = |it: &SignerConflict| it.max_fork_height.map_or(previous_count, |_| 1);
+        self.conflict.take_if(|conflict| self.evidence.len() < min_count(conflict));
     }
 
     /// Finds each signed block again after a change of `tree`.
@@ -214,7 +219,14 @@ impl Quorum {
         blocks.dedup();
         let highest = blocks.iter().rev().find_map(|(_, node)| *node);
         let (committed, released) = (locate(durable.committed)?, locate(released)?);
-        let mut conflict = self.conflict.filter(|it| it.applies_at(released.0.height));
+        let checkpoint_height = tree.anchor.find_checkpoint_height(tree.get_main_tip().id.height);
+        let trusted_height =
+            highest.map_or(0, |it| tree.find_fork(it).id.height).max(checkpoint_height);
+        let is_overruled = |conflict: &SignerConflict| {
+            self.evidence.len() < quorum && conflict.max_fork_height < Some(trusted_height)
+        };
+        let mut conflict =
+            self.conflict.filter(|it| it.applies_at(released.0.height) && !is_overruled(it));
         // Blocks that are all ancestors of the highest one agree with each other.
         let references = [Some(committed), Some(released), highest.map(|it| (it.id, Some(it)))];
         let pairs = references.iter().flatten().flat_map(|it| blocks.iter().map(move |b| (b, it)));

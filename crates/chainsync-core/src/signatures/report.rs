@@ -74,8 +74,10 @@ impl Signatures {
     ) -> QuorumSummary {
         let (role, quorum, tip_height) =
             (tree.trust.role, self.quorum_size, tree.get_main_tip().id.height);
-        let missing_chain = (tree.deep_fork)
-            .map(|fork| StallReason::HeavierChainUnavailable { fork_height: fork.fork_height });
+        let fork_height =
+            tree.deep_fork.map(|it| it.fork_height).or(tree.find_lighter_source_height());
+        let missing_chain =
+            fork_height.map(|fork_height| StallReason::HeavierChainUnavailable { fork_height });
         if role == Role::Standalone {
             return QuorumSummary { limit_fault: missing_chain, ..QuorumSummary::default() };
         }
@@ -84,6 +86,9 @@ impl Signatures {
         let heights = overdue.filter_map(History::get_latest).map(|it| it.state.tip.height);
         let missing_headers = StallReason::BehindSigners { height: tip_height };
         if role == Role::Signer {
+            // A signer that is lost has withdrawn nothing.
+            let lost = self.histories.values().filter(|history| !history.is_synced());
+            let heights = heights.chain(lost.filter_map(History::get_last_synced_height));
             let is_behind =
                 self.lacks_signed_block || find_nth_highest(heights, quorum) > Some(tip_height);
             let source_fork = tree.find_source_fork_height().map(|fork_height| {

@@ -50,6 +50,9 @@ pub(crate) struct Trust {
     /// On a signer, the last irreversible or trusted header, until a source has had the main tip.
     /// The main log may have been written in another role, which takes headers from any peer.
     confirmed_tip: Option<HeaderNode>,
+    /// Whether the headers above it may be from a peer that is no source. If not, they still count
+    /// against a lighter chain.
+    has_foreign_headers: bool,
     /// The named blocks that a quorum depends on, and whose headers are not stored. A branch that
     /// discards one of them keeps it as a sample.
     pub(super) missing_blocks: Vec<BlockId>,
@@ -78,20 +81,30 @@ impl Branch {
 }
 
 impl<S: Storage> Tree<S> {
-    /// Sets the role, and forgets every named block.
+    /// Sets the role, and forgets every named block. A signer that stays one keeps what its sources
+    /// have confirmed.
     pub(crate) fn set_role(&mut self, role: Role) {
-        self.pins.retain(|id, _| !NAMED_PINS.contains(id));
-        let is_confirmed = role != Role::Signer || self.has_source_with(self.get_main_tip());
-        let confirmed_tip = (!is_confirmed).then(|| self.get_genesis());
-        let sources = std::mem::take(&mut self.trust.sources);
-        self.trust = Trust { role, sources, confirmed_tip, ..Trust::default() };
+        let Trust { role: previous_role, sources, confirmed_tip, has_foreign_headers, .. } =
+            std::mem::take(&mut self.trust);
+        let stays_signer = (previous_role, role) == (Role::Signer, Role::Signer);
+        self.pins.retain(|id, _| {
+            !NAMED_PINS.contains(id) || (stays_signer && [TARGET_PIN, RIVAL_PIN].contains(id))
+        });
+        let has_foreign_headers = has_foreign_headers || role != Role::Signer;
+        self.trust = Trust { role, sources, has_foreign_headers, ..Trust::default() };
+        if stays_signer {
+            self.trust.confirmed_tip = confirmed_tip;
+        } else if role == Role::Signer && !self.has_source_with(self.get_main_tip()) {
+            self.trust.confirmed_tip = Some(self.get_genesis());
+        }
     }
 
     /// Forgets the chains of all but the connected sources, which must confirm the main log again.
     /// Returns the height above which it only extends their chains, where no reorg would cut it.
     pub(crate) fn forget_source_nodes(&mut self, irreversible_height: u64) -> Result<Option<u64>> {
         self.pins.retain(|id, _| ![TARGET_PIN, RIVAL_PIN].contains(id));
-        self.trust.confirmed_tip = Some(self.get_genesis());
+        (self.trust.confirmed_tip, self.trust.has_foreign_headers) =
+            (Some(self.get_genesis()), true);
         self.confirm_main_log(irreversible_height)?;
         let Some(confirmed_tip) = self.trust.confirmed_tip else { return Ok(None) };
         let heaviest = self.iter_source_nodes().max_by_key(|node| node.work);
@@ -153,9 +166,26 @@ impl<S: Storage> Tree<S> {
     }
 
     /// Iterates over the best header of each source, and those that [`Tree::keep_source_nodes`] kept.
+    /// A chain that the unconfirmed main log outweighs counts only up to its fork.
     pub(super) fn iter_source_nodes(&self) -> impl Iterator<Item = HeaderNode> {
         let ids = self.trust.sources.iter().chain(&[TARGET_PIN, RIVAL_PIN]);
-        ids.filter_map(|id| self.pins.get(id).copied())
+        let nodes = ids.filter_map(|id| self.pins.get(id).copied());
+        nodes.map(|node| self.find_lighter_fork(node).unwrap_or(node))
+    }
+
+    /// Returns where the chain of `node` leaves the main log, if that awaits its confirmation and wins.
+    fn find_lighter_fork(&self, node: HeaderNode) -> Option<HeaderNode> {
+        let confirmed_tip = self.trust.confirmed_tip.filter(|_| !self.trust.has_foreign_headers)?;
+        let fork = self.find_fork(node);
+        let rank = (self.find_present(node).work, fork.id.height >= confirmed_tip.id.height);
+        (fork != node && rank < (self.get_main_tip().work, true)).then_some(fork)
+    }
+
+    /// The highest such fork of a connected source.
+    pub(crate) fn find_lighter_source_height(&self) -> Option<u64> {
+        let forks =
+            self.trust.sources.iter().filter_map(|id| self.find_lighter_fork(self.get_pin(*id)));
+        forks.map(|fork| fork.id.height).max()
     }
 
     fn has_source_with(&self, node: HeaderNode) -> bool {

@@ -11,7 +11,7 @@ fn has_conflict(harness: &Harness) -> bool {
 }
 
 #[test]
-fn conflict_outlives_a_restart_until_a_key_of_its_quorum_is_removed() {
+fn conflict_outlives_a_restart_until_the_keys_of_its_quorum_are_removed() {
     let committed = Branch::new(100);
     let signed = committed.create_fork(40, 120, 1, 1);
     for settings in [create_signer_settings(), Settings::default()] {
@@ -23,7 +23,9 @@ fn conflict_outlives_a_restart_until_a_key_of_its_quorum_is_removed() {
         harness.run_for(5.0);
         let expected = harness.get_status().stall_reason;
         assert!(has_conflict(&harness), "{expected:?}");
-        for (keys, is_kept) in [([0, 1, 2], true), ([0, 1, 3], true), ([0, 3, 4], false)] {
+        for (keys, is_kept) in
+            [([0, 1, 2], true), ([0, 1, 3], true), ([0, 3, 4], true), ([2, 3, 4], false)]
+        {
             config.anchor.signers = list_public_keys(keys).into();
             harness.restart_node(config.clone(), harness.get_status().main_tip.height + 1);
             harness.run_for(2.0);
@@ -116,4 +118,60 @@ fn restarted_signer_below_min_chain_work_commits_no_header_that_no_source_has_co
     harness.restart_node(Config { anchor, ..create_signer_settings().config }, 101);
     harness.run_for(40.0);
     assert_eq!(harness.get_status().commit_limit, 0);
+}
+
+#[test]
+fn stored_headers_of_a_signer_count_against_a_lighter_source_after_a_restart_or_a_key_change() {
+    let honest = Branch::new(100);
+    for (fork_height, is_restart) in [(60, true), (60, false), (55, true)] {
+        let (fork, branch) = (honest.create_fork(fork_height, 95, 1, 1), honest.clone());
+        let source = Server::new(&honest, 1e8).with_script(move |now, request| match *request {
+            _ if now > 5.0 => vec![(0.0, Reply::Close)],
+            Message::GetBodies { id, last, .. } if last.height > Some(60) => {
+                vec![(0.0, Reply::Message(Message::NotFound(id)))]
+            }
+            _ => vec![(0.0, build_reply(&branch, request))],
+        });
+        let mut settings = create_signer_settings();
+        settings.config.sources.push("192.0.2.255:1".into());
+        let mut config = settings.config.clone();
+        let mut harness =
+            start_with_servers(&honest, vec![source, Server::new(&fork, 1e8)], settings);
+        harness.run_to_height(60, 4.0);
+        harness.servers[0].round_trip = f64::INFINITY;
+        harness.run_for(20.0);
+        config.anchor.signers = list_public_keys([1, 2, 3]).into();
+        if is_restart {
+            harness.restart_node(config, 101);
+        } else {
+            let event = Event::Reload { addresses: Vec::new(), anchor: config.anchor };
+            harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+        }
+        harness.run_for(40.0);
+        let status = harness.get_status();
+        assert_eq!((status.committed.height, status.main_tip.hash), (60, honest.hashes[100]));
+        assert_eq!((status.state, harness.record.deep_fork), (SyncState::Stalled, None));
+    }
+}
+
+#[test]
+fn former_signer_waits_for_the_first_dial_of_each_listed_peer() {
+    let honest = Branch::new(110);
+    let [lagging, fork] = [60, 100].map(|height| honest.create_fork(60, height, 1, 1));
+    let distant = Server { round_trip: 1.5, ..Server::new(&honest, 1e8) };
+    let servers = vec![Server::new(&lagging, 1e8), Server::new(&fork, 1e8), distant];
+    let mut harness = Harness::new(Settings::default(), &honest, servers);
+    let mut config = create_signer_settings().config;
+    config.anchor.signers = list_public_keys([0, 1, 2]).into();
+    harness.restart_node(config, 1);
+    let create_reload = |count| Event::Reload {
+        addresses: (0..count).map(|index| format!("192.0.2.255:{index}")).collect(),
+        anchor: Settings::default().config.anchor,
+    };
+    for event in [create_reload(1), Event::SetSigningKey(None), Event::SetSources(Vec::new())] {
+        harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    }
+    harness.run_for(10.0);
+    harness.coordinator.handle_event(harness.read_clocks(), create_reload(3)).unwrap();
+    harness.run_to_height(100, 30.0);
 }

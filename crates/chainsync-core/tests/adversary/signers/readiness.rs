@@ -101,3 +101,67 @@ fn signer_whose_source_has_left_the_signed_chain_says_so_and_stops_signing_while
         (Some("deep_fork"), 105, Some(90))
     );
 }
+
+#[test]
+fn silent_signer_lowers_no_quorum_tip_and_makes_no_lagging_signer_synced() {
+    let honest = Branch::new(112);
+    let lagging = honest.create_fork(100, 100, 1, 0);
+    let mut settings = create_signer_settings();
+    settings.config.max_tip_age = Some(Duration::from_secs(3600));
+    let [mut follower, mut signer] =
+        [start_harness(&[&honest]), start_with_settings(&[&lagging], settings)];
+    for second in 0..70 {
+        follower.send_message(0, sign_heartbeat(2, &follower, &honest, [90, 100]));
+        for harness in [&mut follower, &mut signer] {
+            send_signatures(harness, 0, &honest, [90, 90]);
+            for key in u8::from(second > 5)..2 {
+                harness.send_message(0, sign_heartbeat(key, harness, &honest, [90, 112]));
+            }
+            harness.run_for(1.0);
+        }
+        assert_ne!(follower.get_status().signers.quorum_tip_height, Some(100));
+        assert!(second < 6 || signer.get_status().state != SyncState::Synced, "{second} s");
+    }
+    // A signer that had named the block withdraws it.
+    follower.send_message(0, sign_heartbeat(1, &follower, &honest, [90, 100]));
+    follower.run_for(1.0);
+    assert_eq!(follower.get_status().signers.quorum_tip_height, Some(100));
+}
+
+#[test]
+fn signer_whose_source_is_replaced_withdraws_no_block() {
+    let honest = Branch::new(100);
+    let servers = vec![Server::new(&honest, 1e8)];
+    let mut harness = start_with_servers(&honest, servers, create_signer_settings());
+    harness.run_for(8.0);
+    harness.servers.push(Server { round_trip: 0.5, ..Server::new(&honest, 1e8) });
+    let event = Event::SetSources(vec!["192.0.2.255:1".into()]);
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    for _ in 0..500 {
+        harness.run_for(0.01);
+        let signers = harness.get_status().signers.signers;
+        assert!(
+            signers.iter().all(|it| !it.is_synced || it.tip_height == Some(100)),
+            "{signers:?}"
+        );
+    }
+    assert_eq!(harness.get_status().state, SyncState::Synced);
+}
+
+#[test]
+fn invalid_mark_of_another_branch_does_not_stall_a_node_whose_peers_are_inbound() {
+    let honest = Branch::new(100);
+    for (fork_height, expected) in [(50, None), (100, Some("invalid_block"))] {
+        let invalid = honest.create_fork(fork_height, 101, 1, 1);
+        let servers =
+            [&honest, &invalid].map(|it| Server { is_inbound: true, ..Server::new(it, 1e8) });
+        let [server, liar] = servers;
+        let mut harness = Harness::new(Settings::default(), &honest, vec![server]);
+        harness.record.invalid_blocks = vec![BlockId { height: 101, hash: invalid.hashes[101] }];
+        harness.restart_node(Settings::default().config, 1);
+        harness.run_to_height(90, 20.0);
+        harness.servers.push(liar);
+        harness.run_for(20.0);
+        assert_eq!(get_stall_code(&harness), expected);
+    }
+}

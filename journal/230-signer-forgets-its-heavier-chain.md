@@ -1,0 +1,14 @@
+# 230: after a restart, a signer dropped its heavier chain and committed a lighter fork
+
+**Found by** a model tester of the core, on real processes.
+
+**Symptom.** A signer had 1,000 honest headers, and its honest source was down. After a restart, or a reload that replaced a key, it committed 700 blocks of a
+lying source's fork of 800. A source with 99 blocks less work also caused a `deep_fork`.
+
+**Cause.** Stored headers are no candidate until a source confirms them, because another role may have written them. They also did not count against a
+rival. A change of the keys started that confirmation again.
+
+**Fix.** A change of the keys keeps the confirmation. After a start, a source's chain that is lighter than the stored one counts only up to their fork, and the stall says
+that the heavier chain is missing. That does not apply if the stored headers may be from a peer that is no source.
+
+**Test.** `stored_headers_of_a_signer_count_against_a_lighter_source_after_a_restart_or_a_key_change` in the core's adversary tests.
