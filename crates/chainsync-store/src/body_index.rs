@@ -34,6 +34,13 @@ pub struct BodyLocation {
 }
 
 impl BodyLocation {
+    /// Returns the offsets of the pages that hold the body.
+    pub(crate) fn get_pages(self) -> Range<u64> {
+        let (offset, page_length) = (u64::from(self.offset), ALIGNMENT as u64);
+        offset - offset % page_length
+            ..(offset + u64::from(self.length)).next_multiple_of(page_length)
+    }
+
     /// Returns the location of the bytes at `offsets` in the body, if it has them.
     pub fn select_range(self, offsets: std::ops::Range<usize>) -> Option<Self> {
         (offsets.end <= self.length as usize).then(|| Self {

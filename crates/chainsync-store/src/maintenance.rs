@@ -20,6 +20,10 @@ const SPARE_TRIM_INTERVAL: Duration = Duration::from_secs(2);
 /// Spare segments that an idle store keeps.
 const MIN_SPARE_COUNT: usize = 4;
 
+/// An archive frees its unused pages at this interval, or at this multiple of the time that it takes.
+const MIN_RECLAIM_INTERVAL: Duration = Duration::from_secs(10);
+const RECLAIM_IDLE_FACTOR: u32 = 500;
+
 /// Stops the thread and waits for it when dropped.
 #[derive(Debug)]
 pub(crate) struct Maintenance(Mutex<Option<(Sender<()>, JoinHandle<()>)>>);
@@ -61,7 +65,17 @@ fn run_loop(shared: &Shared, wake_ups: &Receiver<()>) -> io::Result<()> {
     let mut deadline = Instant::now() + FLUSH_INTERVAL;
     let (mut trimmed_at, mut end_number) = (Instant::now(), shared.segments.get_numbers().end);
     let mut filled_count = u32::MAX;
+    let mut reclaim_at = Instant::now() + MIN_RECLAIM_INTERVAL;
     loop {
+        let started_at = Instant::now();
+        if started_at >= reclaim_at {
+            // Only a failed mutation matters, and that poisons the store by itself.
+            if let Err(error) = shared.reclaim_pages() {
+                tracing::warn!(%error, "cannot free the space of replaced bodies");
+            }
+            reclaim_at =
+                started_at + MIN_RECLAIM_INTERVAL.max(RECLAIM_IDLE_FACTOR * started_at.elapsed());
+        }
         shared.prune(filled_count)?;
         shared.segments.restore_reserved_space()?;
         if trimmed_at.elapsed() >= SPARE_TRIM_INTERVAL {

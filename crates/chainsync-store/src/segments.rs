@@ -4,6 +4,7 @@
 //! Only pruning after a restart reads a seal, and it also searches the index, so seals need no sync.
 
 mod pruning;
+mod reclaiming;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

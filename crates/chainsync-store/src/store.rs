@@ -350,10 +350,11 @@ impl Store {
         self.shared.staging_quota.store(bytes, Relaxed);
     }
 
-    /// Frees the space of the bodies below the durable record's lowest, and of deleted spools.
-    /// Needed only without [`Options::background_maintenance`].
+    /// Frees the space of the bodies below the durable record's lowest, of deleted spools, and in an
+    /// archive of replaced bodies. Needed only without [`Options::background_maintenance`].
     pub fn prune(&self) -> io::Result<()> {
-        self.shared.prune(u32::MAX)
+        self.shared.prune(u32::MAX)?;
+        self.shared.reclaim_pages()
     }
 
     fn wake_maintenance(&self) {
@@ -548,6 +549,20 @@ impl Shared {
     /// See [`Limits`] for `unused_segment_count`.
     pub(crate) fn prune(&self, unused_segment_count: u32) -> io::Result<()> {
         self.headers.close_deleted_spools();
+        let limits =
+            Limits { staging_quota: self.staging_quota.load(Relaxed), unused_segment_count };
+        self.run_pass(|pruner, pass, numbers| pruner.prune(pass, numbers.end, limits))
+    }
+
+    /// Frees the unused pages of an archive. Reads the whole index.
+    pub(crate) fn reclaim_pages(&self) -> io::Result<()> {
+        self.run_pass(|pruner, pass, numbers| pruner.reclaimer.reclaim_pages(pass, numbers))
+    }
+
+    fn run_pass(
+        &self,
+        run: impl FnOnce(&mut Pruner, &Pass<'_>, Range<u32>) -> io::Result<()>,
+    ) -> io::Result<()> {
         self.poison.check()?;
         let mut pruner = self.pruner.lock();
         let CommitRecord { state, segments: numbers, .. } = &self.get_record();
@@ -556,10 +571,8 @@ impl Shared {
             self.poison.check()
         };
         let pass = Pass { segments: &self.segments, index: &self.index, state, wait_for_commit };
-        let limits =
-            Limits { staging_quota: self.staging_quota.load(Relaxed), unused_segment_count };
         // The record's last segment may be the tail.
-        pruner.prune(&pass, numbers.end.saturating_sub(1), limits)
+        run(&mut pruner, &pass, numbers.start..numbers.end.saturating_sub(1))
     }
 }
 

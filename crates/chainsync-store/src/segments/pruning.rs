@@ -14,8 +14,8 @@ use chainsync_core::CommitState;
 use parking_lot::MutexGuard;
 use rangemap::RangeSet;
 
+use super::reclaiming::Reclaimer;
 use super::{DATA_OFFSET, Segments, format_name};
-use crate::ALIGNMENT;
 use crate::body_index::BodyIndex;
 use crate::error::allow_missing;
 use crate::fs::OpenMode;
@@ -91,6 +91,7 @@ pub(crate) struct Pruner {
     totals: Totals,
     /// The next segment's number at that search. Disk use grows only with it.
     searched_number: u32,
+    pub(crate) reclaimer: Reclaimer,
 }
 
 /// The sizes of the pages that hold bodies which are not pruned.
@@ -259,9 +260,7 @@ impl Pass<'_> {
         let lowest_height = self.state.get_lowest_body_height();
         let unreadable_end_height =
             self.index.visit_entries(lowest_height, |height, location| {
-                let (offset, page_length) = (u64::from(location.offset), ALIGNMENT as u64);
-                let end = (offset + u64::from(location.length)).next_multiple_of(page_length);
-                let pages = offset - offset % page_length..end;
+                let pages = location.get_pages();
                 if pages.is_empty() {
                     return;
                 }

@@ -164,3 +164,14 @@ fn store_keeps_writing_to_the_directory_that_it_locked() {
     let store = Store::open(&moved_path, &build_genesis(), &options).unwrap().0;
     assert!((1..=100).all(|height| chain.has_intact_body(&store, height)));
 }
+
+#[test]
+fn reopen_frees_the_unused_space_of_the_failed_tail() {
+    let (directory, chain) = (tempfile::tempdir().unwrap(), TestChain::generate(0, 8));
+    let mut store = Store::open(directory.path(), &build_genesis(), &Options::default()).unwrap().0;
+    chain.populate_store(&mut store);
+    store.poison(&std::io::ErrorKind::Other.into());
+    let store = store.reopen(&build_genesis(), &Options::default()).unwrap().0;
+    assert!(directory.path().join("segments/0000000000").metadata().unwrap().len() < 65_536);
+    assert!((1..=8).all(|height| chain.has_intact_body(&store, height)));
+}

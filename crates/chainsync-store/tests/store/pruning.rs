@@ -144,3 +144,29 @@ fn disk_use_stays_within_the_retained_bodies_and_the_staging_quota() {
         }
     }
 }
+
+#[test]
+fn archive_frees_replaced_bodies_unless_its_index_is_damaged() {
+    let (directory, chain) = (tempfile::tempdir().unwrap(), TestChain::generate(0, 1000));
+    let options = Options {
+        segment_length: SEGMENT_LENGTH as u32,
+        background_maintenance: false,
+        ..Options::default()
+    };
+    let (mut store, _) = Store::open(directory.path(), &build_genesis(), &options).unwrap();
+    chain.populate_store(&mut store);
+    let used_bytes = count_allocated_bytes(directory.path());
+    for _ in 0..4 {
+        (1..1000).step_by(8).for_each(|height| chain.store_run(&store, height..=height + 3));
+    }
+    store.flush().unwrap();
+    let index_path = directory.path().join("index");
+    let index = std::fs::read(&index_path).unwrap();
+    std::fs::write(&index_path, &index[..500 * 32]).unwrap();
+    store.prune().unwrap();
+    assert!(count_allocated_bytes(directory.path()) > used_bytes * 5 / 2);
+    std::fs::write(&index_path, index).unwrap();
+    store.prune().unwrap();
+    assert!(count_allocated_bytes(directory.path()) < used_bytes * 5 / 4);
+    assert!((1..=1000).all(|height| chain.has_intact_body(&store, height)));
+}
