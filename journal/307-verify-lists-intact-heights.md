@@ -5,7 +5,8 @@ could be read, so the documented repair never started.
 
 **Cause.** A failed read of up to 2 MiB was blamed on every body in it.
 
-**Fix.** After a failed or short read, each of its bodies is read alone.
+**Fix.** After a failed or short read, each of its bodies is read alone. The highest failure is always listed, because a pruned
+node may drop the lowest at its next start.
 
 **Cost.** One read per body in the damaged parts of a store.
 

@@ -44,6 +44,8 @@ pub(crate) fn run_scrubber(reader: &BlockReader) {
     // A random start covers the store of a node that restarts more often than a pass takes.
     let chunk_index = rand::random_range(0..=get_end_height(reader).unwrap_or(0) / MAX_READ_COUNT);
     let mut periodic_scan = Cursor::new(chunk_index * MAX_READ_COUNT, MAX_PERIODIC_DELAY);
+    // That pass is only a part of the store, so the next follows at once.
+    let mut pass_interval = Duration::ZERO;
     while reader.corruption.wait_for_work(delay) {
         if reader.corruption.take_inventory_request() {
             inventory = Cursor::new(0, Duration::ZERO);
@@ -65,7 +67,10 @@ pub(crate) fn run_scrubber(reader: &BlockReader) {
         } else if advance_scan(reader, end_height) {
             delay = IDLE_FACTOR * started_at.elapsed();
         } else {
-            if started_at >= periodic_scan.due_at {
+            if periodic_scan.height >= end_height {
+                periodic_scan =
+                    Cursor::new(0, std::mem::replace(&mut pass_interval, PASS_INTERVAL));
+            } else if started_at >= periodic_scan.due_at {
                 periodic_scan = advance_periodic_scan(reader, periodic_scan.height, end_height);
             }
             delay = delay.min(periodic_scan.due_at.saturating_duration_since(Instant::now()));
@@ -105,9 +110,6 @@ fn advance_inventory(reader: &BlockReader, first_height: u64, end_height: u64) -
 }
 
 fn advance_periodic_scan(reader: &BlockReader, height: u64, end_height: u64) -> Cursor {
-    if height >= end_height {
-        return Cursor::new(0, PASS_INTERVAL);
-    }
     let started_at = Instant::now();
     let Some(count) = scan_blocks(reader, height, end_height) else {
         return Cursor::new(height, RECHECK_INTERVAL);

@@ -1,8 +1,9 @@
 //! Verified runs that wait for the disk. A writer thread takes several of them per system call.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::thread::{self, ThreadId};
 use std::time::Instant;
 
 use chainsync_core::Run;
@@ -45,6 +46,8 @@ pub(crate) struct Writer {
     deferred_bytes: AtomicUsize,
     /// Since when the queue has waited for disk space.
     disk_full_since: Mutex<Option<Instant>>,
+    /// When each write in progress started.
+    write_start_times: Mutex<HashMap<ThreadId, Instant>>,
 }
 
 impl Writer {
@@ -62,6 +65,7 @@ impl Writer {
             coalescing,
             deferred_bytes: 0.into(),
             disk_full_since: Mutex::default(),
+            write_start_times: Mutex::default(),
         }
     }
 
@@ -93,6 +97,11 @@ impl Writer {
     /// Returns since when the queue has waited for disk space.
     pub(crate) fn get_disk_full_time(&self) -> Option<Instant> {
         *self.disk_full_since.lock()
+    }
+
+    /// Returns when the oldest write in progress started.
+    pub(crate) fn get_oldest_write_time(&self) -> Option<Instant> {
+        self.write_start_times.lock().values().min().copied()
     }
 
     /// Drops the runs of a session that has ended.
@@ -167,12 +176,14 @@ fn write_batch(writer: &Writer) -> bool {
         return false;
     }
     *writer.disk_full_since.lock() = None;
+    writer.write_start_times.lock().insert(thread::current().id(), Instant::now());
     let result = writer.store.with(|store| {
         for write in &batch {
             store.write_checksums(write.run.first_height, &write.checksums).ok();
         }
         store.write_runs(&runs)
     });
+    writer.write_start_times.lock().remove(&thread::current().id());
     match result {
         Some(Ok(extents)) => {
             for (PendingWrite { inputs, run, length, bodies, .. }, extent) in

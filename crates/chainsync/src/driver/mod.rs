@@ -47,6 +47,8 @@ const PEERS_INTERVAL: Duration = Duration::from_millis(250);
 const FAULT_CLEAR_DELAY: Duration = Duration::from_secs(10);
 /// A shorter wait for disk space is one for pruning.
 const DISK_FULL_DELAY: Duration = Duration::from_secs(2);
+/// A body write that has taken this long is the cause of a stall.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_REOPEN_DELAY: Duration = Duration::from_millis(250);
 const MAX_REOPEN_DELAY: Duration = Duration::from_secs(8);
 /// How long shutdown waits for the executor, and again for users of the store.
@@ -219,7 +221,8 @@ impl Driver {
         if status.counters.repairs > 0 {
             self.components.reader.corruption.start_first_scan();
         }
-        if let Some(fault) = self.fault.clone().or_else(|| self.check_disk_space(&status)) {
+        let fault = self.fault.clone().or_else(|| self.check_disk_space(&status));
+        if let Some(fault) = fault.or_else(|| self.check_write_time(&status)) {
             status.state = SyncState::Stalled;
             status.stall_reason = Some(fault);
             status.bottleneck = Bottleneck::Disk;
@@ -243,6 +246,18 @@ impl Driver {
             self.components.storage_fault_count.fetch_add(1, Relaxed);
         }
         Some(StallReason::DiskFull { height: status.committed.height + 1, detail })
+    }
+
+    /// Replaces a stall that blames the peers for a body that may only be waiting for the disk.
+    fn check_write_time(&self, status: &Status) -> Option<StallReason> {
+        use StallReason::{BackfillUnavailable, BodyUnavailable, DiskError};
+        let Some(BodyUnavailable { height } | BackfillUnavailable { height }) = status.stall_reason
+        else {
+            return None;
+        };
+        let started_at = self.components.network.verifier.writer.get_oldest_write_time()?;
+        let detail = "a write has not returned".into();
+        (started_at.elapsed() >= WRITE_TIMEOUT).then_some(DiskError { height, detail })
     }
 
     /// Shows the fault with the heights that were last reported.

@@ -49,7 +49,7 @@ pub struct VerificationReport {
     pub body_bytes: u64,
     /// Number of records that are wrong or missing.
     pub damage_count: u64,
-    /// The 20 lowest of them.
+    /// The 19 lowest of them, and the highest, which a pruned node keeps longest.
     pub damage: BTreeSet<Damage>,
     /// Number of reads that failed, which say nothing about the records' content.
     pub read_error_count: u64,
@@ -125,7 +125,9 @@ impl<'a> Verification<'a> {
         report.damage_count += 1;
         report.damage.insert(Damage { height, cause: cause.to_string() });
         if report.damage.len() > MAX_LISTED_DAMAGE {
+            let highest = report.damage.pop_last();
             report.damage.pop_last();
+            report.damage.extend(highest);
         }
     }
 

@@ -154,3 +154,16 @@ fn abandoned_executor_saves_no_state() {
     assert_eq!(receiver.iter().count(), 1);
     assert!(!directory.path().join("executor.state").exists());
 }
+
+#[test]
+fn hanging_body_write_is_reported_as_disk_error() {
+    let (chain, executor_directory) = (TestChain::generate(10, |_| 500), create_directory());
+    let file_system = MemoryFileSystem::new(1, true);
+    file_system.pause_writes(Some(Path::new("/data/segments")));
+    let node = chain.describe_server(Path::new("/data"), &[start_honest_peer(&chain)]);
+    let node = node.file_system(Arc::new(file_system.clone()));
+    let node = node.start(create_executor(executor_directory.path())).unwrap();
+    wait_for_status(&node, |status| get_stall_code(status) == Some("disk_error"));
+    file_system.pause_writes(None);
+    chain.wait_for_tip(&node);
+}

@@ -85,6 +85,8 @@ struct State {
     scheduled_fault: Option<(u64, Fault)>,
     active_fault: Option<Fault>,
     skipped: Option<OperationFilter>,
+    /// Writes to the files under this path wait.
+    paused_path: Option<PathBuf>,
     counts: BTreeMap<Operation, u64>,
     /// Per path, the guard that all holders share, and whether the lock is exclusive.
     locks: BTreeMap<PathBuf, (Arc<()>, bool)>,
@@ -173,6 +175,7 @@ impl MemoryFileSystem {
             scheduled_fault: None,
             active_fault: None,
             skipped: None,
+            paused_path: None,
             counts: BTreeMap::new(),
             locks: BTreeMap::new(),
             supports_direct,
@@ -212,6 +215,11 @@ impl MemoryFileSystem {
     /// Turns the syncs and evictions that `filter` selects into no-ops that succeed.
     pub fn skip_operations(&self, filter: Option<OperationFilter>) {
         self.0.lock().skipped = filter;
+    }
+
+    /// Makes writes to the files under `path` wait until the next call.
+    pub fn pause_writes(&self, path: Option<&Path>) {
+        self.0.lock().paused_path = path.map(Path::to_owned);
     }
 
     /// Returns the number of calls of one kind so far.
@@ -375,6 +383,10 @@ impl File for MemoryFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.check_alignment(offset, bytes)?;
+        while self.state.lock().paused_path.as_ref().is_some_and(|path| self.path.starts_with(path))
+        {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
         let mut state = self.state.lock();
         let (start, end) = (offset as usize, offset as usize + bytes.len());
         let pages = &mut state.get_file(self.inode)?.unreadable_pages;
