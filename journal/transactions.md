@@ -35,9 +35,7 @@ may send any, and theirs go to at most four Bitcoin peers. My first rule was "th
 cascades: while the victims are disconnected, older peers become the newer half. A peer now keeps its role, and
 one is added every 5 s at most.
 
-A taken-over member can still hide a payment from a gateway for 20 s, by being the first to deliver it with
-a wrong witness. The other gateways and the next announcement are the remedy; keying by wtxid would not help,
-because Bitcoin peers request by txid.
+A taken-over member could also hide a payment with a wrong witness; see `512-payment-with-wrong-witness.md`.
 
 ## Memory and waste
 

@@ -44,7 +44,7 @@ const INVENTORY_BLOCK: u32 = 2;
 const INVENTORY_WITNESS_BLOCK: u32 = INVENTORY_BLOCK | 1 << 30;
 const INVENTORY_WITNESS_TRANSACTION: u32 = 1 | 1 << 30;
 /// A full node in initial sync ignores transactions, and sends a fee filter of at least this rate.
-const CLOSED_FEE_RATE: i64 = 9_000_000;
+const CLOSED_FEE_RATE: u64 = 9_000_000;
 const NOTHING: Decoded = Decoded::Skip { length: 0 };
 
 /// `None` if more input is needed.
@@ -309,8 +309,9 @@ impl BitcoinCodec {
                 }
             }
             (b"feefilter", Some(PeerVersion { accepts_transactions: true, .. }), true) => {
-                let is_open = i64::from_le_bytes(content.read_array()?) < CLOSED_FEE_RATE;
-                let route = TransactionMessage::Route(is_open.then_some(0));
+                let min_fee_rate = i64::from_le_bytes(content.read_array()?).max(0) as u64;
+                let hop_count = (min_fee_rate < CLOSED_FEE_RATE).then_some(0);
+                let route = TransactionMessage::Route { hop_count, min_fee_rate };
                 return Ok(Decoded::Message(Message::Transaction(route)));
             }
             (b"getheaders", _, true) => {

@@ -447,8 +447,8 @@ fn only_a_relaying_peer_takes_part_in_passing_on_transactions() {
         NetworkMessage::GetData(vec![Inventory::WitnessTransaction(txid)]),
     ];
     let expected = [
-        TransactionMessage::Route(None),
-        TransactionMessage::Route(Some(0)),
+        TransactionMessage::Route { hop_count: None, min_fee_rate: 9_170_997 },
+        TransactionMessage::Route { hop_count: Some(0), min_fee_rate: 1000 },
         TransactionMessage::Request([7; 32]),
     ]
     .map(|message| (Decoded::Message(Message::Transaction(message)), Vec::new()));
@@ -468,7 +468,7 @@ fn transaction_is_announced_by_txid_and_sent_whole() {
     let transaction = bitcoin::constants::genesis_block(bitcoin::Network::Bitcoin).txdata.remove(0);
     let (mut endpoint, txid) = (connect_relaying_peer(true), transaction.compute_txid());
     for message in [
-        TransactionMessage::Route(Some(1)),
+        TransactionMessage::Route { hop_count: Some(1), min_fee_rate: 0 },
         TransactionMessage::Announce(vec![txid.to_byte_array()]),
         TransactionMessage::Part { bytes: serialize(&transaction), is_last: true },
     ] {

@@ -211,10 +211,15 @@ pub type TransactionId = [u8; 32];
 /// Passes unconfirmed transactions toward the chain's network. The coordinator takes no part.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum TransactionMessage {
-    /// Connections from the sender to a node that accepts transactions: 0 if it is one itself, and
-    /// `None` if it has no route.
-    Route(Option<u8>),
-    /// The sender holds these transactions.
+    /// How the sender reaches a node that accepts transactions.
+    Route {
+        /// Connections to that node: 0 if the sender is one itself, and `None` if it has no route.
+        hop_count: Option<u8>,
+        /// The lowest fee filter of the nearest such nodes, in base units per 1,000 virtual bytes.
+        min_fee_rate: u64,
+    },
+    /// The sender holds these transactions. A member may name each by any value that it accepts in
+    /// a request.
     Announce(Vec<TransactionId>),
     /// Asks for an announced transaction. One that is no longer held gets no reply.
     Request(TransactionId),

@@ -134,9 +134,10 @@ fn start_transaction_frame<'a>(
     output: &'a mut Vec<u8>,
 ) -> FrameWriter<'a> {
     match message {
-        TransactionMessage::Route(hop_count) => {
+        TransactionMessage::Route { hop_count, min_fee_rate } => {
             FrameWriter::new(output, frame_type::TRANSACTION_ROUTE)
                 .put_bytes(&[hop_count.unwrap_or(u8::MAX)])
+                .put_u64(*min_fee_rate)
         }
         TransactionMessage::Announce(ids) => {
             FrameWriter::new(output, frame_type::HAVE_TRANSACTIONS)
@@ -373,7 +374,10 @@ impl<'a> FrameReader<'a> {
         Ok(match self.frame_type {
             frame_type::TRANSACTION_ROUTE => {
                 let [hop_count] = self.read_array()?;
-                TransactionMessage::Route((hop_count != u8::MAX).then_some(hop_count))
+                TransactionMessage::Route {
+                    hop_count: (hop_count != u8::MAX).then_some(hop_count),
+                    min_fee_rate: if self.content.is_empty() { 0 } else { self.read_u64()? },
+                }
             }
             frame_type::HAVE_TRANSACTIONS => {
                 let count =

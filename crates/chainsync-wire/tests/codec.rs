@@ -89,7 +89,10 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
             };
             get_length(16)
         ]),
-        Message::Transaction(TransactionMessage::Route(rng.random::<bool>().then_some(3))),
+        Message::Transaction(TransactionMessage::Route {
+            hop_count: rng.random::<bool>().then_some(3),
+            min_fee_rate: 1000,
+        }),
         Message::Transaction(TransactionMessage::Announce(vec![rng.random(); get_length(32)])),
         Message::Transaction(TransactionMessage::Request(rng.random())),
         Message::Transaction(TransactionMessage::Part {
@@ -130,6 +133,13 @@ fn messages_round_trip_at_any_split() {
         );
         assert_eq!(receiver.output, build_frame(2, 8, &1u64.to_le_bytes()));
     }
+}
+
+#[test]
+fn route_without_a_fee_rate_accepts_every_transaction() {
+    let route = TransactionMessage::Route { hop_count: Some(2), min_fee_rate: 0 };
+    let expected = vec![(Decoded::Message(Message::Transaction(route)), vec![])];
+    assert_eq!(connect_endpoint().receive_bytes(&build_frame(20, 1, &[2])), Ok(expected));
 }
 
 #[test]

@@ -17,11 +17,14 @@ use super::rpc::RpcClient;
 use super::{FullNode, FullNodeMonitor};
 use crate::executor::ExecutorContext;
 use crate::system::Clocks;
+use crate::transactions::TransactionRelay;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const FAILURE_DELAY: Duration = Duration::from_secs(2);
 /// Listing a large mempool takes at most one part in this many of the time.
 const IDLE_TIME_PER_LIST_TIME: u32 = 20;
+/// A listing that takes longer than this for each id was delayed by something other than its size.
+const MAX_LIST_TIME_PER_ID: Duration = Duration::from_micros(10);
 /// The delay until an unconfirmed transaction is announced again doubles between these values.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(60);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(16 * 60);
@@ -32,21 +35,30 @@ const BYTES_PER_ID: usize = 400;
 /// Transactions that may arrive between counting and listing them.
 const SPARE_ID_COUNT: usize = 1000;
 
-/// Why the mempool was not read. Each message completes "the full node at ADDRESS".
+/// Why transactions are not sent. Each message completes "the full node at ADDRESS".
 #[derive(Debug, thiserror::Error)]
 enum PollError {
     #[error(transparent)]
     Rpc(#[from] RpcError),
     #[error("has {0} transactions, and memory_budget has no room to list them")]
     NoMemory(usize),
+    #[error(
+        "has {count} transactions that pay less than every peer's fee filter of at least \
+         {min_fee_rate} per 1,000 virtual bytes, such as {id} with {fee_rate}; raise their fees"
+    )]
+    LowFee { count: usize, min_fee_rate: u64, id: String, fee_rate: u64 },
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Retry {
     first_seen_at: Duration,
     due_at: Duration,
     /// Zero until the first announcement.
     delay: Duration,
+    /// In base units per 1,000 virtual bytes; known from the first announcement.
+    fee_rate: Option<u64>,
+    /// Whether that is below the fee filter of every peer.
+    is_filtered: bool,
 }
 
 /// When each transaction of the mempool is announced next.
@@ -57,19 +69,47 @@ impl Schedule {
     /// Replaces the transactions by `ids`, in which a parent precedes its children, and returns
     /// those that are due. New ones come first, so that a backlog does not delay a payment.
     fn select_due(&mut self, now: Duration, mut ids: Vec<TransactionId>) -> Vec<TransactionId> {
-        let new = Retry { first_seen_at: now, due_at: now, delay: Duration::ZERO };
+        let new = Retry { first_seen_at: now, due_at: now, ..Retry::default() };
         self.0 = ids.iter().map(|id| (*id, *self.0.get(id).unwrap_or(&new))).collect();
         ids.retain(|id| self.0[id].due_at <= now);
         ids.sort_by_key(|id| (self.0[id].delay, Reverse(self.0[id].first_seen_at)));
         ids
     }
 
-    fn record_announcement(&mut self, now: Duration, id: TransactionId) {
+    fn record_announcement(&mut self, now: Duration, id: TransactionId, fee_rate: Option<u64>) {
         self.0.entry(id).and_modify(|retry| {
             retry.delay = (retry.delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-            retry.due_at = now + retry.delay;
+            (retry.due_at, retry.fee_rate) = (now + retry.delay, fee_rate);
         });
     }
+
+    /// Whether `relay` has room for the announcement of `id`.
+    fn can_announce(&self, id: TransactionId, relay: &TransactionRelay) -> bool {
+        match self.0[&id].delay {
+            Duration::ZERO => relay.has_capacity(MAX_STANDARD_LENGTH),
+            _ => relay.has_repeat_capacity(MAX_STANDARD_LENGTH),
+        }
+    }
+
+    /// Returns the fee rate and the id of each transaction below `min_fee_rate`. One that is no
+    /// longer below it gets the shortest retry delay.
+    fn apply_fee_filter(&mut self, min_fee_rate: u64) -> Vec<(u64, TransactionId)> {
+        let apply_filter = |(id, retry): (&TransactionId, &mut Retry)| {
+            let low_rate = retry.fee_rate.filter(|rate| *rate < min_fee_rate);
+            if std::mem::replace(&mut retry.is_filtered, low_rate.is_some()) && low_rate.is_none() {
+                retry.due_at -= retry.delay - MIN_RETRY_DELAY;
+                retry.delay = MIN_RETRY_DELAY;
+            }
+            Some((low_rate?, *id))
+        };
+        self.0.iter_mut().filter_map(apply_filter).collect()
+    }
+}
+
+/// Returns the time until the next poll, after a listing of `id_count` ids that took `list_time`.
+fn compute_poll_delay(list_time: Duration, id_count: usize) -> Duration {
+    let max_list_time = MAX_LIST_TIME_PER_ID.mul_f64(id_count as f64).min(Duration::from_secs(1));
+    POLL_INTERVAL.max(list_time.min(max_list_time) * IDLE_TIME_PER_LIST_TIME)
 }
 
 /// The thread that reads the mempool. It has its own calls, so it never delays a commit.
@@ -96,23 +136,29 @@ impl MempoolPoller {
     /// Polls until the node stops.
     pub(crate) fn run(mut self) {
         while !self.context.link.get_directive().is_stopping {
-            let delay = match self.poll_mempool() {
-                Err(PollError::Rpc(error)) if error.is_transient() => POLL_INTERVAL,
-                Err(error) => {
-                    let failure = format!("the full node at {} {error}", self.rpc.address());
-                    self.monitor.set_mempool_failure(Some(failure));
-                    FAILURE_DELAY
+            let (delay, error) = match self.poll_mempool() {
+                Err(PollError::Rpc(error)) if error.is_transient() => {
+                    thread::sleep(POLL_INTERVAL);
+                    continue;
                 }
-                Ok(list_time) => {
-                    self.monitor.set_mempool_failure(None);
-                    POLL_INTERVAL.max(list_time * IDLE_TIME_PER_LIST_TIME)
-                }
+                Err(error) => (FAILURE_DELAY, Some(error)),
+                Ok(delay) => (delay, self.find_fee_error()),
             };
+            let describe_error = |error| format!("the full node at {} {error}", self.rpc.address());
+            self.monitor.set_mempool_failure(error.map(describe_error));
             thread::sleep(delay);
         }
     }
 
-    /// Returns the time that the full node took to list its mempool, up to a second.
+    fn find_fee_error(&mut self) -> Option<PollError> {
+        let min_fee_rate = self.monitor.relay.lock().find_min_fee_rate()?;
+        let filtered = self.schedule.0.apply_fee_filter(min_fee_rate);
+        let &(fee_rate, id) = filtered.iter().min()?;
+        let id = self.context.reader.chain.format_hash(&BlockHash(id));
+        Some(PollError::LowFee { count: filtered.len(), min_fee_rate, id, fee_rate })
+    }
+
+    /// Returns the time until the next poll.
     fn poll_mempool(&mut self) -> Result<Duration, PollError> {
         let count = self.rpc.fetch_mempool_info()?.size;
         let peers = self.rpc.fetch_peers()?;
@@ -124,7 +170,7 @@ impl MempoolPoller {
         // With peers of its own it broadcasts by itself, and its mempool is the whole network's.
         if count == 0 || own_peer_count > 0 || self.monitor.relay.lock().count_routed_peers() == 0 {
             self.schedule = Default::default();
-            return Ok(Duration::ZERO);
+            return Ok(POLL_INTERVAL);
         }
         let (reader, max_count) = (&self.context.reader, count + SPARE_ID_COUNT);
         self.schedule.1 = None;
@@ -136,23 +182,24 @@ impl MempoolPoller {
         }
         let start = Instant::now();
         let ids = self.rpc.fetch_mempool(max_count)?;
-        let list_time = start.elapsed().min(Duration::from_secs(1));
+        let delay = compute_poll_delay(start.elapsed(), ids.len());
         let ids = ids.iter().filter_map(|text| Some(reader.chain.parse_hash(text).ok()?.0));
         for id in self.schedule.0.select_due(self.clocks.get_uptime(), ids.collect()) {
-            if !self.monitor.relay.lock().has_capacity(MAX_STANDARD_LENGTH) {
+            if !self.schedule.0.can_announce(id, &self.monitor.relay.lock()) {
                 break;
             }
             let text = reader.chain.format_hash(&BlockHash(id));
             let Some(bytes) = self.rpc.fetch_transaction(&text)? else { continue };
+            let fee_rate = self.rpc.fetch_fee_rate(&text)?;
             let (now, length) = (self.clocks.get_uptime(), bytes.len());
             if !self.monitor.relay.lock().submit_transaction(now, id, bytes)
                 && length <= MAX_STANDARD_LENGTH
             {
                 break;
             }
-            self.schedule.0.record_announcement(now, id);
+            self.schedule.0.record_announcement(now, id, fee_rate);
         }
-        Ok(list_time)
+        Ok(delay)
     }
 }
 
@@ -160,12 +207,13 @@ impl MempoolPoller {
 mod tests {
     use super::*;
 
-    /// Lists `ids` at `second`, and announces the first `max_count` that are due.
+    /// Lists `ids` at `second`, and announces the first `max_count` that are due. Each id is
+    /// also its fee rate.
     fn poll(schedule: &mut Schedule, second: u64, ids: &[u8], max_count: usize) -> Vec<u8> {
         let now = Duration::from_secs(second);
         let mut due = schedule.select_due(now, ids.iter().map(|id| [*id; 32]).collect());
         due.truncate(max_count);
-        due.iter().for_each(|id| schedule.record_announcement(now, *id));
+        due.iter().for_each(|id| schedule.record_announcement(now, *id, Some(id[0].into())));
         due.iter().map(|id| id[0]).collect()
     }
 
@@ -183,5 +231,40 @@ mod tests {
         let mut schedule = Schedule::default();
         assert_eq!(poll(&mut schedule, 0, &[3, 1, 2], 1), [3]);
         assert_eq!(poll(&mut schedule, 90, &[3, 9, 1, 2, 8], 9), [9, 8, 1, 2, 3]);
+    }
+
+    #[test]
+    fn transaction_is_announced_again_once_the_fee_filter_admits_it() {
+        let mut schedule = Schedule::default();
+        for minute in 0..=15 {
+            poll(&mut schedule, 60 * minute, &[1, 2, 3], 9);
+            assert_eq!(schedule.apply_fee_filter(3).len(), 2);
+        }
+        assert_eq!(schedule.apply_fee_filter(2), [(1, [1; 32])]);
+        assert_eq!(poll(&mut schedule, 60 * 16, &[1, 2, 3], 9), [2]);
+    }
+
+    #[test]
+    fn slow_reply_delays_the_next_poll_only_if_the_mempool_is_large() {
+        let delays =
+            [1, 1000, 200_000].map(|count| compute_poll_delay(Duration::from_secs(2), count));
+        assert_eq!(delays, [POLL_INTERVAL, POLL_INTERVAL, Duration::from_secs(20)]);
+    }
+
+    #[test]
+    #[cfg(feature = "presets")]
+    fn repeated_announcements_leave_room_for_new_transactions() {
+        let (mut relay, _) = crate::transactions::tests::create_relay();
+        let mut schedule = Schedule::default();
+        poll(&mut schedule, 0, &[1, 2], 1);
+        let [repeat_count, new_count] = [[1; 32], [2; 32]].map(|id| {
+            let submit = |number: &u32| {
+                let bytes = [&id[..], &number.to_le_bytes()].concat();
+                schedule.can_announce(id, &relay)
+                    && relay.submit_transaction(Duration::ZERO, id, bytes)
+            };
+            (0..2000).take_while(submit).count()
+        });
+        assert!(repeat_count > 400 && new_count > 500, "{repeat_count} and {new_count}");
     }
 }

@@ -16,6 +16,7 @@ const LISTED_ID_LENGTH: u64 = 67;
 /// A full node in initial sync ignores transactions, and sends a fee filter of at least this many
 /// coins per 1,000 virtual bytes.
 const CLOSED_FEE_RATE: f64 = 0.09;
+const BASE_UNITS_PER_COIN: f64 = 1e8;
 
 const RPC_INVALID_ADDRESS_OR_KEY: i64 = -5;
 const RPC_INVALID_PARAMETER: i64 = -8;
@@ -48,6 +49,18 @@ pub(super) struct MempoolInfo {
     /// The full node loads its mempool right after it has imported the blocks on its own disk.
     #[serde(rename = "loaded")]
     is_loaded: bool,
+}
+
+#[derive(Debug, Deserialize)]
+struct MempoolEntry {
+    vsize: f64,
+    fees: Fees,
+}
+
+/// In coins.
+#[derive(Debug, Deserialize)]
+struct Fees {
+    base: f64,
 }
 
 #[derive(Debug, Deserialize)]
@@ -170,6 +183,20 @@ impl RpcClient {
         match self.call_method("getrawtransaction", json!([id])) {
             Err(RpcError::Refused { code: RPC_INVALID_ADDRESS_OR_KEY, .. }) => Ok(None),
             result => result.map(|HexBytes(bytes)| Some(bytes)),
+        }
+    }
+
+    /// Returns a transaction's fee in base units per 1,000 virtual bytes, unless it has left the
+    /// mempool. An `rpcwhitelist` for release 0.3.0 lacks the method, which must not stop payments.
+    pub(super) fn fetch_fee_rate(&self, id: &str) -> Result<Option<u64>, RpcError> {
+        match self.call_method("getmempoolentry", json!([id])) {
+            Err(
+                RpcError::Refused { code: RPC_INVALID_ADDRESS_OR_KEY, .. }
+                | RpcError::Forbidden { .. },
+            ) => Ok(None),
+            result => result.map(|MempoolEntry { vsize, fees }| {
+                Some(((fees.base * BASE_UNITS_PER_COIN).round() * 1000.0 / vsize) as u64)
+            }),
         }
     }
 

@@ -5,9 +5,9 @@
 //! durable copy, from which the sidecar announces it again until it is mined.
 
 #[cfg(all(test, feature = "presets"))]
-mod tests;
+pub(crate) mod tests;
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,15 +38,24 @@ const MAX_HOP_COUNT: u8 = 8;
 /// invalid one. So only this many Bitcoin peers get them at a time, and one joins in each interval.
 const MAX_EXIT_COUNT: usize = 4;
 const EXIT_INTERVAL: Duration = Duration::from_secs(5);
+/// A full node ignores the announcement of an id until the copy that it has requested arrives.
+const NEXT_COPY_DELAY: Duration = Duration::from_secs(1);
+
+/// The BLAKE3 hash of all bytes of a transaction. Its id omits the witness, so anyone can make an
+/// invalid copy with the same id.
+type ContentHash = [u8; 32];
 
 #[derive(Debug)]
 struct Entry {
+    id: TransactionId,
     transaction: SharedTransaction,
     /// The member that sent it; `None` for the full node.
     sender: Option<PeerId>,
     arrived_at: Duration,
     /// The peers that have sent or requested it.
     holders: Vec<PeerId>,
+    /// The requests for `id` that it has answered.
+    request_count: usize,
 }
 
 impl Entry {
@@ -78,10 +87,25 @@ enum Role {
 #[derive(Debug)]
 struct Neighbor {
     role: Role,
-    /// See [`TransactionMessage::Route`].
-    hop_count: Option<u8>,
+    route: Route,
     /// The first entry that has not been considered for an announcement to it.
     next_sequence: u64,
+    /// When to announce each id again of which it has requested only some copies.
+    repeats: BTreeMap<TransactionId, Duration>,
+}
+
+/// See [`TransactionMessage::Route`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Route {
+    hop_count: Option<u8>,
+    min_fee_rate: u64,
+}
+
+impl Route {
+    fn build_command(self) -> Command {
+        let Self { hop_count, min_fee_rate } = self;
+        build_command(TransactionMessage::Route { hop_count, min_fee_rate })
+    }
 }
 
 /// The transactions in transit, and the peers that pass them on. Does no I/O.
@@ -92,12 +116,14 @@ pub(crate) struct TransactionRelay {
     member_share: Budget,
     headroom: usize,
     neighbors: BTreeMap<PeerId, Neighbor>,
-    entries: HashMap<TransactionId, Entry>,
+    entries: HashMap<ContentHash, Entry>,
+    /// The keys of `entries` by their id.
+    copies: BTreeSet<(TransactionId, ContentHash)>,
     /// The keys of `entries` in their order of arrival, so that a parent precedes its child.
-    sequences: BTreeMap<u64, TransactionId>,
+    sequences: BTreeMap<u64, ContentHash>,
     next_sequence: u64,
     /// The last route that members were told.
-    hop_count: Option<u8>,
+    route: Route,
     /// The Bitcoin peers that get the transactions of members, oldest first.
     exits: VecDeque<PeerId>,
     /// The other Bitcoin peers, in the order in which they become exits.
@@ -121,9 +147,10 @@ impl TransactionRelay {
             headroom: memory.get_headroom(MemoryClass::Auxiliary),
             neighbors: BTreeMap::new(),
             entries: HashMap::new(),
+            copies: BTreeSet::new(),
             sequences: BTreeMap::new(),
             next_sequence: 0,
-            hop_count: None,
+            route: Route::default(),
             exits: VecDeque::new(),
             exit_candidates: VecDeque::new(),
             next_exit_at: Duration::ZERO,
@@ -137,8 +164,7 @@ impl TransactionRelay {
         let (role, hop_count) = if !capabilities.features.contains(Features::TRANSACTIONS) {
             return;
         } else if capabilities.is_member() {
-            let route = self.hop_count.map(|count| TransactionMessage::Route(Some(count)));
-            self.commands.extend(route.map(|message| (id, build_command(message))));
+            self.commands.extend(self.route.hop_count.map(|_| (id, self.route.build_command())));
             let share = self.member_share.create_share(self.own_share.limit());
             let partial = (Vec::new(), share.try_reserve(0, 0));
             (Role::Member { share, partial }, None)
@@ -150,7 +176,8 @@ impl TransactionRelay {
         } else {
             return;
         };
-        self.neighbors.insert(id, Neighbor { role, hop_count, next_sequence: 0 });
+        let (route, repeats) = (Route { hop_count, min_fee_rate: 0 }, BTreeMap::new());
+        self.neighbors.insert(id, Neighbor { role, route, next_sequence: 0, repeats });
     }
 
     pub(crate) fn remove_peer(&mut self, id: PeerId) {
@@ -177,11 +204,13 @@ impl TransactionRelay {
     ) -> usize {
         let neighbor = self.neighbors.get_mut(&id);
         match (message, neighbor) {
-            (TransactionMessage::Route(hop_count), Some(neighbor)) => {
-                neighbor.hop_count = hop_count.filter(|count| *count < MAX_HOP_COUNT);
+            (TransactionMessage::Route { hop_count, min_fee_rate }, Some(neighbor)) => {
+                let hop_count = hop_count.filter(|count| *count < MAX_HOP_COUNT);
+                neighbor.route = Route { hop_count, min_fee_rate };
             }
-            (TransactionMessage::Request(transaction_id), Some(_)) => {
-                if let Some(entry) = self.entries.get_mut(&transaction_id)
+            (TransactionMessage::Request(name), Some(_)) => {
+                let hash = self.select_copy(now, id, name).unwrap_or(name);
+                if let Some(entry) = self.entries.get_mut(&hash)
                     && entry.add_holder(id)
                 {
                     self.sent_count += u64::from(entry.sender.is_none());
@@ -197,7 +226,11 @@ impl TransactionRelay {
                     }
                     _ => 0,
                 };
-                let unknown = ids.iter().filter(|id| !self.entries.contains_key(*id));
+                // Release 0.3.0 announces ids instead of content hashes.
+                let unknown = ids.iter().filter(|name| {
+                    !self.entries.contains_key(*name)
+                        && iter_copies(&self.copies, **name).next().is_none()
+                });
                 let requests = unknown.take(max_count).copied().map(TransactionMessage::Request);
                 self.commands.extend(requests.map(|request| (id, build_command(request))));
                 return MESSAGE_BYTES + size_of_val(&ids[..]);
@@ -208,6 +241,33 @@ impl TransactionRelay {
             (_, None) => {}
         }
         MESSAGE_BYTES
+    }
+
+    /// Returns the copy that answers a request of `peer` for `id`: the full node's, or else those of
+    /// the members in turn.
+    fn select_copy(
+        &mut self,
+        now: Duration,
+        peer: PeerId,
+        id: TransactionId,
+    ) -> Option<ContentHash> {
+        let mut sender_counts = BTreeMap::new();
+        for hash in iter_copies(&self.copies, id) {
+            let Some(sender) = self.entries[&hash].sender else { return Some(hash) };
+            *sender_counts.entry(sender).or_insert(0) += self.entries[&hash].request_count;
+        }
+        let unsent: Vec<_> = iter_copies(&self.copies, id)
+            .map(|hash| (hash, &self.entries[&hash]))
+            .filter(|(_, entry)| !entry.holders.contains(&peer))
+            .collect();
+        let &(hash, _) = unsent.iter().min_by_key(|(_, entry)| {
+            (entry.sender.map(|sender| sender_counts[&sender]), entry.request_count)
+        })?;
+        if unsent.len() > 1 {
+            self.neighbors.get_mut(&peer)?.repeats.insert(id, now + NEXT_COPY_DELAY);
+        }
+        self.entries.get_mut(&hash)?.request_count += 1;
+        Some(hash)
     }
 
     /// Returns the length of what is discarded, except for one duplicate from each member.
@@ -234,10 +294,11 @@ impl TransactionRelay {
         if let (bytes, Some(reservation)) = std::mem::replace(partial, next)
             && let Some(transaction_id) = self.chain.compute_transaction_id(&bytes)
         {
-            if !self.entries.contains_key(&transaction_id) {
-                self.insert_entry(now, transaction_id, Some(id), (bytes, reservation));
+            let hash = blake3::hash(&bytes).into();
+            if !self.entries.contains_key(&hash) {
+                self.insert_entry(now, (transaction_id, hash), Some(id), (bytes, reservation));
             }
-            if self.entries.get_mut(&transaction_id).is_some_and(|entry| entry.add_holder(id)) {
+            if self.entries.get_mut(&hash).is_some_and(|entry| entry.add_holder(id)) {
                 return 0;
             }
         }
@@ -253,7 +314,10 @@ impl TransactionRelay {
         bytes: Vec<u8>,
     ) -> bool {
         let reservation = self.own_share.try_reserve(compute_charge(bytes.len()), self.headroom);
-        reservation.map(|memory| self.insert_entry(now, id, None, (bytes, memory))).is_some()
+        let hash = blake3::hash(&bytes).into();
+        reservation
+            .map(|memory| self.insert_entry(now, (id, hash), None, (bytes, memory)))
+            .is_some()
     }
 
     /// Whether the full node's transactions leave room for one of `length` bytes.
@@ -262,39 +326,52 @@ impl TransactionRelay {
         self.own_share.available() >= compute_charge(length)
     }
 
+    /// The same for a repeated announcement, which leaves half of that room to new transactions.
+    #[cfg_attr(not(feature = "full-node"), allow(dead_code))]
+    pub(crate) fn has_repeat_capacity(&self, length: usize) -> bool {
+        self.own_share.available() >= self.own_share.used() + 2 * compute_charge(length)
+    }
+
     fn insert_entry(
         &mut self,
         now: Duration,
-        id: TransactionId,
+        (id, hash): (TransactionId, ContentHash),
         sender: Option<PeerId>,
         transaction: (Vec<u8>, Reservation),
     ) {
         let (transaction, holders) = (Arc::new(transaction), Vec::new());
-        self.entries.insert(id, Entry { transaction, sender, arrived_at: now, holders });
-        self.sequences.insert(self.next_sequence, id);
+        let entry = Entry { id, transaction, sender, arrived_at: now, holders, request_count: 0 };
+        self.entries.insert(hash, entry);
+        self.copies.insert((id, hash));
+        self.sequences.insert(self.next_sequence, hash);
         self.next_sequence += 1;
     }
 
     /// Drops expired transactions, and sends routes and announcements.
     pub(crate) fn handle_tick(&mut self, now: Duration) {
         self.entries.retain(|_, entry| !entry.is_expired(now));
-        self.sequences.retain(|_, id| self.entries.contains_key(id));
+        self.sequences.retain(|_, hash| self.entries.contains_key(hash));
+        self.copies.retain(|(_, hash)| self.entries.contains_key(hash));
         self.update_route();
         self.rotate_exits(now);
         for (peer, neighbor) in &mut self.neighbors {
-            if neighbor.hop_count.is_none() {
+            if neighbor.route.hop_count.is_none() {
+                neighbor.repeats.clear();
                 continue;
             }
-            let takes_forwarded = match neighbor.role {
-                Role::ChainPeer => self.exits.contains(peer),
-                Role::Member { .. } => self.hop_count != Some(1),
-            };
-            let is_announced = |id: &TransactionId| {
-                self.entries[id].sender.is_none_or(|sender| takes_forwarded && sender != *peer)
+            let get_announced_name = |hash: &ContentHash| {
+                let Entry { id, sender, holders, .. } = &self.entries[hash];
+                let (name, takes_forwarded) = match neighbor.role {
+                    Role::ChainPeer => (id, self.exits.contains(peer)),
+                    Role::Member { .. } => (hash, self.route.hop_count != Some(1)),
+                };
+                ((sender.is_none() || takes_forwarded) && !holders.contains(peer)).then_some(*name)
             };
             let first_sequence = std::mem::replace(&mut neighbor.next_sequence, self.next_sequence);
-            let ids = self.sequences.range(first_sequence..).map(|(_, id)| *id);
-            let ids: Vec<_> = ids.filter(is_announced).collect();
+            let hashes = self.sequences.range(first_sequence..).map(|(_, hash)| hash);
+            let repeats = neighbor.repeats.extract_if(.., |_, due_at| *due_at <= now);
+            let ids: Vec<_> =
+                repeats.map(|(id, _)| id).chain(hashes.filter_map(get_announced_name)).collect();
             let messages = ids.chunks(MAX_ANNOUNCED_TRANSACTION_COUNT);
             let messages = messages.map(|ids| TransactionMessage::Announce(ids.to_vec()));
             self.commands.extend(messages.map(|message| (*peer, build_command(message))));
@@ -302,17 +379,17 @@ impl TransactionRelay {
     }
 
     fn update_route(&mut self) {
-        let get_hop_count = |neighbor: &Neighbor| match neighbor.role {
-            Role::ChainPeer => neighbor.hop_count,
+        let extend_route = |Neighbor { role, route, .. }: &Neighbor| {
             // A member that claims to be the network must not end the forwarding to the others.
-            Role::Member { .. } => neighbor.hop_count.map(|count| count.max(1)),
+            let min_count = u8::from(matches!(role, Role::Member { .. }));
+            Some(Route { hop_count: Some(route.hop_count?.max(min_count) + 1), ..*route })
         };
-        let hop_count = self.neighbors.values().filter_map(get_hop_count).min().map(|it| it + 1);
-        if std::mem::replace(&mut self.hop_count, hop_count) != hop_count {
+        // The fee rate of a longer route may be this node's own, returned in a circle.
+        let route = self.neighbors.values().filter_map(extend_route).min().unwrap_or_default();
+        if std::mem::replace(&mut self.route, route) != route {
             let is_member = |neighbor: &Neighbor| matches!(neighbor.role, Role::Member { .. });
             let members = self.neighbors.iter().filter(|(_, neighbor)| is_member(neighbor));
-            let build_route = || build_command(TransactionMessage::Route(hop_count));
-            self.commands.extend(members.map(|(id, _)| (*id, build_route())));
+            self.commands.extend(members.map(|(id, _)| (*id, route.build_command())));
         }
     }
 
@@ -322,7 +399,7 @@ impl TransactionRelay {
         if now < self.next_exit_at {
             return;
         }
-        let is_routed = |id: &PeerId| self.neighbors[id].hop_count.is_some();
+        let is_routed = |id: &PeerId| self.neighbors[id].route.hop_count.is_some();
         self.exit_candidates.extend(self.exits.iter().filter(|id| !is_routed(id)));
         self.exits.retain(is_routed);
         let is_due =
@@ -346,13 +423,27 @@ impl TransactionRelay {
 
     /// Counts the peers that accept transactions or have a route to one that does.
     pub(crate) fn count_routed_peers(&self) -> usize {
-        self.neighbors.values().filter(|neighbor| neighbor.hop_count.is_some()).count()
+        self.neighbors.values().filter(|neighbor| neighbor.route.hop_count.is_some()).count()
+    }
+
+    /// Returns the lowest fee filter among those peers, if there are any.
+    #[cfg_attr(not(feature = "full-node"), allow(dead_code))]
+    pub(crate) fn find_min_fee_rate(&self) -> Option<u64> {
+        let routes = self.neighbors.values().map(|neighbor| neighbor.route);
+        routes.filter_map(|route| route.hop_count.and(Some(route.min_fee_rate))).min()
     }
 
     /// Copies of the full node's transactions that peers have requested.
     pub(crate) fn sent_count(&self) -> u64 {
         self.sent_count
     }
+}
+
+fn iter_copies(
+    copies: &BTreeSet<(TransactionId, ContentHash)>,
+    id: TransactionId,
+) -> impl Iterator<Item = ContentHash> {
+    copies.range((id, [0; 32])..=(id, [u8::MAX; 32])).map(|(_, hash)| *hash)
 }
 
 fn compute_charge(length: usize) -> usize {

@@ -8,7 +8,7 @@ use super::*;
 
 const BUDGET: usize = 64 << 20;
 
-fn create_relay() -> (TransactionRelay, Budget) {
+pub(crate) fn create_relay() -> (TransactionRelay, Budget) {
     let (chain, budget) = (Arc::new(BitcoinChain::new(&Preset::BITCOIN)), Budget::new(BUDGET));
     (TransactionRelay::new(chain.clone(), &Memory::new(budget.clone(), &*chain)), budget)
 }
@@ -126,6 +126,33 @@ fn routes_in_a_circle_end_once_the_bitcoin_peer_is_gone() {
 }
 
 #[test]
+fn lowest_fee_filter_reaches_every_member_and_can_rise_in_a_circle() {
+    let mut fleet = Fleet::new(4, &[(0, 1), (1, 2), (2, 0), (2, 3)]);
+    (100..102).for_each(|id| fleet.add_bitcoin_peer(3, id));
+    for (peer, min_fee_rate, expected) in [(100, 1000, 0), (101, 5000, 1000), (100, 9000, 5000)] {
+        let route = TransactionMessage::Route { hop_count: Some(0), min_fee_rate };
+        fleet.relays[3].handle_message(fleet.now, PeerId(peer), route);
+        fleet.run_for(1);
+        assert!(fleet.relays.iter().all(|relay| relay.find_min_fee_rate() == Some(expected)));
+    }
+}
+
+#[test]
+fn member_that_announces_ids_is_asked_only_for_unknown_ones() {
+    let ((mut relay, _), (id, bytes)) = (create_relay(), build_transaction(1, 300));
+    relay.add_peer(PeerId(1), build_capabilities(true, true), false);
+    relay.submit_transaction(Duration::ZERO, id, bytes);
+    relay.handle_message(
+        Duration::ZERO,
+        PeerId(1),
+        TransactionMessage::Announce(vec![id, [7; 32]]),
+    );
+    let expected = Message::Transaction(TransactionMessage::Request([7; 32]));
+    assert!(matches!(relay.poll_command(), Some((_, Command::Send(it))) if it == expected));
+    assert!(relay.poll_command().is_none());
+}
+
+#[test]
 fn unvalidated_transaction_reaches_few_bitcoin_peers_and_an_own_one_all() {
     let mut fleet = Fleet::new(2, &[(0, 1)]);
     (100..150).for_each(|id| fleet.add_bitcoin_peer(1, id));
@@ -144,7 +171,10 @@ fn strangers_are_no_route_and_get_nothing() {
     relay.submit_transaction(Duration::ZERO, id, bytes);
     for (peer, is_native, is_outbound) in [(1, true, true), (2, true, false), (3, false, false)] {
         relay.add_peer(PeerId(peer), build_capabilities(is_native, false), is_outbound);
-        for message in [TransactionMessage::Route(Some(0)), TransactionMessage::Request(id)] {
+        for message in [
+            TransactionMessage::Route { hop_count: Some(0), min_fee_rate: 0 },
+            TransactionMessage::Request(id),
+        ] {
             assert_eq!(relay.handle_message(Duration::ZERO, PeerId(peer), message), MESSAGE_BYTES);
         }
     }
@@ -204,4 +234,56 @@ fn invalid_transactions_of_a_member_cost_one_bitcoin_peer_in_each_interval() {
         fleet.delivered.drain(..).for_each(|(peer, _)| fleet.relays[1].remove_peer(PeerId(peer)));
     }
     assert_eq!(fleet.relays[1].count_routed_peers(), 1 + 50 - MAX_EXIT_COUNT - 30 / 5);
+}
+
+/// Returns `transaction` with a witness of one byte, which its id does not cover.
+fn add_witness(transaction: &[u8], witness: u8) -> Vec<u8> {
+    let (content, lock_time) = transaction[4..].split_last_chunk::<4>().unwrap();
+    [&transaction[..4], &[0, 1], content, &[1, 1, witness], lock_time].concat()
+}
+
+#[test]
+fn copy_with_another_witness_does_not_hide_a_transaction() {
+    let (id, stripped) = build_transaction(1, 300);
+    let [signed, altered] = [1, 2].map(|witness| add_witness(&stripped, witness));
+    for (valid, forged) in [(&signed, &altered), (&signed, &stripped), (&stripped, &altered)] {
+        let mut fleet = Fleet::new(4, &[(0, 2), (1, 2), (2, 3)]);
+        fleet.add_bitcoin_peer(3, 100);
+        for (index, bytes) in [(1, forged), (0, valid)] {
+            fleet.relays[index].submit_transaction(fleet.now, id, bytes.clone());
+            fleet.run_for(1);
+        }
+        assert!(fleet.delivered.contains(&(100, valid.clone())));
+    }
+}
+
+/// A full node requests an id once, however often it is announced before the reply.
+#[test]
+fn bitcoin_peer_that_got_one_copy_is_offered_the_other_also_after_a_reconnect() {
+    let (id, stripped) = build_transaction(1, 300);
+    let copies = [1, 2].map(|witness| add_witness(&stripped, witness));
+    for peers in [[100, 100], [100, 101]] {
+        let mut fleet = Fleet::new(3, &[(0, 2), (1, 2)]);
+        fleet.add_bitcoin_peer(2, 100);
+        for (index, copy) in copies.iter().enumerate() {
+            for message in split_transaction(copy) {
+                fleet.relays[2].handle_message(fleet.now, PeerId(index as u64), message);
+            }
+        }
+        for peer in peers {
+            if peer == 101 {
+                fleet.relays[2].remove_peer(PeerId(100));
+                fleet.add_bitcoin_peer(2, 101);
+            }
+            fleet.now += EXIT_INTERVAL;
+            let gateway = &mut fleet.relays[2];
+            gateway.handle_tick(fleet.now);
+            assert!(gateway.commands.drain(..).any(|(receiver, _)| receiver == PeerId(peer)));
+            gateway.handle_message(fleet.now, PeerId(peer), TransactionMessage::Request(id));
+            let (receiver, command) = gateway.poll_command().unwrap();
+            fleet.deliver_command(2, receiver, command);
+        }
+        let delivered = BTreeSet::from_iter(fleet.delivered.into_iter().map(|(_, bytes)| bytes));
+        assert!(delivered == BTreeSet::from(copies.clone()));
+    }
 }

@@ -103,6 +103,27 @@ fn payment_waits_for_a_peer_that_accepts_it_and_the_sidecar_says_so() {
     assert!(!host.sidecar.fetch_text("/status").contains("no peer accepts transactions"));
 }
 
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_below_every_fee_filter_is_reported_also_through_members() {
+    let miner = start_network();
+    let peer = FullNode::start(&[miner.listen_address], &["-minrelaytxfee=0.01"]);
+    peer.wait_for_height(120);
+    let (_gateway, _relay, member) = start_fleet(&peer);
+    for host in [start_host(&miner, &[peer.listen_address]), member] {
+        host.sidecar.wait_for_metric(PEER_METRIC, 1);
+        let id = send_payment(&miner, &host, 1);
+        host.sidecar.wait_for_metric(PEER_METRIC, 0);
+        let status = host.sidecar.fetch_text("/status");
+        assert!(status.contains("fee filter") && status.contains(&id), "{status}");
+
+        let payment: String = host.full_node.call_rpc("getrawtransaction", json!([id]));
+        miner.call_rpc::<Value>("sendrawtransaction", json!([payment]));
+        miner.mine_blocks(1);
+        host.sidecar.wait_for_metric(PEER_METRIC, 1);
+    }
+}
+
 /// Starts a member with a Bitcoin peer, one that dials only that, and a host that dials only that.
 fn start_fleet(miner: &FullNode) -> (Daemon, Daemon, Host) {
     let mut peer = miner.listen_address.to_string();
