@@ -24,8 +24,9 @@ const MIN_SAVING_DIVISOR: usize = 32;
 const MAX_CACHE_BYTES: usize = 128 << 20;
 const LOCK_COUNT: usize = 256;
 
-/// Identifies the content of a reply: the last block, the number of blocks, and any piece range.
-type Key = (BlockHash, u32, [u8; 2]);
+/// Identifies the content of a reply: the hash and height of the last block, the number of blocks,
+/// and any piece range.
+type Key = (BlockHash, Option<u64>, u32, [u8; 2]);
 
 /// A compressed reply without its request id.
 #[derive(Debug)]
@@ -182,9 +183,9 @@ impl Compressor {
 
 fn get_key(request: &Message) -> Option<Key> {
     match request {
-        Message::GetBodies { last, count, .. } => Some((last.hash, *count, [0; 2])),
+        Message::GetBodies { last, count, .. } => Some((last.hash, last.height, *count, [0; 2])),
         Message::GetPieces { block, pieces, .. } => {
-            Some((block.hash, 1, [pieces.start, pieces.end]))
+            Some((block.hash, block.height, 1, [pieces.start, pieces.end]))
         }
         _ => None,
     }

@@ -132,3 +132,15 @@ fn frame_that_does_not_expand_to_the_bodies_bans_its_sender() {
         assert_eq!(node.get_status().sync.downloaded_height, 0);
     }
 }
+
+#[test]
+fn cached_frame_does_not_answer_a_request_with_a_wrong_height() {
+    let chain = generate_chain();
+    let (archive, _directory) = start_archive(&chain, true);
+    assert!(wait_until(|| fetch_body(&chain, &archive, true)));
+    let mut client = MockConnection::connect(&chain, archive.listen_address().unwrap());
+    let last = chainsync::wire::BlockReference { hash: chain.hashes[10], height: Some(11) };
+    client.send(&Message::AcceptCompression(true)).unwrap();
+    client.send(&Message::GetBodies { id: RequestId(1), last, count: 1 }).unwrap();
+    assert_eq!(client.receive_reply(), Incoming::Message(Message::NotFound(RequestId(1))));
+}

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io::{self, Write};
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use chainsync_core::wire::{MAX_SUBFLOW_COUNT, SubflowToken};
 use parking_lot::Mutex;
@@ -16,12 +16,14 @@ use super::MAGIC;
 const JOIN_LENGTH: usize = MAGIC.len() + size_of::<SubflowToken>();
 /// A dialer sends its first bytes with the end of the TCP handshake. This allows a retransmission.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(2);
+const TOKEN_LIFETIME: Duration = Duration::from_secs(8);
 const PARTIAL_JOIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
 struct Offer {
     /// The address of the primary connection, which the subflow must share.
     remote_ip: IpAddr,
+    created_at: Instant,
     /// Present from the join until the dialer confirms it.
     stream: Option<std::net::TcpStream>,
 }
@@ -95,6 +97,7 @@ impl SubflowListener {
         let mut stream = stream.into_std()?;
         if let Some(offer) = self.state.lock().offers.get_mut(&token)
             && offer.remote_ip == ip
+            && offer.created_at.elapsed() <= TOKEN_LIFETIME
             && offer.stream.is_none()
         {
             stream.write_all(&MAGIC)?;
@@ -111,7 +114,8 @@ impl SubflowListener {
 
     pub(super) fn create_offer(&self, remote_ip: IpAddr) -> SubflowToken {
         let token = rand::random();
-        self.state.lock().offers.insert(token, Offer { remote_ip, stream: None });
+        let offer = Offer { remote_ip, created_at: Instant::now(), stream: None };
+        self.state.lock().offers.insert(token, offer);
         token
     }
 

@@ -221,3 +221,12 @@ async fn connection_that_its_send_buffer_limits_gets_offers_despite_a_queue() {
     sender.handle_tick(None).unwrap();
     assert_eq!(collect_offers(&mut sender).len(), 8);
 }
+
+#[tokio::test]
+async fn token_expires_after_8_seconds_without_a_tick() {
+    let server = Server::start(512).await;
+    let mut sender = server.create_sender();
+    let (_, token) = request_offers(&mut sender, 1)[0];
+    tokio::time::sleep(Duration::from_millis(8001)).await;
+    assert!(!is_accepted(&mut server.send_token(CLIENT_IP, token).await).await);
+}
