@@ -46,7 +46,7 @@ pub(crate) struct PrunedBodies {
 impl PrunedBodies {
     /// Takes up to an eighth of the budget, or two bodies.
     pub(crate) fn new(memory: &Memory, chain: &dyn Chain) -> Self {
-        let count = memory.budget().limit() / 16 / chain.max_body_length();
+        let count = memory.budget().limit() / 16 / chain.max_body_length().max(1);
         let now = Instant::now();
         let state = State { entries: VecDeque::new(), requested_at: now, progress_at: now };
         Self { read_ahead_count: count.clamp(1, MAX_READ_AHEAD_COUNT), state: state.into() }

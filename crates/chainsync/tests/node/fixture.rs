@@ -43,9 +43,18 @@ impl TestChain {
         get_length: impl Fn(u64) -> usize,
         edit_body: fn(&mut [u8]),
     ) -> Arc<Self> {
+        Self::generate_with_limit(block_count, MAX_BODY_LENGTH, get_length, edit_body)
+    }
+
+    pub(crate) fn generate_with_limit(
+        block_count: u64,
+        max_body_length: usize,
+        get_length: impl Fn(u64) -> usize,
+        edit_body: fn(&mut [u8]),
+    ) -> Arc<Self> {
         let spec = ChainSpec {
             block_interval_ms: BLOCK_INTERVAL_SECONDS * 1000,
-            max_body_length: MAX_BODY_LENGTH as u32,
+            max_body_length: max_body_length as u32,
             ..ChainSpec::default()
         };
         let rules = Arc::new(NativeChain::new(spec).unwrap());

@@ -87,3 +87,14 @@ fn unconfirmed_blocks_are_readable_and_marked() {
     let body = node.read_body(91).unwrap();
     assert!(body.bytes == chain.bodies[91] && !body.header.is_committed);
 }
+
+#[test]
+fn chain_whose_max_body_length_is_zero_syncs() {
+    let chain = TestChain::generate_with_limit(20, 0, |_| 0, |_| ());
+    let directories = [create_directory(), create_directory()];
+    let archive = chain.start_node(directories[0].path(), &[start_honest_peer(&chain)]);
+    chain.wait_for_tip(&archive);
+    chain.wait_for_tip(
+        &chain.start_node(directories[1].path(), &[archive.listen_address().unwrap()]),
+    );
+}
