@@ -1,7 +1,7 @@
 //! The memory ledger. Every peer-derived buffer is owned together with a [`Reservation`].
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 const PAGE_LENGTH: usize = 4096;
 
@@ -17,6 +17,7 @@ struct Ledger {
     limit: usize,
     used: AtomicUsize,
     peak: AtomicUsize,
+    is_release_requested: AtomicBool,
     parent: Option<Budget>,
 }
 
@@ -36,7 +37,13 @@ impl Budget {
     }
 
     fn with_parent(limit: usize, parent: Option<Budget>) -> Self {
-        Self(Arc::new(Ledger { limit, used: 0.into(), peak: 0.into(), parent }))
+        Self(Arc::new(Ledger {
+            limit,
+            used: 0.into(),
+            peak: 0.into(),
+            is_release_requested: false.into(),
+            parent,
+        }))
     }
 
     /// Reserves `bytes` if at least `headroom` bytes of the root budget stay free. Less urgent
@@ -66,6 +73,21 @@ impl Budget {
         if let Some(parent) = &self.0.parent {
             parent.subtract(bytes);
         }
+    }
+
+    /// Returns the budget that this is a share of, directly or not, or else this one.
+    pub fn get_root(&self) -> &Self {
+        self.0.parent.as_ref().map_or(self, Self::get_root)
+    }
+
+    /// Asks the users that can load their data again to release it.
+    pub(crate) fn request_release(&self) {
+        self.0.is_release_requested.store(true, Relaxed);
+    }
+
+    /// Whether [`Budget::request_release`] was called since the last call of this.
+    pub(crate) fn take_release_request(&self) -> bool {
+        self.0.is_release_requested.swap(false, Relaxed)
     }
 
     /// The limit in bytes.

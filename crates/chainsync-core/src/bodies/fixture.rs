@@ -1,5 +1,6 @@
 //! A scheduler with scripted peers, for the unit tests of its policies.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::{Bodies, Context, MainLog, Reconnect, pass};
@@ -8,7 +9,7 @@ use crate::peers::link::Link;
 use crate::peers::{Peer, PeerTable, Remote};
 use crate::test_chain::{BODY_LENGTH, TestChain};
 use crate::tree::Result;
-use crate::wire::{Capabilities, Claim, PayloadKind};
+use crate::wire::{Capabilities, Claim, Features, PayloadKind};
 use crate::{
     Action, Anchor, BlockHash, BodyRequest, Budget, Chain, Config, Counters, HeaderRecord,
     HeaderRecords, Memory, PeerId, RequestId, Work,
@@ -54,7 +55,7 @@ pub(super) struct Fixture {
     pub(super) servers: Vec<Server>,
     pub(super) counters: Counters,
     pub(super) reconnects: Vec<(PeerId, Reconnect)>,
-    memory: Memory,
+    pub(super) memory: Memory,
 }
 
 impl Fixture {
@@ -78,12 +79,31 @@ impl Fixture {
 
     /// Adds a peer that holds every body and was measured at `measured_rate`. Returns its index.
     pub(super) fn add_peer(&mut self, measured_rate: f64, bytes_per_second: f64) -> usize {
+        self.add_peer_with_features(measured_rate, bytes_per_second, Features::empty())
+    }
+
+    /// Adds a silent peer that announces only the first piece of the bodies at `heights`.
+    pub(super) fn add_partial_holder(&mut self, measured_rate: f64, heights: Range<u64>) -> PeerId {
+        let id = PeerId(self.add_peer_with_features(measured_rate, 0.0, Features::PIECES) as u64);
+        let peer = self.peers.get_mut(&id).unwrap();
+        peer.replace_claim(Claim { last_body_height: Some(0), ..Claim::default() });
+        peer.add_pieces(heights.map(|height| (height, 1)).collect(), 0);
+        id
+    }
+
+    fn add_peer_with_features(
+        &mut self,
+        measured_rate: f64,
+        bytes_per_second: f64,
+        features: Features,
+    ) -> usize {
         let id = PeerId(self.servers.len() as u64);
         let address = ([192, 0, 2, 1], id.0 as u16).into();
         let remote = Remote { address, is_inbound: false, is_discovered: false };
         let capabilities = Capabilities {
             body_runs: true,
             answers_every_request: true,
+            features,
             ..Capabilities::default()
         };
         let mut link = Link::new(0.0, ROUND_TRIP);
@@ -99,7 +119,7 @@ impl Fixture {
     }
 
     pub(super) fn get_written_height(&self) -> u64 {
-        self.bodies.window().get_written_height(0)
+        self.bodies.window().get_written_height(self.bodies.window().consumed_height())
     }
 
     pub(super) fn run_for(&mut self, seconds: Seconds) {

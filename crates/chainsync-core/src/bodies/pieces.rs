@@ -23,8 +23,12 @@ const MAX_WHOLE_RELAY_DURATION: Seconds = 6.0;
 const PART_DURATION: Seconds = 0.25;
 const PART_ROUND_TRIPS: f64 = 2.0;
 
+/// Whether `peer` may be asked for pieces of a body that it holds whole. One that starts each reply
+/// late would need that time for every piece.
 pub(super) fn supports_pieces(peer: &Peer) -> bool {
-    peer.capabilities().features.contains(Features::PIECES) && peer.disputed_height().is_none()
+    peer.capabilities().features.contains(Features::PIECES)
+        && peer.disputed_height().is_none()
+        && !peer.link().has_long_start_delay()
 }
 
 /// Whether the peers with pieces have most of the supply. Otherwise divided bodies would wait for
@@ -67,7 +71,12 @@ impl Pass<'_> {
             Some(_) if !slot.attempts.is_empty() => needed & !held == 0,
             Some(_) => needed & held != 0,
             None => {
-                needed & held != 0 && slot.attempts.is_empty() && self.has_assembly_memory(slot)
+                let is_head =
+                    || self.window().get_requestable_head().is_some_and(|it| it.run == slot.run);
+                needed & held != 0
+                    && slot.attempts.is_empty()
+                    && (self.divides_bodies(peer) || is_head())
+                    && self.has_assembly_memory(slot)
             }
         }
     }
@@ -223,6 +232,27 @@ impl Transfers {
             self.cancel(peers, attempt.peer, attempt.id);
         }
         self.window.join_slots(run);
+    }
+
+    /// Returns the pieces that the assembly of `run` holds, if it has one and no request.
+    pub(super) fn find_idle_pieces(&self, run: Run) -> Option<u128> {
+        if !self.window.iter_run(run).all(Slot::is_queued) {
+            return None;
+        }
+        match self.find_assembly(run)?.get_state() {
+            AssemblyState::Partial(mask) => Some(mask),
+            _ => None,
+        }
+    }
+
+    /// Undoes each division that has brought no piece, so that an announcement alone holds no
+    /// memory and keeps no peer from sending the body.
+    pub(super) fn remove_empty_assemblies(&mut self) {
+        let is_first = |slot: &&Slot| slot.part().is_some_and(|it| it.pieces.start == 0);
+        let runs = self.window.iter_queued_parts().filter(is_first).map(|slot| slot.run);
+        for run in runs.filter(|run| self.find_idle_pieces(*run) == Some(0)).collect::<Vec<_>>() {
+            self.window.remove_assembly(run);
+        }
     }
 
     fn find_assembly(&self, run: Run) -> Option<Arc<Assembly>> {

@@ -58,6 +58,10 @@ impl Bodies {
             admission: Admission::default(),
             executor_backlog,
         };
+        let is_scan_due = now - self.scanned_at >= SCAN_INTERVAL;
+        if is_scan_due {
+            pass.transfers.remove_empty_assemblies();
+        }
         self.distribution.update(pass);
         let is_hedging = !self.policy.timeouts_only;
         let mut reconnects = self.head.advance(pass, &self.distribution, is_hedging)?;
@@ -65,7 +69,7 @@ impl Bodies {
         for (id, _) in reconnects.iter().filter(|it| it.1 == Reconnect::HeadOfLine) {
             pass.transfers.sources.entry(*id).and_modify(|source| source.record.tried_at = None);
         }
-        if now - self.scanned_at >= SCAN_INTERVAL {
+        if is_scan_due {
             self.scanned_at = now;
             reconnects.extend(self.trimmer.trim_queues(pass, &self.head));
             if is_hedging {

@@ -141,7 +141,9 @@ impl<P> ServeQueue<P> {
             _ => 0,
         };
         let bytes = size_of::<(Entry<P>, Message)>() + locator_length * size_of::<BlockReference>();
-        let reservation = self.budgets.iter().find_map(|budget| budget.try_reserve(bytes, 0));
+        let [own_budget, shared_budget] = &self.budgets;
+        let reservation = (own_budget.try_reserve(bytes, 0))
+            .or_else(|| shared_budget.try_reserve(bytes, self.uplink.get_queue_headroom()));
         let Some(reservation) = reservation.filter(|_| self.entries.len() < MAX_QUEUE_LENGTH)
         else {
             return Err(Refusal::Full(request));

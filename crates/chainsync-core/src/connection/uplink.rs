@@ -35,7 +35,8 @@ pub struct Uplink {
     /// The share of `quota` for released payloads. It leaves room for the largest new reply, so
     /// that slow readers take turns among themselves.
     reload_quota: Budget,
-    /// The last time that a load other than read-ahead found no memory.
+    memory: Memory,
+    /// The last time that the head run, or a load other than read-ahead, found no memory.
     shortage_at: Mutex<Option<Duration>>,
     /// The upload limit, and the most bytes of one turn.
     rate_limit: Option<(Mutex<TokenBucket>, usize)>,
@@ -61,6 +62,7 @@ impl Uplink {
         Self {
             reload_quota: quota.create_share(quota_bytes - max_reply_bytes),
             quota,
+            memory: memory.clone(),
             shortage_at: Mutex::default(),
             rate_limit: bytes_per_second.map(create_limit),
             served_bytes: AtomicU64::default(),
@@ -84,6 +86,11 @@ impl Uplink {
         }
     }
 
+    /// Returns the bytes of the budget that a connection's queues leave to the head run.
+    pub(super) fn get_queue_headroom(&self) -> usize {
+        self.memory.get_headroom(MemoryClass::Auxiliary)
+    }
+
     /// Records that a reader waits for memory.
     pub fn record_shortage(&self, now: Duration) {
         *self.shortage_at.lock() = Some(now);
@@ -91,6 +98,9 @@ impl Uplink {
 
     /// Whether connections with a blocked socket must release their replies.
     pub fn has_shortage(&self, now: Duration) -> bool {
+        if self.memory.budget().take_release_request() {
+            self.record_shortage(now);
+        }
         self.shortage_at.lock().is_some_and(|time| now < time + SHORTAGE_PERIOD)
     }
 

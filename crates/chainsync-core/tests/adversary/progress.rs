@@ -116,3 +116,24 @@ fn liars_that_trickle_a_fork_are_replaced_during_a_stall() {
     }
     harness.run_to_height(1, 28.0);
 }
+
+#[test]
+fn peer_that_starts_each_body_late_delivers_every_head_block() {
+    for (is_native, staller_count) in [(true, 0), (false, 0), (true, 8)] {
+        for start_delay in [3.0, 5.0, 9.0, 18.0] {
+            let honest = Branch::new(BLOCK_COUNT);
+            let create_server = |delay: f64| {
+                let served = honest.clone();
+                Server::new(&honest, 100e6).with_script(move |_, request| {
+                    let is_body = matches!(request, Message::GetBodies { .. });
+                    vec![(if is_body { delay } else { 0.0 }, build_reply(&served, request))]
+                })
+            };
+            let mut servers = vec![create_server(start_delay)];
+            servers.extend((0..staller_count).map(|_| create_server(f64::INFINITY)));
+            let settings = Settings { is_native, ..Settings::default() };
+            let mut harness = Harness::new(settings, &honest, servers);
+            (1..=10).for_each(|height| harness.run_to_height(height, 30.0));
+        }
+    }
+}

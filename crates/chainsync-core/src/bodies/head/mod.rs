@@ -26,6 +26,7 @@ use super::pieces::supports_pieces;
 use super::window::{Slot, SlotKey};
 use crate::fan_out::FanOut;
 use crate::meter::Seconds;
+use crate::peers::Peer;
 use crate::tree::Result;
 use crate::{BlockId, MemoryClass, PeerId, Run};
 
@@ -52,6 +53,10 @@ const PROBE_INTERVAL: Seconds = 15.0;
 const MIN_DOUBTFUL_COUNT: usize = 8;
 /// The driver frees memory asynchronously, within this time.
 const REVOCATION_INTERVAL: Seconds = 0.05;
+/// A run that lacks memory at this age takes it from data that must then be fetched or loaded again.
+const STARVATION_AGE: Seconds = 3.0;
+/// From this age on, no split cancels a timely copy. A liar could otherwise cause one at any moment.
+const MAX_SPLIT_AGE: Seconds = LONG_GAP + 1.0;
 /// Bounds the cost of repairs that no peer holds.
 const MAX_REPAIR_SCAN_COUNT: usize = 16;
 
@@ -105,6 +110,12 @@ impl HeadMonitor {
     ) -> Result<Vec<(PeerId, Reconnect)>> {
         self.capacity.update(pass);
         self.update_targets(pass);
+        let is_overdue =
+            is_hedging && pass.now() - self.since > distribution.get_hedge_delay() + FAN_OUT_AGE;
+        if is_overdue {
+            self.split_late_run(pass)?;
+            self.extend_timeouts(pass);
+        }
         for index in 0..self.targets.len() {
             self.update_expected_times(pass, self.targets[index].key);
             self.add_attempts(pass, distribution, index, is_hedging)?;
@@ -145,6 +156,36 @@ impl HeadMonitor {
             }
         }
         Ok(reconnects)
+    }
+
+    /// Lets the peers that hold only the first blocks of a late run compete with those that claim all.
+    fn split_late_run(&mut self, pass: &mut Pass) -> Result<()> {
+        let Some(target) = self.targets.first() else { return Ok(()) };
+        let run = pass.window().slots()[&target.key].run;
+        let min_count = iter_held_counts(pass, run).min();
+        if self.gap > LONG_GAP
+            && (pass.now() - self.since < MAX_SPLIT_AGE
+                || pass.now() - self.timely_at > FAN_OUT_AGE)
+            && let Some(count) = min_count
+        {
+            // Each split cancels the requests, so halving bounds how often a liar can cause that.
+            pass.split(run.first_height, count.min(run.block_count() / 2))?;
+            self.length = 0.0;
+            self.update_targets(pass);
+        }
+        Ok(())
+    }
+
+    /// Keeps the requests of silent peers, since an adequately fast one may start its reply late.
+    /// The fan-out does not wait for them.
+    fn extend_timeouts(&self, pass: &mut Pass) {
+        for target in &self.targets {
+            for attempt in &pass.transfers.window.slots()[&target.key].attempts {
+                if let Some(peer) = pass.context.peers.get_mut(&attempt.peer) {
+                    peer.link_mut().extend_timeout(attempt.id);
+                }
+            }
+        }
     }
 
     /// Returns the connections to close. That discards partial transfers, so it is the last resort.
@@ -229,11 +270,16 @@ impl HeadMonitor {
     /// Whether a peer without pieces would be faster than those of `run`, or can wait no longer.
     fn needs_whole_body(&self, pass: &Pass, run: Run) -> bool {
         let age = pass.now() - self.since;
-        let arrival = if self.gap.is_finite() || age > FAN_OUT_AGE { self.gap - age } else { 0.0 };
+        let is_held = |slot| pass.context.peers.values().any(|it| pass.is_held_by(it, slot));
+        let has_supplier = || pass.window().iter_run(run).all(is_held);
+        let is_known = self.gap.is_finite() || age > FAN_OUT_AGE;
+        let arrival = std::cell::LazyCell::new(|| {
+            if is_known || !has_supplier() { self.gap - age } else { 0.0 }
+        });
         let mut peers =
             pass.context.peers.values().filter(|it| !supports_pieces(it) && it.has_run(run));
         peers.any(|it| {
-            age > PIECES_TIMEOUT || self.length / it.link().get_rate() + FAN_OUT_AGE < arrival
+            age > PIECES_TIMEOUT || self.length / it.link().get_rate() + FAN_OUT_AGE < *arrival
         })
     }
 
@@ -273,7 +319,8 @@ impl HeadMonitor {
         };
         let mut offers: Vec<_> = pass.iter_offers().filter(is_candidate).collect();
         if offers.is_empty() && attempt_count == 0 && slot.part().is_none() {
-            return split_for_partial_holder(pass, slot.run);
+            let count = iter_held_counts(pass, slot.run).max();
+            return count.map_or(Ok(()), |count| pass.split(key.height, count));
         }
         offers.sort_by_cached_key(|offer| estimate.compute_rank(pass, offer));
         for offer in offers {
@@ -318,7 +365,7 @@ impl HeadMonitor {
             && pass.window().slots().contains_key(&key)
         {
             self.revoked_at = pass.now();
-            revoke_reservations(pass, key);
+            revoke_reservations(pass, key, pass.now() - self.since > STARVATION_AGE);
         }
     }
 
@@ -352,10 +399,12 @@ impl HeadMonitor {
     }
 }
 
-/// Returns the run that a commit waits for, or else the lowest repair or backfill that a peer holds.
+/// Returns the run that a commit waits for, or else the lowest repair or backfill whose first block
+/// a peer holds.
 fn find_head<'p>(pass: &'p Pass) -> Option<&'p Slot> {
     let (window, head) = (pass.window(), pass.window().get_requestable_head());
-    let is_held = |slot: &&Slot| pass.context.peers.values().any(|peer| peer.has_run(slot.run));
+    let is_held =
+        |slot: &&Slot| pass.context.peers.values().any(|peer| has_first_block(peer, slot.run));
     let mut repairs =
         window.iter_heights(0..window.consumed_height() + 1).take(MAX_REPAIR_SCAN_COUNT);
     head.filter(|slot| slot.run.first_height <= pass.context.commit_limit)
@@ -363,16 +412,18 @@ fn find_head<'p>(pass: &'p Pass) -> Option<&'p Slot> {
         .or(head)
 }
 
-/// Splits `run` if peers hold only its first blocks.
-fn split_for_partial_holder(pass: &mut Pass, run: Run) -> Result<()> {
-    let first = Run { last: BlockId { height: run.first_height, ..run.last }, ..run };
-    let holders = pass.context.peers.values().filter(|it| it.has_run(first) && !it.has_run(run));
-    let ends = holders.map(|peer| {
+fn has_first_block(peer: &Peer, run: Run) -> bool {
+    peer.has_run(Run { last: BlockId { height: run.first_height, ..run.last }, ..run })
+}
+
+/// For each peer that holds only the first blocks of `run`, returns their number.
+fn iter_held_counts(pass: &Pass, run: Run) -> impl Iterator<Item = usize> {
+    let holders =
+        pass.context.peers.values().filter(move |it| has_first_block(it, run) && !it.has_run(run));
+    holders.map(move |peer| {
         let contiguous_height = peer.claim().last_body_height.unwrap_or(u64::MAX);
-        contiguous_height.min(peer.common_height()).max(run.first_height)
-    });
-    let Some(end) = ends.max() else { return Ok(()) };
-    pass.split(run.first_height, (end + 1 - run.first_height) as usize)
+        contiguous_height.min(peer.common_height()).saturating_sub(run.first_height) as usize + 1
+    })
 }
 
 /// Whether the peer `id` may be asked for the head run, which `is_urgent` if it has no copy in time.

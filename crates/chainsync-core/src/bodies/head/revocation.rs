@@ -6,12 +6,14 @@ use crate::bodies::Failure;
 use crate::bodies::pass::Pass;
 use crate::bodies::window::SlotKey;
 use crate::meter::Seconds;
+use crate::pieces::BodyScope;
 
 /// A request that completes within this time frees its memory sooner by completing.
 const IMMINENT_TIME: Seconds = 0.5;
 
 /// Frees memory for the slot at `key`: first from the farthest requests, then from its own slowest.
-pub(super) fn revoke_reservations(pass: &mut Pass, key: SlotKey) {
+/// If it `is_starved`, blocked replies and the farthest incomplete body give up theirs too.
+pub(super) fn revoke_reservations(pass: &mut Pass, key: SlotKey, is_starved: bool) {
     let (now, head, memory) = (pass.now(), &pass.window().slots()[&key], pass.context.memory);
     let required = pass.compute_reservation(head).0 + memory.get_headroom(MemoryClass::Body);
     let (mut available, mut revoked) = (memory.budget().available(), Vec::new());
@@ -26,7 +28,23 @@ pub(super) fn revoke_reservations(pass: &mut Pass, key: SlotKey) {
     if revoked.is_empty() {
         let mut progress = collect_progress(now, pass.context.peers, head);
         progress.retain(|it| it.has_had_trial(pass));
-        for attempt in progress.into_iter().skip(1).map(|it| it.attempt) {
+        // With memory for one copy only, a silent peer cannot keep its request.
+        let is_silent =
+            matches!(head.attempts[..], [it] if pass.get_peer(it.peer).0.link().is_timed_out(now));
+        if is_starved && available < required {
+            memory.budget().request_release();
+            let slots = pass
+                .window()
+                .slots()
+                .values()
+                .rev()
+                .filter(|it| !matches!(it.scope, BodyScope::Whole));
+            let mut runs = slots.map(|slot| slot.run).filter(|run| *run != head.run);
+            if let Some(run) = runs.find(|run| pass.transfers.find_idle_pieces(*run).is_some()) {
+                pass.transfers.window.remove_assembly(run);
+            }
+        }
+        for attempt in progress.into_iter().skip(usize::from(!is_silent)).map(|it| it.attempt) {
             let request = (attempt.peer, attempt.id);
             pass.transfers.fail(now, pass.context.peers, request, Failure::Timeout);
         }

@@ -55,6 +55,16 @@ impl Window {
         }
     }
 
+    /// Replaces the slots of the divided body of `run`, which have no attempt, with one that has no
+    /// assembly.
+    pub(in crate::bodies) fn remove_assembly(&mut self, run: Run) {
+        let failures = self.iter_run(run).next().map(|slot| slot.failures.clone());
+        self.join_slots(run);
+        if let Some((slot, failures)) = self.remove(run.first_height.into()).zip(failures) {
+            self.insert(Slot { scope: BodyScope::Whole, failures, ..slot });
+        }
+    }
+
     /// Checks that no piece of the body of `slot` is forgotten.
     pub(super) fn check_coverage(&self, slot: &Slot) -> Result<(), String> {
         let Some(BodyPart { assembly, .. }) = slot.part() else { return Ok(()) };

@@ -18,6 +18,7 @@ pub(super) use usage::Usage;
 
 use crate::RequestId;
 use crate::meter::{DecayingMaximum, Seconds};
+use crate::timeouts::PROOF_DURATION;
 use crate::wire::PayloadKind;
 
 /// Most withdrawn header requests that are remembered, in case they are answered after all.
@@ -36,6 +37,8 @@ const MAX_ROUND_TRIP: Seconds = 2.0;
 const MAX_SENDING_SILENCE: Seconds = 0.5;
 /// A reply that has not started this long after a retransmission is not expected any more.
 const MAX_START_DELAY: Seconds = 0.3;
+/// With a longer wait for each first byte, the 31 pieces of 8 MB would take most of a commit gap.
+const LONG_START_DELAY: Seconds = 0.6;
 /// Payload bytes count as recent for this long.
 const RECENT_PAYLOAD_AGE: Seconds = 1.0;
 
@@ -48,6 +51,8 @@ struct Pending {
     received: usize,
     sent_at: Seconds,
     is_cancelled: bool,
+    /// Whether it times out only after [`PROOF_DURATION`].
+    has_long_timeout: bool,
 }
 
 impl Pending {
@@ -102,6 +107,10 @@ pub(crate) struct Link {
     withdrawn_headers: VecDeque<RequestId>,
     /// When the latest reply started to arrive.
     reply_started_at: Seconds,
+    /// The silence before that.
+    start_delay: Seconds,
+    /// Whether that of the last complete body reply was long, and most of its time.
+    has_long_start_delay: bool,
     /// The last request that was outstanding while a reply was withheld or broken off. Up to here,
     /// a duplicate or a cancel is the peer's fault, even if it has resumed since.
     last_late_id: RequestId,
@@ -133,6 +142,8 @@ impl Link {
             recent_average: Average::default(),
             withdrawn_headers: VecDeque::new(),
             reply_started_at: now,
+            start_delay: 0.0,
+            has_long_start_delay: false,
             last_late_id: RequestId(0),
             last_failed_id: RequestId(0),
             usage: Usage::default(),
@@ -161,6 +172,7 @@ impl Link {
             received: 0,
             sent_at: now,
             is_cancelled: false,
+            has_long_timeout: false,
         });
         id
     }
@@ -184,6 +196,7 @@ impl Link {
                 received: if id == self.active_id { self.active_length } else { 0 },
                 sent_at,
                 is_cancelled: true,
+                has_long_timeout: false,
             });
             0
         });
@@ -211,6 +224,13 @@ impl Link {
         }
         let is_sample = new_bytes > 0 || received >= length;
         let busy_time = if is_sample { self.add_sample(now, sent_at, new_bytes) } else { 0.0 };
+        if is_first_report {
+            self.start_delay = busy_time;
+        }
+        if received >= length && !is_cancelled && kind == Some(PayloadKind::Bodies) {
+            self.has_long_start_delay =
+                self.start_delay > LONG_START_DELAY.max(now - self.reply_started_at);
+        }
         let mut skipped = Vec::new();
         self.queue.retain(|pending| {
             let is_skipped = pending.id < id && pending.kind == kind;
@@ -263,22 +283,52 @@ impl Link {
         }
     }
 
-    /// Removes and returns all requests if the peer has been silent for too long.
+    /// Gives the request `id` the time that an adequately fast peer may need.
+    pub(crate) fn extend_timeout(&mut self, id: RequestId) {
+        if let Some(pending) = self.queue.iter_mut().find(|pending| pending.id == id) {
+            pending.has_long_timeout = true;
+        }
+    }
+
+    pub(crate) fn has_long_start_delay(&self) -> bool {
+        self.has_long_start_delay
+    }
+
+    fn get_timeout(&self) -> Seconds {
+        BASE_TIMEOUT * f64::from(1 << self.timeout_count.min(2))
+            + self.round_trip
+            + self.get_reordering_delay()
+    }
+
+    /// Whether the peer has been silent for longer than an ordinary request waits.
+    pub(crate) fn is_timed_out(&self, now: Seconds) -> bool {
+        self.get_silence(now) >= self.get_timeout()
+    }
+
+    /// Removes and returns all requests if the peer has been silent for too long, except for those
+    /// whose extended timeout has not passed.
     pub(crate) fn poll_timeout(&mut self, now: Seconds) -> Vec<RequestId> {
-        let timeout = BASE_TIMEOUT * f64::from(1 << self.timeout_count.min(2)) + self.round_trip;
-        if self.get_silence(now) < timeout + self.get_reordering_delay() {
+        if !self.is_timed_out(now) {
+            return Vec::new();
+        }
+        let is_expired = self.get_silence(now) >= PROOF_DURATION;
+        let is_due = |it: &Pending| is_expired || !it.has_long_timeout || it.is_cancelled;
+        let first = self.queue.iter().find(|it| is_due(it));
+        if first.is_none_or(|it| self.compute_silence(now, it) < self.get_timeout()) {
             return Vec::new();
         }
         self.timeout_count += 1;
-        std::iter::from_fn(|| self.withdraw(0)).collect()
+        std::iter::from_fn(|| self.withdraw(self.queue.iter().position(is_due)?)).collect()
     }
 
     /// Time for which a reply has been due while nothing arrived.
     pub(crate) fn get_silence(&self, now: Seconds) -> Seconds {
-        let due_at = |front: &Pending| self.active_at.max(front.sent_at + self.round_trip);
-        self.queue
-            .front()
-            .map_or(0.0, |front| (now - due_at(front) - self.get_normal_pause()).max(0.0))
+        self.queue.front().map_or(0.0, |front| self.compute_silence(now, front))
+    }
+
+    fn compute_silence(&self, now: Seconds, pending: &Pending) -> Seconds {
+        let due_at = self.active_at.max(pending.sent_at + self.round_trip);
+        (now - due_at - self.get_normal_pause()).max(0.0)
     }
 
     pub(crate) fn get_state(&self, now: Seconds) -> TransferState {

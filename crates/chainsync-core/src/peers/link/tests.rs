@@ -159,3 +159,16 @@ fn reply_that_resumes_after_its_timeout_counts_each_byte_once() {
     assert_eq!(link.handle_progress(6.0, id, 1000, 1000).new_bytes, 400);
     assert_eq!(link.received_bytes, 1000);
 }
+
+#[test]
+fn start_delay_is_long_only_if_it_exceeds_the_transfer_time() {
+    for (started_at, finished_at, expected) in
+        [(5.0, 5.1, true), (1.0, 5.1, false), (0.3, 0.4, false)]
+    {
+        let mut link = Link::new(0.0, 0.1);
+        let id = link.push(0.0, Some(PayloadKind::Bodies), 1000);
+        link.handle_progress(started_at, id, 10, 1000);
+        link.handle_progress(finished_at, id, 1000, 1000);
+        assert_eq!(link.has_long_start_delay(), expected, "{started_at} to {finished_at}");
+    }
+}

@@ -1,0 +1,19 @@
+# 410: a peer that needed over 2 s to start a reply never delivered the head block
+
+**Found by:** the model tester of the wire protocols.
+
+**Symptom:** With one honest peer that starts each body 5 s late, as on an overloaded disk, the node stayed at height 0 for 60 s while later blocks arrived.
+
+**Cause:** A silence of 2, 4 or at most 8 s cancelled every request, and any delivery set that back to 2 s. After a timeout the peer was excluded from the
+head run, delivered a later block, and so lost its longer timeout before it was asked for the head run again.
+
+**Fix:** Once the head run is 1.5 s late, its requests time out only after the promised 20 s. The fan-out never waited for a silent copy, so stallers cost no more
+than before. If memory allows only one copy, a silent one still yields to the next peer.
+
+Reading showed a second way to the same gap: the delay counts as a low rate, so the peer would be asked for one piece at a time, each with its delay. A peer whose
+last reply was mostly a wait of over 0.6 s is now asked for whole bodies.
+
+**Cost:** Such a peer still has its other requests cancelled, so it delivers about one run for each delay.
+
+**Tests:** `peer_that_starts_each_body_late_delivers_every_head_block`, with delays of 3 to 18 s, both protocols, and stallers.
+`start_delay_is_long_only_if_it_exceeds_the_transfer_time`.
