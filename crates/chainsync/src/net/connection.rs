@@ -305,8 +305,8 @@ impl ConnectionTask {
         if self.is_sidecar_client && self.connection.is_ready() {
             return Ok(());
         }
-        if self.outbox.count_second(self.connection.output_mut(), now) {
-            return Err(DisconnectCause::closed("the peer reads too slowly"));
+        if let Some(reason) = self.outbox.count_second(self.connection.output_mut(), now) {
+            return Err(DisconnectCause::closed(reason));
         }
         self.connection.handle_tick()
     }

@@ -22,6 +22,8 @@ const MIN_BYTES_PER_SECOND: usize = 20_000;
 const RELEASE_DELAY: Duration = Duration::from_millis(250);
 /// The same after a reload. It delays no new request, because reloads have a quota of their own.
 const RELOAD_RELEASE_DELAY: Duration = Duration::from_secs(1);
+/// Seconds that one reload may take. No other frame can pass the unfinished reply.
+const MAX_RELOAD_SECONDS: u32 = 20;
 
 #[derive(Debug)]
 enum Content {
@@ -29,6 +31,7 @@ enum Content {
     /// Freed while the socket was blocked, and loaded again once it is writable.
     Released {
         checksum: u32,
+        reload_seconds: u32,
     },
 }
 
@@ -99,7 +102,8 @@ impl Outbox {
             return false;
         };
         if let Content::Loaded(payload) = &transfer.content {
-            transfer.content = Content::Released { checksum: crc32fast::hash(payload) };
+            transfer.content =
+                Content::Released { checksum: crc32fast::hash(payload), reload_seconds: 0 };
         }
         true
     }
@@ -109,8 +113,7 @@ impl Outbox {
     pub(super) fn restore_payload(&mut self, payload: Bytes, now: Duration) -> bool {
         let Some(transfer) = &mut self.transfer else { return false };
         let actual = payload.get(..transfer.length).map(crc32fast::hash);
-        let is_equal =
-            matches!(transfer.content, Content::Released { checksum } if actual == Some(checksum));
+        let is_equal = matches!(transfer.content, Content::Released { checksum, .. } if actual == Some(checksum));
         if is_equal {
             transfer.content = Content::Loaded(payload.slice(..transfer.length));
             transfer.held_until = now + RELOAD_RELEASE_DELAY;
@@ -231,24 +234,30 @@ impl Outbox {
         Ok(Written { payload_length, completed_length: finished.map(|transfer| transfer.length) })
     }
 
-    /// Counts one second. Returns whether the peer has missed the write deadline.
-    pub(super) fn count_second(&mut self, control: &[u8], now: Duration) -> bool {
+    /// Counts one second. Returns the reason to close the connection, if a deadline has passed.
+    pub(super) fn count_second(&mut self, control: &[u8], now: Duration) -> Option<&'static str> {
         let (mut is_too_slow, is_reloading) = (false, self.is_reloading());
         match &mut self.transfer {
-            // Waiting for the upload limit or for a reload is a local cause.
-            Some(transfer) if is_reloading || transfer.needs_turn() || transfer.turn.1 > now => {
-                return false;
+            Some(Transfer { content: Content::Released { reload_seconds, .. }, .. })
+                if is_reloading =>
+            {
+                *reload_seconds += 1;
+                return (*reload_seconds > MAX_RELOAD_SECONDS)
+                    .then_some("the reply in transfer cannot be loaded again");
             }
+            // Waiting for the upload limit is a local cause.
+            Some(transfer) if transfer.needs_turn() || transfer.turn.1 > now => return None,
             Some(transfer) => {
                 transfer.blocked_seconds += 1;
                 is_too_slow = transfer.blocked_seconds
                     > TRANSFER_GRACE_SECONDS + transfer.length / MIN_BYTES_PER_SECOND;
             }
-            None if control.is_empty() => return false,
+            None if control.is_empty() => return None,
             None => {}
         }
         self.stalled_seconds += 1;
-        is_too_slow || self.stalled_seconds > MAX_STALL_SECONDS
+        (is_too_slow || self.stalled_seconds > MAX_STALL_SECONDS)
+            .then_some("the peer reads too slowly")
     }
 }
 
@@ -284,5 +293,18 @@ mod tests {
         let mut outbox = Outbox::default();
         outbox.start_transfer(1, Bytes::new(), true, now);
         assert_eq!(outbox.schedule_write(&uplink, &[0], now), Some(now));
+    }
+
+    #[test]
+    fn reload_has_a_deadline() {
+        let (uplink, now) =
+            (Uplink::new(&Memory::with_max_body_length(Budget::new(0), 0), None), Duration::ZERO);
+        let mut outbox = Outbox { release_at: Some(now), ..Outbox::default() };
+        outbox.start_transfer(0, "abc".into(), true, now);
+        uplink.record_shortage(now);
+        assert!(outbox.try_release_payload(&uplink, now));
+        outbox.release_at = None;
+        let deadline = (0..100).find(|_| outbox.count_second(&[], now).is_some());
+        assert_eq!(deadline, Some(MAX_RELOAD_SECONDS));
     }
 }

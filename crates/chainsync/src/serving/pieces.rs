@@ -9,7 +9,7 @@ use chainsync_store::ReadPlan;
 
 use super::reply::{ReplyError, Responder};
 use crate::buffer_pool::Buffer;
-use crate::reader::LoadError;
+use crate::reader::{Lease, LoadError};
 
 /// Memory for pieces and the outline that follows them.
 struct ReplyBuffer {
@@ -66,7 +66,10 @@ pub(super) fn load_pieces(
     {
         return Ok(Some(reply));
     }
-    let lease = match responder.acquire_lease(block.height, (1, 0)) {
+    // The lease ends with this call. The share for reloads may have no room for it and the copy.
+    let (quota, spare_quota) = responder.quota;
+    let lease = match Lease::acquire(reader, block.height, (1, 0), (quota.get_root(), spare_quota))
+    {
         Err(LoadError::Missing { .. }) if is_being_written => {
             return Err(ReplyError::NotDownloaded);
         }

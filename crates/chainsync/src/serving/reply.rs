@@ -167,11 +167,7 @@ impl Responder<'_> {
         quota.and_then(|quota| Some([quota, memory()?])).ok_or(LoadError::NoMemory)
     }
 
-    pub(super) fn acquire_lease(
-        &self,
-        height: u64,
-        limits: (usize, usize),
-    ) -> Result<Lease, LoadError> {
+    fn acquire_lease(&self, height: u64, limits: (usize, usize)) -> Result<Lease, LoadError> {
         Lease::acquire(self.reader, height, limits, self.quota)
     }
 

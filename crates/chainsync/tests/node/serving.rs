@@ -95,8 +95,15 @@ fn clients_that_never_read_do_not_block_another_and_are_disconnected() {
 
 /// Requests the body at `height` until the server starts to send it.
 fn start_transfer(client: &mut MockConnection, height: u64) {
+    start_reply(client, |client| client.request_bodies(height, 1));
+}
+
+fn start_reply(
+    client: &mut MockConnection,
+    send_request: impl Fn(&mut MockConnection) -> std::io::Result<()>,
+) {
     assert!(wait_until(|| {
-        client.request_bodies(height, 1).unwrap();
+        send_request(client).unwrap();
         loop {
             match client.receive_frame().unwrap() {
                 Decoded::Payload { .. } => return true,
@@ -197,4 +204,33 @@ fn upload_limit_holds_on_a_connection_that_the_server_dialed() {
     server.reload(vec![address], chain.anchor.clone()).unwrap();
     chain.wait_for_tip(&client);
     assert!(started_at.elapsed() >= Duration::from_millis(1400));
+}
+
+/// The tip is above the commit limit, so it stays cached, and its pieces are copied from there.
+#[test]
+fn released_reply_with_pieces_of_a_cached_body_is_finished() {
+    let chain = TestChain::generate_with_limit(4, 8_000_000, |_| 8_000_000, |_| ());
+    let config = chainsync::Config {
+        confirmation_depth: 1,
+        ..chain.create_config(&[start_honest_peer(&chain)])
+    };
+    let directory = create_directory();
+    let node = chain.describe_node(directory.path(), config);
+    let node = node.listen_address(std::net::SocketAddr::from(([127, 0, 0, 1], 0)));
+    let node = node.start(create_executor(directory.path())).unwrap();
+    assert!(wait_until(|| node.get_status().sync.downloaded_height == 4));
+    let (mut client, id, pieces) = (connect(&chain, &node), RequestId(1), 0..24);
+    let block = BlockReference { hash: chain.hashes[4], height: Some(4) };
+    start_reply(&mut client, |it| {
+        it.send(&Message::GetPieces { id, block, pieces: pieces.clone() })
+    });
+    // Each of these starts only once an earlier, blocked reply is released.
+    let others = [1, 2, 3, 1].map(|height| {
+        let mut other = connect(&chain, &node);
+        start_transfer(&mut other, height);
+        other
+    });
+    drop(others);
+    let expected = crate::mock::encode_pieces(&chain, 4, &pieces);
+    assert!(client.receive_payload(expected.len()).unwrap() == expected);
 }
