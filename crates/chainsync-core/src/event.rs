@@ -147,6 +147,9 @@ pub struct CommitState {
     pub signatures: Vec<BlockSignature>,
     /// If present, `signatures` are those that prove it.
     pub signer_conflict: Option<crate::SignerConflict>,
+    /// A Bloom filter of the sources that a signer has taken the main log from. All bits are set in
+    /// any other role, and none by a release that did not record it.
+    pub source_filter: u64,
 }
 
 impl CommitState {
@@ -167,6 +170,7 @@ impl CommitState {
             deep_fork: None,
             signatures: Vec::new(),
             signer_conflict: None,
+            source_filter: 0,
         }
     }
 

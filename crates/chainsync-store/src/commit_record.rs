@@ -23,7 +23,7 @@ const MAGIC: &[u8; 16] = b"chainsync store\n";
 pub(crate) const COPY_LENGTH: usize = 4096;
 const SLOT_LENGTH: usize = 2 * COPY_LENGTH;
 /// With signatures, only the newest marks of invalid blocks may fit: 41 beside 16 signatures.
-const LIST_CAPACITY: usize = COPY_LENGTH - 273;
+const LIST_CAPACITY: usize = COPY_LENGTH - 280;
 const BLOCK_LENGTH: usize = 40;
 const SIGNATURE_LENGTH: usize = 32 + BLOCK_LENGTH + 64;
 const CONFLICT_LENGTH: usize = 2 * BLOCK_LENGTH + 8;
@@ -108,6 +108,7 @@ impl CommitRecord {
             copy.put_slice(signature);
         }
         encode_conflict(&mut copy, state.signer_conflict);
+        copy.put_u64_le(state.source_filter);
         copy.resize(COPY_LENGTH, 0);
         write_checksum(0, &mut copy);
         copy
@@ -141,6 +142,7 @@ impl CommitRecord {
                 .map(|_| decode_signature(payload))
                 .collect::<Result<_, _>>()?,
             signer_conflict: decode_conflict(payload)?,
+            source_filter: payload.try_get_u64_le()?,
         };
         Ok(Self { genesis_hash, sequence, header_count, segments, state })
     }

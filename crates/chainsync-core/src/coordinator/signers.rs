@@ -6,6 +6,13 @@ use crate::signatures::{LocalState, Statement};
 use crate::tree::{Result, Role};
 use crate::{PeerId, Storage, SyncState};
 
+/// Returns the [`crate::CommitState::source_filter`] of `sources`. It is stored, so the hash is fixed.
+pub(super) fn compute_source_filter(sources: &[String]) -> u64 {
+    let hashes = sources.iter().map(|source| *blake3::hash(source.as_bytes()).as_bytes());
+    let indices = hashes.flat_map(|hash| hash.into_iter().take(3).map(|byte| byte % 64));
+    indices.fold(0, |filter, index| filter | 1 << index)
+}
+
 impl<S: Storage> Coordinator<S> {
     /// What the node serves besides its main log; see [`crate::serve::build_reply`].
     pub fn get_side_branches(&self) -> &SideBranches {
@@ -51,6 +58,11 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn update_signatures(&mut self) -> Result<()> {
         self.update_sources();
+        let is_signer = self.tree.trust.role == Role::Signer;
+        self.commit.set_source_filter(is_signer.then(|| match self.tree.has_foreign_headers() {
+            true => u64::MAX,
+            false => compute_source_filter(&self.config.sources),
+        }));
         let local = LocalState {
             now: self.clock.now(),
             unix_seconds: self.clock.unix_seconds(),

@@ -52,7 +52,7 @@ pub(crate) struct Trust {
     confirmed_tip: Option<HeaderNode>,
     /// Whether the headers above it may be from a peer that is no source. If not, they still count
     /// against a lighter chain.
-    has_foreign_headers: bool,
+    pub(crate) has_foreign_headers: bool,
     /// The named blocks that a quorum depends on, and whose headers are not stored. A branch that
     /// discards one of them keeps it as a sample.
     pub(super) missing_blocks: Vec<BlockId>,
@@ -110,6 +110,11 @@ impl<S: Storage> Tree<S> {
         let heaviest = self.iter_source_nodes().max_by_key(|node| node.work);
         let prefix = heaviest.filter(|node| node.log == LogId::MAIN);
         Ok(prefix.map(|node| node.id.height.max(confirmed_tip.id.height)))
+    }
+
+    /// Whether the main log has unconfirmed headers that may be from a peer that is no source.
+    pub(crate) fn has_foreign_headers(&self) -> bool {
+        self.trust.has_foreign_headers && self.trust.confirmed_tip.is_some()
     }
 
     /// The main tip, unless this is a signer whose sources have yet to confirm its stored headers.

@@ -175,3 +175,35 @@ fn one_step_reads_few_headers_of_a_long_chain() {
         assert!(chain.read_count.get() < 2300, "{}", chain.read_count.get());
     }
 }
+
+/// Returns the limit at `now` of a node that has committed 2,000 honest blocks, and then gets `fork`.
+fn compute_fork_limit(fork: (u64, u64, u64), now: u64) -> u64 {
+    let headers = build_chain(&[(2000, DIFFICULTY, 1), fork]);
+    RULE.compute_limit(&*headers, &create_anchor(), 2000, 4096, now).unwrap().height
+}
+
+#[test]
+#[should_panic(expected = "bug 217: a slow clock lets a quarter-rate fork pass")]
+fn quarter_rate_fork_fails_under_a_slow_clock() {
+    // The forger has mined 200 blocks in 800 s, and has dated them 1 s apart.
+    let (fork, now) = ((200, DIFFICULTY, 1), START_TIME + 2800);
+    assert_eq!(compute_fork_limit(fork, now), 2000);
+    let height = compute_fork_limit(fork, now - 600);
+    assert!(height == 2000, "bug 217: a slow clock lets a quarter-rate fork pass");
+}
+
+#[test]
+#[should_panic(expected = "bug 218: a lighter fork with over half of the work rate passes")]
+fn lighter_fork_fails_without_an_honest_peer() {
+    let height = compute_fork_limit((800, DIFFICULTY * 6 / 10, 1), START_TIME + 2800);
+    assert!(height == 2000, "bug 218: a lighter fork with over half of the work rate passes");
+}
+
+#[test]
+#[should_panic(expected = "bug 218: a chain from genesis with min_chain_work passes")]
+fn chain_that_a_forger_mined_from_genesis_fails_without_a_checkpoint() {
+    let headers = build_chain(&[(1000, DIFFICULTY, 1)]);
+    let anchor = Anchor { min_chain_work: headers[500].total_work, ..Anchor::default() };
+    let limit = RULE.compute_limit(&*headers, &anchor, 0, 4096, START_TIME + 1000).unwrap();
+    assert!(limit.height == 0, "bug 218: a chain from genesis with min_chain_work passes");
+}

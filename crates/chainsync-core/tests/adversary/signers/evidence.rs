@@ -175,3 +175,35 @@ fn former_signer_waits_for_the_first_dial_of_each_listed_peer() {
     harness.coordinator.handle_event(harness.read_clocks(), create_reload(3)).unwrap();
     harness.run_to_height(100, 30.0);
 }
+
+#[test]
+fn signer_that_restarts_with_another_role_or_without_a_source_follows_its_lighter_source() {
+    let honest = Branch::new(100);
+    let [source, liar] = ["192.0.2.255:0", "192.0.2.255:1"].map(String::from);
+    // Whether it was a signer, its sources after the restart, and the height that it then commits.
+    for (was_signer, sources, expected_height) in [
+        (true, vec![source.clone()], 90),
+        (false, vec![source.clone()], 90),
+        (true, vec![source.clone(), liar.clone(), "192.0.2.255:2".into()], 60),
+    ] {
+        let fork = honest.create_fork(60, 105, 1, 1);
+        let server = Server::new(&fork, 1e8).with_script(move |_, request| match *request {
+            Message::GetBodies { id, .. } => vec![(0.0, Reply::Message(Message::NotFound(id)))],
+            _ => vec![(0.0, build_reply(&fork, request))],
+        });
+        let servers = vec![Server::new(&honest, 1e8), server, Server::new(&honest, 1e8)];
+        let mut config = create_signer_settings().config;
+        config.anchor.signers = list_public_keys([0, 1, 2]).into();
+        let mut settings = Settings::default();
+        if was_signer {
+            settings.config =
+                Config { sources: vec![source.clone(), liar.clone()], ..config.clone() };
+        }
+        let mut harness = Harness::new(settings, &honest, servers);
+        harness.run_for(10.0);
+        harness.servers[1].round_trip = f64::INFINITY;
+        harness.restart_node(Config { sources, ..config }, 106);
+        harness.run_for(30.0);
+        assert_eq!(harness.get_status().committed.height, expected_height);
+    }
+}

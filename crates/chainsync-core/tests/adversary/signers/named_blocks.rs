@@ -96,3 +96,17 @@ fn follower_gets_bodies_from_an_archive_whose_tip_no_signer_names() {
         assert_eq!(harness.get_status().committed.height, 1890);
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 414: a follower behind the losing signer of a tie is unready")]
+fn follower_behind_the_losing_signer_of_a_tie_stays_ready() {
+    let honest = Branch::new(100);
+    let sibling = honest.create_fork(99, 100, 1, 1);
+    let servers = vec![create_relay(&sibling, &[&honest])];
+    let mut harness = start_with_servers(&honest, servers, Settings::default());
+    run_with_clock(&mut harness, 60, Some(&honest));
+    let status = harness.get_status();
+    assert_eq!((status.committed.height, status.signers.quorum_tip_height), (90, Some(100)));
+    let is_synced = status.state == SyncState::Synced;
+    assert!(is_synced, "bug 414: a follower behind the losing signer of a tie is unready");
+}
