@@ -8,6 +8,9 @@ pub(super) struct Replay {
     start_heights: Option<(u64, u64)>,
     /// The highest block of all attempts with those heights.
     max_height: u64,
+    /// Only blocks above this one are progress. It is twice as far as the earlier attempts got,
+    /// because the point of a failure varies.
+    repeated_height: u64,
     pub(super) advanced_at: Option<Seconds>,
 }
 
@@ -17,11 +20,13 @@ impl Replay {
         if self.start_heights.replace(heights) != Some(heights) {
             self.max_height = height;
         }
+        self.repeated_height = 2 * self.max_height - height;
     }
 
     pub(super) fn record_execution(&mut self, now: Seconds, height: u64, released_height: u64) {
-        if height > self.max_height {
-            (self.max_height, self.advanced_at) = (height, Some(now));
+        self.max_height = self.max_height.max(height);
+        if height > self.repeated_height {
+            self.advanced_at = Some(now);
         }
         self.start_heights.take_if(|_| height >= released_height);
     }

@@ -7,7 +7,7 @@ use crate::commit_limit::CommitLimit;
 use crate::headers::HeaderSync;
 use crate::signatures::Signatures;
 use crate::tree::{Result, Tree};
-use crate::{Action, BlockId, BlockSignature, DeepFork, Storage};
+use crate::{Action, BlockId, BlockSignature, DeepFork, LimitCause, Storage};
 
 struct MainChainView<'a, S> {
     tree: &'a Tree<S>,
@@ -23,7 +23,10 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
     }
 
     fn is_excluded(&self, height: u64) -> bool {
-        height > self.limit.unheld_height() && !self.limit.is_incomplete()
+        // After a rejection, executed blocks may lack only their depth, which new blocks bring.
+        let is_waiting =
+            self.limit.is_incomplete() || self.limit.cause() == Some(LimitCause::Depth);
+        height > self.limit.unheld_height() && !is_waiting
     }
 
     fn get_trusted_height(&self) -> u64 {
@@ -144,6 +147,8 @@ impl<S: Storage> Coordinator<S> {
     fn apply_rejection(&mut self, block: BlockId) -> Result<()> {
         self.run_header_step(|headers, context| headers.reject_block(context, block))?;
         self.commit.finish_rejection();
+        // Even executed blocks may have passed only because of the work of the invalid branch.
+        self.limit.lower_to(self.commit.get_committing_height());
         self.progress.reset_synced();
         self.update_commit_limit()
     }

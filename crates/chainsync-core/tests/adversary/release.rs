@@ -204,3 +204,16 @@ fn released_blocks_must_pass_the_work_rule_again_after_a_start() {
     fixture.now.unix_seconds = 10 * TIP_HEIGHT;
     assert_eq!((fixture.run_for(30).committed.height, fixture.executed_height), (100, 100));
 }
+
+#[test]
+fn executed_blocks_are_not_committed_on_the_work_of_a_rejected_branch() {
+    let mut fixture = Fixture::start(COMMITTED_HEIGHT, |_, _, _| {});
+    fixture.max_executed_height = 0;
+    fixture.run_for(5);
+    assert!(fixture.granted_height > 150);
+    fixture.executed_height = 150;
+    fixture.emit_event(Event::Executed { height: 150, durable_height: COMMITTED_HEIGHT });
+    let block = get_id(&fixture.branch, 151);
+    fixture.emit_event(Event::ExecutionRejected { block, reason: "invalid".into() });
+    assert_eq!(fixture.run_for(60).committed.height, 100, "the rest has too low a work rate");
+}

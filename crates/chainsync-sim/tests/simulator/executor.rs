@@ -16,7 +16,7 @@ fn executor_that_fails_before_each_flush_is_a_stall() {
     });
     fixture.run_to_height(200);
     for attempt_index in 0..16 {
-        for (is_down, seconds) in [(true, 0.25), (false, 1.0)] {
+        for (is_down, seconds) in [(true, 0.25), (false, 1.0 + 0.03 * f64::from(attempt_index))] {
             fixture.apply_node_fault(NodeFault::SetExecutorDown(is_down));
             fixture.run_for(seconds);
             assert!(attempt_index < 9 || fixture.get_stall_code() == Some("executor"));

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use chainsync::api::Api;
 use chainsync::config::{ConfigFile, Settings};
-use chainsync::{Anchor, ExecutionRate, NodeHandle, SocketExecutor, SyncState};
+use chainsync::{Anchor, ExecutionRate, NodeHandle, SocketExecutor, StallReason, SyncState};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -139,8 +139,9 @@ impl Daemon {
         );
         let (signing_key, fleet_keys) = (loaded.read_signing_key()?, loaded.read_fleet_keys()?);
         let (peers, anchor) = (loaded.file.peers.clone(), loaded.anchor.clone());
+        let previous = self.settings.anchor.clone();
         let apply_anchor = move |node: &NodeHandle| {
-            check_committed_checkpoints(node, &anchor)?;
+            check_committed_checkpoints(node, &anchor, &previous)?;
             anyhow::Ok(node.reload_and_wait(peers, anchor)?)
         };
         self.node.run_reads(apply_anchor).await??;
@@ -180,11 +181,26 @@ fn list_listen_ips(file: &ConfigFile) -> Vec<IpAddr> {
 }
 
 /// Refuses an anchor that the next start would refuse.
-fn check_committed_checkpoints(node: &NodeHandle, anchor: &Anchor) -> anyhow::Result<()> {
-    for (height, hash) in anchor.checkpoints.range(..=node.get_status().sync.committed.height) {
-        // An unreadable header is being repaired, and proves no conflict.
+fn check_committed_checkpoints(
+    node: &NodeHandle,
+    anchor: &Anchor,
+    previous: &Anchor,
+) -> anyhow::Result<()> {
+    let sync = node.get_status().sync;
+    // A commit record whose sync has failed may be durable all the same.
+    let max_height = match sync.stall_reason {
+        Some(StallReason::DiskError { .. } | StallReason::DiskFull { .. }) => {
+            sync.executed_height.max(sync.committed.height)
+        }
+        _ => sync.committed.height,
+    };
+    let checkpoints = anchor.checkpoints.range(..=max_height);
+    for (height, hash) in checkpoints.filter(|it| previous.checkpoints.get(it.0) != Some(it.1)) {
+        let header = node.read_header(*height).with_context(|| {
+            format!("cannot compare the checkpoint at height {height} with the committed block")
+        })?;
         ensure!(
-            node.read_header(*height).ok().is_none_or(|header| header.id.hash == *hash),
+            header.id.hash == *hash,
             "anchor.checkpoints contradicts the committed block at height {height}; correct the \
              checkpoint, or sync into a new data_directory"
         );

@@ -164,8 +164,51 @@ fn blocked_standard_error_stops_neither_commits_nor_signals() {
     installation.config.peers = vec![archive.get_address()];
     daemon.reload(&installation);
     daemon.wait_for_status("the rejection is applied", |status| {
-        status.committed_height == 20 && !status.invalid_blocks.is_empty()
+        status.executed_height == 20
+            && status.committed_height >= 10
+            && !status.invalid_blocks.is_empty()
     });
     daemon.process.send_signal(Signal::TERM);
     assert!(daemon.process.wait_for_exit().success());
+}
+
+#[test]
+fn reload_refuses_a_new_checkpoint_whose_committed_header_is_unreadable() {
+    let trunk = Branch::mine(10);
+    let (branch, fork) = (trunk.clone().extend(40, 1), trunk.extend(10, 2));
+    let archive = Archive::start(&branch);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    let daemon = Daemon::start(&installation);
+    daemon.wait_until_synced(40);
+    drop(archive);
+    let (path, header) = (installation.get_path("data/headers"), &branch.blocks[14].0);
+    let offset = fs::read(&path).unwrap().windows(header.len()).position(|it| it == header);
+    let file = fs::File::options().write(true).open(path).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, &[7; 100], offset.unwrap() as u64).unwrap();
+    installation.config.anchor =
+        Some(AnchorTable::from_anchor(&fork.create_anchor(15), &*fork.chain));
+    daemon.reload(&installation);
+    assert_contains(&daemon.process.wait_for_log("reload failed").to_string(), &["height 15"]);
+}
+
+/// The executor can judge block 52 only after it has executed block 51, which it cannot undo.
+#[test]
+#[should_panic(expected = "bug 220: a block is committed on the work of invalid blocks")]
+fn block_whose_confirmations_are_invalid_is_not_committed() {
+    let branch = Branch::mine(51).append_invalid_block().extend(20, 1);
+    let mut installation = Installation::new(&branch, &[]);
+    // Blocks 52 to 61 confirm block 51, and nothing confirms those yet.
+    let blocks = branch.blocks[..61].iter().map(|(header, body)| (header, body));
+    chainsync::offline::import_blocks(&*branch.chain, &installation.get_path("data"), blocks)
+        .unwrap();
+    let daemon = Daemon::start(&installation);
+    daemon.wait_until_stalled("no_peers");
+    let archive = Archive::start(&branch);
+    installation.config.peers.push(archive.get_address());
+    daemon.reload(&installation);
+    let status = daemon.wait_for_status("the verdict", |status| !status.invalid_blocks.is_empty());
+    assert!(
+        status.committed_height <= 41,
+        "bug 220: a block is committed on the work of invalid blocks"
+    );
 }
