@@ -19,3 +19,6 @@ stores a series for each height. A fork that is shallower than `2d` is seen only
 changed.
 
 **Test:** `divergence_alert_names_a_forked_node_below_the_fleets_last_hundred`, and a case in `alerts_test.yml`.
+
+**Regression.** The model tester of this fix found that one diverged node hid a second, which agreed with the fleet at the most sampled
+height. A minority at any height now counts too. So an honest node is named if it shares a height with nothing but two diverged ones.

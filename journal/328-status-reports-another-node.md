@@ -10,3 +10,5 @@
 config exists but cannot be read.
 
 **Test:** `commands_reach_the_api_address_of_the_config`.
+
+The model tester of this fix found that a misspelled `--config` selected the default address. It is now an error.

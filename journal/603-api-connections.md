@@ -14,3 +14,6 @@ refusal now closes them. Allowing half-closes everywhere would keep a departed s
 connection that opens with a subscription does not allow them.
 
 **Test:** `client_that_half_closes_gets_its_reply`, `event_subscribers_leave_connections_for_other_requests`.
+
+**Regression.** The model tester of this fix found that clients which had left kept their connections while a disk read hung. A read now
+ends with 503 after 5 s: `read_from_a_hanging_disk_ends_and_frees_its_connection`.

@@ -55,10 +55,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reports that it is synced, but is behind the fleet"
 
-      # Of the heights at which nodes have disagreed within the range, each node is judged at the one
-      # that the most nodes have sampled: it has diverged unless over half of those agree with it.
-      # Each value is that number of nodes, plus the share that agrees. The repeated subquery is not
-      # a recording rule, because that would store a series for every height.
+      # Only heights at which nodes have disagreed within the range count. A node has diverged if it is
+      # in the minority at any of them, or in a tie at the one that the most nodes have sampled. Each
+      # value is that number of nodes, plus 0 in the majority, 0.5 in a tie and 100000.5 in the minority.
+      # The repeated subquery is not a recording rule, which would store a series for every height.
       - alert: ChainsyncDiverged
         expr: >-
           max by (instance) (
@@ -67,7 +67,7 @@ groups:
                 count_values by (instance, interval) ("height", chainsync_sample_height)
             )[15m:1m]))
             * on (genesis, height, fingerprint) group_left () (
-              (
+              clamp_max(0.5 * (2 - 2 * (
                 count_values by (genesis, height) ("fingerprint", last_over_time(max by (genesis, height, instance) (
                   chainsync_sample_fingerprint * on (instance, interval) group_left (height)
                     count_values by (instance, interval) ("height", chainsync_sample_height)
@@ -77,13 +77,13 @@ groups:
                     count_values by (instance, interval) ("height", chainsync_sample_height)
                 )[15m:1m]))
                 < 1
-              )
+              )) ^ 100000, 100000.5)
               + on (genesis, height) group_left count by (genesis, height) (last_over_time(max by (genesis, height, instance) (
                 chainsync_sample_fingerprint * on (instance, interval) group_left (height)
                   count_values by (instance, interval) ("height", chainsync_sample_height)
               )[15m:1m]))
             )
-          ) % 1 <= 0.5
+          ) % 1 == 0.5
         labels: { severity: critical }
         for: 1m
         annotations:

@@ -276,3 +276,35 @@ tests:
         exp_alerts:
           - exp_labels: { instance: bad, severity: warning }
             exp_annotations: { summary: The executor of bad rejected a block with valid proof of work }
+
+  # "bad-2" forks above the height at which it agrees with the most nodes.
+  - interval: 1m
+    input_series:
+      - { series: 'chainsync_sample_height{instance="bad", genesis="main", interval="256"}', values: 768x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="bad", genesis="main", interval="256"}', values: 9x3 }
+      - { series: 'chainsync_sample_height{instance="bad", genesis="main", interval="100"}', values: 900x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="bad", genesis="main", interval="100"}', values: 9x3 }
+      - { series: 'chainsync_sample_height{instance="bad-2", genesis="main", interval="256"}', values: 768x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="bad-2", genesis="main", interval="256"}', values: 5x3 }
+      - { series: 'chainsync_sample_height{instance="bad-2", genesis="main", interval="100"}', values: 900x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="bad-2", genesis="main", interval="100"}', values: 8x3 }
+      - { series: 'chainsync_sample_height{instance="good", genesis="main", interval="256"}', values: 768x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="good", genesis="main", interval="256"}', values: 5x3 }
+      - { series: 'chainsync_sample_height{instance="good", genesis="main", interval="100"}', values: 900x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="good", genesis="main", interval="100"}', values: 6x3 }
+      - { series: 'chainsync_sample_height{instance="good-2", genesis="main", interval="256"}', values: 768x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="good-2", genesis="main", interval="256"}', values: 5x3 }
+      - { series: 'chainsync_sample_height{instance="good-2", genesis="main", interval="100"}', values: 900x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="good-2", genesis="main", interval="100"}', values: 6x3 }
+      - { series: 'chainsync_sample_height{instance="good-3", genesis="main", interval="256"}', values: 768x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="good-3", genesis="main", interval="256"}', values: 5x3 }
+      - { series: 'chainsync_sample_height{instance="good-3", genesis="main", interval="100"}', values: 900x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="good-3", genesis="main", interval="100"}', values: 6x3 }
+      - { series: 'chainsync_sample_height{instance="low", genesis="main", interval="256"}', values: 768x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="low", genesis="main", interval="256"}', values: 5x3 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="ChainsyncDiverged"})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{instance="bad"}', value: 1 }
+          - { labels: '{instance="bad-2"}', value: 1 }

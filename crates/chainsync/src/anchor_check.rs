@@ -30,7 +30,10 @@ pub enum AnchorError {
     RepeatedSigner { key: PublicKey },
     #[error("anchor.signers has {count} keys, expected at most {MAX_SIGNER_COUNT}")]
     SignerCount { count: usize },
-    #[error("anchor.signer_quorum is {quorum}, but anchor.signers has only {count} keys")]
+    #[error(
+        "anchor.signer_quorum is {quorum}, but anchor.signers has only {count} keys; set a lower \
+         one in the config, which overrides that of anchor_file"
+    )]
     Quorum { quorum: usize, count: usize },
     #[error(
         "anchor.signer_quorum is {quorum}, so two groups of the {count} signers could approve \

@@ -1,5 +1,7 @@
 //! The handlers that read headers and bodies from the store.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
@@ -8,6 +10,9 @@ use axum::response::IntoResponse;
 use super::routes::ApiError;
 use super::{Api, HeaderDocument};
 use crate::{NodeHandle, ReadError};
+
+/// A client that has left looks like one that half-closes, so only this frees its connection.
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) async fn get_header<const COMMITTED_ONLY: bool>(
     State(api): State<Api>,
@@ -47,7 +52,10 @@ async fn read_at_height<T: Send + 'static>(
         let message = format!("height {height} is above the committed height {committed_height}");
         return Err(ApiError(StatusCode::NOT_FOUND, message));
     }
-    let result = api.node.run_reads(move |node| read(node, height)).await;
+    let task = api.node.run_reads(move |node| read(node, height));
+    let result = tokio::time::timeout(READ_TIMEOUT, task).await.unwrap_or_else(|_| {
+        Ok(Err(ReadError::Unavailable { reason: format!("a read took over {READ_TIMEOUT:?}") }))
+    });
     result.map_err(|error| ApiError(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?.map_err(
         |error| match error {
             ReadError::NotFound { .. } => ApiError(StatusCode::NOT_FOUND, error.to_string()),

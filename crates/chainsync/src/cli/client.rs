@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use ureq::Agent;
 use ureq::http::{Method, Request};
 
-use super::ConfigArgument;
+use super::{ConfigArgument, DEFAULT_CONFIG_PATH};
 
 /// Accepts `host:port`, an `http://` URL, a host with the default port, or a loopback port.
 pub(super) fn parse_api_address(text: &str) -> Result<String, String> {
@@ -25,8 +25,11 @@ pub(super) fn parse_api_address(text: &str) -> Result<String, String> {
         .or_else(|_| normalize_address(address))
 }
 
-/// Returns where a client on this host reaches the node of `config`, or without that file, the default.
-pub(super) fn find_api_address(config: &ConfigArgument) -> String {
+/// Returns where a client on this host reaches the node of `config`, or without any, the default.
+pub(super) fn find_api_address(config: &ConfigArgument) -> anyhow::Result<String> {
+    if config.path.as_os_str() != DEFAULT_CONFIG_PATH {
+        config.check_existence()?;
+    }
     let file = config.path.exists().then(|| read_toml_file::<ConfigFile>(&config.path));
     let file = file.transpose().unwrap_or_else(|error| {
         writeln!(io::stderr(), "warning: using {DEFAULT_API_ADDRESS}; cannot read {error}").ok();
@@ -38,7 +41,7 @@ pub(super) fn find_api_address(config: &ConfigArgument) -> String {
         IpAddr::V6(Ipv6Addr::UNSPECIFIED) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
         _ => {}
     }
-    address.to_string()
+    Ok(address.to_string())
 }
 
 #[derive(Debug)]

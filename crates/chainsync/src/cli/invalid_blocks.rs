@@ -25,7 +25,7 @@ pub(super) struct Arguments {
 }
 
 pub(super) fn clear_marks(Arguments { config, address }: &Arguments) -> anyhow::Result<ExitCode> {
-    let address = &address.clone().unwrap_or_else(|| find_api_address(config));
+    let address = &address.clone().map_or_else(|| find_api_address(config), Ok)?;
     let marks: Vec<BlockReference> = Client::new(TIMEOUT)
         .request_json(Method::DELETE, address, "/invalid-blocks")
         .with_context(|| describe_failure(address))?;

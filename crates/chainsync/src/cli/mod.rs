@@ -28,6 +28,8 @@ use anyhow::ensure;
 use chainsync::config::{ChainCatalog, ConfigError, Settings, contains_secret};
 use clap::{Args, CommandFactory, FromArgMatches, Parser, Subcommand};
 
+const DEFAULT_CONFIG_PATH: &str = "chainsync.toml";
+
 /// Syncs a blockchain node from untrusted peers within a memory budget.
 #[derive(Debug, Parser)]
 #[command(name = "chainsync", version)]
@@ -93,19 +95,24 @@ enum InvalidBlocksCommand {
 struct ConfigArgument {
     /// The config file
     #[arg(long = "config", short = 'c', value_name = "FILE")]
-    #[arg(env = "CHAINSYNC_CONFIG", default_value = "chainsync.toml")]
+    #[arg(env = "CHAINSYNC_CONFIG", default_value = DEFAULT_CONFIG_PATH)]
     path: PathBuf,
     #[arg(skip = ChainCatalog(Vec::new()))]
     chains: ChainCatalog,
 }
 
 impl ConfigArgument {
-    fn load_settings(&self) -> anyhow::Result<Settings> {
+    fn check_existence(&self) -> anyhow::Result<()> {
         ensure!(
             !matches!(self.path.try_exists(), Ok(false)),
             "{} does not exist; create it with `chainsync init`, or pass another --config",
             self.path.display()
         );
+        Ok(())
+    }
+
+    fn load_settings(&self) -> anyhow::Result<Settings> {
+        self.check_existence()?;
         Ok(Settings::load(&self.path, std::env::vars_os(), &self.chains)?)
     }
 }

@@ -45,7 +45,7 @@ pub(super) fn print_status(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let client = Client::new(arguments.timeout.0);
     let mut addresses = arguments.addresses.clone();
     if addresses.is_empty() {
-        addresses.push(find_api_address(&arguments.config));
+        addresses.push(find_api_address(&arguments.config)?);
     }
     let (text, is_healthy) = if let [address] = &addresses[..] {
         let report = fetch_node(&client, address).with_context(|| describe_failure(address))?;

@@ -40,6 +40,8 @@ fn commands_reach_the_api_address_of_the_config() {
     let output = expect_failure(create_command(&["status"]).env("CHAINSYNC_CONFIG", &path));
     assert_contains(&output, &["no_peers"]);
     expect_success(&mut create_command(&["invalid-blocks", "clear", "--config", &path]));
+    let mut command = create_command(&["status", "--config", &format!("{path}.missing")]);
+    assert_contains(&expect_failure(&mut command), &["does not exist"]);
 }
 
 #[test]

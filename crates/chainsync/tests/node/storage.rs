@@ -100,6 +100,32 @@ fn disk_fault_stalls_and_resumes_automatically() {
     }
 }
 
+struct ApiServer {
+    url: String,
+    _runtime: tokio::runtime::Runtime,
+}
+
+impl ApiServer {
+    fn start(node: &chainsync::NodeHandle) -> Self {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()
+            .unwrap();
+        let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        runtime.spawn(chainsync::api::Api::new(node.clone()).serve(listener));
+        Self { url, _runtime: runtime }
+    }
+
+    fn get_status_code(&self, path: &str) -> u16 {
+        let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
+        let agent =
+            config.timeout_global(Some(std::time::Duration::from_secs(60))).build().new_agent();
+        agent.get(format!("{}{path}", self.url)).call().unwrap().status().as_u16()
+    }
+}
+
 #[test]
 fn blocked_coordinator_fails_the_health_check_until_it_continues() {
     let (chain, executor_directory) = (TestChain::generate(10, |_| 100), create_directory());
@@ -107,14 +133,8 @@ fn blocked_coordinator_fails_the_health_check_until_it_continues() {
     let node = chain.describe_server(Path::new("/data"), &[]);
     let node = node.file_system(Arc::new(file_system.clone()));
     let node = node.start(create_executor(executor_directory.path())).unwrap();
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
-    let url = format!("http://{}/healthz", listener.local_addr().unwrap());
-    runtime.spawn(chainsync::api::Api::new(node.clone()).serve(listener));
-    let agent =
-        ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().new_agent();
-    let get_health_code = || agent.get(&url).call().unwrap().status().as_u16();
+    let api = ApiServer::start(&node);
+    let get_health_code = || api.get_status_code("/healthz");
     assert_eq!(get_health_code(), 200);
 
     // Every file operation waits until the closure returns, the append of new headers included.
@@ -129,6 +149,20 @@ fn blocked_coordinator_fails_the_health_check_until_it_continues() {
     file_system.corrupt_file(Path::new("/data/commit"), block_file_system).unwrap();
     chain.wait_for_tip(&node);
     assert_eq!(get_health_code(), 200);
+}
+
+#[test]
+fn read_from_a_hanging_disk_ends_and_frees_its_connection() {
+    let (chain, executor_directory) = (TestChain::generate(10, |_| 100), create_directory());
+    let file_system = MemoryFileSystem::new(1, true);
+    let node =
+        chain.describe_server(Path::new("/data"), &[]).file_system(Arc::new(file_system.clone()));
+    let api = ApiServer::start(&node.start(create_executor(executor_directory.path())).unwrap());
+    let once = std::sync::Once::new();
+    let block_file_system =
+        |_: &mut Vec<u8>| once.call_once(|| assert_eq!(api.get_status_code("/headers/0"), 503));
+    file_system.corrupt_file(Path::new("/data/commit"), block_file_system).unwrap();
+    assert_eq!(api.get_status_code("/headers/0"), 200);
 }
 
 #[test]
