@@ -7,8 +7,8 @@ full node got no block in the 45 s watched.
 
 **Cause.** Probes submitted bodies only once a connection had carried one, to spare a full node that is reindexing.
 
-**Fix.** They also submit them to a full node that has left its initial sync, and so is not reindexing. That alone gave about 1.7
-blocks a second, so probes now follow each other without a delay while the full node requests nothing.
+**Fix.** They also submit them to a full node that has left its initial sync, and so is not reindexing. That alone gave only 74
+blocks in the 45 s, so probes now follow each other without a delay while the full node requests nothing.
 
 **Limit.** A full node in its initial sync still waits for its own timeout of the connection. Feeding it would bypass its `minimumchainwork`.
 

@@ -47,9 +47,9 @@ pub struct FullNode {
 }
 
 impl FullNode {
-    /// An interval of 15 s keeps the replay after a crash within the 30 s between commits, but slows
-    /// a sync by a quarter. Set it where gaps matter more than that; see `journal/sidecar.md`.
-    pub const DEFAULT_FLUSH_INTERVAL: Duration = Duration::from_secs(3600);
+    /// Leaves time for a restart and two flushes within the 30 s between commits. A longer one
+    /// makes a sync faster; see `journal/427-replay-after-crash.md`.
+    pub const DEFAULT_FLUSH_INTERVAL: Duration = Duration::from_secs(5);
 }
 
 /// The authentication of RPC calls.

@@ -162,6 +162,21 @@ mod tests {
     }
 
     #[test]
+    fn default_leaves_a_killed_full_node_a_third_of_the_commit_gap_to_replay() {
+        let mut retention =
+            Retention::new(None, 500, u64::MAX, crate::FullNode::DEFAULT_FLUSH_INTERVAL);
+        let mut flushed_second = 0;
+        for second in 1..=600 {
+            retention.record_poll(second * SECOND, second.into());
+            if retention.find_flush_need(second * SECOND, 0) == FlushNeed::Due {
+                retention.record_flush(second * SECOND..second * SECOND);
+                flushed_second = second;
+            }
+            assert!(second - flushed_second <= 10, "{second}");
+        }
+    }
+
+    #[test]
     fn archive_flushes_only_at_its_start_and_after_an_interval_of_connecting_blocks() {
         let mut retention = Retention::new(None, 500, u64::MAX, 5 * SECOND);
         assert_eq!(retention.find_flush_need(SECOND, 0), FlushNeed::Due);

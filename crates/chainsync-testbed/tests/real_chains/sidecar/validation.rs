@@ -149,13 +149,15 @@ fn idle_clients_neither_lock_out_nor_replace_the_full_node() {
 fn full_node_follows_a_reorg_that_exceeds_the_staging_quota() {
     let base = TestChain::new(400_000, 160).extend(120, Reward::Valid);
     let (chain, fork) = (base.extend(40, Reward::Valid), base.extend(45, Reward::OtherValid));
-    let source = MockPeer::start(&chain);
-    let mut host = Host::for_chain(&chain, &[&source]);
+    let mut host = Host::for_chain(&chain, &[&MockPeer::start(&fork)]);
     host.sidecar.config.confirmation_depth = Some(50);
     host.sidecar.config.staging_quota = Some(ByteSize(8_000_000));
-    host.start();
+    host.full_node.restart(&[MockPeer::start(&chain).address], &[]);
     host.wait_for_full_node_tip(&chain);
-    source.set_chain(&fork);
+    host.full_node.call_rpc::<Value>("gettxoutsetinfo", json!([]));
+    host.sidecar.restart();
+    host.sidecar.wait_for_status("the fork leads", |status| status.header_height == 165);
+    host.restart_full_node();
     host.wait_for_full_node_tip(&fork);
     host.sidecar.wait_for_status("115 is committed", |status| status.committed_height == 115);
 }
