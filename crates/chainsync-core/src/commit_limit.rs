@@ -3,7 +3,7 @@
 //! Checkpoints, signatures and the work rule set it, none of which sees a peer. The hold can only
 //! delay it.
 
-use crate::hold::{Hold, HoldInput};
+use crate::hold::{Challenges, Hold, HoldInput, HoldState};
 use crate::meter::Seconds;
 use crate::tree::{FutureRival, HeaderNode, Result, Tree};
 use crate::{BlockId, LimitCause, Storage, WorkRule};
@@ -32,11 +32,11 @@ pub(crate) struct CommitLimit {
 }
 
 impl CommitLimit {
-    /// Blocks up to `released_height` were not held before the restart, and are not held again.
-    pub(crate) fn new(now: Seconds, rule: WorkRule, released_height: u64) -> Self {
+    /// Blocks up to `stored_height`, the limit before the restart, wait only for challengers.
+    pub(crate) fn new(now: Seconds, rule: WorkRule, stored_height: u64) -> Self {
         Self {
             rule,
-            hold: Hold::new(now, released_height),
+            hold: Hold::new(now, stored_height),
             base_height: 0,
             passed_height: 0,
             full_rate_height: 0,
@@ -108,8 +108,10 @@ impl CommitLimit {
         if self.passed_height < base_height {
             (self.passed_height, self.evaluation) = (base_height, None);
         }
-        self.full_rate_height =
-            self.full_rate_height.max(base_height).max(self.hold.height().min(self.passed_height));
+        self.full_rate_height = self
+            .full_rate_height
+            .max(base_height)
+            .max(self.hold.get_waited_height().min(self.passed_height));
 
         if has_conflict {
             self.lower_to(base_height);
@@ -166,20 +168,33 @@ impl CommitLimit {
         self.hold.handle_rejection();
     }
 
-    /// Releases the blocks up to `challenge_height`. Returns whether the deadline released others.
+    pub(crate) fn get_hold_state(&self) -> HoldState {
+        let has_low_rate = self.full_rate_height < self.passed_height;
+        HoldState {
+            base_height: self.base_height,
+            held_heights: self.height()..self.unheld_height(),
+            contest_deadline: self.hold.get_contest_deadline(),
+            work_rate_deadline: has_low_rate.then(|| self.hold.get_deadline()),
+        }
+    }
+
+    /// Releases the blocks below all `challenges`. Returns whether the deadline released others.
     pub(crate) fn update_hold(
         &mut self,
         now: Seconds,
         committed_height: u64,
-        challenge_height: Option<u64>,
+        challenges: Challenges,
         supplied_since: Option<Seconds>,
     ) -> bool {
-        let (height, full_rate_height) = (self.passed_height, self.full_rate_height);
+        let height = self.passed_height;
+        let full_rate_height =
+            if challenges.has_awaited_work_rate { height } else { self.full_rate_height };
         let input = HoldInput {
             base_height: self.base_height,
             height,
             full_rate_height,
-            challenge_height,
+            challenge_height: challenges.height,
+            contest_height: challenges.contest_height,
             committed_height,
             supplied_since,
         };

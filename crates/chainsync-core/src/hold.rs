@@ -2,9 +2,39 @@
 //!
 //! It is a second defense, against a forger with more work than the rule assumes. It only ever
 //! lowers the commit limit, and all that it delays within one commit gap shares one deadline.
+//! Released blocks wait again only for a contest, until they are irreversible.
+
+use std::ops::Range;
 
 use crate::meter::Seconds;
 use crate::timeouts::{HOLD_DURATION, MIN_HOLD_DURATION, SUPPLIER_HOLD_DURATION};
+
+/// Released blocks that are not committed this long after the deadline wait for something else.
+const OVERDUE_DURATION: Seconds = 6.0;
+
+/// What header sync reads of the hold.
+#[derive(Clone, Debug)]
+pub(crate) struct HoldState {
+    /// Blocks up to this height are never held.
+    pub(crate) base_height: u64,
+    /// From the commit limit to what that would be without the hold.
+    pub(crate) held_heights: Range<u64>,
+    /// From this time on, only conflicting work that was verified earlier holds released blocks.
+    pub(crate) contest_deadline: Seconds,
+    /// The deadline, while blocks wait for their low work rate.
+    pub(crate) work_rate_deadline: Option<Seconds>,
+}
+
+/// What header sync tells the hold.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Challenges {
+    /// See [`HoldInput::challenge_height`].
+    pub(crate) height: Option<u64>,
+    /// See [`HoldInput::contest_height`].
+    pub(crate) contest_height: Option<u64>,
+    /// Whether the wait for a low work rate has ended, under earlier deadlines.
+    pub(crate) has_awaited_work_rate: bool,
+}
 
 /// The state of the node that the hold reads.
 #[derive(Clone, Copy, Debug, Default)]
@@ -17,6 +47,8 @@ pub(crate) struct HoldInput {
     pub(crate) full_rate_height: u64,
     /// The lowest height that the best chain shares with a peer whose heavier claim is open.
     pub(crate) challenge_height: Option<u64>,
+    /// The same for the challengers that hold blocks even after their release.
+    pub(crate) contest_height: Option<u64>,
     pub(crate) committed_height: u64,
     /// The earliest time at which a peer that has the allowed blocks began to prove its claim.
     pub(crate) supplied_since: Option<Seconds>,
@@ -46,6 +78,11 @@ impl Gap {
         }
     }
 
+    fn record_wait(&mut self, now: Seconds, supplied_since: Option<Seconds>) {
+        self.held_at.get_or_insert(now);
+        self.supplied_since = self.supplied_since.min(supplied_since.unwrap_or(now));
+    }
+
     /// The progress promise counts from the last commit, but only while a peer could deliver the
     /// blocks. So time in which other peers sent other headers does not shorten the hold.
     fn compute_deadline(&self) -> Seconds {
@@ -58,28 +95,57 @@ impl Gap {
 
 #[derive(Debug)]
 pub(crate) struct Hold {
-    /// The blocks up to this height are not held, now or later.
+    /// The blocks up to this height are released, and held only by a contest.
     height: u64,
+    contest_height: u64,
+    /// The blocks up to this height have waited for a low work rate in an earlier process.
+    stored_height: u64,
     committed_height: u64,
     gap: Gap,
+    /// The same for contests. It counts all time in which blocks are allowed, held or not.
+    contest_gap: Gap,
+    /// The last time at which a block was held or contested.
+    delayed_at: Seconds,
+    is_delayed: bool,
+    is_overdue: bool,
     is_holding: bool,
     /// Since when blocks have been allowed without a commit.
     waiting_since: Option<Seconds>,
 }
 
 impl Hold {
-    pub(crate) fn new(now: Seconds, height: u64) -> Self {
+    pub(crate) fn new(now: Seconds, stored_height: u64) -> Self {
         Self {
-            height,
+            height: 0,
+            contest_height: u64::MAX,
+            stored_height,
             committed_height: 0,
             gap: Gap::new(now),
+            contest_gap: Gap::new(now),
+            delayed_at: now,
+            is_delayed: false,
+            is_overdue: false,
             is_holding: false,
             waiting_since: None,
         }
     }
 
     pub(crate) fn height(&self) -> u64 {
-        self.height
+        self.height.min(self.contest_height)
+    }
+
+    /// Returns the height up to which blocks need not wait for a low work rate again.
+    pub(crate) fn get_waited_height(&self) -> u64 {
+        self.height.max(self.stored_height)
+    }
+
+    pub(crate) fn get_deadline(&self) -> Seconds {
+        self.gap.compute_deadline()
+    }
+
+    /// See [`HoldState::contest_deadline`].
+    pub(crate) fn get_contest_deadline(&self) -> Seconds {
+        self.contest_gap.compute_deadline()
     }
 
     /// Returns the time since a block was first held in this gap, while one is.
@@ -95,17 +161,18 @@ impl Hold {
     /// Makes the blocks above `height` subject to the hold again.
     pub(crate) fn lower_to(&mut self, height: u64) {
         self.height = self.height.min(height);
+        self.stored_height = self.stored_height.min(height);
     }
 
     /// Sets a new deadline, after a local cause has voided a proof.
     pub(crate) fn restart(&mut self, now: Seconds) {
-        self.gap = Gap::new(now);
+        (self.gap, self.contest_gap) = (Gap::new(now), Gap::new(now));
     }
 
     /// Gives the next best chain the least hold, once in a gap, after the best has failed execution.
     pub(crate) fn handle_rejection(&mut self) {
         if !std::mem::replace(&mut self.gap.has_rejection, true) {
-            self.gap.held_at = None;
+            (self.gap.held_at, self.contest_gap.held_at) = (None, None);
         }
     }
 
@@ -123,17 +190,41 @@ impl Hold {
             input.full_rate_height.min(input.challenge_height.unwrap_or(u64::MAX));
         self.height = self.height.max(unchallenged_height).max(input.base_height);
         self.is_holding = self.height < input.height;
+        self.update_contest(now, input, has_committed);
         if !self.is_holding {
             return false;
         }
         let gap = &mut self.gap;
-        gap.held_at.get_or_insert(now);
-        gap.supplied_since = gap.supplied_since.min(input.supplied_since.unwrap_or(now));
+        gap.record_wait(now, input.supplied_since);
         if now >= gap.compute_deadline() {
             tracing::debug!(now, ?input, "the deadline releases the held blocks");
             (self.height, self.is_holding, gap.has_expired) = (input.height, false, true);
         }
         !self.is_holding
+    }
+
+    fn update_contest(&mut self, now: Seconds, input: HoldInput, has_committed: bool) {
+        self.contest_height = input.contest_height.unwrap_or(u64::MAX).max(input.base_height);
+        let is_delayed = self.height() < input.height;
+        let was_delayed = std::mem::replace(&mut self.is_delayed, is_delayed);
+        if has_committed && (!was_delayed || now >= self.get_contest_deadline()) {
+            self.contest_gap = Gap::new(now);
+        }
+        if is_delayed {
+            self.delayed_at = now;
+        }
+        if self.waiting_since.is_some() {
+            self.contest_gap.record_wait(now, input.supplied_since);
+        }
+        // A missing body or executor has ended the progress promise for this gap. The forger may be
+        // withholding that body until the deadline has passed, so the next challenger gets a new one.
+        let overdue_at = self.get_contest_deadline().max(self.delayed_at) + OVERDUE_DURATION;
+        self.is_overdue = (self.is_overdue || now > overdue_at)
+            && self.waiting_since.is_some()
+            && !(has_committed || is_delayed);
+        if self.is_overdue {
+            self.contest_gap.started_at = now;
+        }
     }
 }
 
@@ -146,6 +237,7 @@ mod tests {
         height: 100,
         full_rate_height: 100,
         challenge_height: None,
+        contest_height: None,
         committed_height: 0,
         supplied_since: Some(0.0),
     };

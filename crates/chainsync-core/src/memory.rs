@@ -39,6 +39,7 @@ pub struct Memory {
     partial_bodies: Budget,
     headers: Budget,
     inbound_headers: Budget,
+    skeletons: Budget,
 }
 
 impl Memory {
@@ -56,6 +57,7 @@ impl Memory {
             suspect_bodies: budget.create_share(budget.limit() / 16),
             partial_bodies: budget.create_share(budget.limit() / 5 * 3),
             inbound_headers: headers.create_share(headers.limit() / 4),
+            skeletons: headers.create_share(headers.limit() / 8),
             headers,
             budget,
         }
@@ -64,6 +66,11 @@ impl Memory {
     /// The whole budget.
     pub fn budget(&self) -> &Budget {
         &self.budget
+    }
+
+    /// The part of [`MemoryClass::Headers`] that the peers' skeletons may take.
+    pub(crate) fn skeletons(&self) -> &Budget {
+        &self.skeletons
     }
 
     /// Returns the ledger that caps `class`.

@@ -24,6 +24,8 @@ pub(crate) const MIN_HOLD_DURATION: Seconds = 4.0;
 /// The held time, beyond what its headers are worth, that an address gets across restarts. The rest
 /// of the gap is for the starts themselves.
 pub(crate) const MAX_HOLD_CHARGE: Seconds = 16.0;
+/// The held time that a whole proof earns. The margin repays what an outage or the start has cost.
+pub(crate) const PROOF_CREDIT: Seconds = 2.0 * PROOF_DURATION;
 /// The longest silence or reconnect of a peer that its hold survives.
 pub(crate) const MAX_OUTAGE_DURATION: Seconds = 2.5;
 /// Time between the dials of an address for which commits wait.

@@ -46,7 +46,11 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
     }
 
     fn get_deep_fork(&self) -> Option<DeepFork> {
-        self.tree.deep_fork
+        // No restart may forget a heavier chain, even one that is ahead of the clock.
+        let rival = self.limit.get_future_rival();
+        self.tree
+            .deep_fork
+            .or(rival.map(|it| DeepFork { fork_height: it.fork_height, work: it.work }))
     }
 
     fn get_signer_conflict(&self) -> Option<crate::SignerConflict> {

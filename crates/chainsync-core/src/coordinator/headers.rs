@@ -90,19 +90,20 @@ impl<S: Storage> Coordinator<S> {
     }
 
     fn update_hold(&mut self) {
-        let (now, held_heights) =
-            (self.clock.now(), self.limit.height()..self.limit.unheld_height());
-        let dialed = match held_heights.is_empty() {
+        let (now, hold) = (self.clock.now(), self.limit.get_hold_state());
+        let dialed = match hold.held_heights.is_empty() {
             true => Vec::new(),
             false => self.connector.list_awaited_addresses(now, &self.config),
         };
-        let height = self
-            .run_header_step(|it, context| it.update_challenges(context, held_heights, &dialed));
-        let height = if self.connector.is_resolving(now) { Some(0) } else { height };
+        let mut challenges =
+            self.run_header_step(|it, context| it.update_challenges(context, &hold, &dialed));
+        if self.connector.is_resolving(now) {
+            challenges.height = Some(0);
+        }
         self.actions.extend(self.headers.poll_hold_charges(now).map(Action::SaveHoldCharges));
         let committed_height = self.commit.durable().committed.height;
         let supplied_since = self.headers.find_supply_time(&self.tree, self.limit.unheld_height());
-        if self.limit.update_hold(now, committed_height, height, supplied_since) {
+        if self.limit.update_hold(now, committed_height, challenges, supplied_since) {
             self.headers.handle_hold_deadline();
         }
     }

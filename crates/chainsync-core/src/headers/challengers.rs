@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 
+use super::contest::{Contest, Evidence};
+use crate::hold::HoldState;
 use crate::meter::Seconds;
 use crate::timeouts::{HOLD_DURATION, PROOF_DURATION};
 use crate::wire::Claim;
@@ -14,12 +16,13 @@ use crate::{PeerId, Work};
 const MAX_RECORD_COUNT: usize = 8192;
 
 /// How the verified part of a peer's chain relates to the best chain.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Divergence {
     /// The blocks up to this height are on both chains.
     pub(super) common_height: u64,
     /// Whether the next block is known to differ.
     pub(super) has_forked: bool,
+    pub(super) evidence: Evidence,
 }
 
 /// What an address has done since it last proved a claim.
@@ -37,8 +40,11 @@ struct Record {
     has_held: bool,
     /// The claim with which it has used up a full hold.
     unproven_claim: Option<Claim>,
-    /// Present while its challenge may displace a block that is not released.
+    /// Present while its challenge may displace a block that is not irreversible.
     common_height: Option<u64>,
+    contest: Contest,
+    /// The most work that it has shown on a competing branch.
+    max_work: Work,
 }
 
 #[derive(Debug, Default)]
@@ -46,6 +52,9 @@ pub(super) struct Challengers {
     records: BTreeMap<SocketAddr, Record>,
     /// The blocks above the start of this range, up to its end, are held.
     held_heights: Range<u64>,
+    base_height: u64,
+    /// Whether a reorg has replaced allowed blocks since the last update.
+    has_new_chain: bool,
     updated_at: Seconds,
 }
 
@@ -57,16 +66,7 @@ impl Challengers {
         (id, claim): (PeerId, Claim),
         expires_at: Seconds,
     ) {
-        let new = Record {
-            id,
-            expires_at,
-            used_time: 0.0,
-            claim,
-            has_held: false,
-            unproven_claim: None,
-            common_height: None,
-        };
-        let record = self.records.entry(address).or_insert(new);
+        let record = self.records.entry(address).or_insert(Record::new(id));
         let (height, work) =
             (record.claim.height.max(claim.height), record.claim.work.max(claim.work));
         (record.id, record.claim, record.expires_at) =
@@ -88,8 +88,44 @@ impl Challengers {
     pub(super) fn accept_proof(&mut self, address: SocketAddr, height: u64, work: Work) {
         let is_proven = |claim: Claim| claim.work.map_or(claim.height <= height, |it| it <= work);
         self.withdraw(address);
-        if self.records.get(&address).is_some_and(|it| it.unproven_claim.is_none_or(is_proven)) {
+        let record = self.records.get_mut(&address);
+        let Some(record) = record.filter(|it| it.unproven_claim.is_none_or(is_proven)) else {
+            return;
+        };
+        // Any liar can name the best chain, so that does not let it contest the same blocks again.
+        let Record { id, contest, max_work, .. } = *record;
+        if contest.is_settled(self.base_height) {
             self.records.remove(&address);
+        } else {
+            *record = Record { contest, max_work, ..Record::new(id) };
+        }
+    }
+
+    /// Records the `work` of a competing branch. Returns whether `address` has never shown as much.
+    pub(super) fn record_work(&mut self, address: SocketAddr, work: Work) -> bool {
+        let record = self.records.get_mut(&address).filter(|it| it.max_work < work);
+        record.map(|it| it.max_work = work).is_some()
+    }
+
+    /// Records that the best chain has lost its blocks above `height`.
+    pub(super) fn handle_reorg(&mut self, height: u64) {
+        self.has_new_chain |= height < self.held_heights.end;
+    }
+
+    /// Starts each challenger's time again if `base_height` has risen. Below the anchor that is a
+    /// checkpoint, and the headers up to the next one are a proof of their own.
+    pub(super) fn handle_checkpoint(&mut self, base_height: u64) {
+        if base_height > self.base_height {
+            self.records.values_mut().for_each(|record| record.used_time = 0.0);
+        }
+    }
+
+    /// Gives the challengers whose work had kept pace the time to send it again.
+    pub(super) fn handle_lost_proofs(&mut self) {
+        for record in self.records.values_mut() {
+            if record.contest.has_enough_work(Seconds::INFINITY) {
+                (record.contest, record.unproven_claim) = (Contest::default(), None);
+            }
         }
     }
 
@@ -97,21 +133,46 @@ impl Challengers {
     pub(super) fn update(
         &mut self,
         now: Seconds,
-        held_heights: Range<u64>,
+        hold: &HoldState,
         find_divergence: impl Fn(PeerId) -> Divergence,
     ) -> Option<u64> {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+        let (held_heights, has_new_chain) =
+            (hold.held_heights.clone(), std::mem::take(&mut self.has_new_chain));
         for record in self.records.values_mut() {
             record.used_time += record.common_height.map_or(0.0, |_| elapsed);
-            record.common_height = (now < record.expires_at && record.unproven_claim.is_none())
+            let divergence = (now < record.expires_at)
                 .then(|| find_divergence(record.id))
-                .filter(|it| !it.has_forked || it.common_height >= held_heights.start)
-                .map(|it| it.common_height);
+                .filter(|it| !it.has_forked || it.common_height >= hold.base_height);
+            // Its branch has won, or was never in conflict with this chain.
+            if has_new_chain && divergence.is_none_or(|it| it.evidence.work_fraction.is_none()) {
+                record.contest.reset_conflict();
+            }
+            match divergence {
+                Some(Divergence { common_height, evidence, .. }) => {
+                    let is_contested = common_height.max(hold.base_height) < held_heights.end;
+                    let contested_height = is_contested.then_some(held_heights.end);
+                    record.contest.update((now, elapsed), contested_height, evidence);
+                }
+                None => record.contest.end_conflict(),
+            }
+            let may_hold = record.unproven_claim.is_none()
+                || record.contest.has_enough_work(hold.contest_deadline);
+            record.common_height = divergence.filter(|_| may_hold).map(|it| it.common_height);
             record.has_held =
                 record.is_holding(&held_heights) || (record.has_held && !held_heights.is_empty());
         }
-        self.held_heights = held_heights;
+        (self.held_heights, self.base_height) = (held_heights, hold.base_height);
         self.records.values().filter_map(|record| record.common_height).min()
+    }
+
+    /// The same for the challengers that hold released blocks too; see [`Contest`].
+    pub(super) fn find_contest_height(&self, deadline: Seconds) -> Option<u64> {
+        let contesting = self.records.values().filter(|it| {
+            it.contest.has_enough_work(deadline)
+                || (self.updated_at < deadline && it.contest.has_claim_time())
+        });
+        contesting.filter_map(|record| record.common_height).min()
     }
 
     /// Denies further holds to the challengers that had the time for a proof before the deadline.
@@ -156,6 +217,20 @@ impl Challengers {
 }
 
 impl Record {
+    fn new(id: PeerId) -> Self {
+        Self {
+            id,
+            expires_at: Seconds::NEG_INFINITY,
+            used_time: 0.0,
+            claim: Claim::default(),
+            has_held: false,
+            unproven_claim: None,
+            common_height: None,
+            contest: Contest::default(),
+            max_work: Work::ZERO,
+        }
+    }
+
     fn is_holding(&self, held_heights: &Range<u64>) -> bool {
         !held_heights.is_empty() && self.common_height.is_some_and(|it| it < held_heights.end)
     }
@@ -166,6 +241,17 @@ mod tests {
     use super::*;
 
     const HELD_HEIGHTS: Range<u64> = 10..100;
+    const HOLD: HoldState = HoldState {
+        base_height: HELD_HEIGHTS.start,
+        held_heights: HELD_HEIGHTS,
+        contest_deadline: HOLD_DURATION,
+        work_rate_deadline: None,
+    };
+    const UNLOCATED: Divergence = Divergence {
+        common_height: 0,
+        has_forked: false,
+        evidence: Evidence { work_fraction: None, link_share: 1.0 },
+    };
 
     fn create_address(port: u16) -> SocketAddr {
         SocketAddr::from(([192, 0, 2, 1], port))
@@ -178,8 +264,11 @@ mod tests {
 
     /// Each peer has left the best chain at the height that equals its id.
     fn update(challengers: &mut Challengers, now: Seconds) -> Option<u64> {
-        challengers
-            .update(now, HELD_HEIGHTS, |id| Divergence { common_height: id.0, has_forked: true })
+        challengers.update(now, &HOLD, |id| Divergence {
+            common_height: id.0,
+            has_forked: true,
+            ..UNLOCATED
+        })
     }
 
     #[test]
@@ -190,7 +279,7 @@ mod tests {
         }
         let heights = [0.0, 3.0, 6.0].map(|now| update(&mut challengers, now));
         assert_eq!(heights, [Some(20), Some(30), None]);
-        assert_eq!(challengers.update(7.0, HELD_HEIGHTS, |_| Divergence::default()), Some(0));
+        assert_eq!(challengers.update(7.0, &HOLD, |_| UNLOCATED), Some(0));
     }
 
     #[test]

@@ -1,14 +1,17 @@
 //! Turns the open claims into the challenges that the hold waits for.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 
 use super::challengers::Divergence;
+use super::contest::Evidence;
 use super::session::Session;
 use super::{Awaited, Context, HeaderSync, Outcome};
+use crate::hold::{Challenges, HoldState};
 use crate::meter::Seconds;
 use crate::peers::{Peer, PeerTable};
-use crate::timeouts::SILENCE_TIMEOUT;
+use crate::timeouts::{PROOF_DURATION, SILENCE_TIMEOUT};
 use crate::tree::{HeaderNode, Tree};
 use crate::wire::{Claim, MAX_HEADER_COUNT};
 use crate::{DisconnectCause, PeerId, Storage};
@@ -16,26 +19,44 @@ use crate::{DisconnectCause, PeerId, Storage};
 /// A connection is replaced if withdrawn bodies would delay its proof for longer than this, which is
 /// twice the credit at the longest round trip.
 const MAX_BACKLOG_DURATION: Seconds = 5.0;
-/// The first `synced` waits this long for a claim that holds no block, since its proof is short.
-const MAX_PENDING_CLAIM_DURATION: Seconds = 5.0;
+/// The first `synced` waits this long for a claim that holds no block.
+const MAX_PENDING_CLAIM_DURATION: Seconds = PROOF_DURATION;
 
-fn find_divergence<S: Storage>(tree: &Tree<S>, best: Option<HeaderNode>, id: PeerId) -> Divergence {
-    let (pin, Some(best)) = (tree.get_pin(id), best) else { return Divergence::default() };
-    let common = tree.find_common_ancestor(pin, best);
-    // Discarded headers may equal those of the best chain.
-    Divergence { common_height: common.id.height, has_forked: common != pin && tree.is_stored(pin) }
+/// Compares the chains of peers with the best one, during one pass.
+struct Comparison<'a, S> {
+    tree: &'a Tree<S>,
+    best: Option<HeaderNode>,
+    leader: HeaderNode,
+    /// Of the connected challengers.
+    link_shares: BTreeMap<PeerId, f64>,
+}
+
+impl<S: Storage> Comparison<'_, S> {
+    fn find_divergence(&self, id: PeerId) -> Divergence {
+        let (pin, tip) = (self.tree.get_pin(id), self.best.unwrap_or(self.leader));
+        let common = self.tree.find_common_ancestor(pin, tip);
+        let work_fraction = (common != pin && common.work < tip.work).then(|| {
+            f64::from(pin.work.saturating_sub(common.work)) / f64::from(tip.work - common.work)
+        });
+        let link_share = self.link_shares.get(&id).copied().unwrap_or(1.0);
+        Divergence {
+            common_height: self.best.map_or(0, |_| common.id.height),
+            // Discarded headers may equal those of the best chain.
+            has_forked: self.best.is_some() && common != pin && self.tree.is_stored(pin),
+            evidence: Evidence { work_fraction, link_share },
+        }
+    }
 }
 
 impl HeaderSync {
-    /// Returns the lowest height that the best chain shares with a challenger. `held_heights` goes
-    /// from the commit limit to what that would be without the hold. The `dialed` addresses have not
-    /// connected yet, and may have any chain.
+    /// Returns what the hold must wait for. The `dialed` addresses have not connected yet, and may
+    /// have any chain.
     pub(crate) fn update_challenges<S: Storage>(
         &mut self,
         context: &mut Context<'_, S>,
-        held_heights: Range<u64>,
+        hold: &HoldState,
         dialed: &[SocketAddr],
-    ) -> Option<u64> {
+    ) -> Challenges {
         // A proof that this pass has dropped must hold blocks in this pass.
         self.restart_reset_claims(context);
         let (best, leader) = (context.tree.find_best(), context.tree.find_leader());
@@ -65,27 +86,70 @@ impl HeaderSync {
                 _ => self.challengers.withdraw(peer.address()),
             }
         }
-        let (tree, is_holding) = (&*context.tree, !held_heights.is_empty());
-        let height = self
-            .challengers
-            .update(context.now, held_heights, |id| find_divergence(tree, best, id));
+        let (tree, is_holding) = (&*context.tree, !hold.held_heights.is_empty());
+        let duration = context.now - std::mem::replace(&mut self.charged_at, context.now);
+        let link_shares = self.measure_link_shares(context, best.unwrap_or(leader), duration);
+        if best.is_none() {
+            self.challengers.handle_checkpoint(hold.base_height);
+        }
+        let comparison = Comparison { tree, best, leader, link_shares };
+        let height =
+            self.challengers.update(context.now, hold, |id| comparison.find_divergence(id));
         let mut dials: Vec<_> = dialed.iter().copied().map(Awaited::Dial).collect();
         dials.retain(|dial| !self.charges.is_exhausted(*dial));
-        self.charge_holders(context, best, if is_holding { &dials } else { &[] });
+        for dial in dials.iter().filter(|_| is_holding) {
+            self.charges.charge(*dial, duration, 0.0, 0.0);
+        }
+        if let Some(deadline) = hold.work_rate_deadline {
+            self.charges.charge_work_rate(duration, deadline - context.now);
+        }
+        self.charge_holders(context, &comparison, duration);
         self.has_anchored_chain = best.is_some();
         self.update_peers(context, leader, is_holding);
-        // A corrupt record can keep an honest peer's headers from being linked.
-        if self.repair.is_some() || !dials.is_empty() { Some(0) } else { height }
+        Challenges {
+            // A corrupt record can keep an honest peer's headers from being linked.
+            height: if self.repair.is_some() || !dials.is_empty() { Some(0) } else { height },
+            contest_height: self.challengers.find_contest_height(hold.contest_deadline),
+            has_awaited_work_rate: self.charges.is_exhausted(Awaited::WorkRate),
+        }
+    }
+
+    /// Returns the link share of each challenger. On a branch that conflicts with `tip`, peers leave
+    /// headers to each other, so all have the share of the fastest and the progress of the branch.
+    fn measure_link_shares<S: Storage>(
+        &mut self,
+        context: &Context<'_, S>,
+        tip: HeaderNode,
+        duration: Seconds,
+    ) -> BTreeMap<PeerId, f64> {
+        let (now, tree) = (context.now, &*context.tree);
+        let transfer_count =
+            context.peers.values().filter(|it| it.link().has_recent_payload(now)).count();
+        self.link_share.record_traffic(now, duration * context.download_rate, transfer_count);
+        let (mut branch_rates, mut challengers) = (BTreeMap::new(), Vec::new());
+        for session in self.sessions.values_mut().filter(|it| it.get_challenge_end().is_some()) {
+            let (pin, rate) = (tree.get_pin(session.id()), session.get_header_rate(now));
+            let log = (!tree.is_ancestor(pin, tip)).then_some(pin.log);
+            session.record_branch_tip(log.map(|log| tree.get_tip(log)));
+            if let Some(log) = log {
+                let branch_rate = branch_rates.entry(log).or_insert(rate);
+                *branch_rate = rate.max(*branch_rate);
+            }
+            challengers.push((session.id(), log, rate));
+        }
+        let rates = challengers
+            .into_iter()
+            .map(|(id, log, rate)| (id, log.map_or(rate, |it| branch_rates[&it])));
+        rates.map(|(id, rate)| (id, self.link_share.compute_share(rate))).collect()
     }
 
     fn charge_holders<S: Storage>(
         &mut self,
         context: &Context<'_, S>,
-        best: Option<HeaderNode>,
-        dials: &[Awaited],
+        comparison: &Comparison<'_, S>,
+        duration: Seconds,
     ) {
-        let duration = context.now - std::mem::replace(&mut self.charged_at, context.now);
-        dials.iter().for_each(|dial| self.charges.charge(*dial, duration, 0.0, 0.0));
+        let best = comparison.best;
         let has_more_work = |claim: Claim, id| match claim.work {
             Some(work) => best.is_none_or(|best| work > best.work),
             None => context.tree.get_pin(id).id.height < claim.height,
@@ -96,15 +160,24 @@ impl HeaderSync {
             self.challengers.is_holding(address) || has_more_work(claim, id)
         });
         for (address, id, claim) in holders {
-            let Divergence { common_height, has_forked } = find_divergence(context.tree, best, id);
-            // Until its fork is located, the whole proof may be one reply.
-            let max_count = if has_forked { u64::MAX } else { MAX_HEADER_COUNT.into() };
-            let count = claim.height.saturating_sub(common_height).clamp(1, max_count);
+            let Divergence { common_height, has_forked, evidence } = comparison.find_divergence(id);
+            // Until its fork is located, the whole proof may be one reply. A lower claim must not
+            // make single headers worth that, and one that the pin has passed says nothing.
+            let best_height = best.map_or(0, |best| best.id.height);
+            let is_outdated = claim.height <= context.tree.get_pin(id).id.height;
+            let reply_height = common_height + u64::from(MAX_HEADER_COUNT);
+            let height = claim.height.max(if is_outdated {
+                best_height
+            } else {
+                best_height.min(reply_height)
+            });
+            let height = if has_forked { height } else { height.min(reply_height) };
+            let count = height.saturating_sub(common_height).max(1);
             let new_count = self.sessions.get_mut(&id).map_or(0.0, Session::take_new_header_count);
             let round_trip = context.peers.get(&id).map_or(0.0, |peer| peer.link().round_trip);
             self.charges.charge(
                 Awaited::Proof(address),
-                duration,
+                duration * evidence.link_share,
                 new_count / count as f64,
                 round_trip,
             );
@@ -197,6 +270,8 @@ impl HeaderSync {
         let longer =
             peers.values().filter(|it| it.is_challenging() && it.claim().height > height + 2);
         let times = longer.filter_map(|peer| self.challengers.get_used_time(peer.address()));
-        times.filter(|time| *time < MAX_PENDING_CLAIM_DURATION).reduce(f64::max).map(|it| now - it)
+        let time = times.filter(|time| *time < MAX_PENDING_CLAIM_DURATION).reduce(f64::max)?;
+        // `time` is a sum, whose rounding must not move the start after the pass that it was in.
+        Some(now - time - 1e-6)
     }
 }

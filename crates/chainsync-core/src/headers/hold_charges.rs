@@ -11,14 +11,12 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::meter::Seconds;
-use crate::timeouts::{MAX_HOLD_CHARGE, PROOF_DURATION};
+use crate::timeouts::{HOLD_DURATION, MAX_HOLD_CHARGE, PROOF_CREDIT};
 
 /// Time between saves while the charges change, of which a kill loses half on average.
 const SAVE_INTERVAL: Seconds = 0.25;
 /// Round trips under each deadline that are free: a skeleton, the first request and slow start.
 const START_ROUND_TRIPS: f64 = 8.0;
-/// What all headers of a claim are worth. The margin repays what an outage or the start has cost.
-const PROOF_CREDIT: Seconds = 2.0 * PROOF_DURATION;
 
 /// What commits have waited for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -28,6 +26,8 @@ pub enum Awaited {
     Dial(SocketAddr),
     /// The headers of its claim.
     Proof(SocketAddr),
+    /// Any heavier chain, because the best one has a low work rate.
+    WorkRate,
 }
 
 #[derive(Debug)]
@@ -71,6 +71,14 @@ impl HoldCharges {
         self.has_changed = true;
     }
 
+    /// Charges `duration` of the wait for a low work rate, whose deadline is `remaining_time` away. A
+    /// later deadline does not lengthen that wait.
+    pub(super) fn charge_work_rate(&mut self, duration: Seconds, remaining_time: Seconds) {
+        let charge = self.charges.entry(Awaited::WorkRate).or_default();
+        *charge = (*charge + duration).max(HOLD_DURATION - remaining_time);
+        self.has_changed = true;
+    }
+
     /// Forgets the wait for the handshake of `address`, which has completed.
     pub(super) fn handle_handshake(&mut self, address: SocketAddr) {
         self.has_changed |= self.charges.remove(&Awaited::Dial(address)).is_some();
@@ -79,7 +87,8 @@ impl HoldCharges {
 
     /// Whether commits no longer wait for it.
     pub(super) fn is_exhausted(&self, awaited: Awaited) -> bool {
-        self.carried_over.contains(&awaited) && self.charges[&awaited] >= MAX_HOLD_CHARGE
+        let max_charge = if awaited == Awaited::WorkRate { HOLD_DURATION } else { MAX_HOLD_CHARGE };
+        self.carried_over.contains(&awaited) && self.charges[&awaited] >= max_charge
     }
 
     /// Forgets the charges, once a commit has ended their gap.

@@ -11,8 +11,8 @@ use super::session::Session;
 use crate::meter::Seconds;
 use crate::peers::Peer;
 use crate::timeouts::PROOF_DURATION;
-use crate::tree::HeaderNode;
-use crate::{LogId, PeerId, Storage};
+use crate::tree::{HeaderNode, Tree};
+use crate::{Anchor, LogId, PeerId, Storage};
 
 /// A branch has low work if the reference chain has this many times its work per header.
 const DENSITY_RATIO: f64 = 4.0;
@@ -47,14 +47,32 @@ pub(super) struct LowWorkPeers {
 }
 
 /// Whether the peer at `pin` may be proving a sparse chain that is heavier, which a dense fork must
-/// not slow down. Its claim tells how many headers that takes. Before a chain is anchored, its first
+/// not slow down. Its claim, or the next checkpoint, tells how many headers that takes.
+/// Before a chain is anchored, its first
 /// two turns count regardless: the hold has that much slack, and a dense honest chain may need it.
-fn is_exempt(challengers: &Challengers, peer: &Peer, pin: HeaderNode, is_anchored: bool) -> bool {
-    let header_count = peer.claim().height.saturating_sub(pin.id.height);
+fn is_exempt(
+    challengers: &Challengers,
+    peer: &Peer,
+    pin: HeaderNode,
+    (anchor, is_anchored): (&Anchor, bool),
+) -> bool {
+    let checkpoint = anchor.checkpoints.range(pin.id.height + 1..).next();
+    let height = checkpoint.map_or(u64::MAX, |(height, _)| *height).min(peer.claim().height);
+    let header_count = height.saturating_sub(pin.id.height);
     let length = header_count as f64 * peer.capabilities().header_stride as f64;
     challengers.is_protected(peer.address())
         && length <= RATE_ERROR_FACTOR * peer.link().get_rate() * PROOF_DURATION
         && (is_anchored || challengers.get_used_time(peer.address()) > Some(2.0 * TURN_DURATION))
+}
+
+/// Whether the branch of `node` has low work in comparison with the chain of `leader`.
+pub(super) fn has_low_work<S: Storage>(
+    tree: &Tree<S>,
+    node: HeaderNode,
+    leader: HeaderNode,
+) -> bool {
+    let reference_density = f64::from(leader.work) / leader.id.height as f64;
+    tree.compute_density(node).is_some_and(|it| DENSITY_RATIO * it < reference_density)
 }
 
 impl LowWorkPeers {
@@ -89,7 +107,12 @@ impl LowWorkPeers {
             is_unneeded(session.id(), *pin)
                 || (is_sparse
                     && !(is_anchored && tree.is_ancestor(*pin, leader))
-                    && !is_exempt(challengers, &context.peers[&session.id()], *pin, is_anchored))
+                    && !is_exempt(
+                        challengers,
+                        &context.peers[&session.id()],
+                        *pin,
+                        (&tree.anchor, is_anchored),
+                    ))
         });
         let (mut ids, logs): (BTreeSet<_>, BTreeSet<_>) =
             low_work.map(|(session, pin)| (session.id(), pin.log)).unzip();

@@ -2,7 +2,7 @@
 
 use super::{Context, HeaderSync, Outcome};
 use crate::meter::Seconds;
-use crate::tree::{HeaderNode, Result, Selection, Tree};
+use crate::tree::{HeaderNode, Result, Role, Selection, Tree};
 use crate::{
     Anchor, BlockId, CommitState, LogId, Recovered, StartError, Storage, StorageError, Work,
 };
@@ -15,6 +15,7 @@ impl HeaderSync {
     pub(crate) fn select_chain<S: Storage>(&mut self, context: &mut Context<'_, S>) -> Result<()> {
         self.is_selection_complete = false;
         context.tree.advance_clock(context.unix_seconds)?;
+        self.retract_future_headers(context)?;
         if !self.has_anchored_chain
             && self.closed_sessions.iter().any(|it| it.has_left_claim_open())
             && context.tree.find_best().is_some()
@@ -38,6 +39,36 @@ impl HeaderSync {
         if context.now - self.garbage_collected_at >= COLLECTION_INTERVAL {
             self.garbage_collected_at = context.now;
             context.tree.collect_garbage()?;
+        }
+        Ok(())
+    }
+
+    /// Takes the last headers out of the main log, if a clock that was ahead has let them in. A clock that
+    /// is now behind looks the same, so most sources must lack them, and they still count against rivals.
+    fn retract_future_headers<S: Storage>(&mut self, context: &mut Context<'_, S>) -> Result<()> {
+        let (tree, unix_seconds) = (&mut *context.tree, context.unix_seconds);
+        if std::mem::replace(&mut self.tip_checked_at, unix_seconds) == unix_seconds {
+            return Ok(());
+        }
+        let tip = tree.get_main_tip();
+        let sources = self.sessions.values().filter(|it| {
+            it.is_outbound() && it.is_resolved() && context.peers[&it.id()].is_source()
+        });
+        let mut heights: Vec<_> =
+            sources.map(|it| tree.find_fork(tree.get_pin(it.id())).id.height).collect();
+        let min_height = tip
+            .id
+            .height
+            .saturating_sub(self.confirmation_depth)
+            .max(context.irreversible_height)
+            .max(tree.get_trusted_height());
+        heights.retain(|height| *height >= min_height);
+        heights.sort_unstable_by(|left, right| right.cmp(left));
+        if let Some(&shared_height) =
+            heights.get(heights.len() / 2).filter(|it| **it < tip.id.height)
+            && let Some(height) = tree.spool_future_headers(shared_height, unix_seconds)?
+        {
+            self.handle_reorg(height);
         }
         Ok(())
     }
@@ -74,9 +105,19 @@ impl HeaderSync {
     /// slow peer may have no time to send its current reply twice.
     pub(crate) fn clear_invalid_blocks<S>(&mut self, context: &mut Context<'_, S>) {
         context.tree.invalid_blocks.clear();
-        let refused = self.sessions.values_mut().filter(|it| matches!(it.outcome(), Some(Err(_))));
-        refused.for_each(|session| session.restart_claim(context));
+        self.restart_refused_claims(context);
         self.outcomes.push_back(Outcome::ProofLost);
+    }
+
+    /// Returns whether any claim was refused.
+    fn restart_refused_claims<S>(&mut self, context: &mut Context<'_, S>) -> bool {
+        let mut has_refused = false;
+        for session in self.sessions.values_mut().filter(|it| matches!(it.outcome(), Some(Err(_))))
+        {
+            session.restart_claim(context);
+            has_refused = true;
+        }
+        has_refused
     }
 
     /// Drops the main log above `height` together with the branches that grow from there.
@@ -146,6 +187,26 @@ impl HeaderSync {
                 }
                 Err(error) => return Err(error.into()),
             }
+        }
+        let has_signers = !(anchor.signers.is_empty() && context.tree.anchor.signers.is_empty());
+        let is_signer = context.tree.trust.role == Role::Signer
+            && anchor.signers == context.tree.anchor.signers;
+        if is_signer || !has_signers {
+            let previous = std::mem::replace(&mut context.tree.anchor, anchor);
+            context.tree.remove_excluded_headers(&previous)?;
+            self.report_lost_proofs(context.tree);
+            // Fork choice has another input, or a refused chain may be acceptable now.
+            let checkpoints = &context.tree.anchor.checkpoints;
+            let is_relaxed = previous
+                .checkpoints
+                .iter()
+                .any(|(height, hash)| checkpoints.get(height) != Some(hash));
+            if (is_relaxed && self.restart_refused_claims(context))
+                || context.tree.get_main_tip() != main_tip
+            {
+                self.outcomes.push_back(Outcome::ProofLost);
+            }
+            return Ok(());
         }
         // The quorum tip depends on the spools that hold the tips of single signers. A node that
         // stops following drops those too, because it has not compared them with its clock.

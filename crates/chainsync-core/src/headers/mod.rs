@@ -5,7 +5,9 @@
 
 mod challengers;
 mod challenges;
+mod contest;
 mod hold_charges;
+mod link_share;
 mod locator;
 mod lookahead;
 mod low_work_branches;
@@ -26,6 +28,7 @@ pub(crate) use main_log::recover_main_tip;
 
 use self::challengers::Challengers;
 use self::hold_charges::HoldCharges;
+use self::link_share::LinkShare;
 use self::locator::LocatorScheduler;
 use self::lookahead::Lookahead;
 use self::low_work_branches::LowWorkPeers;
@@ -129,6 +132,7 @@ pub(crate) struct HeaderSync {
     challengers: Challengers,
     charges: HoldCharges,
     charged_at: Seconds,
+    link_share: LinkShare,
     lookahead: Lookahead,
     locators: LocatorScheduler,
     named: NamedBlocks,
@@ -139,6 +143,8 @@ pub(crate) struct HeaderSync {
     has_anchored_chain: bool,
     is_selection_complete: bool,
     garbage_collected_at: Seconds,
+    /// The Unix time with which the main tip was last compared.
+    tip_checked_at: u64,
 }
 
 impl HeaderSync {
@@ -149,6 +155,7 @@ impl HeaderSync {
             challengers: Challengers::default(),
             charges: HoldCharges::new(&config.saved_hold_charges),
             charged_at: now,
+            link_share: LinkShare::default(),
             lookahead: Lookahead::default(),
             locators: LocatorScheduler::default(),
             named: NamedBlocks::default(),
@@ -159,6 +166,7 @@ impl HeaderSync {
             has_anchored_chain: false,
             is_selection_complete: false,
             garbage_collected_at: now,
+            tip_checked_at: 0,
         }
     }
 
@@ -293,8 +301,13 @@ impl HeaderSync {
 
     pub(crate) fn poll_outcome(&mut self) -> Option<Outcome> {
         let outcome = self.outcomes.pop_front();
-        if outcome == Some(Outcome::ProofLost) {
-            self.charges.carry_over();
+        match outcome {
+            Some(Outcome::ProofLost) => {
+                self.charges.carry_over();
+                self.challengers.handle_lost_proofs();
+            }
+            Some(Outcome::Reorg(height)) => self.challengers.handle_reorg(height),
+            _ => {}
         }
         outcome
     }

@@ -1,6 +1,7 @@
 //! Applies skeletons and header replies.
 
 use super::lookahead::Segment;
+use super::low_work_branches::has_low_work;
 use super::session::{Job, JobKind, Session, Strategy};
 use super::{Context, HeaderSync};
 use crate::tree::{HeaderNode, Rejection, Result};
@@ -86,7 +87,8 @@ impl HeaderSync {
         parent: BlockId,
         batch: HeaderBatch,
     ) -> Result<()> {
-        let previous_height = context.tree.get_pin(id).id.height;
+        let pinned = context.tree.get_pin(id).id;
+        let previous_height = pinned.height;
         let previous_leader = context.tree.find_leader();
         let is_first = self.get_session(id).record_linked_reply();
         // Known headers are the node's own duplicates only where it has asked for them.
@@ -115,6 +117,16 @@ impl HeaderSync {
         };
         let is_full = batch.hashes().len() == MAX_HEADER_COUNT as usize;
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
+        // A reply starts at the highest entry that its sender has, so this one has left the pin. The
+        // next locator must be dense above the reply, or it would get the same known headers again.
+        if is_full
+            && job.locator.contains(&pinned)
+            && parent.height < pinned.height
+            && !session.has_skeleton()
+            && !session.is_resolved()
+        {
+            context.tree.set_pin(id, last);
+        }
         if let Strategy::Locator(locator) = session.strategy_mut() {
             locator.record_reply(context.now, &job, parent, last.id);
             if let Some(time) =
@@ -218,10 +230,16 @@ impl HeaderSync {
             return Ok(None);
         };
         peer.link_mut().timeout_count = 0;
+        // A proof that is too slow for the hold may still win before its fork is committed.
+        let is_gaining = session.get_challenge_end().is_some()
+            && tree.find_fork(last).id.height >= context.irreversible_height
+            && !has_low_work(tree, last, leader)
+            && self.challengers.record_work(peer.address(), last.work.min(leader.work));
         // Endless headers of a hopeless fork must keep neither an outbound slot nor the link.
         let is_useful = extension.new_count > 0
             && (tree.find_present(last).work > leader.work
                 || peer.is_challenging()
+                || is_gaining
                 || tree.find_best().is_none());
         let new_count = linked_count.min(extension.new_count as usize);
         let duplicate_count = (linked_count - new_count).min(requested_count);

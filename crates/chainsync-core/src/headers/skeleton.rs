@@ -14,7 +14,7 @@ use crate::meter::Seconds;
 use crate::peers::Peer;
 use crate::tree::{Finder, HeaderNode, Result, Tree};
 use crate::wire::{MAX_PIPELINED_REQUESTS, MAX_SKELETON_LENGTH};
-use crate::{BlockHash, BlockId, MemoryClass, PeerId, Storage};
+use crate::{BlockHash, BlockId, Memory, MemoryClass, PeerId, Reservation, Storage};
 
 /// Distance between entries. One segment for each of 50 peers fits in a 64 MiB budget.
 pub(super) const STRIDE: u64 = 1024;
@@ -26,6 +26,8 @@ const MIN_HEADER_COUNT: u64 = 8;
 const REQUEST_DURATION: Seconds = 0.5;
 /// A skeleton is extended when it gets this short, which bounds it to 30 KiB.
 const MIN_ENTRY_COUNT: usize = 256;
+/// A skeleton keeps this many entries if memory for all cannot be reserved. That is about 1 KiB.
+const SHORT_ENTRY_COUNT: usize = 32;
 /// The peers asked for the segment that follows the tree.
 const FAN_OUT: FanOut = FanOut::new(2, 0.25);
 /// The lookahead replies in flight on one chain take at most this long at the recent download rate,
@@ -36,10 +38,14 @@ const LOOKAHEAD_DURATION: Seconds = 5.0;
 #[derive(Debug, Default)]
 pub(super) struct Skeleton {
     entries: VecDeque<BlockId>,
+    /// Covers the capacity of `entries`, unless that is at most [`SHORT_ENTRY_COUNT`].
+    reservation: Option<Reservation>,
     /// The last entry received, if the peer has more.
     refill_base: Option<BlockId>,
     /// Segments that end at or below this height need no lookahead request from this peer.
     lookahead_height: u64,
+    /// Whether the entries end within one stride of a claimed tip whose hash is not given.
+    pub(super) has_unnamed_tip: bool,
     pub(super) pace: Pace,
 }
 
@@ -77,6 +83,26 @@ impl Skeleton {
         self.entries.extend(tip);
     }
 
+    /// Reserves the memory of the entries, or else leaves all but the first few to a refill.
+    pub(super) fn reserve_entries(&mut self, memory: &Memory) {
+        self.reservation = None;
+        if self.entries.len() > SHORT_ENTRY_COUNT {
+            let bytes = self.entries.len() * size_of::<BlockId>();
+            self.reservation =
+                memory.skeletons().try_reserve(bytes, memory.get_headroom(MemoryClass::Body));
+            if self.reservation.is_none() {
+                self.entries.truncate(SHORT_ENTRY_COUNT);
+                self.refill_base = self.entries.back().copied();
+            }
+        }
+        self.entries.shrink_to_fit();
+    }
+
+    fn needs_refill(&self) -> bool {
+        self.entries.len()
+            < if self.reservation.is_some() { MIN_ENTRY_COUNT } else { SHORT_ENTRY_COUNT * 3 / 4 }
+    }
+
     /// Returns the highest entry that is in the tree, or `pin`. The tree had none at `version`.
     pub(super) fn find_last_known<S: Storage>(
         &self,
@@ -110,15 +136,37 @@ fn request_skeleton<S: Storage>(
         _ if skeleton.is_empty() => {
             let (pin, claim) =
                 (context.tree.get_pin(session.id()), context.peers[&session.id()].claim());
+            if skeleton.has_unnamed_tip && pin.id.height < claim.height {
+                return Ok(());
+            }
             (JobKind::Skeleton, build_locator(context.tree, pin, leader, claim.height)?)
         }
-        Some(base) if skeleton.entries.len() < MIN_ENTRY_COUNT => {
-            (JobKind::SkeletonRefill, vec![base])
-        }
+        Some(base) if skeleton.needs_refill() => (JobKind::SkeletonRefill, vec![base]),
         _ => return Ok(()),
     };
     session.send_skeleton_request(context, kind, locator);
     Ok(())
+}
+
+/// Asks for the headers above the last entry without a stop hash. Returns the expected length of the reply.
+fn request_unnamed_tip<S: Storage>(
+    context: &mut Context<'_, S>,
+    session: &mut Session,
+    leader: HeaderNode,
+) -> Result<usize> {
+    let (peer, pin) = (&context.peers[&session.id()], context.tree.get_pin(session.id()));
+    let height = peer.claim().height;
+    let count = compute_linked_count(session, peer, height.saturating_sub(pin.id.height));
+    let Some(buffer) = session.reserve_reply(context, JobKind::Linked, count) else { return Ok(0) };
+    let locator = build_locator(context.tree, pin, leader, height.saturating_sub(1))?;
+    session.send_request(context, buffer, locator, None);
+    Ok(count as usize * session.stride())
+}
+
+/// Returns how many of the next `gap` headers to request.
+fn compute_linked_count(session: &Session, peer: &Peer, gap: u64) -> u64 {
+    let max_count = if session.has_wasted_headers() { FIRST_HEADER_COUNT } else { STRIDE };
+    compute_header_count(peer).min(gap).clamp(1, max_count)
 }
 
 /// The requests in flight toward one entry.
@@ -264,7 +312,14 @@ impl Scheduler<'_> {
         let (peer, pin) = (&context.peers[&session.id()], context.tree.get_pin(session.id()));
         let has_jobs = !session.jobs().is_empty();
         let Strategy::Skeleton(skeleton) = session.strategy_mut() else { return Ok(0) };
-        let Some(&end) = skeleton.entries.front() else { return Ok(0) };
+        let Some(&end) = skeleton.entries.front() else {
+            let is_due = skeleton.has_unnamed_tip && !has_jobs;
+            return if is_due {
+                request_unnamed_tip(context, session, self.pass.leader)
+            } else {
+                Ok(0)
+            };
+        };
         let height = self.coverage.get(&end.hash).map_or(0, |it| it.height).max(pin.id.height);
         let header_time = estimate_header_time(peer);
         skeleton.pace.record_height(context.now, height, header_time);
@@ -282,8 +337,7 @@ impl Scheduler<'_> {
             return Ok(0);
         }
         let gap = end.height.saturating_sub(pin.id.height).clamp(1, STRIDE);
-        let max_count = if session.has_wasted_headers() { FIRST_HEADER_COUNT } else { STRIDE };
-        let count = compute_header_count(peer).min(gap).min(max_count).min(max_copy_count);
+        let count = compute_linked_count(session, peer, gap).min(max_copy_count);
         let length = count as usize * session.stride();
         let arrival = peer.link().estimate_start(context.now) + gap as f64 * header_time;
         if peer.link().received_bytes > 0 && self.is_covered(context, session, end, arrival) {
@@ -401,6 +455,18 @@ mod tests {
         assert_eq!(create_skeleton(1500, 2, 4000).entries, [2048, 3072, 4000].map(create_id));
         assert_eq!(create_skeleton(1500, 2, 4097).entries, [2048, 3072].map(create_id));
         assert_eq!(create_skeleton(1500, 2, 3072).entries, [2048, 3072].map(create_id));
+    }
+
+    #[test]
+    fn skeleton_without_memory_is_short_and_refilled() {
+        let memory = Memory::with_max_body_length(crate::Budget::new(64 << 20), 1 << 20);
+        let mut skeletons: Vec<_> = (0..1000).map(|_| create_skeleton(0, 512, 1 << 20)).collect();
+        skeletons.iter_mut().for_each(|skeleton| skeleton.reserve_entries(&memory));
+        let entry_count: usize = skeletons.iter().map(|it| it.entries.capacity()).sum();
+        let reserved_count = memory.budget().used() / size_of::<BlockId>();
+        assert!(entry_count <= reserved_count + 1000 * SHORT_ENTRY_COUNT, "{entry_count} entries");
+        assert_eq!(skeletons[0].refill_base, Some(create_id(512 * STRIDE)));
+        assert_eq!(skeletons[999].refill_base, Some(create_id(32 * STRIDE)));
     }
 
     #[test]

@@ -12,6 +12,9 @@ use crate::{
 /// grows with its logarithm. A liar's copy of the branch is found out within that distance.
 const SAMPLE_DENSITY: u64 = 64;
 const MIN_SAMPLE_DISTANCE: u64 = 16;
+/// The contexts of stored branches are cached up to these totals, and read again beyond them.
+const MAX_CONTEXT_CACHE_BYTES: usize = 2 << 20;
+const MAX_CONTEXT_COUNT: usize = 256;
 
 /// Why a batch was linked only in part.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -145,7 +148,23 @@ impl<S: Storage> Tree<S> {
         let branch = self.get_branch_mut(log);
         branch.context = context[context.len().saturating_sub(depth)..].to_vec();
         (branch.tip, branch.extended_version) = (tip, version);
+        self.evict_context(
+            (MAX_CONTEXT_CACHE_BYTES / size_of::<Ancestor>() / depth.max(1))
+                .clamp(1, MAX_CONTEXT_COUNT),
+        );
         Ok(Extension { last: tip, new_count: records.len() as u64, rejection })
+    }
+
+    /// Frees the context that was used least recently, if more than `max_count` are cached.
+    fn evict_context(&mut self, max_count: usize) {
+        // The ancestors of a discarded tip cannot be read again.
+        let is_cached = |branch: &Branch| !branch.context.is_empty() && !branch.is_truncated();
+        if self.branches.values().filter(|branch| is_cached(branch)).count() > max_count {
+            let cached = self.branches.values_mut().filter(|branch| is_cached(branch));
+            if let Some(branch) = cached.min_by_key(|branch| branch.extended_version) {
+                branch.context = Vec::new();
+            }
+        }
     }
 
     /// Moves the pins at the discarded header `tip` to a copy of its branch. Only a tip can be

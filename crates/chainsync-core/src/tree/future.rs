@@ -3,8 +3,9 @@
 //! They are verified and linked like any other, but stay in spools, and fork choice sees a branch
 //! only up to the first of them. Their work has one effect: it counts against a lighter rival.
 
+use super::select::COPY_COUNT;
 use super::{Branch, HeaderNode, Result, Role, Tree};
-use crate::{Ancestor, Storage};
+use crate::{Ancestor, Storage, Work};
 
 /// Headers that one pass examines of a branch that the clock is catching up with.
 const SCAN_COUNT: u64 = 4096;
@@ -34,6 +35,7 @@ pub(super) struct FutureSuffix {
 pub(crate) struct FutureRival {
     /// The best chain may not be committed above this height.
     pub(crate) fork_height: u64,
+    pub(crate) work: Work,
     pub(crate) header: FutureHeader,
 }
 
@@ -81,6 +83,7 @@ impl<S: Storage> Tree<S> {
 
     /// Returns the lowest future suffix on the chain of `node`, and the header below it.
     fn find_future_suffix(&self, node: HeaderNode) -> Option<(FutureSuffix, HeaderNode)> {
+        cov_mark::hit!(path_is_searched_for_future_headers);
         let find_suffix = |top: HeaderNode| {
             let Branch { future, base, .. } = self.branches[&top.log];
             let suffix = future.filter(|it| it.parent.id.height < top.id.height)?;
@@ -133,7 +136,7 @@ impl<S: Storage> Tree<S> {
             fork_height = present.id.height;
         }
         let header = self.find_future_header(tip).filter(|_| fork_height < best.id.height);
-        Ok(header.map(|header| FutureRival { fork_height, header }))
+        Ok(header.map(|header| FutureRival { fork_height, work: tip.work, header }))
     }
 
     /// Gives fork choice the headers that are no longer ahead of the clock reading `unix_seconds`.
@@ -155,6 +158,35 @@ impl<S: Storage> Tree<S> {
             }
         }
         Ok(())
+    }
+
+    /// If the main tip is ahead of the clock reading `unix_seconds`, moves the headers from the first such
+    /// one above `min_height` back into a spool. Returns the height of the new main tip.
+    pub(crate) fn spool_future_headers(
+        &mut self,
+        min_height: u64,
+        unix_seconds: u64,
+    ) -> Result<Option<u64>> {
+        let (tip, max_timestamp) = (self.get_main_tip(), self.compute_max_timestamp(unix_seconds));
+        if tip.id.height - min_height > COPY_COUNT {
+            return Ok(None);
+        }
+        let headers: Vec<Ancestor> =
+            self.read_path(tip, min_height..tip.id.height + 1, |fields, _| fields.into())?;
+        let is_future = |header: &Ancestor| header.timestamp > max_timestamp;
+        let index = headers
+            .iter()
+            .position(is_future)
+            .filter(|it| *it > 0 && headers.last().is_some_and(is_future));
+        let Some(index) = index else { return Ok(None) };
+        let Some(parent) = self.read_ancestor(tip, min_height + index as u64 - 1)? else {
+            return Ok(None);
+        };
+        self.spool_main_suffix(parent, None)?;
+        if let Some(branch) = self.branches.values_mut().rev().find(|it| it.tip.id == tip.id) {
+            branch.record_timestamps(parent, headers.get(index - 1), &headers[index..], true);
+        }
+        Ok(Some(parent.id.height))
     }
 
     fn may_copy_placeholder(&self, branch: &Branch) -> bool {

@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::signed::NAMED_PINS;
-use super::{Branch, HeaderNode, Result, Role, Tree};
+use super::{Branch, HeaderNode, Result, Role, Tree, ignore_corruption};
 use crate::deep_fork::MainChain;
-use crate::{BlockId, DeepFork, LogId, Storage};
+use crate::{Anchor, BlockId, DeepFork, LogId, Storage, Work};
 
 /// Records copied in one step, which bounds both memory and the time between events.
-const COPY_COUNT: u64 = 4096;
+pub(super) const COPY_COUNT: u64 = 4096;
 /// Branches beyond one per pin that may exist before spools are merged.
 const SPARE_BRANCH_COUNT: usize = 32;
 
@@ -51,6 +51,23 @@ impl<S: Storage> Tree<S> {
         tips.chain(sourced.filter(move |_| is_signer))
     }
 
+    /// Maps `nodes` to the ancestors that `shorten` returns, and leaves out those with less work than
+    /// an earlier anchored result. That spares a walk along the path of each cheap nested fork.
+    fn shorten_heaviest(
+        &self,
+        nodes: impl Iterator<Item = HeaderNode>,
+        shorten: impl Fn(HeaderNode) -> HeaderNode,
+    ) -> impl Iterator<Item = HeaderNode> {
+        let mut min_work = Work::ZERO;
+        nodes.filter_map(move |node| {
+            let node = (node.work >= min_work).then(|| shorten(node))?;
+            if node.work > min_work && self.is_anchored(node) {
+                min_work = node.work;
+            }
+            Some(node)
+        })
+    }
+
     /// The last header of the chain to follow, if that satisfies the anchor. On a tie in work, the
     /// chain that follows the main log farthest wins, which causes neither a reorg nor a deep fork.
     pub(crate) fn find_best(&self) -> Option<HeaderNode> {
@@ -60,7 +77,7 @@ impl<S: Storage> Tree<S> {
             return (best.id.height >= self.anchor.last_checkpoint_height()).then_some(best);
         }
         // A signed block counts even if it is ahead of the clock.
-        let nodes = self.iter_candidates().map(|node| self.find_present(node));
+        let nodes = self.shorten_heaviest(self.iter_candidates(), |node| self.find_present(node));
         nodes.chain(self.get_signed_node()).filter(|node| self.is_anchored(*node)).max_by_key(
             |&it| (it.work, self.find_fork(it).id.height, self.is_stored(it), Reverse(it.log)),
         )
@@ -95,7 +112,7 @@ impl<S: Storage> Tree<S> {
         let sources =
             self.iter_source_nodes().filter(|it| role == Role::Signer && self.is_extendable(*it));
         let rank = |tip: &HeaderNode| (self.is_anchored(*tip), tip.work, Reverse(tip.log));
-        tips.chain(sources).map(shorten).max_by_key(rank).unwrap_or(main_tip)
+        self.shorten_heaviest(tips.chain(sources), shorten).max_by_key(rank).unwrap_or(main_tip)
     }
 
     /// Whether the headers above `parent` up to `new_tip` are about to enter the main log.
@@ -145,7 +162,14 @@ impl<S: Storage> Tree<S> {
         };
         let (work, trusted_height) = (self.get_main_tip().work, self.get_trusted_height());
         let main = MainChain { work, trusted_height };
-        let deep_fork = DeepFork::merge(self.deep_fork, observed, main);
+        // A stored rival that is ahead of the clock limits commits by itself, once it is verified again.
+        let is_missing = |fork: &DeepFork| {
+            self.find_heaviest_future_tip().is_none_or(|tip| tip.work < fork.work)
+        };
+        let known = self
+            .deep_fork
+            .filter(|fork| fork.fork_height < irreversible_height || is_missing(fork));
+        let deep_fork = DeepFork::merge(known, observed, main);
         self.deep_fork = deep_fork.filter(|_| self.trust.role != Role::Follower);
         Ok(selection)
     }
@@ -265,7 +289,7 @@ impl<S: Storage> Tree<S> {
             parent.append_future_suffix(suffix);
         }
         (parent.tip, parent.stored_height) = (last, last_height);
-        parent.context.clear();
+        parent.context = Vec::new();
         let branch = self.get_branch_mut(log);
         (branch.base, branch.first_hash) = (last, None);
         self.relabel_nodes(log, base.log, |height| height <= last_height);
@@ -277,7 +301,7 @@ impl<S: Storage> Tree<S> {
 
     /// Takes one step in turning the main log above `fork` into an ordinary branch, which may still
     /// win later.
-    fn spool_main_suffix(
+    pub(super) fn spool_main_suffix(
         &mut self,
         fork: HeaderNode,
         copy: Option<SuffixCopy>,
@@ -325,7 +349,7 @@ impl<S: Storage> Tree<S> {
         let branch = self.get_branch_mut(last.log);
         (branch.tip, branch.stored_height, branch.is_placeholder) = (last, last.id.height, false);
         branch.future = branch.split_future_suffix(last);
-        branch.context.clear();
+        branch.context = Vec::new();
         branch.samples.clear();
         branch.checked_blocks.clear();
         let count = branch.count_records();
@@ -355,6 +379,51 @@ impl<S: Storage> Tree<S> {
         let spools = self.branches.range(LogId(1)..).filter(|(_, it)| it.base.id.height < height);
         let logs: Vec<_> = spools.map(|(log, _)| *log).collect();
         logs.into_iter().try_for_each(|log| self.remove_branch(log))
+    }
+
+    /// Drops the spooled headers that may contradict a checkpoint that `previous` lacks.
+    pub(crate) fn remove_excluded_headers(&mut self, previous: &Anchor) -> Result<()> {
+        let min_height = self.anchor.find_checkpoint_height(self.get_main_tip().id.height);
+        for log in self.branches.range(LogId(1)..).map(|(log, _)| *log).collect::<Vec<_>>() {
+            let Some(&Branch { base, tip, stored_height, is_placeholder, .. }) =
+                self.branches.get(&log)
+            else {
+                continue;
+            };
+            if base.log == LogId::MAIN && base.id.height < min_height {
+                self.remove_branch(log)?;
+            } else if let Some(height) = self.find_unmatched_checkpoint(base, tip, previous)? {
+                // An honest branch may grow from the headers below.
+                let height = (height - 1).min(stored_height);
+                let has_prefix = height > base.id.height && !is_placeholder;
+                match has_prefix.then(|| self.read_intact_node(log, height)).transpose()?.flatten()
+                {
+                    Some(last) => self.cut_branch(last)?,
+                    None => self.remove_branch(log)?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the height of the lowest checkpoint above `base` that is not in `previous`, and that the
+    /// chain of `tip` reaches and is not known to have.
+    fn find_unmatched_checkpoint(
+        &self,
+        base: HeaderNode,
+        tip: HeaderNode,
+        previous: &Anchor,
+    ) -> Result<Option<u64>> {
+        for (&height, hash) in self.anchor.checkpoints.range(base.id.height + 1..tip.id.height + 1)
+        {
+            if previous.checkpoints.get(&height) != Some(hash)
+                && ignore_corruption(self.read_ancestor(tip, height))?
+                    .is_none_or(|it| it.id.hash != *hash)
+            {
+                return Ok(Some(height));
+            }
+        }
+        Ok(None)
     }
 
     /// Removes the branches that nothing refers to, and bounds the number of the others.

@@ -303,3 +303,27 @@ fn branch_that_may_have_discarded_a_named_block_keeps_its_stored_headers() {
     assert_eq!([1, 2].map(|peer| tree.get_pin(PeerId(peer)).id), [shared.get_id(10); 2]);
     assert_eq!(tree.reset_peers, [PeerId(2)]);
 }
+
+#[test]
+fn contexts_are_cached_for_a_bounded_number_of_branches() {
+    let (mut tree, trunk) = (create_tree(u64::MAX), Headers::new(20));
+    for peer in 1..=1000 {
+        tree.add_chain(peer, &trunk.create_fork(10, [11], peer), LATE_TIME);
+    }
+    let context_count = tree.branches.values().filter(|it| it.context.capacity() > 0).count();
+    assert!(context_count <= 256, "{context_count} contexts");
+    assert_eq!(tree.add_chain(2, &trunk.create_fork(10, [11, 12], 2), LATE_TIME), 1);
+}
+
+#[test]
+fn fork_choice_does_not_walk_the_paths_of_lighter_forks() {
+    let (mut tree, mut chain) = (create_tree(u64::MAX), Headers::new(100));
+    tree.add_chain(0, &chain, LATE_TIME);
+    let expected = tree.select_chain(LATE_TIME);
+    for height in 10..60 {
+        chain = chain.create_fork(height, [height + 1, height + 2], height);
+        tree.add_chain(height, &chain, LATE_TIME);
+    }
+    cov_mark::check_count!(path_is_searched_for_future_headers, 2);
+    assert_eq!((tree.find_best().unwrap().id, tree.find_leader().id), (expected, expected));
+}

@@ -1,6 +1,8 @@
 //! Drives the coordinator against peers whose every reply a test chooses.
 
 mod chain;
+mod claims;
+mod contests;
 mod fuzz;
 mod harness;
 mod headers;

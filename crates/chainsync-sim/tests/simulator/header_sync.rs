@@ -56,36 +56,44 @@ fn rejected_branch_does_not_leave_the_node_synced() {
     fixture.run_to_tip();
 }
 
-/// The liars are the fastest peers, and share the link with 34 honest ones.
 #[test]
 fn fast_liars_do_not_leave_the_honest_headers_to_one_peer() {
+    check_fast_liars(200_000, "work_rate = 0.25, strategy = 'steady'");
+}
+
+/// Each of these forks may be an honest proof that the others slow down, so commits wait for all.
+#[test]
+#[should_panic(expected = "no commit above height 1000 for 30")]
+fn fast_liars_with_most_of_the_work_keep_the_progress_promise() {
+    check_fast_liars(100_000, "fork_blocks = 95000");
+}
+
+/// The liars are the fastest peers, and share the link with 34 honest ones.
+fn check_fast_liars(block_count: u64, fork: &str) {
     let honest = "count = 34, behavior = 'honest', total_bandwidth = '200Mbit/s', \
                   bandwidth_skew = 1.0";
-    let forks =
-        [(200_000, "work_rate = 0.25, strategy = 'steady'"), (100_000, "fork_blocks = 95000")];
-    for (block_count, fork) in forks {
-        let liars = format!(
-            "count = 16, bandwidth = '500Mbit/s', behavior = 'fork', fork_height = 1000, \
+    let liars = format!(
+        "count = 16, bandwidth = '500Mbit/s', behavior = 'fork', fork_height = 1000, \
              inflate_claim = true, {fork}"
-        );
-        let chain = describe_chain("native", block_count, "2kB");
-        let mut fixture =
-            Fixture::with_setup(&chain, "downlink = '100Mbit/s'", &[honest, &liars], |setup| {
-                setup.checks_every_step = false;
-                for (host, (_, attachment)) in (0..).zip(&mut setup.peers) {
-                    let milliseconds = if host < 34 { 150 - 3 * host } else { host - 29 };
-                    attachment.round_trip = Duration::from_millis(milliseconds);
-                }
-            });
-        let seconds = fixture.run_to_height(1);
-        assert!(seconds < 10.0, "{seconds} s with {fork}");
-        fixture.run_to_height(1001);
-    }
+    );
+    let chain = describe_chain("native", block_count, "2kB");
+    let mut fixture =
+        Fixture::with_setup(&chain, "downlink = '100Mbit/s'", &[honest, &liars], |setup| {
+            setup.checks_every_step = false;
+            for (host, (_, attachment)) in (0..).zip(&mut setup.peers) {
+                let milliseconds = if host < 34 { 150 - 3 * host } else { host - 29 };
+                attachment.round_trip = Duration::from_millis(milliseconds);
+            }
+        });
+    let seconds = fixture.run_to_height(1);
+    assert!(seconds < 10.0, "{seconds} s with {fork}");
+    fixture.run_to_height(1001);
 }
 
 /// No honest peer has a third of a liar's rate. If only one of them is asked for headers, a fork with
-/// 95% of the work is committed at the deadline.
+/// 95% of the work is committed at the deadline. Commits wait for the end of these forks, which takes over 30 s.
 #[test]
+#[should_panic(expected = "no commit above height 1000 for 30")]
 fn slow_honest_peers_share_a_proof_among_fast_forgers() {
     let scenario = "
         seed = 1

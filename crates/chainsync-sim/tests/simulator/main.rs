@@ -2,6 +2,7 @@
 
 mod chaos;
 mod commits;
+mod contests;
 mod discarded_headers;
 mod executor;
 mod fixture;

@@ -1,7 +1,7 @@
 //! The node's clock is 420 s slow on a chain of 1 s blocks, with honest peers connected.
 
 use chainsync_core::SyncState;
-use chainsync_sim::NodeFault;
+use chainsync_sim::{Fault, NodeFault};
 
 use crate::fixture::Fixture;
 
@@ -52,4 +52,63 @@ fn checkpoint_above_the_fork_ends_the_stall_of_a_heavier_future_chain() {
     let checkpoint = fixture.tree.honest_branches()[0].get_id(2451);
     fixture.apply_node_fault(NodeFault::AddCheckpoint(checkpoint));
     fixture.run_to_tip();
+}
+
+/// The honest peer is down by then, so only the node's own memory can stop the fork.
+#[test]
+fn heavier_future_chain_outlives_a_new_anchor_and_a_restart() {
+    let groups = [
+        "behavior = 'honest'",
+        "behavior = 'fork', fork_height = 2450, fork_blocks = 190, bandwidth = '100MB/s'",
+    ];
+    for is_restart in [false, true] {
+        let groups = [&format!("{}, bandwidth = '1MB/s'", groups[0]), groups[1]];
+        let mut fixture =
+            Fixture::with_setup(CHAIN, NODE, &groups, |setup| setup.nodes[0].0.clock_offset = -420);
+        fixture.run_for(10.0);
+        fixture.apply_fault(0, Fault::SetDown(true));
+        if is_restart {
+            fixture.apply_fault(fixture.node_host, Fault::SetDown(true));
+            fixture.apply_fault(fixture.node_host, Fault::SetDown(false));
+        } else {
+            let checkpoint = fixture.tree.honest_branches()[0].get_id(2000);
+            fixture.apply_node_fault(NodeFault::AddCheckpoint(checkpoint));
+        }
+        fixture.run_for(35.0);
+        assert_eq!(fixture.status().committed.height, 2450);
+        fixture.apply_fault(0, Fault::SetDown(false));
+        fixture.run_for(15.0);
+        assert_eq!(fixture.get_stall_code(), Some("clock_behind"));
+        fixture.apply_node_fault(NodeFault::SetClockOffset(0));
+        fixture.run_to_tip();
+    }
+}
+
+/// Here an offset of -60 s is the right time, at which only the first peer has the last headers.
+#[test]
+fn headers_that_a_fast_clock_accepted_stall_nothing_after_its_correction() {
+    let chain = "blocks = 3000, target_interval = '1s', \
+        body_size = { distribution = 'fixed', mean = '300B' }";
+    let groups = ["behavior = 'honest'", "behavior = 'honest', last_height = 2940"];
+    let mut fixture =
+        Fixture::with_setup(chain, NODE, &groups, |setup| setup.nodes[0].0.clock_offset = -60);
+    for offset in [0, -60] {
+        fixture.run_for(3.0);
+        fixture.apply_node_fault(NodeFault::SetClockOffset(offset));
+    }
+    assert_eq!(fixture.status().main_tip.height, 3000);
+    fixture.apply_fault(0, Fault::SetDown(true));
+    fixture.run_for(15.0);
+    assert_eq!(fixture.status().state, SyncState::Synced, "{:?}", fixture.status());
+}
+
+/// The node cannot tell this from a slow clock of its own, so it stalls.
+#[test]
+#[should_panic(expected = "bug 510")]
+fn heavier_future_chain_of_a_liar_does_not_stop_commits() {
+    let liar = "behavior = 'fork', fork_height = 2450, work_rate = 3.0, strategy = 'future'";
+    let mut fixture = Fixture::new(CHAIN, NODE, &[HONEST, liar]);
+    fixture.run_to_height(2450);
+    fixture.run_for(30.0);
+    assert!(fixture.status().committed.height > 2450, "bug 510: no commit for 30 s");
 }

@@ -90,8 +90,10 @@ fn slow_peers_leave_a_slow_link_to_the_head_block() {
     });
 }
 
-/// The forks have 380 MB of headers, which is half of the honest chain's bytes.
+/// The forks have 380 MB of headers, which is half of the honest chain's bytes. Each may be an honest
+/// proof that the others slow down, so commits wait for all.
 #[test]
+#[should_panic(expected = "no commit above height 1000 for 30")]
 fn forks_that_have_used_up_their_hold_get_no_more_of_the_link() {
     let report = run_to_tip(
         "chain = { blocks = 100000, body_size = { distribution = 'fixed', mean = '8kB' } }

@@ -8,9 +8,10 @@ use std::net::SocketAddr;
 use self::requests::get_header_share;
 pub(super) use self::requests::{Job, JobKind, REQUEST_ROUND_TRIPS, build_locator};
 use super::Context;
+use super::link_share::RATE_TIME_CONSTANT;
 use super::locator::Locator;
-use super::skeleton::Skeleton;
-use crate::meter::Seconds;
+use super::skeleton::{STRIDE, Skeleton};
+use crate::meter::{Meter, Seconds};
 use crate::timeouts::SILENCE_TIMEOUT;
 use crate::tree::{Finder, HeaderNode, Rejection, Result};
 use crate::wire::{Claim, MAX_SKELETON_LENGTH};
@@ -68,8 +69,13 @@ pub(super) struct Session {
     stride: usize,
     jobs: BTreeMap<RequestId, Job>,
     lookahead_share: Budget,
-    /// Header bytes that have arrived since [`Session::take_new_header_count`].
-    new_bytes: usize,
+    /// Header bytes that it has sent, and that any peer has added to its competing branch.
+    received_bytes: usize,
+    branch_bytes: usize,
+    /// The greater of the two at the last [`Session::take_new_header_count`].
+    counted_bytes: usize,
+    branch_tip: Option<HeaderNode>,
+    header_meter: Meter,
     /// Bytes of its headers that were linked, which earn lookahead memory.
     linked_bytes: usize,
     has_linked_reply: bool,
@@ -113,6 +119,13 @@ fn compute_silence_timeout(round_trip: Seconds) -> Seconds {
     SILENCE_TIMEOUT + RECONNECT_ROUND_TRIPS * round_trip
 }
 
+/// Whether `claim` gives no hash, and all that it gives is true of `node`.
+fn is_unnamed_tip(claim: Claim, node: HeaderNode) -> bool {
+    claim.hash.is_none()
+        && claim.height == node.id.height
+        && claim.work.is_none_or(|work| work == node.work)
+}
+
 impl Session {
     /// Continues the proof of `previous`, if given.
     pub(super) fn new<S: Storage>(
@@ -134,7 +147,11 @@ impl Session {
             stride: peer.capabilities().header_stride,
             jobs: BTreeMap::new(),
             lookahead_share: share.create_share(share.limit() / 2),
-            new_bytes: 0,
+            received_bytes: 0,
+            branch_bytes: 0,
+            counted_bytes: 0,
+            branch_tip: None,
+            header_meter: Meter::new(RATE_TIME_CONSTANT),
             linked_bytes: 0,
             has_linked_reply: false,
             outcome: None,
@@ -212,9 +229,31 @@ impl Session {
         self.has_failed() && self.was_in_debt
     }
 
-    /// Returns how many headers have arrived since the last call, even in part.
+    /// Returns by how many headers its proof has advanced since the last call, even in part.
     pub(super) fn take_new_header_count(&mut self) -> f64 {
-        std::mem::take(&mut self.new_bytes) as f64 / self.stride as f64
+        let bytes = self.received_bytes.max(self.branch_bytes);
+        (bytes - std::mem::replace(&mut self.counted_bytes, bytes)) as f64 / self.stride as f64
+    }
+
+    /// Records the tip of the competing branch that has its pin, if it is on one.
+    pub(super) fn record_branch_tip(&mut self, tip: Option<HeaderNode>) {
+        match std::mem::replace(&mut self.branch_tip, tip).zip(tip) {
+            Some((previous, tip)) if previous.log == tip.log => {
+                self.branch_bytes +=
+                    tip.id.height.saturating_sub(previous.id.height) as usize * self.stride;
+            }
+            Some(_) => {}
+            // Both counts start level, so that neither has to catch up before it earns.
+            None => {
+                (self.branch_bytes, self.received_bytes) =
+                    (self.counted_bytes, self.received_bytes.max(self.counted_bytes))
+            }
+        }
+    }
+
+    /// Returns the recent bytes per second of its header replies.
+    pub(super) fn get_header_rate(&self, now: Seconds) -> f64 {
+        self.header_meter.get_rate(now)
     }
 
     pub(super) fn record_debt(&mut self, is_in_debt: bool) {
@@ -295,8 +334,12 @@ impl Session {
     pub(super) fn replace_claim<S: Storage>(&mut self, context: &mut Context<'_, S>, claim: Claim) {
         let Some(peer) = context.peers.get_mut(&self.id) else { return };
         let previous = peer.replace_claim(claim);
-        if (previous.height, previous.hash) == (claim.height, claim.hash) {
+        let has_same_work = claim.hash.is_some() || previous.work == claim.work;
+        if (previous.height, previous.hash) == (claim.height, claim.hash) && has_same_work {
             return;
+        }
+        if let Strategy::Skeleton(skeleton) = &mut self.strategy {
+            skeleton.has_unnamed_tip = false;
         }
         if self.is_resolved || self.is_polled {
             (self.opened_at, self.heaviest_claim) = (context.now, claim);
@@ -477,8 +520,13 @@ impl Session {
         let claim = context.peers[&self.id].claim();
         let claimed = claim.hash.map(|hash| BlockId { height: claim.height, hash });
         skeleton.extend(base, hashes, claimed);
+        skeleton.reserve_entries(context.memory);
         self.tree_version = 0;
-        if skeleton.is_empty() && claimed != Some(base) {
+        let is_tip = claimed == Some(base) || is_unnamed_tip(claim, context.tree.get_pin(self.id));
+        skeleton.has_unnamed_tip = claim.hash.is_none()
+            && skeleton.is_empty()
+            && (1..=STRIDE).contains(&claim.height.saturating_sub(base.height));
+        if skeleton.is_empty() && !is_tip && !skeleton.has_unnamed_tip {
             self.fail_claim(context, "its skeleton does not lead to its claimed tip");
         }
         Ok(())
@@ -495,7 +543,7 @@ impl Session {
         if version == tree.version || self.is_resolved {
             return Ok(());
         }
-        let (Claim { height, hash, .. }, pin) =
+        let (claim @ Claim { height, hash, .. }, pin) =
             (context.peers[&self.id].claim(), tree.get_pin(self.id));
         // Without skeletons, the claimed height is only an estimate.
         let is_claimed = |tip: &HeaderNode| {
@@ -504,6 +552,9 @@ impl Session {
         let claimed = match (finder.iter_new_tips(version).find(is_claimed), hash) {
             (None, Some(hash)) if self.has_skeleton() => {
                 finder.locate(tree, pin, BlockId { height, hash })?
+            }
+            (None, None) if self.has_skeleton() => {
+                Some(pin).filter(|pin| is_unnamed_tip(claim, *pin))
             }
             (tip, _) => tip,
         };

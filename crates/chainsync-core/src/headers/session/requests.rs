@@ -212,7 +212,9 @@ impl Session {
         let Some((job_id, job)) = self.jobs.range_mut(request..).next() else { return };
         self.active_at = now;
         if *job_id == request {
-            self.new_bytes += received_length.saturating_sub(job.received_length);
+            let new_bytes = received_length.saturating_sub(job.received_length);
+            self.received_bytes += new_bytes;
+            self.header_meter.add(now, new_bytes as f64);
             job.received_length = received_length;
         } else {
             cov_mark::hit!(earlier_reply_delays_a_proof);

@@ -1,0 +1,89 @@
+//! Decides whether a challenger keeps blocks from being committed that the hold has released.
+//!
+//! A claim alone does so for the time of one proof, and never beyond the deadline of a commit gap.
+//! Verified conflicting work does so beyond that deadline, for a time in proportion to the work. Both
+//! times accumulate across commits, or a liar could allow only a few blocks in each gap.
+
+use crate::meter::Seconds;
+use crate::timeouts::{HOLD_DURATION, PROOF_CREDIT, PROOF_DURATION, SILENCE_TIMEOUT};
+
+/// A branch needs no work in proportion for this long, because its first reply is short.
+const GRACE_DURATION: Seconds = SILENCE_TIMEOUT;
+
+/// What a challenger has verified, and how much of the link it gets for more.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Evidence {
+    /// Its work above the fork, as a part of the best chain's. `None` if no header conflicts.
+    pub(super) work_fraction: Option<f64>,
+    /// See [`super::link_share::LinkShare::compute_share`].
+    pub(super) link_share: f64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Conflict {
+    verified_at: Seconds,
+    work_fraction: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Contest {
+    /// The highest block that the work rule allowed when it first contested one.
+    end_height: Option<u64>,
+    /// Time for which it has contested blocks.
+    claim_time: Seconds,
+    /// The used part of [`GRACE_DURATION`], and the time of the whole link that it has had since.
+    grace_time: Seconds,
+    link_time: Seconds,
+    /// Lasts as long as the challenge, because a reconnect may move the pin below the fork.
+    conflict: Option<Conflict>,
+}
+
+impl Contest {
+    /// Counts `elapsed` of a challenge. `contested_height` is the highest allowed block, if the
+    /// challenger may have another.
+    pub(super) fn update(
+        &mut self,
+        (now, elapsed): (Seconds, Seconds),
+        contested_height: Option<u64>,
+        Evidence { work_fraction, link_share }: Evidence,
+    ) {
+        self.end_height = self.end_height.or(contested_height);
+        self.claim_time += contested_height.map_or(0.0, |_| elapsed);
+        match self.conflict {
+            Some(_) if self.grace_time < GRACE_DURATION => self.grace_time += elapsed,
+            Some(_) => self.link_time += elapsed * link_share,
+            None => {}
+        }
+        if let Some(work_fraction) = work_fraction {
+            let verified_at = self.conflict.map_or(now, |it| it.verified_at);
+            self.conflict = Some(Conflict { verified_at, work_fraction });
+        }
+    }
+
+    /// Records that its challenge has ended.
+    pub(super) fn end_conflict(&mut self) {
+        self.conflict = None;
+    }
+
+    /// Gives its next conflicting branch the whole time.
+    pub(super) fn reset_conflict(&mut self) {
+        (self.conflict, self.grace_time, self.link_time) = (None, 0.0, 0.0);
+    }
+
+    /// Whether all blocks that it has contested are at or below `base_height`.
+    pub(super) fn is_settled(&self, base_height: u64) -> bool {
+        self.end_height.is_none_or(|height| height <= base_height)
+    }
+
+    pub(super) fn has_claim_time(&self) -> bool {
+        self.claim_time < PROOF_DURATION
+    }
+
+    /// Whether conflicting work was verified before `deadline`, and has kept pace with its time.
+    pub(super) fn has_enough_work(&self, deadline: Seconds) -> bool {
+        self.conflict.is_some_and(|it| {
+            let max_time = (PROOF_CREDIT * it.work_fraction).min(HOLD_DURATION - GRACE_DURATION);
+            it.verified_at < deadline && self.link_time < max_time
+        })
+    }
+}

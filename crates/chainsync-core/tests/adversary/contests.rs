@@ -1,0 +1,148 @@
+//! Challengers arrive after the hold has released blocks that are not yet committed.
+
+use std::rc::Rc;
+
+use chainsync_core::wire::{Claim, Message};
+use chainsync_core::{BlockHash, Config, Event, Work};
+
+use crate::chain::{Branch, HEADER_LENGTH};
+use crate::harness::{Harness, Reply, Server, Settings, build_reply, build_short_reply};
+
+const FORK_HEIGHT: u64 = 600;
+
+fn create_config(server_count: usize) -> Config {
+    let addresses = (0..server_count).map(|index| format!("192.0.2.255:{index}")).collect();
+    Config { addresses, ..Settings::default().config }
+}
+
+/// Returns a node that commits 10 blocks a second toward a released fork, and has reached `height`.
+/// The honest server needs `proof_seconds`, and is not listed yet.
+fn start_on_fork(is_native: bool, height: u64, proof_seconds: f64) -> Harness {
+    let honest = Branch::new(20_000);
+    let fork = honest.create_fork(FORK_HEIGHT, 19_000, 1, 1);
+    let settings = Settings { is_native, ..Settings::default() };
+    let mut harness = Harness::new(settings, &honest, vec![Server::new(&fork, 10e6)]);
+    harness.run_to_height(height, 100.0);
+    assert!(harness.get_status().commit_limit > FORK_HEIGHT);
+    let claim = Claim { last_body_height: Some(0), ..honest.create_claim() };
+    let rate = (20_000 * HEADER_LENGTH) as f64 / proof_seconds;
+    harness.servers.push(Server { claim, ..Server::new(&honest, rate) });
+    harness
+}
+
+fn list_all_servers(harness: &mut Harness) {
+    let Config { addresses, anchor, .. } = create_config(harness.servers.len());
+    let event = Event::Reload { addresses, anchor };
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+}
+
+#[track_caller]
+fn assert_honest_chain_wins(harness: &mut Harness, seconds: f64) {
+    harness.run_for(seconds);
+    assert_eq!(Some(&harness.get_status().main_tip.hash), harness.honest.hashes.last());
+}
+
+#[test]
+fn new_challenger_holds_released_blocks_again() {
+    for is_native in [true, false] {
+        let mut harness = start_on_fork(is_native, FORK_HEIGHT - 50, 15.0);
+        list_all_servers(&mut harness);
+        assert_honest_chain_wins(&mut harness, 20.0);
+    }
+}
+
+#[test]
+fn stored_commit_limit_is_held_again_after_a_restart() {
+    let mut harness = start_on_fork(true, FORK_HEIGHT - 50, 15.0);
+    harness.restart_node(create_config(2), 19_001);
+    assert_honest_chain_wins(&mut harness, 20.0);
+}
+
+#[test]
+fn proof_that_is_too_slow_for_the_hold_is_not_throttled() {
+    let mut harness = start_on_fork(true, 50, 40.0);
+    list_all_servers(&mut harness);
+    assert_honest_chain_wins(&mut harness, 46.0);
+    assert_eq!(harness.get_status().counters.wasted_bytes, 0);
+}
+
+/// The forger sends its first body just after the honest peer has connected, 60 s into the gap.
+#[test]
+fn withheld_body_does_not_use_up_the_deadline_of_a_later_challenger() {
+    let honest = Branch::new(20_000);
+    let fork = honest.create_fork(0, 19_000, 1, 1);
+    let forger = Server::new(&fork, 1e8).with_script(move |now, request| match *request {
+        Message::GetBodies { id, .. } if now < 61.0 => {
+            vec![(0.0, Reply::Message(Message::Busy(id)))]
+        }
+        _ => vec![(0.0, build_reply(&fork, request))],
+    });
+    let mut harness = Harness::new(Settings::default(), &honest, vec![forger]);
+    harness.run_for(60.0);
+    let claim = Claim { last_body_height: Some(0), ..honest.create_claim() };
+    harness.servers.push(Server { claim, ..Server::new(&honest, 350e3) });
+    list_all_servers(&mut harness);
+    assert_honest_chain_wins(&mut harness, 20.0);
+}
+
+/// Returns a liar that sends one header of a fork from `fork_height` in each reply.
+fn create_dripping_liar(honest: &Rc<Branch>, fork_height: u64) -> Server {
+    let fork = honest.create_fork(fork_height, fork_height + 5000, 1, 1);
+    Server::new(honest, 1e6).with_script(move |_, request| match request {
+        Message::GetHeaders { .. } => vec![(0.2, build_short_reply(&fork, request, 1))],
+        _ => vec![(0.0, build_reply(&fork, request))],
+    })
+}
+
+/// The bodies take 60 s. Every 10 s the liar names the honest tip for a moment, which counts as a proof.
+#[test]
+fn liar_that_renews_its_claim_holds_released_blocks_only_once() {
+    for fork_height in [0, 1024] {
+        let honest = Branch::new(3000);
+        let proven = Claim { last_body_height: Some(0), ..honest.create_claim() };
+        let liar = Server { claim: proven, ..create_dripping_liar(&honest, fork_height) };
+        let servers = vec![Server::new(&honest, 50e6), liar];
+        let mut harness = Harness::new(Settings::default(), &honest, servers);
+        harness.run_for(2.0);
+        let (hash, work) = (Some(BlockHash([1; 32])), Some(Work::MAX));
+        for index in 0..7 {
+            harness.send_message(1, Message::Claim(Claim { height: 9000, hash, work, ..proven }));
+            harness.run_for(10.0);
+            let commit_limit = harness.get_status().commit_limit;
+            assert!(index < 2 || commit_limit == 2990, "claim {index} holds at {commit_limit}");
+            harness.send_message(1, Message::Claim(proven));
+            harness.run_for(0.05);
+        }
+        assert_eq!(harness.get_status().committed.height, 2990);
+    }
+}
+
+/// Each cleared list of invalid blocks sets a new deadline. The liar sends two headers a second.
+#[test]
+fn low_claimed_height_does_not_make_single_headers_repay_a_hold() {
+    let honest = Branch::new(3000);
+    let fork = honest.create_fork(0, 2900, 1, 1);
+    let claim = Claim { height: 0, hash: None, last_body_height: Some(0), ..fork.create_claim() };
+    let liar = Server { claim, ..Server::new(&fork, 2.0 * HEADER_LENGTH as f64) };
+    let settings = Settings { is_native: false, ..Settings::default() };
+    let mut harness = Harness::new(settings, &honest, vec![Server::new(&honest, 50e6), liar]);
+    for _ in 0..5 {
+        harness.run_for(6.0);
+        harness.coordinator.handle_event(harness.read_clocks(), Event::ClearInvalidBlocks).unwrap();
+    }
+    assert!(harness.get_status().committed.height > 0);
+}
+
+/// The node cannot tell this from an honest chain whose peers are cut off, so it stalls.
+#[test]
+#[should_panic(expected = "bug 510")]
+fn heavier_chain_without_bodies_does_not_stop_commits() {
+    let honest = Branch::new(100);
+    let fork = honest.create_fork(50, 110, 1, 1);
+    let claim = Claim { last_body_height: Some(0), ..fork.create_claim() };
+    let servers = vec![Server::new(&honest, 1e8), Server { claim, ..Server::new(&fork, 1e8) }];
+    let mut harness = Harness::new(Settings::default(), &honest, servers);
+    harness.run_to_height(50, 10.0);
+    harness.run_for(30.0);
+    assert!(harness.get_status().committed.height > 50, "bug 510: no commit for 30 s");
+}

@@ -1,0 +1,164 @@
+//! An honest proof starts after the hold has released a fork, or outlasts the deadline.
+
+use std::time::Duration;
+
+use chainsync_sim::{Fault, NodeFault, Rule};
+
+use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
+
+fn restart_node(fixture: &mut Fixture) {
+    fixture.apply_fault(fixture.node_host, Fault::SetDown(true));
+    fixture.apply_fault(fixture.node_host, Fault::SetDown(false));
+}
+
+/// Returns the seconds until `height` is committed. Safety wins in these runs, so the gap has
+/// `timeout` in place of the progress promise. The simulator fails on a forged commit.
+#[track_caller]
+fn wait_for_commit(fixture: &mut Fixture, height: u64, timeout: f64) -> f64 {
+    let mut seconds = 0.0;
+    while fixture.world.nodes()[0].get_committed().height < height {
+        assert!(seconds < timeout, "{:?}", fixture.status());
+        fixture.run_for(0.5);
+        seconds += 0.5;
+    }
+    seconds
+}
+
+#[test]
+fn honest_peer_that_connects_just_before_the_deadline_gets_its_time() {
+    for (protocol, bandwidth, last_start) in
+        [("native", "150kB/s", "22s"), ("bitcoin", "120kB/s", "20s")]
+    {
+        for start in ["10s", "19s", last_start] {
+            let honest =
+                format!("behavior = 'honest', bandwidth = '{bandwidth}', start_at = '{start}'");
+            let groups = [&honest, "behavior = 'fork', fork_height = 1, fork_blocks = 7000"];
+            let chain = describe_chain(protocol, 10_000, "200B");
+            println!("{protocol} from {start}");
+            wait_for_commit(&mut Fixture::new(&chain, "anchor_height = 100", &groups), 2, 45.0);
+        }
+    }
+}
+
+/// Its first reply takes 4 s, so until the deadline it looks like a liar that drips.
+#[test]
+#[should_panic(expected = "bug 216")]
+fn honest_peer_whose_first_reply_ends_after_the_deadline_gets_its_time() {
+    let groups = [
+        "behavior = 'honest', bandwidth = '41kB/s', start_at = '21s'",
+        "behavior = 'fork', fork_height = 1, fork_blocks = 6300",
+    ];
+    let mut fixture =
+        Fixture::new(&describe_chain("bitcoin", 9000, "200B"), "anchor_height = 100", &groups);
+    fixture.run_for(23.5);
+    assert_eq!(fixture.status().peer_count, 2);
+    if let Err(violation) = fixture.world.run_until(Duration::from_secs(45)) {
+        assert_eq!(violation.rule, Rule::ForgedCommit);
+        panic!("bug 216: {violation}");
+    }
+}
+
+/// 16 liars with `fork_blocks` each share a link that carries the honest headers in about 2.5 s.
+fn create_flood(protocol: &str, fork_blocks: u64) -> Fixture {
+    let create_liar = |index| {
+        format!(
+            "behavior = 'fork', fork_height = {index}, fork_blocks = {fork_blocks}, \
+             inflate_claim = true, start_at = '2s'"
+        )
+    };
+    let liars: Vec<_> = (2..18).map(create_liar).collect();
+    let mut groups = vec![
+        "behavior = 'honest', start_at = '2s'",
+        "behavior = 'fork', fork_height = 1, fork_blocks = 14000",
+    ];
+    groups.extend(liars.iter().map(String::as_str));
+    let downlink = if protocol == "native" { "2MB/s" } else { "600kB/s" };
+    let node = format!("anchor_height = 13000, downlink = '{downlink}'");
+    Fixture::new(&describe_chain(protocol, 20_000, "200B"), &node, &groups)
+}
+
+#[test]
+fn liars_that_fill_the_link_only_delay_the_honest_chain() {
+    for protocol in PROTOCOLS {
+        let mut fixture = create_flood(protocol, 19_000);
+        println!("{protocol}: {} s", wait_for_commit(&mut fixture, 20, 60.0));
+    }
+}
+
+/// The forks have 380 MB of headers. With the 200 MB of bodies, those take 46 s of the link.
+#[test]
+fn wait_for_forks_with_most_of_the_work_is_a_stall_that_ends_with_their_headers() {
+    let groups = [
+        "count = 34, behavior = 'honest', total_bandwidth = '200Mbit/s', bandwidth_skew = 1.0",
+        "count = 16, behavior = 'fork', fork_height = 1000, fork_blocks = 95000, \
+         inflate_claim = true, bandwidth = '500Mbit/s'",
+    ];
+    let chain = describe_chain("native", 100_000, "2kB");
+    let mut fixture = Fixture::with_setup(&chain, "downlink = '100Mbit/s'", &groups, |setup| {
+        setup.checks_every_step = false;
+    });
+    assert!(fixture.run_to_height(1) < 10.0);
+    fixture.run_to_height(1000);
+    fixture.run_for(26.0);
+    assert_eq!(fixture.get_stall_code(), Some("header_unavailable"));
+    println!("gap of {} s", 26.0 + wait_for_commit(&mut fixture, 1001, 34.0));
+}
+
+#[test]
+fn restart_does_not_end_the_hold_of_a_proof_that_liars_slow_down() {
+    let mut fixture = create_flood("native", 19_000);
+    for _ in 0..6 {
+        fixture.run_for(28.0);
+        restart_node(&mut fixture);
+    }
+    wait_for_commit(&mut fixture, 20, 70.0);
+}
+
+#[test]
+fn liars_with_a_quarter_of_the_work_keep_the_progress_promise() {
+    for protocol in PROTOCOLS {
+        create_flood(protocol, 5000).run_to_height(20);
+    }
+}
+
+/// Together the honest peers need over 13 s, so no process sees their end.
+#[test]
+fn restarts_never_use_up_the_hold_of_peers_that_share_a_proof() {
+    let groups = [
+        "behavior = 'fork', fork_height = 100, fork_blocks = 98000",
+        "count = 12, behavior = 'honest', bandwidth = '160kB/s'",
+    ];
+    let chain = describe_chain("native", 100_000, "200B");
+    let node = "anchor_height = 10, memory_budget = '2GB'";
+    let mut fixture = Fixture::with_setup(&chain, node, &groups, |setup| {
+        setup.peers.iter_mut().for_each(|peer| peer.1.round_trip = Duration::from_millis(200));
+        setup.peers[0].1.round_trip = Duration::from_millis(2);
+    });
+    for _ in 0..8 {
+        fixture.run_for(10.0);
+        restart_node(&mut fixture);
+    }
+    fixture.run_to_height(101);
+}
+
+/// The clock is ahead, so the last blocks that pass the work rule have a low work rate above them.
+#[test]
+fn restart_or_new_anchor_does_not_repeat_the_wait_for_a_low_work_rate() {
+    let add_checkpoint = |fixture: &mut Fixture| {
+        let checkpoint = fixture.tree.honest_branches()[0].get_id(5);
+        fixture.apply_node_fault(NodeFault::AddCheckpoint(checkpoint));
+    };
+    for interrupt in [restart_node, add_checkpoint] {
+        let chain = describe_chain("native", 2000, "200B");
+        let mut fixture = Fixture::new(&chain, "anchor_height = 10", &["behavior = 'honest'"]);
+        let seconds = 200 * fixture.tree.rules().chain.block_interval().as_secs();
+        fixture.apply_node_fault(NodeFault::SetClockOffset(seconds as i64));
+        fixture.run_for(3.0);
+        let height = fixture.status().committed.height;
+        fixture.run_for(17.0);
+        interrupt(&mut fixture);
+        fixture.run_for(3.0);
+        assert_eq!(fixture.status().committed.height, height);
+        wait_for_commit(&mut fixture, height + 1, 3.0);
+    }
+}

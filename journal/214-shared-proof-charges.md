@@ -1,0 +1,16 @@
+# 214: honest peers that share a proof are charged like liars
+
+**Found by** the model tester of header sync. With 24 honest peers and one restart, a lighter fork was committed before the deadline.
+
+**Cause.** The node divides a proof among its peers, but credited each address only with its own bytes.
+
+**Fix.** An address earns the greater of its own headers and the growth of its branch, and is charged only its share of a full link.
+Summing the bytes of a branch's peers was not built, because liars could then pool their drips.
+
+The same accounting valued a header by the claimed height, so one header repaid 40 s for a Bitcoin liar whose handshake said 0. A proof
+now counts as at least one reply, or the best chain above the fork if that is shorter.
+
+**Cost.** A liar on a branch that others extend is not charged meanwhile.
+
+**Tests.** `restarts_never_use_up_the_hold_of_peers_that_share_a_proof`, `low_claimed_height_does_not_make_single_headers_repay_a_hold`.
+The first version of the former had the peers behind one link, and passed without this fix once bug 212 was fixed. It now limits each peer's uplink.

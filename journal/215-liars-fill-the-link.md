@@ -1,0 +1,18 @@
+# 215: liars fill the link, and the honest proof misses the deadline
+
+**Found by** the project's own trials, and shown on real processes by the model tester of the whole cluster: with 16 liars on distinct
+forks and 8 Mbit/s, 5 of 8 nodes committed a fork.
+
+**Cause.** The deadline counted wall time, while the honest peer had a seventeenth of the link.
+
+**Fix.** Conflicting work that was verified before the deadline holds blocks beyond it, for link time in proportion to that work
+(`headers/contest.rs`). A second counts only with the branch's share of the link, if the link is near its peak rate and the branch gets a
+fair part of it (`headers/link_share.rs`). Without those two conditions a dripping liar's time would hardly run. Each address has its own
+allowance and all run at once, so sibling branches add nothing and a liar that leaves takes nothing away. In the original script, 4 of 4
+nodes now commit the honest chain, after 31.1 to 31.7 s.
+
+**Cost.** The node cannot tell such a proof from a liar with as much work, so promise 4 yields; see [513](513-forks-with-work-delay-commits.md).
+An honest branch whose first headers have little of its work earns little time.
+
+**Tests.** `liars_that_fill_the_link_only_delay_the_honest_chain`, `restart_does_not_end_the_hold_of_a_proof_that_liars_slow_down`.
+`liars_with_a_quarter_of_the_work_keep_the_progress_promise` bounds the cost.

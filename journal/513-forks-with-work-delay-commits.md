@@ -1,0 +1,14 @@
+# 513: liars whose forks have real work hold commits beyond 30 s
+
+**Found by** three existing simulator tests, when bugs [215](215-liars-fill-the-link.md) and 216 were fixed. Each has 16 liars with 95% of the
+honest work on a full link. With 380 MB of forks at 100 Mbit/s the gap is 47 s, and is reported as `header_unavailable`.
+
+**Cause.** Until its headers run out, each of those forks is what an honest proof looks like in bug 215: dense, growing at its share of the
+link, and claimed to be heavier. Any rule that commits within 30 s here commits the lighter fork there. Counting the peers that have the
+best chain does not separate the cases, because liars can share a fork and only one honest peer is promised.
+
+**Not fixed.** Safety wins. The wait ends when each fork has ended, fallen behind its time, or had 24 s of the link.
+
+**Tests.** `fast_liars_with_most_of_the_work_keep_the_progress_promise`, `slow_honest_peers_share_a_proof_among_fast_forgers` and
+`forks_that_have_used_up_their_hold_get_no_more_of_the_link` keep their workloads and limits, and are expected to fail.
+`wait_for_forks_with_most_of_the_work_is_a_stall_that_ends_with_their_headers` bounds the wait. Its first bound of 45 s overlooked that bodies share the link.
