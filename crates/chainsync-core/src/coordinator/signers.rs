@@ -32,6 +32,7 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn update_sources(&mut self) {
         let role = self.tree.trust.role;
         let is_source = |id: &PeerId| role == Role::Signer && self.connector.is_source(*id);
+        self.tree.trust.committed_height = self.commit.get_final_height();
         self.tree.trust.sources = self.peers.keys().copied().filter(is_source).collect();
         for (id, peer) in self.peers.iter_mut() {
             peer.set_source(role == Role::Standalone || self.tree.trust.sources.contains(id));

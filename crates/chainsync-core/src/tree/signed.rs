@@ -53,6 +53,8 @@ pub(crate) struct Trust {
     /// Whether the headers above it may be from a peer that is no source. If not, they still count
     /// against a lighter chain.
     pub(crate) has_foreign_headers: bool,
+    /// Of such headers, only those up to this height need no confirmation. A release is none.
+    pub(crate) committed_height: u64,
     /// The named blocks that a quorum depends on, and whose headers are not stored. A branch that
     /// discards one of them keeps it as a sample.
     pub(super) missing_blocks: Vec<BlockId>,
@@ -109,7 +111,7 @@ impl<S: Storage> Tree<S> {
         let Some(confirmed_tip) = self.trust.confirmed_tip else { return Ok(None) };
         let heaviest = self.iter_source_nodes().max_by_key(|node| node.work);
         let prefix = heaviest.filter(|node| node.log == LogId::MAIN);
-        Ok(prefix.map(|node| node.id.height.max(confirmed_tip.id.height)))
+        Ok(prefix.map(|node| node.id.height.max(confirmed_tip.id.height).max(irreversible_height)))
     }
 
     /// Whether the main log has unconfirmed headers that may be from a peer that is no source.
@@ -126,8 +128,12 @@ impl<S: Storage> Tree<S> {
 
     pub(super) fn confirm_main_log(&mut self, irreversible_height: u64) -> Result<()> {
         let Some(confirmed_tip) = self.trust.confirmed_tip else { return Ok(()) };
-        let (tip, height) =
-            (self.get_main_tip(), irreversible_height.max(self.get_trusted_height()));
+        let kept_height = if self.trust.has_foreign_headers {
+            self.trust.committed_height
+        } else {
+            irreversible_height
+        };
+        let (tip, height) = (self.get_main_tip(), kept_height.max(self.get_trusted_height()));
         if height >= tip.id.height || self.has_source_with(tip) {
             self.trust.confirmed_tip = None;
         } else if height != confirmed_tip.id.height {

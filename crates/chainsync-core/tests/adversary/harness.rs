@@ -125,6 +125,8 @@ pub(crate) struct Harness {
     pub servers: Vec<Server>,
     /// The wall clock, which starts at the timestamp of the honest tip and never runs by itself.
     pub unix_seconds: u64,
+    /// The executor pauses at this height.
+    pub max_executed_height: u64,
     /// The last commit record.
     pub record: CommitState,
     pub honest: Rc<Branch>,
@@ -158,6 +160,7 @@ impl Harness {
         let (honest, connections, time) = (honest.clone(), BTreeMap::new(), Duration::ZERO);
         let unix_seconds = honest.get_tip_height();
         let mut harness = Self {
+            max_executed_height: u64::MAX,
             coordinator,
             servers,
             unix_seconds,
@@ -293,6 +296,7 @@ impl Harness {
                 self.emit(Event::Committed);
             }
             Action::Execute { height, .. } => {
+                let height = height.min(self.max_executed_height);
                 self.emit(Event::Executed { height, durable_height: height });
             }
             Action::RestartExecutor => {

@@ -207,3 +207,19 @@ fn signer_that_restarts_with_another_role_or_without_a_source_follows_its_lighte
         assert_eq!(harness.get_status().committed.height, expected_height);
     }
 }
+
+#[test]
+fn released_blocks_of_a_removed_source_are_withdrawn() {
+    let branch = Branch::new(100);
+    let mut settings = create_signer_settings();
+    settings.config.anchor.signers = list_public_keys([0, 1, 2]).into();
+    let mut harness = Harness::new(settings, &branch, vec![Server::new(&branch, 1e9)]);
+    harness.max_executed_height = 55;
+    harness.run_for(5.0);
+    assert!(harness.record.released.height > 70, "{:?}", harness.record);
+    harness.servers.push(Server { round_trip: f64::INFINITY, ..Server::new(&branch, 1e9) });
+    let event = Event::SetSources(vec!["192.0.2.255:1".into()]);
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    harness.run_for(30.0);
+    assert_eq!((harness.get_status().commit_limit, harness.record.released.height), (55, 55));
+}
