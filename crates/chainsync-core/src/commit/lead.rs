@@ -4,8 +4,10 @@ use crate::meter::Seconds;
 
 /// The execution time that the lead covers, before the latencies around the executor are added.
 const MIN_DURATION: Seconds = 1.0;
-/// One acknowledgement for a whole grant looks like latency, however slow the execution was.
-const MAX_DURATION: Seconds = 8.0;
+/// The lead covers two intervals between acknowledgements, up to this length each.
+const MAX_INTERVAL: Seconds = 1.0;
+/// A longer sync is a pause of the disk, which no lead should bridge.
+const MAX_COMMIT_LATENCY: Seconds = 4.0;
 /// A shorter measurement counts as this long, so a few quick blocks release only a few more.
 const MIN_BUSY_TIME: Seconds = 0.125;
 /// The lead before the first measurement.
@@ -17,7 +19,10 @@ pub(super) struct ReleaseLead {
     /// The blocks of about the last [`MIN_DURATION`] of execution, and the time that they took.
     block_count: f64,
     busy_time: Seconds,
-    acknowledgement_latency: Seconds,
+    /// The blocks of the last acknowledgement, and the time that they took.
+    last_sample: (f64, Seconds),
+    /// The part of that time which does not depend on the number of blocks, such as a flush or a timer.
+    fixed_latency: Seconds,
     commit_latency: Seconds,
 }
 
@@ -26,7 +31,8 @@ impl Default for ReleaseLead {
         Self {
             block_count: INITIAL_BLOCK_COUNT * MIN_BUSY_TIME / MIN_DURATION,
             busy_time: 0.0,
-            acknowledgement_latency: 0.0,
+            last_sample: (0.0, 0.0),
+            fixed_latency: 0.0,
             commit_latency: 0.0,
         }
     }
@@ -38,18 +44,28 @@ impl ReleaseLead {
         let busy_time = weight * self.busy_time + duration;
         let scale = MIN_DURATION / busy_time.max(MIN_DURATION);
         self.block_count = scale * (weight * self.block_count + block_count as f64);
-        (self.busy_time, self.acknowledgement_latency) = (scale * busy_time, duration);
+        self.busy_time = scale * busy_time;
+        let (count, (last_count, last_duration)) = (block_count as f64, self.last_sample);
+        self.last_sample = (count, duration);
+        // The intercept of the line through both samples, if they are far enough apart.
+        if (count - last_count).abs() > 0.1 * count {
+            let intercept = (last_duration * count - duration * last_count) / (count - last_count);
+            self.fixed_latency = intercept.min(duration).min(last_duration).max(0.0);
+        }
     }
 
     pub(super) fn record_commit(&mut self, duration: Seconds) {
-        self.commit_latency = duration;
+        self.commit_latency = duration.min(MAX_COMMIT_LATENCY);
     }
 
     /// At least 1. An acknowledgement waits for the commit in progress, and its release for the next.
     pub(super) fn count_blocks(&self) -> u64 {
-        let duration = 2.0 * (self.acknowledgement_latency + self.commit_latency);
+        let (last_count, interval) = self.last_sample;
+        let latency = interval.min(MAX_INTERVAL).max(self.fixed_latency) + self.commit_latency;
         let rate = self.block_count / self.busy_time.max(MIN_BUSY_TIME);
-        ((rate * duration.clamp(MIN_DURATION, MAX_DURATION)).ceil() as u64).max(1)
+        // Samples of a single block alone would never show a fixed latency.
+        let min_count = if last_count == 1.0 { 2 } else { 1 };
+        ((rate * MIN_DURATION.max(2.0 * latency)).ceil() as u64).max(min_count)
     }
 }
 
@@ -70,11 +86,21 @@ mod tests {
 
     #[test]
     fn lead_grows_for_an_executor_that_acknowledges_each_grant_after_a_fixed_delay() {
-        for delay in [0.0, 0.05, 1.0, 5.0] {
+        for delay in [0.0, 0.05, 1.0, 2.0, 5.0, 10.0, 25.0] {
             let mut lead = ReleaseLead::default();
             lead.record_execution(1, 1000.0);
             (0..20).for_each(|_| lead.record_execution(lead.count_blocks(), delay));
             assert!(lead.count_blocks() > 5000, "{delay}: {lead:?}");
+        }
+    }
+
+    #[test]
+    fn lead_stays_short_for_a_slow_executor_that_acknowledges_whole_grants() {
+        let mut lead = ReleaseLead::default();
+        for _ in 0..20 {
+            let block_count = lead.count_blocks();
+            assert!((50..=110).contains(&block_count), "{lead:?}");
+            lead.record_execution(block_count, block_count as f64 / 50.0);
         }
     }
 }

@@ -25,15 +25,15 @@ pub(super) fn rewind_node(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let (height, hash) = (block.height, chain.format_hash(&block.hash));
     let mut output = io::stdout();
     writeln!(output, "rewound from height {previous_height} to height {height}, block {hash}")?;
-    for step in list_next_steps(&settings, &rewind) {
+    for step in list_next_steps(&settings, &rewind, arguments.height) {
         writeln!(output, "{step}")?;
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn list_next_steps(settings: &Settings, rewind: &Rewind) -> Vec<String> {
+fn list_next_steps(settings: &Settings, rewind: &Rewind, height: u64) -> Vec<String> {
     let Rewind { previous, current, is_executor_reset } = rewind;
-    let (height, pruned_height) = (current.committed.height, current.first_body_height - 1);
+    let pruned_height = current.first_body_height - 1;
     let mut steps = vec![if settings.file.sidecar {
         let (fork_height, condition) = match previous.deep_fork {
             Some(fork) => (fork.fork_height, String::new()),

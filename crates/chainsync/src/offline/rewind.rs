@@ -31,7 +31,11 @@ pub fn rewind_store(
     open_store(chain, data_directory, Access::ReadOnly)?;
     let (store, recovered) = open_store(chain, data_directory, Access::ReadWrite)?;
     let committed_height = recovered.state.committed.height;
-    if height > committed_height.max(recovered.state.released.height) {
+    // A rewind lowers the released height, but keeps the record of the fork.
+    let CommitState { released, deep_fork, signer_conflict, .. } = recovered.state;
+    let fork_height = (deep_fork.map(|fork| fork.fork_height))
+        .max(signer_conflict.and_then(|conflict| conflict.max_fork_height));
+    if height > committed_height.max(released.height).max(fork_height.unwrap_or(0)) {
         return Err(OfflineError::AboveCommitted { height, committed_height });
     }
     let current = store.rewind(height.min(committed_height))?;

@@ -6,10 +6,11 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use bytes::Buf;
 use chainsync::config::AnchorTable;
 use chainsync::{Block, BlockHash, BlockId, Executor, ExecutorError, SocketExecutor};
+use chainsync_store::{Access, Genesis, Options, Store};
 
 use crate::fixture::{Archive, Branch, Installation};
 use crate::process::{
-    Daemon, TIMEOUT, assert_contains, create_command, expect_success, wait_for_value,
+    Daemon, TIMEOUT, assert_contains, create_command, expect_success, wait_for_value, wait_until,
 };
 
 const BLOCKS: u8 = 0x02;
@@ -245,4 +246,40 @@ fn cleared_mark_lets_a_fixed_engine_continue() {
     engine.receive_heights(21, 40);
     engine.send_ack(40, 40);
     assert_eq!(daemon.wait_until_synced(40).invalid_blocks, []);
+}
+
+#[test]
+fn rewind_to_a_fork_that_only_the_engine_is_past_can_be_repeated() {
+    let trunk = Branch::mine(30);
+    let (lighter, heavier) = (trunk.clone().extend(20, 1), trunk.extend(25, 2));
+    let archives = [&lighter, &heavier].map(Archive::start);
+    let (daemon, listener, mut installation) = start_with_engine(&lighter, &archives[0]);
+    let mut engine = Engine::accept(&listener, BlockId::default(), u64::MAX);
+    engine.receive_heights(1, 40);
+    engine.send_ack(20, 20);
+    daemon.wait_for_status("the commit", |status| status.committed_height == 20);
+    installation.config.peers.push(archives[1].get_address());
+    daemon.reload(&installation);
+    let _engine = Engine::accept(&listener, lighter.get_block_id(35), u64::MAX);
+    daemon.wait_for_status("the new position", |status| status.executed_height == 35);
+    let config = installation.write_config();
+    let genesis = Genesis::from_chain(&*lighter.chain);
+    let options = Options { access: Access::Snapshot, ..Options::default() };
+    wait_until("the fork is durable", || {
+        let result = Store::open(&installation.get_path("data"), &genesis, &options);
+        result.is_ok_and(|(_, recovered)| recovered.state.deep_fork.is_some())
+    });
+    assert_eq!(daemon.wait_until_stalled("deep_fork").committed_height, 20);
+    daemon.stop();
+    for _ in 0..2 {
+        let mut command = create_command(&["rewind", "--height", "30", "--config", &config]);
+        let expected = ["from height 20 to height 20", "engine back to height 30"];
+        assert_contains(&expect_success(&mut command), &expected);
+    }
+
+    let daemon = Daemon::start(&installation);
+    let mut engine = Engine::accept(&listener, heavier.get_block_id(30), u64::MAX);
+    engine.receive_heights(31, 45);
+    engine.send_ack(45, 45);
+    assert_eq!(daemon.wait_until_synced(45).committed_hash, heavier.format_hash(45));
 }
