@@ -12,9 +12,14 @@ it is corrupt, and the usual repair fetches it by hash. The check is in the stor
 Following the links down from the commit record once per start was rejected. It reads the whole file before the first answer, and
 misses a lost write that shows only after its page is evicted.
 
-If `headers`, `hashes` and `index` all have the old content of the same heights, a read of one record inside that range still
-passes. The scan finds the broken links at its ends, and the node then stalls.
+That first fix missed a copy in which every file but `commit` is old, since those files agree with each other. Such a store lacks its
+committed header, so the API and the executor now get no block until that is repaired. The repair's parent may be stale too. After a
+few rounds its requests therefore list older ancestors, and it continues from the one whose replies reach the known hash.
+
+Still open: three lost writes that leave `headers`, `hashes` and `index` all stale at the same heights, below an intact committed
+header. A read inside that range passes.
 
 **Cost.** One more small read for each read of headers, and two for committed ones.
 
-**Tests.** `records_of_a_replaced_branch_are_never_served_and_are_repaired`.
+**Tests.** `records_of_a_replaced_branch_are_never_served_and_are_repaired` and
+`files_of_a_replaced_branch_are_not_used_under_a_newer_commit_record`.

@@ -7,6 +7,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use chainsync_core::{BlockHash, HeaderRecords, LogId, StorageError};
 use parking_lot::Mutex;
@@ -33,11 +34,18 @@ pub(crate) struct HeaderLinks {
     mutation_lock: Mutex<()>,
     /// Whether each record is linked, for the heights whose dispute is resolved.
     verdicts: Mutex<RangeMap<u64, bool>>,
+    /// Whether the log has had the committed block since the store was opened.
+    has_committed_header: AtomicBool,
 }
 
 impl HeaderLinks {
     pub(crate) fn new(parent_offset: Option<usize>) -> Self {
-        Self { parent_offset, mutation_lock: Mutex::default(), verdicts: Mutex::default() }
+        Self {
+            parent_offset,
+            mutation_lock: Mutex::default(),
+            verdicts: Mutex::default(),
+            has_committed_header: false.into(),
+        }
     }
 
     /// Runs `mutate`, which replaces or removes the records at `heights`.
@@ -55,6 +63,16 @@ impl HeaderLinks {
 }
 
 impl Shared {
+    /// See [`crate::Store::check_committed_header`].
+    pub(crate) fn check_committed_header(&self) -> Result<(), StorageError> {
+        if !self.links.has_committed_header.load(Relaxed) {
+            let height = self.record.lock().state.committed.height;
+            self.read_linked_headers(height, 1)?;
+            self.links.has_committed_header.store(true, Relaxed);
+        }
+        Ok(())
+    }
+
     /// Reads `count` records of the main log, or returns `None` if it is shorter.
     pub(crate) fn read_linked_headers(
         &self,

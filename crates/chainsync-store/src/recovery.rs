@@ -97,8 +97,18 @@ pub(crate) fn open_store(
     if is_writable {
         index_file.revalidate_cache()?;
     }
+    let headers = Headers::open(&root, mode, genesis.header.len(), record.header_count)?;
+    let committed = record.state.committed;
+    // The log is then of a replaced branch, to which the records above belong too.
+    if is_writable
+        && headers.main.read_hashes(committed.height, 1)?[0]
+            .is_some_and(|hash| hash != committed.hash)
+    {
+        record.header_count = committed.height + 1;
+        headers.main.truncate(record.header_count);
+    }
     let shared = Shared {
-        headers: Headers::open(&root, mode, genesis.header.len(), record.header_count)?,
+        headers,
         index: BodyIndex::open(index_file)?,
         checksums: if is_writable && options.body_checksums {
             BodyChecksums::open(&root)?

@@ -125,6 +125,12 @@ impl Store {
         self.shared.read_linked_headers(first_height, count)
     }
 
+    /// Fails if the store was opened without the committed block's header, until that is repaired.
+    /// Every file may then be older than the commit record, and any block be of a replaced branch.
+    pub fn check_committed_header(&self) -> Result<(), StorageError> {
+        self.shared.check_committed_header()
+    }
+
     /// Returns the height of each of `hashes` in the main log. Looks at the 2,048 heights from
     /// `hint_height` first, then scans 4 bytes per height from the tip until all are found.
     pub fn find_heights(

@@ -124,6 +124,11 @@ impl BlockReader {
         self.store.with(operation).unwrap_or(Err(LoadError::Closed))
     }
 
+    /// Must succeed before a stored block is executed or reported as committed.
+    pub(crate) fn check_committed_header(&self) -> Result<(), LoadError> {
+        self.read_store(|store| Ok(store.check_committed_header()?))
+    }
+
     /// Reads exactly `count` records of the main log.
     pub(crate) fn read_headers(
         &self,

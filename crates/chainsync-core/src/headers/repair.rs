@@ -18,6 +18,8 @@ const FAN_OUT: FanOut = FanOut::new(1, ROUND_INTERVAL);
 const BODY_DELAY: Seconds = 0.5;
 /// Rounds after which the records are taken to be on a branch that every peer has left.
 const MAX_ROUND_COUNT: u32 = 8;
+/// From this round on, a peer may also answer from below the parent.
+const FALLBACK_ROUND: u32 = 6;
 /// No further peer is asked for this long after a reply has advanced a long repair.
 const SURVEY_TIMEOUT: Seconds = 2.0;
 
@@ -34,12 +36,14 @@ const LAST_SENDER_TURN: Seconds = Seconds::MIN;
 pub(super) struct Repair {
     log: LogId,
     parent: HeaderNode,
+    /// Ever more distant ancestors of `parent`, which may itself be a record of a replaced branch.
+    fallback_parents: Vec<HeaderNode>,
     last: BlockId,
     round_count: u32,
     next_round_at: Seconds,
     /// Ancestors of `last` that are one reply apart. The lowest is last.
     proven_blocks: Vec<BlockId>,
-    /// For each peer, the ends of its consecutive replies above `parent`.
+    /// For each peer, the parent and then the ends of its consecutive replies.
     surveys: BTreeMap<PeerId, Vec<BlockId>>,
     /// Whether a survey has ended without reaching `last`. All peers then continue theirs.
     has_failed_survey: bool,
@@ -59,6 +63,7 @@ impl Repair {
         Ok(last.map(|last| Self {
             log,
             parent,
+            fallback_parents: Vec::new(),
             last: last.id,
             round_count: 0,
             next_round_at: 0.0,
@@ -81,16 +86,35 @@ impl Repair {
         self.count_headers() <= MAX_HEADER_COUNT.into()
     }
 
-    /// Returns the parent and the number of the headers that `peer` should send next.
-    fn plan_request(&self, peer: PeerId) -> (BlockId, u64) {
-        let parent = *self.surveys.get(&peer).and_then(|it| it.last()).unwrap_or(&self.parent.id);
-        (parent, (self.get_target().height - parent.height).min(MAX_HEADER_COUNT.into()))
+    /// Whether `batch` ends with the known hash, and so holds exactly the original headers.
+    fn is_proven(&self, batch: &HeaderBatch) -> bool {
+        batch.hashes().last() == Some(&self.get_target().hash)
+            && batch.hashes().len() as u64 == self.count_headers()
+    }
+
+    /// Returns the number of headers in a full reply above `parent`.
+    fn count_reply_headers(&self, parent: BlockId) -> u64 {
+        (self.get_target().height - parent.height).min(MAX_HEADER_COUNT.into())
+    }
+
+    /// Returns the blocks that the next reply of `peer` may continue, the highest first.
+    fn list_parents(&self, peer: PeerId) -> Vec<BlockId> {
+        match self.surveys.get(&peer).and_then(|survey| survey.last()) {
+            Some(end) => vec![*end],
+            None => {
+                [&self.parent].into_iter().chain(&self.fallback_parents).map(|it| it.id).collect()
+            }
+        }
     }
 
     fn send_request<S>(&self, context: &mut Context<'_, S>, peer: PeerId, session: &mut Session) {
-        let (parent, count) = self.plan_request(peer);
+        let mut locator = self.list_parents(peer);
+        if self.round_count < FALLBACK_ROUND {
+            locator.truncate(1);
+        }
+        let count = self.count_reply_headers(locator[locator.len() - 1]);
         if let Some(buffer) = session.reserve_reply(context, JobKind::Repair, count) {
-            session.send_request(context, buffer, vec![parent], Some(self.get_target()));
+            session.send_request(context, buffer, locator, Some(self.get_target()));
             session.set_repair_asked_at(context.now);
         }
     }
@@ -103,31 +127,38 @@ impl Repair {
         peer: PeerId,
         batch: &HeaderBatch,
     ) -> bool {
-        let ((parent, count), hashes) = (self.plan_request(peer), batch.hashes());
-        let Some(&hash) = hashes.last().filter(|_| {
-            hashes.len() as u64 == count
-                && chain.parse_header(batch.header(0)).parent == parent.hash
-        }) else {
+        let Some(&hash) = batch.hashes().last().filter(|_| self.proven_blocks.is_empty()) else {
+            return false;
+        };
+        let (parent_hash, count) =
+            (chain.parse_header(batch.header(0)).parent, batch.hashes().len() as u64);
+        let is_parent =
+            |id: &BlockId| id.hash == parent_hash && count == self.count_reply_headers(*id);
+        let Some(parent) = self.list_parents(peer).into_iter().find(is_parent) else {
             return false;
         };
         let end = BlockId { height: parent.height + count, hash };
-        let mut survey = self.surveys.remove(&peer).unwrap_or_default();
+        let mut survey = self.surveys.remove(&peer).unwrap_or_else(|| vec![parent]);
         if end == self.last {
-            survey.reverse();
-            (self.proven_blocks, self.surveys) = (survey, BTreeMap::new());
+            let fallback_parent = self.fallback_parents.drain(..).find(|node| node.id == survey[0]);
+            self.parent = fallback_parent.unwrap_or(self.parent);
+            self.proven_blocks = survey.drain(1..).rev().collect();
+            self.surveys.clear();
             self.postpone_rounds(now);
             return true;
         }
         if end.height == self.last.height {
-            (self.has_failed_survey, self.next_round_at) = (true, now);
+            self.has_failed_survey = true;
             return false;
         }
-        survey.push(end);
-        let is_longest = self.surveys.values().all(|other| other.len() < survey.len());
-        self.surveys.insert(peer, survey);
-        if is_longest && !self.has_failed_survey {
+        let is_longest =
+            self.surveys.values().filter_map(|it| it.last()).all(|it| it.height < end.height);
+        // A peer on another branch must not delay a repair that one reply completes.
+        if is_longest && !self.has_failed_survey && !self.fits_in_reply() {
             self.postpone_rounds(now);
         }
+        survey.push(end);
+        self.surveys.insert(peer, survey);
         is_longest || self.has_failed_survey
     }
 
@@ -238,6 +269,15 @@ impl HeaderSync {
             self.outcomes.push_back(Outcome::ProofLost);
             return self.truncate_main_log(context, parent_height);
         }
+        if repair.last.height <= context.irreversible_height {
+            let distances = (0..u64::BITS).map(|exponent| 1 << exponent);
+            for distance in distances.take_while(|distance| *distance < parent_height) {
+                repair
+                    .fallback_parents
+                    .extend(tree.read_intact_node(LogId::MAIN, parent_height - distance)?);
+            }
+            repair.fallback_parents.extend((parent_height > 0).then(|| tree.get_genesis()));
+        }
         tracing::warn!(height, "a stored header is corrupt; fetching it again");
         self.repair = Some(repair);
         Ok(())
@@ -262,10 +302,14 @@ impl HeaderSync {
         let survey_count = repair.surveys.len();
         repair.surveys.retain(|peer, _| self.sessions.contains_key(peer));
         repair.has_failed_survey |= repair.surveys.len() < survey_count;
-        if !(repair.fits_in_reply() && repair.proven_blocks.is_empty()) {
-            repair.round_count = repair.round_count.min(MAX_ROUND_COUNT);
-        } else if repair.round_count > MAX_ROUND_COUNT {
-            return self.abandon_repair(context);
+        if repair.round_count > MAX_ROUND_COUNT {
+            let is_short = repair.fits_in_reply()
+                && repair.proven_blocks.is_empty()
+                && repair.surveys.is_empty();
+            if is_short || repair.last.height > context.irreversible_height {
+                return self.abandon_repair(context);
+            }
+            repair.round_count = 1;
         }
         let available = self.sessions.iter_mut().filter(|(_, session)| {
             session.jobs().is_empty() || (session.has_skeleton() && !has_repair_job(session))
@@ -306,7 +350,7 @@ impl HeaderSync {
         batch: &HeaderBatch,
     ) -> Result<()> {
         let Some(repair) = &mut self.repair else { return Ok(()) };
-        let has_progressed = match repair.fits_in_reply() {
+        let has_progressed = match repair.is_proven(batch) {
             true => self.write_repaired_headers(context, sender, batch)?,
             false => repair.extend_survey(context.now, context.tree.chain(), sender, batch),
         };
@@ -318,7 +362,7 @@ impl HeaderSync {
         Ok(())
     }
 
-    /// Returns whether `batch` ends with the known hash, and so holds exactly the original headers.
+    /// Writes the proven `batch`. Returns false if its records no longer exist.
     fn write_repaired_headers<S: Storage>(
         &mut self,
         context: &mut Context<'_, S>,
@@ -326,12 +370,7 @@ impl HeaderSync {
         batch: &HeaderBatch,
     ) -> Result<bool> {
         let (tree, hashes) = (&mut *context.tree, batch.hashes());
-        let Some(mut repair) = self.repair.take_if(|repair| {
-            hashes.last() == Some(&repair.get_target().hash)
-                && hashes.len() as u64 == repair.count_headers()
-        }) else {
-            return Ok(false);
-        };
+        let Some(mut repair) = self.repair.take() else { return Ok(false) };
         self.outcomes.push_back(Outcome::RepairEnded);
         self.sessions.entry(sender).and_modify(|it| it.set_repair_asked_at(LAST_SENDER_TURN));
         // A spool may have been cut or removed since the request.

@@ -92,6 +92,8 @@ impl Control {
         height: u64,
         load: fn(&Self, u64, u64) -> Result<T, ReadError>,
     ) -> Result<T, ReadError> {
+        let result = self.components.reader.check_committed_header();
+        result.map_err(|error| self.convert_error(error, height))?;
         let deadline = Instant::now() + STATUS_TIMEOUT;
         loop {
             let (is_follower, committed_height, offered_tip) = {

@@ -130,6 +130,7 @@ impl Feed {
         let end_height = cache.find_next_height(height).unwrap_or(u64::MAX).min(max_height + 1);
         drop(cache);
         let max_count = self.lookup_count.min((end_height - height) as usize);
+        self.context.reader.check_committed_header()?;
         let plan = LoadPlan::new(&self.context.reader, height, max_count, MAX_READ_LENGTH)?;
         self.lookup_count = (2 * plan.block_count()).min(MAX_RUN_COUNT as usize);
         let bytes = plan.compute_capacity();

@@ -219,3 +219,59 @@ fn damaged_staged_body_fails_verification_and_is_repaired() {
     assert_eq!(list_damaged_heights(&chain, &directory).len(), 1);
     assert_repaired(&chain, &start_node());
 }
+
+/// As in a copy of a running store, if `commit` was copied last and after a reorg.
+#[test]
+fn files_of_a_replaced_branch_are_not_used_under_a_newer_commit_record() {
+    let chain = TestChain::generate(100, |_| 5000);
+    let source = create_directory();
+    let mut config = chain.create_config(&[start_honest_peer(&chain)]);
+    config.confirmation_depth = 10;
+    let node =
+        chain.describe_node(source.path(), config).start(create_executor(source.path())).unwrap();
+    wait_for_status(&node, |status| status.sync.committed.height == 90);
+    stop_node(&node);
+    for fork_length in [70, 130] {
+        let directory = create_synced_store(&TestChain::generate(fork_length, |_| 4000));
+        fs::copy(source.path().join("commit"), directory.path().join("commit")).unwrap();
+        fs::remove_file(directory.path().join("executor.state")).unwrap();
+        let node = chain.start_node(directory.path(), &[]);
+        assert_eq!(node.read_header(65), Err(ReadError::Corrupt { height: 65 }));
+        assert_eq!(node.read_body(65), Err(ReadError::Corrupt { height: 65 }));
+        add_honest_peer(&chain, &node);
+        chain.wait_for_tip(&node);
+        assert_repaired(&chain, &node);
+    }
+}
+
+#[test]
+fn long_repair_takes_nothing_from_a_peer_on_another_branch() {
+    let [chain, fork] =
+        [(7000, 0), (6500, 100)].map(|(count, length)| TestChain::generate(count, |_| length));
+    let directory = create_synced_store(&chain);
+    edit_file(&directory, "headers", |bytes| {
+        let offsets = locate_records(&chain, bytes, 1..6000);
+        bytes[offsets].fill(0);
+    });
+    let fork_address = start_honest_peer(&fork);
+    let node = chain.start_node(directory.path(), &[fork_address]);
+    // The peer has sent its own chain, and a whole survey.
+    let header_bytes = (13_000 * chain.headers[0].len()) as u64;
+    wait_for_status(&node, |status| {
+        assert_eq!(node.read_header(1), Err(ReadError::Corrupt { height: 1 }));
+        status.sync.counters.header_bytes > header_bytes
+    });
+    let addresses = [fork_address, start_honest_peer(&chain)].map(|it| it.to_string());
+    node.reload(addresses.into(), chain.anchor.clone()).unwrap();
+    assert_repaired(&chain, &node);
+}
+
+#[test]
+#[should_panic(expected = "bug 107: a header that is stale in three files is served")]
+fn header_that_is_stale_in_every_file_is_never_served() {
+    let chain = TestChain::generate(100, |_| 5000);
+    let directory = create_stale_store(&chain, &["headers", "hashes", "index"]);
+    let header = chain.start_node(directory.path(), &[]).read_header(65).ok();
+    let is_correct = header.is_none_or(|header| header.id.hash == chain.hashes[65]);
+    assert!(is_correct, "bug 107: a header that is stale in three files is served");
+}
