@@ -75,7 +75,7 @@ impl SealedSegments {
 }
 
 /// Bounds on the space that the segments take.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Limits {
     /// Most bytes beyond the committed bodies that are not pruned.
     pub(crate) staging_quota: u64,
@@ -89,8 +89,8 @@ pub(crate) struct Limits {
 pub(crate) struct Pruner {
     /// The result of the last search of the index.
     totals: Totals,
-    /// The next segment's number at that search. Disk use grows only with it.
-    searched_number: u32,
+    /// The next segment's number and the limits at that search. The excess grows only with them.
+    last_search: Option<(u32, Limits)>,
     pub(crate) reclaimer: Reclaimer,
 }
 
@@ -136,13 +136,15 @@ impl Pruner {
                 .saturating_sub(limit.min(totals.used_bytes.saturating_add(unused_bytes)))
         };
         let slack_bytes = SLACK_SEGMENT_COUNT * segment_length;
-        if count_excess_bytes(self.totals) <= slack_bytes || self.searched_number == next_number {
+        if count_excess_bytes(self.totals) <= slack_bytes
+            || self.last_search == Some((next_number, limits))
+        {
             return Ok(());
         }
         // Only these segments can get no further index entry.
         let mut numbers: Vec<_> = pass.segments.sealed.lock().segments.keys().copied().collect();
         numbers.retain(|number| !pass.segments.is_referenced(*number));
-        self.searched_number = next_number;
+        self.last_search = Some((next_number, limits));
         let Some((used_pages, totals)) = pass.find_used_pages()? else { return Ok(()) };
         self.totals = totals;
         // The slack is freed too, so that the next search is several segments away.

@@ -170,3 +170,22 @@ fn archive_frees_replaced_bodies_unless_its_index_is_damaged() {
     assert!(count_allocated_bytes(directory.path()) < used_bytes * 5 / 4);
     assert!((1..=1000).all(|height| chain.has_intact_body(&store, height)));
 }
+
+#[test]
+fn lower_limit_frees_pages_without_a_new_segment() {
+    let (disk, chain) = (Disk::new(0), TestChain::generate(0, 200));
+    let mut store = disk.open();
+    store.append_headers(LogId::MAIN, &chain.get_records(1..201)).unwrap();
+    for height in (1..=100).flat_map(|height| [height, height + 100]) {
+        chain.store_run(&store, height..=height);
+    }
+    store.commit(&chain.build_state(200, 101)).unwrap();
+    let count_holes = |staging_quota| {
+        store.set_staging_quota(staging_quota);
+        store.prune().unwrap();
+        disk.file_system.get_operation_count(Operation::PunchHole)
+    };
+    let total_bytes = disk.list("segments").len() as u64 * u64::from(disk.options.segment_length);
+    assert_eq!(count_holes(total_bytes * 2 / 3), 0);
+    assert!(count_holes(0) > 0);
+}
