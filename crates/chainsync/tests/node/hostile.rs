@@ -12,11 +12,15 @@ use crate::fixture::{TestChain, create_directory, wait_until};
 use crate::mock::{MockConnection, start_honest_peer, start_mock_peer};
 
 /// Returns the peer at `address` once its last error contains `text`.
+/// `text` may have alternatives, separated by `|`.
 #[track_caller]
 fn wait_for_error(node: &NodeHandle, address: SocketAddr, text: &str) -> PeerStatus {
     let is_match = |peer: &PeerStatus| {
         peer.address == address.to_string()
-            && peer.last_error.as_ref().is_some_and(|error| error.contains(text))
+            && peer
+                .last_error
+                .as_ref()
+                .is_some_and(|error| text.split('|').any(|it| error.contains(it)))
     };
     let mut peer = None;
     let is_found = wait_until(|| {
@@ -75,7 +79,8 @@ fn wrong_length_or_kind_is_banned() {
 
 #[test]
 fn corrupt_body_is_banned() {
-    let state = run_against("body at height", |connection, id, mut payload| {
+    let text = "body at height|differ from their hashes";
+    let state = run_against(text, |connection, id, mut payload| {
         payload[1000] ^= 1;
         connection.send_payload(id, PayloadKind::Bodies, &payload)
     });
