@@ -52,6 +52,21 @@ impl Budget {
         self.try_add(bytes, headroom).then(|| Reservation { budget: self.clone(), bytes })
     }
 
+    /// Makes `reservation`, which is of this budget, cover exactly `bytes`, unless it cannot grow.
+    pub fn try_resize(
+        &self,
+        reservation: &mut Option<Reservation>,
+        bytes: usize,
+        headroom: usize,
+    ) -> bool {
+        let reservation =
+            reservation.get_or_insert_with(|| Reservation { budget: self.clone(), bytes: 0 });
+        if bytes < reservation.bytes {
+            reservation.shrink_to(bytes);
+        }
+        reservation.try_grow_to(bytes, headroom)
+    }
+
     fn try_add(&self, bytes: usize, headroom: usize) -> bool {
         let ledger = &self.0;
         let own_headroom = if ledger.parent.is_some() { 0 } else { headroom };

@@ -97,7 +97,11 @@ impl Components {
             protocols: node.protocols.clone(),
             coalescing,
             nonce: rand::random(),
-            subflows: SubflowListener::new(node.config.max_subflows),
+            subflows: SubflowListener::with_budget(
+                node.config.max_subflows,
+                budget.create_share(budget.limit() / 4),
+                reader.memory.get_headroom(chainsync_core::MemoryClass::Body),
+            ),
             connection_budget: Budget::new(connection_bytes),
             pool: reader.pool.clone(),
             verifier: Arc::new(verifier),

@@ -48,6 +48,15 @@ pub(super) fn replace_bbr(stream: &TcpStream) -> io::Result<()> {
     socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"))
 }
 
+/// Returns the bytes that were written and are not yet acknowledged.
+#[expect(unsafe_code, reason = "no library has SIOCOUTQ")]
+pub(super) fn count_queued_bytes(stream: &TcpStream) -> io::Result<usize> {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the descriptor is open, and the kernel writes one integer to `bytes`.
+    let result = unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+    if result == 0 { Ok(bytes as usize) } else { Err(io::Error::last_os_error()) }
+}
+
 /// What the kernel has measured of one connection.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct PathStatistics {

@@ -6,6 +6,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use chainsync_core::Budget;
 use chainsync_core::wire::{MAX_SUBFLOW_COUNT, SubflowToken};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
@@ -44,6 +45,8 @@ struct State {
 #[derive(Debug)]
 pub struct SubflowListener {
     max_count: usize,
+    /// Covers the send buffers, and the bytes of its root that they leave free.
+    pub(super) memory: (Budget, usize),
     state: Mutex<State>,
 }
 
@@ -63,7 +66,12 @@ impl Drop for Inspection {
 impl SubflowListener {
     /// Creates the state of a server that has at most `max_count` subflows.
     pub fn new(max_count: usize) -> Arc<Self> {
-        Arc::new(Self { max_count, state: Mutex::default() })
+        Self::with_budget(max_count, Budget::new(usize::MAX), 0)
+    }
+
+    /// The same with send buffers that are reserved in `budget`, and leave `headroom` bytes free.
+    pub(crate) fn with_budget(max_count: usize, budget: Budget, headroom: usize) -> Arc<Self> {
+        Arc::new(Self { max_count, memory: (budget, headroom), state: Mutex::default() })
     }
 
     /// Returns `stream` at once as an error unless a subflow from `remote_ip` is expected.

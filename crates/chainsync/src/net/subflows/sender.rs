@@ -7,12 +7,16 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use chainsync_core::Reservation;
 use chainsync_core::wire::{SubflowMessage, SubflowToken};
 use socket2::SockRef;
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 
 use super::{Mapping, SubflowListener};
-use crate::net::socket_options::{read_path_statistics, set_max_retransmission_timeout};
+use crate::net::socket_options::{
+    count_queued_bytes, read_path_statistics, set_max_retransmission_timeout,
+};
 
 /// One write, and the unsent bytes in the kernel, are what the subflow sends in this part of a
 /// tick. The receiver waits for the slowest subflow, so more adds latency; less costs wakeups.
@@ -36,6 +40,11 @@ const MAX_BACKOFF_ROUND_TRIPS: u32 = 4;
 const MIN_BACKOFF_LIMIT: Duration = Duration::from_secs(1);
 /// Replaces the kernel's limit on retransmissions, which the shorter backoff would exhaust in 15 s.
 const ACKNOWLEDGMENT_TIMEOUT: Duration = Duration::from_secs(60);
+/// The subflows of one connection may queue this much without a reservation, as its own socket,
+/// which they replace, could. It is more than one write, so each connection makes progress.
+const OWN_QUEUED_BYTES: usize = 2 * MAX_WRITE_LENGTH;
+/// No event reports that the kernel has freed a send buffer.
+const MEMORY_RETRY_DELAY: Duration = Duration::from_millis(5);
 
 #[derive(Debug)]
 struct Offer {
@@ -81,6 +90,11 @@ pub struct SubflowSender {
     next_index: usize,
     is_mapping: bool,
     messages: VecDeque<SubflowMessage>,
+    /// Covers the send buffers beyond [`OWN_QUEUED_BYTES`], even after `spare_bytes` more are written.
+    reservation: Option<Reservation>,
+    spare_bytes: usize,
+    /// Present after a write found no memory.
+    retry_at: Option<Instant>,
 }
 
 impl SubflowSender {
@@ -102,6 +116,9 @@ impl SubflowSender {
             next_index: 0,
             is_mapping: false,
             messages: VecDeque::new(),
+            reservation: None,
+            spare_bytes: 0,
+            retry_at: None,
         }
     }
 
@@ -183,11 +200,34 @@ impl SubflowSender {
         self.subflows.len().saturating_sub(self.idle_count).max(1).min(self.subflows.len())
     }
 
-    /// Writes `bytes` to the subflows in turn until all are full, and appends the mappings that
-    /// the primary connection must carry. Returns the number of bytes written.
+    pub(super) fn count_queued_bytes(&self) -> io::Result<usize> {
+        self.subflows.iter().map(|subflow| count_queued_bytes(&subflow.stream)).sum()
+    }
+
+    /// Fits the reservation to the send buffers and `spare_bytes` more. Returns whether it could.
+    fn reserve_buffers(&mut self, queued_bytes: usize, spare_bytes: usize) -> bool {
+        let (budget, headroom) = &self.listener.memory;
+        let bytes = (queued_bytes + spare_bytes).saturating_sub(OWN_QUEUED_BYTES);
+        let is_reserved = budget.try_resize(&mut self.reservation, bytes, *headroom);
+        self.spare_bytes = if is_reserved { spare_bytes } else { 0 };
+        is_reserved
+    }
+
+    /// Whether the memory for one more write is reserved. Measures once for many writes, if it can.
+    fn reserve_write(&mut self) -> io::Result<bool> {
+        let is_reserved = self.spare_bytes >= MAX_WRITE_LENGTH || {
+            let queued_bytes = self.count_queued_bytes()?;
+            [16, 1].iter().any(|count| self.reserve_buffers(queued_bytes, count * MAX_WRITE_LENGTH))
+        };
+        self.retry_at = (!is_reserved).then(|| Instant::now() + MEMORY_RETRY_DELAY);
+        Ok(is_reserved)
+    }
+
+    /// Writes `bytes` to the subflows in turn until all are full or memory is short, and
+    /// appends the mappings that the primary connection must carry. Returns the number of bytes written.
     pub fn write(&mut self, bytes: &[u8], mappings: &mut Vec<u8>) -> io::Result<usize> {
         let (count, mut full_count, mut offset) = (self.count_active(), 0, 0);
-        while offset < bytes.len() && full_count < count {
+        while offset < bytes.len() && full_count < count && self.reserve_write()? {
             self.next_index = (self.next_index + 1) % count;
             let subflow = &mut self.subflows[self.next_index];
             let end = bytes.len().min(offset + subflow.write_length);
@@ -197,6 +237,7 @@ impl SubflowSender {
                     let length = result?;
                     mappings.extend(Mapping { id: subflow.id, length: length as u32 }.encode());
                     subflow.sent_bytes += length;
+                    self.spare_bytes -= length;
                     (offset, full_count) = (offset + length, 0);
                 }
             }
@@ -206,6 +247,9 @@ impl SubflowSender {
 
     /// Waits until [`SubflowSender::write`] may make progress or fail.
     pub async fn wait_until_writable(&self) {
+        if let Some(retry_at) = self.retry_at {
+            tokio::time::sleep_until(retry_at).await;
+        }
         std::future::poll_fn(|context| {
             let mut subflows = self.subflows[..self.count_active()].iter();
             match subflows.any(|subflow| subflow.stream.poll_write_ready(context).is_ready()) {
@@ -219,6 +263,7 @@ impl SubflowSender {
     /// Counts one second. `backlogged_rate` is the number of payload bytes that the connection
     /// sent in it, with or without subflows, if its sockets were full.
     pub fn handle_tick(&mut self, backlogged_rate: Option<usize>) -> io::Result<()> {
+        self.reserve_buffers(self.count_queued_bytes()?, 0);
         self.offers.iter_mut().for_each(|offer| offer.tick_count += 1);
         for offer in self.offers.extract_if(.., |offer| offer.tick_count > OFFER_TICK_COUNT) {
             self.listener.remove_offer(&offer.token);

@@ -24,8 +24,12 @@ struct Server {
 
 impl Server {
     async fn start(max_count: usize) -> Self {
+        Self::start_with_listener(SubflowListener::new(max_count)).await
+    }
+
+    async fn start_with_listener(listener: Arc<SubflowListener>) -> Self {
         let socket = TcpListener::bind((CLIENT_IP, 0)).await.unwrap();
-        let (listener, address) = (SubflowListener::new(max_count), socket.local_addr().unwrap());
+        let address = socket.local_addr().unwrap();
         let ((other_sender, others), subflows) = (unbounded_channel(), listener.clone());
         tokio::spawn(async move {
             loop {
@@ -229,4 +233,23 @@ async fn token_expires_after_8_seconds_without_a_tick() {
     let (_, token) = request_offers(&mut sender, 1)[0];
     tokio::time::sleep(Duration::from_millis(8001)).await;
     assert!(!is_accepted(&mut server.send_token(CLIENT_IP, token).await).await);
+}
+
+#[tokio::test]
+async fn send_buffers_of_unread_subflows_stay_within_the_budget() {
+    let budget = chainsync_core::Budget::new(100_000);
+    let server =
+        Server::start_with_listener(SubflowListener::with_budget(32, budget.clone(), 0)).await;
+    let mut sender = server.create_sender();
+    let _receiver = server.open_subflows(&mut sender, 32).await;
+    let bytes = vec![0; 64 << 20];
+    for _ in 0..50 {
+        while sender.write(&bytes, &mut Vec::new()).unwrap() > 0 {}
+        let queued_bytes = sender.count_queued_bytes().unwrap();
+        assert!(queued_bytes <= budget.used() + (512 << 10), "{queued_bytes} bytes are queued");
+        sender.handle_tick(None).unwrap();
+        tokio::task::yield_now().await;
+    }
+    drop(sender);
+    assert_eq!(budget.used(), 0);
 }
