@@ -52,6 +52,17 @@ impl HeightSet {
         }
     }
 
+    pub(crate) fn count_heap_bytes(&self) -> usize {
+        self.words.capacity() * size_of::<u64>()
+    }
+
+    /// Forgets the highest heights, so that the set takes at most `bytes`.
+    pub(crate) fn shrink_to(&mut self, bytes: usize) {
+        self.words.truncate(bytes / size_of::<u64>());
+        while self.words.pop_back_if(|bits| *bits == 0).is_some() {}
+        self.words.shrink_to_fit();
+    }
+
     /// Returns a height that none of the set exceeds.
     pub(crate) fn get_upper_bound(&self) -> u64 {
         let word_count = self.words.len() as u64;

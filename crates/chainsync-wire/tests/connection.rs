@@ -320,3 +320,39 @@ fn random_replies_answer_a_request_at_most_once_and_leak_no_memory() {
     }
     assert!(table_count >= 20, "only {table_count} length tables were accepted");
 }
+
+#[test]
+fn unread_skeleton_is_reserved_and_keeps_the_next_ones_unloaded() {
+    let mut pair = Pair::connect(ProtocolKind::Native);
+    for id in (1..=6).map(RequestId) {
+        let locator = vec![create_block_id(0).into()];
+        pair.peer.send_message(&Message::GetSkeleton { id, locator, stride: 1 });
+    }
+    pair.deliver_input().unwrap();
+    for _ in 1..=6 {
+        while let Some(load) = pair.connection.serve_queue_mut().poll_load(NOW) {
+            let hashes = vec![BlockHash::default(); 512];
+            let reply = Reply::Message(Message::Skeleton { id: load.id, base_height: 0, hashes });
+            pair.connection.serve_queue_mut().finish_load(NOW, load.sequence, Some(reply));
+            pair.connection.poll_upload(NOW).unwrap();
+        }
+        pair.connection.check_backlog().unwrap();
+        assert!(pair.budget.used() > 12_000, "{} bytes are reserved", pair.budget.used());
+        assert_eq!(pair.deliver_output().len(), 1);
+    }
+    pair.connection.check_backlog().unwrap();
+    assert_eq!(pair.budget.used(), 0);
+}
+
+#[test]
+fn long_output_without_memory_ends_the_connection() {
+    for has_memory in [true, false] {
+        let mut pair = Pair::connect(ProtocolKind::Native);
+        let _other_users = (!has_memory).then(|| pair.budget.try_reserve(64 << 20, 0).unwrap());
+        pair.connection.output_mut().resize(100_000, 0);
+        let result = (0..5).try_for_each(|_| {
+            pair.connection.check_backlog().and_then(|()| pair.connection.handle_tick())
+        });
+        assert_eq!(result.is_ok(), has_memory);
+    }
+}

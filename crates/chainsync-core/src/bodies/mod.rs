@@ -35,7 +35,7 @@ use crate::peers::{Peer, PeerTable};
 use crate::tree::{Result, Tree};
 use crate::wire::{MAX_PIPELINED_REQUESTS, Message};
 use crate::{
-    Bottleneck, Chain, Config, Counters, HeaderRecords, Memory, PeerId, Policy, SiteMap,
+    Bottleneck, Budget, Chain, Config, Counters, HeaderRecords, Memory, PeerId, Policy, SiteMap,
     SitesStatus, Storage,
 };
 
@@ -124,6 +124,11 @@ pub(crate) struct Bodies {
     closed_records: BTreeMap<PeerId, DeliveryRecord>,
     /// Heights that were reported lost and are not yet back in the window.
     lost_heights: BTreeSet<u64>,
+    /// The lowest lost body that no commit waits for, and the time for which it has been due.
+    repair_wait: Option<(u64, Seconds)>,
+    repair_checked_at: Seconds,
+    /// Covers what the peers have announced, beyond a small part for each.
+    announcement_budget: Budget,
     /// Pruned bodies that a client waits for.
     pruned_heights: Vec<u64>,
     refill_height: u64,
@@ -159,6 +164,9 @@ impl Bodies {
             distribution: Distribution::new(config),
             closed_records: BTreeMap::new(),
             lost_heights: BTreeSet::new(),
+            repair_wait: None,
+            repair_checked_at: now,
+            announcement_budget: memory.budget().create_share(memory.budget().limit() / 32),
             pruned_heights: Vec::new(),
             refill_height: 0,
             scanned_at: now,
@@ -168,6 +176,14 @@ impl Bodies {
 
     pub(crate) fn window(&self) -> &Window {
         &self.transfers.window
+    }
+
+    pub(crate) fn repair_wait(&self) -> Option<(u64, Seconds)> {
+        self.repair_wait
+    }
+
+    pub(crate) fn announcement_budget(&self) -> &Budget {
+        &self.announcement_budget
     }
 
     /// Payload bytes per second, headers included.

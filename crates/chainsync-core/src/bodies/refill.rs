@@ -94,6 +94,25 @@ impl Bodies {
         Ok(())
     }
 
+    /// A backfill has its own timer. A repair yields to blocks that can be committed, so the time
+    /// in which one is missing does not count.
+    fn update_repair_wait(&mut self, context: &Context, committer: &Committer) {
+        let elapsed = context.now - std::mem::replace(&mut self.repair_checked_at, context.now);
+        let window = self.window();
+        let head = window.get_requestable_head();
+        let is_yielding = head.is_some_and(|slot| slot.run.first_height <= context.commit_limit);
+        let slot = window.get_head(committer.get_lowest_body_height().saturating_sub(1));
+        let height = slot.map(|slot| slot.run.first_height).filter(|height| {
+            *height <= window.consumed_height() && committer.find_backfill_heights().is_none()
+        });
+        self.repair_wait = height.map(|height| match self.repair_wait {
+            Some((previous, wait)) if height <= previous => {
+                (height, if is_yielding { wait } else { wait + elapsed })
+            }
+            _ => (height, 0.0),
+        });
+    }
+
     /// Slides the window toward `max_height` as far as the quota allows. There is no low-water
     /// mark. Returns whether it should be called again at once.
     pub(crate) fn fill_window(
@@ -103,6 +122,7 @@ impl Bodies {
         mut max_height: u64,
     ) -> Result<bool> {
         self.queue_repairs(&mut context, committer)?;
+        self.update_repair_wait(&context, committer);
         let window = &mut self.transfers.window;
         window.set_replay_end_height(committer.get_replay_end_height());
         let is_limit_final =

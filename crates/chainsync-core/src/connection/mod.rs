@@ -45,6 +45,10 @@ const SILENCE_TIMEOUT_SECONDS: u32 = 15;
 const HAVE_BACKLOG_LIMIT: usize = 16 * 1024;
 /// An honest peer never leaves this many control bytes unread.
 const MAX_CONTROL_BACKLOG: usize = 128 * 1024;
+/// Memory for unsent control frames that is part of [`CONNECTION_BYTES`].
+const OWN_OUTPUT_BYTES: usize = 4096;
+/// A connection ends once the budget has had no room for more of them for this long.
+const MAX_UNRESERVED_SECONDS: u32 = 3;
 /// The most bytes that a protocol takes for one hash of a skeleton.
 const SKELETON_ENTRY_LENGTH: usize = 36;
 
@@ -121,6 +125,10 @@ pub struct Connection<B, P> {
     /// Until the handshake is complete: the local nonce, and the time of the first output.
     handshake: Option<(u64, Duration)>,
     output: Vec<u8>,
+    /// Covers `output` and a loaded skeleton beyond [`OWN_OUTPUT_BYTES`].
+    output_reservation: Option<Reservation>,
+    /// Present while it does not.
+    unreserved_seconds: Option<u32>,
     events: VecDeque<(Event, Option<Reservation>)>,
     requests: Requests,
     incoming: Option<Incoming<B>>,
@@ -165,6 +173,8 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             capabilities,
             handshake: Some((hello.nonce, now)),
             output,
+            output_reservation: None,
+            unreserved_seconds: None,
             events: VecDeque::new(),
             requests: Requests::default(),
             incoming: None,
@@ -206,6 +216,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
 
     /// The peer's requests, whose replies the driver loads.
     pub fn serve_queue_mut(&mut self) -> &mut ServeQueue<P> {
+        self.server.has_long_output = self.output.len() > OWN_OUTPUT_BYTES;
         &mut self.server
     }
 
@@ -386,8 +397,21 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         }
     }
 
-    /// Fails if the unsent output exceeds its limit.
-    pub fn check_backlog(&self) -> ConnectionResult {
+    /// Reserves the memory of the unsent output, and fails if that exceeds its limit.
+    pub fn check_backlog(&mut self) -> ConnectionResult {
+        if self.output.is_empty() {
+            self.output.shrink_to(OWN_OUTPUT_BYTES / 2);
+        }
+        let skeleton_bytes = match self.server.peek_reply() {
+            Some(Reply::Message(Message::Skeleton { hashes, .. })) => size_of_val(&hashes[..]),
+            _ => 0,
+        };
+        let bytes = (self.output.capacity() + skeleton_bytes)
+            .saturating_sub(OWN_OUTPUT_BYTES + self.transactions.count_encoded_bytes());
+        let (uplink, reservation) = (&self.context.uplink, &mut self.output_reservation);
+        let is_reserved =
+            uplink.output_budget.try_resize(reservation, bytes, uplink.get_queue_headroom());
+        self.unreserved_seconds = (!is_reserved).then(|| self.unreserved_seconds.unwrap_or(0));
         match self.output.len().saturating_sub(self.transactions.count_encoded_bytes()) {
             ..=MAX_CONTROL_BACKLOG => Ok(()),
             _ => Err(DisconnectCause::closed("the peer does not read its input")),
@@ -398,6 +422,10 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
     pub fn handle_tick(&mut self) -> ConnectionResult {
         if self.codec.needs_new_handshake(*self.context.fleet_keys.lock()) {
             return Err(DisconnectCause::closed("closed to apply the new fleet_key_file"));
+        }
+        self.unreserved_seconds = self.unreserved_seconds.map(|seconds| seconds + 1);
+        if self.unreserved_seconds >= Some(MAX_UNRESERVED_SECONDS) {
+            return Err(DisconnectCause::closed("the memory budget has no room for unsent output"));
         }
         if self.is_input_paused() && self.is_ready() {
             return Ok(());

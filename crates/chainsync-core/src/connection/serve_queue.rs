@@ -91,6 +91,8 @@ pub struct ServeQueue<P> {
     pub(super) encoding: Encoding,
     /// While this is set, only a reply that is partly sent is loaded.
     pub(super) is_paused: bool,
+    /// While this is set, no skeleton is loaded.
+    pub(super) has_long_output: bool,
     uplink: Arc<Uplink>,
     peer: PeerId,
     has_busy_reply: bool,
@@ -110,6 +112,7 @@ impl<P> ServeQueue<P> {
         Self {
             encoding: Encoding::Raw,
             is_paused: false,
+            has_long_output: false,
             uplink,
             peer,
             has_busy_reply,
@@ -197,6 +200,8 @@ impl<P> ServeQueue<P> {
             matches!(entry.stage, Stage::Waiting)
                 && (*index == 0 || entry.attempt_count == 0)
                 && (entry.is_started || !self.is_paused)
+                && (!matches!(*entry.request, Message::GetSkeleton { .. })
+                    || (*index == 0 && !self.has_long_output))
         })?;
         entry.stage = Stage::Loading;
         entry.attempt_count = entry.attempt_count.saturating_add(1);

@@ -44,6 +44,8 @@ pub struct Uplink {
     busy_reply_count: AtomicU64,
     /// Covers queued requests beyond those that fit in a connection's own reservation.
     pub(super) queue_budget: Budget,
+    /// The same for control frames that wait to be sent.
+    pub(super) output_budget: Budget,
     pub(super) scheduler: Mutex<UploadScheduler>,
 }
 
@@ -68,6 +70,7 @@ impl Uplink {
             served_bytes: AtomicU64::default(),
             busy_reply_count: AtomicU64::default(),
             queue_budget: budget.create_share(budget.limit() / 64),
+            output_budget: budget.create_share(budget.limit() / 32),
             scheduler: Mutex::default(),
         }
     }

@@ -81,6 +81,20 @@ impl<S: Storage> Coordinator<S> {
             peer.record_relaying(self.clock.now());
         }
         peer.add_announced(ranges, self.commit.get_consumed_height());
+        let headroom = self.memory.get_headroom(crate::MemoryClass::Auxiliary);
+        peer.reserve_announcements(self.bodies.announcement_budget(), headroom);
+    }
+
+    pub(super) fn handle_have_pieces(&mut self, id: PeerId, bodies: Vec<(u64, u128)>) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        peer.add_pieces(bodies, self.commit.get_consumed_height());
+        let headroom = self.memory.get_headroom(crate::MemoryClass::Auxiliary);
+        peer.reserve_announcements(self.bodies.announcement_budget(), headroom);
+    }
+
+    /// Returns the bytes that are reserved for what the peers have announced.
+    pub fn count_announcement_bytes(&self) -> usize {
+        self.bodies.announcement_budget().used()
     }
 
     pub(super) fn handle_bodies_verified(

@@ -158,11 +158,7 @@ impl<S: Storage> Coordinator<S> {
         match message {
             Message::Claim(claim) => self.handle_claim(id, claim),
             Message::Have(ranges) => self.handle_have(id, ranges),
-            Message::HavePieces(bodies) => {
-                if let Some(peer) = self.peers.get_mut(&id) {
-                    peer.add_pieces(bodies, self.commit.get_consumed_height());
-                }
-            }
+            Message::HavePieces(bodies) => self.handle_have_pieces(id, bodies),
             Message::Signatures(signatures) => {
                 self.handle_statements(id, signatures.into_iter().map(Statement::Commit))
             }

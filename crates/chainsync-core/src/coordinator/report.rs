@@ -11,12 +11,17 @@ use crate::{
     Bottleneck, Now, PeerId, PeerState, PeerStatus, StallReason, Status, Storage, SyncState,
 };
 
+/// A repair that has not advanced for this long is a stall.
+const REPAIR_TIMEOUT: Seconds = 25.0;
+
 impl<S: Storage> Coordinator<S> {
-    /// Time for which a commit or the backfill has been waiting for peers.
+    /// Time for which a commit, the backfill or a repair has been waiting for peers.
     pub(super) fn get_commit_wait(&self) -> Seconds {
         let is_executor_busy = self.commit.executed_height() < self.commit.executable_height()
             && self.headers.get_repair_height().is_none();
-        if is_executor_busy { 0.0 } else { self.progress.get_wait_time(self.clock.now()) }
+        let wait =
+            if is_executor_busy { 0.0 } else { self.progress.get_wait_time(self.clock.now()) };
+        self.bodies.repair_wait().map_or(wait, |(_, repair_wait)| wait.max(repair_wait))
     }
 
     pub(super) fn get_tip_age(&self) -> u64 {
@@ -180,8 +185,14 @@ impl<S: Storage> Coordinator<S> {
 
     /// Returns a snapshot as of the last `handle_*` call.
     pub fn get_status(&self, _now: Now) -> Status {
-        let (state, stall_reason) =
-            (self.progress.get_state(self.get_tip_age()), self.progress.stall_reason().cloned());
+        // An old body concerns only the operator, so it does not change a signer's heartbeat.
+        let (state, stall_reason) = match (self.progress.stall_reason(), self.bodies.repair_wait())
+        {
+            (None, Some((height, wait))) if wait > REPAIR_TIMEOUT => {
+                (SyncState::Stalled, Some(crate::StallReason::BackfillUnavailable { height }))
+            }
+            (reason, _) => (self.progress.get_state(self.get_tip_age()), reason.cloned()),
+        };
         let (committed, main_tip) = (self.commit.durable().committed, self.tree.get_main_tip());
         let written_height =
             self.bodies.window().get_written_height(self.commit.get_consumed_height());

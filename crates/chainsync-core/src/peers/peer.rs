@@ -3,16 +3,18 @@
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
-use crate::Run;
 use crate::height_set::HeightSet;
 use crate::meter::Seconds;
 use crate::peers::Remote;
 use crate::peers::link::Link;
 use crate::peers::waste::ControlCredit;
 use crate::wire::{Capabilities, Claim};
+use crate::{Budget, Reservation, Run};
 
 /// A peer that lacks at most this many blocks below its tip is following that tip.
 pub(crate) const MAX_FOLLOWER_LAG: u64 = 16;
+/// Memory for announcements that is part of the connection's own reservation.
+const OWN_ANNOUNCEMENT_BYTES: usize = 2048;
 
 #[derive(Debug)]
 pub(crate) struct Peer {
@@ -40,6 +42,8 @@ pub(crate) struct Peer {
     disputed_height: Option<u64>,
     /// The pieces that it announced of incomplete bodies, by ascending height.
     announced_pieces: Vec<(u64, u128)>,
+    /// Covers `announced` and `announced_pieces` beyond [`OWN_ANNOUNCEMENT_BYTES`].
+    announcement_reservation: Option<Reservation>,
     /// When it last showed that it is itself downloading.
     relayed_at: Option<Seconds>,
     /// Its tip when it was last far from it.
@@ -82,6 +86,7 @@ impl Peer {
             announced: HeightSet::default(),
             disputed_height: None,
             announced_pieces: Vec::new(),
+            announcement_reservation: None,
             relayed_at: None,
             target_height: 0,
             heartbeat_at: None,
@@ -187,6 +192,20 @@ impl Peer {
     pub(crate) fn add_announced(&mut self, ranges: Vec<RangeInclusive<u64>>, floor_height: u64) {
         self.announced.raise_floor(floor_height);
         self.announced.insert_ranges(ranges);
+    }
+
+    /// Reserves the memory of its announcements in `budget`, or else keeps only the lowest ones.
+    pub(crate) fn reserve_announcements(&mut self, budget: &Budget, headroom: usize) {
+        const ENTRY_BYTES: usize = size_of::<(u64, u128)>();
+        let bytes =
+            self.announced.count_heap_bytes() + self.announced_pieces.capacity() * ENTRY_BYTES;
+        let excess_bytes = bytes.saturating_sub(OWN_ANNOUNCEMENT_BYTES);
+        if !budget.try_resize(&mut self.announcement_reservation, excess_bytes, headroom) {
+            self.announced.shrink_to(OWN_ANNOUNCEMENT_BYTES / 2);
+            self.announced_pieces.truncate(OWN_ANNOUNCEMENT_BYTES / 2 / ENTRY_BYTES);
+            self.announced_pieces.shrink_to_fit();
+            self.announcement_reservation = None;
+        }
     }
 
     pub(crate) fn start_dispute(&mut self, height: u64) {

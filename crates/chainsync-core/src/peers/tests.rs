@@ -322,3 +322,19 @@ fn close_right_after_the_handshake_names_the_host_limit() {
         assert_eq!(error.contains("8 connections"), expected, "{error}");
     }
 }
+
+#[test]
+fn announcements_are_reserved_or_else_cut_to_the_lowest() {
+    for (limit, expected_bytes, expected_height) in [(1 << 20, 30_720, 262_143), (1000, 0, 8191)] {
+        let address = ([192, 0, 2, 1], 1).into();
+        let remote = super::Remote { address, is_inbound: false, is_discovered: false };
+        let (mut peer, budget) = (super::Peer::with_remote(0.0, remote), crate::Budget::new(limit));
+        peer.add_announced(vec![10..=u64::MAX], 0);
+        peer.reserve_announcements(&budget, 0);
+        assert_eq!(
+            (budget.used(), peer.announced().get_upper_bound()),
+            (expected_bytes, expected_height)
+        );
+        assert!(peer.announced().count_heap_bytes() <= expected_bytes + 2048);
+    }
+}

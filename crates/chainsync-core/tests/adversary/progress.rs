@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use chainsync_core::wire::{Claim, Message};
-use chainsync_core::{RequestId, Work};
+use chainsync_core::{Event, RequestId, StallReason, SyncState, Work};
 
 use crate::chain::Branch;
 use crate::harness::{
@@ -136,4 +136,49 @@ fn peer_that_starts_each_body_late_delivers_every_head_block() {
             (1..=10).for_each(|height| harness.run_to_height(height, 30.0));
         }
     }
+}
+
+/// Returns a synced node that has just lost the body at height 5. Pruned peers hold all its slots.
+/// The archive has been away, and is listed again if `is_archive_listed`.
+fn lose_body_among_pruned_peers(is_archive_listed: bool) -> Harness {
+    let honest = Branch::new(60);
+    let claim = Claim { first_body_height: 30, ..honest.create_claim() };
+    let mut servers = vec![Server::new(&honest, 100e6)];
+    servers.extend((0..6).map(|_| Server { claim, ..Server::new(&honest, 100e6) }));
+    let mut settings = Settings::default();
+    settings.config.max_peers = 4;
+    let mut harness = Harness::new(settings, &honest, servers);
+    let list_servers = |harness: &mut Harness, indexes: std::ops::Range<usize>| {
+        let addresses = indexes.map(|index| format!("192.0.2.255:{index}")).collect();
+        let event = Event::Reload { addresses, anchor: harness.coordinator.anchor().clone() };
+        harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+        harness.run_for(0.3);
+    };
+    list_servers(&mut harness, 0..1);
+    harness.run_to_height(60 - CONFIRMATION_DEPTH, 1.0);
+    list_servers(&mut harness, 1..7);
+    list_servers(&mut harness, usize::from(!is_archive_listed)..7);
+    harness.coordinator.handle_event(harness.read_clocks(), Event::BodyLost { height: 5 }).unwrap();
+    harness
+}
+
+/// Ends before the tip is overdue, which would dial the archive too.
+#[test]
+fn repair_dials_the_listed_archive() {
+    let mut harness = lose_body_among_pruned_peers(true);
+    let stored_bytes = harness.get_status().counters.stored_bytes;
+    harness.run_for(2.8);
+    assert_eq!(harness.get_status().counters.stored_bytes, stored_bytes + 1_000_000);
+}
+
+#[test]
+fn repair_that_no_peer_supplies_is_a_stall() {
+    let mut harness = lose_body_among_pruned_peers(false);
+    harness.run_for(30.0);
+    let status = harness.get_status();
+    assert_eq!(status.stall_reason, Some(StallReason::BackfillUnavailable { height: 5 }));
+    assert_eq!(status.state, SyncState::Stalled);
+    harness.send_message(1, Message::Claim(harness.honest.create_claim()));
+    harness.run_for(1.0);
+    assert_eq!(harness.get_status().state, SyncState::Synced);
 }

@@ -104,6 +104,7 @@ impl Process {
             + self.writes.iter().map(|(bodies, _)| bodies.reservation.bytes()).sum::<usize>()
             + self.coordinator.count_partial_body_bytes()
             + self.coordinator.get_side_branches().count_reserved_bytes()
+            + self.coordinator.count_announcement_bytes()
             + self.cache.count_reserved_bytes()
             + self.executor.count_reserved_bytes()
     }

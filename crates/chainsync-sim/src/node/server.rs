@@ -172,7 +172,14 @@ impl Driver<'_> {
                 state.finish_upload(self.now, length);
             }
             // Loads take no time here, so none runs ahead of the reply in transfer.
-            let Some(load) = state.serve_queue_mut().poll_load(self.now) else { break };
+            let Some(load) = state.serve_queue_mut().poll_load(self.now) else {
+                if state.output_mut().is_empty() {
+                    break;
+                }
+                // A skeleton is loaded only once the output is short.
+                socket.send(self.port, Frame::Bytes(std::mem::take(state.output_mut())));
+                continue;
+            };
             let reply = self.run_load(&load, state.capabilities())?;
             state.serve_queue_mut().finish_load(self.now, load.sequence, reply);
             *upload = state.poll_upload(self.now)?;

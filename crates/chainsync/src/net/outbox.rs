@@ -9,8 +9,6 @@ use tokio::net::TcpStream;
 
 use super::SubflowSender;
 
-/// Capacity that the control buffer keeps while it is empty.
-const IDLE_CAPACITY: usize = 2048;
 /// Seconds that the socket may accept nothing.
 const MAX_STALL_SECONDS: u32 = 15;
 /// A payload must be sent within this time plus its length at [`MIN_BYTES_PER_SECOND`], because
@@ -216,9 +214,6 @@ impl Outbox {
         }
         let control_length = length.min(prefix_length);
         control.drain(..control_length);
-        if control.is_empty() {
-            control.shrink_to(IDLE_CAPACITY);
-        }
         let payload_length = mapped_length + length - control_length;
         let finished = self.transfer.take_if(|transfer| {
             transfer.prefix_length = prefix_length - control_length;
