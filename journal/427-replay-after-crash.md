@@ -16,6 +16,14 @@ One run each on a heavily loaded machine, with the chain of `tools/flush_benchma
 | 0.3.0 | 59 | 63.1 |
 | 5 s | 92, at twice the load | 2.5 |
 
+**Power cuts.** On that chain, a cut gave gaps of 57.5 and 6.6 s. On a chain with few coins, as in the audit, `litecoind` came back with
+over 800 blocks on disk and no coins, in 3 of 3 runs: a flush does not sync the log of its coin database. It connected every block
+again, and twice dropped the sidecar's replies meanwhile. The sidecar now syncs that log itself, if it lies beside the cookie.
+`litecoind` then started at its last flushed block, in 3 of 3 runs. `syncfs` was not built: it would also wait for other programs' writes.
+
+**Still open.** A wiped or reindexing full node must connect the whole chain before the next commit.
+
 **Cost.** A first sync takes about a third longer: 153 to 194 s against 127 to 140 s in the earlier benchmark.
 
-**Test.** `default_leaves_a_killed_full_node_a_third_of_the_commit_gap_to_replay`.
+**Tests.** `default_leaves_a_killed_full_node_a_third_of_the_commit_gap_to_replay` and `flush_opens_the_log_of_the_coin_database_to_sync_it`.
+`commits_go_on_while_a_wiped_full_node_syncs_again` is expected to fail.

@@ -1,15 +1,17 @@
 //! The RPC calls that the sidecar makes. Bitcoin Core has had all of them since version 0.20.
 
 use std::collections::HashMap;
+use std::path::Path;
+use std::{fs, io};
 
 use chainsync_core::Work;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-use super::FullNode;
 use super::reply::{MARKED_INVALID_REASON, RpcError, Verdict};
 use super::transport::{MAX_REPLY_LENGTH, Parameters, Transport};
+use super::{Credentials, FullNode};
 
 /// An id in hex, with its quotes and its comma.
 const LISTED_ID_LENGTH: u64 = 67;
@@ -234,11 +236,13 @@ impl RpcClient {
     /// No method only flushes. `scantxoutset` reads the database on disk, so it flushes first, and
     /// it names the flushed block even if the scan is then aborted.
     pub(super) fn flush_state(&self) -> Result<Option<Tip>, RpcError> {
-        allow_invalid_parameter(self.0.call_method(
-            "scantxoutset",
-            Parameters::AbortedScan,
-            MAX_REPLY_LENGTH,
-        ))
+        let result = self.0.call_method("scantxoutset", Parameters::AbortedScan, MAX_REPLY_LENGTH);
+        if let (Ok(_), Credentials::CookieFile(path)) = (&result, self.0.credentials())
+            && let Err(error) = sync_logs(&path.with_file_name("chainstate"))
+        {
+            tracing::debug!(%error, "cannot sync the full node's coin database");
+        }
+        allow_invalid_parameter(result)
     }
 
     pub(super) fn is_scanning(&self) -> Result<bool, RpcError> {
@@ -252,6 +256,22 @@ impl RpcClient {
     ) -> Result<T, RpcError> {
         self.0.call_method(method, Parameters::Json(parameters), MAX_REPLY_LENGTH)
     }
+}
+
+/// A full node does not sync the write-ahead logs of its coin database, which is in `directory`.
+/// After a power cut it would connect again every block since the kernel last wrote them.
+fn sync_logs(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.extension().is_some_and(|extension| extension == "log") {
+            match fs::File::open(path) {
+                // A synced table has replaced it.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                file => file?.sync_all()?,
+            }
+        }
+    }
+    Ok(())
 }
 
 fn allow_invalid_parameter<T>(result: Result<T, RpcError>) -> Result<Option<T>, RpcError> {
@@ -269,7 +289,6 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::Credentials;
 
     /// Accepts the next call whose request contains `expected`. Answers each check before it with
     /// a running scan.
@@ -331,6 +350,29 @@ mod tests {
         }
         drop(listener);
         assert!(flush.join().unwrap().unwrap_err().is_transient());
+    }
+
+    /// No test can cut the power, and opening the log has no other purpose.
+    #[test]
+    fn flush_opens_the_log_of_the_coin_database_to_sync_it() {
+        use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+        let directory = tempfile::tempdir().unwrap();
+        let [cookie_path, log_path] =
+            [".cookie", "chainstate/000003.log"].map(|name| directory.path().join(name));
+        std::fs::create_dir(log_path.parent().unwrap()).unwrap();
+        [&cookie_path, &log_path].iter().for_each(|path| std::fs::write(path, "a:b").unwrap());
+        let events = inotify::init(CreateFlags::NONBLOCK).unwrap();
+        inotify::add_watch(&events, &log_path, WatchFlags::OPEN).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let client = RpcClient::new(FullNode {
+            rpc_address: listener.local_addr().unwrap().to_string(),
+            credentials: Credentials::CookieFile(cookie_path),
+            flush_interval: FullNode::DEFAULT_FLUSH_INTERVAL,
+        });
+        let flush = thread::spawn(move || client.flush_state());
+        send_result(accept_call(&listener, "start"), json!({ "height": 7, "bestblock": "ab" }));
+        flush.join().unwrap().unwrap();
+        assert!(std::fs::File::from(events).read(&mut [0; 256]).is_ok());
     }
 
     /// The process may be at its thread limit.

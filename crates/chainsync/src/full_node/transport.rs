@@ -222,6 +222,10 @@ impl Transport {
         Self { full_node: Arc::new(full_node), agent: create_agent(&call).into(), call }
     }
 
+    pub(super) fn credentials(&self) -> &Credentials {
+        &self.full_node.credentials
+    }
+
     pub(super) fn address(&self) -> &str {
         &self.full_node.rpc_address
     }

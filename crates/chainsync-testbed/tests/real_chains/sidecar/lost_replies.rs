@@ -4,11 +4,13 @@ use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::ops::Range;
 use std::thread;
+use std::time::Duration;
 
+use chainsync_testbed::run::wait_until;
 use serde_json::{Value, json};
 
-use super::fixture::create_network;
-use crate::mock_peer::{MockPeer, Reward};
+use super::fixture::{Host, create_network};
+use crate::mock_peer::{MockPeer, Reward, TestChain};
 
 /// Forwards whole messages, except for the blocks whose indices are in `dropped_indices`.
 fn forward_messages(
@@ -72,4 +74,50 @@ fn synced_full_node_gets_blocks_although_its_connection_carries_none() {
     let chain = chain.extend(3, Reward::Valid);
     source.set_chain(&chain);
     host.wait_for_chain(&chain);
+}
+
+/// Adds blocks to a synced host after `apply_fault`. Returns whether one is committed within 30 s.
+fn has_timely_commit(apply_fault: impl FnOnce(&mut Host, &TestChain)) -> bool {
+    let (chain, source, mut host) = create_network(200);
+    host.start();
+    let height = host.wait_for_chain(&chain).committed_height;
+    apply_fault(&mut host, &chain);
+    host.full_node.wait_for_start();
+    source.set_chain(&chain.extend(3, Reward::Valid));
+    wait_until(Duration::from_secs(30), || {
+        host.sidecar.wait_for_status("the API answers", |_| true).committed_height > height
+    })
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 434: no commit within 30 s")]
+fn full_node_in_initial_sync_gets_blocks_although_its_connection_carries_none() {
+    let is_timely = has_timely_commit(|host, chain| {
+        host.full_node.call_rpc::<Value>("gettxoutsetinfo", json!([]));
+        host.full_node.restart(&[MockPeer::start(chain).address], &["-maxtipage=-100000"]);
+    });
+    assert!(is_timely, "bug 434: no commit within 30 s");
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 427: no commit within 30 s")]
+fn commits_go_on_while_a_wiped_full_node_syncs_again() {
+    let is_timely = has_timely_commit(|host, _| {
+        let (listener, address) = (TcpListener::bind("127.0.0.1:0").unwrap(), host.listen_address);
+        host.full_node.wipe_data();
+        host.full_node.restart(&[listener.local_addr().unwrap()], &["-maxtipage=-100000"]);
+        // At 1 kB/s, this chain stands for one that takes the full node over a minute.
+        thread::spawn(move || {
+            let (mut client, mut server) = (listener.accept()?.0, TcpStream::connect(address)?);
+            let (mut input, mut output) = (client.try_clone()?, server.try_clone()?);
+            thread::spawn(move || io::copy(&mut input, &mut output));
+            while io::copy(&mut (&mut server).take(100), &mut client)? > 0 {
+                thread::sleep(Duration::from_millis(100));
+            }
+            io::Result::Ok(())
+        });
+    });
+    assert!(is_timely, "bug 427: no commit within 30 s");
 }
