@@ -8,8 +8,8 @@ use bitcoin::p2p::message_blockdata::{GetHeadersMessage, Inventory};
 use bitcoin::p2p::{Magic, ServiceFlags};
 use chainsync_core::wire::{
     BlockReference, Capabilities, Claim, Codec, Decoded, Features, Hello, MAX_CONTROL_LENGTH,
-    MAX_HEADER_COUNT, MAX_PIPELINED_REQUESTS, Message, PayloadKind, Protocol, TransactionMessage,
-    WireError,
+    MAX_HEADER_COUNT, MAX_PIPELINED_REQUESTS, Message, PayloadChecksum, PayloadKind, Protocol,
+    TransactionMessage, WireError,
 };
 use chainsync_core::{BlockHash, RequestId};
 
@@ -17,14 +17,16 @@ use crate::addresses::{AddressStream, MAX_ENTRIES_PER_CONNECTION};
 use crate::block_list::BlockLists;
 use crate::chain::{PARENT_OFFSET, read_field};
 use crate::frame::{
-    FRAME_HEADER_LENGTH, FrameHeader, PROTOCOL_VERSION, PeerVersion, build_version, encode_frame,
-    encode_frame_prefix, read_get_headers,
+    FRAME_HEADER_LENGTH, FrameHeader, PROTOCOL_VERSION, PeerVersion, build_version,
+    compute_checksum, encode_frame, encode_frame_prefix, read_get_headers,
 };
 use crate::hash::hash_parts;
 use crate::pending::PendingRequests;
 use crate::reader::{ParseError, Reader};
 use crate::send_window::SendWindow;
-use crate::services::{compute_first_body_height, compute_services, get_served_height};
+use crate::services::{
+    compute_first_body_height, compute_services, get_retained_body_count, get_served_height,
+};
 use crate::{BitcoinChain, HEADER_LENGTH};
 
 /// A header in a `headers` message is followed by a transaction count of zero.
@@ -82,6 +84,7 @@ impl Protocol for BitcoinProtocol {
             skeletons: false,
             body_runs: false,
             answers_every_request: false,
+            retained_body_count: None,
             features: Default::default(),
         }
     }
@@ -100,7 +103,7 @@ impl Protocol for BitcoinProtocol {
             received_blocks: PendingRequests::default(),
             block_lists: BlockLists::default(),
             received_request_count: 0,
-            announced_block_count: 0,
+            payload_checksum: None,
             last_announcement: None,
             ping_count: 0,
             send_window: self.is_sidecar.then(SendWindow::default),
@@ -142,8 +145,7 @@ struct BitcoinCodec {
     received_blocks: PendingRequests<BlockHash, MAX_PENDING_BLOCKS>,
     block_lists: BlockLists,
     received_request_count: u64,
-    /// Blocks that the peer announced, which estimates how far its tip has advanced.
-    announced_block_count: u64,
+    payload_checksum: Option<PayloadChecksum>,
     /// The hash and the served height of the last local claim that was announced.
     last_announcement: Option<(BlockHash, u64)>,
     ping_count: u64,
@@ -156,6 +158,10 @@ fn convert_hash(hash: BlockHash) -> bitcoin::BlockHash {
 
 fn build_block_inventory(hashes: &[BlockHash]) -> NetworkMessage {
     NetworkMessage::Inv(hashes.iter().map(|hash| Inventory::Block(convert_hash(*hash))).collect())
+}
+
+fn encode_header_count(headers: &[u8]) -> Vec<u8> {
+    serialize(&VarInt::from(headers.len() / HEADER_STRIDE))
 }
 
 /// Reads the count that starts a list message, and checks it against the message's length.
@@ -210,8 +216,7 @@ impl BitcoinCodec {
     fn build_peer_claim(&self, hash: Option<BlockHash>) -> Claim {
         let (services, height) =
             self.peer.map_or((ServiceFlags::NONE, 0), |peer| (peer.services, peer.height));
-        let first_body_height =
-            compute_first_body_height(services, height + self.announced_block_count);
+        let first_body_height = compute_first_body_height(services, height);
         Claim { height, hash, work: None, first_body_height, last_body_height: None }
     }
 
@@ -254,7 +259,7 @@ impl BitcoinCodec {
                 Err(_) => Ok(None),
             },
             _ if !self.is_ready => Ok(Some(Decoded::Skip { length })),
-            b"block" => self.decode_block(length, reader),
+            b"block" => self.decode_block(&frame, reader),
             b"headers" => self.decode_headers(&frame, reader),
             b"addr" | b"addrv2" if self.address_allowance > 0 && length > 0 => {
                 self.addresses = Some(AddressStream::new(frame.command == b"addrv2", length));
@@ -330,7 +335,10 @@ impl BitcoinCodec {
         Ok(NOTHING)
     }
 
-    fn decode_block(&mut self, length: usize, reader: &Reader<'_>) -> DecodeResult {
+    fn decode_block(&mut self, frame: &FrameHeader<'_>, reader: &Reader<'_>) -> DecodeResult {
+        let FrameHeader { length, checksum: expected, .. } = *frame;
+        let compute = |block: &[u8]| compute_checksum(&[block]);
+        self.payload_checksum = Some(PayloadChecksum { expected, compute });
         if length < HEADER_LENGTH {
             return Err(WireError::Violation(format!(
                 "block message has {length} bytes, expected at least {HEADER_LENGTH}"
@@ -363,10 +371,11 @@ impl BitcoinCodec {
             && let Some(last) = headers.last_chunk::<HEADER_STRIDE>()
         {
             reader.read_bytes(length)?;
-            self.announced_block_count += count as u64;
             let hash = BlockHash(hash_parts(&[&last[..HEADER_LENGTH]]));
             return Ok(Some(Decoded::Message(Message::Claim(self.build_peer_claim(Some(hash))))));
         }
+        let compute = |headers: &[u8]| compute_checksum(&[&encode_header_count(headers), headers]);
+        self.payload_checksum = Some(PayloadChecksum { expected: frame.checksum, compute });
         Ok(Some(Decoded::Payload { id, kind: PayloadKind::Headers, length }))
     }
 
@@ -411,7 +420,6 @@ impl BitcoinCodec {
             InventoryKind::Announcement(tip) => {
                 if is_block {
                     *tip = Some(hash);
-                    self.announced_block_count += 1;
                 }
                 // One message yields one claim, however many blocks it lists.
                 let tip = tip.filter(|_| stream.remaining_count == 0);
@@ -468,6 +476,10 @@ impl Codec for BitcoinCodec {
             None => self.decode_frame(&mut reader, output)?,
         };
         Ok(decoded.map(|decoded| (input.len() - reader.0.len(), decoded)))
+    }
+
+    fn get_payload_checksum(&self) -> Option<PayloadChecksum> {
+        self.payload_checksum
     }
 
     fn encode(&mut self, message: &Message, output: &mut Vec<u8>) {
@@ -550,7 +562,7 @@ impl Codec for BitcoinCodec {
         let magic = self.protocol.magic;
         match kind {
             PayloadKind::Headers => {
-                let count = serialize(&VarInt::from(payload.len() / HEADER_STRIDE));
+                let count = encode_header_count(payload);
                 encode_frame_prefix(magic, "headers", &count, payload, output);
             }
             PayloadKind::Bodies => {
@@ -572,6 +584,8 @@ impl Codec for BitcoinCodec {
 
     fn restrict_capabilities(&self, mut capabilities: Capabilities) -> Capabilities {
         capabilities.features.set(Features::TRANSACTIONS, self.accepts_transactions());
+        capabilities.retained_body_count =
+            self.peer.and_then(|peer| get_retained_body_count(peer.services));
         capabilities
     }
 }

@@ -31,7 +31,7 @@ pub(crate) struct FrameHeader<'a> {
     /// Without its padding.
     pub(crate) command: &'a [u8],
     pub(crate) length: usize,
-    checksum: [u8; 4],
+    pub(crate) checksum: [u8; 4],
 }
 
 impl<'a> FrameHeader<'a> {
@@ -46,8 +46,13 @@ impl<'a> FrameHeader<'a> {
     }
 
     pub(crate) fn is_checksum_valid(&self, content: &[u8]) -> bool {
-        hash_parts(&[content]).starts_with(&self.checksum)
+        compute_checksum(&[content]) == self.checksum
     }
+}
+
+pub(crate) fn compute_checksum(parts: &[&[u8]]) -> [u8; 4] {
+    let hash = hash_parts(parts);
+    std::array::from_fn(|index| hash[index])
 }
 
 /// Encodes a message up to the end of `prefix`; the caller sends `payload` next.
@@ -61,7 +66,7 @@ pub(crate) fn encode_frame_prefix(
     output.extend_from_slice(&magic.to_bytes());
     output.extend(command.bytes().chain(std::iter::repeat(0)).take(COMMAND_LENGTH));
     output.extend_from_slice(&((prefix.len() + payload.len()) as u32).to_le_bytes());
-    output.extend_from_slice(&hash_parts(&[prefix, payload])[..4]);
+    output.extend_from_slice(&compute_checksum(&[prefix, payload]));
     output.extend_from_slice(prefix);
 }
 

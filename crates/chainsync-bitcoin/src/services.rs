@@ -27,6 +27,11 @@ pub(crate) fn compute_services(claim: &Claim) -> ServiceFlags {
     }
 }
 
+/// Returns how many of its last blocks are requested from a peer with `services`, if it is pruned.
+pub(crate) fn get_retained_body_count(services: ServiceFlags) -> Option<u64> {
+    (!services.has(ServiceFlags::NETWORK)).then_some(LIMITED_BLOCK_COUNT - LIMITED_MARGIN)
+}
+
 /// Returns the lowest height to request from a peer with `services` whose tip is at `tip_height`.
 pub(crate) fn compute_first_body_height(services: ServiceFlags, tip_height: u64) -> u64 {
     if !services.has(ServiceFlags::WITNESS) {

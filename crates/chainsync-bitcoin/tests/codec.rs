@@ -226,13 +226,13 @@ fn headers_match_their_locator_or_are_announcements() {
 }
 
 #[test]
-fn largest_inv_yields_one_claim_and_moves_a_limited_range() {
+fn largest_inv_yields_one_claim_and_leaves_a_limited_range_to_the_verified_tip() {
     let (mut endpoint, _) = connect_endpoint(1024 | 8);
     let mut inventory = vec![Inventory::Transaction(Hash::all_zeros()); 50_000];
     assert_eq!(receive_messages(&mut endpoint, [NetworkMessage::Inv(inventory.clone())]), []);
     inventory[5] = Inventory::Block(Hash::from_byte_array([1; 32]));
     inventory[9] = Inventory::Block(Hash::from_byte_array([2; 32]));
-    let claim = Claim { hash: Some(BlockHash([2; 32])), first_body_height: 717, ..ARCHIVE };
+    let claim = Claim { hash: Some(BlockHash([2; 32])), first_body_height: 715, ..ARCHIVE };
     assert_eq!(
         receive_messages(&mut endpoint, [NetworkMessage::Inv(inventory)]),
         wrap_message(Message::Claim(claim))

@@ -116,6 +116,8 @@ pub struct Capabilities {
     pub body_runs: bool,
     /// Whether a server answers every request exactly once, even a cancelled or unknown one.
     pub answers_every_request: bool,
+    /// How many bodies up to its tip a pruned peer serves, if its claims do not follow its pruning.
+    pub retained_body_count: Option<u64>,
     /// The optional parts that are in use.
     pub features: Features,
 }
@@ -372,6 +374,22 @@ pub enum Decoded {
     },
 }
 
+/// What the frame of a payload states about its bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct PayloadChecksum {
+    /// The value in the frame.
+    pub expected: [u8; 4],
+    /// Computes that value for a payload.
+    pub compute: fn(&[u8]) -> [u8; 4],
+}
+
+impl PayloadChecksum {
+    /// Whether `payload` is what its sender has sent.
+    pub fn matches_payload(self, payload: &[u8]) -> bool {
+        (self.compute)(payload) == self.expected
+    }
+}
+
 /// Why a connection cannot continue.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WireError {
@@ -407,6 +425,11 @@ pub trait Codec: Debug + Send {
         input: &[u8],
         output: &mut Vec<u8>,
     ) -> Result<Option<(usize, Decoded)>, WireError>;
+
+    /// Returns the checksum of the last [`Decoded::Payload`], if the protocol has one.
+    fn get_payload_checksum(&self) -> Option<PayloadChecksum> {
+        None
+    }
 
     /// Encodes `message`, or nothing if the protocol cannot express it.
     fn encode(&mut self, message: &Message, output: &mut Vec<u8>);

@@ -56,6 +56,7 @@ impl Protocol for NativeProtocol {
             skeletons: true,
             body_runs: true,
             answers_every_request: true,
+            retained_body_count: None,
             features: Features::all() - Features::MEMBERSHIP,
         }
     }

@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use chainsync_core::connection::Request;
 use chainsync_core::pieces::{BodyPart, BodyScope};
-use chainsync_core::wire::{Capabilities, Message};
-use chainsync_core::{BodyRequest, Chain, Event, HeaderBatch, PeerId, RequestId, WasteKind};
+use chainsync_core::wire::{Capabilities, Message, PayloadChecksum};
+use chainsync_core::{
+    BodyRequest, Chain, DisconnectCause, Event, HeaderBatch, PeerId, RequestId, WasteKind,
+};
 
 use crate::BodyDecoder;
 use crate::bodies::{Bodies, compute_ranges, find_unsupported_block};
@@ -58,6 +60,7 @@ pub(crate) struct Payload {
     pub(crate) length: usize,
     /// Exceeds `length` if the reply is compressed.
     pub(crate) expanded_length: usize,
+    pub(crate) checksum: Option<PayloadChecksum>,
     pub(crate) buffer: PayloadBuffer,
     pub(crate) request: Request,
 }
@@ -74,14 +77,35 @@ pub(crate) struct Verifier {
     pub(crate) pruned: Arc<PrunedBodies>,
 }
 
+/// Returns whether `payload` has changed in transit. That proves no lie, so it costs `peer` only as
+/// much as a reply that is broken off.
+fn report_corruption(
+    inputs: &InputSender,
+    peer: PeerId,
+    checksum: Option<PayloadChecksum>,
+    payload: &[u8],
+) -> bool {
+    let is_corrupt = checksum.is_some_and(|checksum| !checksum.matches_payload(payload));
+    if is_corrupt {
+        inputs.send(Event::Waste { peer, kind: WasteKind::Decoding, bytes: payload.len() });
+        let cause = DisconnectCause::closed("a reply does not match its checksum");
+        inputs.send(Event::Disconnected { peer, cause });
+    }
+    is_corrupt
+}
+
 impl Verifier {
     /// Verifies `payload` on this thread if that is cheap, and otherwise on a verifier thread.
     pub(crate) fn submit_payload(self: &Arc<Self>, payload: Payload, inputs: InputSender) {
-        let Payload { peer, id, capabilities, length, expanded_length, buffer, request } = payload;
+        let Payload { peer, id, capabilities, length, expanded_length, checksum, buffer, request } =
+            payload;
         let verifier = self.clone();
         match (buffer, request) {
             (PayloadBuffer::Headers(bytes), Request::Headers(request)) => {
                 self.workers.submit(move || {
+                    if report_corruption(&inputs, peer, checksum, &bytes) {
+                        return;
+                    }
                     let (chain, stride) = (&*verifier.chain, capabilities.header_stride);
                     let result = HeaderBatch::verify(chain, bytes, stride, request.reservation);
                     inputs.send(Event::HeadersVerified { peer, request: id, result });
@@ -107,6 +131,7 @@ impl Verifier {
                             request,
                             buffer,
                             expanded_length,
+                            None,
                         ),
                         Err(_) => inputs.send(Event::BodiesVerified {
                             peer,
@@ -118,8 +143,9 @@ impl Verifier {
                 })
             }
             (PayloadBuffer::Bodies(buffer), Request::Bodies(request)) => {
-                let verify =
-                    move || verifier.verify_reply(inputs, (peer, id), request, buffer, length);
+                let verify = move || {
+                    verifier.verify_reply(inputs, (peer, id), request, buffer, length, checksum)
+                };
                 if !self.chain.is_body_verification_cheap() || length > MAX_INLINE_LENGTH {
                     self.workers.submit_batched(verify);
                 } else if self.writer.has_backlog() {
@@ -141,9 +167,10 @@ impl Verifier {
         request: BodyRequest,
         buffer: Buffer,
         length: usize,
+        checksum: Option<PayloadChecksum>,
     ) {
         let BodyScope::Part(BodyPart { assembly, pieces }) = &request.scope else {
-            return self.verify_bodies(inputs, (peer, id), request, buffer, length);
+            return self.verify_bodies(inputs, (peer, id), request, buffer, length, checksum);
         };
         let result = assembly.verify_reply(pieces, &buffer[..length]).map(|(outline, data)| {
             let allocate = |length| self.pool.allocate(length).ok();
@@ -164,6 +191,7 @@ impl Verifier {
                     request.into_assembled(reservation),
                     body,
                     length,
+                    None,
                 );
             }
             Ok((_, None)) => inputs.send(Event::PiecesVerified { peer, request: id, run }),
@@ -181,8 +209,12 @@ impl Verifier {
         request: BodyRequest,
         buffer: Buffer,
         length: usize,
+        checksum: Option<PayloadChecksum>,
     ) {
         let (run, result) = (request.run, request.verify(&*self.chain, &buffer[..length]));
+        if result.is_err() && report_corruption(&inputs, peer, checksum, &buffer[..length]) {
+            return;
+        }
         let verified = result.map(|lengths| Bodies {
             first_height: run.first_height,
             ranges: compute_ranges(&lengths),

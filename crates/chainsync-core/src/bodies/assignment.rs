@@ -276,7 +276,7 @@ impl<'a> Plan<'a> {
     fn choose_run<'p>(&self, pass: &'p Pass, index: usize) -> Option<&'p Slot> {
         let (offer, window) = (&self.offers[index], pass.window());
         let peer = pass.get_peer(offer.peer).0;
-        let min_height = peer.claim().first_body_height;
+        let min_height = peer.get_first_body_height();
         let end = window.find_distance(peer.find_last_held_height() + 1);
         let choose_from = |height| {
             let distances = (window.find_distance(height), end);

@@ -7,7 +7,8 @@ use super::serve_queue::Refusal;
 use super::{Connection, ConnectionResult, Encoding, Incoming, Request};
 use crate::serve::Reply;
 use crate::wire::{
-    Claim, Decoded, MAX_CONTROL_LENGTH, MAX_RUN_BYTES, Message, PayloadKind, SubflowMessage,
+    Claim, Decoded, MAX_CONTROL_LENGTH, MAX_RUN_BYTES, Message, PayloadChecksum, PayloadKind,
+    SubflowMessage,
 };
 use crate::{BodyRequest, ConnectionInfo, DisconnectCause, Event, RequestId};
 
@@ -48,6 +49,11 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
     /// The payload that is arriving, if any.
     pub fn incoming_mut(&mut self) -> Option<&mut Incoming<B>> {
         self.incoming.as_mut()
+    }
+
+    /// See [`crate::wire::Codec::get_payload_checksum`].
+    pub fn get_payload_checksum(&self) -> Option<PayloadChecksum> {
+        self.codec.get_payload_checksum()
     }
 
     /// Handles one item from the front of `input`, and returns its length. Returns `None` if more

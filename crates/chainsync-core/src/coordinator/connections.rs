@@ -10,6 +10,9 @@ use crate::tree::Result;
 use crate::wire::{Claim, PayloadKind};
 use crate::{Bottleneck, ConnectionInfo, DisconnectCause, Now, PeerId, RequestId, Storage};
 
+/// How long the body range from a Bitcoin handshake is believed while a block has no source.
+const SERVICE_BITS_LIFETIME: Seconds = 10.0;
+
 impl<S: Storage> Coordinator<S> {
     /// Admits an inbound connection, or returns `None` if the driver must close it.
     /// [`crate::Event::Connected`] or [`crate::Event::Disconnected`] follows.
@@ -136,6 +139,7 @@ impl<S: Storage> Coordinator<S> {
             if let Some(time) = self.limit.get_held_time(self.clock.now()) {
                 self.connector.dial_untried(self.clock.now(), &self.config, time, &mut self.peers);
             }
+            self.renew_service_bits();
             let position = self.get_sync_position();
             self.connector.maintain_connections(
                 self.clock.now(),
@@ -145,6 +149,37 @@ impl<S: Storage> Coordinator<S> {
             );
         }
         Ok(())
+    }
+
+    /// Reconnects to the listed Bitcoin peers that did not offer a block that no peer supplies. They
+    /// state their body range only in the handshake, and may have completed a backfill since.
+    fn renew_service_bits(&mut self) {
+        let (now, window) = (self.clock.now(), self.bodies.window());
+        let find_height = |base| window.get_head(base).map(|slot| slot.run.first_height);
+        let has_source = |height: &u64| {
+            self.peers.values().any(|peer| {
+                (peer.get_first_body_height()..=peer.find_last_held_height()).contains(height)
+            })
+        };
+        let is_late = self.get_commit_wait() > SERVICE_BITS_LIFETIME;
+        let head_height = find_height(self.commit.get_consumed_height()).filter(|_| is_late);
+        let Some(height) = find_height(0).filter(|it| !has_source(it)).or(head_height) else {
+            return;
+        };
+        let mut ids = Vec::new();
+        for (id, peer) in self.peers.iter_mut() {
+            let is_listed = !peer.is_inbound() && !peer.is_discovered();
+            let is_idle = !peer.is_challenging() && peer.link().get_request_count() == 0;
+            let is_stale = !peer.capabilities().answers_every_request
+                && now - peer.connected_at() > SERVICE_BITS_LIFETIME;
+            let is_pruned = height <= peer.common_height() && height < peer.get_first_body_height();
+            if is_listed && is_idle && is_stale && is_pruned {
+                // The peer has not failed, so its backoff must not grow.
+                peer.record_delivery(now);
+                ids.push(*id);
+            }
+        }
+        ids.into_iter().for_each(|id| self.peers.reconnect(id, "closed to renew its service bits"));
     }
 
     fn get_sync_position(&mut self) -> SyncPosition {

@@ -267,10 +267,16 @@ impl Peer {
         self.statement_at.is_some_and(|at| now - at < Self::RELAY_TIMEOUT)
     }
 
+    /// Returns the height below which the peer serves no body.
+    pub(crate) fn get_first_body_height(&self) -> u64 {
+        let retained_count = self.capabilities.retained_body_count.unwrap_or(u64::MAX);
+        self.claim.first_body_height.max((self.common_height + 1).saturating_sub(retained_count))
+    }
+
     /// Whether the peer says that it holds every body of `run`.
     pub(crate) fn has_run(&self, run: Run) -> bool {
         let (first, last) = (run.first_height, run.last.height);
-        if last > self.common_height || first < self.claim.first_body_height {
+        if last > self.common_height || first < self.get_first_body_height() {
             return false;
         }
         let contiguous_height = self.claim.last_body_height.unwrap_or(u64::MAX);

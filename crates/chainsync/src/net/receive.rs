@@ -130,8 +130,17 @@ impl ConnectionTask {
         self.forward_events();
         if let (Some(id), Some(Target { buffer: Some(buffer), request })) = (id, target) {
             let (peer, capabilities) = (self.connection.peer(), self.connection.capabilities());
-            let payload =
-                Payload { peer, id, capabilities, length, expanded_length, buffer, request };
+            let checksum = self.connection.get_payload_checksum();
+            let payload = Payload {
+                peer,
+                id,
+                capabilities,
+                length,
+                expanded_length,
+                checksum,
+                buffer,
+                request,
+            };
             self.context.verifier.submit_payload(payload, self.inputs.clone());
         }
         Ok(true)

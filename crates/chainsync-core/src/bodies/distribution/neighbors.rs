@@ -274,7 +274,7 @@ impl Neighbors {
                 && get_height(peer) >= *cohort.start()
                 && match neighbor.is_local {
                     true => !is_ahead(peer),
-                    false => peer.claim().first_body_height <= head_height,
+                    false => peer.get_first_body_height() <= head_height,
                 };
         }
     }
