@@ -12,6 +12,9 @@ pass starts at a random height, so that frequent restarts do not confine it to t
 Staged bodies in a missing or short segment no longer count as downloaded. The audit's case again expects the loss to be noticed
 without a read.
 
+At first the inventory accepted an index entry of a replaced branch, as the second model tester of the store showed. It now compares
+each entry with its key in `hashes`: `index_of_a_replaced_branch_is_found_before_the_node_is_synced`.
+
 **Cost.** Readiness waits for a read of 36 bytes per block and a `stat` per segment. The scan takes up to 2% of one core and of
 the disk's time.
 

@@ -221,10 +221,12 @@ impl Handle {
     }
 
     /// Like [`Handle::read_pages`], so that unreadable records are corrupt and get repaired. A
-    /// read-only file cannot be repaired, and returns the error.
-    pub(crate) fn read_records(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let unreadable_page = self.read_pages(offset, buffer)?.filter(|_| !self.is_writable);
-        unreadable_page.map_or(Ok(()), |page| Err(page.error))
+    /// read-only file cannot be repaired, and fails. Returns the end of the last unreadable page.
+    pub(crate) fn read_records(&self, offset: u64, buffer: &mut [u8]) -> io::Result<Option<u64>> {
+        match self.read_pages(offset, buffer)? {
+            Some(page) if !self.is_writable => Err(page.error),
+            page => Ok(page.map(|page| page.end_offset)),
+        }
     }
 
     /// Like [`Handle::write_at`], but also into a page that is unreadable. The kernel reads a page

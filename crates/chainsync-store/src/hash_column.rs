@@ -12,7 +12,11 @@ const KEY_LENGTH: usize = 4;
 pub(crate) const LOST_KEY: u32 = 0;
 
 pub(crate) fn compute_key(hash: &BlockHash) -> u32 {
-    let tag = compute_tag(hash);
+    fold_tag(compute_tag(hash))
+}
+
+/// Returns the key of the hash that has `tag`.
+pub(crate) fn fold_tag(tag: u128) -> u32 {
     (tag ^ (tag >> 32) ^ (tag >> 64) ^ (tag >> 96)) as u32
 }
 

@@ -79,6 +79,12 @@ impl Shared {
         first_height: u64,
         count: usize,
     ) -> Result<Option<HeaderRecords>, StorageError> {
+        // The coordinator has given up what it derives from such a record until its repair.
+        let committed_height = self.record.lock().state.committed.height;
+        let heights = first_height.max(committed_height)..first_height.saturating_add(count as u64);
+        if let Some(index) = self.headers.main.find_unreadable_index(heights) {
+            return Err(StorageError::Corrupt { log: LogId::MAIN, index });
+        }
         let mut guard = None;
         loop {
             let Some(records) = self.headers.main.read(first_height, count)? else {

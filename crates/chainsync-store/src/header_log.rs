@@ -1,9 +1,12 @@
 //! A file of fixed-length, checksummed header records.
 
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use chainsync_core::{BlockHash, HeaderRecords, LogId, StorageError};
+use parking_lot::Mutex;
+use rangemap::RangeSet;
 
 use crate::checksum::{CHECKSUM_LENGTH, verify_checksum, write_checksum};
 use crate::directory::Handle;
@@ -25,12 +28,22 @@ pub(crate) struct HeaderLog {
     generation: AtomicU64,
     /// Writeback has been started for the records below this index.
     writeback_count: AtomicU64,
+    /// The records that were reported as corrupt because a read failed, and not written since.
+    unreadable_indexes: Mutex<RangeSet<u64>>,
 }
 
 impl HeaderLog {
     pub(crate) fn new(id: LogId, file: Handle, header_length: usize, count: u64) -> Self {
         let (generation, writeback_count) = (0.into(), count.into());
-        Self { id, file, header_length, count: count.into(), generation, writeback_count }
+        Self {
+            id,
+            file,
+            header_length,
+            count: count.into(),
+            generation,
+            writeback_count,
+            unreadable_indexes: Mutex::default(),
+        }
     }
 
     pub(crate) fn get_count(&self) -> u64 {
@@ -77,6 +90,9 @@ impl HeaderLog {
             self.file.write_records(offset, &encoded)?;
             self.file.check_readable(offset, encoded.len())?;
         }
+        if index > first_index {
+            self.unreadable_indexes.lock().remove(first_index..index);
+        }
         self.count.fetch_max(index, SeqCst);
         Ok(())
     }
@@ -93,11 +109,25 @@ impl HeaderLog {
                 return Ok(None);
             }
             let mut bytes = vec![0; count * self.get_stride()];
-            self.file.read_records(self.compute_offset(first_index), &mut bytes)?;
+            let unreadable_end =
+                self.file.read_records(self.compute_offset(first_index), &mut bytes)?;
             if generation == self.generation.load(SeqCst) {
-                return self.decode(first_index, count, bytes).map(Some);
+                let result = self.decode(first_index, count, bytes);
+                if let (Some(offset), Err(StorageError::Corrupt { index, .. })) =
+                    (unreadable_end, &result)
+                {
+                    let end_index = offset.div_ceil(self.get_stride() as u64).max(index + 1);
+                    self.unreadable_indexes.lock().insert(*index..end_index);
+                }
+                return result.map(Some);
             }
         }
+    }
+
+    /// Returns the lowest of `indexes` whose record was unreadable, and has not been written since.
+    pub(crate) fn find_unreadable_index(&self, indexes: Range<u64>) -> Option<u64> {
+        let first = self.unreadable_indexes.lock().overlapping(&indexes).next()?.start;
+        Some(first.max(indexes.start)).filter(|index| indexes.contains(index))
     }
 
     /// Returns the hash in each of `count` records, or `None` if the record is corrupt.

@@ -17,7 +17,7 @@ use crate::body_index::BodyIndex;
 use crate::commit_record::{CommitRecord, MAX_HEIGHT};
 use crate::directory::{Handle, Poison};
 use crate::error::build_input_error;
-use crate::hash_column::compute_key;
+use crate::hash_column::{compute_key, fold_tag};
 use crate::header_links::HeaderLinks;
 use crate::headers::{Headers, build_range_error};
 use crate::maintenance::{MAX_PENDING_ENTRIES, Maintenance};
@@ -155,15 +155,24 @@ impl Store {
     }
 
     /// Returns those of `heights` whose bodies are committed and not pruned, but have no index entry
-    /// or a missing or short segment. Reads no body. Also restores the lost keys at `heights`.
+    /// that matches their key, or a missing or short segment. Reads no body. Also restores the lost
+    /// keys at `heights`.
     pub fn find_lost_bodies(&self, heights: Range<u64>) -> io::Result<Vec<u64>> {
-        self.shared.read_restored_keys(heights.start..heights.end.min(self.get_header_count()))?;
+        let first_height = heights.start;
+        let keys = self
+            .shared
+            .read_restored_keys(first_height..heights.end.min(self.get_header_count()))?;
         let state = self.get_commit_state();
         let heights = heights.start.max(state.get_lowest_body_height())
             ..heights.end.min(state.committed.height + 1);
         let entries = self.shared.index.read_entries(heights.clone())?;
-        let mut locations: Vec<_> =
-            entries.into_iter().map(|entry| Some(entry?.location)).collect();
+        let locations = heights.clone().zip(entries).map(|(height, entry)| {
+            let key = keys.get((height - first_height) as usize);
+            entry
+                .filter(|entry| key.is_none_or(|key| *key == fold_tag(entry.tag)))
+                .map(|it| it.location)
+        });
+        let mut locations: Vec<_> = locations.collect();
         self.shared.segments.remove_lost_locations(&mut locations)?;
         let lost_heights = heights.zip(locations).filter(|(_, it)| it.is_none()).map(|it| it.0);
         Ok(lost_heights.filter(|height| state.holds_body(*height)).collect())
@@ -536,6 +545,13 @@ impl Shared {
             let message =
                 format!("truncation to {count} headers removes committed height {height}");
             return Err(build_input_error(message));
+        }
+        // The record may be intact, and part of the only proof of the best chain.
+        if let Some(height) = self.headers.main.find_unreadable_index(count..MAX_HEIGHT) {
+            return Err(io::Error::other(format!(
+                "the uncommitted header at height {height} is unreadable; check the disk and try \
+                 again, or if it stays unreadable, remove it with `chainsync rewind`"
+            )));
         }
         self.hide_main_headers(count);
         if count < record.header_count {

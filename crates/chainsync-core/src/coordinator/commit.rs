@@ -107,6 +107,9 @@ impl<S: Storage> Coordinator<S> {
 
     /// Applies the executor's position or rejection, and tells it how far it may run.
     pub(super) fn synchronize_executor(&mut self) -> Result<()> {
+        if self.headers.has_unchecked_checkpoint() {
+            return Ok(());
+        }
         let (now, (committer, chain)) = (self.clock.now(), self.split_committer());
         match committer.update_executor(now, &chain)? {
             // A full node's position comes from the main log, so a reorg has replaced it since.
@@ -158,6 +161,9 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn request_commit(&mut self) -> Result<()> {
+        if self.headers.has_unchecked_checkpoint() {
+            return Ok(());
+        }
         let (now, (committer, chain)) = (self.clock.now(), self.split_committer());
         let action = committer.request_commit(now, &chain)?;
         let check = committer.request_check(&chain);

@@ -4,7 +4,7 @@ use super::Coordinator;
 use crate::headers::{Context, HeaderSync, Outcome};
 use crate::tree::Result;
 use crate::wire::Claim;
-use crate::{Action, PeerId, Storage};
+use crate::{Action, PeerId, StartError, Storage};
 
 impl<S: Storage> Coordinator<S> {
     /// Runs one step of header sync, and routes its outcomes.
@@ -30,6 +30,10 @@ impl<S: Storage> Coordinator<S> {
             match outcome {
                 Outcome::Reorg(height) => self.handle_reorg(height),
                 Outcome::RepairEnded => self.commit.wake_executor(),
+                Outcome::CheckpointConflict(height) => {
+                    let reason = StartError::CheckpointConflict { height }.to_string();
+                    self.actions.push_back(Action::Abort { reason });
+                }
                 Outcome::Repaired => self.counters.repairs += 1,
                 Outcome::AnchoredWithOpenClaim => self.connector.restart_round(self.clock.now()),
                 Outcome::Rejected => {

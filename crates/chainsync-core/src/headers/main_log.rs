@@ -172,14 +172,16 @@ impl HeaderSync {
             return Err(StartError::EmptyAnchor);
         }
         let main_tip = context.tree.get_main_tip();
-        let mut kept_height = committed_height;
+        let (mut kept_height, mut unchecked_checkpoints) = (committed_height, Vec::new());
         for (&height, &hash) in anchor.checkpoints.range(..=main_tip.id.height) {
             match context.tree.is_on_main(BlockId { height, hash }) {
                 Ok(true) => kept_height = kept_height.max(height),
                 Ok(false) if height <= kept_height => {
                     return Err(StartError::CheckpointConflict { height });
                 }
-                Err(StorageError::Corrupt { .. }) if height <= kept_height => {}
+                Err(StorageError::Corrupt { .. }) if height <= kept_height => {
+                    unchecked_checkpoints.push(BlockId { height, hash })
+                }
                 Ok(false) | Err(StorageError::Corrupt { .. }) => {
                     let min_height = context.irreversible_height.clamp(kept_height, height - 1);
                     self.truncate_main_log_between(context, min_height, height)?;
@@ -188,6 +190,9 @@ impl HeaderSync {
                 Err(error) => return Err(error.into()),
             }
         }
+        // A checkpoint above the commits that the log matches vouches for all of them.
+        unchecked_checkpoints.retain(|_| kept_height == committed_height);
+        self.unchecked_checkpoints = unchecked_checkpoints;
         let has_signers = !(anchor.signers.is_empty() && context.tree.anchor.signers.is_empty());
         let is_signer = context.tree.trust.role == Role::Signer
             && anchor.signers == context.tree.anchor.signers;

@@ -121,6 +121,8 @@ pub(crate) enum Outcome {
     Rejected,
     /// A corrupt record, a new anchor or the spool quota has voided headers that may be honest.
     ProofLost,
+    /// The repaired header at this height contradicts its checkpoint.
+    CheckpointConflict(u64),
 }
 
 #[derive(Debug)]
@@ -138,6 +140,8 @@ pub(crate) struct HeaderSync {
     named: NamedBlocks,
     prefetch: Prefetch,
     repair: Option<Repair>,
+    /// The checkpoints whose committed headers were corrupt when the anchor was applied.
+    unchecked_checkpoints: Vec<crate::BlockId>,
     outcomes: VecDeque<Outcome>,
     confirmation_depth: u64,
     has_anchored_chain: bool,
@@ -161,6 +165,7 @@ impl HeaderSync {
             named: NamedBlocks::default(),
             prefetch: Prefetch::default(),
             repair: None,
+            unchecked_checkpoints: Vec::new(),
             outcomes: VecDeque::new(),
             confirmation_depth: config.confirmation_depth,
             has_anchored_chain: false,

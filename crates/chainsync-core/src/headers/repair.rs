@@ -288,7 +288,7 @@ impl HeaderSync {
         context: &mut Context<'_, S>,
     ) -> Result<()> {
         let now = context.now;
-        let Some(repair) = &mut self.repair else { return Ok(()) };
+        let Some(repair) = &mut self.repair else { return self.compare_checkpoints(context.tree) };
         for (id, _) in self.sessions.iter().filter(|(_, session)| has_repair_job(session)) {
             if let Some(peer) = context.peers.get_mut(id) {
                 peer.delay_bodies(now + BODY_DELAY);
@@ -320,6 +320,23 @@ impl HeaderSync {
         let peer_count = FAN_OUT.compute_limit(f64::from(repair.round_count) * ROUND_INTERVAL);
         for (peer, session) in available.into_iter().take(peer_count) {
             repair.send_request(context, *peer, session);
+        }
+        Ok(())
+    }
+
+    /// Whether the committed chain may contradict a checkpoint whose header awaits its repair.
+    pub(crate) fn has_unchecked_checkpoint(&self) -> bool {
+        !self.unchecked_checkpoints.is_empty()
+    }
+
+    /// The error for a header that is still corrupt starts its repair.
+    fn compare_checkpoints<S: Storage>(&mut self, tree: &Tree<S>) -> Result<()> {
+        while let Some(&checkpoint) = self.unchecked_checkpoints.last() {
+            if !tree.is_on_main(checkpoint)? {
+                self.outcomes.push_back(Outcome::CheckpointConflict(checkpoint.height));
+                break;
+            }
+            self.unchecked_checkpoints.pop();
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Stale content that passes its checksum, unreadable pages, and missing files.
 
-use chainsync_core::{LogId, Storage};
+use chainsync_core::{LogId, Storage, StorageError};
 use chainsync_store::fs::FileSystem;
 use chainsync_store::fs::memory::{Fault, Operation, Tail};
 use chainsync_store::{Options, Store};
@@ -174,4 +174,25 @@ fn reopen_frees_the_unused_space_of_the_failed_tail() {
     let store = store.reopen(&build_genesis(), &Options::default()).unwrap().0;
     assert!(directory.path().join("segments/0000000000").metadata().unwrap().len() < 65_536);
     assert!((1..=8).all(|height| chain.has_intact_body(&store, height)));
+}
+
+#[test]
+fn header_that_was_unreadable_is_repaired_and_never_truncated() {
+    let (disk, chain) = (Disk::new(0), TestChain::generate(0, 100));
+    let mut store = disk.open();
+    store.append_headers(LogId::MAIN, &chain.get_records(1..101)).unwrap();
+    store.commit(&chain.build_state(90, 1)).unwrap();
+    disk.make_page_unreadable("headers", 8192);
+    let is_corrupt = |store: &Store, height| {
+        matches!(store.read_main_headers(height, 1), Err(StorageError::Corrupt { .. }))
+    };
+    assert!(is_corrupt(&store, 90) && is_corrupt(&store, 100));
+    disk.file_system.make_pages_readable();
+    // The coordinator relies on a corrupt record to stay so until its repair.
+    assert!(is_corrupt(&store, 90) && is_corrupt(&store, 100));
+    assert!(store.truncate_headers(LogId::MAIN, 95).is_err());
+    assert_eq!(store.get_header_count(), 101);
+    store.repair_headers(LogId::MAIN, 90, &chain.get_records(90..101)).unwrap();
+    assert!(!is_corrupt(&store, 90));
+    store.truncate_headers(LogId::MAIN, 95).unwrap();
 }

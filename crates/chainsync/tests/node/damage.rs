@@ -275,3 +275,34 @@ fn header_that_is_stale_in_every_file_is_never_served() {
     let is_correct = header.is_none_or(|header| header.id.hash == chain.hashes[65]);
     assert!(is_correct, "bug 107: a header that is stale in three files is served");
 }
+
+#[test]
+fn index_of_a_replaced_branch_is_found_before_the_node_is_synced() {
+    let chain = TestChain::generate(100, |_| 5000);
+    let directory = create_stale_store(&chain, &["index"]);
+    let node = chain.start_node(directory.path(), &[start_honest_peer(&chain)]);
+    let status = wait_for_status(&node, |status| status.sync.state == SyncState::Synced);
+    assert_eq!(status.corruption.found_blocks, 10);
+}
+
+#[test]
+fn checkpoint_at_a_corrupt_header_is_compared_after_the_repair() {
+    let chain = TestChain::generate(100, |_| 500);
+    for is_conflict in [false, true] {
+        let directory = create_synced_store(&chain);
+        edit_file(&directory, "headers", |bytes| {
+            let offsets = locate_records(&chain, bytes, 50..51);
+            bytes[offsets].fill(0);
+        });
+        let mut config = chain.create_config(&[start_honest_peer(&chain)]);
+        config.anchor.checkpoints.insert(50, chain.hashes[50 + usize::from(is_conflict)]);
+        let node = chain.describe_node(directory.path(), config);
+        let node = node.start(create_executor(directory.path())).unwrap();
+        if is_conflict {
+            let error = crate::disk_faults::wait_for_exit(&node).to_string();
+            assert!(error.contains("checkpoint at height 50 contradicts"), "{error}");
+        } else {
+            assert_repaired(&chain, &node);
+        }
+    }
+}

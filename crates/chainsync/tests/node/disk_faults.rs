@@ -25,7 +25,7 @@ fn read_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 }
 
 /// Waits until `node` has ended by itself, and returns the reason.
-fn wait_for_exit(node: &NodeHandle) -> NodeError {
+pub(crate) fn wait_for_exit(node: &NodeHandle) -> NodeError {
     assert!(wait_until(|| node.watch_status().has_changed().is_err()), "the node still runs");
     node.wait().unwrap_err()
 }

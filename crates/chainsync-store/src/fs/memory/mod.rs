@@ -236,6 +236,11 @@ impl MemoryFileSystem {
         Ok(())
     }
 
+    /// Ends the effect of [`MemoryFileSystem::make_page_unreadable`], as after a transient fault.
+    pub fn make_pages_readable(&self) {
+        self.0.lock().files.values_mut().for_each(|file| file.unreadable_pages.clear());
+    }
+
     /// Applies `edit` to both the cached and the durable content of a file.
     pub fn corrupt_file(&self, path: &Path, edit: impl Fn(&mut Vec<u8>)) -> io::Result<()> {
         let mut state = self.0.lock();
