@@ -11,6 +11,9 @@ fair part of it (`headers/link_share.rs`). Without those two conditions a drippi
 allowance and all run at once, so sibling branches add nothing and a liar that leaves takes nothing away. In the original script, 4 of 4
 nodes now commit the honest chain, after 31.1 to 31.7 s.
 
+**Attempt.** At first all earned time could be saved. The liars of bug 213 send most of the honest work at once and then drip, and so
+held commits for 30.7 s. Only 8 s are saved now (`work_that_has_stopped_growing_holds_nothing_beyond_the_deadline`).
+
 **Cost.** The node cannot tell such a proof from a liar with as much work, so promise 4 yields; see [513](513-forks-with-work-delay-commits.md).
 An honest branch whose first headers have little of its work earns little time.
 

@@ -130,7 +130,7 @@ pub struct CommitState {
     /// The executor may have persisted it. Falls only after a rejection, a new position of the
     /// executor, or a checkpoint that contradicts it.
     pub released: BlockId,
-    /// The commit limit, so that a restart need not wait for claims again.
+    /// The commit limit, so that a restart need not wait for a low work rate again.
     pub limit: BlockId,
     /// The store holds every body from this height up to `committed`. At least 1. It decreases
     /// only when `backfill` reaches it. See also [`CommitState::get_resume_height`].

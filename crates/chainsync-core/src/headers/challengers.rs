@@ -145,7 +145,7 @@ impl Challengers {
                 .then(|| find_divergence(record.id))
                 .filter(|it| !it.has_forked || it.common_height >= hold.base_height);
             // Its branch has won, or was never in conflict with this chain.
-            if has_new_chain && divergence.is_none_or(|it| it.evidence.work_fraction.is_none()) {
+            if has_new_chain && divergence.is_none_or(|it| it.evidence.work.is_none()) {
                 record.contest.reset_conflict();
             }
             match divergence {
@@ -250,7 +250,7 @@ mod tests {
     const UNLOCATED: Divergence = Divergence {
         common_height: 0,
         has_forked: false,
-        evidence: Evidence { work_fraction: None, link_share: 1.0 },
+        evidence: Evidence { work: None, link_share: 1.0 },
     };
 
     fn create_address(port: u16) -> SocketAddr {

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use super::challengers::Divergence;
-use super::contest::Evidence;
+use super::contest::{ConflictingWork, Evidence};
 use super::session::Session;
 use super::{Awaited, Context, HeaderSync, Outcome};
 use crate::hold::{Challenges, HoldState};
@@ -35,15 +35,17 @@ impl<S: Storage> Comparison<'_, S> {
     fn find_divergence(&self, id: PeerId) -> Divergence {
         let (pin, tip) = (self.tree.get_pin(id), self.best.unwrap_or(self.leader));
         let common = self.tree.find_common_ancestor(pin, tip);
-        let work_fraction = (common != pin && common.work < tip.work).then(|| {
-            f64::from(pin.work.saturating_sub(common.work)) / f64::from(tip.work - common.work)
+        let work = (common != pin && common.work < tip.work).then_some(ConflictingWork {
+            fork: common.work,
+            pin: pin.work,
+            tip: tip.work,
         });
         let link_share = self.link_shares.get(&id).copied().unwrap_or(1.0);
         Divergence {
             common_height: self.best.map_or(0, |_| common.id.height),
             // Discarded headers may equal those of the best chain.
             has_forked: self.best.is_some() && common != pin && self.tree.is_stored(pin),
-            evidence: Evidence { work_fraction, link_share },
+            evidence: Evidence { work, link_share },
         }
     }
 }

@@ -4,17 +4,37 @@
 //! Verified conflicting work does so beyond that deadline, for a time in proportion to the work. Both
 //! times accumulate across commits, or a liar could allow only a few blocks in each gap.
 
+use crate::Work;
 use crate::meter::Seconds;
 use crate::timeouts::{HOLD_DURATION, PROOF_CREDIT, PROOF_DURATION, SILENCE_TIMEOUT};
 
 /// A branch needs no work in proportion for this long, because its first reply is short.
 const GRACE_DURATION: Seconds = SILENCE_TIMEOUT;
+/// The unused time of earlier replies that is kept. It covers two outages, and keeps a liar from
+/// sending its work at once and then dripping.
+const MAX_SAVED_TIME: Seconds = 8.0;
+
+/// The verified headers of a challenger that conflict with the best chain.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ConflictingWork {
+    /// The total work at the fork, at the challenger's pin, and at the heavier tip of the best chain.
+    pub(super) fork: Work,
+    pub(super) pin: Work,
+    pub(super) tip: Work,
+}
+
+impl ConflictingWork {
+    /// Returns the time that the pin's work above `base` earns.
+    fn compute_credit(&self, base: Work) -> Seconds {
+        let work = self.pin.saturating_sub(base.max(self.fork));
+        PROOF_CREDIT * f64::from(work) / f64::from(self.tip - self.fork)
+    }
+}
 
 /// What a challenger has verified, and how much of the link it gets for more.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Evidence {
-    /// Its work above the fork, as a part of the best chain's. `None` if no header conflicts.
-    pub(super) work_fraction: Option<f64>,
+    pub(super) work: Option<ConflictingWork>,
     /// See [`super::link_share::LinkShare::compute_share`].
     pub(super) link_share: f64,
 }
@@ -22,7 +42,10 @@ pub(super) struct Evidence {
 #[derive(Clone, Copy, Debug)]
 struct Conflict {
     verified_at: Seconds,
-    work_fraction: f64,
+    /// The link time that all its work has earned, and that its latest work leaves it.
+    total_credit: Seconds,
+    recent_credit: Seconds,
+    max_work: Work,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -45,7 +68,7 @@ impl Contest {
         &mut self,
         (now, elapsed): (Seconds, Seconds),
         contested_height: Option<u64>,
-        Evidence { work_fraction, link_share }: Evidence,
+        Evidence { work, link_share }: Evidence,
     ) {
         self.end_height = self.end_height.or(contested_height);
         self.claim_time += contested_height.map_or(0.0, |_| elapsed);
@@ -54,9 +77,19 @@ impl Contest {
             Some(_) => self.link_time += elapsed * link_share,
             None => {}
         }
-        if let Some(work_fraction) = work_fraction {
-            let verified_at = self.conflict.map_or(now, |it| it.verified_at);
-            self.conflict = Some(Conflict { verified_at, work_fraction });
+        let Some(work) = work else { return };
+        let new = Conflict {
+            verified_at: now,
+            total_credit: 0.0,
+            recent_credit: Seconds::INFINITY,
+            max_work: Work::ZERO,
+        };
+        let conflict = self.conflict.get_or_insert(new);
+        conflict.total_credit = work.compute_credit(work.fork);
+        if work.pin > conflict.max_work {
+            let saved_credit = conflict.recent_credit.min(self.link_time + MAX_SAVED_TIME);
+            conflict.recent_credit = saved_credit + work.compute_credit(conflict.max_work);
+            conflict.max_work = work.pin;
         }
     }
 
@@ -82,7 +115,8 @@ impl Contest {
     /// Whether conflicting work was verified before `deadline`, and has kept pace with its time.
     pub(super) fn has_enough_work(&self, deadline: Seconds) -> bool {
         self.conflict.is_some_and(|it| {
-            let max_time = (PROOF_CREDIT * it.work_fraction).min(HOLD_DURATION - GRACE_DURATION);
+            let max_time =
+                it.total_credit.min(it.recent_credit).min(HOLD_DURATION - GRACE_DURATION);
             it.verified_at < deadline && self.link_time < max_time
         })
     }

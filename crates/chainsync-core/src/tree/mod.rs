@@ -120,6 +120,8 @@ pub(crate) struct Tree<S> {
     /// Increases whenever a header is added, moved or removed.
     pub(crate) version: u64,
     next_log: u64,
+    /// As of the last step of fork choice.
+    irreversible_height: u64,
     suffix_copy: Option<select::SuffixCopy>,
     /// Spooled records that all branches share, and that each may use regardless.
     shared_quota: u64,
@@ -172,6 +174,7 @@ impl<S: Storage> Tree<S> {
             reset_peers: Vec::new(),
             version: 1,
             next_log: 1,
+            irreversible_height: state.committed.height,
             suffix_copy: None,
             shared_quota,
             branch_quota: shared_quota

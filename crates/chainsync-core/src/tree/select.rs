@@ -121,6 +121,7 @@ impl<S: Storage> Tree<S> {
             let leader = self.find_leader();
             self.is_anchored(new_tip)
                 && self.find_present(new_tip) == new_tip
+                && self.find_fork(new_tip).id.height >= self.irreversible_height
                 && (leader.work <= new_tip.work || !self.is_anchored(leader))
         };
         match self.trust.role {
@@ -146,6 +147,7 @@ impl<S: Storage> Tree<S> {
 
     /// Takes one bounded step toward the winning chain. Never replaces `irreversible_height`.
     pub(crate) fn advance_fork_choice(&mut self, irreversible_height: u64) -> Result<Selection> {
+        self.irreversible_height = irreversible_height;
         self.confirm_main_log(irreversible_height)?;
         self.keep_source_nodes();
         let mut copy = self.suffix_copy.take();

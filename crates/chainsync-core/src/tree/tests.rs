@@ -327,3 +327,19 @@ fn fork_choice_does_not_walk_the_paths_of_lighter_forks() {
     cov_mark::check_count!(path_is_searched_for_future_headers, 2);
     assert_eq!((tree.find_best().unwrap().id, tree.find_leader().id), (expected, expected));
 }
+
+#[test]
+fn heavier_fork_below_the_irreversible_height_stays_within_the_spool_quota() {
+    let (mut tree, trunk) = (create_tree(50 * RECORD_LENGTH as u64), Headers::new(20));
+    tree.add_chain(1, &trunk, LATE_TIME);
+    tree.select_chain(LATE_TIME);
+    let fork = trunk.create_fork(10, 11..=1000, 1);
+    for start in (0..1000).step_by(25) {
+        tree.add_headers(2, &fork, start..start + 25, LATE_TIME);
+        assert_eq!(tree.advance_fork_choice(15).unwrap(), Selection::DeepFork(10));
+        tree.collect_garbage().unwrap();
+    }
+    let spool_bytes: usize = tree.storage.bytes.range(LogId(1)..).map(|(_, it)| it.len()).sum();
+    assert!(spool_bytes <= 50 * RECORD_LENGTH, "{} records", spool_bytes / RECORD_LENGTH);
+    assert_eq!(tree.deep_fork.map(|fork| fork.work), Some(tree.get_pin(PeerId(2)).work));
+}

@@ -146,3 +146,26 @@ fn heavier_chain_without_bodies_does_not_stop_commits() {
     harness.run_for(30.0);
     assert!(harness.get_status().committed.height > 50, "bug 510: no commit for 30 s");
 }
+
+/// The liar connects after 10 s, sends 90% of the honest work at once, and then drips.
+#[test]
+fn work_that_has_stopped_growing_holds_nothing_beyond_the_deadline() {
+    let honest = Branch::new(20_000);
+    let fork = honest.create_fork(0, 19_900, 1, 2);
+    let claim = Claim { work: Some(Work::MAX), ..fork.create_claim() };
+    let servers =
+        vec![Server::new(&honest, 50e6), Server { claim, ..create_dripping_liar(&honest, 0) }];
+    let mut harness = Harness::new(Settings::default(), &honest, servers);
+    harness.run_for(10.0);
+    let liar = Server { claim, ..Server::new(&fork, 50e6) };
+    harness.servers.push(liar.with_script(move |_, request| match request {
+        Message::GetHeaders { locator, .. } if locator[0].height > Some(18_000) => {
+            vec![(0.2, build_short_reply(&fork, request, 1))]
+        }
+        _ => vec![(0.0, build_reply(&fork, request))],
+    }));
+    list_all_servers(&mut harness);
+    harness.run_for(10.0);
+    assert_eq!(harness.get_status().commit_limit, 0);
+    harness.run_to_height(1, 10.0);
+}
