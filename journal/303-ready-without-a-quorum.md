@@ -17,3 +17,4 @@ cannot tell that from a signer whose clock is slow.
 
 **Test.** `follower_reports_a_lost_quorum_within_30_seconds_despite_replays_and_a_slow_clock` in the core's adversary tests. The original case
 is now unready after 21 s.
+`liar_that_delays_heartbeats_does_not_keep_a_follower_ready` shows what remains, and is expected to fail.

@@ -14,3 +14,4 @@ their own maximum, so that one of them cannot hide a later skew in the other dir
 still reports it. A node that has just started has seen no heartbeat, so an old recording that is played in order looks exactly like a local clock that is ahead.
 
 **Test.** `replayed_heartbeat_is_no_clock_skew` in the core's adversary tests.
+`recording_of_old_heartbeats_is_no_clock_skew_after_a_start` shows what remains, and is expected to fail.

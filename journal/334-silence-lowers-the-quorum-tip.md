@@ -17,3 +17,4 @@ made a daemon test fail now and then. A heartbeat is now synced only if it names
 the lagging signer and the follower restart while the other signer is lost.
 
 **Tests.** `silent_signer_lowers_no_quorum_tip_and_makes_no_lagging_signer_synced` and `signer_whose_source_is_replaced_withdraws_no_block`, in the core's adversary tests.
+`silent_signer_lowers_no_quorum_tip_after_a_restart` shows what remains, and is expected to fail.

@@ -16,3 +16,4 @@ keeps the quorum tip and its commits, but reports `body_unavailable` after 25 s,
 
 **Tests.** `follower_gets_bodies_from_an_archive_whose_tip_no_signer_names` (1,024 of 1,890 without the fix) and
 `signer_keeps_the_tips_of_other_signers_for_its_followers_outside_its_chain`, in the core's adversary tests.
+`follower_behind_the_losing_signer_of_a_tie_stays_ready` shows what remains, and is expected to fail.

@@ -165,3 +165,56 @@ fn invalid_mark_of_another_branch_does_not_stall_a_node_whose_peers_are_inbound(
         assert_eq!(get_stall_code(&harness), expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 303: delayed heartbeats keep a follower ready")]
+fn liar_that_delays_heartbeats_does_not_keep_a_follower_ready() {
+    let honest = Branch::new(100);
+    let mut harness = start_harness(&[&honest]);
+    run_with_clock(&mut harness, 5, Some(&honest));
+    // The signers are lost after 3 s, and their last heartbeats arrive 15 s apart.
+    let start_time = harness.unix_seconds;
+    for index in 0..3 {
+        let now = std::mem::replace(&mut harness.unix_seconds, start_time + index);
+        let heartbeats = [0, 1].map(|key| sign_heartbeat(key, &harness, &honest, [90, 100]));
+        harness.unix_seconds = now;
+        heartbeats.into_iter().for_each(|message| harness.send_message(0, message));
+        run_with_clock(&mut harness, 15, None);
+    }
+    let is_synced = harness.get_status().state == SyncState::Synced;
+    assert!(!is_synced, "bug 303: delayed heartbeats keep a follower ready");
+}
+
+#[test]
+#[should_panic(expected = "bug 314: a recording looks like a clock skew after a start")]
+fn recording_of_old_heartbeats_is_no_clock_skew_after_a_start() {
+    let honest = Branch::new(100);
+    let mut harness = start_harness(&[&honest]);
+    send_signatures(&mut harness, 0, &honest, [90, 90]);
+    for _ in 0..20 {
+        harness.unix_seconds -= 90;
+        let heartbeat = sign_heartbeat(1, &harness, &honest, [90, 100]);
+        harness.unix_seconds += 90;
+        harness.send_message(0, heartbeat);
+        run_with_clock(&mut harness, 1, None);
+    }
+    let is_skew = get_stall_code(&harness) == Some("clock_skew");
+    assert!(!is_skew, "bug 314: a recording looks like a clock skew after a start");
+}
+
+#[test]
+#[should_panic(expected = "bug 334: a restart forgets the tip of a lost signer")]
+fn silent_signer_lowers_no_quorum_tip_after_a_restart() {
+    let honest = Branch::new(112);
+    let mut harness = start_harness(&[&honest]);
+    run_with_clock(&mut harness, 5, Some(&honest));
+    let config = Config::new(harness.coordinator.anchor().clone(), vec!["192.0.2.255:0".into()]);
+    harness.restart_node(config, 113);
+    harness.run_for(1.0);
+    for (key, tip_height) in [(1, 112), (2, 105)] {
+        harness.send_message(0, sign_heartbeat(key, &harness, &honest, [102, tip_height]));
+    }
+    harness.run_for(1.0);
+    let is_lower = harness.get_status().signers.quorum_tip_height == Some(105);
+    assert!(!is_lower, "bug 334: a restart forgets the tip of a lost signer");
+}
