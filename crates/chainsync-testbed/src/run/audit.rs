@@ -81,7 +81,18 @@ pub(super) fn audit_store(node: &Node<'_>) -> Result<()> {
         .spawn_process(node.build_command("verify", is_old, None), &log_path)?
         .wait()?;
     let mut errors = Vec::new();
-    if !status.success() {
+    let scenario = &layout.plan.scenario;
+    let expects_deep_fork =
+        scenario.assertions.stall_codes.as_ref().is_some_and(|it| *it == ["deep_fork"]);
+    let is_expected = if expects_deep_fork {
+        // An older release does not report the fork.
+        let may_pass = is_old || scenario.node.binary.is_some();
+        read_log_tail(&log_path).contains("DISPUTED: the store is intact")
+            || (may_pass && status.success())
+    } else {
+        status.success()
+    };
+    if !is_expected {
         errors.push(format!("chainsync verify ended with {status}: {}", read_log_tail(&log_path)));
     }
     // The binary of another commit may have another store format.
