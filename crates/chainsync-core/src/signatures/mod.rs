@@ -142,7 +142,12 @@ impl Signatures {
     /// Whether the work rule may commit blocks above the signed one. A quorum's signature binds a
     /// signer like a checkpoint, so it waits until it has found that block.
     pub(crate) fn allows_work_rule(&self, tree: &Tree<impl Storage>) -> bool {
+        // A release that a removed source brought must be withdrawn, and not just wait for depth.
+        let has_foreign_release = tree.has_foreign_headers()
+            && tree.find_best().map(|it| tree.find_fork(it).id.height)
+                < Some(self.evaluated_release.height);
         tree.trust.role != Role::Follower
+            && !has_foreign_release
             && !self.lacks_signed_block
             && self.quorum.get_conflict().is_none()
     }
