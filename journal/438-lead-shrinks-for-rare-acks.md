@@ -8,10 +8,10 @@
 8 s. So it shrank for a longer latency, and grew to 8 s for a slow engine that acknowledges whole frames.
 
 **Fix.** Two acknowledgements of different sizes tell the cases apart: the intercept of duration over block count is the fixed latency. The
-lead covers twice that, with no cap, and otherwise at most 2 s of execution.
+lead covers two to four times that, with no cap, and otherwise at most 2 s of execution.
 
 **Alternative.** Never lowering the lead after such an acknowledgement would keep a lead of minutes for an engine that has slowed down.
 
-**Cost.** Such an engine starts at 64 blocks, and its grant doubles once for each `ACK`.
+**Cost.** Such an engine starts at 64 blocks, and its grant grows fourfold with each `ACK`. Doubling was too slow for the tester's script.
 
 **Tests.** `lead_grows_for_an_executor_that_acknowledges_each_grant_after_a_fixed_delay` and `lead_stays_short_for_a_slow_executor_that_acknowledges_whole_grants`.

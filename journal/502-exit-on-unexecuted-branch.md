@@ -14,4 +14,4 @@ checkpoint to add, and attaches the engine as soon as the selected chain has its
 executing the other branch, which the engine cannot do, so safety wins over progress.
 
 **Tests.** `engine_on_another_branch_waits_for_a_checkpoint`. `engine_on_another_branch_is_refused` now has a checkpoint, and the
-simulator no longer accepts any exit.
+simulator no longer accepts any exit. `wiped_node_follows_its_executor_past_a_heavier_invalid_branch` is the expected failure for what remains.

@@ -153,8 +153,8 @@ pub struct CommitState {
 }
 
 impl CommitState {
-    /// A mark that is dropped beyond this count only costs executing the block again.
-    pub const MAX_INVALID_BLOCKS: usize = 64;
+    /// Bounds the marks' memory. Each takes an invalid branch that has been the heaviest.
+    pub const MAX_INVALID_BLOCKS: usize = 4096;
     /// One for each key that an anchor may list.
     pub const MAX_SIGNATURES: usize = 16;
 

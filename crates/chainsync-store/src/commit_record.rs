@@ -24,7 +24,9 @@ pub(crate) const COPY_LENGTH: usize = 4096;
 const SLOT_LENGTH: usize = 2 * COPY_LENGTH;
 /// With signatures, only the newest marks of invalid blocks may fit: 41 beside 16 signatures.
 const LIST_CAPACITY: usize = COPY_LENGTH - 280;
-const BLOCK_LENGTH: usize = 40;
+/// The most marks in a record. The older ones are in a file of their own.
+pub(crate) const MAX_RECORDED_MARKS: usize = 64;
+pub(crate) const BLOCK_LENGTH: usize = 40;
 const SIGNATURE_LENGTH: usize = 32 + BLOCK_LENGTH + 64;
 const CONFLICT_LENGTH: usize = 2 * BLOCK_LENGTH + 8;
 pub(crate) const FILE_LENGTH: usize = 2 * SLOT_LENGTH;
@@ -88,7 +90,7 @@ impl CommitRecord {
         copy.put_u64_le(state.first_body_height);
         let evidence_length = state.signatures.len() * SIGNATURE_LENGTH
             + state.signer_conflict.map_or(0, |_| CONFLICT_LENGTH);
-        let max_count = (LIST_CAPACITY - evidence_length) / BLOCK_LENGTH;
+        let max_count = MAX_RECORDED_MARKS.min((LIST_CAPACITY - evidence_length) / BLOCK_LENGTH);
         let invalid_blocks = state.invalid_blocks.rchunks(max_count).next().unwrap_or_default();
         copy.put_u8(invalid_blocks.len() as u8);
         let positions = [&state.committed, &state.released, &state.limit];
@@ -117,7 +119,8 @@ impl CommitRecord {
     pub(crate) fn decode(copy: &[u8]) -> Option<Self> {
         let mut payload = verify_checksum(0, copy)?;
         decode_version(&mut payload).filter(|version| *version == FORMAT_VERSION)?;
-        Self::decode_fields(&mut payload).ok().filter(Self::is_consistent)
+        let record = Self::decode_fields(&mut payload).ok().filter(Self::is_consistent)?;
+        (record.state.invalid_blocks.len() <= MAX_RECORDED_MARKS).then_some(record)
     }
 
     fn decode_fields(payload: &mut &[u8]) -> Result<Self, TryGetError> {
@@ -195,12 +198,12 @@ fn decode_conflict(payload: &mut &[u8]) -> Result<Option<SignerConflict>, TryGet
     Ok(Some(SignerConflict { signed, other, max_fork_height }))
 }
 
-fn encode_block(copy: &mut Vec<u8>, block: &BlockId) {
+pub(crate) fn encode_block(copy: &mut Vec<u8>, block: &BlockId) {
     copy.put_u64_le(block.height);
     copy.put_slice(&block.hash.0);
 }
 
-fn decode_block(payload: &mut &[u8]) -> Result<BlockId, TryGetError> {
+pub(crate) fn decode_block(payload: &mut &[u8]) -> Result<BlockId, TryGetError> {
     Ok(BlockId { height: payload.try_get_u64_le()?, hash: decode_hash(payload)? })
 }
 

@@ -15,7 +15,7 @@ const INPUT_COUNT: usize = 200_000;
 fn fuzzed_commit_records_are_rejected_or_consistent() {
     let mut rng = StdRng::seed_from_u64(1);
     let block = BlockId { height: 5, hash: BlockHash([3; 32]) };
-    let invalid_blocks = vec![block; CommitState::MAX_INVALID_BLOCKS];
+    let invalid_blocks = vec![block; crate::commit_record::MAX_RECORDED_MARKS];
     let state = CommitState { invalid_blocks, ..CommitState::at_genesis(block) };
     let record = CommitRecord {
         genesis_hash: block.hash,

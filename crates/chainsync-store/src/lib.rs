@@ -24,6 +24,7 @@ mod hash_column;
 mod header_links;
 mod header_log;
 mod headers;
+mod invalid_blocks;
 mod maintenance;
 mod options;
 mod pinned_directory;

@@ -15,6 +15,7 @@ use crate::error::allow_missing;
 use crate::fs::{DirectoryLock, OpenMode};
 use crate::header_links::HeaderLinks;
 use crate::headers::Headers;
+use crate::invalid_blocks::load_marks;
 use crate::segments::{SEGMENT_DIRECTORY, Segments};
 use crate::spools::SPOOL_DIRECTORY;
 use crate::store::Shared;
@@ -90,6 +91,7 @@ pub(crate) fn open_store(
             [record.genesis_hash, genesis.hash].map(|hash| format!("{hash:?}"));
         return Err(OpenError::WrongChain { directory: path, actual, expected });
     }
+    load_marks(&root, &mut record.state.invalid_blocks)?;
     if options.access == Access::Snapshot {
         record.header_count = record.state.committed.height + 1;
     }
@@ -119,6 +121,7 @@ pub(crate) fn open_store(
         pruner: Mutex::default(),
         staging_quota: u64::MAX.into(),
         poison: root.poison.clone(),
+        root: root.clone(),
         write_gate: WriteGate::default(),
         commit_file: Mutex::new(commit_file),
         record: Mutex::new(record),

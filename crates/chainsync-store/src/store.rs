@@ -15,11 +15,12 @@ use crate::aligned_buffer::check_buffer;
 use crate::body_checksums::BodyChecksums;
 use crate::body_index::BodyIndex;
 use crate::commit_record::{CommitRecord, MAX_HEIGHT};
-use crate::directory::{Handle, Poison};
+use crate::directory::{Directory, Handle, Poison};
 use crate::error::build_input_error;
 use crate::hash_column::{compute_key, fold_tag};
 use crate::header_links::HeaderLinks;
 use crate::headers::{Headers, build_range_error};
+use crate::invalid_blocks::save_marks;
 use crate::maintenance::{MAX_PENDING_ENTRIES, Maintenance};
 use crate::recovery::{LockedDirectory, open_store};
 use crate::segments::{DATA_OFFSET, Limits, MAX_RUN_LENGTH, Pass, Pruner, RunData, Segments};
@@ -440,6 +441,7 @@ pub(crate) struct Shared {
     pub(crate) pruner: Mutex<Pruner>,
     pub(crate) staging_quota: AtomicU64,
     pub(crate) poison: Poison,
+    pub(crate) root: Directory,
     pub(crate) write_gate: WriteGate,
     /// Locked for the whole of a commit or a truncation of the main log, and to wait for either.
     pub(crate) commit_file: Mutex<Handle>,
@@ -512,6 +514,9 @@ impl Shared {
         commit_file: &Handle,
         mut record: CommitRecord,
     ) -> io::Result<()> {
+        if record.state.invalid_blocks != self.record.lock().state.invalid_blocks {
+            save_marks(&self.root, &record.state.invalid_blocks)?;
+        }
         for _ in 0..2 {
             record.sequence += 1;
             record.write(commit_file)?;

@@ -47,6 +47,7 @@ impl ReleaseLead {
         self.busy_time = scale * busy_time;
         let (count, (last_count, last_duration)) = (block_count as f64, self.last_sample);
         self.last_sample = (count, duration);
+        self.fixed_latency = self.fixed_latency.min(duration);
         // The intercept of the line through both samples, if they are far enough apart.
         if (count - last_count).abs() > 0.1 * count {
             let intercept = (last_duration * count - duration * last_count) / (count - last_count);
@@ -61,7 +62,10 @@ impl ReleaseLead {
     /// At least 1. An acknowledgement waits for the commit in progress, and its release for the next.
     pub(super) fn count_blocks(&self) -> u64 {
         let (last_count, interval) = self.last_sample;
-        let latency = interval.min(MAX_INTERVAL).max(self.fixed_latency) + self.commit_latency;
+        // While the execution is a small part of each interval, the lead grows twice as fast.
+        let factor = if self.fixed_latency > 0.75 * interval { 2.0 } else { 1.0 };
+        let latency =
+            interval.min(MAX_INTERVAL).max(factor * self.fixed_latency) + self.commit_latency;
         let rate = self.block_count / self.busy_time.max(MIN_BUSY_TIME);
         // Samples of a single block alone would never show a fixed latency.
         let min_count = if last_count == 1.0 { 2 } else { 1 };

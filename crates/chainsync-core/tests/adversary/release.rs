@@ -10,7 +10,7 @@ use chainsync_core::{
 };
 
 use crate::chain::{BODY_LENGTH, Branch, CHAIN, HEADER_LENGTH};
-use crate::harness::Settings;
+use crate::harness::{Harness, Server, Settings};
 use crate::storage::HeaderLogs;
 
 const TIP_HEIGHT: u64 = 1000;
@@ -216,4 +216,18 @@ fn executed_blocks_are_not_committed_on_the_work_of_a_rejected_branch() {
     let block = get_id(&fixture.branch, 151);
     fixture.emit_event(Event::ExecutionRejected { block, reason: "invalid".into() });
     assert_eq!(fixture.run_for(60).committed.height, 100, "the rest has too low a work rate");
+}
+
+/// The heavier branch would fail execution at height 51, but the executor is past that height.
+#[test]
+#[should_panic(expected = "bug 502: no commit beside an honest peer")]
+fn wiped_node_follows_its_executor_past_a_heavier_invalid_branch() {
+    let honest = Branch::new(100);
+    let branches = [&honest, &honest.create_fork(50, 100, 2, 1)];
+    let servers = branches.map(|branch| Server::new(branch, 1e8)).into();
+    let mut harness = Harness::new(Settings::default(), &honest, servers);
+    let event = Event::ExecutorReady { position: get_id(&honest, 70) };
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    harness.run_for(30.0);
+    assert!(harness.get_status().committed.height > 0, "bug 502: no commit beside an honest peer");
 }

@@ -8,6 +8,7 @@ mod faults;
 mod fixtures;
 mod full_disk;
 mod headers;
+mod invalid_blocks;
 mod opening;
 mod pruning;
 mod workload;
