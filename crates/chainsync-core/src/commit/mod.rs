@@ -57,6 +57,9 @@ pub(crate) trait MainChain {
     fn is_excluded(&self, height: u64) -> bool {
         height > self.get_limit_height()
     }
+    fn is_limited_by_depth(&self) -> bool {
+        false
+    }
     /// Blocks up to this height are valid whatever the executor says.
     fn get_trusted_height(&self) -> u64;
     /// Height up to which the window lacks no body above `height`.
@@ -475,7 +478,11 @@ impl Committer {
     /// excludes. Only a new position proves that the executor has not persisted them.
     pub(crate) fn revoke_grant(&mut self, chain: &impl MainChain) -> Option<Action> {
         let kept_height = self.executor_durable_height.max(self.get_final_height());
+        // After a rejection, executed blocks may lack only their depth, which new blocks bring.
+        let is_waiting =
+            self.executed_height >= self.irreversible_height && chain.is_limited_by_depth();
         (self.is_executor_attached()
+            && !is_waiting
             && self.irreversible_height > kept_height
             && chain.is_excluded(self.irreversible_height))
         .then(|| self.restart_executor())

@@ -23,10 +23,11 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
     }
 
     fn is_excluded(&self, height: u64) -> bool {
-        // After a rejection, executed blocks may lack only their depth, which new blocks bring.
-        let is_waiting =
-            self.limit.is_incomplete() || self.limit.cause() == Some(LimitCause::Depth);
-        height > self.limit.unheld_height() && !is_waiting
+        height > self.limit.unheld_height() && !self.limit.is_incomplete()
+    }
+
+    fn is_limited_by_depth(&self) -> bool {
+        self.limit.cause() == Some(LimitCause::Depth)
     }
 
     fn get_trusted_height(&self) -> u64 {
