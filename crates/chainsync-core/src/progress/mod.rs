@@ -377,8 +377,8 @@ impl Progress {
         let caught_up_at = *self.caught_up_at.get_or_insert(*now);
         if self.synced_at.is_some() || peers.pending_claimed_at.is_none_or(|at| at > caught_up_at) {
             (self.synced_at, self.committed_at) = (Some(*now), *now);
-        } else {
-            // The wait for that proof is bounded, and no stall.
+        } else if self.stall_reason.is_none() {
+            // The wait for that proof is bounded, so it neither starts nor ends a stall.
             self.advanced_at = *now;
         }
         self.synced_at.is_some()

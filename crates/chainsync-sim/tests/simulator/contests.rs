@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use chainsync_sim::chaos::{Profile, run_profile_seed};
 use chainsync_sim::{Fault, NodeFault, Rule};
 
 use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
@@ -161,4 +162,10 @@ fn restart_or_new_anchor_does_not_repeat_the_wait_for_a_low_work_rate() {
         assert_eq!(fixture.status().committed.height, height);
         wait_for_commit(&mut fixture, height + 1, 3.0);
     }
+}
+
+/// In this seed, a stalled signer catches up while a liar's longer claim is open.
+#[test]
+fn pending_claim_does_not_end_a_stall() {
+    run_profile_seed(Profile::Signers, 910_017).unwrap();
 }
