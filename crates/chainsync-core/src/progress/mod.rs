@@ -229,7 +229,8 @@ impl Progress {
         // A stall ends with progress, not with a transfer that looks promising.
         let is_timed_out =
             !is_caught_up && now - self.advanced_at >= STALL_TIMEOUT && !is_replaying(observation);
-        let previous = self.timeout_reason.take();
+        let previous =
+            self.timeout_reason.take().map(|it| explain_backfill(observation).unwrap_or(it));
         if is_timed_out {
             self.timeout_reason =
                 self.explain_timeout(observation, previous.is_some()).or(previous);
@@ -470,6 +471,14 @@ impl Progress {
             }
         })
     }
+}
+
+/// An attach that has skipped bodies ends the earlier cause of a stall, although nothing is committed.
+fn explain_backfill(observation: &Observation<'_>) -> Option<StallReason> {
+    let committer = observation.committer;
+    let height = committer.find_backfill_heights()?.start;
+    (committer.is_waiting_for_backfill() && committer.get_replay_end_height().is_none())
+        .then_some(StallReason::BackfillUnavailable { height })
 }
 
 fn is_replaying(observation: &Observation<'_>) -> bool {

@@ -87,3 +87,21 @@ fn wiped_archive_commits_as_its_bodies_arrive_while_the_executor_runs_ahead() {
         fixture.run_to_tip();
     }
 }
+
+#[test]
+fn executor_stall_ends_with_its_attach_although_the_commits_wait_for_the_backfill() {
+    let peers = [HONEST, "behavior = 'honest', first_height = 250"];
+    let mut fixture = Fixture::new(&describe_chain("native", 300, "1kB"), "", &peers);
+    fixture.run_to_tip();
+    fixture.world.nodes_mut()[0].set_due_height(0);
+    fixture.apply_fault(0, Fault::SetDown(true));
+    fixture.apply_node_fault(NodeFault::SetExecutorDown(true));
+    fixture.apply_node_fault(NodeFault::Wipe { keeps_executor: true });
+    fixture.run_for(15.0);
+    assert_eq!(fixture.get_stall_code(), Some("executor"));
+    fixture.apply_node_fault(NodeFault::SetExecutorDown(false));
+    fixture.run_for(1.0);
+    assert_eq!(fixture.get_stall_code(), Some("backfill_unavailable"));
+    fixture.apply_fault(0, Fault::SetDown(false));
+    fixture.run_to_tip();
+}
