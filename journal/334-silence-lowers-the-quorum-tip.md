@@ -10,6 +10,9 @@ fell to 300, and the follower invalidated 12 valid blocks on its full node and s
 **Fix.** Each key's last tip while it was synced is kept. A signer stays behind until it reaches the height that a quorum has named. A follower has no
 quorum tip, rather than a lower one, while a quorum has named a higher block of its main log and not withdrawn it. A full node is not rolled back without a quorum tip.
 
+The first version also let a signer that said that it was not synced outweigh a synced one on a rival branch. The audit's `withdrawn_tip` case caught that.
+Such a signer now counts only against one that lags.
+
 The fix of bug 207 had added a second way: a signer whose source was replaced named its committed block in one heartbeat that still said `synced`. That
 made a daemon test fail now and then. A heartbeat is now synced only if it names the main tip.
 

@@ -69,11 +69,19 @@ impl Signatures {
     }
 
     /// Returns the highest height of the main log that a synced quorum has named and not withdrawn.
-    /// Silence withdraws nothing, and a lower quorum tip would make full nodes roll back.
-    pub(super) fn find_supported_height(&mut self, tree: &Tree<impl Storage>) -> Result<u64> {
+    /// Silence withdraws nothing, and a lower quorum tip would make full nodes roll back. A signer
+    /// that says that it is not synced still counts against a lagging one, but not against a rival branch.
+    pub(super) fn find_supported_height(
+        &mut self,
+        tree: &Tree<impl Storage>,
+        quorum_tip: Option<HeaderNode>,
+    ) -> Result<u64> {
+        let is_lagging =
+            self.histories.values().any(|it| it.is_synced_at_node() && it.get_node() == quorum_tip);
         let mut heights = Vec::new();
         for history in self.histories.values_mut() {
             if let Some(block) = history.update_supported_block(|node| tree.find_fork(node))
+                && (is_lagging || history.get_current().is_none_or(|it| it.state.is_synced))
                 && tree.is_on_main(block)?
             {
                 heights.push(block.height);

@@ -347,7 +347,7 @@ impl Signatures {
             let (quorum_tip, target) = self.select_tips(tree, base.unwrap_or(tree.get_genesis()));
             missing.extend(self.list_missing_tips(tree, target));
             let is_anchored = |node: &HeaderNode| node.id.height >= min_height;
-            let supported_height = self.find_supported_height(tree)?;
+            let supported_height = self.find_supported_height(tree, quorum_tip)?;
             let is_current =
                 |it: &HeaderNode| it.log != LogId::MAIN || it.id.height >= supported_height;
             nodes.quorum_tip = quorum_tip.filter(is_anchored).filter(is_current);
