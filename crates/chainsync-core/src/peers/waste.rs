@@ -21,7 +21,7 @@ pub(super) use credit::ControlCredit;
 
 use super::link::Usage;
 use super::subnet::{identify_host, is_localhost};
-use super::{Demand, Peer, PeerTable, SyncPosition};
+use super::{Demand, PeerTable, SyncPosition};
 use crate::meter::{DecayingMaximum, Meter, Seconds};
 use crate::{Action, Counters, DisconnectCause, PeerId, WasteKind};
 
@@ -47,6 +47,12 @@ const MAX_OVERDRAFT: f64 = 24_000.0;
 /// waited this long for an arriving block, and unrequested input exceeds this fraction of payloads.
 const CROWDED_WAIT: Seconds = 4.0;
 const CROWDED_FRACTION: f64 = 0.2;
+/// Members announce most when their site waits, so theirs is void only above this many bytes per
+/// second. Two full lists of importers are 2,500.
+const CROWDING_RATE: f64 = 4_000.0;
+/// Unrequested input that exceeds the payloads may keep the block from arriving at all. Each peer
+/// above [`CROWDING_RATE`] then loses its allowance after this wait.
+const SATURATED_WAIT: Seconds = 2.0;
 /// The charge for a first flood, whose bytes in flight and in socket buffers are never read. It
 /// doubles with each further flood, up to the following count.
 const FLOOD_COST: f64 = 256_000.0;
@@ -105,6 +111,8 @@ struct Account {
     flooded_at: Option<Seconds>,
     /// How long after that a starved node may dial the peer.
     urgent_backoff: Seconds,
+    /// The recent rate of its unrequested input, and the time of the last report of any.
+    unrequested: Option<(Meter, Seconds)>,
     is_member: bool,
     connection_count: usize,
 }
@@ -115,6 +123,17 @@ impl Account {
         self.debt -= repaid;
         self.balance = (self.balance + bytes - repaid).min(MAX_BALANCE);
         self.overdraft = if self.balance < 0.0 { (self.overdraft - bytes).max(0.0) } else { 0.0 };
+    }
+
+    /// Returns the rate of unrequested input up to these `bytes`. A single long message has none,
+    /// but on a slow link a flood arrives as such messages, seconds apart.
+    fn record_unrequested(&mut self, now: Seconds, bytes: f64) -> f64 {
+        let initial = (Meter::new(RATE_TIME_CONSTANT), Seconds::NEG_INFINITY);
+        let (meter, reported_at) = self.unrequested.get_or_insert(initial);
+        let interval = (now - std::mem::replace(reported_at, now)).max(RATE_TIME_CONSTANT);
+        let rate = meter.get_rate(now).max(bytes / interval);
+        meter.add(now, bytes);
+        rate
     }
 
     fn add_usage(&mut self, Usage { delivered_bytes, wasted_bytes, withheld_bytes }: Usage) {
@@ -243,15 +262,21 @@ impl WasteLedger {
 
     /// Whether the connection `id` has lost its allowance, because unrequested input delays the next
     /// block. A follower needs one relay of heartbeats, so the oldest keeps it.
-    fn is_crowding(&self, now: Seconds, id: PeerId, peers: &PeerTable) -> bool {
+    fn is_crowding(&self, now: Seconds, id: PeerId, own_rate: f64, peers: &PeerTable) -> bool {
+        let (Demand::Behind { commit_wait, .. }, Some(peer)) = (self.demand, peers.get(&id)) else {
+            return false;
+        };
+        let (rate, payload_rate) = (self.unrequested_meter.get_rate(now), self.meter.get_rate(now));
         let is_crowded = self.head_sender.is_some()
-            && matches!(self.demand, Demand::Behind { commit_wait, .. } if commit_wait > CROWDED_WAIT)
-            && self.unrequested_meter.get_rate(now) > CROWDED_FRACTION * self.meter.get_rate(now);
-        let is_idle_stranger =
-            |peer: &Peer| !peer.capabilities().is_member() && !peer.link().has_recent_payload(now);
+            && commit_wait > CROWDED_WAIT
+            && rate > CROWDED_FRACTION * payload_rate;
+        let is_void = match own_rate > CROWDING_RATE {
+            true => is_crowded || (commit_wait > SATURATED_WAIT && rate > payload_rate),
+            false => is_crowded && !peer.capabilities().is_member(),
+        };
         let find_relay = || peers.iter().find(|(_, peer)| peer.relays_heartbeats(now));
-        is_crowded
-            && peers.get(&id).is_some_and(is_idle_stranger)
+        is_void
+            && !peer.link().has_recent_payload(now)
             && find_relay().is_none_or(|(relay, _)| *relay != id)
     }
 
@@ -275,8 +300,10 @@ impl WasteLedger {
             self.unrequested_meter.add(now, bytes);
         }
         let bytes = uncovered_bytes;
-        let is_crowding = self.is_crowding(now, id, peers);
         let Some(&(owner, _)) = self.connections.get(&id) else { return };
+        let account = self.accounts.get_mut(&owner).filter(|_| kind == WasteKind::Unrequested);
+        let own_rate = account.map_or(0.0, |account| account.record_unrequested(now, bytes));
+        let is_crowding = self.is_crowding(now, id, own_rate, peers);
         let Some(account) = self.accounts.get_mut(&owner) else { return };
         self.wasted_bytes += bytes as u64;
         let unpaid = (bytes - account.balance.max(0.0)).max(0.0);

@@ -206,3 +206,61 @@ fn staging_quota_applies_at_once_to_the_longer_bodies_of_a_new_branch() {
 fn head_run_is_not_trimmed_from_a_deep_queue() {
     chainsync_sim::chaos::run_seed(10_050_183).unwrap();
 }
+
+/// Returns the first broken promise over `seed_count` seeds, on a link that needs `link_seconds` for
+/// a body, with one honest peer that needs `honest_seconds`.
+fn find_violation_on_slow_link(
+    (link_seconds, honest_seconds): (u64, u64),
+    liars: &str,
+    seed_count: u64,
+) -> Option<String> {
+    let node = format!(
+        "anchor = 'checkpoint', anchor_height = 4, downlink = '{}kB/s'",
+        1000 / link_seconds
+    );
+    let honest = format!("behavior = 'honest', bandwidth = '{}kB/s'", 1000 / honest_seconds);
+    (0..seed_count).find_map(|seed| {
+        let scenario =
+            build_scenario(&describe_chain("bitcoin", 14, "1MB"), &node, &[&honest, liars]);
+        run_scenario(Scenario { seed, ..scenario }, Duration::from_millis(5)).unwrap().violation
+    })
+}
+
+/// Their equal parts of the link are below a member's allowance.
+#[test]
+fn flooding_members_lose_their_allowance_on_a_slow_link() {
+    for behavior in ["spam", "flood", "announce"] {
+        let liars = format!(
+            "behavior = '{behavior}', count = 16, has_fleet_key = true, protocol = 'native', bandwidth = '30kB/s'"
+        );
+        assert_eq!(find_violation_on_slow_link((3, 5), &liars, 2), None, "{behavior}");
+    }
+}
+
+#[track_caller]
+fn assert_progress_on_slow_link(seconds: (u64, u64), liars: &str) {
+    match find_violation_on_slow_link(seconds, liars, 20) {
+        Some(violation) if violation.starts_with("Progress") => {
+            panic!("bug 508: a commit gap exceeds 30 s: {violation}")
+        }
+        violation => assert_eq!(violation, None),
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 508: a commit gap exceeds 30 s")]
+fn liars_that_withhold_the_last_byte_do_not_stretch_a_gap_on_a_slow_link() {
+    assert_progress_on_slow_link((8, 16), "behavior = 'tarpit', count = 16, bandwidth = '125kB/s'");
+}
+
+#[test]
+#[should_panic(expected = "bug 508: a commit gap exceeds 30 s")]
+fn many_flooders_do_not_stretch_the_gap_of_a_barely_adequate_peer() {
+    assert_progress_on_slow_link((9, 17), "behavior = 'spam', count = 49, bandwidth = '100kB/s'");
+}
+
+#[test]
+#[should_panic(expected = "bug 508: a commit gap exceeds 30 s")]
+fn barely_adequate_peer_is_found_among_slower_bitcoin_peers_on_a_slow_link() {
+    assert_progress_on_slow_link((11, 17), "behavior = 'honest', count = 63, bandwidth = '25kB/s'");
+}
