@@ -6,13 +6,17 @@ forks and 8 Mbit/s, 5 of 8 nodes committed a fork.
 **Cause.** The deadline counted wall time, while the honest peer had a seventeenth of the link.
 
 **Fix.** Conflicting work that was verified before the deadline holds blocks beyond it, for link time in proportion to that work
-(`headers/contest.rs`). A second counts only with the branch's share of the link, if the link is near its peak rate and the branch gets a
-fair part of it (`headers/link_share.rs`). Without those two conditions a dripping liar's time would hardly run. Each address has its own
+(`headers/contest.rs`). A second counts only with the branch's share of the link, while its verified headers are a
+fair part of the traffic (`headers/link_share.rs`). Without that condition a dripping liar's time would hardly run. Each address has its own
 allowance and all run at once, so sibling branches add nothing and a liar that leaves takes nothing away. In the original script, 4 of 4
 nodes now commit the honest chain, after 31.1 to 31.7 s.
 
-**Attempt.** At first all earned time could be saved. The liars of bug 213 send most of the honest work at once and then drip, and so
+**Attempts.** At first all earned time could be saved. The liars of bug 213 send most of the honest work at once and then drip, and so
 held commits for 30.7 s. Only 8 s are saved now (`work_that_has_stopped_growing_holds_nothing_beyond_the_deadline`).
+
+The first version also took the link for full near its peak rate. The model tester of this change broke that both ways. After the link had slowed to a
+fifth, the fork was committed again; and on an idle link, replies without work stretched a gap to 125 s. The peak is gone, and only verified
+headers earn the reduced share (`earlier_rate_of_the_link_does_not_hide_that_liars_fill_it`, `traffic_that_adds_no_work_does_not_lengthen_a_contest`).
 
 **Cost.** The node cannot tell such a proof from a liar with as much work, so promise 4 yields; see [513](513-forks-with-work-delay-commits.md).
 An honest branch whose first headers have little of its work earns little time.

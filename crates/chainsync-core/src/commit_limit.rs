@@ -68,6 +68,11 @@ impl CommitLimit {
         self.rival.filter(|it| it.fork_height <= self.passed_height)
     }
 
+    /// The same chain wherever it forks, in the form that the commit record keeps.
+    pub(crate) fn get_rival_fork(&self) -> Option<crate::DeepFork> {
+        self.rival.map(|it| crate::DeepFork { fork_height: it.fork_height, work: it.work })
+    }
+
     /// Whether [`CommitLimit::evaluate`] has more blocks to evaluate.
     pub(crate) fn is_incomplete(&self) -> bool {
         self.is_incomplete

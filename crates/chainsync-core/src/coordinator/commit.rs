@@ -48,10 +48,7 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
 
     fn get_deep_fork(&self) -> Option<DeepFork> {
         // No restart may forget a heavier chain, even one that is ahead of the clock.
-        let rival = self.limit.get_future_rival();
-        self.tree
-            .deep_fork
-            .or(rival.map(|it| DeepFork { fork_height: it.fork_height, work: it.work }))
+        self.tree.deep_fork.or(self.limit.get_rival_fork())
     }
 
     fn get_signer_conflict(&self) -> Option<crate::SignerConflict> {

@@ -250,7 +250,7 @@ mod tests {
     const UNLOCATED: Divergence = Divergence {
         common_height: 0,
         has_forked: false,
-        evidence: Evidence { work: None, link_share: 1.0 },
+        evidence: Evidence { work: None, link_share: 1.0, min_rate: 0.0 },
     };
 
     fn create_address(port: u16) -> SocketAddr {

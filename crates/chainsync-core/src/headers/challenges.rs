@@ -29,6 +29,7 @@ struct Comparison<'a, S> {
     leader: HeaderNode,
     /// Of the connected challengers.
     link_shares: BTreeMap<PeerId, f64>,
+    min_rate: f64,
 }
 
 impl<S: Storage> Comparison<'_, S> {
@@ -39,13 +40,15 @@ impl<S: Storage> Comparison<'_, S> {
             fork: common.work,
             pin: pin.work,
             tip: tip.work,
+            length: (pin.id.height - common.id.height) as f64
+                * self.tree.chain().header_length() as f64,
         });
         let link_share = self.link_shares.get(&id).copied().unwrap_or(1.0);
         Divergence {
             common_height: self.best.map_or(0, |_| common.id.height),
             // Discarded headers may equal those of the best chain.
             has_forked: self.best.is_some() && common != pin && self.tree.is_stored(pin),
-            evidence: Evidence { work, link_share },
+            evidence: Evidence { work, link_share, min_rate: self.min_rate },
         }
     }
 }
@@ -94,7 +97,13 @@ impl HeaderSync {
         if best.is_none() {
             self.challengers.handle_checkpoint(hold.base_height);
         }
-        let comparison = Comparison { tree, best, leader, link_shares };
+        let comparison = Comparison {
+            tree,
+            best,
+            leader,
+            link_shares,
+            min_rate: self.link_share.compute_min_rate(),
+        };
         let height =
             self.challengers.update(context.now, hold, |id| comparison.find_divergence(id));
         let mut dials: Vec<_> = dialed.iter().copied().map(Awaited::Dial).collect();

@@ -21,6 +21,8 @@ pub(super) struct ConflictingWork {
     pub(super) fork: Work,
     pub(super) pin: Work,
     pub(super) tip: Work,
+    /// Bytes of the headers from the fork to the pin.
+    pub(super) length: f64,
 }
 
 impl ConflictingWork {
@@ -37,6 +39,8 @@ pub(super) struct Evidence {
     pub(super) work: Option<ConflictingWork>,
     /// See [`super::link_share::LinkShare::compute_share`].
     pub(super) link_share: f64,
+    /// The bytes per second of new conflicting headers that this share must bring.
+    pub(super) min_rate: f64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -46,6 +50,8 @@ struct Conflict {
     total_credit: Seconds,
     recent_credit: Seconds,
     max_work: Work,
+    /// See [`ConflictingWork::length`].
+    length: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -57,6 +63,8 @@ pub(super) struct Contest {
     /// The used part of [`GRACE_DURATION`], and the time of the whole link that it has had since.
     grace_time: Seconds,
     link_time: Seconds,
+    /// The bytes of conflicting headers that the time with a reduced share must have brought.
+    due_length: f64,
     /// Lasts as long as the challenge, because a reconnect may move the pin below the fork.
     conflict: Option<Conflict>,
 }
@@ -68,13 +76,18 @@ impl Contest {
         &mut self,
         (now, elapsed): (Seconds, Seconds),
         contested_height: Option<u64>,
-        Evidence { work, link_share }: Evidence,
+        Evidence { work, link_share, min_rate }: Evidence,
     ) {
         self.end_height = self.end_height.or(contested_height);
         self.claim_time += contested_height.map_or(0.0, |_| elapsed);
         match self.conflict {
             Some(_) if self.grace_time < GRACE_DURATION => self.grace_time += elapsed,
-            Some(_) => self.link_time += elapsed * link_share,
+            // A reply that is never finished, or adds no work, gets its share of the link too.
+            Some(conflict) if link_share < 1.0 && self.due_length < conflict.length => {
+                self.link_time += elapsed * link_share;
+                self.due_length += elapsed * min_rate;
+            }
+            Some(_) => self.link_time += elapsed,
             None => {}
         }
         let Some(work) = work else { return };
@@ -83,13 +96,14 @@ impl Contest {
             total_credit: 0.0,
             recent_credit: Seconds::INFINITY,
             max_work: Work::ZERO,
+            length: 0.0,
         };
         let conflict = self.conflict.get_or_insert(new);
         conflict.total_credit = work.compute_credit(work.fork);
         if work.pin > conflict.max_work {
             let saved_credit = conflict.recent_credit.min(self.link_time + MAX_SAVED_TIME);
             conflict.recent_credit = saved_credit + work.compute_credit(conflict.max_work);
-            conflict.max_work = work.pin;
+            (conflict.max_work, conflict.length) = (work.pin, work.length);
         }
     }
 
@@ -100,7 +114,8 @@ impl Contest {
 
     /// Gives its next conflicting branch the whole time.
     pub(super) fn reset_conflict(&mut self) {
-        (self.conflict, self.grace_time, self.link_time) = (None, 0.0, 0.0);
+        *self =
+            Self { end_height: self.end_height, claim_time: self.claim_time, ..Self::default() };
     }
 
     /// Whether all blocks that it has contested are at or below `base_height`.

@@ -169,3 +169,30 @@ fn work_that_has_stopped_growing_holds_nothing_beyond_the_deadline() {
     assert_eq!(harness.get_status().commit_limit, 0);
     harness.run_to_height(1, 10.0);
 }
+
+/// One liar has a quarter of the work above its fork. All 16 then send long replies at equal rates.
+#[test]
+fn traffic_that_adds_no_work_does_not_lengthen_a_contest() {
+    let honest = Branch::new(100);
+    for rate in [400.0, 10e3] {
+        let claim = Claim { last_body_height: Some(0), ..honest.create_claim() };
+        let mut servers = vec![Server { claim, ..Server::new(&honest, 1e8) }];
+        for salt in 1..=16 {
+            let (fork, mut is_first) = (honest.create_fork(0, 4000, 1, salt), salt == 1);
+            let claim = Claim { work: None, last_body_height: Some(0), ..fork.create_claim() };
+            let liar = Server { claim, ..Server::new(&fork, if is_first { 1e6 } else { rate }) };
+            servers.push(liar.with_script(move |_, request| match std::mem::take(&mut is_first) {
+                true => vec![
+                    (0.0, Reply::Message(Message::Claim(Claim { height: 4001, ..claim }))),
+                    (0.0, build_short_reply(&fork, request, 25)),
+                    (0.0, Reply::SetRate(rate)),
+                ],
+                false => vec![(0.0, build_reply(&fork, request))],
+            }));
+        }
+        let settings = Settings { is_native: false, ..Settings::default() };
+        let mut harness = Harness::new(settings, &honest, servers);
+        harness.run_for(28.0);
+        assert_eq!(harness.get_status().commit_limit, 90, "at {rate} B/s");
+    }
+}

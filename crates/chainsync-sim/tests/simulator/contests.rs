@@ -169,3 +169,11 @@ fn restart_or_new_anchor_does_not_repeat_the_wait_for_a_low_work_rate() {
 fn pending_claim_does_not_end_a_stall() {
     run_profile_seed(Profile::Signers, 910_017).unwrap();
 }
+
+#[test]
+fn earlier_rate_of_the_link_does_not_hide_that_liars_fill_it() {
+    let mut fixture = create_flood("native", 19_000);
+    fixture.run_for(10.0);
+    fixture.apply_fault(fixture.node_host, Fault::SetDownlink(4e5));
+    wait_for_commit(&mut fixture, 20, 240.0);
+}

@@ -112,3 +112,21 @@ fn heavier_future_chain_of_a_liar_does_not_stop_commits() {
     fixture.run_for(30.0);
     assert!(fixture.status().committed.height > 2450, "bug 510: no commit for 30 s");
 }
+
+/// At the restart, too little of the fork is in the present for the limit to reach it.
+#[test]
+fn heavier_future_chain_that_forks_above_the_limit_outlives_a_restart() {
+    let groups = [
+        "behavior = 'honest', bandwidth = '1MB/s'",
+        "behavior = 'fork', fork_height = 2550, fork_blocks = 130",
+    ];
+    let mut fixture =
+        Fixture::with_setup(CHAIN, NODE, &groups, |setup| setup.nodes[0].0.clock_offset = -420);
+    fixture.run_for(10.0);
+    assert!(fixture.status().commit_limit < 2550);
+    fixture.apply_fault(0, Fault::SetDown(true));
+    fixture.apply_fault(fixture.node_host, Fault::SetDown(true));
+    fixture.apply_fault(fixture.node_host, Fault::SetDown(false));
+    fixture.run_for(120.0);
+    assert_eq!(fixture.get_stall_code(), Some("header_unavailable"));
+}
