@@ -15,6 +15,7 @@ mod pieces;
 mod proofs;
 mod release;
 mod resources;
+mod restarts;
 mod rotation;
 mod scenarios;
 mod search;

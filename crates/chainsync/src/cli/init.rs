@@ -67,7 +67,7 @@ pub(super) struct Arguments {
 enum Role {
     /// Keeps every block and serves other nodes
     Archive,
-    /// Keeps the last 10,000 blocks, and serves only native:// members
+    /// Keeps the last 10,000 blocks, and listens only if it has native:// peers
     Validator,
 }
 

@@ -34,7 +34,7 @@ pub struct ConfigFile {
     /// Whether to find peers on a preset's public network. If absent, only while every item of
     /// `peers` is `native://`.
     pub discovery: Option<bool>,
-    /// Where to serve other nodes. If absent, the node accepts no connections.
+    /// Where to serve the chain's own protocol.
     #[serde(deserialize_with = "deserialize_local_address")]
     pub listen_address: Option<SocketAddr>,
     /// Where to serve the native protocol, whatever the chain.
@@ -84,7 +84,7 @@ pub struct ConfigFile {
     pub anchor_file: Option<PathBuf>,
     /// The trust anchor.
     pub anchor: Option<AnchorTable>,
-    /// The sites of the fleet. Each body enters a site once.
+    /// The sites of the fleet. Each body enters a site about once.
     #[serde(skip_serializing_if = "SitesTable::is_empty")]
     pub sites: SitesTable,
     /// Required with `sidecar`.

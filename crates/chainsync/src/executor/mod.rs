@@ -64,7 +64,8 @@ impl Acknowledgement {
 pub enum ExecutorError {
     /// A verdict: `block` breaks the chain's rules. The executor has accepted every block before
     /// it, and discards `block` and all that it received after it. The node marks the branch
-    /// invalid, durably. The next batch starts at the height of `block`, on another branch.
+    /// invalid, durably. The next batch starts at the height of `block`: on another branch, or with
+    /// the same block if its mark was cleared or the node could not verify its first copy.
     #[error("block at height {} is invalid: {reason}", block.height)]
     InvalidBlock {
         /// The rejected block.
