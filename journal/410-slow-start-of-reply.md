@@ -13,7 +13,9 @@ than before. If memory allows only one copy, a silent one still yields to the ne
 Reading showed a second way to the same gap: the delay counts as a low rate, so the peer would be asked for one piece at a time, each with its delay. A peer whose
 last reply was mostly a wait of over 0.6 s is now asked for whole bodies.
 
+Headers had the same limit: in a test, a native peer that started them 9 s late delivered none in 120 s. After two timeouts in a row, a header request gets 20 s.
+
 **Cost:** Such a peer still has its other requests cancelled, so it delivers about one run for each delay.
 
 **Tests:** `peer_that_starts_each_body_late_delivers_every_head_block`, with delays of 3 to 18 s, both protocols, and stallers.
-`start_delay_is_long_only_if_it_exceeds_the_transfer_time`.
+`peer_that_starts_its_headers_late_delivers_them`. `start_delay_is_long_only_if_it_exceeds_the_transfer_time`.

@@ -182,3 +182,16 @@ fn repair_that_no_peer_supplies_is_a_stall() {
     harness.run_for(1.0);
     assert_eq!(harness.get_status().state, SyncState::Synced);
 }
+
+#[test]
+fn peer_that_starts_its_headers_late_delivers_them() {
+    for start_delay in [5.0, 9.0, 18.0] {
+        let honest = Branch::new(60);
+        let served = honest.clone();
+        let server = Server::new(&honest, 100e6).with_script(move |_, request| {
+            let is_headers = matches!(request, Message::GetHeaders { .. });
+            vec![(if is_headers { start_delay } else { 0.0 }, build_reply(&served, request))]
+        });
+        Harness::new(Settings::default(), &honest, vec![server]).run_to_height(1, 30.0);
+    }
+}

@@ -172,7 +172,8 @@ impl Link {
             received: 0,
             sent_at: now,
             is_cancelled: false,
-            has_long_timeout: false,
+            // The doubling ends below the time that a peer may need to start its headers.
+            has_long_timeout: kind != Some(PayloadKind::Bodies) && self.timeout_count >= 2,
         });
         id
     }
