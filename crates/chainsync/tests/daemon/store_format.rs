@@ -7,11 +7,14 @@
 //! its defaults spelled out, an exported anchor, the last `/status`, and the store after SIGKILL,
 //! with staged blocks and an invalid block. The zeros at the end of each segment are cut off.
 //! `release_0_2_0/` has two more, without invalid blocks: a signer with its key, and a member.
+//! `release_0_3_0/` has an archive, and a node whose executor was blocked at height 10 while it
+//! released the blocks up to 145.
 
 use std::fs;
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::process::Command;
 
 use chainsync::Executor;
 use chainsync::config::ChainCatalog;
@@ -24,6 +27,8 @@ use crate::process::{Daemon, Process, assert_contains, create_command, expect_su
 const COMMITTED_HASH: &str = "8a1cc40d773f5e045aff136ed8fdbf09a306fd981d48c90218944562996adfe7";
 const TIP_HASH: &str = "973924a6f5ae07051061db44fb2539057267a18366ea59fcfe289d1bdbbac783";
 const TIP_DIGEST: &str = "99dd4447c4d1e1756deac6ffbdea213a1a0d04d06bdcd6694c7f48ba0462b287";
+/// The digest at which 0.3.0 itself ends when it continues `native_blocked_executor`.
+const RELEASED_DIGEST: &str = "b8897d15921c723fd1cdf7c7668c011aa206f1402b7287fe519b11b87e44f502";
 
 fn install_fixture(name: &str) -> Installation {
     let installation = Installation::new(&Branch::mine(1), &[]);
@@ -41,6 +46,15 @@ fn install_fixture(name: &str) -> Installation {
     // Git stores no empty directory.
     fs::create_dir(installation.get_path("data/spools")).unwrap();
     installation
+}
+
+fn start_without_peers(installation: &Installation, mut run: Command) -> Daemon {
+    run.envs([("CHAINSYNC_PEERS", "[]"), ("CHAINSYNC_LOG_FORMAT", "json")]);
+    let keys = ["API_ADDRESS", "LISTEN_ADDRESS", "NATIVE_LISTEN_ADDRESS"];
+    run.envs(keys.map(|key| (format!("CHAINSYNC_{key}"), "127.0.0.1:0")));
+    let process = Process::spawn(&mut run, installation.get_path("node.log"));
+    let api_address = process.wait_for_log("started")["api_address"].as_str().unwrap().into();
+    Daemon { process, api_address }
 }
 
 #[test]
@@ -75,6 +89,7 @@ fn released_installations_start_unchanged_and_lose_nothing() {
         "release_0_1_0/bitcoin_archive",
         "release_0_2_0/native_signer",
         "release_0_2_0/bitcoin_member",
+        "release_0_3_0/bitcoin_archive",
     ] {
         let installation = install_fixture(name);
         let segment =
@@ -95,13 +110,7 @@ fn released_installations_start_unchanged_and_lose_nothing() {
         let committed_hash = expected["committed_hash"].as_str().unwrap();
         assert_contains(&expect_success(&mut build_command(&["verify"])), &[committed_hash]);
 
-        let mut run = build_command(&["run"]);
-        run.envs([("CHAINSYNC_PEERS", "[]"), ("CHAINSYNC_LOG_FORMAT", "json")]);
-        let keys = ["API_ADDRESS", "LISTEN_ADDRESS", "NATIVE_LISTEN_ADDRESS"];
-        run.envs(keys.map(|key| (format!("CHAINSYNC_{key}"), "127.0.0.1:0")));
-        let process = Process::spawn(&mut run, installation.get_path("node.log"));
-        let api_address = process.wait_for_log("started")["api_address"].as_str().unwrap().into();
-        let daemon = Daemon { process, api_address };
+        let daemon = start_without_peers(&installation, build_command(&["run"]));
         let status = daemon.wait_for_status("the store and the executor are recovered", |status| {
             status.downloaded_height == 30 && status.executed_height == 25
         });
@@ -125,4 +134,31 @@ fn released_installations_start_unchanged_and_lose_nothing() {
         daemon.stop();
         assert_contains(&expect_success(&mut build_command(&["verify"])), &[committed_hash]);
     }
+}
+
+#[test]
+fn installation_that_released_far_more_than_it_committed_commits_the_rest() {
+    let installation = install_fixture("release_0_3_0/native_blocked_executor");
+    for entry in fs::read_dir(installation.get_path("data/segments")).unwrap() {
+        fs::File::options()
+            .write(true)
+            .open(entry.unwrap().path())
+            .unwrap()
+            .set_len(64 << 20)
+            .unwrap();
+    }
+    let build_command = |name| {
+        let mut command = create_command(&[name]);
+        command.current_dir(installation.get_path(""));
+        command
+    };
+    assert_contains(&expect_success(&mut build_command("verify")), &["committed height 10,"]);
+    let daemon = start_without_peers(&installation, build_command("run"));
+    let status = daemon.wait_for_status("the released blocks are committed", |status| {
+        (status.committed_height, status.executed_height, status.downloaded_height)
+            == (145, 145, 150)
+    });
+    assert_eq!(status.state_digest.as_deref(), Some(RELEASED_DIGEST));
+    daemon.stop();
+    assert_contains(&expect_success(&mut build_command("verify")), &["committed height 145,"]);
 }
