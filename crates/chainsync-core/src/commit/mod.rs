@@ -137,6 +137,8 @@ pub(crate) struct Committer {
     /// entry alone does not prove that its body exists.
     unchecked_heights: RangeSet<u64>,
     is_checking: bool,
+    /// Whether the executor may acknowledge a block without having read its stored body.
+    is_check_required: bool,
 }
 
 impl Committer {
@@ -145,6 +147,7 @@ impl Committer {
         Self {
             unchecked_heights: std::iter::once(height + 1..u64::MAX).collect(),
             is_checking: false,
+            is_check_required: false,
             retain_blocks,
             pending: None,
             requested_at: now - COMMIT_INTERVAL,
@@ -322,9 +325,15 @@ impl Committer {
         self.retention.handle_written(run.heights())
     }
 
-    /// The lowest unchecked heights that the executor will not read, because it is past them.
+    /// Checks every body of an earlier process before it is granted. A full node may have the block already.
+    pub(crate) fn require_body_checks(&mut self) {
+        self.is_check_required = true;
+    }
+
+    /// The lowest unchecked heights that the executor may not read.
     fn find_unchecked_heights(&self) -> Option<Range<u64>> {
-        let passed = self.get_consumed_height() + 1..self.executed_height + 1;
+        let end_height = if self.is_check_required { u64::MAX } else { self.executed_height + 1 };
+        let passed = self.get_consumed_height() + 1..end_height;
         let heights = self.unchecked_heights.iter().find(|heights| heights.end > passed.start)?;
         Some(heights.start.max(passed.start)..heights.end.min(passed.end))
             .filter(|it| !it.is_empty())

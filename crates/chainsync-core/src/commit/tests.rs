@@ -226,3 +226,18 @@ fn irreversible_height_above_the_main_tip_breaks_an_invariant() {
     assert_eq!(committer.check_invariants(10), Ok(()));
     assert!(committer.check_invariants(9).unwrap_err().contains("out of order"));
 }
+
+#[test]
+fn full_node_is_granted_no_staged_body_that_nobody_has_read() {
+    let mut fixture = Fixture::new(10, 1, None);
+    fixture.committer.require_body_checks();
+    (fixture.chain.limit_height, fixture.chain.written_height) = (20, 20);
+    fixture.attach_executor(10);
+    assert!(!fixture.request_commit());
+    let check = fixture.committer.request_check(&fixture.chain);
+    assert!(matches!(check, Some(Action::CheckBodies { heights }) if heights == (11..21)));
+    fixture.committer.handle_checked(11..16);
+    fixture.write_run(16, 17);
+    fixture.run_commit();
+    assert_eq!(fixture.take_granted_height(), Some(17));
+}

@@ -32,6 +32,7 @@ impl<S: Storage> Coordinator<S> {
     /// Makes commits above checkpoints and signatures wait for [`crate::Event::Validated`], and
     /// offers only such blocks on the chain's own protocol. Must precede the first tick.
     pub fn require_validation(&mut self) {
+        self.commit.require_body_checks();
         let valid_height = self.commit.durable().committed.height;
         self.validation = Some(Validation { valid_height, ..Validation::default() });
     }
