@@ -73,6 +73,9 @@ impl<S: Storage> Coordinator<S> {
             self.bodies.remove_peer(self.clock.now(), id, &peer);
             self.headers.remove_peer(self.clock.now(), id, cause);
             self.connector.update_round(&self.peers);
+            if self.peers.is_empty() && self.connector.is_dialing(self.clock.now()) {
+                cov_mark::hit!(only_connection_closes_during_a_round);
+            }
         }
         let banned = self.connector.handle_disconnect(
             self.clock.now(),

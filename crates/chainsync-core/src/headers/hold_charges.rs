@@ -88,7 +88,12 @@ impl HoldCharges {
     /// Whether commits no longer wait for it.
     pub(super) fn is_exhausted(&self, awaited: Awaited) -> bool {
         let max_charge = if awaited == Awaited::WorkRate { HOLD_DURATION } else { MAX_HOLD_CHARGE };
-        self.carried_over.contains(&awaited) && self.charges[&awaited] >= max_charge
+        let is_exhausted =
+            self.carried_over.contains(&awaited) && self.charges[&awaited] >= max_charge;
+        if is_exhausted && matches!(awaited, Awaited::Proof(_)) {
+            cov_mark::hit!(charges_deny_a_second_hold);
+        }
+        is_exhausted
     }
 
     /// Forgets the charges, once a commit has ended their gap.

@@ -93,6 +93,9 @@ impl HeaderSync {
         let reset_count = context.tree.reset_peers.len();
         context.tree.remove_possible_descendants(block)?;
         let is_lost = context.tree.reset_peers.len() > reset_count;
+        if is_lost {
+            cov_mark::hit!(invalid_block_voids_a_proof);
+        }
         self.outcomes.push_back(if is_lost { Outcome::ProofLost } else { Outcome::Rejected });
         let invalid_blocks = &mut context.tree.invalid_blocks;
         invalid_blocks.push(block);

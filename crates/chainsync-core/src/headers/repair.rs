@@ -202,6 +202,7 @@ impl HeaderSync {
             }
             self.repair = Repair::find(tree, log, height)?.filter(Repair::fits_in_reply);
             for id in owners {
+                cov_mark::hit!(challenger_needs_a_corrupt_record);
                 self.sessions.entry(id).and_modify(|it| it.set_repair_asked_at(OWNER_TURN));
             }
         }
@@ -230,6 +231,14 @@ impl HeaderSync {
         };
         let is_lost =
             tree.find_front().work < work || self.challengers.iter_protected().any(is_voided);
+        if is_lost {
+            cov_mark::hit!(corrupt_spool_voids_a_proof);
+        } else if !tree.reset_peers.is_empty() {
+            cov_mark::hit!(corrupt_spool_resets_no_challenger);
+        }
+        if self.challengers.iter_protected().any(|(_, id)| tree.get_pin(id).log == log) {
+            cov_mark::hit!(corrupt_spool_keeps_a_partial_proof);
+        }
         self.outcomes.push_back(Outcome::Repaired);
         self.outcomes.extend(is_lost.then_some(Outcome::ProofLost));
         Ok(())

@@ -246,6 +246,7 @@ impl<S: Storage> Tree<S> {
             let height = base.id.height + 1;
             let has_stored_header = base.log != LogId::MAIN || *stored_height >= height;
             if has_stored_header || tip.id.height < block.height {
+                cov_mark::hit!(discarded_branch_lacks_the_invalid_block);
                 continue;
             }
             let main_hash = match height == block.height {
@@ -330,7 +331,10 @@ impl<S: Storage> Tree<S> {
                 self.relabel_nodes(LogId::MAIN, log, |height| height > fork.id.height);
             }
             // Peers can send the losing branch again if it ever wins.
-            Err(crate::StorageError::Corrupt { .. }) => self.storage.truncate_headers(log, 0)?,
+            Err(crate::StorageError::Corrupt { .. }) => {
+                cov_mark::hit!(reorg_drops_a_corrupt_suffix);
+                self.storage.truncate_headers(log, 0)?;
+            }
             Err(error) => return Err(error),
         }
         self.cut_branch(fork)?;

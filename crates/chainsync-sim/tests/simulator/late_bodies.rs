@@ -229,6 +229,7 @@ fn find_violation_on_slow_link(
 /// Their equal parts of the link are below a member's allowance.
 #[test]
 fn flooding_members_lose_their_allowance_on_a_slow_link() {
+    cov_mark::check!(peer_without_received_bytes_is_not_shed);
     for behavior in ["spam", "flood", "announce"] {
         let liars = format!(
             "behavior = '{behavior}', count = 16, has_fleet_key = true, protocol = 'native', bandwidth = '30kB/s'"

@@ -52,6 +52,15 @@ fn check_races(rate_percent: u64, spare_count: usize, interrupt: impl Fn(&mut Fi
     }
 }
 
+/// Runs `seeds`, in each of which a deep fork must become the best chain and must not be committed.
+#[track_caller]
+fn run_races(profile: Profile, seeds: &[u64]) {
+    for &seed in seeds {
+        let result = run_profile_seed(profile, seed).map(|it| it.exposed_seed_count);
+        assert_eq!(result, Ok(1), "{profile:?} seed {seed}");
+    }
+}
+
 fn stop_honest_peer(fixture: &mut Fixture, seconds: f64) {
     run_outage(fixture, HONEST_HOST, Fault::SetDown, seconds);
 }
@@ -207,6 +216,7 @@ fn short_delay_of_the_node_does_not_lengthen_an_outage() {
 /// The honest peer needs 16 s. A faster peer has filled its spool up to height 900, far above its pin.
 #[test]
 fn corrupt_spool_keeps_the_part_of_a_proof_below_the_record() {
+    cov_mark::check!(corrupt_spool_keeps_a_partial_proof);
     let groups = [
         "behavior = 'honest', bandwidth = '16kB/s'",
         "behavior = 'fork', fork_height = 1, fork_blocks = 990",
@@ -235,7 +245,8 @@ fn node_that_starts_without_a_network_waits_for_its_other_dials() {
 /// In this seed, the first peer after an outage of the node sends its fork and disconnects.
 #[test]
 fn liar_that_disconnects_does_not_end_the_round_of_dials() {
-    run_profile_seed(Profile::Forks, 19_001_366).unwrap();
+    cov_mark::check!(only_connection_closes_during_a_round);
+    run_races(Profile::Forks, &[19_001_366]);
 }
 
 /// The main log is the liar's fork, so genesis is the only block that the honest peer shares.
@@ -386,33 +397,80 @@ fn new_checkpoints_never_use_up_the_hold_of_a_distant_peer() {
 #[test]
 fn connection_that_closes_before_the_first_pass_keeps_the_hold() {
     for seed in [8_005_539, 8_071_037] {
-        run_profile_seed(Profile::Outages, seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+        cov_mark::check!(session_closes_before_its_first_pass);
+        run_races(Profile::Outages, &[seed]);
     }
 }
 
-/// In these seeds, a corrupt spool or an invalid block once earned liars a second deadline.
+/// A corrupt spool or an invalid block must not earn liars a second deadline.
 #[test]
 fn headers_that_no_challenger_loses_do_not_restart_the_deadline() {
-    for (profile, seed) in [(Profile::QuarterRate, 8_075_098), (Profile::Outages, 8_095_076)] {
-        run_profile_seed(profile, seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    {
+        cov_mark::check!(discarded_branch_lacks_the_invalid_block);
+        cov_mark::check_count!(invalid_block_voids_a_proof, 0);
+        run_races(Profile::Outages, &[8_095_076]);
+    }
+    cov_mark::check!(corrupt_spool_resets_no_challenger);
+    for seed in [8_075_098, 62_000_158, 62_000_183] {
+        run_profile_seed(Profile::QuarterRate, seed)
+            .unwrap_or_else(|it| panic!("seed {seed}: {it}"));
     }
 }
 
-/// In these seeds, a corrupt spool or an invalid block voids a proof while a liar drips.
+/// Clearing the invalid blocks counts as a voided proof, so the deadline moves from 24 s to 44 s.
 #[test]
 fn voided_proof_earns_a_dripping_liar_no_second_hold() {
-    for (profile, seed) in [(Profile::Forks, 14_052_352), (Profile::Outages, 19_045_203)] {
-        run_profile_seed(profile, seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    run_races(Profile::Forks, &[14_052_352]);
+    run_races(Profile::Outages, &[19_045_203]);
+    let liar = "behavior = 'fork', fork_height = 1, fork_blocks = 2300, inflate_claim = true, \
+                bandwidth = '500B/s'";
+    for (protocol, _) in BANDWIDTHS {
+        cov_mark::check!(charges_deny_a_second_hold);
+        let chain = describe_chain(protocol, 2400, "200B");
+        let mut fixture = Fixture::new(&chain, "", &["behavior = 'honest'", liar]);
+        fixture.run_for(20.0);
+        assert!(fixture.status().commit_limit <= 1, "{protocol}");
+        fixture.apply_node_fault(NodeFault::ClearInvalidBlocks);
+        assert!(fixture.run_to_height(2) < 10.0, "{protocol}");
     }
 }
 
-/// In these seeds, earlier designs voided the honest proof or stopped waiting for it.
 #[test]
-fn races_that_once_committed_a_fork_keep_the_hold() {
-    let withdrawn_replies = [1_002_761, 1_004_266, 1_015_167, 1_031_747];
-    let pace_estimates = [1_029_078, 3_004_470, 3_031_129];
-    let lost_headers = [2_007_050, 3_011_587, 3_031_506, 5_000_649, 8_053_258, 8_085_761];
-    for seed in [&withdrawn_replies[..], &pace_estimates, &lost_headers].concat() {
-        run_profile_seed(Profile::Forks, seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
-    }
+fn earlier_reply_ahead_of_a_proof_keeps_the_hold() {
+    cov_mark::check!(earlier_reply_delays_a_proof);
+    run_races(Profile::Forks, &[1_002_761, 1_004_266, 1_015_167, 1_031_747]);
+}
+
+/// In these seeds, an estimate of the honest proof's pace would end the hold.
+#[test]
+fn proof_with_an_uneven_pace_keeps_the_hold() {
+    run_races(Profile::Forks, &[1_029_078, 3_004_470, 3_031_129]);
+}
+
+#[test]
+fn invalid_block_that_voids_a_proof_keeps_the_hold() {
+    cov_mark::check!(invalid_block_voids_a_proof);
+    run_races(Profile::Forks, &[2_007_050]);
+    run_races(Profile::Compound, &[62_000_111, 62_000_125, 62_001_430]);
+}
+
+#[test]
+fn reorg_that_drops_a_corrupt_suffix_keeps_the_hold() {
+    cov_mark::check!(reorg_drops_a_corrupt_suffix);
+    run_races(Profile::Forks, &[3_011_587]);
+    run_races(Profile::Compound, &[62_000_142, 62_002_085, 62_002_302]);
+}
+
+#[test]
+fn corrupt_record_in_the_spool_of_a_challenger_keeps_the_hold() {
+    cov_mark::check!(challenger_needs_a_corrupt_record);
+    run_races(Profile::Forks, &[3_031_506, 5_000_649]);
+    run_races(Profile::Compound, &[62_000_120]);
+}
+
+#[test]
+fn corrupt_record_above_the_pin_of_a_challenger_keeps_the_hold() {
+    cov_mark::check!(corrupt_spool_keeps_a_partial_proof);
+    run_races(Profile::Forks, &[8_053_258, 8_085_761]);
+    run_races(Profile::Compound, &[62_002_041]);
 }

@@ -103,8 +103,9 @@ impl Plan {
         let mut others = Vec::new();
         for (id, peer, source) in pass.iter_peers().filter(|it| self.is_competing(pass, it.0)) {
             let (link, height) = (peer.link(), source.requests.values().next().map(|it| it.height));
-            if link.received_bytes > 0
-                && link.has_recent_payload(pass.now())
+            if link.received_bytes == 0 {
+                cov_mark::hit!(peer_without_received_bytes_is_not_shed);
+            } else if link.has_recent_payload(pass.now())
                 && link.get_backlog() > self.capacity.rate * MIN_SHED_TIME
             {
                 let value =

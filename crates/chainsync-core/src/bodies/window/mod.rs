@@ -215,8 +215,10 @@ impl Window {
             && self.end_height < written_height + MAX_BLOCK_COUNT
             && (self.count_quota_bytes() < self.quota || self.end_height < self.awaited_height)
             // Without lengths, bodies from before a restart may be far above what the quota now allows.
-            && (self.max_unknown_length.is_some()
-                || self.get_head(self.queue.max_height.max(self.queue.consumed_height)).is_none())
+            && (self.get_head(self.queue.max_height.max(self.queue.consumed_height)).is_none()
+                || (self.max_unknown_length)
+                    .inspect(|_| cov_mark::hit!(window_grows_beyond_the_quota))
+                    .is_some())
     }
 
     /// Whether every run is requested that the quota allows, and that is at least a quarter used.

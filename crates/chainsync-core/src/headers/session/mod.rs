@@ -322,6 +322,9 @@ impl Session {
     /// An open claim outlives its connection, even a lighter one: the best chain may yet fail.
     pub(super) fn close(self, now: Seconds, cause: &DisconnectCause) -> ClosedSession {
         let open_claim = self.open_claim.filter(|_| matches!(cause, DisconnectCause::Closed(_)));
+        if open_claim.is_some() && self.challenge_end.is_none() && self.tree_version == 0 {
+            cov_mark::hit!(session_closes_before_its_first_pass);
+        }
         ClosedSession {
             id: self.id,
             opened_at: self.opened_at,

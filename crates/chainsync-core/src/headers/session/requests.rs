@@ -216,7 +216,7 @@ impl Session {
             self.received_bytes += new_bytes;
             self.header_meter.add(now, new_bytes as f64);
             job.received_length = received_length;
-        } else {
+        } else if self.is_holding {
             cov_mark::hit!(earlier_reply_delays_a_proof);
         }
     }
