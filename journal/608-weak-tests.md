@@ -10,3 +10,20 @@
 | `idle_link` | It skipped every window with a restart | It sums the bytes across a restart of up to 2 s: `restart_does_not_hide_an_idle_link` |
 | The audit's `stall_reports` | It allowed a hold 30 s, and the docs say 25 s | 26 s. The original 15 s contradicted the hold |
 | The follower's `synced` | It had changed from "a quorum is not ahead" to "no quorum is ahead" | Unchanged: the promise names the quorum's commits, which are those that a quorum has |
+
+## Pinned seeds
+
+Eleven old fixes were disabled in turn, and the 15 seeds pinned for them were run. Only five failed: 19001366, 8005539, 8071037, 8053258 and 15023406.
+Every seed is kept, and each test now requires a coverage mark at its fault, or a deep fork as the best chain where the faulty code is gone (the pace estimate).
+
+| Seeds that no longer reach their fault | What reaches it now |
+| --- | --- |
+| 14052352, 19045203 | A directed case in the same test, which fails without the fix |
+| 2007050, 3011587, 8075098 | Added seeds. They hit the mark, but pass with the fix disabled, as did every other fresh seed that was tried |
+| 1002761, 1004266, 1031747, 5000649, 8085761 | Another original seed of the same test |
+| 8012545 | `flooding_members_lose_their_allowance_on_a_slow_link` hits the mark, but passes with the fix disabled. None of 3,100 fresh seeds hit it |
+
+## Workloads
+
+Every race had one honest peer with the whole chain, and a downlink of at least twice its rate for each host. That hid bugs 212 and 215. The new
+profiles `many-honest` and `full-link` leave the seeds of the others unchanged. The second found [237](237-overtaken-proof.md) in its first 150 seeds.

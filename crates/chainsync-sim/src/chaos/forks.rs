@@ -1,5 +1,5 @@
-//! Draws the seeds of the `forks`, `outages`, `compound` and `slowest` profiles: fast liars with
-//! anchored forks race one slow honest peer.
+//! Draws the seeds of the `forks`, `outages`, `compound`, `slowest`, `many-honest` and `full-link`
+//! profiles: fast liars with anchored forks race one slow honest peer.
 //!
 //! The forks pass the work rule, and the node has no signers. The hold must stop them, since the honest
 //! proof takes less than 20 s and no outage is longer than 2.5 s.
@@ -61,6 +61,12 @@ pub(super) const SLOWEST_PEER: HonestPeerRanges = HonestPeerRanges {
     transfer_seconds: 19.8,
     ..NEAR_PEER
 };
+/// A peer at any distance, without outages.
+const STEADY_PEER: HonestPeerRanges = HonestPeerRanges {
+    round_trip_seconds: 0.002..=MAX_ROUND_TRIP_SECONDS,
+    outage_counts: &[0],
+    ..DISTANT_PEER
+};
 /// The least time between two outages, so that they do not form a longer one.
 const OUTAGE_INTERVAL_SECONDS: f64 = 4.0;
 /// The kind of [`Race::draw_script`] whose heavier branch fails execution.
@@ -93,6 +99,15 @@ impl MinProbability {
     }
 }
 
+/// The peers whose headers compete with the honest proof for a slow downlink.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum LinkLoad {
+    /// 8 to 48 more peers with the whole honest chain.
+    HonestPeers,
+    /// 4 to 16 more liars, each with its own fork.
+    Forks,
+}
+
 /// The choices that the chain, the peers and the faults of one seed share.
 #[derive(Debug)]
 struct Race {
@@ -113,13 +128,49 @@ pub(super) fn draw_seed(
     ranges: &'static HonestPeerRanges,
     min_probability: MinProbability,
 ) -> anyhow::Result<(Parameters, Setup)> {
-    let mut race = Race::draw(seed, rng, ranges, min_probability)?;
+    let race = Race::draw(seed, rng, ranges, min_probability, None)?;
     let peers = race.draw_peers(rng)?;
+    Ok(draw_setup(rng, race, peers))
+}
+
+/// Draws a race in which the node's downlink is little faster than the honest peer's uplink. The
+/// downlink stays slow for the chaos phase, which outlasts the hold's deadline.
+pub(super) fn draw_loaded_seed(
+    seed: u64,
+    rng: &mut SmallRng,
+    load: LinkLoad,
+) -> anyhow::Result<(Parameters, Setup)> {
+    let block_counts = match load {
+        LinkLoad::HonestPeers => 4000.0..=20_000.0,
+        LinkLoad::Forks => 500.0..=7000.0,
+    };
+    let mut race = Race::draw(seed, rng, &STEADY_PEER, MinProbability::NONE, Some(block_counts))?;
+    race.parameters.chaos_duration = draw_duration(rng, 30.0..=60.0);
+    let mut peers = race.draw_peers(rng)?;
+    let first_added_host = peers.len();
+    race.add_load_peers(rng, load, &mut peers)?;
+    let downlink = race.compute_proof_rate(&peers) * draw_logarithmic(rng, 2.0..=8.0);
+    let (mut parameters, mut setup) = draw_setup(rng, race, peers);
+    for (_, attachment) in &mut setup.peers[first_added_host..] {
+        attachment.uplink = downlink * draw_logarithmic(rng, 0.3..=100.0);
+    }
+    let (node_host, end) = (setup.peers.len(), parameters.chaos_duration);
+    for (at, rate) in [(Duration::ZERO, downlink), (end, setup.nodes[0].1.downlink)] {
+        parameters.plan_fault(at, FaultKind::ThrottleDownlink, node_host, Fault::SetDownlink(rate));
+    }
+    Ok((parameters, setup))
+}
+
+fn draw_setup(
+    rng: &mut SmallRng,
+    mut race: Race,
+    peers: Vec<Arc<ScriptedPeer>>,
+) -> (Parameters, Setup) {
     race.parameters.rate = race.parameters.draw_rate(rng, &peers);
     let proof_rate = race.compute_proof_rate(&peers);
     race.parameters.rate = race.parameters.rate.max(proof_rate);
     let attach = |(host, peer): (HostId, Arc<ScriptedPeer>)| {
-        let attachment = draw_attachment(rng, host, &peer, proof_rate, ranges);
+        let attachment = draw_attachment(rng, host, &peer, proof_rate, race.ranges);
         (peer, attachment)
     };
     let peers: Vec<_> = peers.into_iter().enumerate().map(attach).collect();
@@ -132,12 +183,18 @@ pub(super) fn draw_seed(
     let (tree, nodes) = (race.parameters.tree.clone(), vec![(settings, attachment)]);
     let setup = Setup { tree, peers, nodes, step: draw_step(rng), checks_every_step: true };
     race.plan_slow_clock(rng.clone(), setup.peers.len());
-    Ok((race.parameters, setup))
+    (race.parameters, setup)
 }
 
-fn draw_chain(seed: u64, rng: &mut SmallRng, duration: Duration) -> ChainPlan {
+fn draw_chain(
+    seed: u64,
+    rng: &mut SmallRng,
+    duration: Duration,
+    block_counts: Option<RangeInclusive<f64>>,
+) -> ChainPlan {
     let protocol = if rng.random_bool(0.6) { ProtocolKind::Native } else { ProtocolKind::Bitcoin };
     let blocks = if rng.random_bool(0.6) { 200.0..=2000.0 } else { 2000.0..=7000.0 };
+    let blocks = block_counts.unwrap_or(blocks);
     let mean = ByteSize(draw_logarithmic(rng, 200.0..=5000.0) as u64);
     let body_size = BodySize { distribution: Distribution::Fixed, mean, max: None };
     let mut chain =
@@ -177,6 +234,7 @@ impl Race {
         rng: &mut SmallRng,
         ranges: &'static HonestPeerRanges,
         min_probability: MinProbability,
+        block_counts: Option<RangeInclusive<f64>>,
     ) -> anyhow::Result<Self> {
         let outage_count = draw_item(rng, ranges.outage_counts);
         let max_seconds = ranges.transfer_seconds - 2.0 * outage_count as f64;
@@ -186,7 +244,7 @@ impl Race {
         // An early liveness phase puts the whole race under the progress promise.
         let is_early = outage_count == 0 && seed.is_multiple_of(4);
         let chaos_duration = if is_early { Duration::from_millis(500) } else { chaos_duration };
-        let plan = draw_chain(seed, rng, chaos_duration);
+        let plan = draw_chain(seed, rng, chaos_duration, block_counts);
         let stable_height = plan.chain.blocks - plan.chain.confirmation_depth;
         let tree = Arc::new(BlockTree::open(plan, Backend::MemoryWithoutBodies)?);
         let anchor_height = rng.random_range(1..=stable_height * 9 / 10);
@@ -242,6 +300,30 @@ impl Race {
             peers.push(ScriptedPeer::new(tree, self.draw_script(rng, peers.len() as u64, kind))?);
         }
         Ok(peers)
+    }
+
+    /// In half of the seeds, the added honest peers start during the proof, so that a fork leads.
+    fn add_load_peers(
+        &self,
+        rng: &mut SmallRng,
+        load: LinkLoad,
+        peers: &mut Vec<Arc<ScriptedPeer>>,
+    ) -> anyhow::Result<()> {
+        let (counts, start_at) = match load {
+            LinkLoad::HonestPeers => {
+                (8..=48, rng.random_bool(0.5).then(|| TimeSpan(self.draw_time(rng) / 2)))
+            }
+            LinkLoad::Forks => (4..=16, None),
+        };
+        for _ in 0..rng.random_range(counts) {
+            let behavior = match load {
+                LinkLoad::HonestPeers => Behavior::Honest {},
+                LinkLoad::Forks => self.draw_fork(rng),
+            };
+            let script = Script { start_at, ..Script::new(peers.len() as u64, behavior) };
+            peers.push(ScriptedPeer::new(&self.parameters.tree, script)?);
+        }
+        Ok(())
     }
 
     /// Draws a fork that reaches the anchor's height and is deeper than `confirmation_depth`.

@@ -22,7 +22,7 @@ use self::draw::{Parameters, PlannedFault, RELIABLE_PEER, draw_duration, is_inva
 pub use self::faults::FaultKind;
 use self::faults::{Injection, Target, draw_injection};
 use self::forgers::Defense;
-use self::forks::{DISTANT_PEER, MinProbability, NEAR_PEER, SLOWEST_PEER};
+use self::forks::{DISTANT_PEER, LinkLoad, MinProbability, NEAR_PEER, SLOWEST_PEER};
 use crate::check::{Verdict, require};
 use crate::timeline::Timeline;
 use crate::{
@@ -53,6 +53,10 @@ pub enum Profile {
     Compound,
     /// The first race, with a near honest peer whose proof takes up to the promised 20 s.
     Slowest,
+    /// The first race without outages, on a slow downlink that up to 48 more honest peers share.
+    ManyHonest,
+    /// The same with up to 16 more liars instead, whose distinct forks fill the downlink.
+    FullLink,
     /// Liars mine with a quarter of the honest work rate, and any fault may hide the honest chain.
     QuarterRate,
     /// The same with a third, at which the work rule is expected to fail for rare seeds.
@@ -148,6 +152,8 @@ impl Run {
             Profile::Slowest => {
                 forks::draw_seed(seed, &mut rng, &SLOWEST_PEER, MinProbability::NONE)
             }
+            Profile::ManyHonest => forks::draw_loaded_seed(seed, &mut rng, LinkLoad::HonestPeers),
+            Profile::FullLink => forks::draw_loaded_seed(seed, &mut rng, LinkLoad::Forks),
             Profile::Compound => {
                 let ranges = if rng.random() { &DISTANT_PEER } else { &NEAR_PEER };
                 forks::draw_seed(seed, &mut rng, ranges, MinProbability::COMPOUND)

@@ -40,6 +40,13 @@ fn proof_that_takes_the_promised_20_seconds_beats_every_fork() {
 }
 
 #[test]
+fn headers_of_other_peers_on_a_slow_link_let_no_fork_win() {
+    for (profile, seed_count) in [(Profile::ManyHonest, 12), (Profile::FullLink, 40)] {
+        assert!(run_sweep(profile, seed_count).exposed_seed_count > 0, "{profile:?}");
+    }
+}
+
+#[test]
 fn real_signers_sign_no_forged_block_and_every_node_ends_synced() {
     let totals = run_sweep(Profile::Signers, 40);
     let kinds = [FaultKind::DeceiveSigner, FaultKind::EclipseNode, FaultKind::StepClock];
@@ -84,5 +91,6 @@ fn peer_that_has_sent_nothing_is_not_closed_to_free_the_link() {
 /// The store is reopened after distant bodies of unknown length were staged.
 #[test]
 fn bodies_from_before_a_restart_count_against_the_staging_quota() {
+    cov_mark::check!(window_grows_beyond_the_quota);
     run_profile_seed(Profile::Mixed, 15_023_406).unwrap();
 }
