@@ -42,6 +42,8 @@ struct Record {
     unproven_claim: Option<Claim>,
     /// Present while its challenge may displace a block that is not irreversible.
     common_height: Option<u64>,
+    /// The start of its current challenge and its last common height, whether or not it may hold.
+    challenge: Option<(Seconds, u64)>,
     contest: Contest,
     /// The most work that it has shown on a competing branch.
     max_work: Work,
@@ -152,9 +154,16 @@ impl Challengers {
                 Some(Divergence { common_height, evidence, .. }) => {
                     let is_contested = common_height.max(hold.base_height) < held_heights.end;
                     let contested_height = is_contested.then_some(held_heights.end);
-                    record.contest.update((now, elapsed), contested_height, evidence);
+                    let (started_at, last_height) = record.challenge.unwrap_or((now, 0));
+                    record.challenge = Some((started_at, common_height));
+                    // Its headers were on the best chain until now, so they could not conflict sooner.
+                    let verified_at = if common_height < last_height { started_at } else { now };
+                    record.contest.update((verified_at, elapsed), contested_height, evidence);
                 }
-                None => record.contest.end_conflict(),
+                None => {
+                    record.challenge = None;
+                    record.contest.end_conflict();
+                }
             }
             let may_hold = record.unproven_claim.is_none()
                 || record.contest.has_enough_work(hold.contest_deadline);
@@ -226,6 +235,7 @@ impl Record {
             has_held: false,
             unproven_claim: None,
             common_height: None,
+            challenge: None,
             contest: Contest::default(),
             max_work: Work::ZERO,
         }

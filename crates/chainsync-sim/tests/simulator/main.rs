@@ -7,6 +7,7 @@ mod discarded_headers;
 mod executor;
 mod fixture;
 mod fleet;
+mod full_link;
 mod header_sync;
 mod late_bodies;
 mod local_faults;
