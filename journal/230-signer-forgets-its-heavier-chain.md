@@ -11,11 +11,10 @@ rival. A change of the keys started that confirmation again.
 **Fix.** A change of the keys keeps the confirmation. After a start, a source's chain that is lighter than the stored one counts only up to their fork, and the stall says
 that the heavier chain is missing. That does not apply if the stored headers may be from a peer that is no source.
 
-The first version could not see a source or a role that had changed while the node was stopped, so such a signer stalled. The commit record now has a Bloom filter
-of the sources. A digest would not do: an operator who *adds* a source to a stalled signer must not lose the protection.
+The first version could not see a source or a role that had changed while the node was stopped, so such a signer stalled. A Bloom filter of the sources in the commit
+record [missed removals](440-restart-misses-a-removed-source.md). It now has [the sources that had the best header](236-removal-of-an-unrelated-source.md).
 
-**Cost.** 8 bytes in the commit record, in what was padding. If the filter misses a removal, or an older release wrote the store, the signer stalls until
-its source's chain is heavier, is signed or has a checkpoint.
+**Cost.** 12 bytes in the commit record, in what was padding. A store of an older release lacks them, so its first start is not protected.
 
 **Tests.** `stored_headers_of_a_signer_count_against_a_lighter_source_after_a_restart_or_a_key_change` and
 `signer_that_restarts_with_another_role_or_without_a_source_follows_its_lighter_source`, in the core's adversary tests.

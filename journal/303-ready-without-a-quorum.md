@@ -9,6 +9,9 @@
 **Fix.** A signer counts as lost 21 s after the arrival of its last new heartbeat, which is then no longer relayed. The stall follows 8 s
 later. A heartbeat is dropped 60 s after its arrival, and each key's latest time is kept, so that a replay does not count as an arrival.
 
+The audit's `replayed_heartbeats` case then showed that a restart made the follower ready again. A key's first heartbeat now counts from its date, which
+`first_heartbeats_that_are_already_old_make_no_follower_ready` tests.
+
 The two limits differ on purpose. A heartbeat can wait 20 s behind a large body from an adequately fast peer, and withdrawing the
 quorum tip for that would give clients a `reorg`.
 

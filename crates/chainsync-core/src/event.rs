@@ -147,9 +147,8 @@ pub struct CommitState {
     pub signatures: Vec<BlockSignature>,
     /// If present, `signatures` are those that prove it.
     pub signer_conflict: Option<crate::SignerConflict>,
-    /// A Bloom filter of the sources that a signer has taken the main log from. All bits are set in
-    /// any other role, and none by a release that did not record it.
-    pub source_filter: u64,
+    /// On a signer, short hashes of sources that have had its best header. Zero means none.
+    pub source_ids: [u32; 3],
 }
 
 impl CommitState {
@@ -170,7 +169,7 @@ impl CommitState {
             deep_fork: None,
             signatures: Vec::new(),
             signer_conflict: None,
-            source_filter: 0,
+            source_ids: [0; 3],
         }
     }
 

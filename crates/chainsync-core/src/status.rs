@@ -240,6 +240,9 @@ pub struct SignersStatus {
     pub signed_height: Option<u64>,
     /// On a follower, the highest block that the fresh tips of a synced quorum share, if any.
     pub quorum_tip_height: Option<u64>,
+    /// Whether a quorum has named blocks above that, and they lack it only because a signer is lost.
+    #[serde(skip)]
+    pub has_unwithdrawn_blocks: bool,
     /// Each key in the anchor.
     pub signers: Vec<SignerStatus>,
 }

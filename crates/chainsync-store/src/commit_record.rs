@@ -110,7 +110,7 @@ impl CommitRecord {
             copy.put_slice(signature);
         }
         encode_conflict(&mut copy, state.signer_conflict);
-        copy.put_u64_le(state.source_filter);
+        state.source_ids.into_iter().for_each(|id| copy.put_u32_le(id));
         copy.resize(COPY_LENGTH, 0);
         write_checksum(0, &mut copy);
         copy
@@ -145,7 +145,11 @@ impl CommitRecord {
                 .map(|_| decode_signature(payload))
                 .collect::<Result<_, _>>()?,
             signer_conflict: decode_conflict(payload)?,
-            source_filter: payload.try_get_u64_le()?,
+            source_ids: [
+                payload.try_get_u32_le()?,
+                payload.try_get_u32_le()?,
+                payload.try_get_u32_le()?,
+            ],
         };
         Ok(Self { genesis_hash, sequence, header_count, segments, state })
     }

@@ -130,8 +130,8 @@ pub(crate) struct Committer {
     consumer_height: u64,
     /// Bodies from this height up are kept for other members of the fleet.
     relay_height: u64,
-    /// On a signer, [`CommitState::source_filter`].
-    source_filter: Option<u64>,
+    /// See [`CommitState::source_ids`].
+    source_ids: [u32; 3],
     retention: Retention,
     /// The uncommitted heights whose bodies this process has neither written nor read. An index
     /// entry alone does not prove that its body exists.
@@ -168,7 +168,7 @@ impl Committer {
             epoch: 0,
             consumer_height: u64::MAX,
             relay_height: u64::MAX,
-            source_filter: None,
+            source_ids: durable.source_ids,
             retention: Retention::new(&durable),
             durable,
         }
@@ -183,8 +183,8 @@ impl Committer {
         self.irreversible_height == 0 && !self.has_withdrawn_release
     }
 
-    pub(crate) fn set_source_filter(&mut self, filter: Option<u64>) {
-        self.source_filter = filter;
+    pub(crate) fn set_source_ids(&mut self, ids: [u32; 3]) {
+        self.source_ids = ids;
     }
 
     pub(crate) fn set_relay_height(&mut self, height: u64) {
@@ -650,7 +650,7 @@ impl Committer {
             || ranges.first_body_height != self.durable.first_body_height
             || ranges.backfill != self.durable.backfill
             || signatures != self.durable.signatures
-            || self.source_filter.is_some_and(|filter| filter != self.durable.source_filter)
+            || self.source_ids != self.durable.source_ids
             || chain.get_signer_conflict() != self.durable.signer_conflict
             || chain.get_deep_fork() != self.durable.deep_fork
             || chain.get_invalid_blocks() != self.durable.invalid_blocks;
@@ -670,7 +670,7 @@ impl Committer {
             deep_fork: chain.get_deep_fork(),
             signatures,
             signer_conflict: chain.get_signer_conflict(),
-            source_filter: self.source_filter.unwrap_or(u64::MAX),
+            source_ids: self.source_ids,
             invalid_blocks: chain.get_invalid_blocks().to_vec(),
         };
         self.retention.apply_ranges(ranges);

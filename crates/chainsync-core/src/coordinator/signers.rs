@@ -1,16 +1,29 @@
 //! Routes between the signers' statements, the peers and the header tree.
 
+use std::collections::BTreeSet;
+
 use super::Coordinator;
 use crate::serve::SideBranches;
 use crate::signatures::{LocalState, Statement};
-use crate::tree::{Result, Role};
-use crate::{PeerId, Storage, SyncState};
+use crate::tree::{Result, Role, Tree};
+use crate::{Config, LogId, PeerId, Storage, SyncState};
 
-/// Returns the [`crate::CommitState::source_filter`] of `sources`. It is stored, so the hash is fixed.
-pub(super) fn compute_source_filter(sources: &[String]) -> u64 {
-    let hashes = sources.iter().map(|source| *blake3::hash(source.as_bytes()).as_bytes());
-    let indices = hashes.flat_map(|hash| hash.into_iter().take(3).map(|byte| byte % 64));
-    indices.fold(0, |filter, index| filter | 1 << index)
+/// Returns the stored id of an item of `sources`, or without one, of all discovered peers.
+fn compute_source_id(item: Option<&str>) -> u32 {
+    let [a, b, c, d, ..] = *blake3::hash(item.unwrap_or_default().as_bytes()).as_bytes();
+    u32::from_le_bytes([a, b, c, d]).max(1)
+}
+
+fn is_source_listed(config: &Config, id: u32) -> bool {
+    let items = config.sources.iter().map(|item| Some(&**item));
+    items.chain(config.is_discovery_enabled().then_some(None)).any(|it| compute_source_id(it) == id)
+}
+
+/// Applies the recovered [`crate::CommitState::source_ids`].
+pub(super) fn restore_suppliers(tree: &mut Tree<impl Storage>, config: &Config, ids: [u32; 3]) {
+    let ids: BTreeSet<_> = ids.into_iter().filter(|id| is_source_listed(config, *id)).collect();
+    tree.trust.has_foreign_headers = ids.is_empty();
+    (tree.trust.suppliers.tip, tree.trust.suppliers.ids) = (tree.get_main_tip().id, ids);
 }
 
 impl<S: Storage> Coordinator<S> {
@@ -47,30 +60,68 @@ impl<S: Storage> Coordinator<S> {
         if !has_removal || self.tree.trust.role != Role::Signer {
             return Ok(());
         }
+        let previous_sources = std::mem::take(&mut self.tree.trust.sources);
         self.update_sources();
-        self.limit.lower_to(self.commit.get_committing_height());
-        match self.tree.forget_source_nodes(self.commit.irreversible_height())? {
-            Some(height) => {
-                self.run_header_step(|it, context| it.truncate_main_log(context, height))
-            }
-            None => Ok(()),
+        self.tree.forget_removed_rival(&previous_sources);
+        self.tree.trust.suppliers.ids.retain(|id| is_source_listed(&self.config, *id));
+        if !self.tree.trust.suppliers.ids.is_empty() {
+            return Ok(());
         }
+        self.limit.lower_to(self.commit.get_committing_height());
+        self.tree.forget_best_header(self.commit.irreversible_height())
+    }
+
+    /// Records which sources have had the best header, because they may be down when another is removed.
+    fn update_suppliers(&mut self) {
+        let tree = &self.tree;
+        let is_confirmed = tree.get_chosen_tip() == tree.get_main_tip();
+        let best = (!tree.trust.sources.is_empty()).then(|| tree.find_best()).flatten();
+        if let Some(best) = best.filter(|it| is_confirmed || it.work >= tree.get_main_tip().work) {
+            let sources =
+                tree.trust.sources.iter().filter(|id| tree.is_ancestor(best, tree.get_pin(**id)));
+            let items = sources.map(|id| self.connector.find_source_item(self.peers[id].address()));
+            let ids = Vec::from_iter(items.map(compute_source_id));
+            let suppliers = &mut self.tree.trust.suppliers;
+            if !ids.is_empty() && std::mem::replace(&mut suppliers.tip, best.id) != best.id {
+                suppliers.ids.clear();
+            }
+            suppliers.ids.extend(ids);
+        }
+        let mut ids = self.tree.trust.suppliers.ids.iter().copied();
+        self.commit.set_source_ids(std::array::from_fn(|_| ids.next().unwrap_or(0)));
+    }
+
+    /// Cuts foreign headers that only extend the sources' best chain, which no reorg would remove.
+    fn truncate_foreign_headers(&mut self) -> Result<()> {
+        let tree = &self.tree;
+        if !tree.has_foreign_headers() || self.connector.is_dialing(self.clock.now()) {
+            return Ok(());
+        }
+        let pins =
+            tree.trust.sources.iter().map(|id| (tree.get_pin(*id), !self.headers.is_resolved(*id)));
+        let Some((pin, false)) = pins.max_by_key(|(pin, is_open)| (pin.work, *is_open)) else {
+            return Ok(());
+        };
+        let min_height = self.commit.irreversible_height().max(tree.get_trusted_height());
+        if pin.log != LogId::MAIN
+            || !(min_height..tree.get_main_tip().id.height).contains(&pin.id.height)
+        {
+            return Ok(());
+        }
+        self.run_header_step(|headers, context| headers.truncate_main_log(context, pin.id.height))
     }
 
     pub(super) fn update_signatures(&mut self) -> Result<()> {
         self.update_sources();
-        let is_signer = self.tree.trust.role == Role::Signer;
-        self.commit.set_source_filter(is_signer.then(|| match self.tree.has_foreign_headers() {
-            true => u64::MAX,
-            false => compute_source_filter(&self.config.sources),
-        }));
+        let result = self.truncate_foreign_headers();
+        self.update_suppliers();
         let local = LocalState {
             now: self.clock.now(),
             unix_seconds: self.clock.unix_seconds(),
             durable: self.commit.durable(),
             is_synced: self.progress.get_state(self.get_tip_age()) == SyncState::Synced,
         };
-        self.signatures.update(local, &mut self.tree, &mut self.peers)
+        result.and(self.signatures.update(local, &mut self.tree, &mut self.peers))
     }
 
     /// Whether the node needs other peers although commit signatures may keep it committing: a

@@ -86,8 +86,7 @@ impl<S: Storage> Coordinator<S> {
         let mut storage = storage;
         let main_tip = recover_main_tip(&mut storage, &include_skipped_blocks(recovered.clone()))?;
         let mut tree = Tree::new(chain.clone(), storage, &config, main_tip, &recovered.state);
-        let source_filter = super::signers::compute_source_filter(&config.sources);
-        tree.trust.has_foreign_headers = recovered.state.source_filter & !source_filter != 0;
+        super::signers::restore_suppliers(&mut tree, &config, recovered.state.source_ids);
         let (released, mut state) = (recovered.state.released, recovered.state);
         for id in [&mut state.released, &mut state.limit] {
             if id.height < state.committed.height || matches!(tree.is_on_main(*id), Ok(false)) {

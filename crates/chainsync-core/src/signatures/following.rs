@@ -69,7 +69,7 @@ impl Signatures {
     }
 
     /// Returns the highest height of the main log that a synced quorum has named and not withdrawn.
-    /// Silence withdraws nothing, and a lower quorum tip would make full nodes roll back. A signer
+    /// Silence withdraws nothing, so no full node is rolled back for it. A signer
     /// that says that it is not synced still counts against a lagging one, but not against a rival branch.
     pub(super) fn find_supported_height(
         &mut self,

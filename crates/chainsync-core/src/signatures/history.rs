@@ -55,9 +55,7 @@ pub(super) struct History {
     /// They outlive the entries, so that a replay is never new.
     last_time: Option<HeartbeatTime>,
     last_future_time: Option<HeartbeatTime>,
-    /// The height of the last tip that it named while synced, and the highest block of the main log
-    /// on the last such tip's chain that was located. Both outlive the entries.
-    last_synced_height: Option<u64>,
+    /// The highest block of the main log below the last tip that it named while synced. It outlives the entries.
     supported_block: Option<BlockId>,
     /// Named heights, each with the time from which it is due. Oldest first.
     samples: VecDeque<(Seconds, Heights)>,
@@ -98,7 +96,14 @@ impl History {
             tip: state.tip.height.saturating_sub(count),
         };
         if self.get_current().is_none() {
-            self.samples = [(now, subtract_lag(MAX_LAG_COUNT))].into();
+            let min = subtract_lag(MAX_LAG_COUNT);
+            self.samples.extend(self.samples.is_empty().then_some((now, min)));
+            for (_, heights) in &mut self.samples {
+                *heights = Heights {
+                    committed: heights.committed.max(min.committed),
+                    tip: heights.tip.max(min.tip),
+                };
+            }
         }
         let due_at = now + AGREEMENT_TIMEOUT;
         if self.samples.back().is_none_or(|(last, _)| due_at - last >= SAMPLE_INTERVAL) {
@@ -106,10 +111,6 @@ impl History {
         }
         let due_count = self.samples.partition_point(|(due_at, _)| *due_at <= now);
         self.samples.drain(..due_count.saturating_sub(1));
-    }
-
-    pub(super) fn get_last_synced_height(&self) -> Option<u64> {
-        self.last_synced_height
     }
 
     /// Returns the block that the signer last supported. `find_fork` maps a tip to the main log.
@@ -154,10 +155,11 @@ impl History {
             return false;
         }
         self.record_heights(now, heartbeat.state);
-        if heartbeat.state.is_synced {
-            self.last_synced_height = Some(heartbeat.state.tip.height);
-        }
-        (self.received_at, self.is_current, self.skew) = (Some(now), true, None);
+        // The first one may be a replay, so it counts from its date.
+        let age = unix_seconds.saturating_sub(heartbeat.time.unix_seconds) as f64;
+        let age = if self.received_at.is_none() { age } else { 0.0 };
+        (self.received_at, self.is_current, self.skew) =
+            (Some(now - age), age < ARRIVAL_TIMEOUT, None);
         let previous = self.entries.pop_back_if(|it| it.heartbeat.state.tip == heartbeat.state.tip);
         if self.entries.len() == MAX_ENTRY_COUNT {
             // The first may be located, and the second has waited longest.

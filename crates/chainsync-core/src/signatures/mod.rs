@@ -86,6 +86,8 @@ pub(crate) struct Signatures {
     relay: Relay,
     /// [`Tree::version`] at the last evaluation, unless a statement was added or has expired since.
     evaluated_version: Option<u64>,
+    /// The last result of [`Signatures::find_supported_height`].
+    supported_height: u64,
     /// The released block at the last evaluation.
     evaluated_release: BlockId,
     /// Whether a quorum of keys has signed blocks above the signed one that the main log lacks.
@@ -347,10 +349,8 @@ impl Signatures {
             let (quorum_tip, target) = self.select_tips(tree, base.unwrap_or(tree.get_genesis()));
             missing.extend(self.list_missing_tips(tree, target));
             let is_anchored = |node: &HeaderNode| node.id.height >= min_height;
-            let supported_height = self.find_supported_height(tree, quorum_tip)?;
-            let is_current =
-                |it: &HeaderNode| it.log != LogId::MAIN || it.id.height >= supported_height;
-            nodes.quorum_tip = quorum_tip.filter(is_anchored).filter(is_current);
+            self.supported_height = self.find_supported_height(tree, quorum_tip)?;
+            nodes.quorum_tip = quorum_tip.filter(is_anchored);
             nodes.target = Some(target).filter(is_anchored);
         }
         nodes.others = self.quorum.iter_nodes().map(|(_, node)| node).collect();

@@ -86,9 +86,6 @@ impl Signatures {
         let heights = overdue.filter_map(History::get_latest).map(|it| it.state.tip.height);
         let missing_headers = StallReason::BehindSigners { height: tip_height };
         if role == Role::Signer {
-            // A signer that is lost has withdrawn nothing.
-            let lost = self.histories.values().filter(|history| !history.is_synced());
-            let heights = heights.chain(lost.filter_map(History::get_last_synced_height));
             let is_behind =
                 self.lacks_signed_block || find_nth_highest(heights, quorum) > Some(tip_height);
             let source_fork = tree.find_source_fork_height().map(|fork_height| {
@@ -148,6 +145,9 @@ impl Signatures {
             signing_key: self.signer.as_ref().map(|signer| signer.key.public_key().to_string()),
             signed_height: (!self.histories.is_empty()).then(|| self.quorum.get_signed_height()),
             quorum_tip_height: tree.get_quorum_tip().map(|tip| tip.id.height),
+            has_unwithdrawn_blocks: tree
+                .get_quorum_tip()
+                .is_some_and(|tip| tip.log == LogId::MAIN && tip.id.height < self.supported_height),
             signers: self.histories.iter().map(describe_signer).collect(),
         }
     }

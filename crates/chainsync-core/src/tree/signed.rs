@@ -42,6 +42,13 @@ pub(crate) struct NamedNodes {
     pub(crate) others: Vec<HeaderNode>,
 }
 
+/// The listed sources that have had a signer's best header, `tip`.
+#[derive(Debug, Default)]
+pub(crate) struct Suppliers {
+    pub(crate) tip: BlockId,
+    pub(crate) ids: BTreeSet<u32>,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Trust {
     pub(crate) role: Role,
@@ -53,6 +60,7 @@ pub(crate) struct Trust {
     /// Whether the headers above it may be from a peer that is no source. If not, they still count
     /// against a lighter chain.
     pub(crate) has_foreign_headers: bool,
+    pub(crate) suppliers: Suppliers,
     /// Of such headers, only those up to this height need no confirmation. A release is none.
     pub(crate) committed_height: u64,
     /// The named blocks that a quorum depends on, and whose headers are not stored. A branch that
@@ -86,14 +94,23 @@ impl<S: Storage> Tree<S> {
     /// Sets the role, and forgets every named block. A signer that stays one keeps what its sources
     /// have confirmed.
     pub(crate) fn set_role(&mut self, role: Role) {
-        let Trust { role: previous_role, sources, confirmed_tip, has_foreign_headers, .. } =
-            std::mem::take(&mut self.trust);
+        let Trust {
+            role: previous_role,
+            sources,
+            confirmed_tip,
+            has_foreign_headers,
+            suppliers,
+            ..
+        } = std::mem::take(&mut self.trust);
         let stays_signer = (previous_role, role) == (Role::Signer, Role::Signer);
         self.pins.retain(|id, _| {
             !NAMED_PINS.contains(id) || (stays_signer && [TARGET_PIN, RIVAL_PIN].contains(id))
         });
         let has_foreign_headers = has_foreign_headers || role != Role::Signer;
         self.trust = Trust { role, sources, has_foreign_headers, ..Trust::default() };
+        if role == Role::Signer {
+            self.trust.suppliers = suppliers;
+        }
         if stays_signer {
             self.trust.confirmed_tip = confirmed_tip;
         } else if role == Role::Signer && !self.has_source_with(self.get_main_tip()) {
@@ -101,17 +118,23 @@ impl<S: Storage> Tree<S> {
         }
     }
 
-    /// Forgets the chains of all but the connected sources, which must confirm the main log again.
-    /// Returns the height above which it only extends their chains, where no reorg would cut it.
-    pub(crate) fn forget_source_nodes(&mut self, irreversible_height: u64) -> Result<Option<u64>> {
-        self.pins.retain(|id, _| ![TARGET_PIN, RIVAL_PIN].contains(id));
+    /// Forgets the best header, whose sources were removed. Another must confirm the main log.
+    pub(crate) fn forget_best_header(&mut self, irreversible_height: u64) -> Result<()> {
+        self.pins.remove(&TARGET_PIN);
         (self.trust.confirmed_tip, self.trust.has_foreign_headers) =
             (Some(self.get_genesis()), true);
-        self.confirm_main_log(irreversible_height)?;
-        let Some(confirmed_tip) = self.trust.confirmed_tip else { return Ok(None) };
-        let heaviest = self.iter_source_nodes().max_by_key(|node| node.work);
-        let prefix = heaviest.filter(|node| node.log == LogId::MAIN);
-        Ok(prefix.map(|node| node.id.height.max(confirmed_tip.id.height).max(irreversible_height)))
+        self.confirm_main_log(irreversible_height)
+    }
+
+    /// Forgets the heaviest future header, if one of `previous_sources` has it and was removed.
+    pub(crate) fn forget_removed_rival(&mut self, previous_sources: &BTreeSet<PeerId>) {
+        let Some(&rival) = self.pins.get(&RIVAL_PIN) else { return };
+        if previous_sources
+            .difference(&self.trust.sources)
+            .any(|id| self.is_ancestor(rival, self.get_pin(*id)))
+        {
+            self.pins.remove(&RIVAL_PIN);
+        }
     }
 
     /// Whether the main log has unconfirmed headers that may be from a peer that is no source.

@@ -340,14 +340,15 @@ fn follower_that_becomes_a_signer_takes_no_stored_header_that_its_source_lacks()
     let mut harness = start_with_settings(&[&honest, &fork], Settings { config, ..settings });
     harness.send_message(1, Message::Signatures(vec![sign_block(1, &fork, 500)]));
     harness.send_message(0, Message::Signatures(vec![sign_block(0, &honest, 90)]));
-    // A quorum that is still syncing makes it stage the fork.
-    let time = HeartbeatTime { unix_seconds: harness.unix_seconds, sequence: 0 };
-    let state = SignerState { tip: sign_block(1, &fork, 500).block, ..SignerState::default() };
-    let heartbeats = [0, 1]
-        .map(|key| SigningKey::from_secret(&[key; 32]).sign_heartbeat(fork.hashes[0], time, state));
-    harness.send_message(1, Message::Heartbeats(heartbeats.into()));
+    harness.unix_seconds -= 60;
+    for key in 0..2 {
+        harness.send_message(1, sign_heartbeat(key, &harness, &fork, [90, 500]));
+    }
     harness.run_to_height(90, 10.0);
     harness.run_for(2.0);
+    // The quorum tip expires, and stays in the main log.
+    harness.unix_seconds += 60;
+    harness.run_for(1.0);
     assert_eq!(harness.get_status().main_tip.height, 500);
 
     let event = Event::SetSigningKey(Some(SigningKey::from_secret(&[2; 32])));

@@ -119,7 +119,7 @@ impl Workload {
                 .is_multiple_of(3)
                 .then(|| DeepFork { fork_height: previous, work: Work::from(released + 1) }),
             signatures: Vec::new(),
-            source_filter: !released,
+            source_ids: [!released as u32, 1, 2],
             signer_conflict: committed.is_multiple_of(2).then(|| chainsync_core::SignerConflict {
                 signed: self.chain.get_block(committed),
                 other: self.chain.get_block(released),

@@ -236,7 +236,9 @@ impl FullNodeMonitor {
             signed_height: signed_height.map(|height| height.min(trusted_height)),
             is_follower: sync.signers.signed_height.is_some() && !is_signer,
             is_synced_signer: is_signer && sync.state == SyncState::Synced,
-            is_quorum_tip: sync.signers.quorum_tip_height == Some(tip.height) && !has_conflict,
+            is_quorum_tip: sync.signers.quorum_tip_height == Some(tip.height)
+                && !sync.signers.has_unwithdrawn_blocks
+                && !has_conflict,
         };
         let mut status = observation.status.clone();
         status.transactions = observation.describe_transactions(&self.relay.lock());

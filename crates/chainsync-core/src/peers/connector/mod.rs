@@ -237,6 +237,12 @@ impl Connector {
         })
     }
 
+    /// Returns the item of `sources` that names `address`.
+    pub(crate) fn find_source_item(&self, address: SocketAddr) -> Option<&str> {
+        let mut names = self.names.iter().filter(|(_, name)| name.addresses.contains_key(&address));
+        names.find_map(|(item, _)| self.source_items.get(&**item)).map(String::as_str)
+    }
+
     /// Returns `None` if the connection has been closed meanwhile.
     pub(crate) fn handle_handshake(
         &mut self,

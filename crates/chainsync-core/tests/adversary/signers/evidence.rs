@@ -223,3 +223,51 @@ fn released_blocks_of_a_removed_source_are_withdrawn() {
     harness.run_for(30.0);
     assert_eq!((harness.get_status().commit_limit, harness.record.released.height), (55, 55));
 }
+
+#[test]
+fn removal_of_an_unrelated_source_keeps_the_chain_of_a_source_that_is_down() {
+    let honest = Branch::new(100);
+    for is_restart in [false, true] {
+        let (fork, branch) = (honest.create_fork(60, 95, 1, 1), honest.clone());
+        let source = Server::new(&honest, 1e8).with_script(move |now, request| match *request {
+            _ if now > 5.0 => vec![(0.0, Reply::Close)],
+            Message::GetBodies { id, last, .. } if last.height > Some(60) => {
+                vec![(0.0, Reply::Message(Message::NotFound(id)))]
+            }
+            _ => vec![(0.0, build_reply(&branch, request))],
+        });
+        let unreachable = Server { round_trip: f64::INFINITY, ..Server::new(&honest, 1e8) };
+        let mut settings = create_signer_settings();
+        settings.config.sources.push("192.0.2.255:1".into());
+        let mut config = settings.config.clone();
+        settings.config.sources.push("192.0.2.255:2".into());
+        let servers = vec![source, Server::new(&fork, 1e8), unreachable];
+        let mut harness = start_with_servers(&honest, servers, settings);
+        harness.servers[0].round_trip = f64::INFINITY;
+        harness.run_for(24.0);
+        if is_restart {
+            config.anchor = harness.coordinator.anchor().clone();
+            harness.restart_node(config, 101);
+        } else {
+            let event = Event::SetSources(config.sources);
+            harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+        }
+        harness.run_for(40.0);
+        let status = harness.get_status();
+        assert_eq!((status.committed.height, status.main_tip.hash), (60, honest.hashes[100]));
+    }
+}
+
+#[test]
+fn restart_cuts_the_extension_of_a_removed_source() {
+    let extended = Branch::new(105);
+    let honest = extended.create_fork(100, 100, 1, 0);
+    let mut harness = start_with_settings(&[&extended, &honest], create_signer_settings());
+    harness.max_executed_height = 90;
+    harness.run_to_height(90, 20.0);
+    let (anchor, sources) = (harness.coordinator.anchor().clone(), vec!["192.0.2.255:1".into()]);
+    harness.restart_node(Config { anchor, sources, ..create_signer_settings().config }, 106);
+    harness.run_for(15.0);
+    let status = harness.get_status();
+    assert_eq!((status.state, status.main_tip.height), (SyncState::Synced, 100));
+}

@@ -103,29 +103,55 @@ fn signer_whose_source_has_left_the_signed_chain_says_so_and_stops_signing_while
 }
 
 #[test]
-fn silent_signer_lowers_no_quorum_tip_and_makes_no_lagging_signer_synced() {
+fn quorum_tip_that_falls_by_silence_withdraws_no_block_and_is_not_ready() {
     let honest = Branch::new(112);
-    let lagging = honest.create_fork(100, 100, 1, 0);
-    let mut settings = create_signer_settings();
-    settings.config.max_tip_age = Some(Duration::from_secs(3600));
-    let [mut follower, mut signer] =
-        [start_harness(&[&honest]), start_with_settings(&[&lagging], settings)];
+    let mut harness = start_harness(&[&honest]);
+    send_signatures(&mut harness, 0, &honest, [90, 90]);
     for second in 0..70 {
-        follower.send_message(0, sign_heartbeat(2, &follower, &honest, [90, 100]));
-        for harness in [&mut follower, &mut signer] {
-            send_signatures(harness, 0, &honest, [90, 90]);
-            for key in u8::from(second > 5)..2 {
-                harness.send_message(0, sign_heartbeat(key, harness, &honest, [90, 112]));
-            }
-            harness.run_for(1.0);
+        harness.send_message(0, sign_heartbeat(2, &harness, &honest, [90, 100]));
+        for key in u8::from(second > 5)..2 {
+            harness.send_message(0, sign_heartbeat(key, &harness, &honest, [90, 112]));
         }
-        assert_ne!(follower.get_status().signers.quorum_tip_height, Some(100));
-        assert!(second < 6 || signer.get_status().state != SyncState::Synced, "{second} s");
+        harness.run_for(1.0);
     }
+    let status = harness.get_status();
+    assert_eq!((status.state, status.offered_tip.height), (SyncState::Stalled, 100));
+    assert!(status.signers.has_unwithdrawn_blocks);
     // A signer that had named the block withdraws it.
-    follower.send_message(0, sign_heartbeat(1, &follower, &honest, [90, 100]));
-    follower.run_for(1.0);
-    assert_eq!(follower.get_status().signers.quorum_tip_height, Some(100));
+    harness.send_message(0, sign_heartbeat(1, &harness, &honest, [90, 100]));
+    harness.run_for(1.0);
+    assert!(!harness.get_status().signers.has_unwithdrawn_blocks);
+}
+
+#[test]
+fn sparse_honest_heartbeats_do_not_keep_a_stale_follower_ready() {
+    let honest = Branch::new(115);
+    let mut harness = start_harness(&[&honest]);
+    send_signatures(&mut harness, 0, &honest, [90, 90]);
+    for second in 0..100 {
+        if second % 22 == 0 {
+            harness.send_message(0, sign_heartbeat(0, &harness, &honest, [105, 115]));
+        }
+        harness.send_message(0, sign_heartbeat(2, &harness, &honest, [90, 100]));
+        run_with_clock(&mut harness, 1, None);
+        assert!(second < 40 || harness.get_status().state != SyncState::Synced, "{second} s");
+    }
+}
+
+#[test]
+fn first_heartbeats_that_are_already_old_make_no_follower_ready() {
+    let honest = Branch::new(100);
+    let mut harness = start_harness(&[&honest]);
+    send_signatures(&mut harness, 0, &honest, [90, 90]);
+    // The second ones show that the signers are live, and that only the clocks differ.
+    for expected in [false, true] {
+        harness.unix_seconds -= 25;
+        let heartbeats = [0, 1].map(|key| sign_heartbeat(key, &harness, &honest, [90, 100]));
+        harness.unix_seconds += 25;
+        heartbeats.into_iter().for_each(|message| harness.send_message(0, message));
+        run_with_clock(&mut harness, 3, None);
+        assert_eq!(harness.get_status().state == SyncState::Synced, expected);
+    }
 }
 
 #[test]
@@ -204,7 +230,7 @@ fn recording_of_old_heartbeats_is_no_clock_skew_after_a_start() {
 
 #[test]
 #[should_panic(expected = "bug 334: a restart forgets the tip of a lost signer")]
-fn silent_signer_lowers_no_quorum_tip_after_a_restart() {
+fn silent_signer_withdraws_no_block_after_a_restart() {
     let honest = Branch::new(112);
     let mut harness = start_harness(&[&honest]);
     run_with_clock(&mut harness, 5, Some(&honest));
@@ -215,6 +241,7 @@ fn silent_signer_lowers_no_quorum_tip_after_a_restart() {
         harness.send_message(0, sign_heartbeat(key, &harness, &honest, [102, tip_height]));
     }
     harness.run_for(1.0);
-    let is_lower = harness.get_status().signers.quorum_tip_height == Some(105);
-    assert!(!is_lower, "bug 334: a restart forgets the tip of a lost signer");
+    let signers = harness.get_status().signers;
+    assert_eq!(signers.quorum_tip_height, Some(105));
+    assert!(signers.has_unwithdrawn_blocks, "bug 334: a restart forgets the tip of a lost signer");
 }
