@@ -11,8 +11,8 @@ use crate::fixture::{Fixture, describe_chain};
 fn proof_that_a_fork_overtakes_after_the_deadline_keeps_its_hold() {
     let groups = [
         "behavior = 'honest', bandwidth = '150kB/s', start_at = '14s'",
-        "behavior = 'fork', fork_height = 1, fork_blocks = 7000",
-        "behavior = 'fork', fork_height = 1, fork_blocks = 9500, bandwidth = '130kB/s', \
+        "behavior = 'fork', fork_height = 0, fork_blocks = 7000",
+        "behavior = 'fork', fork_height = 0, fork_blocks = 9500, bandwidth = '130kB/s', \
          start_at = '14s'",
     ];
     let chain = describe_chain("native", 10_000, "200B");
