@@ -525,6 +525,7 @@ impl Codec for BitcoinCodec {
             | Message::Importers(_)
             | Message::Signatures(_)
             | Message::Heartbeats(_)
+            | Message::PauseStatements { .. }
             | Message::HavePieces(_)
             | Message::GetPieces { .. }
             | Message::GetSkeleton { .. }

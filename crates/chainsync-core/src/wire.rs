@@ -250,6 +250,13 @@ pub enum Message {
     Signatures(Vec<BlockSignature>),
     /// The same for heartbeats.
     Heartbeats(Vec<Heartbeat>),
+    /// The sender gets the statements of one signer sooner from another peer.
+    PauseStatements {
+        /// That signer.
+        signer: crate::PublicKey,
+        /// How long to send none of them; 0 ends a pause.
+        milliseconds: u16,
+    },
     /// A step in passing on a transaction.
     Transaction(TransactionMessage),
     /// Asks for the headers after the first `locator` entry that is on the server's chain.

@@ -39,6 +39,7 @@ pub(crate) mod frame_type {
     pub(crate) const GET_PIECES: u8 = 15;
     pub(crate) const HAVE_PIECES: u8 = 16;
     pub(crate) const HEARTBEATS: u8 = 17;
+    pub(crate) const PAUSE_STATEMENTS: u8 = 18;
     pub(crate) const TRANSACTION_ROUTE: u8 = 20;
     pub(crate) const HAVE_TRANSACTIONS: u8 = 21;
     pub(crate) const GET_TRANSACTION: u8 = 22;
@@ -184,6 +185,11 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
             .put_list(signatures, FrameWriter::put_signature),
         Message::Heartbeats(heartbeats) => FrameWriter::new(output, frame_type::HEARTBEATS)
             .put_list(heartbeats, FrameWriter::put_heartbeat),
+        Message::PauseStatements { signer, milliseconds } => {
+            FrameWriter::new(output, frame_type::PAUSE_STATEMENTS)
+                .put_bytes(&signer.0)
+                .put_bytes(&milliseconds.to_le_bytes())
+        }
         Message::GetHeaders { id, locator, stop, max_count } => {
             FrameWriter::new(output, frame_type::GET_HEADERS)
                 .put_u64(id.0)
@@ -370,6 +376,25 @@ impl<'a> FrameReader<'a> {
         })
     }
 
+    fn read_statement_message(&mut self) -> Result<Message, WireError> {
+        Ok(match self.frame_type {
+            frame_type::SIGNATURES => {
+                let count = self.read_count("signature count", 0, MAX_SIGNATURE_COUNT as u32)?;
+                let signatures = (0..count).map(|_| self.read_signature());
+                Message::Signatures(signatures.collect::<Result<_, _>>()?)
+            }
+            frame_type::HEARTBEATS => {
+                let count = self.read_count("heartbeat count", 0, MAX_HEARTBEAT_COUNT as u32)?;
+                let heartbeats = (0..count).map(|_| self.read_heartbeat());
+                Message::Heartbeats(heartbeats.collect::<Result<_, _>>()?)
+            }
+            _ => Message::PauseStatements {
+                signer: PublicKey(self.read_array()?),
+                milliseconds: u16::from_le_bytes(self.read_array()?),
+            },
+        })
+    }
+
     fn read_transaction_message(&mut self) -> Result<TransactionMessage, WireError> {
         Ok(match self.frame_type {
             frame_type::TRANSACTION_ROUTE => {
@@ -429,15 +454,8 @@ impl<'a> FrameReader<'a> {
                     (0..count).map(|_| self.read_importer()).collect::<Result<_, _>>()?,
                 )
             }
-            frame_type::SIGNATURES => {
-                let count = self.read_count("signature count", 0, MAX_SIGNATURE_COUNT as u32)?;
-                let signatures = (0..count).map(|_| self.read_signature());
-                Message::Signatures(signatures.collect::<Result<_, _>>()?)
-            }
-            frame_type::HEARTBEATS => {
-                let count = self.read_count("heartbeat count", 0, MAX_HEARTBEAT_COUNT as u32)?;
-                let heartbeats = (0..count).map(|_| self.read_heartbeat());
-                Message::Heartbeats(heartbeats.collect::<Result<_, _>>()?)
+            frame_type::SIGNATURES | frame_type::HEARTBEATS | frame_type::PAUSE_STATEMENTS => {
+                self.read_statement_message()?
             }
             frame_type::GET_HEADERS => Message::GetHeaders {
                 id: self.read_id()?,

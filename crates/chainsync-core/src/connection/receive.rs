@@ -256,13 +256,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             }
             Message::Subflow(message) => {
                 self.waste.add_item(length);
-                match message {
-                    SubflowMessage::MapPayloads(is_mapped) => {
-                        self.is_input_mapped = is_mapped;
-                        self.forward_message(Message::Subflow(message));
-                    }
-                    message => self.subflow_message = Some(message),
-                }
+                self.handle_subflow_message(message);
             }
             Message::Cancel(id) => {
                 self.waste.add_item(length);
@@ -279,6 +273,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             | Message::HavePieces(_)
             | Message::Importers(_)
             | Message::Heartbeats(_)
+            | Message::PauseStatements { .. }
             | Message::Signatures(_) => {
                 self.waste.add_item(length);
                 self.forward_message(message);
@@ -300,6 +295,16 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             }
         }
         Ok(())
+    }
+
+    fn handle_subflow_message(&mut self, message: SubflowMessage) {
+        match message {
+            SubflowMessage::MapPayloads(is_mapped) => {
+                self.is_input_mapped = is_mapped;
+                self.forward_message(Message::Subflow(message));
+            }
+            message => self.subflow_message = Some(message),
+        }
     }
 
     fn handle_request(&mut self, now: Duration, id: RequestId, request: Message) {

@@ -165,6 +165,10 @@ impl<S: Storage> Coordinator<S> {
             Message::Heartbeats(heartbeats) => {
                 self.handle_statements(id, heartbeats.into_iter().map(Statement::Heartbeat))
             }
+            Message::PauseStatements { signer, milliseconds } => {
+                let resume_at = self.clock.now() + f64::from(milliseconds) / 1000.0;
+                self.signatures.handle_pause(id, signer, resume_at)
+            }
             Message::Skeleton { id: request, base_height, hashes } => {
                 return self.run_header_step(|headers, context| {
                     headers.handle_skeleton(context, id, request, base_height, &hashes)

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::session::{Job, JobKind};
 use super::skeleton::compute_header_count;
@@ -15,7 +16,7 @@ use crate::serve::{SideBranch, SideBranches};
 use crate::tree::{HeaderNode, Rejection, Result};
 use crate::{
     BlockId, DisconnectCause, HeaderBatch, HeaderRecords, LogId, MemoryClass, PeerId, PublicKey,
-    Storage,
+    Storage, TokenBucket,
 };
 
 /// Most headers between the main log and a block that is fetched or served in this way.
@@ -26,6 +27,46 @@ const ROUND_INTERVAL: Seconds = 0.3;
 /// on, which covers 64 peers and the longest branch, rounds are [`RETRY_INTERVAL`] apart.
 const LAST_ROUND: u32 = 6;
 const RETRY_INTERVAL: Seconds = 4.0;
+/// On a full link every reply is late, and the rounds of many signers would leave nothing to other
+/// requests. So while payloads arrive, all rounds share this fraction of the download rate, or else
+/// the following bytes per second.
+const LINK_FRACTION: f64 = 0.05;
+const MIN_RATE: f64 = 4000.0;
+const BURST_BYTES: f64 = 32_000.0;
+/// That limit ends after this long without a new main tip or release, since liars can send payloads.
+const PROGRESS_TIMEOUT: Seconds = 8.0;
+
+/// The bytes that the rounds may request.
+#[derive(Debug)]
+struct RequestBudget {
+    bytes: TokenBucket,
+    /// The heights of the main tip and of the release, and their last change.
+    heights: (u64, u64),
+    advanced_at: Seconds,
+}
+
+impl RequestBudget {
+    fn new(now: Seconds) -> Self {
+        Self { bytes: TokenBucket::new(MIN_RATE, BURST_BYTES), heights: (0, 0), advanced_at: now }
+    }
+
+    fn is_exhausted<S: Storage>(&mut self, context: &Context<'_, S>) -> bool {
+        let (now, tip_height) = (context.now, context.tree.get_main_tip().id.height);
+        let heights = (tip_height, context.released.height);
+        if std::mem::replace(&mut self.heights, heights) != heights {
+            self.advanced_at = now;
+        }
+        self.bytes.set_limit(MIN_RATE.max(LINK_FRACTION * context.download_rate), BURST_BYTES);
+        let deficit = -self.bytes.refill(Duration::from_secs_f64(now));
+        let is_exhausted = deficit > 0.0
+            && now - self.advanced_at < PROGRESS_TIMEOUT
+            && context.peers.values().any(|peer| peer.link().has_recent_payload(now));
+        if !is_exhausted {
+            self.bytes.deposit(deficit.max(0.0));
+        }
+        is_exhausted
+    }
+}
 
 /// The requests for the blocks of one signer.
 #[derive(Debug)]
@@ -50,6 +91,7 @@ struct Renewal {
 pub(super) struct NamedBlocks {
     renewals: BTreeMap<PeerId, Renewal>,
     fetches: BTreeMap<PublicKey, Fetch>,
+    budget: Option<RequestBudget>,
     side_branches: SideBranches,
 }
 
@@ -89,12 +131,16 @@ impl HeaderSync {
                 requested: Vec::new(),
             };
             let fetch = self.named.fetches.entry(key).or_insert(first);
-            if now < fetch.retry_at {
+            let budget = self.named.budget.get_or_insert_with(|| RequestBudget::new(now));
+            if budget.is_exhausted(context) || now < fetch.retry_at {
                 continue;
             }
             let mut ids = relay_ids.clone();
             ids.sort_by_key(|id| *id <= fetch.last_peer);
             for id in ids.into_iter().take(1 << fetch.round) {
+                if budget.is_exhausted(context) {
+                    break;
+                }
                 let Some(session) = self.sessions.get_mut(&id) else { continue };
                 fetch.last_peer = id;
                 // A reply may be useless, so it must leave a slow peer's link to other requests.
@@ -107,15 +153,15 @@ impl HeaderSync {
                     let Some(base_height) = heights.find(|it| is_near(block, *it)) else {
                         continue;
                     };
-                    let count = block.height.saturating_sub(base_height) + overlap;
+                    let count =
+                        MAX_BRANCH_LENGTH.min(block.height.saturating_sub(base_height) + overlap);
                     if session.jobs().values().all(|job| job.end != Some(block))
-                        && let Some(buffer) = session.reserve_reply(
-                            context,
-                            JobKind::Named,
-                            count.min(MAX_BRANCH_LENGTH),
-                        )
+                        && let Some(buffer) = session.reserve_reply(context, JobKind::Named, count)
                     {
                         session.send_request(context, buffer, vec![block], Some(block));
+                        budget
+                            .bytes
+                            .charge(count as f64 * context.tree.chain().header_length() as f64);
                     }
                 }
             }

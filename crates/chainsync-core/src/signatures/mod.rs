@@ -180,6 +180,7 @@ impl Signatures {
             if !self.histories.contains_key(&key) {
                 continue;
             }
+            self.relay.record_input(now, id, &statement);
             let is_highest = |height| self.quorum.iter_key_heights(key).all(|it| it < height);
             let class = match statement {
                 Statement::Heartbeat(_) => Class::Heartbeat(key),
@@ -191,6 +192,13 @@ impl Signatures {
             } else {
                 peer.record_statement(now, class == Class::Heartbeat(key));
             }
+        }
+    }
+
+    /// Sends the peer `id` no statement of `signer` before `resume_at`.
+    pub(crate) fn handle_pause(&mut self, id: PeerId, signer: PublicKey, resume_at: Seconds) {
+        if self.histories.contains_key(&signer) {
+            self.relay.handle_pause(id, signer, resume_at);
         }
     }
 

@@ -1,21 +1,34 @@
 //! Passes the signers' current statements on to every native peer.
+//!
+//! One copy from each peer can fill a slow link. So a node that gets many pauses, for each signer,
+//! all peers but the first. Pauses expire, because the first peer may start to withhold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::Statement;
-use crate::PeerId;
 use crate::meter::Seconds;
 use crate::peers::{Peer, PeerTable};
 use crate::wire::{Features, MAX_HEARTBEAT_COUNT, MAX_SIGNATURE_COUNT, Message};
+use crate::{PeerId, PublicKey, TokenBucket};
 
 /// All commit signatures are sent again this often, so a receiver may drop any of them.
 const REPEAT_INTERVAL: Seconds = 5.0;
-/// Bytes per second to a member and to any other peer, within the control traffic that each
-/// accepts. A statement that is replaced before its turn is never sent.
+/// Bytes per second to a member at the tip and to any other peer, within the control traffic that
+/// each accepts. A statement that is replaced before its turn is never sent.
 const MEMBER_RATE: f64 = 16_000.0;
 const DEFAULT_RATE: f64 = 1000.0;
 /// After a pause, this much of that rate is sent without delay.
 const BURST_DURATION: Seconds = 2.0;
+/// Bytes per second from all peers, and their burst, beyond which a duplicate pauses its sender.
+const INPUT_RATE: f64 = 8000.0;
+const INPUT_BURST: f64 = 32_000.0;
+/// Pauses differ, so that peers resume in turn. The longest ends before a relay counts as silent.
+const MIN_PAUSE_MILLISECONDS: u16 = 8000;
+const PAUSE_SPREAD_MILLISECONDS: u64 = 4000;
+/// On a full link, statements that were sent before a pause often arrive first. So a paused peer
+/// replaces only a primary that has missed a heartbeat.
+const PRIMARY_TIMEOUT: Seconds = 4.0;
 
 #[derive(Debug)]
 struct Entry {
@@ -31,13 +44,37 @@ struct Recipient {
     sent_version: u64,
     send_at: Seconds,
     repeat_at: Seconds,
+    /// When each pause ends that the peer has requested, and each that this node has.
+    output_pauses: BTreeMap<PublicKey, Seconds>,
+    input_pauses: BTreeMap<PublicKey, Seconds>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Relay {
     entries: Vec<Entry>,
     version: u64,
     recipients: BTreeMap<PeerId, Recipient>,
+    input_budget: TokenBucket,
+    /// The senders and signers that have exceeded that budget since the last pass.
+    excess_inputs: BTreeSet<(PeerId, PublicKey)>,
+    /// The sender of each signer's last new statement since the last pass.
+    first_senders: BTreeMap<PublicKey, PeerId>,
+    /// For each signer, the peer that is never paused, and when it last was the first.
+    primaries: BTreeMap<PublicKey, (PeerId, Seconds)>,
+}
+
+impl Default for Relay {
+    fn default() -> Self {
+        Self {
+            entries: Vec::new(),
+            version: 0,
+            recipients: BTreeMap::new(),
+            input_budget: TokenBucket::new(INPUT_RATE, INPUT_BURST),
+            excess_inputs: BTreeSet::new(),
+            first_senders: BTreeMap::new(),
+            primaries: BTreeMap::new(),
+        }
+    }
 }
 
 impl Relay {
@@ -49,6 +86,55 @@ impl Relay {
     pub(super) fn insert(&mut self, statement: Statement, origin: Option<PeerId>) {
         self.version += 1;
         self.entries.push(Entry { statement, version: self.version, origin });
+        self.first_senders.extend(origin.map(|id| (statement.get_signer(), id)));
+    }
+
+    /// Counts a statement of a listed signer from the peer `id`, whether it is new or not.
+    pub(super) fn record_input(&mut self, now: Seconds, id: PeerId, statement: &Statement) {
+        let length = statement.get_frame_length() as f64;
+        if self.input_budget.refill(Duration::from_secs_f64(now)) >= length {
+            self.input_budget.charge(length);
+        } else {
+            self.excess_inputs.insert((id, statement.get_signer()));
+        }
+    }
+
+    pub(super) fn handle_pause(&mut self, id: PeerId, signer: PublicKey, resume_at: Seconds) {
+        self.recipients.entry(id).or_default().output_pauses.insert(signer, resume_at);
+    }
+
+    /// Forgets closed connections, and resumes the signers whose primary they were.
+    fn remove_recipients(&mut self, now: Seconds, peers: &mut PeerTable) {
+        self.recipients.retain(|id, _| peers.contains_key(id));
+        let closed = self.primaries.extract_if(.., |_, (id, _)| !self.recipients.contains_key(id));
+        for (signer, _) in closed.collect::<Vec<_>>() {
+            for (id, recipient) in &mut self.recipients {
+                recipient.resume_input(now, (*id, signer), peers);
+            }
+        }
+    }
+
+    fn update_input_pauses(&mut self, now: Seconds, peers: &mut PeerTable) {
+        for (signer, id) in std::mem::take(&mut self.first_senders) {
+            let Some(recipient) = self.recipients.get_mut(&id) else { continue };
+            let is_vacant =
+                self.primaries.get(&signer).is_none_or(|(_, at)| now - at > PRIMARY_TIMEOUT);
+            if is_vacant || !recipient.is_input_paused(now, signer) {
+                self.primaries.insert(signer, (id, now));
+                recipient.resume_input(now, (id, signer), peers);
+            }
+        }
+        let inputs = std::mem::take(&mut self.excess_inputs);
+        for signer in BTreeSet::from_iter(inputs.iter().map(|(_, signer)| *signer)) {
+            let Some((primary, _)) = self.primaries.get(&signer) else { continue };
+            for (id, recipient) in self.recipients.iter_mut().filter(|(id, _)| *id != primary) {
+                // A new peer would queue statements for as long as its first ones take to arrive.
+                if inputs.contains(&(*id, signer)) || !recipient.input_pauses.contains_key(&signer)
+                {
+                    recipient.pause_input(now, (*id, signer), peers);
+                }
+            }
+        }
     }
 
     pub(super) fn retain(&mut self, is_current: impl Fn(&Statement) -> bool) {
@@ -57,13 +143,15 @@ impl Relay {
 
     /// Sends each peer that is due what it has not been sent.
     pub(super) fn send_statements(&mut self, now: Seconds, peers: &mut PeerTable) {
-        self.recipients.retain(|id, _| peers.contains_key(id));
+        self.remove_recipients(now, peers);
         let mut messages = Vec::new();
         for (&id, peer) in
             peers.iter().filter(|(_, peer)| peer.capabilities().answers_every_request)
         {
             let recipient = self.recipients.entry(id).or_default();
-            let has_output = recipient.sent_version < self.version || now >= recipient.repeat_at;
+            let has_output = recipient.sent_version < self.version
+                || now >= recipient.repeat_at
+                || recipient.output_pauses.values().any(|resume_at| now >= *resume_at);
             if has_output && now >= recipient.send_at {
                 let entries = self.entries.iter().filter(|entry| entry.origin != Some(id));
                 let output = recipient.select_messages(now, peer, entries);
@@ -72,10 +160,40 @@ impl Relay {
             }
         }
         messages.into_iter().for_each(|(id, message)| peers.send(id, message));
+        self.update_input_pauses(now, peers);
     }
 }
 
 impl Recipient {
+    fn is_input_paused(&self, now: Seconds, signer: PublicKey) -> bool {
+        self.input_pauses.get(&signer).is_some_and(|resume_at| now < *resume_at)
+    }
+
+    fn pause_input(
+        &mut self,
+        now: Seconds,
+        (id, signer): (PeerId, PublicKey),
+        peers: &mut PeerTable,
+    ) {
+        if !self.is_input_paused(now, signer) {
+            let offset = id.0.wrapping_mul(0x9e37_79b9) % PAUSE_SPREAD_MILLISECONDS;
+            let milliseconds = MIN_PAUSE_MILLISECONDS + offset as u16;
+            self.input_pauses.insert(signer, now + f64::from(milliseconds) / 1000.0);
+            peers.send(id, Message::PauseStatements { signer, milliseconds });
+        }
+    }
+
+    fn resume_input(
+        &mut self,
+        now: Seconds,
+        (id, signer): (PeerId, PublicKey),
+        peers: &mut PeerTable,
+    ) {
+        if self.input_pauses.remove(&signer).is_some_and(|resume_at| now < resume_at) {
+            peers.send(id, Message::PauseStatements { signer, milliseconds: 0 });
+        }
+    }
+
     fn select_messages<'a>(
         &mut self,
         now: Seconds,
@@ -89,7 +207,11 @@ impl Recipient {
         let has_feature = peer.capabilities().features.contains(Features::HEARTBEATS);
         let (mut signatures, mut heartbeats) = (Vec::new(), Vec::new());
         for entry in entries {
-            let is_new = entry.version > self.sent_version;
+            let is_new = match self.output_pauses.get(&entry.statement.get_signer()) {
+                Some(resume_at) if now < *resume_at => continue,
+                Some(_) => true,
+                None => entry.version > self.sent_version,
+            };
             match entry.statement {
                 Statement::Commit(signature) if is_new || is_repeat_due => {
                     signatures.push(signature)
@@ -100,11 +222,136 @@ impl Recipient {
                 _ => {}
             }
         }
+        self.output_pauses.retain(|_, resume_at| now < *resume_at);
         let length = size_of_val(&signatures[..]) + size_of_val(&heartbeats[..]);
-        let rate = if peer.capabilities().is_member() { MEMBER_RATE } else { DEFAULT_RATE };
+        let is_fast = peer.capabilities().is_member() && !peer.is_downloading();
+        let rate = if is_fast { MEMBER_RATE } else { DEFAULT_RATE };
         self.send_at = self.send_at.max(now - BURST_DURATION) + length as f64 / rate;
         let signatures = signatures.chunks(MAX_SIGNATURE_COUNT).map(<[_]>::to_vec);
         let heartbeats = heartbeats.chunks(MAX_HEARTBEAT_COUNT).map(<[_]>::to_vec);
         signatures.map(Message::Signatures).chain(heartbeats.map(Message::Heartbeats)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::peers::Remote;
+    use crate::wire::{Capabilities, Claim};
+    use crate::{Action, BlockId, BlockSignature, ConnectionInfo};
+
+    const SIGNER_COUNT: u8 = 16;
+    const MEMBER_COUNT: u64 = 32;
+    const STEPS_PER_SECOND: u64 = 2;
+
+    /// Node 0 is a follower. Each other node is its peer, and gets new signatures in every step.
+    struct Fleet {
+        nodes: Vec<(Relay, PeerTable)>,
+        step: u64,
+    }
+
+    impl Fleet {
+        fn new() -> Self {
+            let mut nodes: Vec<(Relay, PeerTable)> =
+                (0..=MEMBER_COUNT).map(|_| Default::default()).collect();
+            let capabilities = Capabilities {
+                answers_every_request: true,
+                features: Features::all(),
+                ..Capabilities::default()
+            };
+            let remote = Remote {
+                address: ([192, 0, 2, 1], 1).into(),
+                is_inbound: false,
+                is_discovered: false,
+            };
+            for (index, node_id) in (1..=MEMBER_COUNT).flat_map(|id| [(0, id), (id, 0)]) {
+                let info = ConnectionInfo { capabilities, node_id };
+                nodes[index as usize].1.add_peer(
+                    0.0,
+                    PeerId(node_id),
+                    remote,
+                    (info, 0.01),
+                    Claim { height: 1, ..Claim::default() },
+                );
+            }
+            Self { nodes, step: 0 }
+        }
+
+        /// Returns the follower's input rate and the greatest age of its signatures, while the
+        /// members below `first_member` are silent.
+        fn run_for(&mut self, seconds: u64, first_member: u64) -> (u64, Seconds) {
+            let (mut input_bytes, mut max_age) = (0, 0);
+            for _ in 0..seconds * STEPS_PER_SECOND {
+                self.step += 1;
+                let now = self.step as f64 / STEPS_PER_SECOND as f64;
+                for id in first_member..=MEMBER_COUNT {
+                    input_bytes += self.relay_signatures(now, PeerId(id));
+                }
+                let (relay, peers) = &mut self.nodes[0];
+                relay.send_statements(now, peers);
+                for entry in &relay.entries {
+                    let Statement::Commit(signature) = entry.statement else { unreachable!() };
+                    max_age = max_age.max(self.step - signature.block.height);
+                }
+                while let Some(action) = self.nodes[0].1.poll_action() {
+                    if let Action::Send {
+                        peer,
+                        message: Message::PauseStatements { signer, milliseconds },
+                    } = action
+                    {
+                        let resume_at = now + f64::from(milliseconds) / 1000.0;
+                        self.nodes[peer.0 as usize].0.handle_pause(PeerId(0), signer, resume_at);
+                    }
+                }
+            }
+            (input_bytes as u64 / seconds, max_age as f64 / STEPS_PER_SECOND as f64)
+        }
+
+        /// Returns the bytes that the member `id` sends.
+        fn relay_signatures(&mut self, now: Seconds, id: PeerId) -> usize {
+            let [(follower, _), (relay, peers)] =
+                self.nodes.get_disjoint_mut([0, id.0 as usize]).unwrap();
+            let (block, mut length) = (BlockId { height: self.step, ..BlockId::default() }, 0);
+            for key in 0..SIGNER_COUNT {
+                let signature =
+                    BlockSignature { signer: PublicKey([key; 32]), block, signature: [0; 64] };
+                replace_statement(relay, Statement::Commit(signature), None);
+            }
+            relay.send_statements(now, peers);
+            while let Some(action) = peers.poll_action() {
+                let Action::Send { message: Message::Signatures(signatures), .. } = action else {
+                    continue;
+                };
+                for statement in signatures.into_iter().map(Statement::Commit) {
+                    length += statement.get_frame_length();
+                    follower.record_input(now, id, &statement);
+                    replace_statement(follower, statement, Some(id));
+                }
+            }
+            length
+        }
+    }
+
+    fn replace_statement(relay: &mut Relay, statement: Statement, origin: Option<PeerId>) {
+        if !relay.contains(&statement) {
+            relay.retain(|other| other.get_signer() != statement.get_signer());
+            relay.insert(statement, origin);
+        }
+    }
+
+    #[test]
+    fn copies_from_many_members_take_a_small_part_of_a_slow_link_and_add_no_delay() {
+        let (input_rate, max_age) = Fleet::new().run_for(60, 1);
+        assert!(input_rate < 20_000 && max_age == 0.0, "{input_rate} B/s, {max_age} s");
+    }
+
+    #[test]
+    fn first_relay_is_replaced_at_once_after_a_close_and_within_a_pause_if_it_withholds() {
+        let mut fleet = Fleet::new();
+        fleet.run_for(3, 1);
+        fleet.nodes[0].1.remove(&PeerId(1));
+        assert!(fleet.run_for(3, 2).1 <= 0.5);
+        assert!(fleet.run_for(13, MEMBER_COUNT).1 <= 12.0);
+        assert_eq!(fleet.run_for(30, MEMBER_COUNT).1, 0.0);
     }
 }

@@ -110,3 +110,32 @@ fn follower_behind_the_losing_signer_of_a_tie_stays_ready() {
     let is_synced = status.state == SyncState::Synced;
     assert!(is_synced, "bug 414: a follower behind the losing signer of a tie is unready");
 }
+
+#[test]
+fn requests_for_named_blocks_leave_a_busy_link_to_the_bodies() {
+    let honest = Branch::new(300);
+    let fork = honest.create_fork(300, 700, 1, 1);
+    let requested_count = Rc::new(std::cell::Cell::new(0));
+    let create_server = |_| {
+        let (branch, count) = (honest.clone(), requested_count.clone());
+        Server::new(&honest, crate::chain::BODY_LENGTH as f64).with_script(move |_, request| {
+            if let Message::GetHeaders { id, ref locator, stop, max_count } = *request
+                && Some(locator[0].hash) == stop
+            {
+                count.set(count.get() + max_count as usize);
+                return vec![(0.0, Reply::Headers(id, Vec::new()))];
+            }
+            vec![(0.0, build_reply(&branch, request))]
+        })
+    };
+    let mut harness =
+        start_with_servers(&honest, (0..16).map(create_server).collect(), Settings::default());
+    for _ in 0..10 {
+        let signature = sign_block(2, &fork, 700);
+        (0..16).for_each(|index| harness.send_message(index, Message::Signatures(vec![signature])));
+        run_with_clock(&mut harness, 1, Some(&honest));
+    }
+    assert!((1..290).contains(&harness.get_status().committed.height));
+    let requested_bytes = requested_count.get() * crate::chain::HEADER_LENGTH;
+    assert!((1..130_000).contains(&requested_bytes), "{requested_bytes}");
+}

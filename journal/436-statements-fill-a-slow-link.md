@@ -1,0 +1,25 @@
+# 436: copies of honest signers' statements filled a slow link
+
+**Found by** the model tester of the core. A follower of 16 signers, with 32 member connections and 500 kbit/s, made no commit in 40 s.
+
+**Causes.** Every connection carried every statement, about 8 kB/s each. And the requests for the blocks that signers name doubled
+every 0.3 s for each signer, although their replies were late only because they filled the link.
+
+**Fix.** Above 8 kB/s, a node sends PauseStatements to all but the first sender of each signer. A pause expires within 12 s, so a sender
+that starts to withhold costs no more than that. A member that is still downloading gets 1 kB/s. Requests for named blocks share a
+budget while payloads arrive and the node advances.
+
+| Attempt | Longest gap |
+| --- | --- |
+| Pause a peer after each duplicate | Over 40 s |
+| The same for 60 s, or with the budget | Over 40 s. A sender had queued seconds of statements before its first one arrived |
+| Also pause new peers at once, and 1 kB/s while downloading; no budget | 27 s, 32 s and over 40 s |
+| The same with the budget (kept) | 8, 10 and 14 s; at 1 Mbit/s, 6 s and `synced` |
+
+**Cost.** If the first sender hangs without closing, statements are up to 12 s late. Liars that send payloads can delay a named block by 8 s more.
+
+**Open.** At 500 kbit/s that follower commits, but is not `synced` after 60 s. With three signers and 250 kbit/s it still makes no commit
+in 40 s; copies of headers take as much of that link as all control traffic.
+
+**Tests.** `copies_from_many_members_take_a_small_part_of_a_slow_link_and_add_no_delay` (156 kB/s before, under 20 kB/s after),
+`first_relay_is_replaced_at_once_after_a_close_and_within_a_pause_if_it_withholds`.
