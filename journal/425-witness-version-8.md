@@ -16,4 +16,4 @@ which the headers do not show.
 the MWEB one, and still stalls the node.
 
 **Tests.** `signed_payment_to_a_version_8_witness_program_is_no_extension_block`. `daemon_stalls_below_the_first_mweb_block` covers
-real MWEB blocks.
+real MWEB blocks, and `unsigned_payment_to_a_version_8_witness_program_is_no_extension_block` is expected to fail.

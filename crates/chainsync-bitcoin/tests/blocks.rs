@@ -252,3 +252,13 @@ fn signed_payment_to_a_version_8_witness_program_is_no_extension_block() {
     });
     assert_eq!(results, [true, false, false]);
 }
+
+/// It spends an anyone-can-spend output, which the block alone does not tell from a peg-in.
+#[test]
+#[should_panic(expected = "bug 425: an unsigned payment counts as MWEB")]
+fn unsigned_payment_to_a_version_8_witness_program_is_no_extension_block() {
+    let (chain, mut block) = (BitcoinChain::new(&Preset::LITECOIN_REGTEST), build_block(2));
+    block.txdata[1].output[0] = build_output(1, [&[0x58, 0x20][..], &[7; 32]].concat());
+    let feature = chain.find_unsupported_feature(&serialize(&block));
+    assert_eq!(feature, None, "bug 425: an unsigned payment counts as MWEB");
+}
