@@ -9,6 +9,7 @@ needed blocks, and while a hold waited for that address to reconnect.
 **Fix.** For a listed address the verdict lasts 60 s only at a fresh tip. Otherwise it is an ordinary closed connection: a backoff
 of at most 2 s, and a redial for a hold or a round of dials. Discovered addresses keep the long backoff.
 
-**Cost.** A syncing or stalled node dials a listed peer of another chain every 1 to 2 s, as it does a dead one.
+**Cost.** A syncing or stalled node dials a listed peer of another chain every 1 to 2 s, as it does a dead one. Like a dead one,
+it also delays the first commit by the work rule by 4 s: behind the error page may be the peer with the heaviest chain.
 
 **Test.** `incompatible_listed_address_is_dialed_within_seconds_once_it_is_needed`.

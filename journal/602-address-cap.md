@@ -5,12 +5,15 @@ connection although 92 slots were free. A ninth node without the key stalled wit
 
 **Cause.** The cap was applied when the socket was accepted, before the key exchange.
 
-**Fix.** A host may have 8 handshakes in progress, and 8 peers that finished one without the key. A ninth such peer is closed
-after its handshake. The listener logs that at most once a minute. Neither protocol has a message for a refusal, so the dialer
+**Fix.** A host at the cap may have two more handshakes, and all hosts eight. They take no slot. A member then gets one, and any other
+peer is closed. The listener logs that at most once a minute. Neither protocol has a message for a refusal, so the dialer
 names the limit in `last_error` whenever a listed peer closes right after the handshake.
 
-**Cost.** A host can hold 16 inbound slots instead of 8, half of them only until the handshake's timeout.
+**Failed attempt.** At first those handshakes took ordinary slots. A model tester showed that one host could then evict eight peers of others.
+
+**Cost.** Up to eight connections beyond `max_inbound_peers`, each until the handshake's timeout.
 
 **Not changed.** A ban or a flood penalty of the host still applies before the handshake, and so to a member behind it.
 
-**Tests.** `host_limit_refuses_a_ninth_stranger_and_admits_members`, `close_right_after_the_handshake_names_the_host_limit`.
+**Tests.** `host_limit_refuses_a_ninth_stranger_and_admits_members`, `host_beyond_its_limit_evicts_a_peer_only_for_a_member`,
+`close_right_after_the_handshake_names_the_host_limit`.

@@ -10,8 +10,10 @@ use crate::meter::Seconds;
 /// Shorter than an outbound ban, because hosts behind one NAT share an address.
 const BAN_DURATION: Seconds = 120.0;
 const MAX_BAN_COUNT: usize = 4096;
-/// Applies to the handshakes of a host, which may be those of members, and to its other peers.
 const MAX_COUNT_PER_HOST: usize = 8;
+/// Handshakes beyond that limit, which may be those of members: of one host, and of all hosts.
+const MAX_SPARE_COUNT_PER_HOST: usize = 2;
+const MAX_SPARE_COUNT: usize = 8;
 /// Least time between two warnings about that limit.
 const WARNING_INTERVAL: Seconds = 60.0;
 /// An inbound peer that has delivered nothing for this long yields its slot to a new connection.
@@ -36,8 +38,9 @@ pub(super) struct InboundSlots {
     sidecar_ids: BTreeSet<PeerId>,
     /// Those that proved the fleet key.
     member_ids: BTreeSet<PeerId>,
-    /// Those that finished the handshake without it.
-    stranger_ids: BTreeSet<PeerId>,
+    handshake_ids: BTreeSet<PeerId>,
+    /// The handshakes beyond the limit of their host. They have no slot, and so evict nobody.
+    spare_ids: BTreeSet<PeerId>,
     warn_at: Seconds,
     /// When each host's ban ends.
     bans: BTreeMap<IpAddr, Seconds>,
@@ -50,7 +53,8 @@ impl InboundSlots {
             connections: BTreeMap::new(),
             sidecar_ids: BTreeSet::new(),
             member_ids: BTreeSet::new(),
-            stranger_ids: BTreeSet::new(),
+            handshake_ids: BTreeSet::new(),
+            spare_ids: BTreeSet::new(),
             warn_at: 0.0,
             bans: BTreeMap::new(),
         }
@@ -60,10 +64,7 @@ impl InboundSlots {
         &self.connections
     }
 
-    /// Registers a connection, unless its host is banned or no slot can be freed. It replaces an
-    /// idle peer, or one of a host with more connections: first by the connection count of the
-    /// host, then by idle time. So a few hosts cannot keep the slots by reconnecting. Members count
-    /// for no host, and are replaced last.
+    /// Registers a connection, unless its host is banned or no slot can be freed.
     pub(super) fn admit(
         &mut self,
         now: Seconds,
@@ -73,19 +74,62 @@ impl InboundSlots {
     ) -> Admission {
         self.bans.retain(|_, until| *until > now);
         let host = identify_host(address.ip());
-        let mut host_counts = BTreeMap::from([(host, 1)]);
-        for (_, other) in self.connections.iter().filter(|it| !self.member_ids.contains(it.0)) {
-            *host_counts.entry(identify_host(other.ip())).or_insert(0) += 1;
+        let admission = if !is_localhost(address.ip()) && self.bans.contains_key(&host) {
+            Admission::Refused
+        } else if self.is_host_full(address.ip()) {
+            self.admit_spare(id, host)
+        } else {
+            self.find_slot(host, get_idle_time)
+        };
+        if admission != Admission::Refused {
+            self.connections.insert(id, address);
+            self.handshake_ids.insert(id);
         }
-        let is_local = is_localhost(address.ip());
-        let handshake_count = host_counts[&host] - self.count_strangers(host);
-        if !is_local && (handshake_count > MAX_COUNT_PER_HOST || self.bans.contains_key(&host)) {
+        admission
+    }
+
+    fn admit_spare(&mut self, id: PeerId, host: IpAddr) -> Admission {
+        let count_ids = |ids: &BTreeSet<PeerId>| {
+            ids.iter().filter(|id| identify_host(self.connections[id].ip()) == host).count()
+        };
+        if self.spare_ids.len() >= MAX_SPARE_COUNT
+            || count_ids(&self.spare_ids) >= MAX_SPARE_COUNT_PER_HOST
+            || count_ids(&self.handshake_ids) >= MAX_COUNT_PER_HOST
+        {
             return Admission::Refused;
         }
-        let mut evicted = None;
-        if self.connections.len() - self.sidecar_ids.len() >= self.slot_count {
-            let others = self.connections.iter().filter(|(id, _)| !self.sidecar_ids.contains(id));
-            let candidates = others.map(|(id, other)| {
+        self.spare_ids.insert(id);
+        Admission::Admitted { evicted: None }
+    }
+
+    /// Counts the slots of each host, with one more for `host`. Members count for none.
+    fn count_host_slots(&self, host: IpAddr) -> BTreeMap<IpAddr, usize> {
+        let mut host_counts = BTreeMap::from([(host, 1)]);
+        for (id, other) in &self.connections {
+            if !self.member_ids.contains(id) && !self.spare_ids.contains(id) {
+                *host_counts.entry(identify_host(other.ip())).or_insert(0) += 1;
+            }
+        }
+        host_counts
+    }
+
+    fn is_host_full(&self, ip: IpAddr) -> bool {
+        let host = identify_host(ip);
+        !is_localhost(ip) && self.count_host_slots(host)[&host] > MAX_COUNT_PER_HOST
+    }
+
+    /// If no slot is free, `host` replaces an idle peer, or one of a host with more connections:
+    /// first by the connection count of the host, then by idle time. So a few hosts cannot keep the
+    /// slots by reconnecting, and members are replaced last.
+    fn find_slot(&self, host: IpAddr, get_idle_time: impl Fn(PeerId) -> Seconds) -> Admission {
+        if self.connections.len() - self.sidecar_ids.len() - self.spare_ids.len() < self.slot_count
+        {
+            return Admission::Admitted { evicted: None };
+        }
+        let host_counts = self.count_host_slots(host);
+        let has_slot = |id| !self.sidecar_ids.contains(id) && !self.spare_ids.contains(id);
+        let candidates =
+            self.connections.iter().filter(|(id, _)| has_slot(*id)).map(|(id, other)| {
                 let count = host_counts.get(&identify_host(other.ip()));
                 (
                     *id,
@@ -93,14 +137,10 @@ impl InboundSlots {
                     get_idle_time(*id),
                 )
             });
-            let worst = candidates
-                .filter(|(_, count, idle)| *count > host_counts[&host] || *idle > EVICTION_AGE)
-                .max_by(|left, right| left.1.cmp(&right.1).then(left.2.total_cmp(&right.2)));
-            let Some((worst, ..)) = worst else { return Admission::Refused };
-            evicted = Some(worst);
-        }
-        self.connections.insert(id, address);
-        Admission::Admitted { evicted }
+        let worst = candidates
+            .filter(|(_, count, idle)| *count > host_counts[&host] || *idle > EVICTION_AGE)
+            .max_by(|left, right| left.1.cmp(&right.1).then(left.2.total_cmp(&right.2)));
+        worst.map_or(Admission::Refused, |(id, ..)| Admission::Admitted { evicted: Some(id) })
     }
 
     /// Registers a connection of the sidecar listener, which no ban or eviction affects.
@@ -113,41 +153,39 @@ impl InboundSlots {
         Admission::Admitted { evicted: None }
     }
 
-    /// Records that the connection `id` proved the fleet key, if it is inbound.
-    pub(super) fn add_member(&mut self, id: PeerId) {
-        self.member_ids.extend(self.connections.contains_key(&id).then_some(id));
-    }
-
-    /// Records that the connection `id` has no fleet key. Returns `false` if it is inbound and
-    /// exceeds the limit of its host.
-    pub(super) fn admit_stranger(&mut self, now: Seconds, id: PeerId) -> bool {
-        let is_limited = |ip: &IpAddr| !is_localhost(*ip) && !self.sidecar_ids.contains(&id);
-        let Some(ip) = self.connections.get(&id).map(SocketAddr::ip).filter(is_limited) else {
-            return true;
-        };
-        if self.count_strangers(identify_host(ip)) < MAX_COUNT_PER_HOST {
-            self.stranger_ids.insert(id);
-            return true;
+    /// Records the end of the handshake of `id`. A spare one gets a slot only if it is a member's.
+    pub(super) fn finish_handshake(
+        &mut self,
+        now: Seconds,
+        id: PeerId,
+        is_member: bool,
+        get_idle_time: impl Fn(PeerId) -> Seconds,
+    ) -> Admission {
+        if self.handshake_ids.remove(&id) && is_member {
+            self.member_ids.insert(id);
         }
-        if now >= self.warn_at {
-            self.warn_at = now + WARNING_INTERVAL;
-            tracing::warn!(
-                "refused a peer at {ip}, which has {MAX_COUNT_PER_HOST} connections without the \
-                 fleet key; more nodes behind one address need a common fleet_key_file"
-            );
+        if !self.spare_ids.contains(&id) {
+            return Admission::Admitted { evicted: None };
         }
-        false
-    }
-
-    fn count_strangers(&self, host: IpAddr) -> usize {
-        self.stranger_ids
-            .iter()
-            .filter(|id| identify_host(self.connections[id].ip()) == host)
-            .count()
+        let ip = self.connections[&id].ip();
+        if !is_member && self.is_host_full(ip) {
+            if now >= self.warn_at {
+                self.warn_at = now + WARNING_INTERVAL;
+                tracing::warn!(
+                    "refused a peer at {ip}, which has {MAX_COUNT_PER_HOST} connections without \
+                     the fleet key; more nodes behind one address need a common fleet_key_file"
+                );
+            }
+            return Admission::Refused;
+        }
+        let admission = self.find_slot(identify_host(ip), get_idle_time);
+        self.spare_ids.remove(&id);
+        admission
     }
 
     pub(super) fn remove(&mut self, id: PeerId) {
-        self.stranger_ids.remove(&id);
+        self.spare_ids.remove(&id);
+        self.handshake_ids.remove(&id);
         self.member_ids.remove(&id);
         self.connections.remove(&id);
         self.sidecar_ids.remove(&id);
@@ -185,7 +223,7 @@ mod tests {
             let admission = slots.admit(0.0, id, address, |_| 0.0);
             assert_eq!(admission, Admission::Admitted { evicted: None });
             if id != PeerId(5) {
-                slots.add_member(id);
+                slots.finish_handshake(0.0, id, true, |_| 0.0);
             }
         }
         let admission = slots.admit(0.0, PeerId(13), address, |id| 100.0 + id.0 as f64);

@@ -2,10 +2,10 @@
 
 use std::net::SocketAddr;
 
-use chainsync_core::wire::{Capabilities, Claim, Features};
-use chainsync_core::{ConnectionInfo, Event};
+use chainsync_core::wire::{Capabilities, Features};
+use chainsync_core::{ConnectionInfo, Event, PeerId};
 
-use crate::chain::Branch;
+use crate::chain::{Branch, HEADER_LENGTH};
 use crate::harness::{Harness, Server, Settings};
 
 const SLOT_COUNT: usize = 4;
@@ -45,25 +45,52 @@ fn host_with_most_connections_yields_a_slot_at_once() {
     assert_eq!([2, 1, 3, 4, 1, 5].map(&mut admit), [true, false, true, true, false, false]);
 }
 
+fn accept_connection(harness: &mut Harness, host: u8) -> Option<PeerId> {
+    let (now, address) = (harness.read_clocks(), SocketAddr::from(([192, 0, 2, host], 1)));
+    harness.coordinator.handle_inbound(now, address, false)
+}
+
+fn finish_handshake(harness: &mut Harness, peer: PeerId, features: Features) {
+    let capabilities =
+        Capabilities { features, header_stride: HEADER_LENGTH, ..Capabilities::default() };
+    let info = ConnectionInfo { capabilities, node_id: peer.0 };
+    let event = Event::Connected {
+        peer,
+        claim: Branch::new(0).create_claim(),
+        round_trip: Default::default(),
+        info,
+    };
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+}
+
 #[test]
 fn host_limit_refuses_a_ninth_stranger_and_admits_members() {
     let mut harness = Harness::new(Settings::default(), &Branch::new(0), Vec::new());
-    let (now, address) = (harness.read_clocks(), SocketAddr::from(([192, 0, 2, 1], 1)));
     for (features, expected_count) in [(Features::empty(), 8), (Features::MEMBERSHIP, 28)] {
         for _ in 0..20 {
-            let Some(peer) = harness.coordinator.handle_inbound(now, address, false) else {
-                continue;
-            };
-            let capabilities = Capabilities { features, ..Capabilities::default() };
-            let info = ConnectionInfo { capabilities, node_id: peer.0 };
-            let event = Event::Connected {
-                peer,
-                claim: Claim::default(),
-                round_trip: Default::default(),
-                info,
-            };
-            harness.coordinator.handle_event(now, event).unwrap();
+            if let Some(peer) = accept_connection(&mut harness, 1) {
+                finish_handshake(&mut harness, peer, features);
+            }
         }
-        assert_eq!(harness.coordinator.get_peers(now).len(), expected_count);
+        assert_eq!(harness.coordinator.get_peers(harness.read_clocks()).len(), expected_count);
     }
+}
+
+#[test]
+fn host_beyond_its_limit_evicts_a_peer_only_for_a_member() {
+    let mut settings = Settings::default();
+    settings.config.max_inbound_peers = 16;
+    let mut harness = Harness::new(settings, &Branch::new(0), Vec::new());
+    for host in [1; 8].into_iter().chain(2..10) {
+        let peer = accept_connection(&mut harness, host).unwrap();
+        finish_handshake(&mut harness, peer, Features::empty());
+    }
+    harness.run_for(21.0);
+    let extra_peers: Vec<_> = (0..20).filter_map(|_| accept_connection(&mut harness, 1)).collect();
+    assert_eq!((harness.get_status().peer_count, extra_peers.len()), (16, 2));
+    finish_handshake(&mut harness, extra_peers[0], Features::empty());
+    finish_handshake(&mut harness, extra_peers[1], Features::MEMBERSHIP);
+    let peers = harness.coordinator.get_peers(harness.read_clocks());
+    assert_eq!((peers.len(), peers.iter().filter(|peer| peer.member).count()), (16, 1));
+    assert_eq!(peers.iter().filter(|peer| peer.address == "192.0.2.1:1").count(), 8);
 }

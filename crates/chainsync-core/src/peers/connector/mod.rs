@@ -211,11 +211,14 @@ impl Connector {
         is_member: bool,
         peers: &mut PeerTable,
     ) -> bool {
-        if is_member {
-            self.inbound.add_member(id);
-        } else if !self.inbound.admit_stranger(now, id) {
+        let get_idle_time = |id| peers.get(&id).map_or(0.0, |peer| now - peer.useful_at());
+        let admission = self.inbound.finish_handshake(now, id, is_member, get_idle_time);
+        let Admission::Admitted { evicted } = admission else {
             peers.close(id, DisconnectCause::closed("its host has too many connections"));
             return false;
+        };
+        if let Some(evicted) = evicted {
+            peers.close(evicted, DisconnectCause::closed("evicted by another peer"));
         }
         true
     }
