@@ -22,4 +22,4 @@ budget while payloads arrive and the node advances.
 in 40 s; copies of headers take as much of that link as all control traffic.
 
 **Tests.** `copies_from_many_members_take_a_small_part_of_a_slow_link_and_add_no_delay` (156 kB/s before, under 20 kB/s after),
-`first_relay_is_replaced_at_once_after_a_close_and_within_a_pause_if_it_withholds`.
+`first_relay_is_replaced_at_once_after_a_close_and_within_a_pause_if_it_withholds`, `requests_for_named_blocks_leave_a_busy_link_to_the_bodies`.

@@ -118,7 +118,7 @@ fn requests_for_named_blocks_leave_a_busy_link_to_the_bodies() {
     let requested_count = Rc::new(std::cell::Cell::new(0));
     let create_server = |_| {
         let (branch, count) = (honest.clone(), requested_count.clone());
-        Server::new(&honest, crate::chain::BODY_LENGTH as f64).with_script(move |_, request| {
+        Server::new(&honest, 250e3).with_script(move |_, request| {
             if let Message::GetHeaders { id, ref locator, stop, max_count } = *request
                 && Some(locator[0].hash) == stop
             {
@@ -137,5 +137,6 @@ fn requests_for_named_blocks_leave_a_busy_link_to_the_bodies() {
     }
     assert!((1..290).contains(&harness.get_status().committed.height));
     let requested_bytes = requested_count.get() * crate::chain::HEADER_LENGTH;
-    assert!((1..130_000).contains(&requested_bytes), "{requested_bytes}");
+    let body_bytes = harness.get_status().counters.body_bytes as usize;
+    assert!((1..body_bytes / 20).contains(&requested_bytes), "{requested_bytes}");
 }
