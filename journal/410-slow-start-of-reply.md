@@ -15,6 +15,10 @@ last reply was mostly a wait of over 0.6 s is now asked for whole bodies.
 
 Headers had the same limit: in a test, a native peer that started them 9 s late delivered none in 120 s. After two timeouts in a row, a header request gets 20 s.
 
+**Still open:** With more silent liars than copies of the head run fit in the budget, the fan-out revokes the late peer's request too. A second model tester saw no commit in 60 s
+with 8 MB bodies, 16 liars and 64 MB. It needs a request that holds no memory until its reply starts, which was not built. The expected failure is
+`peer_that_starts_each_body_late_delivers_among_more_stallers_than_copies_fit_in_memory`.
+
 **Cost:** Such a peer still has its other requests cancelled, so it delivers about one run for each delay.
 
 **Tests:** `peer_that_starts_each_body_late_delivers_every_head_block`, with delays of 3 to 18 s, both protocols, and stallers.

@@ -195,3 +195,24 @@ fn peer_that_starts_its_headers_late_delivers_them() {
         Harness::new(Settings::default(), &honest, vec![server]).run_to_height(1, 30.0);
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 410: silent liars")]
+fn peer_that_starts_each_body_late_delivers_among_more_stallers_than_copies_fit_in_memory() {
+    let honest = Branch::new(BLOCK_COUNT);
+    let create_server = |index| {
+        let (served, delay) = (honest.clone(), if index == 0 { 5.0 } else { f64::INFINITY });
+        Server::new(&honest, 100e6).with_script(move |_, request| {
+            let is_body = matches!(request, Message::GetBodies { .. });
+            vec![(if is_body { delay } else { 0.0 }, build_reply(&served, request))]
+        })
+    };
+    let settings = Settings { memory_budget: 16 << 20, ..Settings::default() };
+    let mut harness = Harness::new(settings, &honest, (0..50).map(create_server).collect());
+    for _ in 0..4 {
+        let height = harness.get_status().committed.height;
+        harness.run_for(30.0);
+        let has_advanced = harness.get_status().committed.height > height;
+        assert!(has_advanced, "bug 410: silent liars caused a gap of 30 s at height {height}");
+    }
+}

@@ -55,7 +55,8 @@ const MIN_DOUBTFUL_COUNT: usize = 8;
 const REVOCATION_INTERVAL: Seconds = 0.05;
 /// A run that lacks memory at this age takes it from data that must then be fetched or loaded again.
 const STARVATION_AGE: Seconds = 3.0;
-/// From this age on, no split cancels a timely copy. A liar could otherwise cause one at any moment.
+/// From this age on, the requests get [`MAX_BODY_TIME`] without a split, which would cancel them. A
+/// liar could otherwise cause one at any moment.
 const MAX_SPLIT_AGE: Seconds = LONG_GAP + 1.0;
 /// Bounds the cost of repairs that no peer holds.
 const MAX_REPAIR_SCAN_COUNT: usize = 16;
@@ -113,7 +114,7 @@ impl HeadMonitor {
         let is_overdue =
             is_hedging && pass.now() - self.since > distribution.get_hedge_delay() + FAN_OUT_AGE;
         if is_overdue {
-            self.split_late_run(pass)?;
+            self.split_late_run(pass, pass.now() - self.since - distribution.get_hedge_delay())?;
             self.extend_timeouts(pass);
         }
         for index in 0..self.targets.len() {
@@ -159,17 +160,20 @@ impl HeadMonitor {
     }
 
     /// Lets the peers that hold only the first blocks of a late run compete with those that claim all.
-    fn split_late_run(&mut self, pass: &mut Pass) -> Result<()> {
+    fn split_late_run(&mut self, pass: &mut Pass, age: Seconds) -> Result<()> {
         let Some(target) = self.targets.first() else { return Ok(()) };
         let run = pass.window().slots()[&target.key].run;
+        // Each split cancels the requests, so these limits bound how often a liar can cause that.
+        let max_count = if age < MAX_SPLIT_AGE {
+            run.block_count() / 2
+        } else if age > MAX_SPLIT_AGE + MAX_BODY_TIME {
+            1
+        } else {
+            return Ok(());
+        };
         let min_count = iter_held_counts(pass, run).min();
-        if self.gap > LONG_GAP
-            && (pass.now() - self.since < MAX_SPLIT_AGE
-                || pass.now() - self.timely_at > FAN_OUT_AGE)
-            && let Some(count) = min_count
-        {
-            // Each split cancels the requests, so halving bounds how often a liar can cause that.
-            pass.split(run.first_height, count.min(run.block_count() / 2))?;
+        if let Some(count) = min_count.filter(|_| self.gap > LONG_GAP) {
+            pass.split(run.first_height, count.min(max_count))?;
             self.length = 0.0;
             self.update_targets(pass);
         }

@@ -200,3 +200,16 @@ fn head_run_without_memory_makes_blocked_replies_release_theirs() {
     fixture.run_for(5.0);
     assert!(uplink.has_shortage(now));
 }
+
+#[test]
+fn late_claims_of_a_partial_holder_leave_a_silent_peer_its_20_seconds() {
+    let mut fixture = Fixture::new(0, BUDGET);
+    fixture.bodies.transfers.window.append(&create_small_blocks());
+    let [honest, liar] = [0.0; 2].map(|rate| fixture.add_peer(10e6, rate));
+    for (last_height, seconds) in [(0, 12.0), (9, 8.0)] {
+        let claim = Claim { last_body_height: Some(last_height), ..Claim::default() };
+        fixture.peers.get_mut(&PeerId(liar as u64)).unwrap().replace_claim(claim);
+        fixture.run_for(seconds);
+    }
+    assert_eq!(fixture.servers[honest].heights, [1]);
+}
