@@ -8,17 +8,19 @@ block for as long as others downloaded from its capped archive. By reading, the 
 **Cause:** A frame cannot be interrupted, so a request waited for the whole paced payload before it, while its timeout ran. And a turn of 0 bytes
 was taken for no turn, so an empty payload took a new, later one in each loop.
 
-**Fix:** On a connection that the node dialed, a reply takes all its turns before its first byte, and is then written unpaced. The connection is
-free meanwhile. The turns outlast a cancel, so a peer that times out still gets its share. An empty payload takes no turn.
+**Fix:** When a request is queued on a connection that the node dialed, the rest of the payload leaves at once, as a debt. No later reply starts on a dialed connection
+until turns or idle time have repaid it. The debt is shared, so a reconnect does not erase it. An empty payload takes no turn.
+
+**A first fix was wrong.** It took all turns before a reply's first byte, on the guess that a client which timed out would still get its share. A second model
+tester showed that the share went to later blocks: a client of 0.3.0 committed nothing in 60 s, where a server of 0.3.0 gave gaps of 12.6 s.
 
 **Rejected, without a trial:**
 
 - Starting a request's clock when it is written. The request would still wait 64 s behind 8 MB at 1 Mbit/s.
-- Answering Busy while the node downloads. A node at the tip may need the connection at any moment, and a peer that does not list the node would never be served.
-- Finishing the payload on credit. A reconnect would erase the debt.
+- Answering Busy while the node downloads. A node at the tip may need the connection at any moment.
 
-**Cost:** On a dialed connection the limit holds as a total, and single replies leave at the link's rate. Requests to an inbound peer still wait behind
-a paced payload; neither the progress promise nor the hold depends on such a peer.
+**Cost:** While a capped node downloads from a peer that it also serves, replies come in bursts with silences between them. By the same reasoning, a client of 0.3.0
+may then miss its head block, unless it dials the node itself. Requests to an inbound peer still wait behind a paced payload.
 
-**Tests:** `upload_limit_does_not_delay_requests_to_a_peer_that_downloads_from_the_node`, `empty_payload_needs_no_turn`.
-`upload_limit_holds_on_a_connection_that_the_server_dialed` guards the limit.
+**Tests:** `upload_limit_does_not_delay_requests_to_a_peer_that_downloads_from_the_node`, `empty_payload_needs_no_turn`,
+`limited_reply_starts_at_once_on_a_connection_that_the_server_dialed`, `borrowed_bytes_are_repaid_at_the_limit_by_idle_time_and_by_any_connection`.

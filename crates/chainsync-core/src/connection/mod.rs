@@ -299,9 +299,6 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
     /// Encodes the loaded replies up to the next payload, which follows the output so far. The
     /// driver calls this only while it holds no payload. After [`ServeQueue::release_replies`], it
     /// gets the released payload again, with no second prefix.
-    ///
-    /// The driver paces a payload with [`Uplink::acquire_turn`] only on an inbound connection. On an
-    /// outbound one, requests must not wait behind a paced payload, so it has had its turns already.
     pub fn poll_upload(&mut self, now: Duration) -> ConnectionResult<Option<P>> {
         self.encode_next_transaction();
         while self.admit_next_reply(now)
@@ -326,19 +323,19 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
 
     /// Whether the upload limit and the peer allow the next reply to start.
     fn admit_next_reply(&mut self, now: Duration) -> bool {
-        let reply = self.server.peek_reply();
-        let length = match reply {
-            Some(Reply::Payload { payload, .. }) if self.is_outbound => payload.as_ref().len(),
-            Some(Reply::Message(Message::Skeleton { hashes, .. })) => {
-                hashes.len() * SKELETON_ENTRY_LENGTH
+        let (reply, uplink) = (self.server.peek_reply(), &self.context.uplink);
+        let (length, retry_at) = match reply {
+            Some(Reply::Payload { .. }) if self.is_outbound => {
+                (0, self.upload_credit.repay_debt(uplink, now))
             }
-            _ => 0,
+            Some(Reply::Message(Message::Skeleton { hashes, .. })) => {
+                let length = hashes.len() * SKELETON_ENTRY_LENGTH;
+                (length, self.upload_credit.accumulate_turns(uplink, length, now))
+            }
+            _ => return true,
         };
-        if length > 0
-            && let Some(time) =
-                self.upload_credit.accumulate_turns(&self.context.uplink, length, now)
-        {
-            self.server.retry_at = Some(time);
+        if retry_at.is_some() {
+            self.server.retry_at = retry_at;
             return false;
         }
         if let Some(Reply::Payload { kind: PayloadKind::Bodies, payload, .. }) = reply

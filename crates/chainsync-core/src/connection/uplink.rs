@@ -26,6 +26,37 @@ pub enum LoadKind {
     ReadAhead,
 }
 
+/// The upload limit.
+#[derive(Debug)]
+struct RateLimit {
+    rate: u64,
+    bucket: TokenBucket,
+    /// The end of the last turn.
+    busy_until: Duration,
+    /// Totals of the bytes that were sent without a turn, and of those that were made up for. The
+    /// debt is shared, so that a reconnect does not erase it.
+    borrowed_bytes: u64,
+    repaid_bytes: u64,
+}
+
+impl RateLimit {
+    fn repay_from_idle_time(&mut self, now: Duration) {
+        let idle_bytes = now.saturating_sub(self.busy_until).as_secs_f64() * self.rate as f64;
+        self.repaid_bytes += (idle_bytes as u64).min(self.borrowed_bytes - self.repaid_bytes);
+        self.busy_until = self.busy_until.max(now);
+    }
+
+    fn acquire_turn(&mut self, length: usize, now: Duration) -> (usize, Duration) {
+        let length = length.min((self.rate / 100).clamp(1, 1 << 20) as usize);
+        self.repay_from_idle_time(now);
+        self.bucket.refill(now);
+        let delay = self.bucket.compute_delay(0.0);
+        self.bucket.charge(length as f64);
+        self.busy_until = now + self.bucket.compute_delay(0.0) + MAX_BURST;
+        (length, now + delay)
+    }
+}
+
 /// The memory quota, admission control and rate limit of one server.
 #[derive(Debug)]
 pub struct Uplink {
@@ -38,8 +69,7 @@ pub struct Uplink {
     memory: Memory,
     /// The last time that the head run, or a load other than read-ahead, found no memory.
     shortage_at: Mutex<Option<Duration>>,
-    /// The upload limit, and the most bytes of one turn.
-    rate_limit: Option<(Mutex<TokenBucket>, usize)>,
+    rate_limit: Option<Mutex<RateLimit>>,
     served_bytes: AtomicU64,
     busy_reply_count: AtomicU64,
     /// Covers queued requests beyond those that fit in a connection's own reservation.
@@ -59,7 +89,13 @@ impl Uplink {
         let quota = Budget::new(quota_bytes);
         let create_limit = |rate: u64| {
             let bucket = TokenBucket::new(rate as f64, rate as f64 * MAX_BURST.as_secs_f64());
-            (Mutex::new(bucket), (rate / 100).clamp(1, 1 << 20) as usize)
+            Mutex::new(RateLimit {
+                rate,
+                bucket,
+                busy_until: Duration::ZERO,
+                borrowed_bytes: 0,
+                repaid_bytes: 0,
+            })
         };
         Self {
             reload_quota: quota.create_share(quota_bytes - max_reply_bytes),
@@ -110,12 +146,16 @@ impl Uplink {
     /// Takes a turn under the upload limit: returns how many of `length` bytes may be sent, and
     /// from when. Turns are short and in order of arrival, so connections share the rate equally.
     pub fn acquire_turn(&self, length: usize, now: Duration) -> (usize, Duration) {
-        let Some((bucket, max_length)) = &self.rate_limit else { return (length, now) };
-        let (mut bucket, length) = (bucket.lock(), length.min(*max_length));
-        bucket.refill(now);
-        let delay = bucket.compute_delay(0.0);
-        bucket.charge(length as f64);
-        (length, now + delay)
+        self.rate_limit.as_ref().map_or((length, now), |it| it.lock().acquire_turn(length, now))
+    }
+
+    /// Allows `length` bytes at once, because a request waits behind them on an outbound connection.
+    /// No later reply starts on such a connection until the upload limit has made up for them.
+    pub fn borrow_bytes(&self, length: usize, now: Duration) {
+        if let Some(mut limit) = self.rate_limit.as_ref().map(Mutex::lock) {
+            limit.repay_from_idle_time(now);
+            limit.borrowed_bytes += length as u64;
+        }
     }
 
     /// Bytes of payloads and skeletons sent so far.
@@ -149,6 +189,8 @@ pub(super) struct UploadCredit {
     bytes: usize,
     /// The start of the last turn.
     valid_at: Duration,
+    /// The total of borrowed bytes when the reply began to wait. It does not wait for later ones.
+    awaited_bytes: Option<u64>,
 }
 
 impl UploadCredit {
@@ -161,12 +203,46 @@ impl UploadCredit {
     ) -> Option<Duration> {
         while self.valid_at <= now && self.bytes < length {
             let (bytes, valid_at) = uplink.acquire_turn(length - self.bytes, now);
-            *self = Self { bytes: self.bytes + bytes, valid_at };
+            (self.bytes, self.valid_at) = (self.bytes + bytes, valid_at);
+        }
+        (self.valid_at > now).then_some(self.valid_at)
+    }
+
+    /// The same until the bytes of [`Uplink::borrow_bytes`] are repaid.
+    pub(super) fn repay_debt(&mut self, uplink: &Uplink, now: Duration) -> Option<Duration> {
+        let mut limit = uplink.rate_limit.as_ref()?.lock();
+        limit.repay_from_idle_time(now);
+        let awaited_bytes = *self.awaited_bytes.get_or_insert(limit.borrowed_bytes);
+        while self.valid_at <= now && limit.repaid_bytes < awaited_bytes {
+            let debt = (awaited_bytes - limit.repaid_bytes) as usize;
+            let (bytes, valid_at) = limit.acquire_turn(debt, now);
+            limit.repaid_bytes += bytes as u64;
+            self.valid_at = valid_at;
         }
         (self.valid_at > now).then_some(self.valid_at)
     }
 
     pub(super) fn consume_bytes(&mut self, length: usize) {
+        self.awaited_bytes = None;
         self.bytes = self.bytes.saturating_sub(length);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn borrowed_bytes_are_repaid_at_the_limit_by_idle_time_and_by_any_connection() {
+        for idle_seconds in [0, 4] {
+            let uplink = Uplink::new(&Memory::with_max_body_length(Budget::new(0), 0), Some(1000));
+            uplink.borrow_bytes(10_000, Duration::from_secs(100));
+            let (mut credit, mut now) =
+                (UploadCredit::default(), Duration::from_secs(100 + idle_seconds));
+            while let Some(time) = credit.repay_debt(&uplink, now) {
+                now = time;
+            }
+            assert!((now.as_secs_f64() - 110.0).abs() < 0.1, "repaid at {now:?}");
+        }
     }
 }

@@ -207,6 +207,15 @@ impl ConnectionTask {
         if let Command::Send(Message::Subflow(SubflowMessage::Request(count))) = command {
             self.subflow_receiver.set_requested_count(count.into());
         }
+        if self.is_outbound
+            && let Command::RequestBodies { .. }
+            | Command::RequestHeaders { .. }
+            | Command::Send(Message::GetSkeleton { .. }) = command
+        {
+            // Behind a paced payload, the request would time out as if the peer were silent.
+            self.outbox
+                .end_pacing(&self.context.connections.uplink, self.context.clocks.get_uptime());
+        }
         self.has_announced |= matches!(command, Command::Send(Message::Have(_)));
         self.connection.handle_command(command);
     }
@@ -227,7 +236,7 @@ impl ConnectionTask {
         {
             if !self.outbox.has_released_payload() {
                 let prefix_length = self.connection.output_mut().len();
-                self.outbox.start_transfer(prefix_length, payload, !self.is_outbound, now);
+                self.outbox.start_transfer(prefix_length, payload, now);
             } else if !self.outbox.restore_payload(payload, now) {
                 return Err(DisconnectCause::closed("the reply in transfer has changed"));
             }

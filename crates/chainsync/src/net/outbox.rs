@@ -123,24 +123,26 @@ impl Outbox {
         self.has_released_payload() && self.release_at.is_none()
     }
 
-    /// Sends `payload` after `prefix_length` control bytes, which end with its prefix. Unless it
-    /// `is_paced`, it takes no turns under the upload limit.
-    pub(super) fn start_transfer(
-        &mut self,
-        prefix_length: usize,
-        payload: Bytes,
-        is_paced: bool,
-        now: Duration,
-    ) {
+    /// Sends `payload` after `prefix_length` control bytes, which end with its prefix.
+    pub(super) fn start_transfer(&mut self, prefix_length: usize, payload: Bytes, now: Duration) {
         self.transfer = Some(Transfer {
             length: payload.len(),
-            turn: (if is_paced { 0 } else { payload.len() }, now),
+            turn: (0, now),
             prefix_length,
             content: Content::Loaded(payload),
             held_until: now + RELEASE_DELAY,
             sent_length: 0,
             blocked_seconds: 0,
         });
+    }
+
+    /// Sends the rest of the payload without waiting for its turns.
+    pub(super) fn end_pacing(&mut self, uplink: &Uplink, now: Duration) {
+        if let Some(transfer) = &mut self.transfer {
+            let length = transfer.length - transfer.sent_length;
+            uplink.borrow_bytes(length - transfer.turn.0, now);
+            transfer.turn = (length, now);
+        }
     }
 
     /// Returns the time from which something can be written, if anything is left.
@@ -267,7 +269,7 @@ mod tests {
         let (uplink, now) =
             (Uplink::new(&Memory::with_max_body_length(Budget::new(0), 0), None), Duration::ZERO);
         let mut outbox = Outbox { release_at: Some(now), ..Outbox::default() };
-        outbox.start_transfer(0, "abc".into(), true, now);
+        outbox.start_transfer(0, "abc".into(), now);
         assert!(!outbox.try_release_payload(&uplink, now));
         uplink.record_shortage(now);
         assert!(!outbox.try_release_payload(&uplink, now + RELEASE_DELAY / 2));
@@ -286,7 +288,7 @@ mod tests {
         let (uplink, now) = (Uplink::new(&memory, Some(1000)), Duration::ZERO);
         (0..10).for_each(|_| _ = uplink.acquire_turn(1000, now));
         let mut outbox = Outbox::default();
-        outbox.start_transfer(1, Bytes::new(), true, now);
+        outbox.start_transfer(1, Bytes::new(), now);
         assert_eq!(outbox.schedule_write(&uplink, &[0], now), Some(now));
     }
 
@@ -295,7 +297,7 @@ mod tests {
         let (uplink, now) =
             (Uplink::new(&Memory::with_max_body_length(Budget::new(0), 0), None), Duration::ZERO);
         let mut outbox = Outbox { release_at: Some(now), ..Outbox::default() };
-        outbox.start_transfer(0, "abc".into(), true, now);
+        outbox.start_transfer(0, "abc".into(), now);
         uplink.record_shortage(now);
         assert!(outbox.try_release_payload(&uplink, now));
         outbox.release_at = None;

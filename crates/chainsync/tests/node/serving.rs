@@ -234,3 +234,15 @@ fn released_reply_with_pieces_of_a_cached_body_is_finished() {
     let expected = crate::mock::encode_pieces(&chain, 4, &pieces);
     assert!(client.receive_payload(expected.len()).unwrap() == expected);
 }
+
+/// The whole reply takes 1,000 s at the upload limit. A client takes a silence for a failure.
+#[test]
+fn limited_reply_starts_at_once_on_a_connection_that_the_server_dialed() {
+    let chain = TestChain::generate(1, |_| MAX_BODY_LENGTH);
+    let (server, _directory) = start_server(&chain, Some(1000));
+    let directory = create_directory();
+    let client = chain.start_node(directory.path(), &[]);
+    let address = client.listen_address().unwrap().to_string();
+    server.reload(vec![address], chain.anchor.clone()).unwrap();
+    assert!(wait_until(|| client.get_status().sync.counters.body_bytes > 0));
+}
