@@ -24,3 +24,16 @@ built-in executor's checks need no state and could run ahead, but every node wou
 that executor checks one rule, and a liar can break any other. Not built.
 
 **Test.** `work_of_invalid_blocks_confirms_nothing`.
+
+## The first fix was incomplete
+
+A model tester of that fix gave a fork 105 valid blocks and then 60 invalid ones, beside 150 honest blocks. The sidecar knew both
+chains, and committed five blocks of the fork: they had their depth, and invalid work still decided which branch was heaviest.
+
+**Fix.** Nothing above the fork of a verified, anchored rival is confirmed until the valid chain has the rival's work.
+
+**Cost.** A lighter fork pauses commits until the full node has connected as much work, and the disk holds those blocks.
+
+**Limit.** A rival counts only once its headers are verified, and while a connected peer has it.
+
+**Test.** `valid_prefix_of_an_invalid_branch_is_not_committed_beside_a_heavier_chain`.

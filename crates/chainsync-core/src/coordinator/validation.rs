@@ -5,7 +5,7 @@
 
 use super::Coordinator;
 use crate::tree::{Result, Role};
-use crate::{BlockId, Storage, ValidationStatus, WorkRule};
+use crate::{BlockId, LogId, Storage, ValidationStatus, Work, WorkRule};
 
 /// Blocks evaluated in one pass.
 const STEP_COUNT: u64 = 4096;
@@ -14,6 +14,8 @@ const STEP_COUNT: u64 = 4096;
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Validation {
     valid_height: u64,
+    /// The total work of the valid chain, as of the last evaluation.
+    valid_work: Work,
     /// The highest block that has had its depth at a valid one.
     deep_height: u64,
     /// See [`crate::Event::Validated`].
@@ -25,6 +27,7 @@ impl Validation {
     pub(super) fn handle_reorg(&mut self, height: u64) {
         self.valid_height = self.valid_height.min(height);
         self.deep_height = self.deep_height.min(height);
+        (self.valid_work, self.is_evaluated) = (Work::ZERO, false);
     }
 }
 
@@ -71,6 +74,7 @@ impl<S: Storage> Coordinator<S> {
         let Some(tip) = tree.read_ancestor(tree.get_main_tip(), validation.valid_height)? else {
             return Ok(());
         };
+        validation.valid_work = tip.work;
         let rule = WorkRule::new(&*self.chain, self.config.confirmation_depth);
         let count = rule.count_deep_blocks(&tree.get_chain(tip), height, STEP_COUNT)?;
         if count > 0 {
@@ -94,7 +98,22 @@ impl<S: Storage> Coordinator<S> {
         // A later, heavier header does not take its depth from a block that has passed the rule.
         let is_complete =
             validation.valid_height == tip.id.height && self.tree.find_best() == Some(tip);
-        if is_complete { height.max(self.limit.unheld_height()) } else { height }
+        let height = if is_complete { height.max(self.limit.unheld_height()) } else { height };
+        height.min(self.find_rival_height(validation)).max(self.get_base_height())
+    }
+
+    /// Returns the lowest fork of a chain that would win if the unvalidated blocks were invalid.
+    fn find_rival_height(&self, validation: Validation) -> u64 {
+        let (tree, role) = (&self.tree, self.tree.trust.role);
+        let trusted_height = tree.get_trusted_height();
+        let tips = tree.iter_tips().filter(|_| role == Role::Standalone);
+        let sources = tree.trust.sources.iter().filter(|_| role == Role::Signer);
+        tips.chain(sources.map(|id| tree.get_pin(*id)))
+            .filter(|tip| tree.anchor.is_satisfied_by(tip.id.height, tip.work))
+            .filter(|tip| tip.log != LogId::MAIN && tip.work > validation.valid_work)
+            .map(|tip| tree.find_fork(tip).id.height)
+            .filter(|height| *height >= trusted_height)
+            .fold(u64::MAX, u64::min)
     }
 
     /// The highest block whose body the commits up to the commit limit may need.

@@ -161,3 +161,23 @@ fn full_node_follows_a_reorg_that_exceeds_the_staging_quota() {
     host.wait_for_full_node_tip(&fork);
     host.sidecar.wait_for_status("115 is committed", |status| status.committed_height == 115);
 }
+
+#[test]
+#[ignore = "needs litecoind"]
+fn valid_prefix_of_an_invalid_branch_is_not_committed_beside_a_heavier_chain() {
+    let base = TestChain::new(BLOCK_LENGTH, 230).extend(200, Reward::Valid);
+    let honest = base.extend(30, Reward::Valid);
+    let forged = base.extend(20, Reward::OtherValid).extend(20, Reward::AboveSubsidy);
+    let liar = MockPeer::start(&forged.withhold_bodies_above(220));
+    let mut host = Host::for_chain(&base, &[&MockPeer::start(&honest), &liar]);
+    host.sidecar.restart();
+    host.sidecar.wait_for_status("the valid prefix is stored", |status| {
+        (status.header_height, status.downloaded_height, status.peer_count) == (240, 220, 2)
+    });
+    host.restart_full_node();
+    host.full_node.wait_for_height(220);
+    host.sidecar.wait_for_status("the stall names the missing body", |status| {
+        assert!(status.committed_height <= 200, "{status:?}");
+        status.committed_height == 200 && status.stall_code.as_deref() == Some("body_unavailable")
+    });
+}
