@@ -4,11 +4,24 @@
 //! can tell, a block also needs its depth at the highest valid one.
 
 use super::Coordinator;
+use crate::meter::Seconds;
 use crate::tree::{Result, Role};
 use crate::{BlockId, LogId, Storage, ValidationStatus, Work, WorkRule};
 
 /// Blocks evaluated in one pass.
 const STEP_COUNT: u64 = 4096;
+/// Time without the next body after which a branch of equal work replaces the main log's.
+const MIN_TIE_TIMEOUT: Seconds = 5.0;
+
+/// The lowest missing body of the main log.
+#[derive(Clone, Copy, Debug)]
+struct MissingBody {
+    height: u64,
+    tip_work: Work,
+    missing_since: Seconds,
+    /// Doubles with each switch at the same `tip_work`, so that slow peers can finish a body.
+    timeout: Seconds,
+}
 
 /// Heights in the main log.
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,6 +34,7 @@ pub(super) struct Validation {
     /// See [`crate::Event::Validated`].
     awaited_height: u64,
     is_evaluated: bool,
+    missing_body: Option<MissingBody>,
 }
 
 impl Validation {
@@ -56,12 +70,39 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn update_validation(&mut self) -> Result<()> {
+        self.switch_tied_branch();
         let result = self.evaluate_depth();
         let blocked = self
             .validation
             .filter(|_| self.commit.executed_height() >= self.get_confirmed_height());
         self.bodies.set_awaited_height(blocked.map_or(0, |it| it.awaited_height));
         result
+    }
+
+    /// Gives up a branch whose next body does not arrive for one of equal work.
+    fn switch_tied_branch(&mut self) {
+        let is_follower = self.tree.trust.role == Role::Follower;
+        let Some(validation) = self.validation.as_mut().filter(|_| !is_follower) else { return };
+        let (now, tip_work) = (self.clock.now(), self.tree.get_main_tip().work);
+        let Some(head) = self.bodies.window().get_requestable_head() else {
+            validation.missing_body.iter_mut().for_each(|body| body.missing_since = now);
+            return;
+        };
+        let height = head.run.first_height;
+        validation.missing_body.take_if(|body| body.tip_work != tip_work);
+        let initial =
+            MissingBody { height, tip_work, missing_since: now, timeout: MIN_TIE_TIMEOUT };
+        let body = validation.missing_body.get_or_insert(initial);
+        if body.height != height {
+            (body.height, body.missing_since) = (height, now);
+        }
+        if now - body.missing_since >= body.timeout
+            && let Some(tip) = self.tree.find_tied_tip(height)
+        {
+            (body.missing_since, body.timeout) = (now, 2.0 * body.timeout);
+            self.tree.prefer_tip(tip);
+            self.has_pending_work = true;
+        }
     }
 
     fn evaluate_depth(&mut self) -> Result<()> {

@@ -6,12 +6,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::signed::NAMED_PINS;
 use super::{Branch, HeaderNode, Result, Role, Tree, ignore_corruption};
 use crate::deep_fork::MainChain;
-use crate::{Anchor, BlockId, DeepFork, LogId, Storage, Work};
+use crate::{Anchor, BlockId, DeepFork, LogId, PeerId, Storage, Work};
 
 /// Records copied in one step, which bounds both memory and the time between events.
 pub(super) const COPY_COUNT: u64 = 4096;
 /// Branches beyond one per pin that may exist before spools are merged.
 const SPARE_BRANCH_COUNT: usize = 32;
+/// Owns the pin of the header that wins a tie in work. No connection has this id.
+const PREFERRED_PIN: PeerId = PeerId(u64::MAX - 2);
 
 /// What one step of fork choice did.
 #[derive(Debug, PartialEq, Eq)]
@@ -70,6 +72,7 @@ impl<S: Storage> Tree<S> {
 
     /// The last header of the chain to follow, if that satisfies the anchor. On a tie in work, the
     /// chain that follows the main log farthest wins, which causes neither a reorg nor a deep fork.
+    /// [`Tree::prefer_tip`] overrides that.
     pub(crate) fn find_best(&self) -> Option<HeaderNode> {
         if self.trust.role == Role::Follower {
             let best = self.get_target().filter(|target| target.log != LogId::MAIN);
@@ -79,8 +82,41 @@ impl<S: Storage> Tree<S> {
         // A signed block counts even if it is ahead of the clock.
         let nodes = self.shorten_heaviest(self.iter_candidates(), |node| self.find_present(node));
         nodes.chain(self.get_signed_node()).filter(|node| self.is_anchored(*node)).max_by_key(
-            |&it| (it.work, self.find_fork(it).id.height, self.is_stored(it), Reverse(it.log)),
+            |&it| {
+                (
+                    it.work,
+                    self.is_preferred(it),
+                    self.find_fork(it).id.height,
+                    self.is_stored(it),
+                    Reverse(it.log),
+                )
+            },
         )
+    }
+
+    fn is_preferred(&self, node: HeaderNode) -> bool {
+        self.pins.get(&PREFERRED_PIN) == Some(&node)
+            && self.find_fork(node).id.height >= self.irreversible_height
+    }
+
+    /// Makes `tip` win a tie in work, unless that would replace an irreversible block.
+    pub(crate) fn prefer_tip(&mut self, tip: HeaderNode) {
+        self.pins.insert(PREFERRED_PIN, tip);
+        self.version += 1;
+    }
+
+    /// Returns the tip of the oldest branch that has the main log's work, and can replace its block
+    /// at `height`. A replaced branch becomes the newest, so each is returned in turn.
+    pub(crate) fn find_tied_tip(&self, height: u64) -> Option<HeaderNode> {
+        let is_tied = |tip: &HeaderNode| {
+            tip.work == self.get_main_tip().work
+                && (self.irreversible_height..height).contains(&self.find_fork(*tip).id.height)
+                && self.is_stored(*tip)
+                && self.is_anchored(*tip)
+                && self.find_present(*tip) == *tip
+        };
+        let tips = self.iter_candidates().filter(|tip| tip.log != LogId::MAIN);
+        tips.filter(is_tied).min_by_key(|tip| tip.log)
     }
 
     /// The extendable header with the most work, anchored or not, without any headers ahead of the

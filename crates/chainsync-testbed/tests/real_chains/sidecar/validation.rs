@@ -181,3 +181,18 @@ fn valid_prefix_of_an_invalid_branch_is_not_committed_beside_a_heavier_chain() {
         status.committed_height == 200 && status.stall_code.as_deref() == Some("body_unavailable")
     });
 }
+
+#[test]
+#[ignore = "needs litecoind"]
+fn tied_branch_replaces_a_tip_whose_body_is_withheld() {
+    let base = TestChain::new(BLOCK_LENGTH, 200).extend(200, Reward::Valid);
+    let (source, liar) = (MockPeer::start(&base), MockPeer::start(&base));
+    let mut host = Host::for_chain(&base, &[&source, &liar]);
+    host.start();
+    host.wait_for_chain(&base);
+    liar.set_chain(&base.extend(1, Reward::OtherValid).withhold_bodies_above(200));
+    host.sidecar.wait_for_status("the liar's header leads", |status| status.header_height == 201);
+    let honest = base.extend(1, Reward::Valid);
+    source.set_chain(&honest);
+    host.wait_for_chain(&honest);
+}

@@ -1,0 +1,15 @@
+# 443: A withheld body that ties with the honest tip stalls a sidecar
+
+**Found by** the model tester of the sidecar's fixes. The fix of [209](209-work-of-invalid-blocks.md) caused it.
+
+**Symptom.** A liar announced a block 201 first, and withheld its body. After 40 s the sidecar was unready with
+`body_unavailable` at commit 100, although an honest peer had another block 201. Release 0.3.0 committed 101.
+
+**Cause.** The first header keeps a tie, and commits and readiness now need the tip's body.
+
+**Fix.** Once the next body has been missing for 5 s, a sidecar switches to the oldest branch of equal work that lacks that
+block. The timeout doubles with each switch, or two slow honest branches would cancel each other's downloads forever.
+
+**Limit.** Each further tied block that a liar mines and announces first doubles the wait.
+
+**Test.** `tied_branch_replaces_a_tip_whose_body_is_withheld`.
