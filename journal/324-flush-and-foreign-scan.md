@@ -17,3 +17,12 @@ arrival of that call is still aborted.
 **Cost.** One more call for each flush, and the sidecar's own scan runs 250 ms longer.
 
 **Tests.** `flush_does_not_abort_an_older_scan` and `pruned_sidecar_commits_during_the_scan_of_another_client`.
+
+## The first fix was incomplete
+
+A model tester of that fix delayed the reply to the sidecar's scan by 0.6 s. A wallet's scan that started meanwhile ended with 600
+of 2,000 coins: any younger scan counted as the sidecar's, and the `abort` relied on a check that was 250 ms old. Now it directly
+follows a check, which must show the same start time as the first one. The limit above remains, for one round trip. So does the
+case that the sidecar's scan ends before the first check, and its reply is delayed beyond the second.
+
+**Test.** `flush_does_not_abort_the_scan_that_follows_its_own`.

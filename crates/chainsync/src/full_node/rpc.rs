@@ -352,6 +352,21 @@ mod tests {
         assert!(flush.join().unwrap().unwrap_err().is_transient());
     }
 
+    #[test]
+    fn flush_does_not_abort_the_scan_that_follows_its_own() {
+        let (listener, client) = create_client();
+        let flush = thread::spawn(move || client.flush_state());
+        let (_unanswered, start) = (accept_call(&listener, "start"), std::time::Instant::now());
+        for is_own_scan in [true, false, false] {
+            let check = accept_call(&listener, "getrpcinfo");
+            let duration = if is_own_scan { start.elapsed().as_micros() } else { 0 };
+            let commands = json!([{ "method": "scantxoutset", "duration": duration }]);
+            send_result(check, json!({ "active_commands": commands }));
+        }
+        drop(listener);
+        assert!(flush.join().unwrap().unwrap_err().is_transient());
+    }
+
     /// No test can cut the power, and opening the log has no other purpose.
     #[test]
     fn flush_opens_the_log_of_the_coin_database_to_sync_it() {

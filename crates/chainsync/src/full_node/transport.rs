@@ -48,8 +48,7 @@ pub(super) struct RpcInfo {
 struct ActiveCommand {
     method: String,
     /// Microseconds since its start.
-    #[serde(default)]
-    duration: u64,
+    duration: Option<u64>,
 }
 
 /// The parameters of a call.
@@ -91,16 +90,15 @@ struct Call {
     idle_count: u32,
     /// Whether it is a scan, and every check has found it running. Later scans are not its own.
     is_own_scan: bool,
+    /// The latest time after `started_at` at which the call of the first check can have started.
+    max_start_delay: Option<Duration>,
+    /// Whether an earlier check has taken a scan for its own.
     is_abort_due: bool,
 }
 
 impl Call {
     /// Returns whether to go on waiting, after [`READ_INTERVAL`] without input.
     fn handle_silence(&mut self) -> bool {
-        // If the scan of the last check was another client's, the refusal has arrived since.
-        if std::mem::take(&mut self.is_abort_due) {
-            self.call_on_new_connection::<bool>(self.method, json!(["abort"])).ok();
-        }
         if !self.is_own_scan && self.checked_at.elapsed() < CHECK_INTERVAL {
             return true;
         }
@@ -109,25 +107,43 @@ impl Call {
             return false;
         }
         match self.is_running() {
-            Ok(true) => (self.idle_count, self.is_abort_due) = (0, self.is_own_scan),
+            Ok(true) => {
+                self.idle_count = 0;
+                self.abort_own_scan();
+            }
             Ok(false) | Err(RpcError::Unreachable(_)) => {
                 (self.idle_count, self.is_own_scan) = (self.idle_count + 1, false);
             }
-            Err(RpcError::Forbidden { .. }) => self.is_abort_due = self.is_own_scan,
+            Err(RpcError::Forbidden { .. }) => self.abort_own_scan(),
             Err(_) => self.check_timeout = MAX_CHECK_TIMEOUT.min(self.check_timeout * 2),
         }
         self.checked_at = Instant::now();
         true
     }
 
+    /// Must directly follow a check, because `abort` ends whichever scan is running.
+    fn abort_own_scan(&mut self) {
+        // If the scan of the previous check was another client's, the refusal has arrived since.
+        if self.is_own_scan && std::mem::replace(&mut self.is_abort_due, true) {
+            self.call_on_new_connection::<bool>(self.method, json!(["abort"])).ok();
+        }
+    }
+
     /// The full node starts calls in order, so an earlier one is running or finished by then.
-    fn is_running(&self) -> Result<bool, RpcError> {
-        let info: RpcInfo = self.call_on_new_connection("getrpcinfo", json!([]))?;
+    /// Clears `is_own_scan` if the running scan started after that of the first check.
+    fn is_running(&mut self) -> Result<bool, RpcError> {
         // The two clocks may differ in rate.
-        let max_duration = self.started_at.elapsed().mul_f64(1.01);
-        Ok(info.active_commands.iter().any(|command| {
-            command.method == self.method && Duration::from_micros(command.duration) <= max_duration
-        }))
+        let min_elapsed = self.started_at.elapsed().mul_f64(0.99);
+        let info: RpcInfo = self.call_on_new_connection("getrpcinfo", json!([]))?;
+        let max_elapsed = self.started_at.elapsed().mul_f64(1.01);
+        let commands = info.active_commands.iter().filter(|command| command.method == self.method);
+        let durations = commands.map(|it| it.duration.map_or(min_elapsed, Duration::from_micros));
+        let Some(duration) = durations.filter(|it| *it <= max_elapsed).max() else {
+            return Ok(false);
+        };
+        let max_start_delay = *self.max_start_delay.get_or_insert(max_elapsed - duration);
+        self.is_own_scan &= min_elapsed.saturating_sub(duration) <= max_start_delay;
+        Ok(true)
     }
 
     fn call_on_new_connection<T: DeserializeOwned>(
@@ -246,6 +262,7 @@ impl Transport {
             check_timeout: MIN_CHECK_TIMEOUT,
             idle_count: 0,
             is_own_scan: matches!(parameters, Parameters::AbortedScan),
+            max_start_delay: None,
             is_abort_due: false,
         });
         let (status, body) = send_request(&agent, &self.full_node, method, parameters, max_length)?;
