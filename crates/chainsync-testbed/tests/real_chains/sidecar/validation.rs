@@ -7,7 +7,7 @@ use chainsync::units::ByteSize;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use super::fixture::{BLOCK_LENGTH, Host, create_network};
+use super::fixture::{BLOCK_LENGTH, CHECKPOINT_HEIGHT, Host, create_network};
 use crate::daemon::CONFIRMATION_DEPTH;
 use crate::full_node::FullNode;
 use crate::mock_peer::{MockClient, MockPeer, Reward, TestChain};
@@ -195,4 +195,27 @@ fn tied_branch_replaces_a_tip_whose_body_is_withheld() {
     let honest = base.extend(1, Reward::Valid);
     source.set_chain(&honest);
     host.wait_for_chain(&honest);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 515: no commit within 30 s")]
+fn first_commit_above_the_checkpoint_needs_no_further_bodies() {
+    let chain = TestChain::new(BLOCK_LENGTH, 200).extend(200, Reward::Valid);
+    // An honest peer that sends one body in 20 s has sent no more by the end of the timeout.
+    let height = CHECKPOINT_HEIGHT + CONFIRMATION_DEPTH / 2;
+    let source = MockPeer::start(&chain.withhold_bodies_above(height as usize));
+    let mut host = Host::for_chain(&chain, &[&source]);
+    host.start();
+    host.full_node.wait_for_height(height);
+    let wait_for_checkpoint = || {
+        host.sidecar.wait_for_status("the checkpoint is committed", |status| {
+            status.committed_height >= CHECKPOINT_HEIGHT
+        })
+    };
+    wait_for_checkpoint();
+    let is_timely = chainsync_testbed::run::wait_until(std::time::Duration::from_secs(30), || {
+        wait_for_checkpoint().committed_height > CHECKPOINT_HEIGHT
+    });
+    assert!(is_timely, "bug 515: no commit within 30 s");
 }
