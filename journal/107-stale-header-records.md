@@ -23,3 +23,6 @@ header. A read inside that range passes.
 
 **Tests.** `records_of_a_replaced_branch_are_never_served_and_are_repaired` and
 `files_of_a_replaced_branch_are_not_used_under_a_newer_commit_record`.
+
+A later model tester found that a repair accepted a reply by its last hash and length alone, and so could attach it to a stale parent.
+It now compares the parent too: `repair_does_not_attach_proven_headers_to_a_replaced_branch`.

@@ -86,10 +86,11 @@ impl Repair {
         self.count_headers() <= MAX_HEADER_COUNT.into()
     }
 
-    /// Whether `batch` ends with the known hash, and so holds exactly the original headers.
-    fn is_proven(&self, batch: &HeaderBatch) -> bool {
+    /// Whether `batch` joins the two known hashes, and so holds exactly the original headers.
+    fn is_proven(&self, chain: &dyn Chain, batch: &HeaderBatch) -> bool {
         batch.hashes().last() == Some(&self.get_target().hash)
             && batch.hashes().len() as u64 == self.count_headers()
+            && chain.parse_header(batch.header(0)).parent == self.parent.id.hash
     }
 
     /// Returns the number of headers in a full reply above `parent`.
@@ -376,7 +377,7 @@ impl HeaderSync {
         batch: &HeaderBatch,
     ) -> Result<()> {
         let Some(repair) = &mut self.repair else { return Ok(()) };
-        let has_progressed = match repair.is_proven(batch) {
+        let has_progressed = match repair.is_proven(context.tree.chain(), batch) {
             true => self.write_repaired_headers(context, sender, batch)?,
             false => repair.extend_survey(context.now, context.tree.chain(), sender, batch),
         };

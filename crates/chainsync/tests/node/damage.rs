@@ -244,6 +244,45 @@ fn files_of_a_replaced_branch_are_not_used_under_a_newer_commit_record() {
     }
 }
 
+/// The replaced branch ends where a reply does, so the next reply has the length of the repair.
+#[test]
+fn repair_does_not_attach_proven_headers_to_a_replaced_branch() {
+    let [chain, fork] =
+        [(2500, 0), (2000, 100)].map(|(count, length)| TestChain::generate(count, |_| length));
+    let [source, directory] = [&chain, &fork].map(create_synced_store);
+    for name in ["commit", "executor.state"] {
+        fs::copy(source.path().join(name), directory.path().join(name)).unwrap();
+    }
+    let node = chain.start_node(directory.path(), &[start_honest_peer(&chain)]);
+    wait_for_status(&node, |_| {
+        let header = node.read_header(1000);
+        header.inspect(|header| assert_eq!(header.id.hash, chain.hashes[1000])).is_ok()
+    });
+}
+
+#[test]
+#[should_panic(expected = "bug 445: an unreadable uncommitted header prevents the start")]
+fn node_starts_although_its_last_uncommitted_header_is_unreadable() {
+    let (chain, executor_directory) = (TestChain::generate(400, |_| 0), create_directory());
+    let file_system = MemoryFileSystem::new(1, true);
+    let start_node = || {
+        let mut config = chain.create_config(&[start_honest_peer(&chain)]);
+        config.confirmation_depth = 100;
+        let node = chain.describe_node(Path::new("/data"), config);
+        node.file_system(Arc::new(file_system.clone()))
+            .start(create_executor(executor_directory.path()))
+    };
+    let node = start_node().unwrap();
+    wait_for_status(&node, |status| status.sync.committed.height == 300);
+    stop_node(&node);
+    let (path, length) = (Path::new("/data/headers"), std::cell::Cell::new(0));
+    file_system.corrupt_file(path, |bytes| length.set(bytes.len())).unwrap();
+    file_system.make_page_unreadable(path, length.get() - 1).unwrap();
+    let node = start_node().inspect_err(|error| assert!(error.to_string().contains("unreadable")));
+    let node = node.expect("bug 445: an unreadable uncommitted header prevents the start");
+    wait_for_status(&node, |_| node.read_header(400).is_ok());
+}
+
 #[test]
 fn long_repair_takes_nothing_from_a_peer_on_another_branch() {
     let [chain, fork] =
