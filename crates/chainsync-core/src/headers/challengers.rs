@@ -42,8 +42,8 @@ struct Record {
     unproven_claim: Option<Claim>,
     /// Present while its challenge may displace a block that is not irreversible.
     common_height: Option<u64>,
-    /// The start of its current challenge and its last common height, whether or not it may hold.
-    challenge: Option<(Seconds, u64)>,
+    /// The start of its current challenge and its last divergence, whether or not it may hold.
+    challenge: Option<(Seconds, Divergence)>,
     contest: Contest,
     /// The most work that it has shown on a competing branch.
     max_work: Work,
@@ -131,6 +131,19 @@ impl Challengers {
         }
     }
 
+    /// The same without a new deadline, for the `peers` whose discarded headers fork choice has dropped.
+    pub(super) fn handle_dropped_headers(&mut self, peers: &[PeerId]) {
+        for record in self.records.values_mut().filter(|it| peers.contains(&it.id)) {
+            if let Some((started_at, Divergence { evidence, .. })) = record.challenge
+                && evidence.work.is_some()
+                && record.contest.has_enough_work(Seconds::INFINITY)
+            {
+                record.contest.reset_conflict();
+                record.contest.update((started_at, 0.0), None, evidence);
+            }
+        }
+    }
+
     /// Returns the lowest height that the best chain shares with a challenger.
     pub(super) fn update(
         &mut self,
@@ -151,13 +164,14 @@ impl Challengers {
                 record.contest.reset_conflict();
             }
             match divergence {
-                Some(Divergence { common_height, evidence, .. }) => {
+                Some(current @ Divergence { common_height, evidence, .. }) => {
                     let is_contested = common_height.max(hold.base_height) < held_heights.end;
                     let contested_height = is_contested.then_some(held_heights.end);
-                    let (started_at, last_height) = record.challenge.unwrap_or((now, 0));
-                    record.challenge = Some((started_at, common_height));
+                    let (started_at, last) = record.challenge.unwrap_or((now, current));
+                    record.challenge = Some((started_at, current));
                     // Its headers were on the best chain until now, so they could not conflict sooner.
-                    let verified_at = if common_height < last_height { started_at } else { now };
+                    let verified_at =
+                        if common_height < last.common_height { started_at } else { now };
                     record.contest.update((verified_at, elapsed), contested_height, evidence);
                 }
                 None => {

@@ -23,6 +23,7 @@ impl HeaderSync {
             self.outcomes.push_back(Outcome::AnchoredWithOpenClaim);
         }
         for _ in 0..SELECTION_STEP_COUNT {
+            let reset_count = context.tree.reset_peers.len();
             match context.tree.advance_fork_choice(context.irreversible_height)? {
                 Selection::Incomplete => {}
                 Selection::Reorg(height) => {
@@ -30,6 +31,10 @@ impl HeaderSync {
                     self.handle_reorg(height);
                 }
                 Selection::Complete | Selection::DeepFork(_) => {
+                    if context.tree.reset_peers.len() > reset_count {
+                        cov_mark::hit!(fork_choice_drops_discarded_headers);
+                        self.challengers.handle_dropped_headers(&context.tree.reset_peers);
+                    }
                     self.is_selection_complete = true;
                     break;
                 }

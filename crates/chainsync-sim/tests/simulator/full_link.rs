@@ -40,6 +40,13 @@ fn lead_changes_on_a_full_link_let_no_fork_win() {
     }
 }
 
+/// With a spool quota of 0, each fork that wins drops the honest headers as a possible copy.
+#[test]
+fn proof_that_the_spool_quota_drops_gets_its_time_again() {
+    cov_mark::check!(fork_choice_drops_discarded_headers);
+    assert_eq!(run_profile_seed(Profile::FullLink, 1650).map(|it| it.exposed_seed_count), Ok(1));
+}
+
 /// The honest Bitcoin peer is connected from the start, and its first reply outlasts the deadline.
 #[test]
 #[should_panic(expected = "bug 216")]
