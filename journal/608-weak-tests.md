@@ -27,3 +27,5 @@ Every seed is kept, and each test now requires a coverage mark at its fault, or 
 
 Every race had one honest peer with the whole chain, and a downlink of at least twice its rate for each host. That hid bugs 212 and 215. The new
 profiles `many-honest` and `full-link` leave the seeds of the others unchanged. The second found [237](237-overtaken-proof.md) in its first 150 seeds.
+It also found [238](238-dropped-proof-has-no-contest-time.md). Before those fixes, 18 more of 1,700 `full-link` seeds and 1 of 350 `many-honest` seeds committed a fork, all on
+the Bitcoin protocol and by the open part of bug 216. In that one, 1178, the node's own body requests fill the link and delay the honest reply; 0.3.0 fails it too.
