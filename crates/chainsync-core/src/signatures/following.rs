@@ -103,9 +103,10 @@ impl Signatures {
             |node: &HeaderNode| tree.is_stored(*node) && tree.is_ancestor(*node, target);
         let passed_count = located.clone().filter_map(History::get_node).filter(is_passed).count();
         let (fresh_count, quorum) = (fresh.clone().count(), self.quorum_size);
-        if fresh_count < quorum
-            || (located.count() >= quorum && fresh_count - passed_count < quorum)
-        {
+        // The quorum tip needs synced signers, so the located tip of a syncing one is no substitute.
+        let needs_synced = fresh.clone().filter(|it| it.is_synced()).count() >= quorum;
+        let usable_count = located.filter(|it| it.is_synced() || !needs_synced).count();
+        if fresh_count < quorum || (usable_count >= quorum && fresh_count - passed_count < quorum) {
             return Vec::new();
         }
         let discarded =

@@ -140,3 +140,21 @@ fn requests_for_named_blocks_leave_a_busy_link_to_the_bodies() {
     let body_bytes = harness.get_status().counters.body_bytes as usize;
     assert!((1..body_bytes / 20).contains(&requested_bytes), "{requested_bytes}");
 }
+
+#[test]
+fn follower_fetches_the_claim_that_a_synced_quorum_depends_on() {
+    let honest = Branch::new(100);
+    let fork = honest.create_fork(70, 130, 1, 1);
+    let mut harness = start_harness(&[&honest, &fork]);
+    let time = HeartbeatTime { unix_seconds: harness.unix_seconds, sequence: 0 };
+    let state = SignerState { tip: sign_block(1, &fork, 130).block, ..SignerState::default() };
+    let syncing = SigningKey::from_secret(&[1; 32]).sign_heartbeat(fork.hashes[0], time, state);
+    harness.send_message(0, Message::Claim(Branch::new(0).create_claim()));
+    harness.send_message(1, Message::Heartbeats(vec![syncing]));
+    harness.send_message(1, sign_heartbeat(0, &harness, &fork, [0, 130]));
+    harness.run_for(3.0);
+    harness.send_message(0, Message::Claim(honest.create_claim()));
+    harness.send_message(1, sign_heartbeat(2, &harness, &honest, [0, 100]));
+    harness.run_for(5.0);
+    assert_eq!(harness.get_status().signers.quorum_tip_height, Some(70));
+}
