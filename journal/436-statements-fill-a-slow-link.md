@@ -19,7 +19,8 @@ budget while payloads arrive and the node advances.
 **Cost.** If the first sender hangs without closing, statements are up to 12 s late. Liars that send payloads can delay a named block by 8 s more.
 
 **Open.** At 500 kbit/s that follower commits, but is not `synced` after 60 s. With three signers and 250 kbit/s it still makes no commit
-in 40 s; copies of headers take as much of that link as all control traffic.
+in 40 s; copies of headers take as much of that link as all control traffic. `follower_of_many_members_commits_on_a_very_slow_link` is
+expected to fail for that. Its simulated follower also makes no commit in 30 s at 500 kbit/s; I did not trace why.
 
 **Tests.** `copies_from_many_members_take_a_small_part_of_a_slow_link_and_add_no_delay` (156 kB/s before, under 20 kB/s after),
 `first_relay_is_replaced_at_once_after_a_close_and_within_a_pause_if_it_withholds`, `requests_for_named_blocks_leave_a_busy_link_to_the_bodies`.

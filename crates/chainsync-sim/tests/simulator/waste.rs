@@ -4,6 +4,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use chainsync_sim::scenario::{Report, run_scenario};
+use chainsync_sim::{Fault, create_address};
+use chainsync_testbed::chain::signers::{SIGNER_COUNT, get_signing_key};
 use chainsync_testbed::scenario::{Outcome, Scenario};
 use rayon::prelude::*;
 
@@ -180,4 +182,40 @@ fn first_reply_from_below_a_leading_fork_is_no_waste() {
     fixture.run_to_tip();
     let wasted_bytes = fixture.status().counters.wasted_bytes;
     assert!(wasted_bytes < 64_000, "{wasted_bytes}");
+}
+
+/// Starts a follower with `link_rate` bytes per second beside 16 synced members, three of them
+/// signers. Returns its committed height after 30 s.
+fn run_late_follower(link_rate: f64) -> u64 {
+    let chain = format!(
+        "{}, target_interval = '1s', block_interval = '1s', growth_duration = '70s'",
+        describe_chain("native", 300, "300B")
+    );
+    let node = "count = 17, latency = '2ms', anchor = 'signed'";
+    let mut fixture = Fixture::with_setup(&chain, node, &["behavior = 'honest'"], |setup| {
+        setup.checks_every_step = false;
+        for (index, (settings, _)) in setup.nodes.iter_mut().enumerate() {
+            let config = &mut settings.config;
+            config.addresses = (1..=17).map(|host| create_address(host).to_string()).collect();
+            config.signing_key = (index < SIGNER_COUNT).then(|| get_signing_key(index));
+            config.sources =
+                Vec::from_iter((index < SIGNER_COUNT).then(|| create_address(0).to_string()));
+        }
+        setup.nodes[16].1.downlink = link_rate;
+    });
+    for is_down in [true, false] {
+        fixture.apply_fault(17, Fault::SetDown(is_down));
+        fixture.run_for(if is_down { 10.0 } else { 30.0 });
+    }
+    fixture.world.nodes()[16].get_committed().height
+}
+
+#[test]
+#[should_panic(expected = "bug 436: no commit within 30 s on a link of 250 kbit/s")]
+fn follower_of_many_members_commits_on_a_very_slow_link() {
+    assert!(run_late_follower(1e6) > 0);
+    assert!(
+        run_late_follower(31_250.0) > 0,
+        "bug 436: no commit within 30 s on a link of 250 kbit/s"
+    );
 }
