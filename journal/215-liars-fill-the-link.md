@@ -19,7 +19,6 @@ fifth, the fork was committed again; and on an idle link, replies without work s
 headers earn the reduced share (`earlier_rate_of_the_link_does_not_hide_that_liars_fill_it`, `traffic_that_adds_no_work_does_not_lengthen_a_contest`).
 
 **Cost.** The node cannot tell such a proof from a liar with as much work, so promise 4 yields; see [513](513-forks-with-work-delay-commits.md).
-An honest branch whose first headers have little of its work earns little time.
 
 **Tests.** `liars_that_fill_the_link_only_delay_the_honest_chain`, `restart_does_not_end_the_hold_of_a_proof_that_liars_slow_down`.
 `liars_with_a_quarter_of_the_work_keep_the_progress_promise` bounds the cost.

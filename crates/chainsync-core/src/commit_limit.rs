@@ -158,6 +158,11 @@ impl CommitLimit {
         self.hold.is_prolonged(now)
     }
 
+    /// See [`Hold::is_stalled`].
+    pub(crate) fn is_hold_stalled(&self, now: Seconds) -> bool {
+        self.hold.is_stalled(now)
+    }
+
     /// See [`Hold::get_held_time`].
     pub(crate) fn get_held_time(&self, now: Seconds) -> Option<Seconds> {
         self.hold.get_held_time(now)

@@ -139,6 +139,13 @@ impl Hold {
         self.height.max(self.stored_height)
     }
 
+    /// Whether a contest stops commits, [`MIN_HOLD_DURATION`] after its deadline. No claim alone does.
+    pub(crate) fn is_stalled(&self, now: Seconds) -> bool {
+        self.is_delayed
+            && self.contest_height <= self.committed_height
+            && now > self.get_contest_deadline() + MIN_HOLD_DURATION
+    }
+
     pub(crate) fn get_deadline(&self) -> Seconds {
         self.gap.compute_deadline()
     }

@@ -69,7 +69,7 @@ impl<S: Storage> Coordinator<S> {
             leader_work: leader.work,
             is_blocked_by_invalid_block: self.is_blocked_by_invalid_block(),
             repair_height: self.headers.get_repair_height(),
-            conflict: self.find_chain_conflict(),
+            conflict: self.find_chain_conflict().or_else(|| self.find_contest_stall()),
         }
     }
 
@@ -118,6 +118,14 @@ impl<S: Storage> Coordinator<S> {
         let offered_count =
             if is_due { (self.offered_tip.height + 1).saturating_sub(height) } else { 0 };
         Some(HeadSummary { height, remaining_time, offered_count })
+    }
+
+    /// A synced node excuses held blocks, so no timeout would report this.
+    fn find_contest_stall(&self) -> Option<StallReason> {
+        let height = self.tree.get_main_tip().id.height + 1;
+        self.limit
+            .is_hold_stalled(self.clock.now())
+            .then_some(StallReason::HeaderUnavailable { height })
     }
 
     fn find_chain_conflict(&self) -> Option<StallReason> {

@@ -14,7 +14,7 @@ use crate::peers::{Peer, PeerTable};
 use crate::timeouts::{PROOF_DURATION, SILENCE_TIMEOUT};
 use crate::tree::{HeaderNode, Tree};
 use crate::wire::{Claim, MAX_HEADER_COUNT};
-use crate::{DisconnectCause, PeerId, Storage};
+use crate::{BlockId, DisconnectCause, PeerId, Storage, Work};
 
 /// A connection is replaced if withdrawn bodies would delay its proof for longer than this, which is
 /// twice the credit at the longest round trip.
@@ -30,16 +30,24 @@ struct Comparison<'a, S> {
     /// Of the connected challengers.
     link_shares: BTreeMap<PeerId, f64>,
     min_rate: f64,
+    claimed_heights: BTreeMap<PeerId, u64>,
+    fork_works: BTreeMap<BlockId, Option<Work>>,
 }
 
 impl<S: Storage> Comparison<'_, S> {
     fn find_divergence(&self, id: PeerId) -> Divergence {
         let (pin, tip) = (self.tree.get_pin(id), self.best.unwrap_or(self.leader));
         let common = self.tree.find_common_ancestor(pin, tip);
+        let header_count = self.fork_works.get(&common.id).copied().flatten().map_or(0.0, |unit| {
+            let count = f64::from(pin.work.saturating_sub(common.work)) / f64::from(unit);
+            count.min((pin.id.height - common.id.height) as f64)
+        });
+        let end_height = tip.id.height.max(self.claimed_heights.get(&id).copied().unwrap_or(0));
         let work = (common != pin && common.work < tip.work).then_some(ConflictingWork {
             fork: common.work,
             pin: pin.work,
             tip: tip.work,
+            header_fraction: header_count / (end_height - common.id.height) as f64,
             length: (pin.id.height - common.id.height) as f64
                 * self.tree.chain().header_length() as f64,
         });
@@ -97,12 +105,24 @@ impl HeaderSync {
         if best.is_none() {
             self.challengers.handle_checkpoint(hold.base_height);
         }
+        let closed = self
+            .closed_sessions
+            .iter()
+            .filter_map(|it| Some((it.id, it.get_open_claim(context.now)?.0.height)));
+        let claimed_heights = context
+            .peers
+            .iter()
+            .map(|(id, peer)| (*id, peer.claim().height))
+            .chain(closed)
+            .collect();
         let comparison = Comparison {
+            claimed_heights,
             tree,
             best,
             leader,
             link_shares,
             min_rate: self.link_share.compute_min_rate(),
+            fork_works: self.read_fork_works(tree, best.unwrap_or(leader)),
         };
         let height =
             self.challengers.update(context.now, hold, |id| comparison.find_divergence(id));
@@ -115,6 +135,7 @@ impl HeaderSync {
             self.charges.charge_work_rate(duration, deadline - context.now);
         }
         self.charge_holders(context, &comparison, duration);
+        self.fork_works = comparison.fork_works;
         self.has_anchored_chain = best.is_some();
         self.update_peers(context, leader, is_holding);
         Challenges {
@@ -123,6 +144,25 @@ impl HeaderSync {
             contest_height: self.challengers.find_contest_height(hold.contest_deadline),
             has_awaited_work_rate: self.charges.is_exhausted(Awaited::WorkRate),
         }
+    }
+
+    /// Returns the next [`HeaderSync::fork_works`], and reads only the new ones.
+    fn read_fork_works<S: Storage>(
+        &self,
+        tree: &Tree<S>,
+        tip: HeaderNode,
+    ) -> BTreeMap<BlockId, Option<Work>> {
+        let open = self.sessions.values().filter(|it| it.get_challenge_end().is_some());
+        let ids = open.map(Session::id).chain(self.closed_sessions.iter().map(|it| it.id));
+        let mut works = BTreeMap::new();
+        for pin in ids.map(|id| tree.get_pin(id)).filter(|pin| !tree.is_ancestor(*pin, tip)) {
+            let fork = tree.find_common_ancestor(pin, tip);
+            let known = self.fork_works.get(&fork.id).copied();
+            works
+                .entry(fork.id)
+                .or_insert_with(|| known.unwrap_or_else(|| tree.read_header_work(fork)));
+        }
+        works
     }
 
     /// Returns the link share of each challenger. On a branch that conflicts with `tip`, peers leave

@@ -13,6 +13,8 @@ const GRACE_DURATION: Seconds = SILENCE_TIMEOUT;
 /// The unused time of earlier replies that is kept. It covers two outages, and keeps a liar from
 /// sending its work at once and then dripping.
 const MAX_SAVED_TIME: Seconds = 8.0;
+/// Headers earn at most this many times what their work does, so that cheap ones cannot stretch a gap.
+const MAX_HEADER_VALUE_RATIO: f64 = 4.0;
 
 /// The verified headers of a challenger that conflict with the best chain.
 #[derive(Clone, Copy, Debug)]
@@ -21,6 +23,10 @@ pub(super) struct ConflictingWork {
     pub(super) fork: Work,
     pub(super) pin: Work,
     pub(super) tip: Work,
+    /// Its headers above the fork, as a part of its claim or of a longer best chain. Those with less work
+    /// than the header at the fork count in proportion.
+    /// An honest chain whose difficulty rises has its work at the end.
+    pub(super) header_fraction: f64,
     /// Bytes of the headers from the fork to the pin.
     pub(super) length: f64,
 }
@@ -29,7 +35,10 @@ impl ConflictingWork {
     /// Returns the time that the pin's work above `base` earns.
     fn compute_credit(&self, base: Work) -> Seconds {
         let work = self.pin.saturating_sub(base.max(self.fork));
-        PROOF_CREDIT * f64::from(work) / f64::from(self.tip - self.fork)
+        let work_value = PROOF_CREDIT / f64::from(self.tip - self.fork);
+        let header_value =
+            HOLD_DURATION * self.header_fraction / f64::from(self.pin.saturating_sub(self.fork));
+        f64::from(work) * header_value.max(work_value).min(MAX_HEADER_VALUE_RATIO * work_value)
     }
 }
 

@@ -40,7 +40,7 @@ use crate::meter::Seconds;
 use crate::peers::PeerTable;
 use crate::tree::{Finder, HeaderNode, Rejection, Result, Role, Tree};
 use crate::wire::Claim;
-use crate::{BlockId, Config, DisconnectCause, Memory, PeerId, RequestId, Storage};
+use crate::{BlockId, Config, DisconnectCause, Memory, PeerId, RequestId, Storage, Work};
 
 /// A disconnected peer's unproven headers are kept this long, so that it need not send them again.
 const CLOSED_PIN_DURATION: Seconds = 30.0;
@@ -135,6 +135,8 @@ pub(crate) struct HeaderSync {
     charges: HoldCharges,
     charged_at: Seconds,
     link_share: LinkShare,
+    /// The work of each header at which a pin leaves the best chain.
+    fork_works: BTreeMap<BlockId, Option<Work>>,
     lookahead: Lookahead,
     locators: LocatorScheduler,
     named: NamedBlocks,
@@ -160,6 +162,7 @@ impl HeaderSync {
             charges: HoldCharges::new(&config.saved_hold_charges),
             charged_at: now,
             link_share: LinkShare::default(),
+            fork_works: BTreeMap::new(),
             lookahead: Lookahead::default(),
             locators: LocatorScheduler::default(),
             named: NamedBlocks::default(),

@@ -357,6 +357,14 @@ impl<S: Storage> Tree<S> {
         )))
     }
 
+    /// The work of the header `node` alone, unless it was discarded or cannot be read.
+    pub(crate) fn read_header_work(&self, node: HeaderNode) -> Option<Work> {
+        let heights = self.is_stored(node).then_some(node.id.height..node.id.height + 1)?;
+        self.read_path(node, heights, |fields, _| self.chain.compute_work(fields.difficulty))
+            .ok()?
+            .pop()
+    }
+
     /// The id of the main log's header at `height`, which is at most its tip.
     pub(crate) fn read_main_id(&self, height: u64) -> Result<BlockId> {
         let node = self.read_ancestor(self.get_main_tip(), height)?;

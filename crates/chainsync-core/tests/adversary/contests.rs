@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use chainsync_core::wire::{Claim, Message};
-use chainsync_core::{BlockHash, Config, Event, Work};
+use chainsync_core::{BlockHash, Config, Event, SyncState, Work};
 
 use crate::chain::{Branch, HEADER_LENGTH};
 use crate::harness::{Harness, Reply, Server, Settings, build_reply, build_short_reply};
@@ -195,4 +195,55 @@ fn traffic_that_adds_no_work_does_not_lengthen_a_contest() {
         harness.run_for(28.0);
         assert_eq!(harness.get_status().commit_limit, 90, "at {rate} B/s");
     }
+}
+
+/// The honest peer connects after 12 s and needs 16 s. Its last fifth has nearly all of its work.
+#[test]
+fn late_proof_with_rising_difficulty_outlasts_the_deadline() {
+    let honest = Branch::new(16_000).create_fork(16_000, 20_000, 100, 0);
+    let fork = honest.create_fork(0, 19_900, 10, 2);
+    let claim =
+        Claim { hash: Some(BlockHash([1; 32])), work: Some(Work::MAX), ..fork.create_claim() };
+    let servers =
+        vec![Server::new(&fork, 50e6), Server { claim, ..create_dripping_liar(&honest, 0) }];
+    let mut harness = Harness::new(Settings::default(), &honest, servers);
+    harness.run_for(12.0);
+    let claim = Claim { last_body_height: Some(0), ..honest.create_claim() };
+    harness.servers.push(Server { claim, ..Server::new(&honest, 320e3) });
+    list_all_servers(&mut harness);
+    assert_honest_chain_wins(&mut harness, 20.0);
+}
+
+/// The node is synced, and a bare claim holds two new blocks. A dense fork starts 17 s later.
+#[test]
+fn contest_beyond_the_deadline_stalls_a_synced_node() {
+    let honest = Branch::new(302);
+    let (prefix, served) = (honest.create_fork(300, 0, 1, 0), honest.clone());
+    let fork = honest.create_fork(290, 2000, 1, 2);
+    let source = Server::new(&prefix, 500e6).with_script(move |now, request| {
+        vec![(0.0, build_reply(if now < 10.0 { &prefix } else { &served }, request))]
+    });
+    let mut harness = Harness::new(Settings::default(), &honest, vec![source]);
+    harness.run_for(10.0);
+    let claim = Claim { last_body_height: Some(0), ..fork.create_claim() };
+    let create_liar = |is_empty: bool| {
+        let fork = fork.clone();
+        Server { claim, ..Server::new(&fork, 1e6) }.with_script(move |_, request| match request {
+            _ if is_empty => vec![(1.0, Reply::Close)],
+            Message::GetHeaders { .. } => vec![(1.5, build_short_reply(&fork, request, 1))],
+            _ => vec![(0.0, build_reply(&fork, request))],
+        })
+    };
+    harness.servers.push(create_liar(true));
+    list_all_servers(&mut harness);
+    harness.run_for(1.0);
+    harness.send_message(0, Message::Claim(honest.create_claim()));
+    harness.run_for(17.0);
+    assert_eq!(harness.get_status().state, SyncState::Synced);
+    harness.servers.push(create_liar(false));
+    list_all_servers(&mut harness);
+    harness.run_for(12.0);
+    let status = harness.get_status();
+    let code = status.stall_reason.map(|reason| reason.code());
+    assert_eq!((status.commit_limit, code), (290, Some("header_unavailable")));
 }

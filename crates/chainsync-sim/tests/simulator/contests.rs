@@ -103,6 +103,24 @@ fn wait_for_forks_with_most_of_the_work_is_a_stall_that_ends_with_their_headers(
     fixture.run_for(26.0);
     assert_eq!(fixture.get_stall_code(), Some("header_unavailable"));
     println!("gap of {} s", 26.0 + wait_for_commit(&mut fixture, 1001, 34.0));
+    fixture.run_to_height(99_990);
+}
+
+/// The forks have 380 MB of headers, and the honest chain has 825 MB.
+#[test]
+fn forks_with_most_of_the_work_take_the_link_only_for_one_copy() {
+    let groups = [
+        "count = 8, behavior = 'honest', bandwidth = '25Mbit/s'",
+        "count = 16, behavior = 'fork', fork_height = 1000, fork_blocks = 95000, inflate_claim = true",
+    ];
+    let chain = describe_chain("native", 100_000, "8kB");
+    let mut fixture = Fixture::with_setup(&chain, "downlink = '50Mbit/s'", &groups, |setup| {
+        setup.checks_every_step = false;
+    });
+    let seconds = wait_for_commit(&mut fixture, 1001, 193.0) + fixture.run_to_height(99_990);
+    let efficiency = (380e6 + 825e6) / 6.25e6 / seconds;
+    println!("{seconds} s");
+    assert!(efficiency > 0.85, "efficiency {efficiency}");
 }
 
 #[test]
