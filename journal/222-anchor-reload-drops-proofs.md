@@ -8,12 +8,13 @@ checkpoint, or a restart, it committed that fork. A reload during a slow proof a
 **Fix.** A new anchor cuts only the spools that fork below a checkpoint, or are not known to have a new one. It sets a new deadline only if it
 cuts the main log or a challenger's headers, or admits a refused chain. A change of the signers, and any change on a follower, still starts
 every claim again. The commit record stores a future rival's fork height and work in its `deep_fork` field. After a restart the node
-commits nothing by the work rule until it has verified that much work again, ahead of the clock or not.
+commits nothing above that fork or its stored limit until it has verified that much work again, ahead of the clock or not.
 
 **Attempt.** At first a rival was stored only once the limit had reached its fork. The model tester of this change restarted the node before that, and
 got the fork committed (`heavier_future_chain_that_forks_above_the_limit_outlives_a_restart`).
 
-**Cost.** A restart no longer ends the stall for a liar's heavier future chain; a checkpoint above its fork does. If that liar is
-gone after the restart, the blocks below the fork wait too, until the best chain has its work.
+The next model tester found that the stored rival then stopped the blocks below its fork too (`stored_future_chain_does_not_stop_the_commits_below_its_fork`).
+
+**Cost.** A restart no longer ends the stall for a liar's heavier future chain; a checkpoint above its fork does.
 
 **Tests.** `heavier_future_chain_outlives_a_new_anchor_and_a_restart`, `new_checkpoint_keeps_a_proof_that_agrees_with_it`.

@@ -101,8 +101,13 @@ impl CommitLimit {
         let common = best.map_or(tree.get_chosen_tip(), |best| tree.find_fork(best));
         self.rival = tree.find_future_rival()?;
         let max_height = common.id.height.min(self.rival.map_or(u64::MAX, |it| it.fork_height));
+        // The blocks that were allowed below the fork of a stored rival are on both chains.
+        let fork_height = tree.deep_fork.map(|fork| fork.fork_height);
+        let shared_height = fork_height.map(|height| height.min(self.hold.get_waited_height()));
+        let max_height = max_height.min(shared_height.unwrap_or(u64::MAX));
         // A released block is not held again, unless a start, an anchor or a rival has questioned it.
-        let has_conflict = tree.deep_fork.is_some() || !allows_work_rule;
+        let has_conflict =
+            fork_height.is_some_and(|height| height < released_height) || !allows_work_rule;
         let kept_height = if has_conflict { 0 } else { self.height().min(max_height) };
         let base_height =
             released_height.min(kept_height).max(committed_height).max(tree.get_trusted_height());

@@ -42,11 +42,14 @@ impl<S: Storage> Comparison<'_, S> {
             let count = f64::from(pin.work.saturating_sub(common.work)) / f64::from(unit);
             count.min((pin.id.height - common.id.height) as f64)
         });
-        let end_height = tip.id.height.max(self.claimed_heights.get(&id).copied().unwrap_or(0));
+        let claimed_height = self.claimed_heights.get(&id).copied().unwrap_or(0).max(pin.id.height);
+        let end_height = tip.id.height.max(claimed_height);
         let work = (common != pin && common.work < tip.work).then_some(ConflictingWork {
             fork: common.work,
             pin: pin.work,
             tip: tip.work,
+            claimed_length: (claimed_height - common.id.height) as f64
+                * self.tree.chain().header_length() as f64,
             header_fraction: header_count / (end_height - common.id.height) as f64,
             length: (pin.id.height - common.id.height) as f64
                 * self.tree.chain().header_length() as f64,
@@ -73,32 +76,7 @@ impl HeaderSync {
         // A proof that this pass has dropped must hold blocks in this pass.
         self.restart_reset_claims(context);
         let (best, leader) = (context.tree.find_best(), context.tree.find_leader());
-        let may_hold = |address| !self.charges.is_exhausted(Awaited::Proof(address));
-        for closed in &self.closed_sessions {
-            let Some(address) = closed.address else { continue };
-            match closed.get_open_claim(context.now) {
-                Some((claim, expires_at))
-                    if may_hold(address) && context.is_worth_proving(&claim, leader) =>
-                {
-                    self.challengers.renew(address, (closed.id, claim), expires_at);
-                }
-                _ => self.challengers.withdraw(address),
-            }
-        }
-        for (&id, session) in &mut self.sessions {
-            session.update_challenge(context, leader);
-            let (peer, pin) = (&context.peers[&id], context.tree.get_pin(id));
-            match session.get_challenge_end() {
-                _ if peer.is_inbound() => {}
-                Some(end) if may_hold(peer.address()) => {
-                    self.challengers.renew(peer.address(), (id, peer.claim()), end)
-                }
-                None if session.is_resolved() && pin.work >= leader.work => {
-                    self.challengers.accept_proof(peer.address(), pin.id.height, pin.work);
-                }
-                _ => self.challengers.withdraw(peer.address()),
-            }
-        }
+        self.renew_challengers(context, leader);
         let (tree, is_holding) = (&*context.tree, !hold.held_heights.is_empty());
         let duration = context.now - std::mem::replace(&mut self.charged_at, context.now);
         let link_shares = self.measure_link_shares(context, best.unwrap_or(leader), duration);
@@ -143,6 +121,35 @@ impl HeaderSync {
             height: if self.repair.is_some() || !dials.is_empty() { Some(0) } else { height },
             contest_height: self.challengers.find_contest_height(hold.contest_deadline),
             has_awaited_work_rate: self.charges.is_exhausted(Awaited::WorkRate),
+        }
+    }
+
+    fn renew_challengers<S: Storage>(&mut self, context: &Context<'_, S>, leader: HeaderNode) {
+        let may_hold = |address| !self.charges.is_exhausted(Awaited::Proof(address));
+        for closed in &self.closed_sessions {
+            let Some(address) = closed.address else { continue };
+            match closed.get_open_claim(context.now) {
+                Some((claim, expires_at))
+                    if may_hold(address) && context.is_worth_proving(&claim, leader) =>
+                {
+                    self.challengers.renew(address, (closed.id, claim), expires_at);
+                }
+                _ => self.challengers.withdraw(address),
+            }
+        }
+        for (&id, session) in &mut self.sessions {
+            session.update_challenge(context, leader);
+            let (peer, pin) = (&context.peers[&id], context.tree.get_pin(id));
+            match session.get_challenge_end() {
+                _ if peer.is_inbound() => {}
+                Some(end) if may_hold(peer.address()) => {
+                    self.challengers.renew(peer.address(), (id, peer.claim()), end)
+                }
+                None if session.is_resolved() && pin.work >= leader.work => {
+                    self.challengers.accept_proof(peer.address(), pin.id.height, pin.work);
+                }
+                _ => self.challengers.withdraw(peer.address()),
+            }
         }
     }
 

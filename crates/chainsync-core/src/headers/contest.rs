@@ -29,6 +29,8 @@ pub(super) struct ConflictingWork {
     pub(super) header_fraction: f64,
     /// Bytes of the headers from the fork to the pin.
     pub(super) length: f64,
+    /// The same up to its claimed tip.
+    pub(super) claimed_length: f64,
 }
 
 impl ConflictingWork {
@@ -111,7 +113,11 @@ impl Contest {
         conflict.total_credit = work.compute_credit(work.fork);
         if work.pin > conflict.max_work {
             let saved_credit = conflict.recent_credit.min(self.link_time + MAX_SAVED_TIME);
-            conflict.recent_credit = saved_credit + work.compute_credit(conflict.max_work);
+            // Any header keeps the pace, because the work may resume after a section of low difficulty.
+            let header_credit =
+                PROOF_CREDIT * (work.length - conflict.length) / work.claimed_length;
+            conflict.recent_credit =
+                saved_credit + work.compute_credit(conflict.max_work).max(header_credit);
             (conflict.max_work, conflict.length) = (work.pin, work.length);
         }
     }

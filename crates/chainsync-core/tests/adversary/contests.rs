@@ -247,3 +247,41 @@ fn contest_beyond_the_deadline_stalls_a_synced_node() {
     let code = status.stall_reason.map(|reason| reason.code());
     assert_eq!((status.commit_limit, code), (290, Some("header_unavailable")));
 }
+
+/// Returns whether `honest` beats a fork of 199,000 work, if it connects after 12 s and needs 18 s.
+fn run_late_proof(honest: &Rc<Branch>) -> bool {
+    let fork = honest.create_fork(0, 19_900, 10, 2);
+    let claim = Claim { last_body_height: Some(0), ..fork.create_claim() };
+    let forger = Server { claim, ..Server::new(&fork, 50e6) };
+    let claim = Claim { hash: Some(BlockHash([1; 32])), work: Some(Work::MAX), ..claim };
+    let servers = vec![forger, Server { claim, ..create_dripping_liar(honest, 0) }];
+    let mut harness = Harness::new(Settings::default(), honest, servers);
+    harness.run_for(12.0);
+    let claim = Claim { last_body_height: Some(0), ..honest.create_claim() };
+    let rate = claim.height as f64 * HEADER_LENGTH as f64 / 18.0;
+    harness.servers.push(Server { claim, ..Server::new(honest, rate) });
+    list_all_servers(&mut harness);
+    for _ in 0..220 {
+        harness.run_for(0.1);
+        let status = harness.get_status();
+        let has_won = honest.hashes.contains(&status.main_tip.hash);
+        if has_won || status.commit_limit > 0 {
+            return has_won;
+        }
+    }
+    panic!("the race has not ended: {:?}", harness.get_status());
+}
+
+#[test]
+fn late_proof_keeps_its_time_in_a_section_of_low_difficulty() {
+    let honest = Branch::new(0).create_fork(0, 1000, 120, 0).create_fork(1000, 19_000, 1, 0);
+    assert!(run_late_proof(&honest.create_fork(19_000, 20_000, 120, 0)));
+}
+
+/// Until its last second, this chain looks like a flood of cheap headers.
+#[test]
+#[should_panic(expected = "bug 216")]
+fn late_proof_with_nearly_all_work_at_its_end_outlasts_the_deadline() {
+    let honest = Branch::new(4000).create_fork(4000, 4200, 2000, 0);
+    assert!(run_late_proof(&honest), "bug 216: the lighter fork is released");
+}

@@ -130,3 +130,18 @@ fn heavier_future_chain_that_forks_above_the_limit_outlives_a_restart() {
     fixture.run_for(120.0);
     assert_eq!(fixture.get_stall_code(), Some("header_unavailable"));
 }
+
+#[test]
+fn stored_future_chain_does_not_stop_the_commits_below_its_fork() {
+    let groups =
+        ["behavior = 'fork', fork_height = 2450, work_rate = 3.0, strategy = 'future'", HONEST];
+    let mut fixture =
+        Fixture::new(CHAIN, "anchor_height = 1000, execution_rate = '30kB/s'", &groups);
+    fixture.run_to_height(800);
+    fixture.apply_fault(0, Fault::SetDown(true));
+    fixture.apply_fault(fixture.node_host, Fault::SetDown(true));
+    fixture.apply_fault(fixture.node_host, Fault::SetDown(false));
+    fixture.run_to_height(2450);
+    fixture.run_for(10.0);
+    assert_eq!(fixture.status().committed.height, 2450);
+}
