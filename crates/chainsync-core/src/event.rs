@@ -300,7 +300,8 @@ pub enum Event {
     ExecutorFailed { reason: String },
     /// `block` and its ancestors are valid; see [`crate::Coordinator::require_validation`].
     /// The executor validates no more before it has the bodies up to `awaited_height`.
-    Validated { block: BlockId, awaited_height: u64 },
+    /// `work` is the total work of its valid chain, which may leave the main log at `block`.
+    Validated { block: BlockId, work: crate::Work, awaited_height: u64 },
     /// Bodies from `height` up must not be pruned, because a consumer has yet to fetch them.
     RetainFrom { height: u64 },
     /// Replaces [`crate::Config::staging_quota`], and caps [`crate::Config::relay_cache`].

@@ -133,8 +133,8 @@ impl<S: Storage> Coordinator<S> {
                 self.commit.handle_rejection(block, reason)
             }
             Event::ExecutorFailed { reason } => self.commit.handle_executor_failure(reason),
-            Event::Validated { block, awaited_height } => {
-                return self.handle_validated(block, awaited_height);
+            Event::Validated { block, work, awaited_height } => {
+                return self.handle_validated(block, work, awaited_height);
             }
             Event::RetainFrom { height } => self.commit.set_consumer_height(height),
             Event::StagingQuota { bytes } => self.bodies.set_staging_quota(bytes),

@@ -27,8 +27,11 @@ struct MissingBody {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Validation {
     valid_height: u64,
-    /// The total work of the valid chain, as of the last evaluation.
+    /// The highest block on the executor's current chain, and the total work of that chain.
+    common_height: u64,
     valid_work: Work,
+    /// The highest header with at most `valid_work`. Depth is measured there.
+    matched_height: u64,
     /// The highest block that has had its depth at a valid one.
     deep_height: u64,
     /// See [`crate::Event::Validated`].
@@ -41,7 +44,8 @@ impl Validation {
     pub(super) fn handle_reorg(&mut self, height: u64) {
         self.valid_height = self.valid_height.min(height);
         self.deep_height = self.deep_height.min(height);
-        (self.valid_work, self.is_evaluated) = (Work::ZERO, false);
+        self.common_height = self.common_height.min(height);
+        self.matched_height = self.matched_height.min(height);
     }
 }
 
@@ -54,19 +58,46 @@ impl<S: Storage> Coordinator<S> {
         self.validation = Some(Validation { valid_height, ..Validation::default() });
     }
 
-    pub(super) fn handle_validated(&mut self, block: BlockId, awaited_height: u64) -> Result<()> {
+    pub(super) fn handle_validated(
+        &mut self,
+        block: BlockId,
+        work: Work,
+        awaited_height: u64,
+    ) -> Result<()> {
         self.validation.iter_mut().for_each(|it| it.awaited_height = awaited_height);
         let is_awaited = self.summarize_validation().is_some();
-        if let Some(validation) = &mut self.validation
-            && block.height > validation.valid_height
-            && self.tree.is_on_main(block)?
-        {
-            (validation.valid_height, validation.is_evaluated) = (block.height, false);
+        if !self.tree.is_on_main(block)? {
+            return Ok(());
+        }
+        let heights = (block.height, self.find_matched_height(block.height, work)?);
+        let Some(validation) = &mut self.validation else { return Ok(()) };
+        validation.is_evaluated &= heights == (validation.common_height, validation.matched_height);
+        (validation.common_height, validation.matched_height) = heights;
+        validation.valid_work = work;
+        // `work` confirms no block above `block`.
+        validation.deep_height = validation.deep_height.min(block.height);
+        if block.height > validation.valid_height {
+            validation.valid_height = block.height;
             if is_awaited {
                 self.progress.handle_validated(self.clock.now());
             }
         }
         Ok(())
+    }
+
+    /// Returns the highest height from `min_height` up whose header has at most `work`.
+    fn find_matched_height(&self, min_height: u64, work: Work) -> Result<u64> {
+        let (mut low, mut high) = (min_height, self.tree.get_main_tip().id.height);
+        // The first read ends the search unless the executor is on another branch.
+        let mut height = low + 1;
+        while low < high {
+            match self.tree.read_main(height, 1)?.get(0).total_work <= work {
+                true => low = height,
+                false => high = height - 1,
+            }
+            height = low.midpoint(high + 1);
+        }
+        Ok(low)
     }
 
     pub(super) fn update_validation(&mut self) -> Result<()> {
@@ -112,12 +143,12 @@ impl<S: Storage> Coordinator<S> {
             |it: &&mut Validation| !it.is_evaluated && self.tree.trust.role != Role::Follower;
         let Some(validation) = self.validation.as_mut().filter(is_due) else { return Ok(()) };
         let (tree, height) = (&self.tree, validation.deep_height.max(base_height));
-        let Some(tip) = tree.read_ancestor(tree.get_main_tip(), validation.valid_height)? else {
+        let Some(tip) = tree.read_ancestor(tree.get_main_tip(), validation.matched_height)? else {
             return Ok(());
         };
-        validation.valid_work = tip.work;
         let rule = WorkRule::new(&*self.chain, self.config.confirmation_depth);
-        let count = rule.count_deep_blocks(&tree.get_chain(tip), height, STEP_COUNT)?;
+        let max_count = STEP_COUNT.min(validation.common_height.saturating_sub(height));
+        let count = rule.count_deep_blocks(&tree.get_chain(tip), height, max_count)?;
         if count > 0 {
             validation.deep_height = height + count;
         }
@@ -138,7 +169,7 @@ impl<S: Storage> Coordinator<S> {
             (validation.deep_height.max(self.get_base_height()), self.tree.get_main_tip());
         // A later, heavier header does not take its depth from a block that has passed the rule.
         let is_complete =
-            validation.valid_height == tip.id.height && self.tree.find_best() == Some(tip);
+            validation.common_height == tip.id.height && self.tree.find_best() == Some(tip);
         let height = if is_complete { height.max(self.limit.unheld_height()) } else { height };
         height.min(self.find_rival_height(validation)).max(self.get_base_height())
     }

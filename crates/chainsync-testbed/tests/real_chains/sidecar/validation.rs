@@ -219,3 +219,20 @@ fn first_commit_above_the_checkpoint_needs_no_further_bodies() {
     });
     assert!(is_timely, "bug 515: no commit within 30 s");
 }
+
+#[test]
+#[ignore = "needs litecoind"]
+fn work_of_the_full_node_on_a_tied_branch_confirms_common_blocks() {
+    let (base, source, mut host) = create_network(200);
+    host.start();
+    host.wait_for_chain(&base);
+    let fork = base.extend(1, Reward::OtherValid);
+    host.full_node.call_rpc::<Value>("gettxoutsetinfo", json!([]));
+    host.full_node.restart(&[MockPeer::start(&fork).address], &[]);
+    host.wait_for_full_node_tip(&fork);
+    source.set_chain(&base.extend(1, Reward::Valid));
+    host.sidecar.wait_for_status("201 is stored", |status| status.downloaded_height == 201);
+    host.full_node.call_rpc::<Value>("addnode", json!([host.listen_address, "onetry"]));
+    host.sidecar.wait_for_tip(201);
+    host.wait_for_full_node_tip(&fork);
+}

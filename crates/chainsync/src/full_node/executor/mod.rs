@@ -190,7 +190,11 @@ impl FullNodeExecutor {
         });
         self.identify_connection()?;
         let awaited_height = self.find_awaited_height(&tip, common, offer)?;
-        self.inputs.send(Event::Validated { block: common, awaited_height });
+        self.inputs.send(Event::Validated {
+            block: common,
+            work: tip.parse_work(),
+            awaited_height,
+        });
         let fork = Fork::find(tip.height, common.height, &offer);
         let is_far_ahead = |executed_height: u64| {
             let stored_height = offer.downloaded_height.max(executed_height);
