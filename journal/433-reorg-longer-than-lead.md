@@ -13,3 +13,12 @@
 **Cost.** The disk must hold the new branch up to that block.
 
 **Test.** `full_node_follows_a_reorg_that_exceeds_the_staging_quota`.
+`full_node_follows_a_live_reorg_that_exceeds_the_staging_quota` has the reorg arrive while both run.
+
+## The first fix was incomplete
+
+A model tester of that fix put a checkpoint above the fork, and downloads stopped at 138 of 165. The awaited bodies were exempt
+from the quota only once every confirmed block was executed, and a checkpoint confirms blocks that the full node has not
+connected. Now only those on its chain must be executed.
+
+**Test.** `full_node_follows_a_checkpointed_reorg_that_exceeds_the_staging_quota`.

@@ -103,9 +103,10 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn update_validation(&mut self) -> Result<()> {
         self.switch_tied_branch();
         let result = self.evaluate_depth();
-        let blocked = self
-            .validation
-            .filter(|_| self.commit.executed_height() >= self.get_confirmed_height());
+        // A checkpoint or a signature also confirms blocks that the executor has not connected.
+        let blocked = self.validation.filter(|it| {
+            self.commit.executed_height() >= self.get_confirmed_height().min(it.common_height)
+        });
         self.bodies.set_awaited_height(blocked.map_or(0, |it| it.awaited_height));
         result
     }

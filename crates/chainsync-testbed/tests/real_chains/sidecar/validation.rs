@@ -236,3 +236,33 @@ fn work_of_the_full_node_on_a_tied_branch_confirms_common_blocks() {
     host.sidecar.wait_for_tip(201);
     host.wait_for_full_node_tip(&fork);
 }
+
+#[test]
+#[ignore = "needs litecoind"]
+fn full_node_follows_a_checkpointed_reorg_that_exceeds_the_staging_quota() {
+    let base = TestChain::new(400_000, 110).extend(70, Reward::Valid);
+    let (chain, fork) = (base.extend(40, Reward::Valid), base.extend(45, Reward::OtherValid));
+    let mut host = Host::for_chain(&fork, &[&MockPeer::start(&fork)]);
+    host.sidecar.config.staging_quota = Some(ByteSize(8_000_000));
+    host.full_node.restart(&[MockPeer::start(&chain).address], &[]);
+    host.wait_for_full_node_tip(&chain);
+    host.full_node.call_rpc::<Value>("gettxoutsetinfo", json!([]));
+    host.start();
+    host.wait_for_chain(&fork);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn full_node_follows_a_live_reorg_that_exceeds_the_staging_quota() {
+    let base = TestChain::new(400_000, 160).extend(120, Reward::Valid);
+    let (chain, fork) = (base.extend(40, Reward::Valid), base.extend(45, Reward::OtherValid));
+    let source = MockPeer::start(&chain);
+    let mut host = Host::for_chain(&chain, &[&source]);
+    host.sidecar.config.confirmation_depth = Some(50);
+    host.sidecar.config.staging_quota = Some(ByteSize(8_000_000));
+    host.start();
+    host.wait_for_full_node_tip(&chain);
+    source.set_chain(&fork);
+    host.wait_for_full_node_tip(&fork);
+    host.sidecar.wait_for_status("115 is committed", |status| status.committed_height == 115);
+}
