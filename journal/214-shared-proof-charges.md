@@ -4,11 +4,14 @@
 
 **Cause.** The node divides a proof among its peers, but credited each address only with its own bytes.
 
-**Fix.** An address earns the greater of its own headers and the growth of its branch, and is charged only its share of a full link.
+**Fix.** The growth of its branch refunds the held time of a connection, and counts more on a shared link.
 Summing the bytes of a branch's peers was not built, because liars could then pool their drips.
 
 The same accounting valued a header by the claimed height, so one header repaid 40 s for a Bitcoin liar whose handshake said 0. A proof
 now counts as at least one reply, or the best chain above the fork if that is shorter.
+
+**Attempt.** At first that growth repaid any charge, and every address was charged only its share of the traffic. In the audit's `native_archive`, with a
+kill every 3 s, dripping liars were then never exhausted: each restart brought their fork again.
 
 **Cost.** A liar on a branch that others extend is not charged meanwhile.
 

@@ -11,7 +11,7 @@ use super::{Awaited, Context, HeaderSync, Outcome};
 use crate::hold::{Challenges, HoldState};
 use crate::meter::Seconds;
 use crate::peers::{Peer, PeerTable};
-use crate::timeouts::{PROOF_DURATION, SILENCE_TIMEOUT};
+use crate::timeouts::{PROOF_CREDIT, PROOF_DURATION, SILENCE_TIMEOUT};
 use crate::tree::{HeaderNode, Tree};
 use crate::wire::{Claim, MAX_HEADER_COUNT};
 use crate::{BlockId, DisconnectCause, PeerId, Storage, Work};
@@ -232,11 +232,14 @@ impl HeaderSync {
             let height = if has_forked { height } else { height.min(reply_height) };
             let count = height.saturating_sub(common_height).max(1);
             let new_count = self.sessions.get_mut(&id).map_or(0.0, Session::take_new_header_count);
+            let header_time = PROOF_CREDIT / count as f64 / evidence.link_share;
+            let refund =
+                self.sessions.get_mut(&id).map_or(0.0, |it| it.take_refund(duration, header_time));
             let round_trip = context.peers.get(&id).map_or(0.0, |peer| peer.link().round_trip);
             self.charges.charge(
                 Awaited::Proof(address),
-                duration * evidence.link_share,
-                new_count / count as f64,
+                duration,
+                new_count / count as f64 + refund / PROOF_CREDIT,
                 round_trip,
             );
         }

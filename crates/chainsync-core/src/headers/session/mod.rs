@@ -69,11 +69,12 @@ pub(super) struct Session {
     stride: usize,
     jobs: BTreeMap<RequestId, Job>,
     lookahead_share: Budget,
-    /// Header bytes that it has sent, and that any peer has added to its competing branch.
+    /// Header bytes that have arrived since [`Session::take_new_header_count`].
     received_bytes: usize,
-    branch_bytes: usize,
-    /// The greater of the two at the last [`Session::take_new_header_count`].
-    counted_bytes: usize,
+    /// The headers that any peer has added to its competing branch since the previous pass.
+    branch_growth: u64,
+    /// The held time of this connection that the growth of that branch has not refunded.
+    refundable_time: Seconds,
     branch_tip: Option<HeaderNode>,
     header_meter: Meter,
     /// Bytes of its headers that were linked, which earn lookahead memory.
@@ -148,8 +149,8 @@ impl Session {
             jobs: BTreeMap::new(),
             lookahead_share: share.create_share(share.limit() / 2),
             received_bytes: 0,
-            branch_bytes: 0,
-            counted_bytes: 0,
+            branch_growth: 0,
+            refundable_time: 0.0,
             branch_tip: None,
             header_meter: Meter::new(RATE_TIME_CONSTANT),
             linked_bytes: 0,
@@ -229,26 +230,27 @@ impl Session {
         self.has_failed() && self.was_in_debt
     }
 
-    /// Returns by how many headers its proof has advanced since the last call, even in part.
+    /// Returns how many headers have arrived since the last call, even in part.
     pub(super) fn take_new_header_count(&mut self) -> f64 {
-        let bytes = self.received_bytes.max(self.branch_bytes);
-        (bytes - std::mem::replace(&mut self.counted_bytes, bytes)) as f64 / self.stride as f64
+        std::mem::take(&mut self.received_bytes) as f64 / self.stride as f64
     }
 
     /// Records the tip of the competing branch that has its pin, if it is on one.
     pub(super) fn record_branch_tip(&mut self, tip: Option<HeaderNode>) {
-        match std::mem::replace(&mut self.branch_tip, tip).zip(tip) {
-            Some((previous, tip)) if previous.log == tip.log => {
-                self.branch_bytes +=
-                    tip.id.height.saturating_sub(previous.id.height) as usize * self.stride;
-            }
-            Some(_) => {}
-            // Both counts start level, so that neither has to catch up before it earns.
-            None => {
-                (self.branch_bytes, self.received_bytes) =
-                    (self.counted_bytes, self.received_bytes.max(self.counted_bytes))
-            }
-        }
+        let tips = std::mem::replace(&mut self.branch_tip, tip).zip(tip);
+        let tips = tips.filter(|(previous, tip)| previous.log == tip.log);
+        self.branch_growth =
+            tips.map_or(0, |(previous, tip)| tip.id.height.saturating_sub(previous.id.height));
+    }
+
+    /// Records `duration` of held time. Returns the time that the growth of its branch refunds, at
+    /// `header_time` for each header. A fork that is sent again after a restart repays no earlier process.
+    pub(super) fn take_refund(&mut self, duration: Seconds, header_time: Seconds) -> Seconds {
+        self.refundable_time += duration;
+        let refund =
+            self.refundable_time.min(std::mem::take(&mut self.branch_growth) as f64 * header_time);
+        self.refundable_time -= refund;
+        refund
     }
 
     /// Returns the recent bytes per second of its header replies.
