@@ -10,6 +10,12 @@ both committed and signed a liar's lighter fork.
 **Fix.** A signer tracks which items of `sources` have had its best header, and forgets that header only when none of them is listed any more.
 The commit record has the hashes of up to three. Discovered peers share one, which counts while discovery is on.
 
-**Limit.** Only the best header is tracked. If its last supplier is removed, a source that is down gets no credit for the part that it had.
+A second model tester showed that one further header from the removed source defeated that. A signer now also keeps the height that each source has had, and a
+reload cuts the main log only down to the highest. The sources of a future-dated rival are tracked too, so it ends with their removal even if they are disconnected;
+that part was checked only on real processes.
+
+**What remains.** Those heights are not stored. If the removal takes or follows a restart, a source that is down gets no credit, as in 0.3.0.
 
 **Test.** `removal_of_an_unrelated_source_keeps_the_chain_of_a_source_that_is_down` in the core's adversary tests.
+`removal_of_the_last_supplier_keeps_the_prefix_of_a_source_that_is_down` covers the second case, and
+`removal_by_a_restart_keeps_the_prefix_of_a_source_that_is_down` is expected to fail.

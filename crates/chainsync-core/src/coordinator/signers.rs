@@ -60,14 +60,24 @@ impl<S: Storage> Coordinator<S> {
         if !has_removal || self.tree.trust.role != Role::Signer {
             return Ok(());
         }
-        let previous_sources = std::mem::take(&mut self.tree.trust.sources);
         self.update_sources();
-        self.tree.forget_removed_rival(&previous_sources);
-        self.tree.trust.suppliers.ids.retain(|id| is_source_listed(&self.config, *id));
-        if !self.tree.trust.suppliers.ids.is_empty() {
+        self.tree.retain_sources(|id| is_source_listed(&self.config, *id));
+        let min_height = self.commit.irreversible_height().max(self.tree.get_trusted_height());
+        let (tip_height, suppliers) =
+            (self.tree.get_main_tip().id.height, &mut self.tree.trust.suppliers);
+        if !suppliers.ids.is_empty() {
             return Ok(());
         }
         self.limit.lower_to(self.commit.get_committing_height());
+        // The part of the main log that a listed source has had stays, even if that source is down.
+        if let Some(&height) = suppliers.heights.values().max().filter(|it| **it > min_height) {
+            let highest = suppliers.heights.iter().filter(|(_, it)| **it == height);
+            suppliers.ids = highest.map(|(id, _)| *id).collect();
+            return match height < tip_height {
+                true => self.run_header_step(|it, context| it.truncate_main_log(context, height)),
+                false => Ok(()),
+            };
+        }
         self.tree.forget_best_header(self.commit.irreversible_height())
     }
 
@@ -81,11 +91,17 @@ impl<S: Storage> Coordinator<S> {
                 tree.trust.sources.iter().filter(|id| tree.is_ancestor(best, tree.get_pin(**id)));
             let items = sources.map(|id| self.connector.find_source_item(self.peers[id].address()));
             let ids = Vec::from_iter(items.map(compute_source_id));
+            let fork_height = tree.find_fork(best).id.height;
             let suppliers = &mut self.tree.trust.suppliers;
+            suppliers.heights.values_mut().for_each(|height| *height = fork_height.min(*height));
             if !ids.is_empty() && std::mem::replace(&mut suppliers.tip, best.id) != best.id {
                 suppliers.ids.clear();
             }
             suppliers.ids.extend(ids);
+        }
+        for peer in self.tree.trust.sources.clone() {
+            let item = self.connector.find_source_item(self.peers[&peer].address());
+            self.tree.record_source(compute_source_id(item), peer);
         }
         let mut ids = self.tree.trust.suppliers.ids.iter().copied();
         self.commit.set_source_ids(std::array::from_fn(|_| ids.next().unwrap_or(0)));

@@ -47,6 +47,10 @@ pub(crate) struct NamedNodes {
 pub(crate) struct Suppliers {
     pub(crate) tip: BlockId,
     pub(crate) ids: BTreeSet<u32>,
+    /// The height up to which each source has had the main log.
+    pub(crate) heights: BTreeMap<u32, u64>,
+    /// Those that have had the heaviest chain with headers ahead of the clock.
+    pub(crate) rival_ids: BTreeSet<u32>,
 }
 
 #[derive(Debug, Default)]
@@ -126,14 +130,27 @@ impl<S: Storage> Tree<S> {
         self.confirm_main_log(irreversible_height)
     }
 
-    /// Forgets the heaviest future header, if one of `previous_sources` has it and was removed.
-    pub(crate) fn forget_removed_rival(&mut self, previous_sources: &BTreeSet<PeerId>) {
-        let Some(&rival) = self.pins.get(&RIVAL_PIN) else { return };
-        if previous_sources
-            .difference(&self.trust.sources)
-            .any(|id| self.is_ancestor(rival, self.get_pin(*id)))
-        {
-            self.pins.remove(&RIVAL_PIN);
+    /// Records what the source `id`, which is connected as `peer`, has of the main log and its rival.
+    pub(crate) fn record_source(&mut self, id: u32, peer: PeerId) {
+        let pin = self.get_pin(peer);
+        let fork_height = self.find_fork(pin).id.height;
+        let height = self.trust.suppliers.heights.entry(id).or_default();
+        *height = fork_height.max(*height);
+        match self.pins.get(&RIVAL_PIN).map(|rival| self.is_ancestor(*rival, pin)) {
+            Some(has_rival) => self.trust.suppliers.rival_ids.extend(has_rival.then_some(id)),
+            None => self.trust.suppliers.rival_ids.clear(),
+        }
+    }
+
+    /// Forgets the sources for which `is_listed` fails, and the candidates that only they have had.
+    pub(crate) fn retain_sources(&mut self, is_listed: impl Fn(&u32) -> bool) {
+        let Suppliers { ids, heights, rival_ids, .. } = &mut self.trust.suppliers;
+        heights.retain(|id, _| is_listed(id));
+        for (ids, pin) in [(ids, TARGET_PIN), (rival_ids, RIVAL_PIN)] {
+            if !ids.is_empty() && !ids.iter().any(&is_listed) {
+                self.pins.remove(&pin);
+            }
+            ids.retain(&is_listed);
         }
     }
 

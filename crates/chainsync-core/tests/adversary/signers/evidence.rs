@@ -271,3 +271,49 @@ fn restart_cuts_the_extension_of_a_removed_source() {
     let status = harness.get_status();
     assert_eq!((status.state, status.main_tip.height), (SyncState::Synced, 100));
 }
+
+/// Removes the source of header 101 while that of 100 is down. Returns whether a lighter fork wins.
+fn follows_fork_after_removal(is_restart: bool) -> bool {
+    let honest = Branch::new(101);
+    let [prefix, fork] = [honest.create_fork(100, 100, 1, 0), honest.create_fork(60, 95, 1, 1)];
+    let create_source = |branch: Rc<Branch>, close_at: f64| {
+        Server::new(&branch, 1e8).with_script(move |now, request| match *request {
+            _ if now > close_at => vec![(0.0, Reply::Close)],
+            Message::GetBodies { id, .. } => vec![(0.0, Reply::Message(Message::NotFound(id)))],
+            _ => vec![(0.0, build_reply(&branch, request))],
+        })
+    };
+    let servers = [(prefix, 5.0), (fork.clone(), f64::INFINITY), (honest.clone(), f64::INFINITY)];
+    let mut settings = create_signer_settings();
+    settings.config.sources = (0..3).map(|index| format!("192.0.2.255:{index}")).collect();
+    let mut config = settings.config.clone();
+    config.sources.pop();
+    let servers = servers.map(|(branch, close_at)| create_source(branch, close_at));
+    let mut harness = start_with_servers(&honest, servers.into(), settings);
+    harness.servers[0].round_trip = f64::INFINITY;
+    harness.run_for(5.0);
+    // The request that follows this claim closes the connection.
+    harness.send_message(0, Message::Claim(honest.create_fork(101, 102, 1, 0).create_claim()));
+    harness.run_for(20.0);
+    if is_restart {
+        config.anchor = harness.coordinator.anchor().clone();
+        harness.restart_node(config, 102);
+    } else {
+        let event = Event::SetSources(config.sources);
+        harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    }
+    harness.run_for(30.0);
+    harness.get_status().main_tip.hash == fork.hashes[95]
+}
+
+#[test]
+fn removal_of_the_last_supplier_keeps_the_prefix_of_a_source_that_is_down() {
+    assert!(!follows_fork_after_removal(false));
+}
+
+#[test]
+#[should_panic(expected = "bug 236: a restart forgets the prefix of a source that is down")]
+fn removal_by_a_restart_keeps_the_prefix_of_a_source_that_is_down() {
+    let is_on_fork = follows_fork_after_removal(true);
+    assert!(!is_on_fork, "bug 236: a restart forgets the prefix of a source that is down");
+}
