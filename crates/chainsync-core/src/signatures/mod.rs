@@ -235,7 +235,12 @@ impl Signatures {
         // The state is that of the last pass, and a synced signer's lower tip would withdraw blocks.
         let is_synced = local.is_synced && !is_disputed && tip == tree.get_main_tip().id;
         let state = SignerState { committed, tip, is_synced };
-        let heartbeat = self.create_heartbeat((local.now, local.unix_seconds), genesis, state);
+        let heartbeat = self.create_heartbeat(
+            (local.now, local.unix_seconds),
+            genesis,
+            state,
+            tree.has_foreign_headers() && !is_disputed,
+        );
         let result = result.and_then(|()| self.create_signature(local.now, committed, tree));
         for statement in heartbeat.iter().chain(result.iter().flatten()) {
             self.insert_statement((local.now, local.unix_seconds), *statement, None, tree)?;

@@ -36,12 +36,15 @@ impl Signatures {
         (now, unix_seconds): (Seconds, u64),
         genesis: BlockId,
         state: SignerState,
+        awaits_source: bool,
     ) -> Option<Statement> {
         let signer = self.signer.as_mut()?;
         // After a restart, the latest may be one that a peer has returned.
         let latest = self.histories.get(&signer.key.public_key())?.get_latest();
         let interval = match latest.map(|latest| latest.state) {
             Some(previous) if previous == state => MAX_INTERVAL,
+            // A source that replaces another usually confirms the tip at once, so the quorum tip need not fall.
+            Some(previous) if previous.is_synced && awaits_source => 2.0 * MAX_INTERVAL,
             Some(previous) if !previous.is_synced && !state.is_synced => SYNCING_INTERVAL,
             _ => MIN_INTERVAL,
         };

@@ -209,6 +209,17 @@ impl Harness {
         }
     }
 
+    /// Closes the connections of the server at `server_index`.
+    pub(crate) fn close_connections(&mut self, server_index: usize) {
+        let closed = self.connections.extract_if(.., |_, it| it.server_index == server_index);
+        for peer in closed.map(|(peer, _)| peer).collect::<Vec<_>>() {
+            self.emit(Event::Disconnected {
+                peer,
+                cause: DisconnectCause::Closed("closed".into()),
+            });
+        }
+    }
+
     pub(crate) fn run_for(&mut self, seconds: f64) {
         for _ in 0..(seconds / STEP.as_secs_f64()) as u64 {
             self.run_step();

@@ -292,8 +292,7 @@ fn follows_fork_after_removal(is_restart: bool) -> bool {
     let mut harness = start_with_servers(&honest, servers.into(), settings);
     harness.servers[0].round_trip = f64::INFINITY;
     harness.run_for(5.0);
-    // The request that follows this claim closes the connection.
-    harness.send_message(0, Message::Claim(honest.create_fork(101, 102, 1, 0).create_claim()));
+    harness.close_connections(0);
     harness.run_for(20.0);
     if is_restart {
         config.anchor = harness.coordinator.anchor().clone();

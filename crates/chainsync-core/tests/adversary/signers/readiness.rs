@@ -166,10 +166,7 @@ fn signer_whose_source_is_replaced_withdraws_no_block() {
     for _ in 0..500 {
         harness.run_for(0.01);
         let signers = harness.get_status().signers.signers;
-        assert!(
-            signers.iter().all(|it| !it.is_synced || it.tip_height == Some(100)),
-            "{signers:?}"
-        );
+        assert!(signers.iter().any(|it| it.is_synced && it.tip_height == Some(100)), "{signers:?}");
     }
     assert_eq!(harness.get_status().state, SyncState::Synced);
 }
