@@ -24,3 +24,7 @@ may then miss its head block, unless it dials the node itself. Requests to an in
 
 **Tests:** `upload_limit_does_not_delay_requests_to_a_peer_that_downloads_from_the_node`, `empty_payload_needs_no_turn`,
 `limited_reply_starts_at_once_on_a_connection_that_the_server_dialed`, `borrowed_bytes_are_repaid_at_the_limit_by_idle_time_and_by_any_connection`.
+
+Another model tester found that this debt also silenced dialed clients that had never borrowed, with gaps of up to 59 s. Only borrowers now wait.
+So that a reconnect gains nothing, a connection's first loan is refused while there is a debt, and that one request waits as in 0.3.0.
+Test: `connection_that_has_not_borrowed_does_not_wait_for_the_debt`.

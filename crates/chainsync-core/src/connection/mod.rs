@@ -321,6 +321,12 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         Ok(None)
     }
 
+    /// Returns whether the last `length` bytes of a paced payload may leave at once, because a request
+    /// waits behind them. Later replies wait until the upload limit has made up for such bytes.
+    pub fn borrow_upload_bytes(&mut self, length: usize, now: Duration) -> bool {
+        self.upload_credit.borrow_bytes(&self.context.uplink, length, now)
+    }
+
     /// Whether the upload limit and the peer allow the next reply to start.
     fn admit_next_reply(&mut self, now: Duration) -> bool {
         let (reply, uplink) = (self.server.peek_reply(), &self.context.uplink);

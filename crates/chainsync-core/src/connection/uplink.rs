@@ -149,15 +149,6 @@ impl Uplink {
         self.rate_limit.as_ref().map_or((length, now), |it| it.lock().acquire_turn(length, now))
     }
 
-    /// Allows `length` bytes at once, because a request waits behind them on an outbound connection.
-    /// No later reply starts on such a connection until the upload limit has made up for them.
-    pub fn borrow_bytes(&self, length: usize, now: Duration) {
-        if let Some(mut limit) = self.rate_limit.as_ref().map(Mutex::lock) {
-            limit.repay_from_idle_time(now);
-            limit.borrowed_bytes += length as u64;
-        }
-    }
-
     /// Bytes of payloads and skeletons sent so far.
     pub fn get_served_bytes(&self) -> u64 {
         self.served_bytes.load(Relaxed)
@@ -191,6 +182,10 @@ pub(super) struct UploadCredit {
     valid_at: Duration,
     /// The total of borrowed bytes when the reply began to wait. It does not wait for later ones.
     awaited_bytes: Option<u64>,
+    /// Whether the connection has asked to borrow. Only then do its replies wait for the debt.
+    is_borrower: bool,
+    /// Whether its current reply has waited for the debt.
+    has_repaid: bool,
 }
 
 impl UploadCredit {
@@ -208,9 +203,10 @@ impl UploadCredit {
         (self.valid_at > now).then_some(self.valid_at)
     }
 
-    /// The same until the bytes of [`Uplink::borrow_bytes`] are repaid.
+    /// The same until the bytes of [`UploadCredit::borrow_bytes`] are repaid.
     pub(super) fn repay_debt(&mut self, uplink: &Uplink, now: Duration) -> Option<Duration> {
-        let mut limit = uplink.rate_limit.as_ref()?.lock();
+        let mut limit = uplink.rate_limit.as_ref().filter(|_| self.is_borrower)?.lock();
+        self.has_repaid = true;
         limit.repay_from_idle_time(now);
         let awaited_bytes = *self.awaited_bytes.get_or_insert(limit.borrowed_bytes);
         while self.valid_at <= now && limit.repaid_bytes < awaited_bytes {
@@ -220,6 +216,18 @@ impl UploadCredit {
             self.valid_at = valid_at;
         }
         (self.valid_at > now).then_some(self.valid_at)
+    }
+
+    /// Adds `length` to the debt, unless there is one that the current reply has not waited for.
+    pub(super) fn borrow_bytes(&mut self, uplink: &Uplink, length: usize, now: Duration) -> bool {
+        let Some(mut limit) = uplink.rate_limit.as_ref().map(Mutex::lock) else { return true };
+        limit.repay_from_idle_time(now);
+        self.is_borrower = true;
+        let is_allowed = self.has_repaid || limit.repaid_bytes == limit.borrowed_bytes;
+        if is_allowed {
+            limit.borrowed_bytes += length as u64;
+        }
+        is_allowed
     }
 
     pub(super) fn consume_bytes(&mut self, length: usize) {
@@ -233,12 +241,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn borrowed_bytes_are_repaid_at_the_limit_by_idle_time_and_by_any_connection() {
+    fn connection_that_has_not_borrowed_does_not_wait_for_the_debt() {
+        let uplink = Uplink::new(&Memory::with_max_body_length(Budget::new(0), 0), Some(1000));
+        assert!(UploadCredit::default().borrow_bytes(&uplink, 10_000, Duration::ZERO));
+        let mut credit = UploadCredit::default();
+        assert_eq!(credit.repay_debt(&uplink, Duration::ZERO), None);
+        assert!((0..2).all(|_| !credit.borrow_bytes(&uplink, 1, Duration::ZERO)));
+    }
+
+    #[test]
+    fn borrowed_bytes_are_repaid_at_the_limit_by_idle_time_and_by_any_borrower() {
         for idle_seconds in [0, 4] {
             let uplink = Uplink::new(&Memory::with_max_body_length(Budget::new(0), 0), Some(1000));
-            uplink.borrow_bytes(10_000, Duration::from_secs(100));
+            UploadCredit::default().borrow_bytes(&uplink, 10_000, Duration::from_secs(100));
             let (mut credit, mut now) =
                 (UploadCredit::default(), Duration::from_secs(100 + idle_seconds));
+            assert!(!credit.borrow_bytes(&uplink, 1, now));
             while let Some(time) = credit.repay_debt(&uplink, now) {
                 now = time;
             }

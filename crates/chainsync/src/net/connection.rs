@@ -213,8 +213,8 @@ impl ConnectionTask {
             | Command::Send(Message::GetSkeleton { .. }) = command
         {
             // Behind a paced payload, the request would time out as if the peer were silent.
-            self.outbox
-                .end_pacing(&self.context.connections.uplink, self.context.clocks.get_uptime());
+            let now = self.context.clocks.get_uptime();
+            self.outbox.end_pacing(now, |length| self.connection.borrow_upload_bytes(length, now));
         }
         self.has_announced |= matches!(command, Command::Send(Message::Have(_)));
         self.connection.handle_command(command);

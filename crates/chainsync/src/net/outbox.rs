@@ -136,11 +136,11 @@ impl Outbox {
         });
     }
 
-    /// Sends the rest of the payload without waiting for its turns.
-    pub(super) fn end_pacing(&mut self, uplink: &Uplink, now: Duration) {
-        if let Some(transfer) = &mut self.transfer {
-            let length = transfer.length - transfer.sent_length;
-            uplink.borrow_bytes(length - transfer.turn.0, now);
+    /// Sends the rest of the payload without waiting for its turns, if `borrow_bytes` allows that.
+    pub(super) fn end_pacing(&mut self, now: Duration, borrow_bytes: impl FnOnce(usize) -> bool) {
+        let Some(transfer) = &mut self.transfer else { return };
+        let length = transfer.length - transfer.sent_length;
+        if length == transfer.turn.0 || borrow_bytes(length - transfer.turn.0) {
             transfer.turn = (length, now);
         }
     }
