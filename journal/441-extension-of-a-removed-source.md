@@ -9,3 +9,5 @@
 **Fix.** Each pass cuts it, once the first dials have ended and the best source's chain is verified to end below it.
 
 **Test.** `restart_cuts_the_extension_of_a_removed_source` in the core's adversary tests.
+A second model tester found that this also cut the headers of a store of 0.3.0 to a lagging source. A record that names no source is now left alone, which
+`upgrade_does_not_cut_the_stored_headers_to_a_lagging_source` tests.

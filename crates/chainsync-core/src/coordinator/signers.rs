@@ -21,6 +21,7 @@ fn is_source_listed(config: &Config, id: u32) -> bool {
 
 /// Applies the recovered [`crate::CommitState::source_ids`].
 pub(super) fn restore_suppliers(tree: &mut Tree<impl Storage>, config: &Config, ids: [u32; 3]) {
+    tree.trust.suppliers.are_unknown = ids == [0; 3];
     let ids: BTreeSet<_> = ids.into_iter().filter(|id| is_source_listed(config, *id)).collect();
     tree.trust.has_foreign_headers = ids.is_empty();
     (tree.trust.suppliers.tip, tree.trust.suppliers.ids) = (tree.get_main_tip().id, ids);
@@ -110,7 +111,10 @@ impl<S: Storage> Coordinator<S> {
     /// Cuts foreign headers that only extend the sources' best chain, which no reorg would remove.
     fn truncate_foreign_headers(&mut self) -> Result<()> {
         let tree = &self.tree;
-        if !tree.has_foreign_headers() || self.connector.is_dialing(self.clock.now()) {
+        if !tree.has_foreign_headers()
+            || tree.trust.suppliers.are_unknown
+            || self.connector.is_dialing(self.clock.now())
+        {
             return Ok(());
         }
         let pins =

@@ -47,6 +47,8 @@ pub(crate) struct NamedNodes {
 pub(crate) struct Suppliers {
     pub(crate) tip: BlockId,
     pub(crate) ids: BTreeSet<u32>,
+    /// Whether the recovered record named none, so that nothing shows that one was removed.
+    pub(crate) are_unknown: bool,
     /// The height up to which each source has had the main log.
     pub(crate) heights: BTreeMap<u32, u64>,
     /// Those that have had the heaviest chain with headers ahead of the clock.
@@ -125,6 +127,7 @@ impl<S: Storage> Tree<S> {
     /// Forgets the best header, whose sources were removed. Another must confirm the main log.
     pub(crate) fn forget_best_header(&mut self, irreversible_height: u64) -> Result<()> {
         self.pins.remove(&TARGET_PIN);
+        self.trust.suppliers.are_unknown = false;
         (self.trust.confirmed_tip, self.trust.has_foreign_headers) =
             (Some(self.get_genesis()), true);
         self.confirm_main_log(irreversible_height)

@@ -316,3 +316,16 @@ fn removal_by_a_restart_keeps_the_prefix_of_a_source_that_is_down() {
     let is_on_fork = follows_fork_after_removal(true);
     assert!(!is_on_fork, "bug 236: a restart forgets the prefix of a source that is down");
 }
+
+#[test]
+fn upgrade_does_not_cut_the_stored_headers_to_a_lagging_source() {
+    let honest = Branch::new(105);
+    let mut harness = start_with_settings(&[&honest], create_signer_settings());
+    harness.run_to_height(95, 20.0);
+    harness.servers[0] = Server::new(&honest.create_fork(100, 100, 1, 0), 1e8);
+    harness.record.source_ids = [0; 3];
+    let anchor = harness.coordinator.anchor().clone();
+    harness.restart_node(Config { anchor, ..create_signer_settings().config }, 106);
+    harness.run_for(15.0);
+    assert_eq!(harness.get_status().main_tip.height, 105);
+}

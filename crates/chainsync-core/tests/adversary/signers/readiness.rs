@@ -242,3 +242,24 @@ fn silent_signer_withdraws_no_block_after_a_restart() {
     assert_eq!(signers.quorum_tip_height, Some(105));
     assert!(signers.has_unwithdrawn_blocks, "bug 334: a restart forgets the tip of a lost signer");
 }
+
+#[test]
+#[should_panic(expected = "bug 334: a lagging signer is synced once another is lost")]
+fn silent_signer_makes_no_lagging_signer_synced() {
+    let honest = Branch::new(112);
+    let lagging = honest.create_fork(100, 100, 1, 0);
+    let mut harness = start_with_settings(&[&lagging], create_signer_settings());
+    send_signatures(&mut harness, 0, &honest, [90, 90]);
+    for second in 0..70 {
+        for key in u8::from(second > 8)..2 {
+            harness.send_message(0, sign_heartbeat(key, &harness, &honest, [90, 112]));
+        }
+        harness.run_for(1.0);
+        let is_synced = harness.get_status().state == SyncState::Synced;
+        assert!(second != 8 || !is_synced, "synced behind a live quorum");
+        assert!(
+            second < 8 || !is_synced,
+            "bug 334: a lagging signer is synced once another is lost"
+        );
+    }
+}
