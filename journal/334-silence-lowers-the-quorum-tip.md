@@ -18,7 +18,7 @@ Such a signer now counts only against one that lags.
 
 The fix of bug 207 had added a second way: a signer whose source was replaced named its committed block in one heartbeat that still said `synced`. That
 made a daemon test fail now and then. A heartbeat is now synced only if it names the main tip, and a signer
-waits 3 to 6 s for its new source before it says that it is not synced.
+waits 3 to 6 s for its new source before it says that it is not synced. That test still failed in 4 of 32 runs, because each reload also reset the heartbeat timer; an unchanged key now keeps it.
 
 **Limits.** The API's tip still falls to that of the lagging signer, which reports `synced`. The tips are kept in memory, so a follower that restarts meanwhile rolls its full node back.
 

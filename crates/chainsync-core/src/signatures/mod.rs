@@ -114,7 +114,10 @@ impl Signatures {
         key: Option<SigningKey>,
         tree: &mut Tree<impl Storage>,
     ) {
-        self.signer = key.map(Signer::new);
+        // Every reload sets the key, and an unchanged one keeps the times of its last statements.
+        let public_key = key.as_ref().map(SigningKey::public_key);
+        let unchanged = self.signer.take().filter(|it| Some(it.key.public_key()) == public_key);
+        self.signer = unchanged.or(key.map(Signer::new));
         self.apply_anchor(tree);
     }
 

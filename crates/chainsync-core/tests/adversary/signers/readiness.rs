@@ -163,6 +163,8 @@ fn signer_whose_source_is_replaced_withdraws_no_block() {
     harness.servers.push(Server { round_trip: 0.5, ..Server::new(&honest, 1e8) });
     let event = Event::SetSources(vec!["192.0.2.255:1".into()]);
     harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    let event = Event::SetSigningKey(create_signer_settings().config.signing_key);
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
     for _ in 0..500 {
         harness.run_for(0.01);
         let signers = harness.get_status().signers.signers;
