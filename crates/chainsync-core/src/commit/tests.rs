@@ -184,6 +184,22 @@ fn executor_far_ahead_continues_and_the_commits_follow_the_retained_bodies() {
 }
 
 #[test]
+#[should_panic(expected = "bug 235: blocks above the commit limit are granted")]
+fn executor_that_is_rolled_back_gets_no_skipped_block_above_the_limit() {
+    let mut fixture = Fixture::new(0, 1, None);
+    fixture.chain.limit_height = 200;
+    assert_eq!(fixture.attach_executor(200), Some(ExecutorOutcome::Skipped(200)));
+    fixture.run_commit();
+    fixture.chain.limit_height = 20;
+    fixture.attach_executor(10);
+    fixture.write_run(1, 100);
+    fixture.chain.written_height = 100;
+    fixture.run_commit();
+    let height = fixture.take_granted_height().unwrap();
+    assert_eq!(height, 20, "bug 235: blocks above the commit limit are granted");
+}
+
+#[test]
 fn archive_whose_first_release_was_withdrawn_keeps_its_bodies() {
     let mut archive = Fixture::new(0, 1, None);
     archive.committer.mark_withdrawn_release();

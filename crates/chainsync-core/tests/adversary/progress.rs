@@ -216,3 +216,21 @@ fn peer_that_starts_each_body_late_delivers_among_more_stallers_than_copies_fit_
         assert!(has_advanced, "bug 410: silent liars caused a gap of 30 s at height {height}");
     }
 }
+
+/// The peer ignores header requests for 9 s, and then needs 15 s for its reply.
+#[test]
+#[should_panic(expected = "bug 446: no headers within 30 s of the peer's recovery")]
+fn peer_that_has_ignored_header_requests_is_asked_again_in_time() {
+    let honest = Branch::new(60);
+    let served = honest.clone();
+    let server = Server::new(&honest, 1024.0).with_script(move |now, request| {
+        let is_ignored = now < 9.0 && matches!(request, Message::GetHeaders { .. });
+        Vec::from_iter((!is_ignored).then(|| (0.0, build_reply(&served, request))))
+    });
+    let mut harness = Harness::new(Settings::default(), &honest, vec![server]);
+    harness.run_for(9.0 + 30.0);
+    let height = harness.get_status().header_height;
+    harness.run_for(15.0);
+    assert_eq!(harness.get_status().header_height, 60);
+    assert_eq!(height, 60, "bug 446: no headers within 30 s of the peer's recovery");
+}
