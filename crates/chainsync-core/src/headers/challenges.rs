@@ -185,15 +185,21 @@ impl HeaderSync {
             context.peers.values().filter(|it| it.link().has_recent_payload(now)).count();
         self.link_share.record_traffic(now, duration * context.download_rate, transfer_count);
         let (mut branch_rates, mut challengers) = (BTreeMap::new(), Vec::new());
-        for session in self.sessions.values_mut().filter(|it| it.get_challenge_end().is_some()) {
+        let mut sent_counts = BTreeMap::<_, f64>::new();
+        for session in self.sessions.values().filter(|it| it.get_challenge_end().is_some()) {
             let (pin, rate) = (tree.get_pin(session.id()), session.get_header_rate(now));
             let log = (!tree.is_ancestor(pin, tip)).then_some(pin.log);
-            session.record_branch_tip(log.map(|log| tree.get_tip(log)));
+            *sent_counts.entry(log).or_default() += session.get_new_header_count();
             if let Some(log) = log {
                 let branch_rate = branch_rates.entry(log).or_insert(rate);
                 *branch_rate = rate.max(*branch_rate);
             }
             challengers.push((session.id(), log, rate));
+        }
+        for (id, log, _) in &challengers {
+            if let Some(session) = self.sessions.get_mut(id) {
+                session.record_branch_tip(log.map(|log| tree.get_tip(log)), sent_counts[log]);
+            }
         }
         let rates = challengers
             .into_iter()

@@ -71,8 +71,10 @@ pub(super) struct Session {
     lookahead_share: Budget,
     /// Header bytes that have arrived since [`Session::take_new_header_count`].
     received_bytes: usize,
-    /// The headers that any peer has added to its competing branch since the previous pass.
-    branch_growth: u64,
+    /// The headers that the claimants of its competing branch have added since the previous pass.
+    branch_growth: f64,
+    /// The headers that those claimants have sent, and that have not counted as growth yet.
+    unlinked_branch_count: f64,
     /// The held time of this connection that the growth of that branch has not refunded.
     refundable_time: Seconds,
     branch_tip: Option<HeaderNode>,
@@ -149,7 +151,8 @@ impl Session {
             jobs: BTreeMap::new(),
             lookahead_share: share.create_share(share.limit() / 2),
             received_bytes: 0,
-            branch_growth: 0,
+            branch_growth: 0.0,
+            unlinked_branch_count: 0.0,
             refundable_time: 0.0,
             branch_tip: None,
             header_meter: Meter::new(RATE_TIME_CONSTANT),
@@ -230,17 +233,27 @@ impl Session {
         self.has_failed() && self.was_in_debt
     }
 
-    /// Returns how many headers have arrived since the last call, even in part.
-    pub(super) fn take_new_header_count(&mut self) -> f64 {
-        std::mem::take(&mut self.received_bytes) as f64 / self.stride as f64
+    /// Returns how many headers have arrived since [`Self::take_new_header_count`], even in part.
+    pub(super) fn get_new_header_count(&self) -> f64 {
+        self.received_bytes as f64 / self.stride as f64
     }
 
-    /// Records the tip of the competing branch that has its pin, if it is on one.
-    pub(super) fn record_branch_tip(&mut self, tip: Option<HeaderNode>) {
+    pub(super) fn take_new_header_count(&mut self) -> f64 {
+        let count = self.get_new_header_count();
+        self.received_bytes = 0;
+        count
+    }
+
+    /// Records the tip of the competing branch that has its pin, if it is on one. The claimants
+    /// of that branch have sent `sent_count` headers since the previous pass.
+    pub(super) fn record_branch_tip(&mut self, tip: Option<HeaderNode>, sent_count: f64) {
         let tips = std::mem::replace(&mut self.branch_tip, tip).zip(tip);
         let tips = tips.filter(|(previous, tip)| previous.log == tip.log);
-        self.branch_growth =
+        let growth =
             tips.map_or(0, |(previous, tip)| tip.id.height.saturating_sub(previous.id.height));
+        let unlinked_count = tip.map_or(0.0, |_| self.unlinked_branch_count + sent_count);
+        self.branch_growth = unlinked_count.min(growth as f64);
+        self.unlinked_branch_count = unlinked_count - self.branch_growth;
     }
 
     /// Records `duration` of held time. Returns the time that the growth of its branch refunds, at
@@ -248,7 +261,7 @@ impl Session {
     pub(super) fn take_refund(&mut self, duration: Seconds, header_time: Seconds) -> Seconds {
         self.refundable_time += duration;
         let refund =
-            self.refundable_time.min(std::mem::take(&mut self.branch_growth) as f64 * header_time);
+            self.refundable_time.min(std::mem::take(&mut self.branch_growth) * header_time);
         self.refundable_time -= refund;
         refund
     }
