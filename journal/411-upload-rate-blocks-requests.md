@@ -28,3 +28,7 @@ may then miss its head block, unless it dials the node itself. Requests to an in
 Another model tester found that this debt also silenced dialed clients that had never borrowed, with gaps of up to 59 s. Only borrowers now wait.
 So that a reconnect gains nothing, a connection's first loan is refused while there is a debt, and that one request waits as in 0.3.0.
 Test: `connection_that_has_not_borrowed_does_not_wait_for_the_debt`.
+
+That change brought the bug back after a peer's restart, as the model tester of the last fixes found (a gap of 51 s): inbound clients kept the uplink
+busy, so nothing repaid the closed connection's debt, and the new one could not borrow. A debt now refuses new borrowers only for the time that it
+takes at the limit. It still accumulates, so each reconnect waits longer. Test: `unpaid_debt_of_a_closed_connection_does_not_refuse_borrowers_forever`.

@@ -37,6 +37,8 @@ struct RateLimit {
     /// debt is shared, so that a reconnect does not erase it.
     borrowed_bytes: u64,
     repaid_bytes: u64,
+    /// The last time that bytes were borrowed.
+    borrowed_at: Duration,
 }
 
 impl RateLimit {
@@ -95,6 +97,7 @@ impl Uplink {
                 busy_until: Duration::ZERO,
                 borrowed_bytes: 0,
                 repaid_bytes: 0,
+                borrowed_at: Duration::ZERO,
             })
         };
         Self {
@@ -218,13 +221,17 @@ impl UploadCredit {
         (self.valid_at > now).then_some(self.valid_at)
     }
 
-    /// Adds `length` to the debt, unless there is one that the current reply has not waited for.
+    /// Adds `length` to the debt, unless there is a recent one that the current reply has not waited
+    /// for. An older one belongs to closed connections, and only idle time would repay it.
     pub(super) fn borrow_bytes(&mut self, uplink: &Uplink, length: usize, now: Duration) -> bool {
         let Some(mut limit) = uplink.rate_limit.as_ref().map(Mutex::lock) else { return true };
         limit.repay_from_idle_time(now);
         self.is_borrower = true;
-        let is_allowed = self.has_repaid || limit.repaid_bytes == limit.borrowed_bytes;
+        let debt_seconds = (limit.borrowed_bytes - limit.repaid_bytes) as f64 / limit.rate as f64;
+        let is_allowed =
+            self.has_repaid || now.saturating_sub(limit.borrowed_at).as_secs_f64() >= debt_seconds;
         if is_allowed {
+            limit.borrowed_at = now;
             limit.borrowed_bytes += length as u64;
         }
         is_allowed
@@ -247,6 +254,17 @@ mod tests {
         let mut credit = UploadCredit::default();
         assert_eq!(credit.repay_debt(&uplink, Duration::ZERO), None);
         assert!((0..2).all(|_| !credit.borrow_bytes(&uplink, 1, Duration::ZERO)));
+    }
+
+    #[test]
+    fn unpaid_debt_of_a_closed_connection_does_not_refuse_borrowers_forever() {
+        let uplink = Uplink::new(&Memory::with_max_body_length(Budget::new(0), 0), Some(1000));
+        assert!(UploadCredit::default().borrow_bytes(&uplink, 10_000, Duration::ZERO));
+        // Other clients fill the next 20 s, so no idle time repays the debt.
+        (0..2000).for_each(|_| _ = uplink.acquire_turn(10, Duration::ZERO));
+        let results = [9, 10, 19]
+            .map(|it| UploadCredit::default().borrow_bytes(&uplink, 1, Duration::from_secs(it)));
+        assert_eq!(results, [false, true, false]);
     }
 
     #[test]
