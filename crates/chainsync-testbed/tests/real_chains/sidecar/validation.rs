@@ -266,3 +266,73 @@ fn full_node_follows_a_live_reorg_that_exceeds_the_staging_quota() {
     host.wait_for_full_node_tip(&fork);
     host.sidecar.wait_for_status("115 is committed", |status| status.committed_height == 115);
 }
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 239: the fork is committed")]
+fn rival_of_a_partly_valid_branch_outlives_a_restart() {
+    let base = TestChain::new(BLOCK_LENGTH, 230).extend(200, Reward::Valid);
+    let source = MockPeer::start(&base.extend(30, Reward::Valid));
+    let forged = base.extend(20, Reward::OtherValid).extend(20, Reward::AboveSubsidy);
+    let liar = MockPeer::start(&forged.withhold_bodies_above(220));
+    let mut host = Host::for_chain(&base, &[&source, &liar]);
+    host.sidecar.restart();
+    host.sidecar.wait_for_status("the valid prefix is stored", |status| {
+        (status.header_height, status.downloaded_height, status.peer_count) == (240, 220, 2)
+    });
+    host.sidecar.config.peers = vec![liar.address.to_string()];
+    host.sidecar.restart();
+    host.restart_full_node();
+    host.full_node.wait_for_height(220);
+    host.sidecar.wait_for_status("the stall names the missing body", |status| {
+        assert!(status.committed_height <= 200, "bug 239: the fork is committed");
+        status.committed_height == 200 && status.stall_code.as_deref() == Some("body_unavailable")
+    });
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 516: no commit within 30 s")]
+fn headers_of_a_lighter_fork_do_not_pause_commits() {
+    let base = TestChain::new(BLOCK_LENGTH, 240).extend(200, Reward::Valid);
+    // An honest peer that sends one body in 20 s has sent no more by the end of the timeout.
+    let source = MockPeer::start(&base.extend(40, Reward::Valid).withhold_bodies_above(220));
+    let liar = MockPeer::start(&base.extend(30, Reward::OtherValid).withhold_bodies_above(200));
+    let mut host = Host::for_chain(&base, &[&source, &liar]);
+    host.sidecar.restart();
+    host.sidecar.wait_for_status("the bodies are stored", |status| {
+        (status.header_height, status.downloaded_height, status.peer_count) == (240, 220, 2)
+    });
+    host.restart_full_node();
+    host.full_node.wait_for_height(220);
+    let wait_for_fork_point =
+        || host.sidecar.wait_for_status("200 is committed", |it| it.committed_height >= 200);
+    wait_for_fork_point();
+    let is_timely = chainsync_testbed::run::wait_until(std::time::Duration::from_secs(30), || {
+        wait_for_fork_point().committed_height > 200
+    });
+    assert!(is_timely, "bug 516: no commit within 30 s");
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 443: no honest body within 30 s")]
+fn tied_branch_replaces_several_tips_whose_bodies_are_withheld() {
+    let base = TestChain::new(BLOCK_LENGTH, 204).extend(200, Reward::Valid);
+    let source = MockPeer::start(&base);
+    let liars = [0, 1, 2, 3].map(|index| {
+        let fork = base.extend(index, Reward::Valid).extend(4 - index, Reward::OtherValid);
+        MockPeer::start(&fork.withhold_bodies_above(200))
+    });
+    let peers: Vec<_> = liars.iter().chain([&source]).collect();
+    let mut host = Host::for_chain(&base, &peers);
+    host.start();
+    host.sidecar.wait_for_status("the stall names the missing body", |status| {
+        status.downloaded_height == 200 && status.stall_code.as_deref() == Some("body_unavailable")
+    });
+    source.set_chain(&base.extend(4, Reward::Valid));
+    let is_timely = chainsync_testbed::run::wait_until(std::time::Duration::from_secs(30), || {
+        host.sidecar.wait_for_status("the API answers", |_| true).downloaded_height == 204
+    });
+    assert!(is_timely, "bug 443: no honest body within 30 s");
+}
