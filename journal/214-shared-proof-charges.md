@@ -11,9 +11,12 @@ The same accounting valued a header by the claimed height, so one header repaid 
 now counts as at least one reply, or the best chain above the fork if that is shorter.
 
 **Attempt.** At first that growth repaid any charge, and every address was charged only its share of the traffic. In the audit's `native_archive`, with a
-kill every 3 s, dripping liars were then never exhausted: each restart brought their fork again.
+kill every 3 s, dripping liars were then never exhausted: each restart brought their fork again. Limiting the refund to the
+same connection left gaps of 25 to 30.3 s. The guess that a liar's own headers caused them was wrong: a trace showed that another peer sent the
+whole fork 2 s after each start, which refunded the dripping liar. Growth now counts only up to the headers that the branch's claimants have sent.
+Six runs of `native_archive` and `native_pruned_socket`, which are the only tests of this, then had gaps of 8 to 14 s.
 
-**Cost.** A liar on a branch that others extend is not charged meanwhile.
+**Cost.** A liar on a branch that other claimants extend is not charged meanwhile.
 
 **Tests.** `restarts_never_use_up_the_hold_of_peers_that_share_a_proof`, `low_claimed_height_does_not_make_single_headers_repay_a_hold`.
 The first version of the former had the peers behind one link, and passed without this fix once bug 212 was fixed. It now limits each peer's uplink.

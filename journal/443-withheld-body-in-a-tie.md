@@ -10,6 +10,8 @@
 **Fix.** Once the next body has been missing for 5 s, a sidecar switches to the oldest branch of equal work that lacks that
 block. The timeout doubles with each switch, or two slow honest branches would cancel each other's downloads forever.
 
-**Limit.** Each further tied block that a liar mines and announces first doubles the wait.
+**Still open.** Each further tied block that a liar mines and announces first doubles the wait: the model tester of the last fixes measured
+73 s with four. Doubling once in each round would make that linear, and two slow honest branches slower. Not tried.
+Expected failure: `tied_branch_replaces_several_tips_whose_bodies_are_withheld`.
 
 **Test.** `tied_branch_replaces_a_tip_whose_body_is_withheld`.
