@@ -87,7 +87,7 @@ pub(super) fn audit_store(node: &Node<'_>) -> Result<()> {
     let is_expected = if expects_deep_fork {
         // An older release does not report the fork.
         let may_pass = is_old || scenario.node.binary.is_some();
-        read_log_tail(&log_path).contains("DISPUTED: the store is intact")
+        (!status.success() && read_log_tail(&log_path).contains("DISPUTED: the store is intact"))
             || (may_pass && status.success())
     } else {
         status.success()
