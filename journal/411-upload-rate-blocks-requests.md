@@ -32,3 +32,6 @@ Test: `connection_that_has_not_borrowed_does_not_wait_for_the_debt`.
 That change brought the bug back after a peer's restart, as the model tester of the last fixes found (a gap of 51 s): inbound clients kept the uplink
 busy, so nothing repaid the closed connection's debt, and the new one could not borrow. A debt now refuses new borrowers only for the time that it
 takes at the limit. It still accumulates, so each reconnect waits longer. Test: `unpaid_debt_of_a_closed_connection_does_not_refuse_borrowers_forever`.
+
+**Still open** where one body takes over 30 s at the limit: the model tester of the final fixes measured gaps of 47 s at 200 kbit/s.
+Expected failure: `large_debt_of_a_closed_connection_does_not_delay_a_request_for_30_seconds`.

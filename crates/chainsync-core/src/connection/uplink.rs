@@ -268,6 +268,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "bug 411: a request stays behind a paced reply for 30 s")]
+    fn large_debt_of_a_closed_connection_does_not_delay_a_request_for_30_seconds() {
+        let uplink = Uplink::new(&Memory::with_max_body_length(Budget::new(0), 0), Some(25_000));
+        assert!(UploadCredit::default().borrow_bytes(&uplink, 1_000_000, Duration::ZERO));
+        // Other clients fill the next 60 s.
+        (0..6000).for_each(|_| _ = uplink.acquire_turn(250, Duration::ZERO));
+        let is_allowed = UploadCredit::default().borrow_bytes(&uplink, 1, Duration::from_secs(30));
+        assert!(is_allowed, "bug 411: a request stays behind a paced reply for 30 s");
+    }
+
+    #[test]
     fn borrowed_bytes_are_repaid_at_the_limit_by_idle_time_and_by_any_borrower() {
         for idle_seconds in [0, 4] {
             let uplink = Uplink::new(&Memory::with_max_body_length(Budget::new(0), 0), Some(1000));

@@ -329,3 +329,87 @@ fn upgrade_does_not_cut_the_stored_headers_to_a_lagging_source() {
     harness.run_for(15.0);
     assert_eq!(harness.get_status().main_tip.height, 105);
 }
+
+/// Starts a signer with the first `source_count` of `branches` as sources, which have bodies only if
+/// `has_bodies`. The first source goes down once it has supplied its headers.
+fn start_with_lost_source(
+    branches: &[&Rc<Branch>],
+    source_count: usize,
+    has_bodies: bool,
+) -> Harness {
+    let servers = branches.iter().enumerate().map(|(index, branch)| {
+        let branch = Rc::clone(branch);
+        let server = Server::new(&branch, 1e8);
+        let round_trip = if index == 0 { server.round_trip } else { 0.5 };
+        Server { round_trip, ..server }.with_script(move |now, request| match *request {
+            _ if index == 0 && now > 5.0 => vec![(0.0, Reply::Close)],
+            Message::GetBodies { id, .. } if !has_bodies => {
+                vec![(0.0, Reply::Message(Message::NotFound(id)))]
+            }
+            _ => vec![(0.0, build_reply(&branch, request))],
+        })
+    });
+    let mut settings = create_signer_settings();
+    settings.config.sources = (0..source_count).map(|it| format!("192.0.2.255:{it}")).collect();
+    let mut harness = start_with_servers(branches[0], servers.collect(), settings);
+    harness.run_for(5.0);
+    harness.servers[0].round_trip = f64::INFINITY;
+    harness.close_connections(0);
+    harness.run_for(20.0);
+    harness
+}
+
+fn set_sources(harness: &mut Harness, indexes: &[usize]) {
+    let event = Event::SetSources(indexes.iter().map(|it| format!("192.0.2.255:{it}")).collect());
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "bug 240: a lighter fork replaces the chain of a listed source")]
+fn removal_of_a_heavier_fork_keeps_the_work_of_a_source_that_is_down() {
+    let honest = Branch::new(100);
+    let [lighter, heavier] = [honest.create_fork(60, 95, 1, 1), honest.create_fork(60, 110, 1, 2)];
+    let mut harness = start_with_lost_source(&[&honest, &lighter, &heavier], 3, false);
+    assert_eq!(harness.get_status().main_tip.hash, heavier.hashes[110]);
+    set_sources(&mut harness, &[0, 1]);
+    harness.run_for(30.0);
+    let commit_limit = harness.get_status().commit_limit;
+    assert!(commit_limit <= 60, "bug 240: a lighter fork replaces the chain of a listed source");
+}
+
+#[test]
+#[should_panic(expected = "bug 341: the signer is synced at the old tip of a spare source")]
+fn replacement_of_a_source_withdraws_no_block_beside_a_spare_that_is_down() {
+    let honest = Branch::new(100);
+    let prefix = honest.create_fork(98, 98, 1, 0);
+    let mut harness = start_with_lost_source(&[&prefix, &honest, &honest], 2, true);
+    assert_eq!(harness.get_status().main_tip.height, 100);
+    harness.servers.push(Server { round_trip: 1.0, ..Server::new(&honest, 1e8) });
+    set_sources(&mut harness, &[0, 3]);
+    for _ in 0..500 {
+        harness.run_for(0.01);
+        let signers = harness.get_status().signers.signers;
+        let is_withdrawn = signers.iter().any(|it| it.is_synced && it.tip_height == Some(98));
+        assert!(!is_withdrawn, "bug 341: the signer is synced at the old tip of a spare source");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 447: the headers of a removed source stall the signer")]
+fn restart_after_a_removal_cuts_the_extension_of_the_removed_source() {
+    let extended = Branch::new(105);
+    let mut harness = start_with_settings(&[&extended], create_signer_settings());
+    harness.max_executed_height = 90;
+    harness.run_to_height(90, 20.0);
+    let create_source = || Server::new(&extended.create_fork(100, 100, 1, 0), 1e8);
+    harness.servers.push(Server { round_trip: f64::INFINITY, ..create_source() });
+    set_sources(&mut harness, &[1]);
+    harness.run_for(5.0);
+    harness.servers[1] = create_source();
+    let (anchor, sources) = (harness.coordinator.anchor().clone(), vec!["192.0.2.255:1".into()]);
+    harness.restart_node(Config { anchor, sources, ..create_signer_settings().config }, 106);
+    harness.run_for(30.0);
+    let status = harness.get_status();
+    let is_synced = (status.state, status.main_tip.height) == (SyncState::Synced, 100);
+    assert!(is_synced, "bug 447: the headers of a removed source stall the signer: {status:?}");
+}
