@@ -289,11 +289,10 @@ impl WasteLedger {
         peers: &mut PeerTable,
     ) {
         let peer = peers.get_mut(&id).filter(|_| kind != WasteKind::Decoding);
-        let is_follower =
-            peer.as_ref().is_some_and(|it| it.is_inbound() && it.relays_statements(now));
+        let is_inbound = peer.as_ref().is_some_and(|it| it.is_inbound());
         let uncovered_bytes = peer.map_or(bytes, |it| it.control_credit_mut().spend_bytes(bytes));
-        // Or one slow block would close all followers, whose shared allowance takes minutes to repay that.
-        if is_follower && uncovered_bytes == 0.0 {
+        // Or one slow block would close all clients, whose shared allowance takes minutes to repay that.
+        if is_inbound && uncovered_bytes == 0.0 {
             return;
         }
         if kind == WasteKind::Unrequested {

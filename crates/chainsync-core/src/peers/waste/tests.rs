@@ -3,7 +3,7 @@ use std::net::Ipv4Addr;
 use super::*;
 use crate::ConnectionInfo;
 use crate::peers::Remote;
-use crate::wire::{Capabilities, Claim, Features, PayloadKind};
+use crate::wire::{Capabilities, Claim, Features, Message, PayloadKind};
 
 const STEP: Seconds = 0.1;
 /// 100 Mbit/s.
@@ -53,7 +53,8 @@ impl Fixture {
     fn connect(&mut self, owner: Owner, is_member: bool) -> PeerId {
         self.last_id += 1;
         let (id, address) = (PeerId(self.last_id), (Ipv4Addr::LOCALHOST, 1).into());
-        let remote = Remote { address, is_inbound: false, is_discovered: false };
+        let is_inbound = !matches!(owner, Owner::Outbound(_));
+        let remote = Remote { address, is_inbound, is_discovered: false };
         let features = if is_member { Features::MEMBERSHIP } else { Features::empty() };
         let capabilities = Capabilities { features, ..Capabilities::default() };
         let info = ConnectionInfo { capabilities, node_id: id.0 };
@@ -337,6 +338,18 @@ fn peer_within_its_allowance_on_a_crowded_link_is_closed_but_is_no_flooder() {
     assert_eq!((ledger.flood_count, ledger.accounts[&owner].balance), (0, -FLOOD_COST));
     assert!(ledger.allows_redial(now, owner));
     assert!(ledger.allows_connection(now + MAX_CROWDING_BACKOFF + STEP, owner, true));
+}
+
+#[test]
+fn crowded_link_keeps_an_inbound_client_while_it_only_follows_the_tip() {
+    let mut fixture = create_crowded_fixture();
+    let id = fixture.connect(create_inbound(1), false);
+    fixture.peers.get_mut(&id).unwrap().link_mut().active_at = 0.0;
+    fixture.peers.send(id, Message::Claim(Claim { height: 1, ..Claim::default() }));
+    for expected in [true, true, false] {
+        fixture.charge(id, WasteKind::Unrequested, 1024.0);
+        assert_eq!(fixture.peers.contains_key(&id), expected);
+    }
 }
 
 #[test]
