@@ -13,7 +13,7 @@ names the limit in `last_error` whenever a listed peer closes right after the ha
 
 **Cost.** Up to eight connections beyond `max_inbound_peers`, each until the handshake's timeout.
 
-**Not changed.** A ban or a flood penalty of the host still applies before the handshake, and so to a member behind it.
+**Not changed here.** A ban or a flood penalty of the host applied before the handshake too: see [448](448-ban-refuses-a-member.md).
 
 **Tests.** `host_limit_refuses_a_ninth_stranger_and_admits_members`, `host_beyond_its_limit_evicts_a_peer_only_for_a_member`,
 `close_right_after_the_handshake_names_the_host_limit`.

@@ -11,7 +11,7 @@ use crate::meter::Seconds;
 const BAN_DURATION: Seconds = 120.0;
 const MAX_BAN_COUNT: usize = 4096;
 const MAX_COUNT_PER_HOST: usize = 8;
-/// Handshakes beyond that limit, which may be those of members: of one host, and of all hosts.
+/// Handshakes that only a member may complete: of one host, and of all hosts.
 const MAX_SPARE_COUNT_PER_HOST: usize = 2;
 const MAX_SPARE_COUNT: usize = 8;
 /// Least time between two warnings about that limit.
@@ -39,11 +39,11 @@ pub(super) struct InboundSlots {
     /// Those that proved the fleet key.
     member_ids: BTreeSet<PeerId>,
     handshake_ids: BTreeSet<PeerId>,
-    /// The handshakes beyond the limit of their host. They have no slot, and so evict nobody.
+    /// The handshakes of a host that is full, banned or penalized. They have no slot, and so evict nobody.
     spare_ids: BTreeSet<PeerId>,
     warn_at: Seconds,
-    /// When each host's ban ends.
-    bans: BTreeMap<IpAddr, Seconds>,
+    /// When each ban ends, by host and by whether a member caused it. Only then are members refused.
+    bans: BTreeMap<(IpAddr, bool), Seconds>,
 }
 
 impl InboundSlots {
@@ -64,19 +64,20 @@ impl InboundSlots {
         &self.connections
     }
 
-    /// Registers a connection, unless its host is banned or no slot can be freed.
+    /// Registers a connection, unless even a member would be refused. `has_penalty` refuses all others.
     pub(super) fn admit(
         &mut self,
         now: Seconds,
         id: PeerId,
         address: SocketAddr,
+        has_penalty: bool,
         get_idle_time: impl Fn(PeerId) -> Seconds,
     ) -> Admission {
         self.bans.retain(|_, until| *until > now);
-        let host = identify_host(address.ip());
-        let admission = if !is_localhost(address.ip()) && self.bans.contains_key(&host) {
+        let (ip, host) = (address.ip(), identify_host(address.ip()));
+        let admission = if self.has_ban(now, ip, true) {
             Admission::Refused
-        } else if self.is_host_full(address.ip()) {
+        } else if has_penalty || self.is_host_full(ip) {
             self.admit_spare(id, host)
         } else {
             self.find_slot(host, get_idle_time)
@@ -86,6 +87,12 @@ impl InboundSlots {
             self.handshake_ids.insert(id);
         }
         admission
+    }
+
+    /// Whether the host of `ip` has a ban that a member, or else another peer, has caused.
+    pub(super) fn has_ban(&self, now: Seconds, ip: IpAddr, is_member: bool) -> bool {
+        let ends_at = self.bans.get(&(identify_host(ip), is_member));
+        !is_localhost(ip) && ends_at.is_some_and(|ends_at| now < *ends_at)
     }
 
     fn admit_spare(&mut self, id: PeerId, host: IpAddr) -> Admission {
@@ -159,6 +166,7 @@ impl InboundSlots {
         now: Seconds,
         id: PeerId,
         is_member: bool,
+        has_penalty: bool,
         get_idle_time: impl Fn(PeerId) -> Seconds,
     ) -> Admission {
         if self.handshake_ids.remove(&id) && is_member {
@@ -168,6 +176,9 @@ impl InboundSlots {
             return Admission::Admitted { evicted: None };
         }
         let ip = self.connections[&id].ip();
+        if !is_member && has_penalty {
+            return Admission::Refused;
+        }
         if !is_member && self.is_host_full(ip) {
             if now >= self.warn_at {
                 self.warn_at = now + WARNING_INTERVAL;
@@ -183,17 +194,18 @@ impl InboundSlots {
         admission
     }
 
-    pub(super) fn remove(&mut self, id: PeerId) {
+    /// Returns whether `id` was a member's connection.
+    pub(super) fn remove(&mut self, id: PeerId) -> bool {
         self.spare_ids.remove(&id);
         self.handshake_ids.remove(&id);
-        self.member_ids.remove(&id);
         self.connections.remove(&id);
         self.sidecar_ids.remove(&id);
+        self.member_ids.remove(&id)
     }
 
-    pub(super) fn ban_host(&mut self, now: Seconds, address: SocketAddr) {
+    pub(super) fn ban_host(&mut self, now: Seconds, address: SocketAddr, is_member: bool) {
         if self.bans.len() < MAX_BAN_COUNT {
-            self.bans.insert(identify_host(address.ip()), now + BAN_DURATION);
+            self.bans.insert((identify_host(address.ip()), is_member), now + BAN_DURATION);
         }
     }
 }
@@ -209,7 +221,8 @@ mod tests {
         let mut slots = InboundSlots::new(100);
         let mut admit = |subnet: u16, host: u16| {
             let ip = Ipv6Addr::new(0x2001, 0xdb8, 0, subnet, 0, 0, 0, host);
-            slots.admit(0.0, PeerId(host.into()), (ip, 9333).into(), |_| 0.0) != Admission::Refused
+            slots.admit(0.0, PeerId(host.into()), (ip, 9333).into(), false, |_| 0.0)
+                != Admission::Refused
         };
         assert_eq!((1..=20).filter(|host| admit(1, *host)).count(), MAX_COUNT_PER_HOST);
         assert!(admit(2, 21));
@@ -220,13 +233,13 @@ mod tests {
         let mut slots = InboundSlots::new(13);
         let address = SocketAddr::from(([192, 0, 2, 1], 9333));
         for id in (0..13).map(PeerId) {
-            let admission = slots.admit(0.0, id, address, |_| 0.0);
+            let admission = slots.admit(0.0, id, address, false, |_| 0.0);
             assert_eq!(admission, Admission::Admitted { evicted: None });
             if id != PeerId(5) {
-                slots.finish_handshake(0.0, id, true, |_| 0.0);
+                slots.finish_handshake(0.0, id, true, false, |_| 0.0);
             }
         }
-        let admission = slots.admit(0.0, PeerId(13), address, |id| 100.0 + id.0 as f64);
+        let admission = slots.admit(0.0, PeerId(13), address, false, |id| 100.0 + id.0 as f64);
         assert_eq!(admission, Admission::Admitted { evicted: Some(PeerId(5)) });
     }
 }

@@ -228,7 +228,9 @@ fn violation_bans_after_the_connection_closed() {
         network.run_for(3, BEHIND);
         assert!(network.disconnect(id, &violation).is_some());
     }
-    assert_eq!((network.count_dials(), network.peers.len(), admit(&mut network)), (2, 0, None));
+    assert_eq!((network.count_dials(), network.peers.len()), (2, 0));
+    let inbound = admit(&mut network).unwrap();
+    assert!(!network.connector.confirm_admission(network.now, inbound, false, &mut network.peers));
     assert_eq!(network.count_addresses(PeerState::Banned), 1);
 }
 

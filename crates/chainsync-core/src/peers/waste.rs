@@ -222,6 +222,10 @@ impl WasteLedger {
         }
     }
 
+    pub(super) fn is_downloading(&self) -> bool {
+        self.is_downloading
+    }
+
     pub(super) fn add_totals(&self, counters: Counters) -> Counters {
         Counters { wasted_bytes: self.wasted_bytes, floods: self.flood_count, ..counters }
     }

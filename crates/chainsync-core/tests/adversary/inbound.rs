@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use chainsync_core::wire::{Capabilities, Features};
-use chainsync_core::{ConnectionInfo, Event, PeerId};
+use chainsync_core::{ConnectionInfo, DisconnectCause, Event, PeerId, WasteKind};
 
 use crate::chain::{Branch, HEADER_LENGTH};
 use crate::harness::{Harness, Server, Settings};
@@ -93,4 +93,42 @@ fn host_beyond_its_limit_evicts_a_peer_only_for_a_member() {
     let peers = harness.coordinator.get_peers(harness.read_clocks());
     assert_eq!((peers.len(), peers.iter().filter(|peer| peer.member).count()), (16, 1));
     assert_eq!(peers.iter().filter(|peer| peer.address == "192.0.2.1:1").count(), 8);
+}
+
+/// Returns the id of a new connection from host 1, unless it is closed before or after its handshake.
+fn try_connect(harness: &mut Harness, features: Features) -> Option<PeerId> {
+    let peer_count = harness.get_status().peer_count;
+    let peer = accept_connection(harness, 1)?;
+    finish_handshake(harness, peer, features);
+    (harness.get_status().peer_count > peer_count).then_some(peer)
+}
+
+#[test]
+fn ban_or_flood_of_a_host_refuses_members_only_if_a_member_caused_it() {
+    let offenses: [fn(PeerId) -> Event; _] = [
+        |peer| Event::Disconnected { peer, cause: DisconnectCause::Violation("malformed".into()) },
+        |peer| Event::Waste { peer, kind: WasteKind::Unrequested, bytes: 1_000_000 },
+    ];
+    for create_offense in offenses {
+        for offender in [Features::empty(), Features::MEMBERSHIP] {
+            let mut harness = Harness::new(Settings::default(), &Branch::new(0), Vec::new());
+            harness.run_for(1.0);
+            let offense = create_offense(try_connect(&mut harness, offender).unwrap());
+            harness.coordinator.handle_event(harness.read_clocks(), offense).unwrap();
+            assert_eq!(try_connect(&mut harness, offender), None);
+            let is_admitted = try_connect(&mut harness, Features::MEMBERSHIP).is_some();
+            assert_eq!(is_admitted, offender.is_empty(), "offender with {offender:?}");
+        }
+    }
+}
+
+#[test]
+fn flooder_gets_no_handshake_while_the_node_downloads() {
+    let honest = Branch::new(1000);
+    let mut harness = Harness::new(Settings::default(), &honest, vec![Server::new(&honest, 1e6)]);
+    harness.run_for(1.0);
+    let peer = try_connect(&mut harness, Features::empty()).unwrap();
+    let flood = Event::Waste { peer, kind: WasteKind::Unrequested, bytes: 1_000_000 };
+    harness.coordinator.handle_event(harness.read_clocks(), flood).unwrap();
+    assert_eq!(accept_connection(&mut harness, 1), None);
 }

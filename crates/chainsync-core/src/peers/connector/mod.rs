@@ -66,7 +66,8 @@ pub(crate) struct Connector {
     waste: WasteLedger,
     /// Dials and outbound connections, with the time of the dial.
     outbound: BTreeMap<PeerId, (SocketAddr, Seconds)>,
-    closed: VecDeque<(PeerId, Remote)>,
+    /// Each with whether it was an inbound member.
+    closed: VecDeque<(PeerId, Remote, bool)>,
     /// The last connection that this node has ended itself.
     locally_closed_id: Option<PeerId>,
     last_id: u64,
@@ -165,10 +166,12 @@ impl Connector {
         let id = PeerId(self.last_id);
         let owner = Owner::identify_inbound(id, address.ip());
         let get_idle_time = |id| peers.get(&id).map_or(0.0, |peer| now - peer.useful_at());
+        let has_penalty = self.has_penalty(now, id, address);
         let admission = match is_sidecar {
             true => self.inbound.admit_sidecar(id, address),
-            false if !self.waste.allows_connection(now, owner, false) => Admission::Refused,
-            false => self.inbound.admit(now, id, address, get_idle_time),
+            // Each handshake of a flooder wastes the bytes that it has in flight.
+            false if has_penalty && self.waste.is_downloading() => Admission::Refused,
+            false => self.inbound.admit(now, id, address, has_penalty, get_idle_time),
         };
         let Admission::Admitted { evicted } = admission else {
             return None;
@@ -180,6 +183,12 @@ impl Connector {
             self.waste.add_connection(id, owner);
         }
         Some(id)
+    }
+
+    /// Whether a ban or a flood refuses the connection `id` from `address`, unless it is a member's.
+    fn has_penalty(&self, now: Seconds, id: PeerId, address: SocketAddr) -> bool {
+        self.inbound.has_ban(now, address.ip(), false)
+            || !self.waste.allows_connection(now, Owner::identify_inbound(id, address.ip()), false)
     }
 
     /// Charges `waste` to the connection `id`, which may close it.
@@ -203,7 +212,7 @@ impl Connector {
         self.waste.update_peer(id, peers);
     }
 
-    /// Applies the limit of an inbound host after a handshake. Returns `false` if that closes `id`.
+    /// Applies the limits of an inbound host after a handshake. Returns `false` if that closes `id`.
     pub(crate) fn confirm_admission(
         &mut self,
         now: Seconds,
@@ -212,9 +221,12 @@ impl Connector {
         peers: &mut PeerTable,
     ) -> bool {
         let get_idle_time = |id| peers.get(&id).map_or(0.0, |peer| now - peer.useful_at());
-        let admission = self.inbound.finish_handshake(now, id, is_member, get_idle_time);
+        let address = self.inbound.connections().get(&id);
+        let has_penalty = address.is_some_and(|address| self.has_penalty(now, id, *address));
+        let admission =
+            self.inbound.finish_handshake(now, id, is_member, has_penalty, get_idle_time);
         let Admission::Admitted { evicted } = admission else {
-            peers.close(id, DisconnectCause::closed("its host has too many connections"));
+            peers.close(id, DisconnectCause::closed("its host may open no further connection"));
             return false;
         };
         if let Some(evicted) = evicted {
@@ -280,11 +292,13 @@ impl Connector {
         peers: &mut PeerTable,
     ) -> Option<SocketAddr> {
         let is_violation = matches!(cause, DisconnectCause::Violation(_));
-        let remote = self.find_remote(id).or_else(|| {
-            let index = self.closed.iter().rposition(|(other, _)| is_violation && *other == id)?;
-            self.closed.remove(index).map(|(_, remote)| remote)
-        })?;
-        self.inbound.remove(id);
+        let (_, remote, is_member) = match self.find_remote(id) {
+            Some(remote) => (id, remote, self.inbound.remove(id)),
+            None => {
+                let index = self.closed.iter().rposition(|it| is_violation && it.0 == id)?;
+                self.closed.remove(index)?
+            }
+        };
         self.waste.remove_connection(id);
         self.outbound.remove(&id);
         if !remote.is_inbound {
@@ -292,11 +306,11 @@ impl Connector {
         }
         if !is_violation {
             self.closed.drain(..self.closed.len().saturating_sub(MAX_CLOSED_COUNT - 1));
-            self.closed.push_back((id, remote));
+            self.closed.push_back((id, remote, is_member));
             return None;
         }
         if remote.is_inbound {
-            self.inbound.ban_host(now, remote.address);
+            self.inbound.ban_host(now, remote.address, is_member);
         } else if let Some((newer, _)) = self.outbound.iter().find(|it| it.1.0 == remote.address) {
             peers.close(*newer, DisconnectCause::Closed("banned".into()));
         }
