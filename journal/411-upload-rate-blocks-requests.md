@@ -23,15 +23,20 @@ tester showed that the share went to later blocks: a client of 0.3.0 committed n
 may then miss its head block, unless it dials the node itself. Requests to an inbound peer still wait behind a paced payload.
 
 **Tests:** `upload_limit_does_not_delay_requests_to_a_peer_that_downloads_from_the_node`, `empty_payload_needs_no_turn`,
-`limited_reply_starts_at_once_on_a_connection_that_the_server_dialed`, `borrowed_bytes_are_repaid_at_the_limit_by_idle_time_and_by_any_connection`.
+`limited_reply_starts_at_once_on_a_connection_that_the_server_dialed`.
 
 Another model tester found that this debt also silenced dialed clients that had never borrowed, with gaps of up to 59 s. Only borrowers now wait.
 So that a reconnect gains nothing, a connection's first loan is refused while there is a debt, and that one request waits as in 0.3.0.
-Test: `connection_that_has_not_borrowed_does_not_wait_for_the_debt`.
 
 That change brought the bug back after a peer's restart, as the model tester of the last fixes found (a gap of 51 s): inbound clients kept the uplink
 busy, so nothing repaid the closed connection's debt, and the new one could not borrow. A debt now refuses new borrowers only for the time that it
-takes at the limit. It still accumulates, so each reconnect waits longer. Test: `unpaid_debt_of_a_closed_connection_does_not_refuse_borrowers_forever`.
+takes at the limit. It still accumulates, so each reconnect waits longer.
 
-**Still open** where one body takes over 30 s at the limit: the model tester of the final fixes measured gaps of 47 s at 200 kbit/s.
-Expected failure: `large_debt_of_a_closed_connection_does_not_delay_a_request_for_30_seconds`.
+That left the bug where one body takes over 30 s at the limit: the model tester of the final fixes measured gaps of 47 s at 200 kbit/s.
+
+**The last fix** removes those special cases. Each dialed address has its own debt. A loan is never refused, and a reply waits only for the debt of its own address,
+so a reconnect gains nothing. With 128 debts, a reply to any other dialed address first repays the oldest, which bounds their sum.
+On real processes with 2 MB bodies and 200 kbit/s, a restart of the peer had stopped commits for over 50 s.
+
+Tests: `reconnect_after_a_loan_neither_delays_requests_nor_exceeds_the_upload_limit`, `debt_outlives_its_connection_and_delays_only_replies_to_its_address`,
+`new_addresses_cannot_borrow_without_bound`.

@@ -11,6 +11,7 @@ mod uplink;
 mod waste;
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -145,6 +146,7 @@ pub struct Connection<B, P> {
     /// Whether the handshake offered bodies. If not, every request gets an empty reply.
     is_serving: bool,
     is_outbound: bool,
+    dialed_address: Option<SocketAddr>,
     server: ServeQueue<P>,
     upload_credit: UploadCredit,
     transactions: TransactionQueue,
@@ -186,12 +188,23 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             subflow_message: None,
             is_serving: hello.claim.first_body_height != u64::MAX,
             is_outbound: hello.is_outbound,
+            dialed_address: None,
             upload_credit: UploadCredit::default(),
             blocked_request: None,
             transactions: TransactionQueue::default(),
             waste: WasteCounter::default(),
             silent_seconds: 0,
         }
+    }
+
+    /// Applies what the [`Uplink`] records for `dialed_address` to this connection.
+    pub fn with_dialed_address(self, dialed_address: Option<SocketAddr>) -> Self {
+        Self { dialed_address, ..self }
+    }
+
+    /// See [`Connection::with_dialed_address`].
+    pub fn dialed_address(&self) -> Option<SocketAddr> {
+        self.dialed_address
     }
 
     /// The coordinator's name for the connection.
@@ -321,18 +334,13 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         Ok(None)
     }
 
-    /// Returns whether the last `length` bytes of a paced payload may leave at once, because a request
-    /// waits behind them. Later replies wait until the upload limit has made up for such bytes.
-    pub fn borrow_upload_bytes(&mut self, length: usize, now: Duration) -> bool {
-        self.upload_credit.borrow_bytes(&self.context.uplink, length, now)
-    }
-
     /// Whether the upload limit and the peer allow the next reply to start.
     fn admit_next_reply(&mut self, now: Duration) -> bool {
         let (reply, uplink) = (self.server.peek_reply(), &self.context.uplink);
         let (length, retry_at) = match reply {
             Some(Reply::Payload { .. }) if self.is_outbound => {
-                (0, self.upload_credit.repay_debt(uplink, now))
+                let repay_debt = |address| self.upload_credit.repay_debt(uplink, address, now);
+                (0, self.dialed_address.and_then(repay_debt))
             }
             Some(Reply::Message(Message::Skeleton { hashes, .. })) => {
                 let length = hashes.len() * SKELETON_ENTRY_LENGTH;

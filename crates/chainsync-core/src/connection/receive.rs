@@ -312,7 +312,11 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             self.encode_reply(Reply::empty(id, &request));
             return;
         }
-        match self.server.push(now, id, request) {
+        let is_refused = matches!(request, Message::GetBodies { .. } | Message::GetPieces { .. })
+            && self.dialed_address.is_some_and(|it| self.context.uplink.refuses_bodies(it, now));
+        let result =
+            if is_refused { Err(Refusal::Overloaded) } else { self.server.push(now, id, request) };
+        match result {
             Ok(()) => {}
             Err(Refusal::Full(request)) if !self.capabilities.answers_every_request => {
                 self.blocked_request = Some((id, request));

@@ -1,5 +1,7 @@
 //! The limits that all connections share when they serve.
 
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -14,6 +16,10 @@ const MAX_ASSEMBLY_BYTES: usize = 2 << 20;
 const MAX_BURST: Duration = Duration::from_millis(20);
 /// For this long after a load finds no memory, connections with a blocked socket release theirs.
 const SHORTAGE_PERIOD: Duration = Duration::from_secs(1);
+/// With this many debts, any other dialed address repays the oldest, so that their sum is bounded.
+const MAX_DEBT_COUNT: usize = 128;
+/// For this long after a reply has blocked a request, its address gets no bodies on dialed connections.
+const REFUSAL_DURATION: Duration = Duration::from_secs(60);
 
 /// Why a reply is loaded, which decides how much of the serving quota it may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,19 +39,34 @@ struct RateLimit {
     bucket: TokenBucket,
     /// The end of the last turn.
     busy_until: Duration,
-    /// Totals of the bytes that were sent without a turn, and of those that were made up for. The
-    /// debt is shared, so that a reconnect does not erase it.
-    borrowed_bytes: u64,
-    repaid_bytes: u64,
-    /// The last time that bytes were borrowed.
-    borrowed_at: Duration,
+    /// The bytes that each dialed address was sent without a turn, oldest first. They outlive its
+    /// connection, so that a reconnect gains nothing.
+    debts: VecDeque<(SocketAddr, usize)>,
 }
 
 impl RateLimit {
     fn repay_from_idle_time(&mut self, now: Duration) {
-        let idle_bytes = now.saturating_sub(self.busy_until).as_secs_f64() * self.rate as f64;
-        self.repaid_bytes += (idle_bytes as u64).min(self.borrowed_bytes - self.repaid_bytes);
+        let idle_time = now.saturating_sub(self.busy_until);
+        let mut idle_bytes = (idle_time.as_secs_f64() * self.rate as f64) as usize;
+        while idle_bytes > 0 && !self.debts.is_empty() {
+            idle_bytes -= self.reduce_debt(0, idle_bytes);
+        }
         self.busy_until = self.busy_until.max(now);
+    }
+
+    fn find_debt_index(&self, address: SocketAddr) -> Option<usize> {
+        self.debts.iter().position(|(debtor, _)| *debtor == address)
+    }
+
+    /// Repays up to `max_bytes` of the debt at `index`, and returns how many.
+    fn reduce_debt(&mut self, index: usize, max_bytes: usize) -> usize {
+        let debt = &mut self.debts[index].1;
+        let bytes = max_bytes.min(*debt);
+        *debt -= bytes;
+        if *debt == 0 {
+            self.debts.remove(index);
+        }
+        bytes
     }
 
     fn acquire_turn(&mut self, length: usize, now: Duration) -> (usize, Duration) {
@@ -72,6 +93,8 @@ pub struct Uplink {
     /// The last time that the head run, or a load other than read-ahead, found no memory.
     shortage_at: Mutex<Option<Duration>>,
     rate_limit: Option<Mutex<RateLimit>>,
+    /// When each [`REFUSAL_DURATION`] ends.
+    refusals: Mutex<BTreeMap<SocketAddr, Duration>>,
     served_bytes: AtomicU64,
     busy_reply_count: AtomicU64,
     /// Covers queued requests beyond those that fit in a connection's own reservation.
@@ -95,9 +118,7 @@ impl Uplink {
                 rate,
                 bucket,
                 busy_until: Duration::ZERO,
-                borrowed_bytes: 0,
-                repaid_bytes: 0,
-                borrowed_at: Duration::ZERO,
+                debts: VecDeque::new(),
             })
         };
         Self {
@@ -106,6 +127,7 @@ impl Uplink {
             memory: memory.clone(),
             shortage_at: Mutex::default(),
             rate_limit: bytes_per_second.map(create_limit),
+            refusals: Mutex::default(),
             served_bytes: AtomicU64::default(),
             busy_reply_count: AtomicU64::default(),
             queue_budget: budget.create_share(budget.limit() / 64),
@@ -152,6 +174,29 @@ impl Uplink {
         self.rate_limit.as_ref().map_or((length, now), |it| it.lock().acquire_turn(length, now))
     }
 
+    /// Records `length` bytes that leave without a turn, because a request to the dialed `address`
+    /// waits behind them. Its next reply waits until the upload limit has made up for them.
+    pub fn borrow_bytes(&self, address: SocketAddr, length: usize, now: Duration) {
+        let Some(limit) = self.rate_limit.as_ref().filter(|_| length > 0) else { return };
+        let mut limit = limit.lock();
+        limit.repay_from_idle_time(now);
+        match limit.find_debt_index(address) {
+            Some(index) => limit.debts[index].1 += length,
+            None => limit.debts.push_back((address, length)),
+        }
+    }
+
+    /// Records that a reply to the dialed `address` was too slow for the requests behind it.
+    pub fn record_blocked_request(&self, address: SocketAddr, now: Duration) {
+        let mut refusals = self.refusals.lock();
+        refusals.retain(|_, ends_at| now < *ends_at);
+        refusals.insert(address, now + REFUSAL_DURATION);
+    }
+
+    pub(super) fn refuses_bodies(&self, address: SocketAddr, now: Duration) -> bool {
+        self.refusals.lock().get(&address).is_some_and(|ends_at| now < *ends_at)
+    }
+
     /// Bytes of payloads and skeletons sent so far.
     pub fn get_served_bytes(&self) -> u64 {
         self.served_bytes.load(Relaxed)
@@ -183,12 +228,6 @@ pub(super) struct UploadCredit {
     bytes: usize,
     /// The start of the last turn.
     valid_at: Duration,
-    /// The total of borrowed bytes when the reply began to wait. It does not wait for later ones.
-    awaited_bytes: Option<u64>,
-    /// Whether the connection has asked to borrow. Only then do its replies wait for the debt.
-    is_borrower: bool,
-    /// Whether its current reply has waited for the debt.
-    has_repaid: bool,
 }
 
 impl UploadCredit {
@@ -206,39 +245,27 @@ impl UploadCredit {
         (self.valid_at > now).then_some(self.valid_at)
     }
 
-    /// The same until the bytes of [`UploadCredit::borrow_bytes`] are repaid.
-    pub(super) fn repay_debt(&mut self, uplink: &Uplink, now: Duration) -> Option<Duration> {
-        let mut limit = uplink.rate_limit.as_ref().filter(|_| self.is_borrower)?.lock();
-        self.has_repaid = true;
+    /// The same until the debt of `address` from [`Uplink::borrow_bytes`] is repaid.
+    pub(super) fn repay_debt(
+        &mut self,
+        uplink: &Uplink,
+        address: SocketAddr,
+        now: Duration,
+    ) -> Option<Duration> {
+        let mut limit = uplink.rate_limit.as_ref()?.lock();
         limit.repay_from_idle_time(now);
-        let awaited_bytes = *self.awaited_bytes.get_or_insert(limit.borrowed_bytes);
-        while self.valid_at <= now && limit.repaid_bytes < awaited_bytes {
-            let debt = (awaited_bytes - limit.repaid_bytes) as usize;
+        while self.valid_at <= now {
+            let oldest_index = (limit.debts.len() >= MAX_DEBT_COUNT).then_some(0);
+            let index = limit.find_debt_index(address).or(oldest_index)?;
+            let debt = limit.debts[index].1;
             let (bytes, valid_at) = limit.acquire_turn(debt, now);
-            limit.repaid_bytes += bytes as u64;
+            limit.reduce_debt(index, bytes);
             self.valid_at = valid_at;
         }
-        (self.valid_at > now).then_some(self.valid_at)
-    }
-
-    /// Adds `length` to the debt, unless there is a recent one that the current reply has not waited
-    /// for. An older one belongs to closed connections, and only idle time would repay it.
-    pub(super) fn borrow_bytes(&mut self, uplink: &Uplink, length: usize, now: Duration) -> bool {
-        let Some(mut limit) = uplink.rate_limit.as_ref().map(Mutex::lock) else { return true };
-        limit.repay_from_idle_time(now);
-        self.is_borrower = true;
-        let debt_seconds = (limit.borrowed_bytes - limit.repaid_bytes) as f64 / limit.rate as f64;
-        let is_allowed =
-            self.has_repaid || now.saturating_sub(limit.borrowed_at).as_secs_f64() >= debt_seconds;
-        if is_allowed {
-            limit.borrowed_at = now;
-            limit.borrowed_bytes += length as u64;
-        }
-        is_allowed
+        Some(self.valid_at)
     }
 
     pub(super) fn consume_bytes(&mut self, length: usize) {
-        self.awaited_bytes = None;
         self.bytes = self.bytes.saturating_sub(length);
     }
 }
@@ -247,49 +274,49 @@ impl UploadCredit {
 mod tests {
     use super::*;
 
-    #[test]
-    fn connection_that_has_not_borrowed_does_not_wait_for_the_debt() {
-        let uplink = Uplink::new(&Memory::with_max_body_length(Budget::new(0), 0), Some(1000));
-        assert!(UploadCredit::default().borrow_bytes(&uplink, 10_000, Duration::ZERO));
-        let mut credit = UploadCredit::default();
-        assert_eq!(credit.repay_debt(&uplink, Duration::ZERO), None);
-        assert!((0..2).all(|_| !credit.borrow_bytes(&uplink, 1, Duration::ZERO)));
+    fn create_uplink() -> Uplink {
+        Uplink::new(&Memory::with_max_body_length(Budget::new(0), 0), Some(1000))
     }
 
-    #[test]
-    fn unpaid_debt_of_a_closed_connection_does_not_refuse_borrowers_forever() {
-        let uplink = Uplink::new(&Memory::with_max_body_length(Budget::new(0), 0), Some(1000));
-        assert!(UploadCredit::default().borrow_bytes(&uplink, 10_000, Duration::ZERO));
-        // Other clients fill the next 20 s, so no idle time repays the debt.
-        (0..2000).for_each(|_| _ = uplink.acquire_turn(10, Duration::ZERO));
-        let results = [9, 10, 19]
-            .map(|it| UploadCredit::default().borrow_bytes(&uplink, 1, Duration::from_secs(it)));
-        assert_eq!(results, [false, true, false]);
+    fn create_address(port: u16) -> SocketAddr {
+        ([192, 0, 2, 1], port).into()
     }
 
-    #[test]
-    #[should_panic(expected = "bug 411: a request stays behind a paced reply for 30 s")]
-    fn large_debt_of_a_closed_connection_does_not_delay_a_request_for_30_seconds() {
-        let uplink = Uplink::new(&Memory::with_max_body_length(Budget::new(0), 0), Some(25_000));
-        assert!(UploadCredit::default().borrow_bytes(&uplink, 1_000_000, Duration::ZERO));
-        // Other clients fill the next 60 s.
-        (0..6000).for_each(|_| _ = uplink.acquire_turn(250, Duration::ZERO));
-        let is_allowed = UploadCredit::default().borrow_bytes(&uplink, 1, Duration::from_secs(30));
-        assert!(is_allowed, "bug 411: a request stays behind a paced reply for 30 s");
-    }
-
-    #[test]
-    fn borrowed_bytes_are_repaid_at_the_limit_by_idle_time_and_by_any_borrower() {
-        for idle_seconds in [0, 4] {
-            let uplink = Uplink::new(&Memory::with_max_body_length(Budget::new(0), 0), Some(1000));
-            UploadCredit::default().borrow_bytes(&uplink, 10_000, Duration::from_secs(100));
-            let (mut credit, mut now) =
-                (UploadCredit::default(), Duration::from_secs(100 + idle_seconds));
-            assert!(!credit.borrow_bytes(&uplink, 1, now));
-            while let Some(time) = credit.repay_debt(&uplink, now) {
-                now = time;
-            }
-            assert!((now.as_secs_f64() - 110.0).abs() < 0.1, "repaid at {now:?}");
+    /// Returns the second at which a reply to `port` starts, if it is loaded at `seconds`.
+    fn wait_for_reply(uplink: &Uplink, port: u16, seconds: u64) -> f64 {
+        let (mut credit, mut now) = (UploadCredit::default(), Duration::from_secs(seconds));
+        while let Some(time) = credit.repay_debt(uplink, create_address(port), now) {
+            now = time;
         }
+        now.as_secs_f64().round()
+    }
+
+    #[test]
+    fn debt_outlives_its_connection_and_delays_only_replies_to_its_address() {
+        for idle_seconds in [0, 4] {
+            let uplink = create_uplink();
+            uplink.borrow_bytes(create_address(1), 10_000, Duration::from_secs(100));
+            assert_eq!(wait_for_reply(&uplink, 2, 100), 100.0);
+            assert_eq!(wait_for_reply(&uplink, 1, 100 + idle_seconds), 110.0);
+        }
+    }
+
+    #[test]
+    fn new_addresses_cannot_borrow_without_bound() {
+        let uplink = create_uplink();
+        for port in 1..=MAX_DEBT_COUNT as u16 {
+            assert_eq!(wait_for_reply(&uplink, port, 0), 0.0);
+            uplink.borrow_bytes(create_address(port), 10_000, Duration::ZERO);
+        }
+        assert_eq!(wait_for_reply(&uplink, 0, 0), 10.0);
+    }
+
+    #[test]
+    fn refusal_applies_to_one_address_and_expires() {
+        let uplink = create_uplink();
+        uplink.record_blocked_request(create_address(1), Duration::ZERO);
+        let cases = [(1, REFUSAL_DURATION / 2), (2, Duration::ZERO), (1, REFUSAL_DURATION)];
+        let results = cases.map(|(port, now)| uplink.refuses_bodies(create_address(port), now));
+        assert_eq!(results, [true, false, false]);
     }
 }

@@ -31,6 +31,17 @@ const MAX_UNSENT_BYTES: usize = 2 << 20;
 /// The task yields after this much work, in bytes moved, so that no peer monopolizes a thread.
 const YIELD_BYTES: usize = 2 << 20;
 const ITERATION_COST_BYTES: usize = 32 * 1024;
+/// A dialed connection is replaced once a reply has blocked its requests for this long, while the
+/// node got no further block. Only a close ends a reply that has started.
+const MAX_BLOCKED_SECONDS: u32 = 4;
+
+/// The wait of the node's own requests behind the payload in transfer.
+#[derive(Debug)]
+struct BlockedRequests {
+    /// The node's last contiguous body, and the ticks since that changed.
+    body_height: Option<u64>,
+    seconds: u32,
+}
 
 #[derive(Debug)]
 pub(super) struct ConnectionTask {
@@ -48,6 +59,7 @@ pub(super) struct ConnectionTask {
     pub(super) inbox_retry_at: Option<Duration>,
     pub(super) report_at: Option<Duration>,
     outbox: Outbox,
+    blocked_requests: Option<BlockedRequests>,
     /// Loads finish on other threads, also while the task moves between two calls of `run`.
     load_sender: UnboundedSender<Loaded>,
     load_receiver: UnboundedReceiver<Loaded>,
@@ -80,7 +92,8 @@ impl ConnectionTask {
         stream.set_nodelay(true).map_err(DisconnectCause::closed)?;
         let socket = SockRef::from(&stream);
         socket.set_tcp_notsent_lowat(MIN_UNSENT_BYTES as u32).map_err(DisconnectCause::closed)?;
-        let remote_ip = stream.peer_addr().map_err(DisconnectCause::closed)?.ip().to_canonical();
+        let address = stream.peer_addr().map_err(DisconnectCause::closed)?;
+        let remote_ip = address.ip().to_canonical();
         let now = context.clocks.read();
         let claim = context.server.claims.lock().select_claim(service.protocol.capabilities());
         let hello = Hello {
@@ -93,7 +106,8 @@ impl ConnectionTask {
         let (shared, protocol) = (context.connections.clone(), &*service.protocol);
         let (load_sender, load_receiver) = mpsc::unbounded_channel();
         Ok(Self {
-            connection: Connection::new(shared, peer, protocol, hello, now.monotonic),
+            connection: Connection::new(shared, peer, protocol, hello, now.monotonic)
+                .with_dialed_address(is_outbound.then_some(address)),
             subflow_sender: SubflowSender::new(context.subflows.clone(), remote_ip),
             subflow_receiver: SubflowReceiver::default(),
             is_outbound,
@@ -105,6 +119,7 @@ impl ConnectionTask {
             inbox_retry_at: None,
             report_at: None,
             outbox: Outbox::default(),
+            blocked_requests: None,
             load_sender,
             load_receiver,
             sent_bytes: 0,
@@ -207,17 +222,45 @@ impl ConnectionTask {
         if let Command::Send(Message::Subflow(SubflowMessage::Request(count))) = command {
             self.subflow_receiver.set_requested_count(count.into());
         }
-        if self.is_outbound
+        if let Some(address) = self.connection.dialed_address()
+            && !self.outbox.is_between_payloads()
             && let Command::RequestBodies { .. }
             | Command::RequestHeaders { .. }
             | Command::Send(Message::GetSkeleton { .. }) = command
         {
             // Behind a paced payload, the request would time out as if the peer were silent.
             let now = self.context.clocks.get_uptime();
-            self.outbox.end_pacing(now, |length| self.connection.borrow_upload_bytes(length, now));
+            self.context.connections.uplink.borrow_bytes(address, self.outbox.end_pacing(now), now);
+            // A skeleton with a stride of 1 only measures the round trip.
+            if !matches!(command, Command::Send(Message::GetSkeleton { stride: 1, .. })) {
+                let body_height = self.get_body_height();
+                self.blocked_requests.get_or_insert(BlockedRequests { body_height, seconds: 0 });
+            }
         }
         self.has_announced |= matches!(command, Command::Send(Message::Have(_)));
         self.connection.handle_command(command);
+    }
+
+    fn get_body_height(&self) -> Option<u64> {
+        self.context.server.claims.lock().header_tip.last_body_height
+    }
+
+    /// Counts one tick, and fails after [`MAX_BLOCKED_SECONDS`] unless a payload is arriving.
+    fn check_blocked_requests(&mut self, now: Duration) -> ConnectionResult {
+        let (Some(blocked), Some(address)) =
+            (self.blocked_requests.take(), self.connection.dialed_address())
+        else {
+            return Ok(());
+        };
+        let body_height = self.get_body_height();
+        let seconds = if body_height == blocked.body_height { blocked.seconds + 1 } else { 0 };
+        if seconds >= MAX_BLOCKED_SECONDS && self.connection.incoming_mut().is_none() {
+            self.context.connections.uplink.record_blocked_request(address, now);
+            return Err(DisconnectCause::closed("closed because a slow reply blocked a request"));
+        }
+        let is_waiting = seconds > 0 || self.connection.count_active_requests() > 0;
+        self.blocked_requests = is_waiting.then_some(BlockedRequests { body_height, seconds });
+        Ok(())
     }
 
     fn send_subflow_message(&mut self, message: SubflowMessage) {
@@ -288,6 +331,7 @@ impl ConnectionTask {
         }
         if let Some(length) = written.completed_length {
             self.connection.finish_upload(now, length);
+            self.blocked_requests = None;
         }
         Ok(written.payload_length)
     }
@@ -317,6 +361,7 @@ impl ConnectionTask {
         if let Some(reason) = self.outbox.count_second(self.connection.output_mut(), now) {
             return Err(DisconnectCause::closed(reason));
         }
+        self.check_blocked_requests(now)?;
         self.connection.handle_tick()
     }
 }

@@ -136,13 +136,11 @@ impl Outbox {
         });
     }
 
-    /// Sends the rest of the payload without waiting for its turns, if `borrow_bytes` allows that.
-    pub(super) fn end_pacing(&mut self, now: Duration, borrow_bytes: impl FnOnce(usize) -> bool) {
-        let Some(transfer) = &mut self.transfer else { return };
+    /// Sends the rest of the payload without waiting. Returns how many of its bytes have no turn.
+    pub(super) fn end_pacing(&mut self, now: Duration) -> usize {
+        let Some(transfer) = &mut self.transfer else { return 0 };
         let length = transfer.length - transfer.sent_length;
-        if length == transfer.turn.0 || borrow_bytes(length - transfer.turn.0) {
-            transfer.turn = (length, now);
-        }
+        length - std::mem::replace(&mut transfer.turn, (length, now)).0
     }
 
     /// Returns the time from which something can be written, if anything is left.

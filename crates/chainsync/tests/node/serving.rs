@@ -1,13 +1,14 @@
 //! A node as a server.
 
 use std::io::Read;
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use chainsync::NodeHandle;
 use chainsync::wire::{BlockReference, Decoded, Message, PayloadKind};
+use chainsync::{NodeHandle, NodeStatus};
 use chainsync_core::RequestId;
 use tempfile::TempDir;
 
@@ -179,19 +180,76 @@ fn upload_limit_covers_skeletons() {
     assert!(wait_until(|| node.get_status().served_bytes >= 160_000));
 }
 
+fn send_and_request_bodies(
+    connection: &mut MockConnection,
+    id: RequestId,
+    payload: Vec<u8>,
+) -> std::io::Result<()> {
+    connection.request_bodies(1, 1)?;
+    connection.send_payload(id, PayloadKind::Bodies, &payload)
+}
+
+/// Syncs a serving node from `peer`. Its staging quota makes most requests follow the commit of block 1.
+fn sync_while_serving(
+    chain: &TestChain,
+    peer: SocketAddr,
+    upload_limit: Option<u64>,
+) -> NodeStatus {
+    let directory = create_directory();
+    let config = chainsync::Config { staging_quota: 8 << 20, ..chain.create_config(&[peer]) };
+    let node = chain.describe_node(directory.path(), config).upload_limit(upload_limit);
+    let node = node.listen_address(SocketAddr::from(([127, 0, 0, 1], 0)));
+    chain.wait_for_tip(&node.start(create_executor(directory.path())).unwrap())
+}
+
 /// The reply that the peer asks for takes 1,000 s at the upload limit.
 #[test]
 fn upload_limit_does_not_delay_requests_to_a_peer_that_downloads_from_the_node() {
-    let (chain, directory) = (TestChain::generate(30, |_| MAX_BODY_LENGTH), create_directory());
+    let chain = TestChain::generate(30, |_| MAX_BODY_LENGTH);
+    let peer = start_mock_peer(&chain, send_and_request_bodies);
+    sync_while_serving(&chain, peer, Some(1000));
+}
+
+/// The first connection borrows one body, which takes 1,000 s at the upload limit.
+#[test]
+fn reconnect_after_a_loan_neither_delays_requests_nor_exceeds_the_upload_limit() {
+    let chain = TestChain::generate(60, |_| MAX_BODY_LENGTH);
     let peer = start_mock_peer(&chain, |connection, id, payload| {
-        connection.request_bodies(1, 1)?;
-        connection.send_payload(id, PayloadKind::Bodies, &payload)
+        if id.0 > 25 {
+            return Err(std::io::ErrorKind::ConnectionReset.into());
+        }
+        send_and_request_bodies(connection, id, payload)
     });
-    // With this quota, most requests follow the commit of block 1.
-    let config = chainsync::Config { staging_quota: 8 << 20, ..chain.create_config(&[peer]) };
-    let node = chain.describe_node(directory.path(), config).upload_limit(1000);
-    let node = node.listen_address(std::net::SocketAddr::from(([127, 0, 0, 1], 0)));
-    chain.wait_for_tip(&node.start(create_executor(directory.path())).unwrap());
+    let served_bytes = sync_while_serving(&chain, peer, Some(1000)).served_bytes;
+    assert!(served_bytes <= MAX_BODY_LENGTH as u64, "{served_bytes} bytes were served");
+}
+
+/// Forwards connections to `target`: at most 10 kB/s from the dialer, and any rate back.
+fn start_slow_uplink(target: SocketAddr) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    socket2::SockRef::from(&listener).set_recv_buffer_size(8192).unwrap();
+    let address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let streams = Arc::new((client, TcpStream::connect(target).unwrap()));
+            let reverse = streams.clone();
+            thread::spawn(move || std::io::copy(&mut &reverse.1, &mut &reverse.0));
+            thread::spawn(move || {
+                while let Ok(1..) = std::io::copy(&mut (&streams.0).take(1), &mut &streams.1) {
+                    thread::sleep(Duration::from_micros(100));
+                }
+            });
+        }
+    });
+    address
+}
+
+/// The reply that the peer asks for takes over 100 s on the uplink.
+#[test]
+fn slow_uplink_does_not_block_requests_to_a_peer_that_downloads_from_the_node() {
+    let chain = TestChain::generate(30, |_| MAX_BODY_LENGTH);
+    let peer = start_mock_peer(&chain, send_and_request_bodies);
+    sync_while_serving(&chain, start_slow_uplink(peer), None);
 }
 
 #[test]
