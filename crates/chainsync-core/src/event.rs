@@ -63,6 +63,17 @@ impl BodyRequest {
         self.reservation.try_grow_to(bytes, self.headroom)
     }
 
+    /// Returns the buffer's memory until [`BodyRequest::fit_reservation`], which may then take the
+    /// reserve of the head run.
+    pub fn release_buffer(&mut self) {
+        self.reservation.shrink_to(self.headers.as_bytes().len());
+        self.headroom = 0;
+    }
+
+    pub(crate) fn is_buffer_released(&self) -> bool {
+        self.reservation.bytes() <= self.headers.as_bytes().len()
+    }
+
     /// Adds a second buffer, for a compressed reply of `length` bytes, to the reservation.
     pub(crate) fn reserve_frame(&mut self, length: usize) -> bool {
         let bytes = self.reservation.bytes() + crate::round_up_capacity(length);
@@ -341,6 +352,9 @@ pub enum Action {
     /// Drops a request's reservation and buffer now, even in mid-payload, and sends
     /// [`Message::Cancel`] if its reply has not started. A late reply is drained without penalty.
     Cancel { peer: PeerId, id: RequestId },
+    /// Calls [`BodyRequest::release_buffer`] unless the reply has started. An [`Event::Progress`]
+    /// reports its start, even if no byte of the payload follows.
+    ReleaseBuffer { peer: PeerId, id: RequestId },
     /// Stops or resumes loading the replies to the peer's requests.
     PauseServing { peer: PeerId, is_paused: bool },
     /// Syncs everything written and indexed so far, then the record, then prunes. Ends in

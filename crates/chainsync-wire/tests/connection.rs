@@ -13,7 +13,7 @@ use chainsync_core::wire::{
     Claim, Decoded, Hello, MAX_RUN_BYTES, Message, PayloadKind, Protocol, ProtocolKind,
 };
 use chainsync_core::{
-    BlockHash, BlockId, BodyRequest, Budget, DisconnectCause, FleetKeys, HeaderRecord,
+    BlockHash, BlockId, BodyRequest, Budget, DisconnectCause, Event, FleetKeys, HeaderRecord,
     HeaderRecords, PeerId, RequestId, Run, Work,
 };
 use chainsync_wire::NativeProtocol;
@@ -151,6 +151,18 @@ fn cancelled_request_frees_its_memory_and_accepts_one_late_reply() {
     assert_eq!(pair.budget.used(), 0);
     assert!(pair.answer_run(&[1, 2], 3).unwrap().is_empty());
     assert!(matches!(pair.answer_run(&[1, 2], 3), Err(DisconnectCause::Violation(_))));
+}
+
+#[test]
+fn released_request_reserves_its_buffer_and_reports_that_when_its_reply_starts() {
+    let mut pair = Pair::connect(ProtocolKind::Native);
+    pair.request_run();
+    pair.connection.handle_command(Command::ReleaseBuffer(ID));
+    assert!(pair.budget.used() < 1000);
+    let request = pair.answer_run(&[], 30_000).unwrap().remove(0);
+    assert!(request.reservation.bytes() >= 30_000);
+    let mut events = std::iter::from_fn(|| pair.connection.poll_event());
+    assert!(events.any(|(event, _)| matches!(event, Event::Progress { received: 0, .. })));
 }
 
 #[test]

@@ -66,6 +66,21 @@ impl Transfers {
         self.remove_attempt(id, request).inspect(|_| peers.cancel_request(id, request))
     }
 
+    /// Frees the memory of a request for the slot at `key` until its reply starts.
+    pub(super) fn release_buffer(&mut self, peers: &mut PeerTable, key: SlotKey, attempt: Attempt) {
+        peers.release_buffer(attempt.peer, attempt.id);
+        self.window.modify(key, |slot| slot.set_reserved_time(attempt.peer, None));
+    }
+
+    /// Records that the reply to `request` has started, and so holds memory.
+    pub(super) fn record_reply_start(&mut self, now: Seconds, id: PeerId, request: RequestId) {
+        if let Some(&key) = self.sources.get(&id).and_then(|source| source.requests.get(&request))
+            && self.window.slots()[&key].find_attempt(id).is_some_and(|it| it.reserved_at.is_none())
+        {
+            self.window.modify(key, |slot| slot.set_reserved_time(id, Some(now)));
+        }
+    }
+
     /// Cancels all requests for the slot at `key`. Their peers have not had their turn at the head
     /// run, and must not wait for those of all others.
     fn cancel_attempts(&mut self, peers: &mut PeerTable, key: SlotKey) {
@@ -345,7 +360,8 @@ impl Pass<'_> {
             source.requests.insert(request, key);
             source.requested_at = Some(now);
         });
-        let attempt = Attempt { peer: id, id: request, sent_at: now, expected_at };
+        let attempt =
+            Attempt { peer: id, id: request, sent_at: now, expected_at, reserved_at: Some(now) };
         self.transfers.window.modify(key, |slot| slot.add_attempt(attempt));
         self.context.counters.duplicate_requests += u64::from(is_duplicate);
         Ok(true)

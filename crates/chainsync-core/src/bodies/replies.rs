@@ -20,6 +20,7 @@ impl Bodies {
         let bytes = delivery.new_bytes as f64;
         self.congestion.add_bytes(now, bytes);
         if delivery.kind == Some(PayloadKind::Bodies) {
+            self.transfers.record_reply_start(now, id, delivery.id);
             self.distribution.add_received_bytes(now, id, delivery.new_bytes as u64);
             self.congestion.add_transfer(id, bytes, delivery.busy_time);
             if let Some((source, rate)) = self.transfers.sources.get_mut(&id).zip(delivery.rate) {

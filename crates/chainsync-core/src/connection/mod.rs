@@ -104,6 +104,7 @@ pub enum Command {
         request: BodyRequest,
     },
     Cancel(RequestId),
+    ReleaseBuffer(RequestId),
     PauseServing(bool),
     /// Sends a requested transaction after the earlier ones.
     SendTransaction(SharedTransaction),
@@ -260,6 +261,12 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
                 self.transactions.pending.push_back(transaction)
             }
             Command::PauseServing(is_paused) => self.server.is_paused = is_paused,
+            Command::ReleaseBuffer(id) => {
+                self.requests.release_buffer(id);
+                if self.incoming.as_ref().is_some_and(|it| it.id == Some(id)) {
+                    self.report_progress();
+                }
+            }
             Command::Cancel(id) => {
                 if self.requests.cancel(id) {
                     self.encode(&Message::Cancel(id));

@@ -182,6 +182,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
                 false => DisconnectCause::Closed(reason),
             });
         }
+        let is_released = matches!(&request, Some(Request::Bodies(it)) if it.is_buffer_released());
         if let Some(Request::Bodies(body_request)) = &mut request {
             if matches!(expected, ExpectedReply::AtMost(..)) {
                 apply_length_table(body_request, table.map(|(_, lengths)| lengths), length)?;
@@ -197,6 +198,9 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         let expanded_length = if request.is_some() { length } else { wire_length };
         self.incoming.insert(Incoming::new(Some(id), wire_length, request)).expanded_length =
             expanded_length;
+        if is_released && wire_length > 0 {
+            self.report_progress();
+        }
         Ok(())
     }
 

@@ -105,6 +105,16 @@ impl Requests {
         true
     }
 
+    /// See [`crate::Action::ReleaseBuffer`].
+    pub(super) fn release_buffer(&mut self, id: RequestId) {
+        if let Some(Pending { request: Some(Request::Bodies(request)), _unallocated, .. }) =
+            self.active.get_mut(&id)
+        {
+            request.release_buffer();
+            *_unallocated = None;
+        }
+    }
+
     /// Removes the request that a reply names.
     pub(super) fn take(&mut self, id: RequestId) -> Result<Pending, UnknownId> {
         if let Some(request) = self.active.remove(&id) {

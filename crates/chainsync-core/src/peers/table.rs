@@ -110,6 +110,11 @@ impl PeerTable {
         }
     }
 
+    /// See [`Action::ReleaseBuffer`].
+    pub(crate) fn release_buffer(&mut self, peer: PeerId, id: RequestId) {
+        self.actions.push_back(Action::ReleaseBuffer { peer, id });
+    }
+
     /// Closes a connection after the current event or step; the peer stays in the table until
     /// then. Only [`DisconnectCause::Violation`] bans it.
     pub(crate) fn close(&mut self, id: PeerId, cause: DisconnectCause) {

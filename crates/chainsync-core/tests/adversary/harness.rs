@@ -290,6 +290,10 @@ impl Harness {
                 let message = Message::GetBodies { id, last, count };
                 self.send_request(peer, &message, Some((id, request.reservation)));
             }
+            Action::ReleaseBuffer { peer, id } => {
+                let Some(connection) = self.connections.get_mut(&peer) else { return };
+                connection.reservations.entry(id).and_modify(|it| it.shrink_to(0));
+            }
             Action::Cancel { peer, id } => {
                 let Some(connection) = self.connections.get_mut(&peer) else { return };
                 connection.reservations.remove(&id);
@@ -362,6 +366,12 @@ impl Harness {
                 _ => None,
             };
             if let Some((request, length)) = payload {
+                let released =
+                    connection.reservations.get_mut(&request).filter(|it| it.bytes() == 0);
+                if released.is_some_and(|it| !it.try_grow_to(length, 0)) {
+                    connection.reservations.remove(&request);
+                    self.emit(Event::Message { peer, message: Message::Busy(request) });
+                }
                 let received = length.min(connection.received + allowance);
                 allowance -= received - connection.received;
                 self.emit(Event::Progress { peer, request, received, length });

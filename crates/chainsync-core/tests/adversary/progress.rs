@@ -197,11 +197,15 @@ fn peer_that_starts_its_headers_late_delivers_them() {
 }
 
 #[test]
-#[should_panic(expected = "bug 410: silent liars")]
 fn peer_that_starts_each_body_late_delivers_among_more_stallers_than_copies_fit_in_memory() {
+    [5.0, 1.0, 10.0, 18.0].into_iter().for_each(assert_progress_among_stallers_on_a_small_budget);
+}
+
+fn assert_progress_among_stallers_on_a_small_budget(start_delay: f64) {
     let honest = Branch::new(BLOCK_COUNT);
     let create_server = |index| {
-        let (served, delay) = (honest.clone(), if index == 0 { 5.0 } else { f64::INFINITY });
+        let (served, delay) =
+            (honest.clone(), if index == 0 { start_delay } else { f64::INFINITY });
         Server::new(&honest, 100e6).with_script(move |_, request| {
             let is_body = matches!(request, Message::GetBodies { .. });
             vec![(if is_body { delay } else { 0.0 }, build_reply(&served, request))]
@@ -213,7 +217,10 @@ fn peer_that_starts_each_body_late_delivers_among_more_stallers_than_copies_fit_
         let height = harness.get_status().committed.height;
         harness.run_for(30.0);
         let has_advanced = harness.get_status().committed.height > height;
-        assert!(has_advanced, "bug 410: silent liars caused a gap of 30 s at height {height}");
+        assert!(
+            has_advanced,
+            "gap of 30 s at height {height} with a start_delay of {start_delay} s"
+        );
     }
 }
 

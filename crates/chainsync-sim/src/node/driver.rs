@@ -299,6 +299,9 @@ impl Driver<'_> {
                 Action::RequestBodies { peer, id, request } => {
                     self.send_command(peer, Command::RequestBodies { id, request })?;
                 }
+                Action::ReleaseBuffer { peer, id } => {
+                    self.send_command(peer, Command::ReleaseBuffer(id))?
+                }
                 Action::Cancel { peer, id } => self.send_command(peer, Command::Cancel(id))?,
                 Action::PauseServing { peer, is_paused } => {
                     self.send_command(peer, Command::PauseServing(is_paused))?

@@ -252,6 +252,7 @@ impl Session {
                 Action::RequestBodies { peer, id, request } => {
                     self.send(peer, Command::RequestBodies { id, request });
                 }
+                Action::ReleaseBuffer { peer, id } => self.send(peer, Command::ReleaseBuffer(id)),
                 Action::Cancel { peer, id } => self.send(peer, Command::Cancel(id)),
                 Action::PauseServing { peer, is_paused } => {
                     self.send(peer, Command::PauseServing(is_paused))

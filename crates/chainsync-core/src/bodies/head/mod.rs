@@ -119,6 +119,7 @@ impl HeadMonitor {
         }
         for index in 0..self.targets.len() {
             self.update_expected_times(pass, self.targets[index].key);
+            self.restore_reserve(pass, self.targets[index].key);
             self.add_attempts(pass, distribution, index, is_hedging)?;
         }
         // A request may have divided or split the run.
@@ -341,7 +342,9 @@ impl HeadMonitor {
                 continue;
             }
             // Duplicates leave the reserve to the executor, which frees memory.
-            let class = if attempt_count == 0 { MemoryClass::Head } else { MemoryClass::Body };
+            let attempts = &pass.window().slots()[&key].attempts;
+            let has_memory = attempts.iter().any(|it| it.reserved_at.is_some());
+            let class = if has_memory { MemoryClass::Body } else { MemoryClass::Head };
             if !pass.request(offer.peer, key, class)? {
                 self.revoke_memory(pass, key);
                 break;
@@ -361,6 +364,16 @@ impl HeadMonitor {
             (attempt_count, spare_count) = (attempt_count + 1, spare_count.saturating_sub(1));
         }
         Ok(())
+    }
+
+    /// Keeps room for one reply to the released requests for the slot at `key`.
+    fn restore_reserve(&mut self, pass: &mut Pass, key: SlotKey) {
+        let slot = &pass.window().slots()[&key];
+        if slot.attempts.iter().any(|it| it.reserved_at.is_none())
+            && pass.context.memory.budget().available() < pass.compute_reservation(slot).0
+        {
+            self.revoke_memory(pass, key);
+        }
     }
 
     /// Frees memory for the slot at `key`, unless the last revocation is still taking effect.

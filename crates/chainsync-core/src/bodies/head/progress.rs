@@ -29,7 +29,8 @@ impl Progress {
     pub(super) fn has_had_trial(&self, pass: &Pass) -> bool {
         let round_trip = pass.get_peer(self.attempt.peer).0.link().round_trip;
         let count = if self.transfer.received_bytes > 0.0 { TRIAL_ROUND_TRIPS } else { 1.0 };
-        pass.now() - self.attempt.sent_at > TRIAL_TIME + count * round_trip
+        let started_at = self.attempt.reserved_at.unwrap_or(self.attempt.sent_at);
+        pass.now() - started_at > TRIAL_TIME + count * round_trip
     }
 
     /// An overdue reply is trusted less, however close it seems.

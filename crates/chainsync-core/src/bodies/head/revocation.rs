@@ -1,6 +1,6 @@
 //! Takes memory from other requests, so that the head run can be requested.
 
-use super::progress::collect_progress;
+use super::progress::{Progress, collect_progress};
 use crate::MemoryClass;
 use crate::bodies::Failure;
 use crate::bodies::pass::Pass;
@@ -27,10 +27,12 @@ pub(super) fn revoke_reservations(pass: &mut Pass, key: SlotKey, is_starved: boo
     }
     if revoked.is_empty() {
         let mut progress = collect_progress(now, pass.context.peers, head);
+        progress.retain(|it| it.attempt.reserved_at.is_some());
+        // With memory for one copy only, a silent peer cannot keep it.
+        let is_silent = matches!(
+            progress[..], [it] if pass.get_peer(it.attempt.peer).0.link().is_timed_out(now)
+        );
         progress.retain(|it| it.has_had_trial(pass));
-        // With memory for one copy only, a silent peer cannot keep its request.
-        let is_silent =
-            matches!(head.attempts[..], [it] if pass.get_peer(it.peer).0.link().is_timed_out(now));
         if is_starved && available < required {
             memory.budget().request_release();
             let slots = pass
@@ -44,9 +46,15 @@ pub(super) fn revoke_reservations(pass: &mut Pass, key: SlotKey, is_starved: boo
                 pass.transfers.window.remove_assembly(run);
             }
         }
-        for attempt in progress.into_iter().skip(usize::from(!is_silent)).map(|it| it.attempt) {
-            let request = (attempt.peer, attempt.id);
-            pass.transfers.fail(now, pass.context.peers, request, Failure::Timeout);
+        for Progress { attempt, transfer, .. } in progress.into_iter().skip(usize::from(!is_silent))
+        {
+            // An adequately fast peer may start its reply late, so it keeps its request.
+            if transfer.received_bytes == 0.0 && attempt.reserved_at == Some(attempt.sent_at) {
+                pass.transfers.release_buffer(pass.context.peers, key, attempt);
+            } else {
+                let request = (attempt.peer, attempt.id);
+                pass.transfers.fail(now, pass.context.peers, request, Failure::Timeout);
+            }
         }
     }
     revoked.into_iter().for_each(|attempt| pass.cancel(attempt.peer, attempt.id));

@@ -18,6 +18,8 @@ pub(crate) struct Attempt {
     pub(crate) sent_at: Seconds,
     /// When the reply should be complete.
     pub(crate) expected_at: Seconds,
+    /// Since when it holds the memory for its reply, unless that is released.
+    pub(crate) reserved_at: Option<Seconds>,
 }
 
 /// Names a slot, and orders slots by height and then by piece.
@@ -108,6 +110,16 @@ impl Slot {
     pub(in crate::bodies) fn set_expected_time(&mut self, peer: PeerId, expected_at: Seconds) {
         if let Ok(index) = self.search_attempts(peer) {
             self.attempts[index].expected_at = expected_at;
+        }
+    }
+
+    pub(in crate::bodies) fn set_reserved_time(
+        &mut self,
+        peer: PeerId,
+        reserved_at: Option<Seconds>,
+    ) {
+        if let Ok(index) = self.search_attempts(peer) {
+            self.attempts[index].reserved_at = reserved_at;
         }
     }
 

@@ -76,6 +76,7 @@ pub(crate) enum TransferState {
 /// The result of a progress report.
 #[derive(Debug)]
 pub(crate) struct Delivery {
+    pub(crate) id: RequestId,
     pub(crate) new_bytes: usize,
     /// Time in which they arrived, without the round trip and any idle time.
     pub(crate) busy_time: Seconds,
@@ -245,7 +246,7 @@ impl Link {
             !is_skipped && (pending.id != id || received < length)
         });
         let rate = self.is_measured().then(|| self.get_recent_rate());
-        Delivery { new_bytes, busy_time, rate, kind, skipped }
+        Delivery { id, new_bytes, busy_time, rate, kind, skipped }
     }
 
     /// Removes a request that got a reply without payload.
