@@ -25,7 +25,7 @@ pub(crate) struct RpcProxy {
 fn forward_bytes(mut input: TcpStream, mut output: TcpStream, index: usize, state: &Mutex<State>) {
     let mut buffer = vec![0; 1 << 16];
     while let Ok(length @ 1..) = input.read(&mut buffer) {
-        let is_flush = String::from_utf8_lossy(&buffer[..length]).contains(r#"["start""#);
+        let is_flush = String::from_utf8_lossy(&buffer[..length]).contains(r#"["flush"]"#);
         state.lock().flush_count += usize::from(is_flush);
         if index >= state.lock().silent_count {
             output.write_all(&buffer[..length]).ok();

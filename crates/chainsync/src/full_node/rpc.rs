@@ -1,4 +1,4 @@
-//! The RPC calls that the sidecar makes. Bitcoin Core has had all of them since version 0.20.
+//! The RPC calls that the sidecar makes. Bitcoin Core has had all of them since version 0.21.
 
 use std::collections::HashMap;
 use std::path::Path;
@@ -20,6 +20,7 @@ const LISTED_ID_LENGTH: u64 = 67;
 const CLOSED_FEE_RATE: f64 = 0.09;
 const BASE_UNITS_PER_COIN: f64 = 1e8;
 
+const RPC_MISC_ERROR: i64 = -1;
 const RPC_INVALID_ADDRESS_OR_KEY: i64 = -5;
 const RPC_INVALID_PARAMETER: i64 = -8;
 const RPC_VERIFY_ERROR: i64 = -25;
@@ -27,14 +28,14 @@ const RPC_VERIFY_ERROR: i64 = -25;
 /// The last block that the full node has connected.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub(super) struct Tip {
-    #[serde(alias = "blocks")]
+    #[serde(rename = "blocks")]
     pub(super) height: u64,
-    #[serde(rename = "bestblockhash", alias = "bestblock")]
+    #[serde(rename = "bestblockhash")]
     pub(super) hash: String,
     /// Whether the tip is old or lacks `minimumchainwork`, or the full node is importing blocks.
     #[serde(rename = "initialblockdownload", default)]
     pub(super) is_initial_sync: bool,
-    /// In hex. The reply to a flush has none.
+    /// In hex.
     #[serde(default)]
     chainwork: String,
 }
@@ -230,23 +231,34 @@ impl RpcClient {
         Ok(Verdict::from_reason(reason.as_deref()))
     }
 
-    /// Makes the full node write its state to disk, and returns the tip of that state. Returns
-    /// `None` while another client's scan is running.
-    ///
-    /// No method only flushes. `scantxoutset` reads the database on disk, so it flushes first, and
-    /// it names the flushed block even if the scan is then aborted.
-    pub(super) fn flush_state(&self) -> Result<Option<Tip>, RpcError> {
-        let result = self.0.call_method("scantxoutset", Parameters::AbortedScan, MAX_REPLY_LENGTH);
-        if let (Ok(_), Credentials::CookieFile(path)) = (&result, self.0.credentials())
+    /// Makes the full node write its state to disk, and returns a block that this state has.
+    pub(super) fn flush_state(&self) -> Result<Tip, RpcError> {
+        let tip = loop {
+            let tip = self.fetch_tip()?;
+            self.request_flush()?;
+            if self.fetch_hash(tip.height)?.is_some_and(|hash| hash == tip.hash) {
+                break tip;
+            }
+        };
+        if let Credentials::CookieFile(path) = self.0.credentials()
             && let Err(error) = sync_logs(&path.with_file_name("chainstate"))
         {
             tracing::debug!(%error, "cannot sync the full node's coin database");
         }
-        allow_invalid_parameter(result)
+        Ok(tip)
     }
 
-    pub(super) fn is_scanning(&self) -> Result<bool, RpcError> {
-        Ok(!self.call_method::<Value>("scantxoutset", json!(["status"]))?.is_null())
+    /// No method only flushes. `gettxoutsetinfo` does so before it refuses these parameters, and
+    /// then reads no coin: since version 22 a height with the default hash, and before that an
+    /// unknown hash. Since version 22 it refuses the latter without a flush, so the order matters.
+    fn request_flush(&self) -> Result<(), RpcError> {
+        let call = |parameters| {
+            allow_invalid_parameter(self.call_method::<Value>("gettxoutsetinfo", parameters))
+        };
+        match call(json!([null, 0])) {
+            Err(RpcError::Refused { code: RPC_MISC_ERROR, .. }) => call(json!(["flush"])).map(drop),
+            result => result.map(drop),
+        }
     }
 
     fn call_method<T: DeserializeOwned>(
@@ -291,7 +303,7 @@ mod tests {
     use super::*;
 
     /// Accepts the next call whose request contains `expected`. Answers each check before it with
-    /// a running scan.
+    /// a running flush.
     fn accept_call(listener: &TcpListener, expected: &str) -> TcpStream {
         loop {
             let (stream, mut request) = (listener.accept().unwrap().0, Vec::new());
@@ -301,7 +313,7 @@ mod tests {
                 return stream;
             }
             assert!(request.contains("getrpcinfo"), "{request}");
-            send_result(stream, json!({ "active_commands": [{ "method": "scantxoutset" }] }));
+            send_result(stream, json!({ "active_commands": [{ "method": "gettxoutsetinfo" }] }));
         }
     }
 
@@ -336,34 +348,42 @@ mod tests {
         (listener, client)
     }
 
+    fn send_tip(listener: &TcpListener, hash: &str) {
+        let tip = json!({ "blocks": 7, "bestblockhash": hash });
+        send_result(accept_call(listener, "getblockchaininfo"), tip);
+    }
+
+    /// Answers a flush as Bitcoin Core does since version 22, and then names `hash` as block 7.
+    fn finish_flush(listener: &TcpListener, mut call: TcpStream, hash: &str) {
+        let body = json!({ "error": { "code": RPC_INVALID_PARAMETER, "message": "" } });
+        write!(call, "HTTP/1.1 500 Error\r\nConnection: close\r\n\r\n{body}").unwrap();
+        drop(call);
+        send_result(accept_call(listener, "getblockhash"), json!(hash));
+    }
+
     #[test]
-    fn flush_does_not_abort_an_older_scan() {
+    fn flush_is_repeated_if_a_reorg_replaces_its_tip() {
         let (listener, client) = create_client();
         let flush = thread::spawn(move || client.flush_state());
-        let _unanswered = accept_call(&listener, "start");
-        let commands = json!([{ "method": "scantxoutset", "duration": 3_600_000_000u64 }]);
+        for hash in ["ab", "cd"] {
+            send_tip(&listener, hash);
+            finish_flush(&listener, accept_call(&listener, "[null,0]"), "cd");
+        }
+        assert_eq!(flush.join().unwrap().unwrap().hash, "cd");
+    }
+
+    #[test]
+    fn older_call_of_another_client_does_not_hide_a_lost_flush() {
+        let (listener, client) = create_client();
+        let flush = thread::spawn(move || client.request_flush());
+        let _unanswered = accept_call(&listener, "gettxoutsetinfo");
+        let commands = json!([{ "method": "gettxoutsetinfo", "duration": 3_600_000_000u64 }]);
         for _ in 0..2 {
             send_result(
                 accept_call(&listener, "getrpcinfo"),
                 json!({ "active_commands": commands }),
             );
         }
-        drop(listener);
-        assert!(flush.join().unwrap().unwrap_err().is_transient());
-    }
-
-    #[test]
-    fn flush_does_not_abort_the_scan_that_follows_its_own() {
-        let (listener, client) = create_client();
-        let flush = thread::spawn(move || client.flush_state());
-        let (_unanswered, start) = (accept_call(&listener, "start"), std::time::Instant::now());
-        for is_own_scan in [true, false, false] {
-            let check = accept_call(&listener, "getrpcinfo");
-            let duration = if is_own_scan { start.elapsed().as_micros() } else { 0 };
-            let commands = json!([{ "method": "scantxoutset", "duration": duration }]);
-            send_result(check, json!({ "active_commands": commands }));
-        }
-        drop(listener);
         assert!(flush.join().unwrap().unwrap_err().is_transient());
     }
 
@@ -385,7 +405,8 @@ mod tests {
             flush_interval: FullNode::DEFAULT_FLUSH_INTERVAL,
         });
         let flush = thread::spawn(move || client.flush_state());
-        send_result(accept_call(&listener, "start"), json!({ "height": 7, "bestblock": "ab" }));
+        send_tip(&listener, "ab");
+        finish_flush(&listener, accept_call(&listener, "gettxoutsetinfo"), "ab");
         flush.join().unwrap().unwrap();
         assert!(std::fs::File::from(events).read(&mut [0; 256]).is_ok());
     }
@@ -395,13 +416,13 @@ mod tests {
     fn flush_runs_on_the_thread_of_its_caller() {
         let (listener, client) = create_client();
         let flush = thread::Builder::new().name("flush".into()).spawn(move || client.flush_state());
-        let scan = accept_call(&listener, "start");
+        send_tip(&listener, "ab");
+        let call = accept_call(&listener, "gettxoutsetinfo");
         // A thread without a name inherits that of its parent.
         let tasks = std::fs::read_dir("/proc/self/task").unwrap().flatten();
         let names = tasks.flat_map(|task| std::fs::read_to_string(task.path().join("comm")));
         assert_eq!(names.filter(|name| matches!(name.trim(), "flush" | "rpc")).count(), 1);
-        drop(listener);
-        send_result(scan, json!({ "height": 7, "bestblock": "ab" }));
+        finish_flush(&listener, call, "ab");
         flush.unwrap().join().unwrap().unwrap();
     }
 
@@ -420,22 +441,17 @@ mod tests {
     }
 
     #[test]
-    fn long_flush_is_awaited_and_aborts_its_scan_until_that_ends() {
+    fn long_flush_is_awaited() {
         let (listener, client) = create_client();
         let flush = thread::spawn(move || client.flush_state());
-        let scan = accept_call(&listener, "start");
+        send_tip(&listener, "ab");
+        let call = accept_call(&listener, "gettxoutsetinfo");
         // This takes longer than a call that is not running would be awaited.
-        (0..16).for_each(|_| send_result(accept_call(&listener, "abort"), json!(true)));
-        drop(listener);
-        send_result(scan, json!({ "success": false, "height": 7, "bestblock": "ab" }));
-        assert_eq!(
-            flush.join().unwrap(),
-            Ok(Some(Tip {
-                height: 7,
-                hash: "ab".into(),
-                is_initial_sync: false,
-                chainwork: String::new()
-            }))
-        );
+        for _ in 0..4 {
+            let info = json!({ "active_commands": [{ "method": "gettxoutsetinfo" }] });
+            send_result(accept_call(&listener, "getrpcinfo"), info);
+        }
+        finish_flush(&listener, call, "ab");
+        assert_eq!(flush.join().unwrap().unwrap().height, 7);
     }
 }

@@ -29,8 +29,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 const CALL_TIMEOUT: Duration = Duration::from_secs(30 * 60);
 /// Time before each check of an unanswered call, and for the reply of a call that has finished.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// Time between the attempts to abort a scan.
-const READ_INTERVAL: Duration = Duration::from_millis(250);
 /// A full node reads requests even while all its RPC threads are blocked.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The timeout of a check doubles between these values while all RPC threads are blocked.
@@ -57,8 +55,6 @@ pub(super) enum Parameters<'a> {
     Json(Value),
     /// One string, which is encoded while it is sent.
     Hex(&'a [u8]),
-    /// Those of a scan for nothing, which is aborted once it runs.
-    AbortedScan,
 }
 
 struct HexReader<'a> {
@@ -84,66 +80,36 @@ struct Call {
     full_node: Arc<FullNode>,
     method: &'static str,
     started_at: Instant,
-    checked_at: Instant,
     check_timeout: Duration,
     /// Consecutive checks that did not find it running.
     idle_count: u32,
-    /// Whether it is a scan, and every check has found it running. Later scans are not its own.
-    is_own_scan: bool,
-    /// The latest time after `started_at` at which the call of the first check can have started.
-    max_start_delay: Option<Duration>,
-    /// Whether an earlier check has taken a scan for its own.
-    is_abort_due: bool,
 }
 
 impl Call {
-    /// Returns whether to go on waiting, after [`READ_INTERVAL`] without input.
+    /// Returns whether to go on waiting, after [`CHECK_INTERVAL`] without input.
     fn handle_silence(&mut self) -> bool {
-        if !self.is_own_scan && self.checked_at.elapsed() < CHECK_INTERVAL {
-            return true;
-        }
         // One check may fall into the transfer of a long request or reply.
         if self.idle_count == 2 || self.started_at.elapsed() > CALL_TIMEOUT {
             return false;
         }
         match self.is_running() {
-            Ok(true) => {
-                self.idle_count = 0;
-                self.abort_own_scan();
-            }
-            Ok(false) | Err(RpcError::Unreachable(_)) => {
-                (self.idle_count, self.is_own_scan) = (self.idle_count + 1, false);
-            }
-            Err(RpcError::Forbidden { .. }) => self.abort_own_scan(),
+            Ok(true) => self.idle_count = 0,
+            Ok(false) | Err(RpcError::Unreachable(_)) => self.idle_count += 1,
+            Err(RpcError::Forbidden { .. }) => {}
             Err(_) => self.check_timeout = MAX_CHECK_TIMEOUT.min(self.check_timeout * 2),
         }
-        self.checked_at = Instant::now();
         true
     }
 
-    /// Must directly follow a check, because `abort` ends whichever scan is running.
-    fn abort_own_scan(&mut self) {
-        // If the scan of the previous check was another client's, the refusal has arrived since.
-        if self.is_own_scan && std::mem::replace(&mut self.is_abort_due, true) {
-            self.call_on_new_connection::<bool>(self.method, json!(["abort"])).ok();
-        }
-    }
-
     /// The full node starts calls in order, so an earlier one is running or finished by then.
-    /// Clears `is_own_scan` if the running scan started after that of the first check.
-    fn is_running(&mut self) -> Result<bool, RpcError> {
-        // The two clocks may differ in rate.
-        let min_elapsed = self.started_at.elapsed().mul_f64(0.99);
+    fn is_running(&self) -> Result<bool, RpcError> {
         let info: RpcInfo = self.call_on_new_connection("getrpcinfo", json!([]))?;
-        let max_elapsed = self.started_at.elapsed().mul_f64(1.01);
-        let commands = info.active_commands.iter().filter(|command| command.method == self.method);
-        let durations = commands.map(|it| it.duration.map_or(min_elapsed, Duration::from_micros));
-        let Some(duration) = durations.filter(|it| *it <= max_elapsed).max() else {
-            return Ok(false);
-        };
-        let max_start_delay = *self.max_start_delay.get_or_insert(max_elapsed - duration);
-        self.is_own_scan &= min_elapsed.saturating_sub(duration) <= max_start_delay;
-        Ok(true)
+        // An older call is another client's. The two clocks may differ in rate.
+        let max_duration = self.started_at.elapsed().mul_f64(1.01);
+        Ok(info.active_commands.iter().any(|command| {
+            command.method == self.method
+                && Duration::from_micros(command.duration.unwrap_or(0)) <= max_duration
+        }))
     }
 
     fn call_on_new_connection<T: DeserializeOwned>(
@@ -193,7 +159,7 @@ impl<T: transport::Transport> transport::Transport for CheckedConnection<T> {
 
     fn await_input(&mut self, timeout: NextTimeout) -> Result<bool, ureq::Error> {
         loop {
-            match self.inner.await_input(NextTimeout { after: READ_INTERVAL.into(), ..timeout }) {
+            match self.inner.await_input(NextTimeout { after: CHECK_INTERVAL.into(), ..timeout }) {
                 Err(ureq::Error::Timeout(_))
                     if self.call.0.lock().as_mut().is_some_and(Call::handle_silence) => {}
                 result => return result,
@@ -258,12 +224,8 @@ impl Transport {
             full_node: self.full_node.clone(),
             method,
             started_at: Instant::now(),
-            checked_at: Instant::now(),
             check_timeout: MIN_CHECK_TIMEOUT,
             idle_count: 0,
-            is_own_scan: matches!(parameters, Parameters::AbortedScan),
-            max_start_delay: None,
-            is_abort_due: false,
         });
         let (status, body) = send_request(&agent, &self.full_node, method, parameters, max_length)?;
         parse_reply(method, status, &body)
@@ -306,7 +268,6 @@ fn send_request(
     let prefix = format!(r#"{{"id":0,"method":"{method}","params":"#);
     let result = match parameters {
         Parameters::Json(value) => request.send(format!("{prefix}{value}}}")),
-        Parameters::AbortedScan => request.send(prefix + r#"["start",[]]}"#),
         Parameters::Hex(bytes) => {
             let (prefix, suffix) = (prefix + r#"[""#, r#""]}"#);
             let length = prefix.len() + 2 * bytes.len() + suffix.len();

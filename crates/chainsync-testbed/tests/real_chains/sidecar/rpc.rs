@@ -117,7 +117,7 @@ fn documented_option_lets_the_group_read_each_new_cookie() {
 
 #[test]
 #[ignore = "needs litecoind"]
-fn pruned_sidecar_commits_during_the_scan_of_another_client() {
+fn pruned_sidecar_commits_and_flushes_during_the_scan_of_another_client() {
     let (chain, source, mut host) = create_network(200);
     host.sidecar.config.retain_blocks = Some(10);
     host.start();
@@ -137,8 +137,28 @@ fn pruned_sidecar_commits_during_the_scan_of_another_client() {
     host.sidecar.restart();
     let chain = chain.extend(5, Reward::Valid);
     source.set_chain(&chain);
-    assert_eq!(host.wait_for_chain(&chain).first_body_height, 185);
+    host.wait_for_chain(&chain);
+    host.sidecar.wait_for_status("more blocks are pruned", |it| it.first_body_height == 190);
     assert!(is_scanning(&host));
-    host.full_node.process = None;
+    host.full_node.restart(&[], &[]);
     scan.join().unwrap();
+    wait_until("the pruned blocks are durable", || host.full_node.try_fetch_height() >= Some(189));
+}
+
+/// The documented methods exclude `scantxoutset`, whose `abort` may end another client's scan.
+#[test]
+#[ignore = "needs litecoind"]
+fn sidecar_flushes_without_scans_and_commits_while_flushes_are_forbidden() {
+    let (_, _source, mut host) = create_network(200);
+    host.sidecar.config.retain_blocks = Some(10);
+    host.sidecar.restart();
+    let whitelist = format!("-rpcwhitelist=__cookie__:getblockcount,{}", read_documented_methods());
+    assert!(!whitelist.contains("scantxoutset"));
+    host.full_node.restart(&[host.listen_address], &[&whitelist.replace("gettxoutsetinfo,", "")]);
+    assert_eq!(host.sidecar.wait_for_tip(200).first_body_height, 1);
+    host.sidecar.wait_for_log("forbids gettxoutsetinfo");
+    host.full_node.restart(&[host.listen_address], &[&whitelist]);
+    host.sidecar.wait_for_status("blocks are pruned", |status| status.first_body_height == 185);
+    host.full_node.restart(&[], &[]);
+    wait_until("the pruned blocks are durable", || host.full_node.try_fetch_height() >= Some(184));
 }

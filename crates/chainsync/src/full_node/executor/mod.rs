@@ -71,6 +71,8 @@ pub(crate) struct FullNodeExecutor {
     /// What that session's coordinator has been told. `None` until it has a position.
     acknowledged: Option<Acknowledgement>,
     retention: Retention,
+    /// Whether the full node's `rpcwhitelist` has refused the last flush.
+    is_flush_forbidden: bool,
     prober: Prober,
     lost_replies: LostReplyDetector,
     /// The block of the last verdict.
@@ -107,6 +109,7 @@ impl FullNodeExecutor {
             context,
             monitor,
             acknowledged: None,
+            is_flush_forbidden: false,
             prober: Prober::default(),
             lost_replies: LostReplyDetector::default(),
             rejected_block: None,
@@ -208,7 +211,7 @@ impl FullNodeExecutor {
             Some(previous @ Acknowledgement { executed_height, .. })
                 if common.height >= executed_height
                     && (!is_far_ahead(executed_height)
-                        || (self.retention.is_pruning() && self.rpc.is_scanning()?)) =>
+                        || (self.retention.is_pruning() && self.is_flush_forbidden)) =>
             {
                 let height = common.height.min(granted_height).max(executed_height);
                 self.acknowledge_blocks(
@@ -257,6 +260,8 @@ impl FullNodeExecutor {
         };
         if self.identification.is_none_or(is_due) {
             let nonces = list_nonces(&self.rpc.fetch_peers()?);
+            // A full node reads its `rpcwhitelist` only at a start, which changes the nonce.
+            self.is_flush_forbidden &= nonces == self.monitor.get_position().nonces;
             self.monitor.update_position(|position| position.nonces = nonces);
             self.identification = Some((nonce, Instant::now()));
         }
@@ -314,7 +319,7 @@ impl FullNodeExecutor {
     /// lost blocks. A position counts as durable, and is at most the commit limit.
     fn report_position(&mut self, mut common: BlockId, offer: Offer) -> Result<(), PollError> {
         if self.retention.is_pruning() {
-            common = match self.flush_state()? {
+            common = match self.try_flush_state()? {
                 Some(flushed) => flushed,
                 // A position that lets nothing more be pruned needs no flush.
                 None => self.read_block_id(common.height.min(offer.pruned_height))?,
@@ -345,9 +350,9 @@ impl FullNodeExecutor {
         let unflushed_count = height - previous.durable_height;
         let flushed =
             match self.retention.find_flush_need(self.started_at.elapsed(), unflushed_count) {
-                FlushNeed::Required => Some(self.flush_state()?.ok_or_else(describe_running_scan)?),
-                FlushNeed::Due => self.flush_state()?,
-                FlushNeed::WhenIdle if is_idle => self.flush_state()?,
+                FlushNeed::Required => Some(self.flush_state()?),
+                FlushNeed::Due => self.try_flush_state()?,
+                FlushNeed::WhenIdle if is_idle => self.try_flush_state()?,
                 _ => None,
             };
         let durable_height =
@@ -361,16 +366,28 @@ impl FullNodeExecutor {
         Ok(())
     }
 
-    /// Returns the highest block of the main log that is now on the full node's disk, or `None`
-    /// while another client's scan is running.
-    fn flush_state(&mut self) -> Result<Option<BlockId>, PollError> {
-        if self.rpc.is_scanning()? {
+    /// Returns the highest block of the main log that is now on the full node's disk.
+    fn flush_state(&mut self) -> Result<BlockId, PollError> {
+        let start = self.started_at.elapsed();
+        let result = self.rpc.flush_state();
+        self.is_flush_forbidden = matches!(result, Err(RpcError::Forbidden { .. }));
+        let tip = result?;
+        self.retention.record_flush(start..self.started_at.elapsed());
+        self.find_common_block(&tip)
+    }
+
+    /// An `rpcwhitelist` for release 0.3.0 forbids flushes, which must not stop commits at once.
+    fn try_flush_state(&mut self) -> Result<Option<BlockId>, PollError> {
+        if self.is_flush_forbidden {
             return Ok(None);
         }
-        let start = self.started_at.elapsed();
-        let Some(tip) = self.rpc.flush_state()? else { return Ok(None) };
-        self.retention.record_flush(start..self.started_at.elapsed());
-        self.find_common_block(&tip).map(Some)
+        match self.flush_state() {
+            Err(PollError::FullNode(cause)) if self.is_flush_forbidden => {
+                tracing::warn!("cannot flush: {}", self.describe_failure(&cause));
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
     }
 
     /// The coordinator counts staged bytes from the executed height, but the lead starts at the
@@ -450,10 +467,6 @@ impl FullNodeExecutor {
         self.monitor
             .update_status(|status| (status.state, status.detail) = (FullNodeState::Down, detail));
     }
-}
-
-fn describe_running_scan() -> PollError {
-    PollError::FullNode("cannot flush until another client's scantxoutset has ended".into())
 }
 
 /// Returns the result of `find_match` at the highest height up to `max_height` that has one. Every
