@@ -46,6 +46,18 @@ impl Tip {
     }
 }
 
+/// The last header of one of the full node's branches.
+#[derive(Debug, Deserialize)]
+pub(super) struct BranchTip {
+    pub(super) height: u64,
+    pub(super) hash: String,
+}
+
+#[derive(Debug, Deserialize)]
+struct HeaderInfo {
+    previousblockhash: String,
+}
+
 #[derive(Debug, Deserialize)]
 pub(super) struct MempoolInfo {
     pub(super) size: usize,
@@ -203,6 +215,16 @@ impl RpcClient {
         }
     }
 
+    pub(super) fn fetch_branch_tips(&self) -> Result<Vec<BranchTip>, RpcError> {
+        self.call_method("getchaintips", json!([]))
+    }
+
+    /// `hash` is that of a known header above genesis.
+    pub(super) fn fetch_parent_hash(&self, hash: &str) -> Result<String, RpcError> {
+        let header: HeaderInfo = self.call_method("getblockheader", json!([hash]))?;
+        Ok(header.previousblockhash)
+    }
+
     /// Marks the block and its descendants invalid, durably, and disconnects them.
     pub(super) fn invalidate_block(&self, hash: &str) -> Result<(), RpcError> {
         self.call_method("invalidateblock", json!([hash]))
@@ -284,6 +306,14 @@ fn sync_logs(directory: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Returns `None` for a method that an `rpcwhitelist` for an earlier release lacks.
+pub(super) fn allow_forbidden<T>(result: Result<T, RpcError>) -> Result<Option<T>, RpcError> {
+    match result {
+        Err(RpcError::Forbidden { .. }) => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 fn allow_invalid_parameter<T>(result: Result<T, RpcError>) -> Result<Option<T>, RpcError> {

@@ -182,3 +182,37 @@ fn withdrawn_fork_stays_marked_when_a_lower_rollback_is_undone() {
 fn withdrawn_fork_stays_marked_when_the_quorum_returns_to_its_fork_point() {
     assert_eq!(count_fork_connections(200), 1, "bug 320: the withdrawn fork was connected again");
 }
+
+/// Names each of `chains` in turn, with a new sidecar for the last. The full node checks its block
+/// index for contradictory marks. Returns how often it has connected the tip of `fork`.
+fn count_connections_after_restart(fork: &TestChain, chains: &[&TestChain]) -> usize {
+    let mut fleet = Fleet::start(chains[0]);
+    fleet.host.full_node.restart(&[fleet.host.listen_address], &["-checkblockindex=1"]);
+    for (index, chain) in chains.iter().enumerate() {
+        if index + 1 == chains.len() {
+            fleet.host.sidecar.restart();
+        }
+        fleet.replace_quorum_tip(chain);
+        fleet.wait_for_synced_tip(chain);
+    }
+    fleet.host.full_node.count_tip_updates(fork.get_hash(fork.tip_height()))
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn withdrawn_fork_stays_marked_after_a_restart_of_the_sidecar() {
+    let base = TestChain::new(BLOCK_LENGTH, 200).extend(199, Reward::Valid);
+    let fork = base.extend(1, Reward::Valid).extend(4, Reward::OtherValid);
+    let honest = base.extend(3, Reward::Valid);
+    let chains = [&base, &fork, &honest, &base, &honest];
+    assert_eq!(count_connections_after_restart(&fork, &chains), 1);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn fork_that_was_withdrawn_together_with_its_parent_stays_marked() {
+    let base = TestChain::new(BLOCK_LENGTH, 200).extend(199, Reward::Valid);
+    let fork = base.extend(1, Reward::Valid).extend(4, Reward::OtherValid);
+    let [honest, extended] = [2, 3].map(|count| base.extend(count, Reward::Valid));
+    assert_eq!(count_connections_after_restart(&fork, &[&honest, &fork, &base, &extended]), 1);
+}

@@ -22,7 +22,6 @@ impl FullNodeExecutor {
         &mut self,
         fork: Fork,
         tip: &Tip,
-        common: BlockId,
         offer: Offer,
     ) -> Result<Option<String>, PollError> {
         let Some(hash) = self.rpc.fetch_hash(fork.height)? else { return Ok(None) };
@@ -50,9 +49,6 @@ impl FullNodeExecutor {
                 "no source has them, so submit them to one, or call invalidateblock {hash} on it"
             )
         } else {
-            self.rolled_back_block = (self.rolled_back_block)
-                .filter(|block| block.height > common.height && self.is_on_main(*block))
-                .or(Some(common));
             match self.record_mark_change(self.rpc.invalidate_block(&hash)) {
                 Ok(()) => {
                     tracing::warn!(
@@ -148,9 +144,11 @@ impl FullNodeExecutor {
         peers: &[PeerInfo],
         may_submit_body: bool,
     ) -> Result<(BlockId, Verdict), PollError> {
-        // The call clears the ancestors too, but not their other descendants.
-        let highest = self.rolled_back_block.filter(|highest| self.is_on_main(*highest));
-        let height = highest.map_or(0, |it| it.height).min(offer.tip.height).max(block.height);
+        // A signer would take a mark above the signed block for a verdict.
+        let signed_height = offer.signed_height.filter(|_| !offer.is_follower);
+        let height =
+            self.find_known_height(block.height, signed_height.unwrap_or(offer.tip.height))?;
+        self.mark_side_branches(block.height, height)?;
         let hash = self.context.reader.chain.format_hash(&self.read_block_id(height)?.hash);
         tracing::info!(height, hash, "clearing the full node's mark on the signers' chain");
         self.has_cleared_marks = true;

@@ -1,6 +1,7 @@
 //! The executor's thread of a sidecar: reports to the coordinator what the full node has done.
 
 mod branches;
+mod marks;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -82,8 +83,6 @@ pub(crate) struct FullNodeExecutor {
     /// The last probed block that the full node was not downloading, and why.
     idle_cause: Option<(u64, &'static str)>,
     fork_timer: ForkTimer,
-    /// The highest block of the main log that a rollback has disconnected.
-    rolled_back_block: Option<BlockId>,
     /// Whether the previous poll has called `reconsiderblock`.
     has_cleared_marks: bool,
     /// The last client that was looked up among the full node's connections, and when.
@@ -116,7 +115,6 @@ impl FullNodeExecutor {
             rejection_detail: None,
             idle_cause: None,
             fork_timer: ForkTimer::default(),
-            rolled_back_block: None,
             has_cleared_marks: false,
             identification: None,
             target: None,
@@ -240,7 +238,7 @@ impl FullNodeExecutor {
         let is_stuck = !is_synced && tip.parse_work() >= offered_work;
         let fork_detail =
             match fork.filter(|fork| fork.is_overruled || !fork.is_conflict || is_stuck) {
-                Some(fork) => self.resolve_fork(fork, &tip, common, offer)?,
+                Some(fork) => self.resolve_fork(fork, &tip, offer)?,
                 None => None,
             };
         let (state, detail) = self.find_state(common.height, is_synced, fork_detail);

@@ -1,0 +1,59 @@
+//! Clears the full node's invalid marks on the offered chain, and keeps those of other branches.
+//!
+//! `reconsiderblock` clears a block, its ancestors and all its descendants. The higher the block,
+//! the fewer withdrawn branches it clears.
+
+use super::{FullNodeExecutor, PollError, search_downward};
+use crate::full_node::reply::{MARKED_INVALID_REASON, Verdict};
+use crate::full_node::rpc::allow_forbidden;
+
+impl FullNodeExecutor {
+    /// Returns the highest height up to `max_height` whose header the full node has, or else
+    /// `marked_height`. It accepts no new header above a marked block.
+    pub(super) fn find_known_height(
+        &self,
+        marked_height: u64,
+        max_height: u64,
+    ) -> Result<u64, PollError> {
+        let find_known = |offset| {
+            let records = self.context.reader.read_headers(marked_height + offset, 1)?;
+            let is_known = match self.rpc.submit_header(records.get(0).header)? {
+                Verdict::Invalid(reason) => reason == MARKED_INVALID_REASON,
+                verdict => verdict == Verdict::NotRejected,
+            };
+            Ok::<_, PollError>(is_known.then_some(offset))
+        };
+        let offset = search_downward(max_height.saturating_sub(marked_height), find_known)?;
+        Ok(marked_height + offset.unwrap_or(0))
+    }
+
+    /// Marks the first block of each branch that leaves the main log from `marked_height` up to below
+    /// `known_height`. Until now, only the mark at `marked_height` may have excluded it.
+    pub(super) fn mark_side_branches(
+        &self,
+        marked_height: u64,
+        known_height: u64,
+    ) -> Result<(), PollError> {
+        let format_hash = |height| {
+            Ok::<_, PollError>(
+                self.context.reader.chain.format_hash(&self.read_block_id(height)?.hash),
+            )
+        };
+        for tip in allow_forbidden(self.rpc.fetch_branch_tips())?.unwrap_or_default() {
+            let mut hash = tip.hash;
+            for height in (marked_height..tip.height).rev() {
+                let Some(parent) = allow_forbidden(self.rpc.fetch_parent_hash(&hash))? else {
+                    break;
+                };
+                if height <= known_height && parent == format_hash(height)? {
+                    if height < known_height && hash != format_hash(height + 1)? {
+                        self.rpc.invalidate_block(&hash)?;
+                    }
+                    break;
+                }
+                hash = parent;
+            }
+        }
+        Ok(())
+    }
+}
