@@ -18,6 +18,8 @@ mod reply;
 mod retention;
 #[cfg(feature = "full-node")]
 mod rpc;
+#[cfg(feature = "full-node")]
+mod silence;
 mod status;
 #[cfg(feature = "full-node")]
 mod transport;

@@ -93,6 +93,12 @@ impl TryFrom<String> for HexBytes {
 /// One connection of the full node.
 #[derive(Debug, Deserialize)]
 pub(super) struct PeerInfo {
+    #[serde(default)]
+    pub(super) id: u64,
+    #[serde(default)]
+    pub(super) bytesrecv: u64,
+    /// Seconds since the unanswered ping, if there is one.
+    pub(super) pingwait: Option<f64>,
     bytesrecv_per_msg: HashMap<String, u64>,
     inbound: bool,
     /// 0 during the handshake.
@@ -122,10 +128,15 @@ impl PeerInfo {
     }
 
     /// Returns the full node's handshake nonce, which a sidecar repeats in its user agent.
-    fn parse_nonce(&self) -> Option<u64> {
+    pub(super) fn parse_nonce(&self) -> Option<u64> {
         let comment =
             self.subver.split(['(', ')']).nth(1).filter(|_| self.is_sidecar() && !self.inbound);
         u64::from_str_radix(comment?, 16).ok()
+    }
+
+    /// Whether it is outbound, and its handshake is incomplete.
+    pub(super) fn is_dialing(&self) -> bool {
+        !self.inbound && !self.bytesrecv_per_msg.contains_key("verack")
     }
 
     fn is_sidecar(&self) -> bool {
@@ -170,6 +181,14 @@ impl RpcClient {
 
     pub(super) fn fetch_peers(&self) -> Result<Vec<PeerInfo>, RpcError> {
         self.call_method("getpeerinfo", json!([]))
+    }
+
+    pub(super) fn ping_peers(&self) -> Result<(), RpcError> {
+        self.call_method("ping", json!([]))
+    }
+
+    pub(super) fn disconnect_peer(&self, peer_id: u64) -> Result<(), RpcError> {
+        self.call_method("disconnectnode", json!(["", peer_id]))
     }
 
     pub(super) fn fetch_mempool_info(&self) -> Result<MempoolInfo, RpcError> {

@@ -12,18 +12,23 @@ use serde_json::{Value, json};
 use super::fixture::{Host, create_network};
 use crate::mock_peer::{MockPeer, Reward, TestChain};
 
+fn read_message(mut input: &TcpStream) -> io::Result<Vec<u8>> {
+    let mut message = vec![0; 24];
+    input.read_exact(&mut message)?;
+    let length = u32::from_le_bytes(message[16..20].try_into().unwrap());
+    input.take(length.into()).read_to_end(&mut message)?;
+    Ok(message)
+}
+
 /// Forwards whole messages, except for the blocks whose indices are in `dropped_indices`.
 fn forward_messages(
-    mut input: &TcpStream,
+    input: &TcpStream,
     mut output: &TcpStream,
     dropped_indices: Range<usize>,
 ) -> io::Result<()> {
     let mut block_count = 0;
     loop {
-        let mut message = vec![0; 24];
-        input.read_exact(&mut message)?;
-        let length = u32::from_le_bytes(message[16..20].try_into().unwrap());
-        input.take(length.into()).read_to_end(&mut message)?;
+        let message = read_message(input)?;
         let is_block = message[4..].starts_with(b"block\0");
         if !(is_block && dropped_indices.contains(&block_count)) {
             output.write_all(&message)?;
@@ -89,15 +94,48 @@ fn has_timely_commit(apply_fault: impl FnOnce(&mut Host, &TestChain)) -> bool {
     })
 }
 
+/// Starts a proxy to `address`. From the server's first message with `command` on, its first
+/// connection carries nothing to the client, and stays open.
+fn start_half_open_proxy(address: SocketAddr, command: &'static str) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let proxy_address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        for (index, mut client) in listener.incoming().flatten().enumerate() {
+            thread::spawn(move || -> io::Result<()> {
+                let server = TcpStream::connect(address)?;
+                let (mut input, mut output) = (client.try_clone()?, server.try_clone()?);
+                thread::spawn(move || {
+                    io::copy(&mut input, &mut output).ok();
+                    io::copy(&mut input, &mut io::sink())
+                });
+                loop {
+                    let message = read_message(&server)?;
+                    if index == 0 && message[4..].starts_with(command.as_bytes()) {
+                        return Ok(());
+                    }
+                    client.write_all(&message)?;
+                }
+            });
+        }
+    });
+    proxy_address
+}
+
 #[test]
 #[ignore = "needs litecoind"]
-#[should_panic(expected = "bug 434: no commit within 30 s")]
 fn full_node_in_initial_sync_gets_blocks_although_its_connection_carries_none() {
-    let is_timely = has_timely_commit(|host, chain| {
-        host.full_node.call_rpc::<Value>("gettxoutsetinfo", json!([]));
-        host.full_node.restart(&[MockPeer::start(chain).address], &["-maxtipage=-100000"]);
+    thread::scope(|scope| {
+        for command in ["version", "verack", "headers", "block"] {
+            scope.spawn(move || {
+                let is_timely = has_timely_commit(|host, _| {
+                    host.full_node.call_rpc::<Value>("gettxoutsetinfo", json!([]));
+                    let proxy_address = start_half_open_proxy(host.listen_address, command);
+                    host.full_node.restart(&[proxy_address], &["-maxtipage=-100000"]);
+                });
+                assert!(is_timely, "no commit within 30 s of a silence from {command} on");
+            });
+        }
     });
-    assert!(is_timely, "bug 434: no commit within 30 s");
 }
 
 #[test]

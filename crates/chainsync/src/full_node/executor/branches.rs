@@ -8,6 +8,7 @@ use crate::full_node::fork::Fork;
 use crate::full_node::prober::Prober;
 use crate::full_node::reply::{MARKED_INVALID_REASON, RpcError, Verdict};
 use crate::full_node::rpc::{PeerInfo, Tip, list_nonces};
+use crate::full_node::silence::SilenceAction;
 use crate::full_node::status::Offer;
 use crate::reader::{Lease, LoadError};
 
@@ -77,6 +78,23 @@ impl FullNodeExecutor {
         result
     }
 
+    /// Makes the full node replace a half-open connection, which the sidecar cannot close.
+    fn check_connection(&mut self, peers: &[PeerInfo]) {
+        let result = match self.silence.record_peers(self.started_at.elapsed(), peers) {
+            Some(SilenceAction::Ping) => self.rpc.ping_peers(),
+            Some(SilenceAction::Disconnect { peer_id }) => {
+                self.rpc.disconnect_peer(peer_id).inspect(|()| {
+                    tracing::info!(peer_id, "closed a silent connection of the full node")
+                })
+            }
+            None => Ok(()),
+        };
+        // The connection may have ended by itself, or `rpcwhitelist` may lack the method.
+        if let Err(error) = result {
+            tracing::debug!(%error, "cannot check the connection of the full node");
+        }
+    }
+
     /// Asks for the verdict on the block at `height`.
     pub(super) fn probe_block(
         &mut self,
@@ -85,6 +103,7 @@ impl FullNodeExecutor {
         offer: Offer,
     ) -> Result<(), PollError> {
         let peers = self.rpc.fetch_peers()?;
+        self.check_connection(&peers);
         let is_downloading = |peer: &PeerInfo| peer.has_sent_block() || peer.has_block_requests();
         self.idle_cause = if peers.is_empty() {
             Some((height, NO_PEER_DETAIL))

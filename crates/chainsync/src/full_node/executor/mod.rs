@@ -16,6 +16,7 @@ use super::prober::{LostReplyDetector, Prober};
 use super::reply::RpcError;
 use super::retention::{FlushNeed, Retention};
 use super::rpc::{RpcClient, Tip, list_nonces};
+use super::silence::SilenceDetector;
 use super::status::Offer;
 use super::{FullNode, FullNodeMonitor, FullNodeState};
 use crate::executor::ExecutorContext;
@@ -76,6 +77,7 @@ pub(crate) struct FullNodeExecutor {
     is_flush_forbidden: bool,
     prober: Prober,
     lost_replies: LostReplyDetector,
+    silence: SilenceDetector,
     /// The block of the last verdict.
     rejected_block: Option<BlockId>,
     /// Set if the sidecar still offers `rejected_block` after its verdict.
@@ -111,6 +113,7 @@ impl FullNodeExecutor {
             is_flush_forbidden: false,
             prober: Prober::default(),
             lost_replies: LostReplyDetector::default(),
+            silence: SilenceDetector::default(),
             rejected_block: None,
             rejection_detail: None,
             idle_cause: None,
