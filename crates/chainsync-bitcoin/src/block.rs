@@ -1,10 +1,13 @@
 //! Checks that every byte of a serialized block is committed to by its header.
 
+use bitcoin::Opcode;
+use bitcoin::opcodes::all::{OP_PUSHNUM_8, OP_PUSHNUM_9};
+
 use crate::chain::MERKLE_ROOT_OFFSET;
 use crate::hash::{Hash, create_message, hash_messages, hash_parts};
 use crate::merkle::MerkleTree;
 use crate::reader::ParseError;
-use crate::transaction::{Transaction, walk_batches, walk_transactions};
+use crate::transaction::{NULL_OUTPOINT, Transaction, walk_batches, walk_transactions};
 
 /// Limit on a block's weight, and therefore on its length.
 pub(crate) const MAX_BLOCK_WEIGHT: usize = bitcoin::Weight::MAX_BLOCK.to_wu() as usize;
@@ -115,16 +118,42 @@ pub(crate) fn verify_block(
     }
 }
 
+/// Whether `script` is the version `opcode` and a push of 32 bytes.
+fn is_witness_program(script: &[u8], opcode: Opcode) -> bool {
+    script.len() == 34 && script.starts_with(&[opcode.to_u8(), 32])
+}
+
 /// Whether a verified Litecoin block commits to an MWEB extension block. Its last transaction then
-/// pays first to a version 8 witness program: `OP_8` and a push of 32 bytes. Unlike a payment to
-/// such an address, it spends only outputs that need no signature.
+/// pays first to a version 8 witness program. Without a signature, it spends output 0 of the previous
+/// such transaction, if there is one, and then exactly the block's version 9 outputs.
 pub(crate) fn has_extension_block(block: &[u8]) -> bool {
     let mut last = None;
     let result = walk_transactions::<ParseError>(block, |index, transaction| {
         last = Some(transaction).filter(|_| index > 0);
         Ok(())
     });
-    let last = result.ok().and(last).filter(|last| !last.has_unlocking_data());
-    let first_output = last.and_then(|last| last.iter_outputs().next());
-    matches!(first_output, Some((_, [0x58, 0x20, program @ ..])) if program.len() == 32)
+    let Some(last) = result.ok().and(last).filter(|last| !last.has_unlocking_data()) else {
+        return false;
+    };
+    let mut inputs = last.iter_unsigned_inputs().map(|input| &input[..NULL_OUTPOINT.len()]);
+    last.iter_outputs().next().is_some_and(|(_, script)| is_witness_program(script, OP_PUSHNUM_8))
+        && (are_peg_ins(block, inputs.clone())
+            || (inputs.next().is_some_and(|it| it.ends_with(&[0; 4]))
+                && are_peg_ins(block, inputs)))
+}
+
+/// Whether `outpoints` are the version 9 outputs of `block` between its first and its last transaction.
+fn are_peg_ins<'a>(block: &[u8], mut outpoints: impl Iterator<Item = &'a [u8]>) -> bool {
+    let mut is_match = true;
+    let result = walk_transactions::<ParseError>(block, |_, transaction| {
+        let is_inner = !transaction.is_coinbase() && !block.ends_with(transaction.bytes);
+        let txid = std::cell::LazyCell::new(|| hash_parts(&transaction.strip_witnesses()));
+        for (index, (_, script)) in (0u32..).zip(transaction.iter_outputs()) {
+            if is_inner && is_witness_program(script, OP_PUSHNUM_9) {
+                is_match &= outpoints.next() == Some(&[&txid[..], &index.to_le_bytes()].concat());
+            }
+        }
+        Ok(())
+    });
+    result.is_ok() && is_match && outpoints.next().is_none()
 }

@@ -94,13 +94,18 @@ impl<'a> Transaction<'a> {
         matches!(self.inputs_and_outputs, [1, input @ ..] if input.starts_with(&NULL_OUTPOINT))
     }
 
-    /// Whether any input has a script or a witness.
-    pub(crate) fn has_unlocking_data(&self) -> bool {
+    /// Iterates over the inputs. Those after the first with a script are misaligned.
+    pub(crate) fn iter_unsigned_inputs(&self) -> impl Iterator<Item = &'a [u8]> + Clone {
         let mut reader = Reader(self.inputs_and_outputs);
         let input_count = reader.read_size().unwrap_or(0);
         // An input without a script is an outpoint, a length of zero and a sequence number.
-        let mut inputs = reader.0.chunks_exact(NULL_OUTPOINT.len() + 5).take(input_count);
-        self.has_witness() || inputs.any(|input| input[NULL_OUTPOINT.len()] != 0)
+        reader.0.chunks_exact(NULL_OUTPOINT.len() + 5).take(input_count)
+    }
+
+    /// Whether any input has a script or a witness.
+    pub(crate) fn has_unlocking_data(&self) -> bool {
+        self.has_witness()
+            || self.iter_unsigned_inputs().any(|input| input[NULL_OUTPOINT.len()] != 0)
     }
 
     /// Iterates over the value and the script of each output.

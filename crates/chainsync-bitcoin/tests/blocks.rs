@@ -246,19 +246,46 @@ fn signed_payment_to_a_version_8_witness_program_is_no_extension_block() {
     ];
     let results = inputs.map(|input| {
         let mut block = build_block(2);
-        block.txdata[1].input.push(input);
+        let previous_output = OutPoint::new(Txid::all_zeros(), 0);
+        block.txdata[1].input = vec![TxIn { previous_output, ..input }];
         block.txdata[1].output[0] = build_output(1, [&[0x58, 0x20][..], &[7; 32]].concat());
         chain.find_unsupported_feature(&serialize(&block)).is_some()
     });
     assert_eq!(results, [true, false, false]);
 }
 
-/// It spends an anyone-can-spend output, which the block alone does not tell from a peg-in.
+/// Whether a block counts as MWEB whose last transaction spends the outputs with `old_indices` of an
+/// earlier block, and then `spent_count` of the block's `peg_in_count` version 9 outputs.
+fn is_extension_block(old_indices: &[u32], peg_in_count: usize, spent_count: u32) -> bool {
+    let (chain, mut block) = (BitcoinChain::new(&Preset::LITECOIN_REGTEST), build_block(3));
+    let build_payment = |version| build_output(1, [&[version, 0x20][..], &[7; 32]].concat());
+    block.txdata[1].output.extend(vec![build_payment(0x59); peg_in_count]);
+    let old = old_indices.iter().map(|index| OutPoint::new(Txid::all_zeros(), *index));
+    let new = (1..=spent_count).map(|index| OutPoint::new(block.txdata[1].compute_txid(), index));
+    block.txdata[2].input =
+        old.chain(new).map(|previous_output| TxIn { previous_output, ..TxIn::default() }).collect();
+    block.txdata[2].output = vec![build_payment(0x58), build_payment(0x59)];
+    chain.find_unsupported_feature(&serialize(&block)).is_some()
+}
+
+#[test]
+fn unsigned_payment_to_a_version_8_witness_program_is_no_extension_block() {
+    for (old_indices, peg_in_count, spent_count, expected) in [
+        (&[1][..], 0, 0, false),
+        (&[0, 0], 0, 0, false),
+        (&[0], 2, 1, false),
+        (&[], 1, 2, false),
+        (&[], 2, 2, true),
+        (&[0], 2, 2, true),
+    ] {
+        let actual = is_extension_block(old_indices, peg_in_count, spent_count);
+        assert_eq!(actual, expected, "{old_indices:?}, {spent_count} of {peg_in_count} peg-ins");
+    }
+}
+
+/// The block alone does not tell it from an MWEB block without peg-ins.
 #[test]
 #[should_panic(expected = "bug 425: an unsigned payment counts as MWEB")]
-fn unsigned_payment_to_a_version_8_witness_program_is_no_extension_block() {
-    let (chain, mut block) = (BitcoinChain::new(&Preset::LITECOIN_REGTEST), build_block(2));
-    block.txdata[1].output[0] = build_output(1, [&[0x58, 0x20][..], &[7; 32]].concat());
-    let feature = chain.find_unsupported_feature(&serialize(&block));
-    assert_eq!(feature, None, "bug 425: an unsigned payment counts as MWEB");
+fn unsigned_spend_of_output_0_to_a_version_8_witness_program_is_no_extension_block() {
+    assert!(!is_extension_block(&[0], 0, 0), "bug 425: an unsigned payment counts as MWEB");
 }
