@@ -81,12 +81,16 @@ impl<S: Storage> Coordinator<S> {
                 &self.peers,
                 tip_height,
             ),
-            count: self.peers.len(),
             is_dialing: self.connector.is_dialing(self.clock.now()),
             future_block_count: self.tree.count_future_blocks().unwrap_or(0.0),
             ..PeerSummary::default()
         };
-        for (id, peer) in self.peers.iter() {
+        // The full node, like the listener's other clients, has its chain from this node.
+        let is_sidecar = self.get_validation_status().is_some();
+        let is_client =
+            |peer: &Peer| is_sidecar && peer.is_inbound() && !peer.capabilities().skeletons;
+        for (id, peer) in self.peers.iter().filter(|(_, peer)| !is_client(peer)) {
+            summary.count += 1;
             summary.has_committed_block |= (peer.is_source()
                 || self.tree.trust.role == Role::Follower)
                 && peer.common_height() >= self.commit.durable().committed.height;

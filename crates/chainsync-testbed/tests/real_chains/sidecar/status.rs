@@ -129,3 +129,20 @@ fn full_node_is_watched_while_the_disk_is_full() {
     host.full_node.process = None;
     host.wait_for_state(FullNodeState::Down, "is unreachable");
 }
+
+#[test]
+#[ignore = "needs litecoind"]
+fn sidecar_whose_only_connection_is_its_full_node_is_not_ready() {
+    let (chain, source, mut host) = create_network(200);
+    host.start();
+    host.wait_for_chain(&chain);
+    host.sidecar.config.peers = vec![crate::process::draw_address().to_string()];
+    host.sidecar.restart();
+    host.sidecar.wait_for_status("the stall names the missing peers", |status| {
+        assert!(!host.sidecar.is_ready(), "{status:?}");
+        status.peer_count == 1 && status.stall_code.as_deref() == Some("no_peers")
+    });
+    host.sidecar.config.peers = vec![source.address.to_string()];
+    host.sidecar.restart();
+    host.sidecar.wait_for_status("the sidecar is ready", |_| host.sidecar.is_ready());
+}
