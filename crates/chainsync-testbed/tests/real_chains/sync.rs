@@ -1,5 +1,8 @@
 //! The daemon as a client of `litecoind`.
 
+use bitcoin::hex::FromHex;
+use chainsync_bitcoin::{BitcoinChain, Preset};
+use chainsync_core::Chain;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -58,11 +61,12 @@ fn daemon_syncs_while_a_peer_is_killed_and_follows_a_block_and_a_reorg() {
     daemon.stop_and_verify();
 }
 
-#[test]
-#[ignore = "needs litecoind"]
-fn daemon_stalls_below_the_first_mweb_block() {
-    let miner =
-        FullNode::start(&[], &["-fallbackfee=0.001", "-keypool=10", "-vbparams=mweb:0:9999999999"]);
+/// Starts a node with 451 blocks, which use MWEB from height 432.
+fn start_mweb_miner() -> FullNode {
+    // `rpcserialversion` strips the extension blocks from the replies to `getblock`.
+    let options =
+        ["-fallbackfee=0.001", "-keypool=10", "-vbparams=mweb:0:9999999999", "-rpcserialversion=1"];
+    let miner = FullNode::start(&[], &options);
     miner.wait_for_height(0);
     miner.call_rpc::<Value>("createwallet", json!(["miner"]));
     [120, 311].into_iter().for_each(|count| miner.mine_blocks(count));
@@ -71,7 +75,30 @@ fn daemon_stalls_below_the_first_mweb_block() {
     miner.mine_blocks(20);
     let block: Value = miner.call_rpc("getblock", json!([miner.fetch_hash(432)]));
     assert!(block["mweb"].is_object(), "{block}");
+    miner
+}
 
+/// So no rule on the bytes of a chain tells MWEB from every payment of the same form.
+#[test]
+#[ignore = "needs litecoind"]
+fn stripped_mweb_blocks_are_recognized_but_also_valid_without_mweb() {
+    let miner = start_mweb_miner();
+    let (plain_node, chain) =
+        (FullNode::start(&[], &[]), BitcoinChain::new(&Preset::LITECOIN_REGTEST));
+    plain_node.wait_for_start();
+    for height in 1..=451 {
+        let block: String = miner.call_rpc("getblock", json!([miner.fetch_hash(height), 0]));
+        let feature = chain.find_unsupported_feature(&Vec::from_hex(&block).unwrap());
+        assert_eq!(feature.is_some(), height >= 432, "{height}");
+        assert_eq!(plain_node.call_rpc::<Value>("submitblock", json!([block])), Value::Null);
+    }
+    assert_eq!(plain_node.fetch_hash(451), miner.fetch_hash(451));
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn daemon_stalls_below_the_first_mweb_block() {
+    let miner = start_mweb_miner();
     let mut daemon = miner.create_daemon(&[miner.listen_address]);
     // The second process finds the block staged.
     for _ in 0..2 {
