@@ -153,6 +153,9 @@ pub struct CommitState {
     pub invalid_blocks: Vec<BlockId>,
     /// A verified chain with more work than the main log, which forked below `released`.
     pub deep_fork: Option<DeepFork>,
+    /// Verified chains that win if unvalidated blocks are invalid. At most
+    /// [`crate::Rival::MAX_STORED_COUNT`].
+    pub rivals: Vec<crate::Rival>,
     /// Each signer's highest signature of a block in the main log, or else the signatures that
     /// contradict it. At most [`CommitState::MAX_SIGNATURES`].
     pub signatures: Vec<BlockSignature>,
@@ -178,6 +181,7 @@ impl CommitState {
             backfill: None,
             invalid_blocks: Vec::new(),
             deep_fork: None,
+            rivals: Vec::new(),
             signatures: Vec::new(),
             signer_conflict: None,
             source_ids: [0; 3],

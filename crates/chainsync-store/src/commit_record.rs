@@ -9,7 +9,8 @@ use std::path::Path;
 
 use bytes::{Buf, BufMut, TryGetError};
 use chainsync_core::{
-    BlockHash, BlockId, BlockSignature, CommitState, DeepFork, PublicKey, SignerConflict, Work,
+    BlockHash, BlockId, BlockSignature, CommitState, DeepFork, PublicKey, Rival, SignerConflict,
+    Work,
 };
 
 use crate::OpenError;
@@ -22,13 +23,14 @@ pub const FORMAT_VERSION: u32 = 1;
 const MAGIC: &[u8; 16] = b"chainsync store\n";
 pub(crate) const COPY_LENGTH: usize = 4096;
 const SLOT_LENGTH: usize = 2 * COPY_LENGTH;
-/// With signatures, only the newest marks of invalid blocks may fit: 41 beside 16 signatures.
+/// Beside signatures and rivals, only the newest marks of invalid blocks may fit.
 const LIST_CAPACITY: usize = COPY_LENGTH - 280;
 /// The most marks in a record. The older ones are in a file of their own.
 pub(crate) const MAX_RECORDED_MARKS: usize = 64;
 pub(crate) const BLOCK_LENGTH: usize = 40;
 const SIGNATURE_LENGTH: usize = 32 + BLOCK_LENGTH + 64;
 const CONFLICT_LENGTH: usize = 2 * BLOCK_LENGTH + 8;
+const RIVAL_LENGTH: usize = 8 + 32 + BLOCK_LENGTH + 4;
 pub(crate) const FILE_LENGTH: usize = 2 * SLOT_LENGTH;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -89,7 +91,8 @@ impl CommitRecord {
         copy.put_u32_le(self.segments.end);
         copy.put_u64_le(state.first_body_height);
         let evidence_length = state.signatures.len() * SIGNATURE_LENGTH
-            + state.signer_conflict.map_or(0, |_| CONFLICT_LENGTH);
+            + state.signer_conflict.map_or(0, |_| CONFLICT_LENGTH)
+            + state.rivals.len() * RIVAL_LENGTH;
         let max_count = MAX_RECORDED_MARKS.min((LIST_CAPACITY - evidence_length) / BLOCK_LENGTH);
         let invalid_blocks = state.invalid_blocks.rchunks(max_count).next().unwrap_or_default();
         copy.put_u8(invalid_blocks.len() as u8);
@@ -111,6 +114,8 @@ impl CommitRecord {
         }
         encode_conflict(&mut copy, state.signer_conflict);
         state.source_ids.into_iter().for_each(|id| copy.put_u32_le(id));
+        copy.put_u8(state.rivals.len() as u8);
+        state.rivals.iter().for_each(|rival| encode_rival(&mut copy, rival));
         copy.resize(COPY_LENGTH, 0);
         write_checksum(0, &mut copy);
         copy
@@ -150,6 +155,9 @@ impl CommitRecord {
                 payload.try_get_u32_le()?,
                 payload.try_get_u32_le()?,
             ],
+            rivals: (0..payload.try_get_u8()?)
+                .map(|_| decode_rival(payload))
+                .collect::<Result<_, _>>()?,
         };
         Ok(Self { genesis_hash, sequence, header_count, segments, state })
     }
@@ -163,6 +171,7 @@ impl CommitRecord {
             && self.segments.end < u32::MAX / 2
             && self.state.invalid_blocks.len() <= CommitState::MAX_INVALID_BLOCKS
             && self.state.signatures.len() <= CommitState::MAX_SIGNATURES
+            && self.state.rivals.len() <= Rival::MAX_STORED_COUNT
             && self.state.backfill.as_ref().is_none_or(|heights| {
                 (1..=heights.end).contains(&heights.start)
                     && heights.end < self.state.first_body_height
@@ -182,6 +191,22 @@ fn decode_deep_fork(payload: &mut &[u8]) -> Result<Option<DeepFork>, TryGetError
     let fork_height = payload.try_get_u64_le()?;
     let work = Work::from_le_bytes(decode_hash(payload)?.0);
     Ok((!work.is_zero()).then_some(DeepFork { fork_height, work }))
+}
+
+fn encode_rival(copy: &mut Vec<u8>, rival: &Rival) {
+    copy.put_u64_le(rival.fork_height);
+    copy.put_slice(&rival.work.to_le_bytes::<32>());
+    encode_block(copy, &rival.tip.unwrap_or_default());
+    copy.put_u32_le(rival.source_id);
+}
+
+fn decode_rival(payload: &mut &[u8]) -> Result<Rival, TryGetError> {
+    Ok(Rival {
+        fork_height: payload.try_get_u64_le()?,
+        work: Work::from_le_bytes(decode_hash(payload)?.0),
+        tip: Some(decode_block(payload)?).filter(|tip| tip.height > 0),
+        source_id: payload.try_get_u32_le()?,
+    })
 }
 
 fn encode_conflict(copy: &mut Vec<u8>, conflict: Option<SignerConflict>) {

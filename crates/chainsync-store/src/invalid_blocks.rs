@@ -14,7 +14,7 @@ use crate::fs::OpenMode;
 const FILE_NAME: &str = "invalid_blocks";
 const NEW_FILE_NAME: &str = "invalid_blocks.new";
 /// Every record has room for more marks, so one with at most this many has them all.
-const MAX_INLINE_COUNT: usize = 32;
+const MAX_INLINE_COUNT: usize = 16;
 
 /// Durably replaces the file with `blocks`, if they need it. Precedes the record that has them.
 pub(crate) fn save_marks(root: &Directory, blocks: &[BlockId]) -> io::Result<()> {

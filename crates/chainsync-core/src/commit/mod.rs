@@ -18,7 +18,7 @@ use retention::{BodyRanges, Retention};
 
 use crate::meter::Seconds;
 use crate::tree::Result;
-use crate::{Action, BlockId, BlockSignature, CommitState, DeepFork, Run};
+use crate::{Action, BlockId, BlockSignature, CommitState, DeepFork, Rival, Run};
 
 /// Least time between commits. Each costs several disk syncs.
 const COMMIT_INTERVAL: Seconds = 0.02;
@@ -132,6 +132,8 @@ pub(crate) struct Committer {
     relay_height: u64,
     /// See [`CommitState::source_ids`].
     source_ids: [u32; 3],
+    /// See [`CommitState::rivals`].
+    rivals: Vec<Rival>,
     retention: Retention,
     /// The uncommitted heights whose bodies this process has neither written nor read. An index
     /// entry alone does not prove that its body exists.
@@ -169,6 +171,7 @@ impl Committer {
             consumer_height: u64::MAX,
             relay_height: u64::MAX,
             source_ids: durable.source_ids,
+            rivals: durable.rivals.clone(),
             retention: Retention::new(&durable),
             durable,
         }
@@ -185,6 +188,10 @@ impl Committer {
 
     pub(crate) fn set_source_ids(&mut self, ids: [u32; 3]) {
         self.source_ids = ids;
+    }
+
+    pub(crate) fn set_rivals(&mut self, rivals: Vec<Rival>) {
+        self.rivals = rivals;
     }
 
     pub(crate) fn set_relay_height(&mut self, height: u64) {
@@ -652,6 +659,7 @@ impl Committer {
             || signatures != self.durable.signatures
             || self.source_ids != self.durable.source_ids
             || chain.get_signer_conflict() != self.durable.signer_conflict
+            || self.rivals != self.durable.rivals
             || chain.get_deep_fork() != self.durable.deep_fork
             || chain.get_invalid_blocks() != self.durable.invalid_blocks;
         let is_blocked =
@@ -668,6 +676,7 @@ impl Committer {
             first_body_height: ranges.first_body_height,
             backfill: ranges.backfill.clone(),
             deep_fork: chain.get_deep_fork(),
+            rivals: self.rivals.clone(),
             signatures,
             signer_conflict: chain.get_signer_conflict(),
             source_ids: self.source_ids,

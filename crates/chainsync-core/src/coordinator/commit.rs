@@ -150,6 +150,7 @@ impl<S: Storage> Coordinator<S> {
     }
 
     fn apply_rejection(&mut self, block: BlockId) -> Result<()> {
+        self.remove_invalid_rivals(block.height);
         self.run_header_step(|headers, context| headers.reject_block(context, block))?;
         self.commit.finish_rejection();
         // Even executed blocks may have passed only because of the work of the invalid branch.

@@ -68,7 +68,7 @@ impl<S: Storage> Coordinator<S> {
             self.offered_tip = self.commit.durable().committed;
         }
         self.bodies.truncate(&mut self.peers, height);
-        self.validation.iter_mut().for_each(|validation| validation.handle_reorg(height));
+        self.truncate_validation(height);
         self.announcer.handle_reorg(height);
         self.progress.handle_reorg(height);
         self.actions.push_back(Action::Reorg { height });

@@ -69,7 +69,9 @@ impl<S: Storage> Coordinator<S> {
             leader_work: leader.work,
             is_blocked_by_invalid_block: self.is_blocked_by_invalid_block(),
             repair_height: self.headers.get_repair_height(),
-            conflict: self.find_chain_conflict().or_else(|| self.find_contest_stall()),
+            conflict: (self.find_chain_conflict())
+                .or_else(|| self.find_rival_stall())
+                .or_else(|| self.find_contest_stall()),
         }
     }
 

@@ -9,12 +9,12 @@ use crate::tree::{Result, Role, Tree};
 use crate::{Config, LogId, PeerId, Storage, SyncState};
 
 /// Returns the stored id of an item of `sources`, or without one, of all discovered peers.
-fn compute_source_id(item: Option<&str>) -> u32 {
+pub(super) fn compute_source_id(item: Option<&str>) -> u32 {
     let [a, b, c, d, ..] = *blake3::hash(item.unwrap_or_default().as_bytes()).as_bytes();
     u32::from_le_bytes([a, b, c, d]).max(1)
 }
 
-fn is_source_listed(config: &Config, id: u32) -> bool {
+pub(super) fn is_source_listed(config: &Config, id: u32) -> bool {
     let items = config.sources.iter().map(|item| Some(&**item));
     items.chain(config.is_discovery_enabled().then_some(None)).any(|it| compute_source_id(it) == id)
 }

@@ -3,28 +3,21 @@
 //! The commit limit counts the work of headers, and so that of invalid blocks. Where the executor
 //! can tell, a block also needs its depth at the highest valid one.
 
+mod rivals;
+mod ties;
+
+use rivals::Rivals;
+use ties::Tie;
+
 use super::Coordinator;
-use crate::meter::Seconds;
 use crate::tree::{Result, Role};
-use crate::{BlockId, LogId, Storage, ValidationStatus, Work, WorkRule};
+use crate::{BlockId, Storage, ValidationStatus, Work, WorkRule};
 
 /// Blocks evaluated in one pass.
 const STEP_COUNT: u64 = 4096;
-/// Time without the next body after which a branch of equal work replaces the main log's.
-const MIN_TIE_TIMEOUT: Seconds = 5.0;
-
-/// The lowest missing body of the main log.
-#[derive(Clone, Copy, Debug)]
-struct MissingBody {
-    height: u64,
-    tip_work: Work,
-    missing_since: Seconds,
-    /// Doubles with each switch at the same `tip_work`, so that slow peers can finish a body.
-    timeout: Seconds,
-}
 
 /// Heights in the main log.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default)]
 pub(super) struct Validation {
     valid_height: u64,
     /// The highest block on the executor's current chain, and the total work of that chain.
@@ -37,16 +30,8 @@ pub(super) struct Validation {
     /// See [`crate::Event::Validated`].
     awaited_height: u64,
     is_evaluated: bool,
-    missing_body: Option<MissingBody>,
-}
-
-impl Validation {
-    pub(super) fn handle_reorg(&mut self, height: u64) {
-        self.valid_height = self.valid_height.min(height);
-        self.deep_height = self.deep_height.min(height);
-        self.common_height = self.common_height.min(height);
-        self.matched_height = self.matched_height.min(height);
-    }
+    rivals: Rivals,
+    tie: Tie,
 }
 
 impl<S: Storage> Coordinator<S> {
@@ -55,7 +40,19 @@ impl<S: Storage> Coordinator<S> {
     pub fn require_validation(&mut self) {
         self.commit.require_body_checks();
         let valid_height = self.commit.durable().committed.height;
-        self.validation = Some(Validation { valid_height, ..Validation::default() });
+        let rivals = Rivals::new(&self.commit.durable().rivals, self.tree.get_main_tip());
+        self.validation = Some(Validation { valid_height, rivals, ..Validation::default() });
+    }
+
+    /// Forgets the validation of the blocks above `height`, which have left the main log.
+    pub(super) fn truncate_validation(&mut self, height: u64) {
+        let Some(validation) = &mut self.validation else { return };
+        validation.valid_height = validation.valid_height.min(height);
+        validation.deep_height = validation.deep_height.min(height);
+        validation.common_height = validation.common_height.min(height);
+        validation.matched_height = validation.matched_height.min(height);
+        let best_work = self.tree.find_best().map_or(Work::ZERO, |best| best.work);
+        validation.rivals.handle_reorg(height, best_work);
     }
 
     pub(super) fn handle_validated(
@@ -102,39 +99,13 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn update_validation(&mut self) -> Result<()> {
         self.switch_tied_branch();
-        let result = self.evaluate_depth();
+        let result = self.update_rivals().and(self.evaluate_depth());
         // A checkpoint or a signature also confirms blocks that the executor has not connected.
-        let blocked = self.validation.filter(|it| {
+        let blocked = self.validation.as_ref().filter(|it| {
             self.commit.executed_height() >= self.get_confirmed_height().min(it.common_height)
         });
         self.bodies.set_awaited_height(blocked.map_or(0, |it| it.awaited_height));
         result
-    }
-
-    /// Gives up a branch whose next body does not arrive for one of equal work.
-    fn switch_tied_branch(&mut self) {
-        let is_follower = self.tree.trust.role == Role::Follower;
-        let Some(validation) = self.validation.as_mut().filter(|_| !is_follower) else { return };
-        let (now, tip_work) = (self.clock.now(), self.tree.get_main_tip().work);
-        let Some(head) = self.bodies.window().get_requestable_head() else {
-            validation.missing_body.iter_mut().for_each(|body| body.missing_since = now);
-            return;
-        };
-        let height = head.run.first_height;
-        validation.missing_body.take_if(|body| body.tip_work != tip_work);
-        let initial =
-            MissingBody { height, tip_work, missing_since: now, timeout: MIN_TIE_TIMEOUT };
-        let body = validation.missing_body.get_or_insert(initial);
-        if body.height != height {
-            (body.height, body.missing_since) = (height, now);
-        }
-        if now - body.missing_since >= body.timeout
-            && let Some(tip) = self.tree.find_tied_tip(height)
-        {
-            (body.missing_since, body.timeout) = (now, 2.0 * body.timeout);
-            self.tree.prefer_tip(tip);
-            self.has_pending_work = true;
-        }
     }
 
     fn evaluate_depth(&mut self) -> Result<()> {
@@ -165,28 +136,14 @@ impl<S: Storage> Coordinator<S> {
 
     /// See [`ValidationStatus::confirmed_height`].
     pub(super) fn get_confirmed_height(&self) -> u64 {
-        let Some(validation) = self.validation else { return u64::MAX };
+        let Some(validation) = &self.validation else { return u64::MAX };
         let (height, tip) =
             (validation.deep_height.max(self.get_base_height()), self.tree.get_main_tip());
         // A later, heavier header does not take its depth from a block that has passed the rule.
         let is_complete =
             validation.common_height == tip.id.height && self.tree.find_best() == Some(tip);
         let height = if is_complete { height.max(self.limit.unheld_height()) } else { height };
-        height.min(self.find_rival_height(validation)).max(self.get_base_height())
-    }
-
-    /// Returns the lowest fork of a chain that would win if the unvalidated blocks were invalid.
-    fn find_rival_height(&self, validation: Validation) -> u64 {
-        let (tree, role) = (&self.tree, self.tree.trust.role);
-        let trusted_height = tree.get_trusted_height();
-        let tips = tree.iter_tips().filter(|_| role == Role::Standalone);
-        let sources = tree.trust.sources.iter().filter(|_| role == Role::Signer);
-        tips.chain(sources.map(|id| tree.get_pin(*id)))
-            .filter(|tip| tree.anchor.is_satisfied_by(tip.id.height, tip.work))
-            .filter(|tip| tip.log != LogId::MAIN && tip.work > validation.valid_work)
-            .map(|tip| tree.find_fork(tip).id.height)
-            .filter(|height| *height >= trusted_height)
-            .fold(u64::MAX, u64::min)
+        height.min(self.find_rival_height(validation.valid_work)).max(self.get_base_height())
     }
 
     /// The highest block whose body the commits up to the commit limit may need.
@@ -203,7 +160,7 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn get_validation_status(&self) -> Option<ValidationStatus> {
-        let valid_height = self.validation?.valid_height;
+        let valid_height = self.validation.as_ref()?.valid_height;
         Some(ValidationStatus {
             valid_height,
             trusted_height: self.tree.get_trusted_height(),

@@ -105,10 +105,9 @@ impl<S: Storage> Tree<S> {
         self.version += 1;
     }
 
-    /// Returns the tip of the oldest branch that has the main log's work, and can replace its block
-    /// at `height`. A replaced branch becomes the newest, so each is returned in turn.
-    pub(crate) fn find_tied_tip(&self, height: u64) -> Option<HeaderNode> {
-        let is_tied = |tip: &HeaderNode| {
+    /// Iterates over the tips that have the main log's work, and can replace its block at `height`.
+    pub(crate) fn iter_tied_tips(&self, height: u64) -> impl Iterator<Item = HeaderNode> {
+        let is_tied = move |tip: &HeaderNode| {
             tip.work == self.get_main_tip().work
                 && (self.irreversible_height..height).contains(&self.find_fork(*tip).id.height)
                 && self.is_stored(*tip)
@@ -116,7 +115,7 @@ impl<S: Storage> Tree<S> {
                 && self.find_present(*tip) == *tip
         };
         let tips = self.iter_candidates().filter(|tip| tip.log != LogId::MAIN);
-        tips.filter(is_tied).min_by_key(|tip| tip.log)
+        tips.filter(is_tied)
     }
 
     /// The extendable header with the most work, anchored or not, without any headers ahead of the

@@ -165,6 +165,19 @@ impl WorkRule {
         Ok(rule.check_fork_points(headers, heights, tip_work, 0)?.height - base_height)
     }
 
+    /// Returns a lower bound on the total work at which any block above `height` has its depth.
+    pub(crate) fn compute_min_tip_work(
+        &self,
+        headers: &impl HeaderChain,
+        height: u64,
+    ) -> Result<Work> {
+        let work = headers.read_header(height)?.total_work;
+        let span_start = headers.read_header(height.saturating_sub(MEAN_WORK_SPAN))?;
+        let mean_work =
+            (work - span_start.total_work) / Work::from(height.clamp(1, MEAN_WORK_SPAN));
+        Ok(work.saturating_add(self.block_count.saturating_mul(mean_work)))
+    }
+
     /// Returns the first of `heights` that fails as a fork point, or their end.
     fn check_fork_points(
         &self,

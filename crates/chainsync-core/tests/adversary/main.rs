@@ -13,3 +13,4 @@ mod release;
 mod resources;
 mod signers;
 mod storage;
+mod validation;

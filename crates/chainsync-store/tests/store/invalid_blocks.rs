@@ -1,6 +1,6 @@
 //! The marks of blocks that failed execution.
 
-use chainsync_core::{BlockId, CommitState, SigningKey};
+use chainsync_core::{BlockId, CommitState, Rival, SignerConflict, SigningKey, Work};
 use chainsync_store::fs::memory::Tail;
 
 use crate::fixtures::Disk;
@@ -20,5 +20,34 @@ fn every_mark_survives_a_power_cut_beside_the_most_signatures() {
         disk.open().commit(&state).unwrap();
         disk.file_system.cut_power(Tail::Lost);
         assert_eq!(disk.open().get_commit_state().invalid_blocks, state.invalid_blocks);
+    }
+}
+
+#[test]
+fn fullest_record_keeps_every_mark_and_rival() {
+    let (disk, chain) = Disk::with_chain(0, 10);
+    let block = chain.get_block(10);
+    let signature = SigningKey::from_secret(&[1; 32]).sign_block(chain.get_block(0).hash, block);
+    let rivals = (0..Rival::MAX_STORED_COUNT as u32).map(|index| Rival {
+        fork_height: index.into(),
+        work: Work::MAX,
+        tip: (index > 0).then_some(block),
+        source_id: !index,
+    });
+    for mark_count in 0..70 {
+        let state = CommitState {
+            invalid_blocks: (0..mark_count).map(|height| BlockId { height, ..block }).collect(),
+            signatures: vec![signature; CommitState::MAX_SIGNATURES],
+            signer_conflict: Some(SignerConflict {
+                signed: block,
+                other: block,
+                max_fork_height: None,
+            }),
+            rivals: rivals.clone().collect(),
+            ..chain.build_state(10, 1)
+        };
+        disk.open().commit(&state).unwrap();
+        disk.file_system.cut_power(Tail::Lost);
+        assert_eq!(disk.open().get_commit_state(), state);
     }
 }

@@ -118,6 +118,7 @@ impl Workload {
             deep_fork: committed
                 .is_multiple_of(3)
                 .then(|| DeepFork { fork_height: previous, work: Work::from(released + 1) }),
+            rivals: Vec::new(),
             signatures: Vec::new(),
             source_ids: [!released as u32, 1, 2],
             signer_conflict: committed.is_multiple_of(2).then(|| chainsync_core::SignerConflict {

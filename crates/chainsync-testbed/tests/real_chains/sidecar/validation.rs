@@ -269,7 +269,6 @@ fn full_node_follows_a_live_reorg_that_exceeds_the_staging_quota() {
 
 #[test]
 #[ignore = "needs litecoind"]
-#[should_panic(expected = "bug 239: the fork is committed")]
 fn rival_of_a_partly_valid_branch_outlives_a_restart() {
     let base = TestChain::new(BLOCK_LENGTH, 230).extend(200, Reward::Valid);
     let source = MockPeer::start(&base.extend(30, Reward::Valid));
@@ -285,7 +284,7 @@ fn rival_of_a_partly_valid_branch_outlives_a_restart() {
     host.restart_full_node();
     host.full_node.wait_for_height(220);
     host.sidecar.wait_for_status("the stall names the missing body", |status| {
-        assert!(status.committed_height <= 200, "bug 239: the fork is committed");
+        assert!(status.committed_height <= 200, "{status:?}");
         status.committed_height == 200 && status.stall_code.as_deref() == Some("body_unavailable")
     });
 }
@@ -316,7 +315,6 @@ fn headers_of_a_lighter_fork_do_not_pause_commits() {
 
 #[test]
 #[ignore = "needs litecoind"]
-#[should_panic(expected = "bug 443: no honest body within 30 s")]
 fn tied_branch_replaces_several_tips_whose_bodies_are_withheld() {
     let base = TestChain::new(BLOCK_LENGTH, 204).extend(200, Reward::Valid);
     let source = MockPeer::start(&base);
@@ -334,5 +332,5 @@ fn tied_branch_replaces_several_tips_whose_bodies_are_withheld() {
     let is_timely = chainsync_testbed::run::wait_until(std::time::Duration::from_secs(30), || {
         host.sidecar.wait_for_status("the API answers", |_| true).downloaded_height == 204
     });
-    assert!(is_timely, "bug 443: no honest body within 30 s");
+    assert!(is_timely, "no honest body within 30 s");
 }

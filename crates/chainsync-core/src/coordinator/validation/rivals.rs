@@ -1,0 +1,165 @@
+//! Keeps each [`Rival`] from the time that its headers are verified until it can no longer win.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::super::Coordinator;
+use super::super::signers::{compute_source_id, is_source_listed};
+use super::Validation;
+use crate::rivals::merge_rivals;
+use crate::tree::{HeaderNode, Result, Role, ignore_corruption};
+use crate::{LogId, Rival, StallReason, Storage, Work, WorkRule};
+
+/// Most rivals in memory. Each costs three header reads in a pass.
+const MAX_KNOWN_COUNT: usize = 64;
+
+#[derive(Debug, Default)]
+pub(super) struct Rivals {
+    known: Vec<Rival>,
+    /// Those that the tree had in the last pass.
+    present: BTreeSet<Rival>,
+    /// The last header of the main log that each source has had. A reorg makes it a rival.
+    main_tips: BTreeMap<u32, HeaderNode>,
+}
+
+impl Rivals {
+    pub(super) fn new(stored: &[Rival], main_tip: HeaderNode) -> Self {
+        let main_tips = BTreeMap::from([(0, main_tip)]);
+        let mut rivals = Self { known: stored.to_vec(), main_tips, ..Self::default() };
+        rivals.handle_reorg(main_tip.id.height, Work::ZERO);
+        rivals
+    }
+
+    /// Records that the main log was cut back to `height`, and the best chain now has `best_work`.
+    pub(super) fn handle_reorg(&mut self, height: u64, best_work: Work) {
+        self.known.iter_mut().for_each(|rival| rival.fork_height = rival.fork_height.min(height));
+        let replaced = self.main_tips.extract_if(.., |_, tip| tip.id.height > height);
+        // A heavier tip has not lost by its work: it was excluded.
+        let outweighed = replaced.filter(|(_, tip)| tip.work <= best_work);
+        self.known.extend(outweighed.map(|(source_id, tip)| create_rival(height, tip, source_id)));
+    }
+}
+
+fn create_rival(fork_height: u64, tip: HeaderNode, source_id: u32) -> Rival {
+    Rival { fork_height, work: tip.work, tip: Some(tip.id), source_id }
+}
+
+impl<S: Storage> Coordinator<S> {
+    /// Forgets the chains that have the main log's block at `height`, which is invalid.
+    pub(in crate::coordinator) fn remove_invalid_rivals(&mut self, height: u64) {
+        let Some(Validation { rivals, .. }) = &mut self.validation else { return };
+        rivals.known.retain(|rival| rival.fork_height < height);
+        rivals.main_tips.retain(|_, tip| tip.id.height < height);
+    }
+
+    fn iter_known_rivals(&self) -> impl Iterator<Item = Rival> {
+        self.validation.iter().flat_map(|validation| validation.rivals.known.iter().copied())
+    }
+
+    /// Iterates over the anchored tips whose work counts in this role, each with its source's id.
+    fn iter_anchored_tips(&self) -> impl Iterator<Item = (u32, HeaderNode)> {
+        let (tree, role) = (&self.tree, self.tree.trust.role);
+        let tips = tree.iter_tips().filter(move |_| role == Role::Standalone).map(|tip| (0, tip));
+        let sources = tree.trust.sources.iter().filter(move |_| role == Role::Signer);
+        let pins = sources.filter_map(|id| {
+            let item = self.connector.find_source_item(self.peers.get(id)?.address());
+            Some((compute_source_id(item), tree.get_pin(*id)))
+        });
+        tips.chain(pins).filter(|(_, tip)| tree.anchor.is_satisfied_by(tip.id.height, tip.work))
+    }
+
+    fn iter_present_rivals(&self) -> impl Iterator<Item = (Rival, HeaderNode)> {
+        self.iter_anchored_tips().filter(|(_, tip)| tip.log != LogId::MAIN).map(
+            |(source_id, tip)| {
+                (create_rival(self.tree.find_fork(tip).id.height, tip, source_id), tip)
+            },
+        )
+    }
+
+    /// Returns the lowest fork of a chain that would win if only `valid_work` were valid.
+    pub(in crate::coordinator) fn find_rival_height(&self, valid_work: Work) -> u64 {
+        let trusted_height = self.tree.get_trusted_height();
+        (self.iter_present_rivals().map(|(rival, _)| rival))
+            .chain(self.iter_known_rivals())
+            .filter(|rival| rival.work > valid_work && rival.fork_height >= trusted_height)
+            .fold(u64::MAX, |height, rival| height.min(rival.fork_height))
+    }
+
+    /// Names the first header of a rival that stops the commits and outweighs every chain in the tree.
+    pub(in crate::coordinator) fn find_rival_stall(&self) -> Option<StallReason> {
+        let fork_heights = self.tree.get_trusted_height()..self.limit.unheld_height();
+        let lost = self.iter_known_rivals().filter(|rival| {
+            fork_heights.contains(&rival.fork_height)
+                && rival.fork_height <= self.commit.durable().committed.height
+                && self.tree.iter_tips().all(|tip| tip.work < rival.work)
+        });
+        let height = lost.map(|rival| rival.fork_height + 1).min()?;
+        Some(StallReason::HeaderUnavailable { height })
+    }
+
+    pub(super) fn update_rivals(&mut self) -> Result<()> {
+        let Some(Validation { rivals, valid_work, .. }) = &self.validation else { return Ok(()) };
+        let rivals = self.compute_rivals(rivals, *valid_work)?;
+        let mut stored = rivals.known.clone();
+        merge_rivals(&mut stored, Rival::MAX_STORED_COUNT);
+        self.commit.set_rivals(stored);
+        if let Some(validation) = &mut self.validation {
+            validation.rivals = rivals;
+        }
+        Ok(())
+    }
+
+    fn compute_rivals(&self, previous: &Rivals, valid_work: Work) -> Result<Rivals> {
+        let mut main_tips = previous.main_tips.clone();
+        for (source_id, tip) in self.iter_anchored_tips().filter(|(_, tip)| tip.log == LogId::MAIN)
+        {
+            // A source that reconnects starts with a low pin.
+            let last = main_tips.entry(source_id).or_insert(tip);
+            *last = std::cmp::max_by_key(*last, tip, |tip| tip.work);
+        }
+        let (mut known, mut present) = (previous.known.clone(), BTreeSet::new());
+        for (rival, tip) in self.iter_present_rivals() {
+            let is_extension = rival.fork_height == self.tree.get_main_tip().id.height;
+            if !is_extension && present.insert(rival) && !previous.present.contains(&rival) {
+                known = remove_rivals(known, |other| {
+                    Ok(other.source_id == rival.source_id && self.is_prefix(other, tip)?)
+                })?;
+                known.extend((!self.is_obsolete(rival, valid_work)?).then_some(rival));
+            }
+        }
+        known = remove_rivals(known, |rival| self.is_obsolete(rival, valid_work))?;
+        merge_rivals(&mut known, MAX_KNOWN_COUNT);
+        Ok(Rivals { known, present, main_tips })
+    }
+
+    /// Whether the chain that ends at `tip` is known to have all headers of `rival`.
+    fn is_prefix(&self, rival: Rival, tip: HeaderNode) -> Result<bool> {
+        let Some(id) = rival.tip else { return Ok(false) };
+        let ancestor = ignore_corruption(self.tree.read_ancestor(tip, id.height))?;
+        Ok(ancestor.is_some_and(|ancestor| ancestor.id == id))
+    }
+
+    /// Whether `rival` can stop no further commit.
+    fn is_obsolete(&self, rival: Rival, valid_work: Work) -> Result<bool> {
+        let (tree, main_tip) = (&self.tree, self.tree.get_main_tip());
+        if tree.trust.role == Role::Follower
+            || rival.fork_height < tree.get_trusted_height()
+            || (rival.fork_height < self.get_base_height() && rival.work <= valid_work)
+            || (rival.source_id != 0 && !is_source_listed(&self.config, rival.source_id))
+            || self.is_prefix(rival, main_tip)?
+        {
+            return Ok(true);
+        }
+        // The depth of the block above the fork requires this much valid work anyway.
+        let rule = WorkRule::new(&*self.chain, self.config.confirmation_depth);
+        let min_work = rule.compute_min_tip_work(&tree.get_chain(main_tip), rival.fork_height);
+        Ok(ignore_corruption(min_work.map(Some))?.is_some_and(|work| rival.work <= work))
+    }
+}
+
+fn remove_rivals(
+    rivals: Vec<Rival>,
+    is_removed: impl Fn(Rival) -> Result<bool>,
+) -> Result<Vec<Rival>> {
+    let select = |rival| is_removed(rival).map(|it| (!it).then_some(rival)).transpose();
+    rivals.into_iter().filter_map(select).collect()
+}

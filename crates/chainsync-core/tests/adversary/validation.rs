@@ -1,0 +1,175 @@
+//! A node whose executor validates blocks ahead of their commit, as a sidecar's full node does.
+
+use std::rc::Rc;
+
+use chainsync_core::wire::Message;
+use chainsync_core::{BlockId, Config, Event, SigningKey, StallReason, Work};
+
+use crate::chain::{BODY_LENGTH, Branch};
+use crate::harness::{Harness, Reply, Server, Settings, build_reply};
+
+const FORK_HEIGHT: u64 = 60;
+
+fn format_address(index: usize) -> String {
+    format!("192.0.2.255:{index}")
+}
+
+/// Returns the config of a node with two peers, which are the sources of a signer.
+fn create_config(is_signer: bool) -> Config {
+    let mut config = Settings::default().config;
+    config.addresses = (0..2).map(format_address).collect();
+    if is_signer {
+        let key = SigningKey::from_secret(&[1; 32]);
+        config.anchor.signers = [key.public_key()].into();
+        (config.signing_key, config.sources) = (Some(key), config.addresses.clone());
+    }
+    config
+}
+
+fn start_node(config: &Config, honest: &Rc<Branch>, servers: Vec<Server>) -> Harness {
+    let settings = Settings { config: config.clone(), ..Settings::default() };
+    let mut harness = Harness::new(settings, honest, servers);
+    harness.coordinator.require_validation();
+    harness
+}
+
+fn restart_node(harness: &mut Harness, config: &Config) {
+    harness.restart_node(config.clone(), harness.get_status().main_tip.height + 1);
+    harness.coordinator.require_validation();
+}
+
+fn send_event(harness: &mut Harness, event: Event) {
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+}
+
+fn validate_blocks(harness: &mut Harness, branch: &Branch, height: u64) {
+    let block = BlockId { height, hash: branch.hashes[height as usize] };
+    let (work, awaited_height) = (Work::from(height + 1), height + 1);
+    send_event(harness, Event::Validated { block, work, awaited_height });
+}
+
+fn reject_block(harness: &mut Harness, branch: &Branch, height: u64) {
+    let block = BlockId { height, hash: branch.hashes[height as usize] };
+    send_event(harness, Event::ExecutionRejected { block, reason: "invalid".into() });
+}
+
+fn stop_server(harness: &mut Harness, index: usize) {
+    harness.servers[index].round_trip = f64::INFINITY;
+    harness.close_connections(index);
+}
+
+fn replace_chain(harness: &mut Harness, index: usize, branch: &Rc<Branch>) {
+    harness.servers[index] = Server::new(branch, 1e8);
+    harness.send_message(index, Message::Claim(branch.create_claim()));
+    harness.run_for(5.0);
+}
+
+/// Returns the honest chain, and a heavier fork whose first 30 blocks are valid.
+fn create_chains() -> (Rc<Branch>, Rc<Branch>) {
+    let honest = Branch::new(100);
+    let forged = honest.create_fork(FORK_HEIGHT, 110, 1, 1);
+    (honest, forged)
+}
+
+#[test]
+fn rival_outlives_its_peer_a_restart_and_the_rejection_of_the_heavier_branch() {
+    for case in 0..8 {
+        let [is_signer, is_lost_first, has_restart] = [1, 2, 4].map(|bit| case & bit > 0);
+        let ((honest, forged), config) = (create_chains(), create_config(is_signer));
+        let servers = [&honest, &Branch::new(FORK_HEIGHT)].map(|it| Server::new(it, 1e8));
+        let mut harness = start_node(&config, &honest, servers.into());
+        harness.run_for(5.0);
+        if is_lost_first {
+            stop_server(&mut harness, 0);
+        }
+        replace_chain(&mut harness, 1, &forged);
+        stop_server(&mut harness, 0);
+        if has_restart {
+            restart_node(&mut harness, &config);
+        }
+        validate_blocks(&mut harness, &forged, 90);
+        harness.run_for(40.0);
+        reject_block(&mut harness, &forged, 91);
+        harness.run_for(40.0);
+        let (status, height) = (harness.get_status(), FORK_HEIGHT + 1);
+        assert_eq!(status.committed.height, FORK_HEIGHT, "case {case}");
+        assert_eq!(status.stall_reason, Some(StallReason::HeaderUnavailable { height }));
+        harness.close_connections(0);
+        replace_chain(&mut harness, 0, &honest);
+        harness.run_for(20.0);
+        validate_blocks(&mut harness, &honest, 91);
+        harness.run_to_height(81, 30.0);
+    }
+}
+
+#[test]
+fn checkpoint_or_removal_of_its_source_ends_a_lost_rival() {
+    for is_signer in [false, true] {
+        let ((lighter, honest), mut config) = (create_chains(), create_config(is_signer));
+        let servers = [&lighter, &honest].map(|it| Server::new(it, 1e8));
+        let mut harness = start_node(&config, &honest, servers.into());
+        harness.run_for(5.0);
+        stop_server(&mut harness, 0);
+        validate_blocks(&mut harness, &honest, 90);
+        harness.run_for(40.0);
+        assert_eq!(harness.get_status().committed.height, FORK_HEIGHT);
+        config.anchor.checkpoints.insert(61, honest.hashes[61]);
+        let event = match is_signer {
+            true => Event::SetSources(vec![format_address(1)]),
+            false => Event::Reload { addresses: config.addresses, anchor: config.anchor },
+        };
+        send_event(&mut harness, event);
+        harness.run_to_height(80, 30.0);
+        assert_eq!(harness.record.rivals, []);
+    }
+}
+
+#[test]
+fn lost_rival_that_has_an_invalid_block_stops_no_commit() {
+    let ((honest, forged), config) = (create_chains(), create_config(false));
+    let servers = [&honest, &forged].map(|it| Server::new(it, 1e8));
+    let mut harness = start_node(&config, &honest, servers.into());
+    harness.run_for(5.0);
+    replace_chain(&mut harness, 1, &forged.create_fork(70, 115, 1, 2));
+    assert!(harness.record.rivals.iter().any(|rival| rival.fork_height == 70));
+    reject_block(&mut harness, &forged, 65);
+    harness.run_for(5.0);
+    validate_blocks(&mut harness, &honest, 80);
+    harness.run_to_height(70, 30.0);
+}
+
+fn create_withholding_server(branch: &Rc<Branch>) -> Server {
+    let branch = branch.clone();
+    Server::new(&branch, 1e8).with_script(move |_, request| match request {
+        Message::GetBodies { .. } => Vec::new(),
+        _ => vec![(0.0, build_reply(&branch, request))],
+    })
+}
+
+/// The honest peer announces its tied block last, and sends the body in `body_seconds`.
+#[test]
+fn honest_tied_block_arrives_in_time_behind_withheld_ones() {
+    for (liar_count, delay, body_seconds) in
+        [(4, 0.5, 1.0), (4, 100.0, 1.0), (16, 0.5, 0.2), (1, 0.5, 8.0)]
+    {
+        let (honest, parent) = (Branch::new(100), Branch::new(99));
+        let servers = (0..=liar_count).map(|_| Server::new(&parent, 1e8)).collect();
+        let mut harness = start_node(&create_config(false), &honest, servers);
+        harness.run_for(5.0);
+        validate_blocks(&mut harness, &honest, 99);
+        for index in 1..=liar_count {
+            let fork = parent.create_fork(99, 100, 1, index as u64);
+            harness.servers[index] = create_withholding_server(&fork);
+            harness.send_message(index, Message::Claim(fork.create_claim()));
+        }
+        harness.run_for(delay);
+        let (branch, rate) = (honest.clone(), BODY_LENGTH as f64 / body_seconds);
+        harness.servers[0] = Server::new(&honest, 1e8).with_script(move |_, request| {
+            let rate = if matches!(request, Message::GetBodies { .. }) { rate } else { 1e8 };
+            vec![(0.0, Reply::SetRate(rate)), (0.0, build_reply(&branch, request))]
+        });
+        harness.send_message(0, Message::Claim(honest.create_claim()));
+        harness.run_for(25.0);
+        assert_eq!(harness.get_status().downloaded_height, 100, "{liar_count} liars, {delay} s");
+    }
+}
