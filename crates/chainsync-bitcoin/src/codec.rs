@@ -179,7 +179,7 @@ fn read_entry_count(
     };
     let count_length = available_length - content.0.len();
     if count > max_count || count_length + count * entry_length != frame.length {
-        return Err(WireError::Violation(format!(
+        return Err(WireError::Corrupt(format!(
             "{} message of {} bytes declares {count} entries, expected at most {max_count} of \
              {entry_length} bytes each",
             frame.command.escape_ascii(),
@@ -229,7 +229,7 @@ impl BitcoinCodec {
             return Err(if is_first {
                 WireError::Incompatible(reason)
             } else {
-                WireError::Violation(reason)
+                WireError::Corrupt(reason)
             });
         }
         let is_control = matches!(
@@ -245,7 +245,7 @@ impl BitcoinCodec {
         let max_length =
             if is_control { MAX_CONTROL_LENGTH - FRAME_HEADER_LENGTH } else { MAX_MESSAGE_LENGTH };
         if length > max_length {
-            return Err(WireError::Violation(format!(
+            return Err(WireError::Corrupt(format!(
                 "{} message has {length} bytes, expected at most {max_length}",
                 frame.command.escape_ascii()
             )));
@@ -253,7 +253,10 @@ impl BitcoinCodec {
         match frame.command {
             _ if is_control => match reader.read_bytes(length) {
                 Ok(content) if frame.is_checksum_valid(content) => {
-                    self.decode_control(frame.command, Reader(content), output).map(Some)
+                    match self.decode_control(frame.command, Reader(content), output) {
+                        Err(WireError::Corrupt(reason)) => Err(WireError::Violation(reason)),
+                        result => result.map(Some),
+                    }
                 }
                 Ok(_) => Ok(Some(NOTHING)),
                 Err(_) => Ok(None),
@@ -340,7 +343,7 @@ impl BitcoinCodec {
         let compute = |block: &[u8]| compute_checksum(&[block]);
         self.payload_checksum = Some(PayloadChecksum { expected, compute });
         if length < HEADER_LENGTH {
-            return Err(WireError::Violation(format!(
+            return Err(WireError::Corrupt(format!(
                 "block message has {length} bytes, expected at least {HEADER_LENGTH}"
             )));
         }

@@ -21,7 +21,7 @@ const COMMAND_LENGTH: usize = 12;
 
 impl From<ParseError> for WireError {
     fn from(error: ParseError) -> Self {
-        Self::Violation(format!("malformed message: {error}"))
+        Self::Corrupt(format!("malformed message: {error}"))
     }
 }
 

@@ -144,7 +144,7 @@ fn other_network_or_old_version_is_incompatible() {
             Err(WireError::Incompatible(_))
         ));
     }
-    assert!(matches!(connect_endpoint(9).0.receive_bytes(&mainnet), Err(WireError::Violation(_))));
+    assert!(matches!(connect_endpoint(9).0.receive_bytes(&mainnet), Err(WireError::Corrupt(_))));
     let early = [NetworkMessage::Verack, NetworkMessage::Block(build_block(1))];
     assert_eq!(receive_messages(&mut create_endpoint(true), early), []);
 }
@@ -295,7 +295,6 @@ fn lengths_and_counts_are_checked_before_the_content_arrives() {
         ]
         .concat()
     };
-    let long_locator = GetHeadersMessage::new(vec![Hash::all_zeros(); 102], Hash::all_zeros());
     for stream in [
         build_prefix("block", 4_000_001, &[]),
         build_prefix("block", 79, &[]),
@@ -306,13 +305,22 @@ fn lengths_and_counts_are_checked_before_the_content_arrives() {
         build_prefix("headers", 0, &[]),
         build_prefix("inv", 3 + 50_001 * 36, &[0xfd, 0x51, 0xc3]),
         build_prefix("getdata", 9, &[0xff; 9]),
-        encode_messages([NetworkMessage::GetHeaders(long_locator)]),
     ] {
         let result = connect_endpoint(9).0.receive_bytes(&stream);
         assert!(
-            matches!(&result, Err(WireError::Violation(text)) if !text.contains('\x1b')),
+            matches!(&result, Err(WireError::Corrupt(text)) if !text.contains('\x1b')),
             "{result:?}"
         );
+    }
+}
+
+#[test]
+fn malformed_content_with_a_valid_checksum_is_a_violation() {
+    let long_locator = GetHeadersMessage::new(vec![Hash::all_zeros(); 102], Hash::all_zeros());
+    let short_ping = NetworkMessage::Unknown { command: "ping".parse().unwrap(), payload: vec![0] };
+    for message in [NetworkMessage::GetHeaders(long_locator), short_ping] {
+        let result = connect_endpoint(9).0.receive_bytes(&encode_messages([message]));
+        assert!(matches!(result, Err(WireError::Violation(_))), "{result:?}");
     }
 }
 

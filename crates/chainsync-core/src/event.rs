@@ -240,6 +240,7 @@ impl From<WireError> for DisconnectCause {
     fn from(error: WireError) -> Self {
         match error {
             WireError::Incompatible(reason) => Self::Incompatible(reason),
+            WireError::Corrupt(reason) => Self::Closed(reason),
             WireError::Violation(reason) => Self::Violation(reason),
         }
     }

@@ -403,6 +403,9 @@ pub enum WireError {
     /// The peer is on another chain or protocol version. Not a lie.
     #[error("incompatible peer: {0}")]
     Incompatible(String),
+    /// Bytes that no verified checksum covers are malformed, perhaps by corruption in transit.
+    #[error("corrupt stream: {0}")]
+    Corrupt(String),
     /// The peer sent what no honest peer sends.
     #[error("protocol violation: {0}")]
     Violation(String),

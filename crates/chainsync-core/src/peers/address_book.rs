@@ -28,6 +28,9 @@ const STABLE_DURATION: Seconds = 60.0;
 /// expires, and a starved node does not wait for that.
 const OWN_ADDRESS_BACKOFF: Seconds = 600.0;
 const BAN_DURATION: Seconds = 3600.0;
+/// Corruption in transit looks like a lie. So a starved node dials a listed address again after this
+/// time, unless that was already banned within the last [`BAN_DURATION`].
+const FIRST_BAN_BACKOFF: Seconds = 5.0;
 const MAX_ERROR_LENGTH: usize = 200;
 /// Limits on discovered addresses: in all, from one subnet of sources, and within one subnet.
 const MAX_DISCOVERED_COUNT: usize = 4096;
@@ -95,6 +98,8 @@ pub(super) struct Entry {
     urgent_retry_at: Seconds,
     /// The same while commits wait for this address; infinite unless an outage is the likely cause.
     redial_at: Seconds,
+    /// When its last ban began.
+    banned_at: Seconds,
     failure_count: u32,
     /// What remains of [`MAX_RECOVERY_DIAL_COUNT`].
     recovery_dial_count: u32,
@@ -114,6 +119,7 @@ impl Entry {
             retry_at: 0.0,
             urgent_retry_at: 0.0,
             redial_at: Seconds::INFINITY,
+            banned_at: Seconds::NEG_INFINITY,
             failure_count: 0,
             recovery_dial_count: MAX_RECOVERY_DIAL_COUNT,
         }
@@ -140,7 +146,8 @@ impl Entry {
 
     pub(super) fn is_dialable(&self, now: Seconds, demand: Demand) -> bool {
         let is_urgent = demand.is_starved()
-            || (demand != Demand::FreshTip && self.state != PeerState::OwnAddress);
+            || (demand != Demand::FreshTip
+                && !matches!(self.state, PeerState::OwnAddress | PeerState::Banned));
         let retry_at = if is_urgent { self.urgent_retry_at } else { self.retry_at };
         !self.is_active() && retry_at <= now && self.origin != Origin::Removed
     }
@@ -373,7 +380,10 @@ impl AddressBook {
         };
         let jitter = rng.random_range(0.5..1.0);
         entry.retry_at = now + min_delay.max(jitter * backoff);
+        let is_first_ban = state == PeerState::Banned
+            && now - std::mem::replace(&mut entry.banned_at, now) >= BAN_DURATION;
         let min_delay = match state {
+            PeerState::Banned if is_first_ban && !entry.is_discovered() => FIRST_BAN_BACKOFF,
             PeerState::OwnAddress => MAX_URGENT_BACKOFF,
             PeerState::Disconnected if !entry.is_discovered() => 0.0,
             _ => min_delay,
@@ -452,7 +462,17 @@ mod tests {
         let (mut book, address, rng) =
             (AddressBook::default(), create_address(0, 1), &mut create_rng());
         book.insert_listed(address, &"a".into(), ProtocolKind::Chain, rng);
-        book.handle_disconnect(0.0, address, &DisconnectCause::Violation("x".into()), true, rng);
+        let violation = DisconnectCause::Violation("x".into());
+        book.handle_disconnect(-FIRST_BAN_BACKOFF, address, &violation, true, rng);
+        let behind =
+            Demand::Behind { commit_wait: 1.0, is_peer_limited: true, is_fed_by_relays: false };
+        let demands = [Demand::FreshTip, behind, Demand::OverdueTip];
+        assert_eq!(
+            demands.map(|it| book.entries[&address].is_dialable(0.0, it)),
+            [false, false, true]
+        );
+        book.handle_dial(address);
+        book.handle_disconnect(0.0, address, &violation, true, rng);
         book.remove_addresses(1.0, |_, _| true);
         book.insert_listed(address, &"b".into(), ProtocolKind::Chain, rng);
         book.handle_disconnect(2.0, address, &DisconnectCause::Closed("x".into()), true, rng);

@@ -127,15 +127,33 @@ fn wrong_payload_bans_its_sender_only_with_a_valid_checksum() {
     }
 }
 
+/// A valid checksum stands for the native protocol, which has none.
 #[test]
-#[should_panic(expected = "bug 605: corrupt framing")]
+fn only_peer_is_dialed_again_after_one_wrong_body_but_not_after_two() {
+    for wrong_count in [1, 2] {
+        let mut connection_count = 0;
+        let (_, _peer, daemon) = start_network(BLOCK_COUNT as u32, move |message| {
+            connection_count += u64::from(message[4..].starts_with(b"version"));
+            if message[4..].starts_with(b"block") && connection_count <= wrong_count {
+                message[200] ^= 1;
+                update_checksum(message);
+            }
+        });
+        let status = daemon.wait_for_status("the download ends", |it| {
+            it.downloaded_height == BLOCK_COUNT || it.stall_code.is_some()
+        });
+        assert_eq!(status.downloaded_height == BLOCK_COUNT, wrong_count == 1, "{status:?}");
+    }
+}
+
+#[test]
 fn corrupt_framing_bans_nobody() {
     // The magic, the lowest and the highest byte of the length, and the header count.
     for (command, offset) in [("block", 0), ("block", 16), ("block", 19), ("headers", 24)] {
         assert_eq!(
             count_bans(command, offset, false),
             0,
-            "bug 605: corrupt framing of {command} at {offset}"
+            "corrupt framing of {command} at {offset}"
         );
     }
 }
