@@ -337,6 +337,7 @@ pub enum Event {
 /// An output. The driver carries out the actions for one peer in order.
 #[derive(Debug)]
 #[allow(missing_docs, reason = "each variant's description covers its fields")]
+#[allow(clippy::large_enum_variant, reason = "a pass queues few actions")]
 pub enum Action {
     /// Connects and handshakes, with a timeout. Ends in `Connected` or `Disconnected`.
     Dial { peer: PeerId, address: SocketAddr, protocol: ProtocolKind },
