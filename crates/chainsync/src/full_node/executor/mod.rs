@@ -75,6 +75,8 @@ pub(crate) struct FullNodeExecutor {
     retention: Retention,
     /// Whether the full node's `rpcwhitelist` has refused the last flush.
     is_flush_forbidden: bool,
+    /// The full node's tip at the last flush.
+    flushed_hash: Option<String>,
     prober: Prober,
     lost_replies: LostReplyDetector,
     silence: SilenceDetector,
@@ -111,6 +113,7 @@ impl FullNodeExecutor {
             monitor,
             acknowledged: None,
             is_flush_forbidden: false,
+            flushed_hash: None,
             prober: Prober::default(),
             lost_replies: LostReplyDetector::default(),
             silence: SilenceDetector::default(),
@@ -230,7 +233,7 @@ impl FullNodeExecutor {
                 self.publish_state(&tip, FullNodeState::Behind, Some(IMPORT_DETAIL.into()));
                 return Ok(());
             }
-            _ => self.report_position(common, offer)?,
+            _ => self.report_position(&tip, common, offer)?,
         }
         self.context.reader.cache.lock().advance(common.height, false);
         // `reconsiderblock` also clears the marks of withdrawn descendants.
@@ -318,8 +321,14 @@ impl FullNodeExecutor {
 
     /// Tells the coordinator where the full node is, after either has started or the full node has
     /// lost blocks. A position counts as durable, and is at most the commit limit.
-    fn report_position(&mut self, mut common: BlockId, offer: Offer) -> Result<(), PollError> {
-        if self.retention.is_pruning() {
+    fn report_position(
+        &mut self,
+        tip: &Tip,
+        mut common: BlockId,
+        offer: Offer,
+    ) -> Result<(), PollError> {
+        // During a needless flush, the download would fetch the blocks that this position skips.
+        if self.retention.is_pruning() && self.flushed_hash.as_ref() != Some(&tip.hash) {
             common = match self.try_flush_state()? {
                 Some(flushed) => flushed,
                 // A position that lets nothing more be pruned needs no flush.
@@ -373,6 +382,7 @@ impl FullNodeExecutor {
         let result = self.rpc.flush_state();
         self.is_flush_forbidden = matches!(result, Err(RpcError::Forbidden { .. }));
         let tip = result?;
+        self.flushed_hash = Some(tip.hash.clone());
         self.retention.record_flush(start..self.started_at.elapsed());
         self.find_common_block(&tip)
     }
@@ -464,7 +474,7 @@ impl FullNodeExecutor {
     fn report_failure(&mut self, cause: &str) {
         let detail = Some(self.describe_failure(cause));
         self.monitor.update_position(|position| position.connected_height = 0);
-        (self.caught_up_at, self.prober) = (None, Prober::default());
+        (self.caught_up_at, self.flushed_hash, self.prober) = (None, None, Prober::default());
         self.monitor
             .update_status(|status| (status.state, status.detail) = (FullNodeState::Down, detail));
     }
