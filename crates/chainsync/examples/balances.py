@@ -22,6 +22,7 @@ CREATE TABLE IF NOT EXISTS position (
 );
 INSERT OR IGNORE INTO position VALUES (0, 0, zeroblob(32));
 """
+ADVANCE_POSITION = "UPDATE position SET height = :height, hash = :hash WHERE height = :height - 1"
 ADD_TO_BALANCE = """
 INSERT INTO balances VALUES (?, ?)
 ON CONFLICT (account) DO UPDATE SET balance = balance + excluded.balance
@@ -47,9 +48,10 @@ class BalanceEngine:
                 raise InvalidBlockError(f"transaction {index} has the negative amount {amount}")
             changes[sender] -= amount
             changes[recipient] += amount
+        position = {"height": block.height, "hash": block.hash}
+        if self._database.execute(ADVANCE_POSITION, position).rowcount != 1:
+            raise RuntimeError(f"another process has moved the position from {block.height - 1}")
         self._database.executemany(ADD_TO_BALANCE, changes.items())
-        position = (block.height, block.hash)
-        self._database.execute("UPDATE position SET height = ?, hash = ?", position)
 
     def persist_state(self) -> None:
         self._database.commit()

@@ -1,6 +1,8 @@
 """The engine's side of the chainsync executor protocol, version 1 (see docs/reference/executor-protocol.md)."""
 
 import contextlib
+import fcntl
+import select
 import socket
 import struct
 import sys
@@ -60,6 +62,12 @@ class Connection:
     def __init__(self, stream: socket.socket) -> None:
         self._stream = stream
         self._buffer = memoryview(bytearray(FRAME_PREFIX.size))
+        self._hangup_poller = select.poll()
+        self._hangup_poller.register(stream, select.POLLHUP)
+
+    def is_closed(self) -> bool:
+        """Return whether the node has closed the connection, even if frames are still buffered."""
+        return bool(self._hangup_poller.poll(0))
 
     def _receive_exactly(self, length: int) -> memoryview:
         if length > len(self._buffer):
@@ -129,6 +137,10 @@ def serve_connection(connection: Connection, engine: Engine, credit_bytes: int) 
                 if time.monotonic() > deadline:
                     acknowledge_height(connection, engine, height)
                     deadline = time.monotonic() + ACK_INTERVAL_SECONDS
+                if connection.is_closed():
+                    # The node may have revoked the remaining blocks.
+                    engine.persist_state()
+                    raise NodeDisconnectedError("the node closed the connection")
                 try:
                     engine.execute_block(block)
                 except InvalidBlockError as error:
@@ -141,13 +153,24 @@ def serve_connection(connection: Connection, engine: Engine, credit_bytes: int) 
                 connection.send_frame(INVALID, verdict)
 
 
-def serve_engine(socket_path: Path, engine: Engine, credit_bytes: int = 16 << 20) -> None:
-    """Listen at `socket_path` and serve one node at a time, until interrupted."""
-    if socket_path.is_socket():
-        socket_path.unlink()
-    with socket.socket(socket.AF_UNIX) as listener, contextlib.suppress(KeyboardInterrupt):
+@contextlib.contextmanager
+def bind_listener(socket_path: Path) -> Iterator[socket.socket]:
+    """Listen at `socket_path`. Raise RuntimeError if another process does."""
+    with open(f"{socket_path}.lock", "ab") as lock_file, socket.socket(socket.AF_UNIX) as listener:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise RuntimeError(f"socket_path {socket_path} is in use by another engine") from None
+        if socket_path.is_socket():
+            socket_path.unlink()
         listener.bind(str(socket_path))
         listener.listen()
+        yield listener
+
+
+def serve_engine(socket_path: Path, engine: Engine, credit_bytes: int = 16 << 20) -> None:
+    """Listen at `socket_path` and serve one node at a time, until interrupted."""
+    with bind_listener(socket_path) as listener, contextlib.suppress(KeyboardInterrupt):
         while True:
             with listener.accept()[0] as stream:
                 try:

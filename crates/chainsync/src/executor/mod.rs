@@ -7,6 +7,8 @@ mod feed;
 mod link;
 mod worker;
 
+use std::ops::ControlFlow;
+
 use chainsync_core::{BlockHash, BlockId};
 
 pub use builtin::{BuiltinExecutor, ExecutionRate};
@@ -106,12 +108,12 @@ pub trait Executor: Send + 'static {
     fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError>;
 
     /// Like [`Executor::execute`], for a [`crate::SocketExecutor`]: passes to `report` what the engine
-    /// acknowledges while the call is blocked.
+    /// acknowledges while the call is blocked, and fails once `report` breaks.
     #[doc(hidden)]
     fn execute_with_reports(
         &mut self,
         blocks: &[Block<'_>],
-        _report: &mut dyn FnMut(Acknowledgement),
+        _report: &mut dyn FnMut(Acknowledgement) -> ControlFlow<()>,
     ) -> Result<Acknowledgement, ExecutorError> {
         self.execute(blocks)
     }
@@ -141,7 +143,7 @@ impl Executor for Box<dyn Executor> {
     fn execute_with_reports(
         &mut self,
         blocks: &[Block<'_>],
-        report: &mut dyn FnMut(Acknowledgement),
+        report: &mut dyn FnMut(Acknowledgement) -> ControlFlow<()>,
     ) -> Result<Acknowledgement, ExecutorError> {
         (**self).execute_with_reports(blocks, report)
     }

@@ -1,5 +1,6 @@
 //! The thread that calls the executor.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -157,7 +158,8 @@ impl<'a> Attachment<'a> {
             if let Err(error) = result {
                 self.handle_load_error(error, directive);
             }
-            match self.offer_batch(max_height, directive.grant.map_or(0, |it| it.staged_height)) {
+            let staged_height = directive.grant.map_or(0, |grant| grant.staged_height);
+            match self.offer_batch(max_height, staged_height, has_ended) {
                 Err(ExecutorError::InvalidBlock { block, reason }) => self.reject(block, reason)?,
                 result => result?,
             }
@@ -194,7 +196,12 @@ impl<'a> Attachment<'a> {
         }
     }
 
-    fn offer_batch(&mut self, max_height: u64, staged_height: u64) -> Result<(), ExecutorError> {
+    fn offer_batch(
+        &mut self,
+        max_height: u64,
+        staged_height: u64,
+        has_ended: impl Fn(Directive) -> bool,
+    ) -> Result<(), ExecutorError> {
         let previous_height = self.feed.taken_height();
         let (mut blocks, mut decoded) = self.feed.get_batch(max_height);
         if let Some((index, event)) =
@@ -216,6 +223,10 @@ impl<'a> Attachment<'a> {
                     &mut self.acknowledged,
                     acknowledgement,
                 );
+                match has_ended(self.context.link.get_directive()) {
+                    true => ControlFlow::Break(()),
+                    false => ControlFlow::Continue(()),
+                }
             })?,
         };
         let Acknowledgement { received_height, executed_height, durable_height, .. } =

@@ -12,6 +12,8 @@ use super::frame::{Reply, decode_reply};
 
 /// The kernel's default holds a fraction of a large body, so the two sides would take turns.
 const SEND_BUFFER_LENGTH: usize = 2 << 20;
+/// Longest time for which a blocked write does not call its handler.
+const WRITE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Debug)]
 pub(super) struct Connection {
@@ -46,32 +48,34 @@ impl Connection {
 
     /// Waits up to `timeout` for input.
     pub(super) fn wait_for_input(&self, timeout: Duration) -> io::Result<()> {
-        let timeout = Timespec::try_from(timeout).map_err(io::Error::other)?;
-        self.wait_for_events(PollFlags::IN, Some(&timeout))
+        self.wait_for_events(PollFlags::IN, timeout)
     }
 
-    fn wait_for_events(&self, flags: PollFlags, timeout: Option<&Timespec>) -> io::Result<()> {
-        match poll(&mut [PollFd::new(&self.stream, flags)], timeout) {
+    fn wait_for_events(&self, flags: PollFlags, timeout: Duration) -> io::Result<()> {
+        let timeout = Timespec::try_from(timeout).map_err(io::Error::other)?;
+        match poll(&mut [PollFd::new(&self.stream, flags)], Some(&timeout)) {
             Ok(_) | Err(rustix::io::Errno::INTR) => Ok(()),
             Err(error) => Err(error.into()),
         }
     }
 
     /// Writes all `slices`. Replies go to `handle_reply` meanwhile, because an engine that is
-    /// blocked on sending one does not read.
+    /// blocked on sending one does not read. Each wait ends with a call for `None`, which may
+    /// abort the write.
     pub(super) fn send(
         &mut self,
         mut slices: &mut [IoSlice<'_>],
-        mut handle_reply: impl FnMut(Reply) -> io::Result<()>,
+        mut handle_reply: impl FnMut(Option<Reply>) -> io::Result<()>,
     ) -> io::Result<()> {
         while !slices.is_empty() {
             match self.stream.write_vectored(slices) {
                 Ok(length) => IoSlice::advance_slices(&mut slices, length),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                    self.wait_for_events(PollFlags::IN | PollFlags::OUT, None)?;
+                    self.wait_for_events(PollFlags::IN | PollFlags::OUT, WRITE_POLL_INTERVAL)?;
                     while let Some(reply) = self.poll_reply()? {
-                        handle_reply(reply)?;
+                        handle_reply(Some(reply))?;
                     }
+                    handle_reply(None)?;
                 }
                 Err(error) => return Err(error),
             }

@@ -5,6 +5,7 @@ mod frame;
 mod window;
 
 use std::io::{self, IoSlice};
+use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -53,13 +54,13 @@ impl Executor for SocketExecutor {
     }
 
     fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
-        self.execute_with_reports(blocks, &mut |_| {})
+        self.execute_with_reports(blocks, &mut |_| ControlFlow::Continue(()))
     }
 
     fn execute_with_reports(
         &mut self,
         blocks: &[Block<'_>],
-        report: &mut dyn FnMut(Acknowledgement),
+        report: &mut dyn FnMut(Acknowledgement) -> ControlFlow<()>,
     ) -> Result<Acknowledgement, ExecutorError> {
         let session = self.session.as_mut().ok_or_else(|| io::ErrorKind::NotConnected.into());
         let result = session.and_then(|session| session.exchange_blocks(blocks, report));
@@ -87,7 +88,9 @@ struct Session {
 impl Session {
     fn start(mut connection: Connection, chain: &dyn Chain) -> io::Result<(Self, BlockId)> {
         let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
-        let reject_reply = |_| Err(build_violation("a reply before HELLO".into()));
+        let reject_reply = |reply: Option<Reply>| {
+            reply.map_or(Ok(()), |_| Err(build_violation("a reply before HELLO".into())))
+        };
         connection.send(&mut [IoSlice::new(&frame::encode_hello(chain))], reject_reply)?;
         while let Some(timeout) = deadline.checked_duration_since(Instant::now()) {
             match connection.poll_reply()? {
@@ -106,7 +109,7 @@ impl Session {
     fn exchange_blocks(
         &mut self,
         blocks: &[Block<'_>],
-        report: &mut dyn FnMut(Acknowledgement),
+        report: &mut dyn FnMut(Acknowledgement) -> ControlFlow<()>,
     ) -> io::Result<Result<Acknowledgement, ExecutorError>> {
         self.read_replies()?;
         if self.window.verdict.is_none() && !blocks.is_empty() {
@@ -135,12 +138,16 @@ impl Session {
         &mut self,
         prefix: &[u8],
         blocks: &[Block<'_>],
-        report: &mut dyn FnMut(Acknowledgement),
+        report: &mut dyn FnMut(Acknowledgement) -> ControlFlow<()>,
     ) -> io::Result<()> {
         let parts = [prefix].into_iter().chain(blocks.iter().map(|block| block.body));
         let mut slices: Vec<_> = parts.map(IoSlice::new).collect();
         self.connection.send(&mut slices, |reply| {
-            self.window.handle_reply(reply).map(|()| report(self.window.acknowledgement))
+            reply.map_or(Ok(()), |reply| self.window.handle_reply(reply))?;
+            match report(self.window.acknowledgement) {
+                ControlFlow::Continue(()) => Ok(()),
+                ControlFlow::Break(()) => Err(io::Error::other("the node has revoked the blocks")),
+            }
         })
     }
 }

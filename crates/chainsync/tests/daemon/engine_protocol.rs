@@ -227,6 +227,28 @@ fn engine_on_another_branch_waits_for_a_checkpoint() {
 }
 
 #[test]
+fn revocation_closes_the_connection_of_an_engine_that_does_not_read() {
+    let branch = Branch::mine(2000);
+    let archive = Archive::start(&branch);
+    let (daemon, listener, mut installation) = start_with_engine(&branch, &archive);
+    daemon.wait_for_status("the download", |status| status.downloaded_height == 2000);
+    let mut engine = Engine::accept(&listener, BlockId::default(), u64::MAX);
+    // Fast acknowledgements raise the lead beyond the socket's buffer.
+    let mut height = 0;
+    while height < 500 {
+        height = engine.receive_batch().1;
+        engine.send_ack(height, height);
+    }
+    daemon.wait_until_stalled("executor");
+    let mut anchor = branch.create_anchor(1);
+    anchor.checkpoints.insert(height + 1, BlockHash([7; 32]));
+    installation.config.anchor = Some(AnchorTable::from_anchor(&anchor, &*branch.chain));
+    daemon.reload(&installation);
+    Engine::accept(&listener, branch.get_block_id(height), u64::MAX);
+    assert!(engine.0.write_all(&[0]).is_err());
+}
+
+#[test]
 fn cleared_mark_lets_a_fixed_engine_continue() {
     let branch = Branch::mine(50);
     let archive = Archive::start(&branch);

@@ -132,3 +132,57 @@ fn error_of_an_engine_method_ends_the_process_with_its_unpersisted_state() {
     }
     assert_eq!(daemon.get_json::<StatusDocument>("/status").committed_height, 0);
 }
+
+#[test]
+#[ignore = "needs python3"]
+fn second_engine_on_the_same_socket_is_refused() {
+    let branch = Branch::mine(20);
+    let archive = Archive::start(&branch);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    installation.config.executor_socket = Some("engine.sock".into());
+    let _first = start_engine(&installation);
+    wait_until("the engine listens", || installation.get_path("engine.sock").exists());
+    let mut second = start_engine(&installation);
+    assert_eq!(second.wait_for_exit().code(), Some(1));
+    assert!(second.read_log().contains("in use by another engine"));
+    Daemon::start(&installation).wait_until_synced(10);
+}
+
+fn run_script(script: &str) -> String {
+    let (directory, mut command) = (tempfile::tempdir().unwrap(), Command::new("python3"));
+    command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/examples"));
+    expect_success(command.args(["-B", "-c", script]).arg(directory.path().join("balances.db")))
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn engines_that_share_a_database_apply_a_block_once() {
+    const SCRIPT: &str = "
+import contextlib, sqlite3, sys, balances, engine
+engines = [balances.BalanceEngine(sys.argv[1]) for _ in range(2)]
+block = engine.Block(1, bytes(32), b'', balances.TRANSACTION.pack(b'a', b'b', 5))
+for state in engines:
+    with contextlib.suppress(RuntimeError):
+        state.execute_block(block)
+    state.persist_state()
+print(*sqlite3.connect(sys.argv[1]).execute('SELECT max(balance) FROM balances').fetchone())";
+    assert_eq!(run_script(SCRIPT).trim(), "5");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn engine_executes_no_buffered_block_after_the_node_has_closed() {
+    const SCRIPT: &str = "
+import contextlib, socket, struct, sys, balances, engine
+node, stream = socket.socketpair()
+class ClosingEngine(balances.BalanceEngine):
+    def execute_block(self, block):
+        super().execute_block(block)
+        node.close()
+engine.Connection(node).send_frame(engine.HELLO, struct.pack('<I40x', 1))
+engine.Connection(node).send_frame(engine.BLOCKS, struct.pack('<QI108x', 1, 3))
+with contextlib.suppress(engine.NodeDisconnectedError):
+    engine.serve_connection(engine.Connection(stream), ClosingEngine(sys.argv[1]), 1000)
+print(balances.BalanceEngine(sys.argv[1]).load_position()[0])";
+    assert_eq!(run_script(SCRIPT).trim(), "1");
+}
