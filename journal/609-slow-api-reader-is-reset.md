@@ -1,4 +1,4 @@
-# 609: the API resets a client that reads slowly (open)
+# 609: the API resets a client that reads slowly
 
 **Found by:** the second model tester of the clients.
 
@@ -7,10 +7,10 @@
 **Cause:** `TCP_USER_TIMEOUT` also ends a connection whose receive window stays closed, and the client's kernel reopens it
 only after tens of kilobytes have been read.
 
-**Fix:** None.
+**Fix:** The server cannot tell this client from one that never reads, so it no longer lets either pin memory. A body is sent in
+copies of 32 KiB. After 15 s without progress it is freed, and loaded again when the socket drains. The timeout is now 10 minutes.
 
-**Attempts and limits:** No change was built. The server cannot see those reads, so within 15 s it cannot tell this client
-from one that never reads and pins the API's share of the budget. A fix would have to free the body and load it again, as the
-peer server does.
+**Cost:** A client that never reads keeps its connection for 10 minutes. One run of 50 reads of 8 MB by a Python client gave
+575 MB/s, against 528 MB/s before.
 
-**Test:** `client_that_reads_slowly_gets_its_whole_reply`, an expected failure.
+**Tests:** `client_that_reads_slowly_gets_its_whole_reply` and `client_that_pauses_frees_its_body_and_still_gets_all_of_it`.

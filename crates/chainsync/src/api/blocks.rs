@@ -7,6 +7,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 
+use super::body_stream::stream_body;
 use super::routes::ApiError;
 use super::{Api, HeaderDocument};
 use crate::{NodeHandle, ReadError};
@@ -28,12 +29,14 @@ pub(super) async fn get_block<const COMMITTED_ONLY: bool>(
 ) -> Result<impl IntoResponse, ApiError> {
     let body = read_at_height(&api, &height, COMMITTED_ONLY, NodeHandle::read_body).await?;
     let headers = [
+        ("content-type", "application/octet-stream".to_owned()),
+        ("content-length", body.bytes.len().to_string()),
         ("chainsync-block-hash", api.node.chain().format_hash(&body.header.id.hash)),
         ("chainsync-confirmed", body.header.is_committed.to_string()),
         // A body is chosen by its miner, so a browser must never interpret it.
         ("x-content-type-options", "nosniff".to_owned()),
     ];
-    Ok((headers, body.bytes))
+    Ok((headers, stream_body(api.node, body)))
 }
 
 async fn read_at_height<T: Send + 'static>(

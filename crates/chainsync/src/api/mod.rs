@@ -1,6 +1,7 @@
 //! The HTTP API. `docs/reference/api.md` lists the endpoints.
 
 mod blocks;
+mod body_stream;
 mod documents;
 mod events;
 mod metrics;

@@ -22,8 +22,10 @@ use super::routes::{Endpoints, build_router};
 const MAX_BUFFER_LENGTH: usize = 32 * 1024;
 /// Longest wait for a request. Above the usual scrape intervals, so that keep-alive works.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(75);
-/// A body holds part of the memory budget until it is sent, so the client must keep reading.
-const WRITE_TIMEOUT_MS: u32 = 15_000;
+/// Longest wait for a closed receive window, which a slow reader's kernel reopens only in large steps.
+const WRITE_TIMEOUT_MS: u32 = 600_000;
+/// The same for an event stream, which has few slots and sends little.
+const EVENT_WRITE_TIMEOUT_MS: u32 = 15_000;
 
 impl Api {
     /// Serves the API on `listener`. Dropping the future closes every connection.
@@ -48,25 +50,29 @@ impl Api {
 }
 
 async fn serve_connection(stream: TcpStream, router: Router) -> io::Result<()> {
-    configure_socket(&stream);
     let endpoints =
         Endpoints { client_ip: stream.peer_addr()?.ip(), server_ip: stream.local_addr()?.ip() };
     let mut request_prefix = [0; "GET ".len() + EVENTS_PATH.len()];
     tokio::time::timeout(REQUEST_TIMEOUT, stream.peek(&mut request_prefix)).await??;
+    let is_subscriber = request_prefix.ends_with(EVENTS_PATH.as_bytes());
+    configure_socket(
+        &stream,
+        if is_subscriber { EVENT_WRITE_TIMEOUT_MS } else { WRITE_TIMEOUT_MS },
+    );
     let service = TowerToHyperService::new(Extension(endpoints).layer(router));
     http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(REQUEST_TIMEOUT)
         .max_buf_size(MAX_BUFFER_LENGTH)
         // A subscriber that has left would otherwise keep its slot until a write fails.
-        .half_close(!request_prefix.ends_with(EVENTS_PATH.as_bytes()))
+        .half_close(!is_subscriber)
         .serve_connection(TokioIo::new(stream), service)
         .await
         .map_err(io::Error::other)
 }
 
 /// The options only bound delays, so a failure to set them is ignored.
-fn configure_socket(stream: &TcpStream) {
+fn configure_socket(stream: &TcpStream, write_timeout_ms: u32) {
     stream.set_nodelay(true).ok();
-    rustix::net::sockopt::set_tcp_user_timeout(stream, WRITE_TIMEOUT_MS).ok();
+    rustix::net::sockopt::set_tcp_user_timeout(stream, write_timeout_ms).ok();
 }

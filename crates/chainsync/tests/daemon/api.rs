@@ -149,7 +149,6 @@ fn marks_can_be_cleared_on_the_host_of_a_node_with_a_private_api_address() {
 
 /// The client reads 400 bytes a second for 25 s, and then the rest at once.
 #[test]
-#[should_panic(expected = "bug 609: the connection of a steady reader was closed")]
 fn client_that_reads_slowly_gets_its_whole_reply() {
     let branch = Branch::mine(20);
     let archive = Archive::start(&branch);
@@ -162,7 +161,7 @@ fn client_that_reads_slowly_gets_its_whole_reply() {
     stream.write_all(request.repeat(100).as_bytes()).unwrap();
     for index in 0..branch.get_body(height).len() {
         let result = stream.read_exact(&mut [0; 100]);
-        result.expect("bug 609: the connection of a steady reader was closed");
+        result.expect("the connection of a steady reader was closed");
         if index < 100 {
             std::thread::sleep(std::time::Duration::from_millis(250));
         }
