@@ -1,4 +1,4 @@
-# 235: skipped blocks are executed above the commit limit (open)
+# 235: skipped blocks are executed above the commit limit
 
 **Found by:** the model tester of the fixes in the store and the executors.
 
@@ -9,9 +9,9 @@ point.
 **Cause:** `apply_limit` raises the limit to `get_final_height`, which includes the skipped range, so that the backfill keeps
 its headers.
 
-**Fix:** None.
+**Fix:** A skipped block is exempt from the limit only while the executor has it. Once the executor is lower, `first_body_height`
+falls to its position, or to the committed height, and the window starts again there. The blocks above return to fork choice only
+when that record is durable, since recovery from the previous one needs their headers.
 
-**Attempts and limits:** No fix has been tried. When an executor attaches below an uncommitted skipped range,
-`first_body_height` should fall to its position, and the window should start again there.
-
-**Test:** `executor_that_is_rolled_back_gets_no_skipped_block_above_the_limit`, an expected failure.
+**Tests:** `executor_that_is_rolled_back_gets_no_skipped_block_above_the_limit` and
+`rollback_of_the_executor_returns_the_skipped_blocks_to_fork_choice`.

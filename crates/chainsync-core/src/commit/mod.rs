@@ -87,7 +87,7 @@ pub(crate) trait MainChain {
 pub(crate) enum ExecutorOutcome {
     /// The executor is at a block of another chain.
     Mismatch(BlockId),
-    /// The executor is so far ahead of the store that the window restarts above this height.
+    /// The window restarts above this height: the executor is far ahead of the store, or no longer is.
     Skipped(u64),
     /// The block must be marked invalid and cut off, and then [`Committer::finish_rejection`] called.
     Rejected(BlockId),
@@ -215,7 +215,8 @@ impl Committer {
 
     /// No release up to here is withdrawn: the blocks are committed, or wait only for the backfill.
     pub(crate) fn get_final_height(&self) -> u64 {
-        self.get_committing_height().max(self.get_recorded_height())
+        let skipped_height = self.get_recorded_height().max(self.durable.get_resume_height());
+        self.get_committing_height().max(skipped_height)
     }
 
     /// Whether the next commit waits for the bodies that an executor had skipped.
@@ -461,7 +462,9 @@ impl Committer {
         self.apply_limit(chain);
         match self.executor.clone() {
             ExecutorState::Attaching(position) | ExecutorState::Diverged { position, .. } => {
-                return self.attach_executor(position, chain);
+                if let Some(outcome) = self.attach_executor(position, chain)? {
+                    return Ok(Some(outcome));
+                }
             }
             ExecutorState::Rejected { block, reason } => {
                 return self.check_rejection(now, block, &reason, chain);
@@ -469,12 +472,30 @@ impl Committer {
             ExecutorState::Retrying { at, .. } if at <= now => self.resume_executor(),
             _ => {}
         }
-        Ok(None)
+        Ok(self.cancel_skip().map(ExecutorOutcome::Skipped))
+    }
+
+    /// Makes the uncommitted skipped blocks above a rolled-back executor ordinary ones, which fork
+    /// choice may replace. Returns the height above which the window restarts.
+    fn cancel_skip(&mut self) -> Option<u64> {
+        // The store may remove lower bodies until a record has the backfill for them.
+        let pruned_height = self.get_lowest_body_height() - 1;
+        let height = self.executed_height.max(self.durable.committed.height).max(pruned_height);
+        let is_due = self.is_executor_attached() && self.pending.is_none();
+        (is_due && height < self.get_recorded_height()).then(|| {
+            self.unchecked_heights.insert(height + 1..u64::MAX);
+            self.retention.cancel_skip(height);
+            self.lower_executable_height(height);
+            height
+        })
     }
 
     /// Stops the grants and the commits at the limit, and returns it.
     fn apply_limit(&mut self, chain: &impl MainChain) -> u64 {
-        let limit_height = chain.get_limit_height().max(self.get_final_height());
+        // A skipped block is exempt only while the executor has it.
+        let skipped_height = self.get_recorded_height().min(self.executed_height);
+        let limit_height =
+            chain.get_limit_height().max(self.get_committing_height()).max(skipped_height);
         let pending_height = self.pending.as_ref().map_or(0, |it| it.executable_height);
         if self.executable_height.max(pending_height) > limit_height {
             self.lower_executable_height(limit_height);

@@ -70,6 +70,14 @@ impl Retention {
         self.apply_ranges(BodyRanges { first_body_height: height + 1, backfill: None });
     }
 
+    /// Leaves the bodies above `height`, which were given up, to a window that restarts there.
+    pub(super) fn cancel_skip(&mut self, height: u64) {
+        self.ranges.first_body_height = height + 1;
+        self.written.remove(height + 1..u64::MAX);
+        self.unqueued_height = 0;
+        self.uncounted_heights = 0..0;
+    }
+
     /// Returns the ranges of the next record. Bodies from `required_height` up are fetched if they
     /// are missing, and those from `protected_height` up are kept if they are stored.
     pub(super) fn plan_ranges(&self, required_height: u64, protected_height: u64) -> BodyRanges {

@@ -184,7 +184,6 @@ fn executor_far_ahead_continues_and_the_commits_follow_the_retained_bodies() {
 }
 
 #[test]
-#[should_panic(expected = "bug 235: blocks above the commit limit are granted")]
 fn executor_that_is_rolled_back_gets_no_skipped_block_above_the_limit() {
     let mut fixture = Fixture::new(0, 1, None);
     fixture.chain.limit_height = 200;
@@ -196,7 +195,28 @@ fn executor_that_is_rolled_back_gets_no_skipped_block_above_the_limit() {
     fixture.chain.written_height = 100;
     fixture.run_commit();
     let height = fixture.take_granted_height().unwrap();
-    assert_eq!(height, 20, "bug 235: blocks above the commit limit are granted");
+    assert_eq!(height, 20);
+}
+
+#[test]
+fn rollback_of_the_executor_returns_the_skipped_blocks_to_fork_choice() {
+    for is_restarted in [false, true] {
+        let mut fixture = Fixture::new(0, 1, None);
+        fixture.chain.limit_height = 200;
+        fixture.attach_executor(200);
+        fixture.run_commit();
+        if is_restarted {
+            fixture.committer = Committer::new(0.0, fixture.committer.durable().clone(), None);
+        }
+        fixture.chain.limit_height = 10;
+        assert_eq!(fixture.attach_executor(10), Some(ExecutorOutcome::Skipped(10)));
+        assert!(fixture.committer.revoke_grant(&fixture.chain).is_none());
+        assert_eq!(fixture.committer.irreversible_height(), 200, "the record still needs them");
+        assert_eq!(fixture.run_commit(), (11, Some(1..1)));
+        assert!(fixture.committer.revoke_grant(&fixture.chain).is_some());
+        assert_eq!(fixture.attach_executor(10), None);
+        assert_eq!(fixture.committer.irreversible_height(), 10);
+    }
 }
 
 #[test]
