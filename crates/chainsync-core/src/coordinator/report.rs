@@ -233,7 +233,7 @@ impl<S: Storage> Coordinator<S> {
             backfill_heights: self.commit.find_backfill_heights(),
             download_rate: self.bodies.get_download_rate(self.clock.now()),
             peer_count: self.peers.len(),
-            invalid_blocks: self.tree.invalid_blocks.clone(),
+            invalid_blocks: self.commit.durable().invalid_blocks.clone(),
             sites: self.bodies.get_sites_status(),
             signers: self.signatures.get_status(self.clock.now(), &self.tree),
             counters: self.connector.add_waste_totals(self.counters),
