@@ -139,6 +139,7 @@ groups:
       - alert: ChainsyncDiskFaults
         expr: >-
           increase(chainsync_storage_faults_total[30m]) + increase(chainsync_repairs_total[30m]) > 0
+          or (chainsync_storage_faults_total + chainsync_repairs_total > 0 unless chainsync_repairs_total offset 30m)
           or chainsync_unrepaired_blocks > 0
         labels: { severity: warning }
         annotations:

@@ -308,3 +308,19 @@ tests:
         exp_samples:
           - { labels: '{instance="bad"}', value: 1 }
           - { labels: '{instance="bad-2"}', value: 1 }
+
+  # The node "late" has repaired its store before the first scrape after a downtime.
+  - interval: 1m
+    input_series:
+      - { series: 'chainsync_storage_faults_total{instance="late"}', values: 0 _x39 0x40 }
+      - { series: 'chainsync_repairs_total{instance="late"}', values: 0 _x39 300x40 }
+      - { series: 'chainsync_storage_faults_total{instance="good"}', values: 0 _x39 0x40 }
+      - { series: 'chainsync_repairs_total{instance="good"}', values: 0 _x39 0x40 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="ChainsyncDiskFaults"})
+        eval_time: 43m
+        exp_samples:
+          - { labels: '{instance="late"}', value: 1 }
+      - expr: count by (instance) (ALERTS{alertname="ChainsyncDiskFaults"})
+        eval_time: 75m
+        exp_samples: []
