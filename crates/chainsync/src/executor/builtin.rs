@@ -14,6 +14,9 @@ use chainsync_store::{PinnedDirectory, is_disk_full, is_media_error};
 use super::{Acknowledgement, Block, BodyDecoder, Executor, ExecutorError};
 
 const STATE_FILE_NAME: &str = "executor.state";
+/// Starts that fail on an unreadable state before it is given up. Each also reopens the store, so
+/// an outage of the whole disk uses at most one.
+const MAX_READ_FAILURE_COUNT: u32 = 3;
 const PERSIST_INTERVAL: Duration = Duration::from_secs(1);
 /// A body is pruned only once its state is saved, so after this many bytes the interval is a tenth.
 const MAX_UNSAVED_BYTES: usize = 100_000_000;
@@ -89,6 +92,8 @@ pub struct BuiltinExecutor {
     pub(super) is_abandoned: Arc<AtomicBool>,
     /// Set if the last failure was one of the disk.
     pub(super) disk_error_kind: Option<io::ErrorKind>,
+    /// Consecutive starts that met a media error in the state file.
+    read_failure_count: u32,
     transition: Box<Transition>,
     decoder: Option<BodyDecoder>,
     state: State,
@@ -133,6 +138,7 @@ impl BuiltinExecutor {
             directory: None,
             is_abandoned: Arc::default(),
             disk_error_kind: None,
+            read_failure_count: 0,
             transition,
             decoder,
             state: State::default(),
@@ -146,11 +152,14 @@ impl BuiltinExecutor {
         }
     }
 
-    /// Durably removes the saved state if it is above `height`, since a digest cannot be rolled
-    /// back. Returns whether it did.
+    /// Durably removes the saved state if it may be above `height`, since a digest cannot be
+    /// rolled back. Returns whether it did.
     pub(crate) fn remove_state_above(data_directory: &Path, height: u64) -> io::Result<bool> {
         let directory = PinnedDirectory::open(&OsFileSystem::default(), data_directory)?;
-        let is_above = State::load(&directory)?.block.height > height;
+        let is_above = match State::load(&directory) {
+            Err(error) if is_media_error(&error) => true,
+            state => state?.block.height > height,
+        };
         if is_above {
             directory.remove_file(STATE_FILE_NAME)?;
         }
@@ -254,6 +263,20 @@ impl BuiltinExecutor {
         Ok(self.directory.insert(directory).clone())
     }
 
+    fn load_state(&mut self) -> io::Result<State> {
+        let result = State::load(&self.open_directory()?);
+        let is_unreadable = result.as_ref().is_err_and(is_media_error);
+        self.read_failure_count = if is_unreadable { self.read_failure_count + 1 } else { 0 };
+        if self.read_failure_count <= MAX_READ_FAILURE_COUNT {
+            return result;
+        }
+        tracing::warn!(
+            file = STATE_FILE_NAME,
+            "the executor state stays unreadable; executing again from genesis"
+        );
+        Ok(State::default())
+    }
+
     fn save_state(&mut self) -> io::Result<()> {
         let directory = self.open_directory()?;
         self.state.save(&directory)
@@ -270,8 +293,7 @@ impl Executor for BuiltinExecutor {
     fn start(&mut self) -> Result<Option<BlockId>, ExecutorError> {
         // Whatever the outcome of a pending save, the file holds one of the two states.
         self.join_save().ok();
-        let state = self.open_directory().and_then(|directory| State::load(&directory));
-        self.state = state.map_err(|error| self.describe_failure(&error))?;
+        self.state = self.load_state().map_err(|error| self.describe_failure(&error))?;
         self.durable_height = self.state.block.height;
         if self.durable_height == 0 {
             return Ok(None);
@@ -295,5 +317,28 @@ impl Executor for BuiltinExecutor {
             return Ok(());
         }
         self.save_state().map_err(|error| self.describe_failure(&error))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chainsync_store::fs::memory::MemoryFileSystem;
+
+    use super::*;
+
+    #[test]
+    fn state_that_stays_unreadable_is_computed_again() {
+        let (file_system, path) = (MemoryFileSystem::new(1, true), Path::new("/"));
+        let mut executor = BuiltinExecutor::new(path, |digest, _| Ok(*digest));
+        executor.directory = Some(PinnedDirectory::open(&file_system, path).unwrap());
+        let block = Block { height: 1, hash: BlockHash([1; 32]), header: &[], body: &[] };
+        executor.execute(&[block]).unwrap();
+        executor.stop().unwrap();
+        file_system.make_page_unreadable(&path.join(STATE_FILE_NAME), 0).unwrap();
+        assert!((0..MAX_READ_FAILURE_COUNT).all(|_| executor.start().is_err()));
+        assert_eq!(executor.start(), Ok(None));
+        executor.execute(&[block]).unwrap();
+        executor.stop().unwrap();
+        assert_eq!(executor.start(), Ok(Some(block.id())));
     }
 }
