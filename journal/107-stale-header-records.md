@@ -9,19 +9,22 @@ as confirmed, and replaced 5 committed bodies with the fork's.
 record, and its neighbors in that read. A disputed record is valid only if the headers above link it to a confirmed one. Otherwise
 it is corrupt, and the usual repair fetches it by hash. The check is in the store, so it also covers `rewind` and `anchor export`.
 
-Following the links down from the commit record once per start was rejected. It reads the whole file before the first answer, and
-misses a lost write that shows only after its page is evicted.
-
 That first fix missed a copy in which every file but `commit` is old, since those files agree with each other. Such a store lacks its
 committed header, so the API and the executor now get no block until that is repaired. The repair's parent may be stale too. After a
 few rounds its requests therefore list older ancestors, and it continues from the one whose replies reach the known hash.
 
-Still open: three lost writes that leave `headers`, `hashes` and `index` all stale at the same heights, below an intact committed
-header. A read inside that range passes.
+Three lost writes could still leave `headers`, `hashes` and `index` stale at the same heights, and a read inside that range passed. So the
+API, a replay, `anchor export` and `rewind` now follow the links down from the commit record. Doing that once per start would miss a
+lost write that shows only after its page is evicted. The store therefore keeps every 256th proven hash in memory, and each read walks
+down from the next one. The inventory makes the first walk, before the node is ready. Peers verify for themselves, and are served without it.
 
-**Cost.** One more small read for each read of headers, and two for committed ones.
+Skipping over a corrupt record was rejected: a lost page tears the record at its end, so that is where a stale range hides.
 
-**Tests.** `records_of_a_replaced_branch_are_never_served_and_are_repaired` and
+**Cost.** One more small read for each read of headers, two for committed ones, and up to 257 headers for each API read. Each start
+reads the header file in the background. While a committed header is corrupt, the API answers 503 below it too, and `anchor export`
+and a `rewind` below it fail.
+
+**Tests.** `records_of_a_replaced_branch_are_never_served_and_are_repaired`, the three `header_that_*_stale_*` tests, and
 `files_of_a_replaced_branch_are_not_used_under_a_newer_commit_record`.
 
 A later model tester found that a repair accepted a reply by its last hash and length alone, and so could attach it to a stale parent.

@@ -12,6 +12,6 @@ height up it reports them as corrupt until they are written again.
 
 Retrying the read for some seconds was rejected, because a longer outage would still drop the headers.
 
-**Cost.** A node whose last header stays unreadable does not start, as in 0.3.0, until `rewind` has removed it.
+**Cost.** A node whose last header stays unreadable did not start, until the fix of [445](445-unreadable-uncommitted-header.md).
 
-**Tests.** `header_that_was_unreadable_is_repaired_and_never_truncated`.
+**Tests.** `header_that_was_unreadable_is_corrupt_until_its_repair`.

@@ -1,4 +1,4 @@
-# 445: an unreadable uncommitted header needs an operator (open)
+# 445: an unreadable uncommitted header needs an operator
 
 **Found by:** the second model tester of the fixes in the store.
 
@@ -8,9 +8,13 @@ reorg. Release 0.3.0 stalls too. The advised `rewind` ends it.
 **Cause:** The fix of bug 233 refuses to truncate a record that could not be read, because it may be the only proof of the
 best chain.
 
-**Fix:** None.
+**Fix:** The commit record has the work of the last header. A truncation that removes an unreadable header records that work as a
+deep fork, so no lighter chain is committed. It then poisons the store, and the coordinator learns of the bound from recovery.
 
-**Attempts and limits:** Truncating it was built first, and let a lighter fork be committed. A fix needs the tip's work in
-the commit record, as a bound on later commits.
+**Attempts and limits:** Truncating without the bound was built first, and let a lighter fork be committed. A store that only 0.3.0
+has written has no such work, and still needs `rewind`.
 
-**Test:** `node_starts_although_its_last_uncommitted_header_is_unreadable`, an expected failure.
+**Cost:** 32 bytes of the record's padding, and one storage fault on a running node.
+
+**Tests:** `node_starts_although_its_last_uncommitted_header_is_unreadable` and
+`truncation_of_an_unreadable_header_keeps_the_work_of_its_chain`.

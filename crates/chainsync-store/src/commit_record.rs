@@ -24,7 +24,7 @@ const MAGIC: &[u8; 16] = b"chainsync store\n";
 pub(crate) const COPY_LENGTH: usize = 4096;
 const SLOT_LENGTH: usize = 2 * COPY_LENGTH;
 /// Beside signatures and rivals, only the newest marks of invalid blocks may fit.
-const LIST_CAPACITY: usize = COPY_LENGTH - 280;
+const LIST_CAPACITY: usize = COPY_LENGTH - 312;
 /// The most marks in a record. The older ones are in a file of their own.
 pub(crate) const MAX_RECORDED_MARKS: usize = 64;
 pub(crate) const BLOCK_LENGTH: usize = 40;
@@ -40,12 +40,21 @@ pub(crate) struct CommitRecord {
     pub(crate) sequence: u64,
     /// Records of the main log that are durable.
     pub(crate) header_count: u64,
+    /// Total work of the last of those, or zero if it is unknown.
+    pub(crate) header_work: Work,
     /// Segments below the start are durably removed, and none from the end up is pruned.
     pub(crate) segments: Range<u32>,
     pub(crate) state: CommitState,
 }
 
 impl CommitRecord {
+    /// Makes commits above `fork_height` wait for a chain with `work`, unless they wait for more.
+    pub(crate) fn require_work(&mut self, fork_height: u64, work: Work) {
+        if work > self.state.deep_fork.map_or(Work::ZERO, |fork| fork.work) {
+            self.state.deep_fork = Some(DeepFork { fork_height, work });
+        }
+    }
+
     /// Writes both copies into the record's slot, without a sync.
     pub(crate) fn write(&self, file: &Handle) -> io::Result<()> {
         file.write_at(self.sequence % 2 * SLOT_LENGTH as u64, &self.encode().repeat(2))
@@ -116,6 +125,7 @@ impl CommitRecord {
         state.source_ids.into_iter().for_each(|id| copy.put_u32_le(id));
         copy.put_u8(state.rivals.len() as u8);
         state.rivals.iter().for_each(|rival| encode_rival(&mut copy, rival));
+        copy.put_slice(&self.header_work.to_le_bytes::<32>());
         copy.resize(COPY_LENGTH, 0);
         write_checksum(0, &mut copy);
         copy
@@ -159,7 +169,9 @@ impl CommitRecord {
                 .map(|_| decode_rival(payload))
                 .collect::<Result<_, _>>()?,
         };
-        Ok(Self { genesis_hash, sequence, header_count, segments, state })
+        // A full record of release 0.3.0 has too little padding for this field.
+        let header_work = Work::from_le_bytes(decode_hash(payload).unwrap_or_default().0);
+        Ok(Self { genesis_hash, sequence, header_count, header_work, segments, state })
     }
 
     /// Whether the fields are in the ranges that the store's arithmetic assumes.

@@ -18,6 +18,7 @@ fn fuzzed_commit_records_are_rejected_or_consistent() {
     let invalid_blocks = vec![block; crate::commit_record::MAX_RECORDED_MARKS];
     let state = CommitState { invalid_blocks, ..CommitState::at_genesis(block) };
     let record = CommitRecord {
+        header_work: chainsync_core::Work::from(77),
         genesis_hash: block.hash,
         sequence: 9,
         header_count: 6,
@@ -49,15 +50,21 @@ fn signatures_displace_only_the_oldest_invalid_blocks() {
     let create_block = |height| BlockId { height, hash: BlockHash([3; 32]) };
     let signature =
         SigningKey::from_secret(&[1; 32]).sign_block(BlockHash([2; 32]), create_block(5));
-    for (signature_count, kept_count) in [(1, 64), (9, 64), (CommitState::MAX_SIGNATURES, 41)] {
+    for (signature_count, kept_count) in [(1, 64), (9, 64), (CommitState::MAX_SIGNATURES, 40)] {
         let state = CommitState {
             invalid_blocks: (0..64).map(create_block).collect(),
             signatures: vec![signature; signature_count],
             ..CommitState::at_genesis(create_block(5))
         };
         let genesis_hash = BlockHash([2; 32]);
-        let mut record =
-            CommitRecord { genesis_hash, sequence: 9, header_count: 6, segments: 1..4, state };
+        let mut record = CommitRecord {
+            genesis_hash,
+            sequence: 9,
+            header_count: 6,
+            header_work: chainsync_core::Work::MAX,
+            segments: 1..4,
+            state,
+        };
         let decoded = CommitRecord::decode(&record.encode());
         record.state.invalid_blocks.drain(..64 - kept_count);
         assert_eq!(decoded, Some(record));

@@ -4,16 +4,21 @@
 //! Each record that is read is compared with what the other files say about its height: the key,
 //! the commit record, and for a committed block the index tag. A record that one of them disputes
 //! is valid only if the headers above link it to a record that they confirm.
+//!
+//! All of those files may be stale together. So a committed record that leaves the node unverified,
+//! or is executed, must also be linked to the commit record: see [`Shared::check_ancestry`].
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use chainsync_core::{BlockHash, HeaderRecords, LogId, StorageError};
+use chainsync_core::{BlockHash, BlockId, HeaderRecords, LogId, StorageError};
 use parking_lot::Mutex;
 use rangemap::RangeMap;
 
 use crate::checksum::compute_tag;
+use crate::commit_record::MAX_HEIGHT;
 use crate::hash_column::{LOST_KEY, compute_key};
 use crate::store::Shared;
 
@@ -36,6 +41,10 @@ pub(crate) struct HeaderLinks {
     verdicts: Mutex<RangeMap<u64, bool>>,
     /// Whether the log has had the committed block since the store was opened.
     has_committed_header: AtomicBool,
+    /// Proven ancestors of the committed block, at multiples of [`CHUNK_RECORD_COUNT`].
+    ancestors: Mutex<BTreeMap<u64, BlockHash>>,
+    /// See [`crate::Store::take_header_repair`].
+    pub(crate) has_repair: AtomicBool,
 }
 
 impl HeaderLinks {
@@ -45,6 +54,8 @@ impl HeaderLinks {
             mutation_lock: Mutex::default(),
             verdicts: Mutex::default(),
             has_committed_header: false.into(),
+            ancestors: Mutex::default(),
+            has_repair: false.into(),
         }
     }
 
@@ -63,8 +74,75 @@ impl HeaderLinks {
 }
 
 impl Shared {
-    /// See [`crate::Store::check_committed_header`].
-    pub(crate) fn check_committed_header(&self) -> Result<(), StorageError> {
+    /// See [`crate::Store::check_ancestry`].
+    pub(crate) fn check_ancestry(&self, height: u64) -> Result<(), StorageError> {
+        self.check_committed_header()?;
+        let committed = self.record.lock().state.committed;
+        if height > committed.height {
+            return Ok(());
+        }
+        let stride = CHUNK_RECORD_COUNT as u64;
+        loop {
+            let proven = (self.links.ancestors.lock().range(height..=committed.height).next())
+                .map_or(committed, |(&height, &hash)| BlockId { height, hash });
+            let first_height = height.max(proven.height.saturating_sub(1) / stride * stride);
+            let hash = self.read_ancestor(proven, first_height)?;
+            if first_height % stride == 0 {
+                self.links.ancestors.lock().insert(first_height, hash);
+            }
+            if first_height == height {
+                return Ok(());
+            }
+        }
+    }
+
+    /// See [`crate::Store::is_descendant`].
+    pub(crate) fn is_descendant(&self, block: BlockId) -> Result<bool, StorageError> {
+        let mut parent = self.record.lock().state.committed;
+        let log = self.headers.open_main_view(&self.root, block.height.min(MAX_HEIGHT) + 1)?;
+        while parent.height < block.height {
+            let count = (block.height - parent.height).min(CHUNK_RECORD_COUNT as u64);
+            let records = match log.read(parent.height + 1, count as usize) {
+                Ok(Some(records)) => records,
+                Ok(None) | Err(StorageError::Corrupt { .. }) => return Ok(false),
+                Err(error) => return Err(error),
+            };
+            for record in records.iter() {
+                if !self.links.is_child(record.header, &parent.hash) {
+                    return Ok(false);
+                }
+                parent = BlockId { height: parent.height + 1, hash: record.hash };
+            }
+        }
+        Ok(parent == block)
+    }
+
+    /// Follows the links from `proven` down to `first_height`, and returns the hash there. Marks the
+    /// first record that is no ancestor as corrupt.
+    fn read_ancestor(&self, proven: BlockId, first_height: u64) -> Result<BlockHash, StorageError> {
+        let (count, mut guard) = ((proven.height + 1 - first_height) as usize, None);
+        loop {
+            let records = self.headers.read(LogId::MAIN, first_height, count)?;
+            let is_unlinked = |&index: &usize| match index + 1 == count {
+                true => records.get(index).hash != proven.hash,
+                false => {
+                    !self.links.is_child(records.get(index + 1).header, &records.get(index).hash)
+                }
+            };
+            match (0..count).rfind(is_unlinked).map(|index| first_height + index as u64) {
+                None => return Ok(records.get(0).hash),
+                // A verdict must not outlive a concurrent repair.
+                Some(_) if guard.is_none() => guard = Some(self.links.mutation_lock.lock()),
+                Some(index) => {
+                    self.links.verdicts.lock().insert(index..index + 1, false);
+                    return Err(StorageError::Corrupt { log: LogId::MAIN, index });
+                }
+            }
+        }
+    }
+
+    /// Fails if the store was opened without the committed block's header, until that is repaired.
+    fn check_committed_header(&self) -> Result<(), StorageError> {
         if !self.links.has_committed_header.load(Relaxed) {
             let height = self.record.lock().state.committed.height;
             self.read_linked_headers(height, 1)?;

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use chainsync_core::{BlockHash, HeaderRecords, LogId, StorageError};
+use chainsync_core::{BlockHash, HeaderRecords, LogId, StorageError, Work};
 use parking_lot::Mutex;
 
 use crate::directory::Directory;
@@ -48,6 +48,17 @@ impl Headers {
             spools: Mutex::new(Spools::new(root, header_length)),
             dirty_bytes: 0.into(),
         })
+    }
+
+    /// Opens the main log's file again, with `count` records whatever the commit record says.
+    pub(crate) fn open_main_view(&self, root: &Directory, count: u64) -> io::Result<HeaderLog> {
+        let file = root.open_repairable_file("headers", OpenMode::Read)?;
+        Ok(HeaderLog::new(LogId::MAIN, file, self.header_length, count))
+    }
+
+    /// Returns the total work of the first `count` records of the main log, if the last is intact.
+    pub(crate) fn read_main_work(&self, count: u64) -> Option<Work> {
+        Some(self.main.read(count - 1, 1).ok()??.get(0).total_work)
     }
 
     fn get_log(&self, id: LogId) -> io::Result<Option<Arc<HeaderLog>>> {

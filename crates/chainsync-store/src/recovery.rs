@@ -167,6 +167,7 @@ fn create_store(root: &Directory, genesis: &Genesis) -> Result<(), OpenError> {
         genesis_hash: genesis.hash,
         sequence: 0,
         header_count: 1,
+        header_work: chainsync_core::Work::ZERO,
         segments: 0..0,
         state,
     };

@@ -126,10 +126,23 @@ impl Store {
         self.shared.read_linked_headers(first_height, count)
     }
 
-    /// Fails if the store was opened without the committed block's header, until that is repaired.
-    /// Every file may then be older than the commit record, and any block be of a replaced branch.
-    pub fn check_committed_header(&self) -> Result<(), StorageError> {
-        self.shared.check_committed_header()
+    /// Fails unless the stored headers link the one at `height` to the commit record, and names the
+    /// record to repair. Above the committed height, only the committed header must have been read.
+    /// The first call for a height reads all headers above it, and later ones at most 257.
+    pub fn check_ancestry(&self, height: u64) -> Result<(), StorageError> {
+        self.shared.check_ancestry(height)
+    }
+
+    /// Whether the header file links `block` down to the committed block. Also works in a snapshot,
+    /// which shows no uncommitted header.
+    pub fn is_descendant(&self, block: BlockId) -> Result<bool, StorageError> {
+        self.shared.is_descendant(block)
+    }
+
+    /// Returns whether records of the main log were repaired since the last call. The index may then
+    /// have the bodies of other blocks.
+    pub fn take_header_repair(&self) -> bool {
+        self.shared.links.has_repair.swap(false, Relaxed)
     }
 
     /// Returns the height of each of `hashes` in the main log. Looks at the 2,048 heights from
@@ -326,6 +339,7 @@ impl Store {
                 format!("height {height} is above the committed height {committed_height}");
             return Err(build_input_error(reason).into());
         }
+        self.check_ancestry(height)?;
         let block =
             BlockId { height, hash: self.read_headers(LogId::MAIN, height, 1)?.get(0).hash };
         let is_pruned = height + 1 < state.first_body_height;
@@ -350,6 +364,11 @@ impl Store {
             signature.block.height <= height
                 || !records.is_ok_and(|it| it.get(0).hash == signature.block.hash)
         });
+        // The removed headers may be the only proof of the heaviest chain.
+        if height + 1 < record.header_count {
+            let work = self.shared.headers.read_main_work(record.header_count);
+            record.require_work(height, work.unwrap_or(record.header_work));
+        }
         record.header_count = height + 1;
         self.shared.write_record(&commit_file, record)?;
         self.shared.hide_main_headers(height + 1);
@@ -406,6 +425,7 @@ impl Storage for Store {
     ) -> Result<(), StorageError> {
         let main_count = if log == LogId::MAIN { records.len() as u64 } else { 0 };
         let heights = first_index..first_index.saturating_add(main_count);
+        self.shared.links.has_repair.fetch_or(main_count > 0, Relaxed);
         let repair = || self.shared.headers.repair(log, first_index, records);
         Ok(self.shared.links.run_mutation(heights, repair)?)
     }
@@ -517,6 +537,10 @@ impl Shared {
         if record.state.invalid_blocks != self.record.lock().state.invalid_blocks {
             save_marks(&self.root, &record.state.invalid_blocks)?;
         }
+        if record.header_work.is_zero() || record.header_count != self.record.lock().header_count {
+            let work = self.headers.read_main_work(record.header_count);
+            record.header_work = work.unwrap_or(record.header_work);
+        }
         for _ in 0..2 {
             record.sequence += 1;
             record.write(commit_file)?;
@@ -552,14 +576,20 @@ impl Shared {
             return Err(build_input_error(message));
         }
         // The record may be intact, and part of the only proof of the best chain.
-        if let Some(height) = self.headers.main.find_unreadable_index(count..MAX_HEIGHT) {
-            return Err(io::Error::other(format!(
-                "the uncommitted header at height {height} is unreadable; check the disk and try \
-                 again, or if it stays unreadable, remove it with `chainsync rewind`"
-            )));
+        let unreadable_height = self.headers.main.find_unreadable_index(count..MAX_HEIGHT);
+        if let Some(height) = unreadable_height {
+            let work = self.headers.read_main_work(self.headers.main.get_count());
+            // A record of release 0.3.0 has no work.
+            if work.is_none() && record.header_work.is_zero() {
+                return Err(io::Error::other(format!(
+                    "the uncommitted header at height {height} is unreadable; check the disk and \
+                     try again, or if it stays unreadable, remove it with `chainsync rewind`"
+                )));
+            }
+            record.require_work(count - 1, work.unwrap_or(record.header_work));
         }
         self.hide_main_headers(count);
-        if count < record.header_count {
+        if count < record.header_count || unreadable_height.is_some() {
             let tip = match self.headers.main.read(count - 1, 1) {
                 Ok(Some(records)) => BlockId { height: count - 1, hash: records.get(0).hash },
                 _ => committed,
@@ -567,8 +597,15 @@ impl Shared {
             for block in [&mut record.state.released, &mut record.state.limit] {
                 *block = if block.height < count { *block } else { tip };
             }
-            record.header_count = count;
+            record.header_count = record.header_count.min(count);
             self.write_gate.run_commit(|| self.write_record(&commit_file, record))?;
+        }
+        if let Some(height) = unreadable_height {
+            // The caller learns of the required work from recovery, and must not overwrite it.
+            let error =
+                io::Error::other(format!("removed the unreadable header at height {height}"));
+            self.poison.set(&error);
+            return Err(error);
         }
         self.headers.trim_main()
     }

@@ -19,6 +19,10 @@ pub enum NodeError {
          new data_directory"
     )]
     CheckpointConflict,
+    #[error("cannot compare the checkpoint at height {height}: the stored header is unreadable")]
+    UnreadableHeader { height: u64 },
+    #[error("the node has stopped")]
+    Stopped,
     #[error(transparent)]
     Anchor(#[from] crate::AnchorError),
     #[error("{reason}")]

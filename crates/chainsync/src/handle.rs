@@ -137,14 +137,19 @@ impl NodeHandle {
     }
 
     /// Like [`NodeHandle::reload`], but blocks until the node has applied or refused the change.
-    /// During a storage fault it returns at once, and the change precedes the next commit.
+    /// A change that is accepted during a storage fault precedes the next commit.
     pub fn reload_and_wait(&self, addresses: Vec<String>, anchor: Anchor) -> Result<(), NodeError> {
+        let total_bytes = self.get_total_bytes();
         self.reload(addresses, anchor.clone())?;
         let (sender, reply) = crossbeam_channel::bounded(1);
         self.control().inputs().send(Input::AnchorQuery(sender));
-        let Some(kept) = reply.recv().ok().filter(|it| *it != anchor) else { return Ok(()) };
-        *self.control().total_bytes.lock() = Arc::new(kept.total_bytes);
-        Err(NodeError::CheckpointConflict)
+        let error = match reply.recv().unwrap_or(Err(NodeError::Stopped)) {
+            Ok(kept) if kept == anchor => return Ok(()),
+            Ok(_) => NodeError::CheckpointConflict,
+            Err(error) => error,
+        };
+        *self.control().total_bytes.lock() = total_bytes;
+        Err(error)
     }
 
     /// Replaces [`crate::Config::sources`].

@@ -45,8 +45,8 @@ pub(crate) enum Input {
         length: usize,
         bodies: Bodies,
     },
-    /// Asks for the anchor in force. Gets no reply while the store is closed.
-    AnchorQuery(Sender<Anchor>),
+    /// Asks for the anchor under which the next block will be committed.
+    AnchorQuery(Sender<Result<Anchor, crate::NodeError>>),
     /// Clears the marks of invalid blocks, and replies once that is durable. Is dropped while the
     /// store is closed.
     ClearMarks(tokio::sync::oneshot::Sender<()>),

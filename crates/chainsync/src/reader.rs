@@ -70,6 +70,15 @@ impl BlockReader {
     /// than the executor, to which a missing body is an error only if it is committed.
     pub(crate) fn request_repair(&self, error: &LoadError) -> bool {
         let Some(state) = self.store.with(Store::get_commit_state) else { return false };
+        // A body is requested by its header's hash, so a stale header is repaired first.
+        if let LoadError::Missing { height } | LoadError::CorruptBody { height } = *error
+            && state.holds_body(height)
+            && height <= state.committed.height
+            && let Err(cause @ LoadError::CorruptHeader { .. }) = self.check_ancestry(height)
+        {
+            self.record_error(error);
+            return self.request_repair(&cause);
+        }
         let input = match *error {
             // The body may have arrived, and been committed, since the read.
             LoadError::Missing { height } if self.is_committed_body_missing(height) => {
@@ -124,9 +133,9 @@ impl BlockReader {
         self.store.with(operation).unwrap_or(Err(LoadError::Closed))
     }
 
-    /// Must succeed before a stored block is executed or reported as committed.
-    pub(crate) fn check_committed_header(&self) -> Result<(), LoadError> {
-        self.read_store(|store| Ok(store.check_committed_header()?))
+    /// Must succeed before the stored block at `height` is executed or reported as committed.
+    pub(crate) fn check_ancestry(&self, height: u64) -> Result<(), LoadError> {
+        self.read_store(|store| Ok(store.check_ancestry(height)?))
     }
 
     /// Reads exactly `count` records of the main log.

@@ -1,6 +1,7 @@
 //! Looks for damage that no reader has met, in three ways:
 //!
-//! - the *inventory* finds lost index entries and missing or short segments, and reads no block;
+//! - the *inventory* finds unlinked headers, lost index entries and missing or short segments, and
+//!   reads no body;
 //! - the *scan* reads every block, after any find;
 //! - the *periodic scan* does the same at all other times, far more slowly.
 
@@ -87,6 +88,13 @@ fn advance_inventory(reader: &BlockReader, first_height: u64, end_height: u64) -
     if first_height >= end_height {
         reader.corruption.set_inventory_complete(true);
         return Cursor::new(0, PASS_INTERVAL);
+    }
+    // Links are followed from the top, by as many heights in each step.
+    let linked_height = end_height.saturating_sub(first_height + INVENTORY_STEP_COUNT);
+    if let Err(error @ LoadError::CorruptHeader { .. }) = reader.check_ancestry(linked_height) {
+        reader.corruption.set_inventory_complete(false);
+        reader.report_error(&error);
+        return Cursor::new(first_height, RECHECK_INTERVAL);
     }
     let heights = first_height..first_height + INVENTORY_STEP_COUNT;
     let find_lost_bodies = |store: &Store| store.find_lost_bodies(heights.clone());

@@ -31,7 +31,7 @@ impl Reclaimer {
         };
         if pass.state.first_body_height > 1
             || numbers.is_empty()
-            || !visit_bodies(pass, add_length)?
+            || visit_bodies(pass, add_length)?.is_none()
         {
             return Ok(());
         }
@@ -52,28 +52,32 @@ impl Reclaimer {
                 pages.insert(body.get_pages());
             }
         };
-        if !visit_bodies(pass, add_pages)? {
-            return Ok(());
-        }
+        let Some(gap_height) = visit_bodies(pass, add_pages)? else { return Ok(()) };
         (pass.wait_for_commit)()?;
         for (number, pages) in used_pages {
-            self.body_bytes.insert(number, get_body_bytes(&number));
             if let Some(segment) = allow_missing(segments.open(number, OpenMode::Write))? {
+                // It may have the only copy of a committed body whose entry is lost.
+                if gap_height <= pass.state.committed.height
+                    && !(1..=gap_height).contains(&segment.read_seal()?)
+                {
+                    continue;
+                }
                 let offsets =
                     DATA_OFFSET.into()..segment.file.get_length()?.max(DATA_OFFSET.into());
                 pages.gaps(&offsets).try_for_each(|offsets| segment.file.punch_hole(offsets))?;
             }
+            self.body_bytes.insert(number, get_body_bytes(&number));
         }
         Ok(())
     }
 }
 
-/// Calls `visit` for each index entry. Returns false if one is unreadable, or a committed one is lost.
-fn visit_bodies(pass: &Pass<'_>, mut visit: impl FnMut(BodyLocation)) -> io::Result<bool> {
+/// Calls `visit` for each index entry. Returns the lowest height without one, unless one is unreadable.
+fn visit_bodies(pass: &Pass<'_>, mut visit: impl FnMut(BodyLocation)) -> io::Result<Option<u64>> {
     let mut next_height = 1;
     let unreadable_end_height = pass.index.visit_entries(0, |height, location| {
         next_height += u64::from(height == next_height);
         visit(location);
     })?;
-    Ok(unreadable_end_height == 0 && next_height > pass.state.committed.height)
+    Ok((unreadable_end_height == 0).then_some(next_height))
 }

@@ -177,7 +177,24 @@ fn reopen_frees_the_unused_space_of_the_failed_tail() {
 }
 
 #[test]
-fn header_that_was_unreadable_is_repaired_and_never_truncated() {
+fn truncation_of_an_unreadable_header_keeps_the_work_of_its_chain() {
+    let (disk, chain) = (Disk::new(0), TestChain::generate(0, 100));
+    let mut store = disk.open();
+    store.append_headers(LogId::MAIN, &chain.get_records(1..101)).unwrap();
+    store.commit(&chain.build_state(10, 1)).unwrap();
+    disk.make_page_unreadable("headers", 8192);
+    assert!(store.read_main_headers(100, 1).is_err());
+    assert!(store.truncate_headers(LogId::MAIN, 20).is_err());
+    assert!(store.commit(&chain.build_state(10, 1)).is_err(), "the caller lacks that work");
+    drop(store);
+    let (store, work) = (disk.open(), chain.get_records(100..101).get(0).total_work);
+    assert_eq!(store.get_header_count(), 20);
+    let expected = chainsync_core::DeepFork { fork_height: 19, work };
+    assert_eq!(store.get_commit_state().deep_fork, Some(expected));
+}
+
+#[test]
+fn header_that_was_unreadable_is_corrupt_until_its_repair() {
     let (disk, chain) = (Disk::new(0), TestChain::generate(0, 100));
     let mut store = disk.open();
     store.append_headers(LogId::MAIN, &chain.get_records(1..101)).unwrap();
@@ -190,8 +207,6 @@ fn header_that_was_unreadable_is_repaired_and_never_truncated() {
     disk.file_system.make_pages_readable();
     // The coordinator relies on a corrupt record to stay so until its repair.
     assert!(is_corrupt(&store, 90) && is_corrupt(&store, 100));
-    assert!(store.truncate_headers(LogId::MAIN, 95).is_err());
-    assert_eq!(store.get_header_count(), 101);
     store.repair_headers(LogId::MAIN, 90, &chain.get_records(90..101)).unwrap();
     assert!(!is_corrupt(&store, 90));
     store.truncate_headers(LogId::MAIN, 95).unwrap();

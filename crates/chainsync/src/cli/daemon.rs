@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use chainsync::api::Api;
 use chainsync::config::{ConfigFile, Settings};
-use chainsync::{Anchor, ExecutionRate, NodeHandle, SocketExecutor, StallReason, SyncState};
+use chainsync::{Anchor, ExecutionRate, NodeHandle, SocketExecutor, SyncState};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -186,15 +186,7 @@ fn check_committed_checkpoints(
     anchor: &Anchor,
     previous: &Anchor,
 ) -> anyhow::Result<()> {
-    let sync = node.get_status().sync;
-    // A commit record whose sync has failed may be durable all the same.
-    let max_height = match sync.stall_reason {
-        Some(StallReason::DiskError { .. } | StallReason::DiskFull { .. }) => {
-            sync.executed_height.max(sync.committed.height)
-        }
-        _ => sync.committed.height,
-    };
-    let checkpoints = anchor.checkpoints.range(..=max_height);
+    let checkpoints = anchor.checkpoints.range(..=node.get_status().sync.committed.height);
     for (height, hash) in checkpoints.filter(|it| previous.checkpoints.get(it.0) != Some(it.1)) {
         let header = node.read_header(*height).with_context(|| {
             format!("cannot compare the checkpoint at height {height} with the committed block")

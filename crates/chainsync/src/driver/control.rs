@@ -92,7 +92,7 @@ impl Control {
         height: u64,
         load: fn(&Self, u64, u64) -> Result<T, ReadError>,
     ) -> Result<T, ReadError> {
-        let result = self.components.reader.check_committed_header();
+        let result = self.components.reader.check_ancestry(height);
         result.map_err(|error| self.convert_error(error, height))?;
         let deadline = Instant::now() + STATUS_TIMEOUT;
         loop {

@@ -18,7 +18,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use chainsync_core::{Bottleneck, Counters, Event, Now, StallReason, Status, SyncState};
+use chainsync_core::{Anchor, Bottleneck, Counters, Event, Now, StallReason, Status, SyncState};
 use chainsync_store::{Store, is_disk_full};
 use crossbeam_channel::Receiver;
 use tokio::sync::watch;
@@ -129,6 +129,9 @@ impl Driver {
                 check_directory(session.coordinator.storage(), &self.node)
                     .map_err(|error| Interruption::Exit(Err(error)))?;
                 session.coordinator.storage().check_health()?;
+                if session.coordinator.storage().take_header_repair() {
+                    self.components.reader.corruption.request_inventory();
+                }
                 *self.components.network.server.claims.lock() = session.coordinator.get_claims();
                 let side_branches = session.coordinator.get_side_branches().clone();
                 *self.components.network.server.side_branches.lock() = side_branches;
@@ -291,10 +294,11 @@ impl Driver {
                 return Ok(None);
             }
             check_directory(&store, &self.node)?;
-            // A pruned node may free the space by itself, which takes a session.
+            // Pruning and repairs may free the space, which takes a session.
             let Node { config, store_options, data_directory, .. } = &self.node;
             if is_full
                 && config.retain_blocks.is_none()
+                && self.components.reader.corruption.get_status().unrepaired_blocks == 0
                 && !store_options.has_space_to_resume(data_directory).unwrap_or(true)
             {
                 continue;
@@ -337,6 +341,7 @@ impl Driver {
                 Input::Shutdown => return Ok(false),
                 Input::Panic { thread_name } => return Err(describe_panic(thread_name)),
                 Input::Event(event) if is_setting(&event) => self.deferred_events.push_back(event),
+                Input::AnchorQuery(reply) => drop(reply.send(self.check_deferred_reload())),
                 _ if Instant::now() >= deadline => break,
                 _ => {}
             }
@@ -345,6 +350,37 @@ impl Driver {
         let status = self.status.borrow().sync.clone();
         self.status.send_replace(build_status(&self.components, status));
         Ok(true)
+    }
+
+    /// Returns the anchor that the next session will have. Drops the last deferred reload if that
+    /// session could refuse it.
+    fn check_deferred_reload(&mut self) -> Result<Anchor, NodeError> {
+        let last = self.deferred_events.iter().enumerate().rev().find_map(|(index, event)| {
+            let Event::Reload { anchor, .. } = event else { return None };
+            Some((index, anchor.clone()))
+        });
+        let Some((index, anchor)) = last else { return Ok(self.node.config.anchor.clone()) };
+        self.compare_checkpoints(&anchor)
+            .inspect_err(|_| drop(self.deferred_events.remove(index)))?;
+        Ok(anchor)
+    }
+
+    /// Compares the new checkpoints of `anchor` with the failed store.
+    fn compare_checkpoints(&self, anchor: &Anchor) -> Result<(), NodeError> {
+        let status = self.status.borrow().sync.clone();
+        // A commit record whose sync has failed may be durable all the same.
+        let executed_height = self.components.executor.link.acknowledgement.lock().executed_height;
+        let max_height = executed_height.max(status.executed_height).max(status.committed.height);
+        let is_new = |(height, hash): &(&u64, _)| {
+            self.node.config.anchor.checkpoints.get(height) != Some(*hash)
+        };
+        for (&height, hash) in anchor.checkpoints.range(..=max_height).filter(is_new) {
+            let records = self.components.reader.read_headers(height, 1);
+            if records.or(Err(NodeError::UnreadableHeader { height }))?.get(0).hash != *hash {
+                return Err(NodeError::CheckpointConflict);
+            }
+        }
+        Ok(())
     }
 
     /// Stops the executor, closes the store, and then tells the handles.

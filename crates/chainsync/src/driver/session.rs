@@ -98,7 +98,7 @@ impl Session {
                 self.handle_event(now, Event::ClearInvalidBlocks)?;
                 self.clear_replies.push(reply);
             }
-            Input::AnchorQuery(reply) => drop(reply.send(self.coordinator.anchor().clone())),
+            Input::AnchorQuery(reply) => drop(reply.send(Ok(self.coordinator.anchor().clone()))),
             Input::Event(event) => self.handle_event(now, event)?,
             Input::PeerEvent { event, reservations } => {
                 self.handle_event(now, event)?;

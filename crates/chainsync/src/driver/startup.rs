@@ -55,7 +55,13 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
     let (inputs, receiver) = InputSender::create_channel();
     let components =
         Arc::new(Components::new(&node, &mut engine, inputs.clone()).map_err(internal)?);
-    let coordinator = open_coordinator(&node, &components, None).map_err(|error| match error {
+    // Recovery ends in a fault after it has removed unreadable headers, and then succeeds.
+    let open = || open_coordinator(&node, &components, None);
+    let result = open().or_else(|error| match error {
+        Interruption::Fault(_) => open(),
+        exit => Err(exit),
+    });
+    let coordinator = result.map_err(|error| match error {
         Interruption::Exit(Err(error)) => error,
         Interruption::Exit(Ok(())) => unreachable!("opening is never shut down"),
         Interruption::Fault(error) => describe_store_error(&node, error),

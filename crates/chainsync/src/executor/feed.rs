@@ -130,8 +130,10 @@ impl Feed {
         let end_height = cache.find_next_height(height).unwrap_or(u64::MAX).min(max_height + 1);
         drop(cache);
         let max_count = self.lookup_count.min((end_height - height) as usize);
-        self.context.reader.check_committed_header()?;
         let plan = LoadPlan::new(&self.context.reader, height, max_count, MAX_READ_LENGTH)?;
+        let last_height = height + plan.block_count() as u64 - 1;
+        // The headers of one read are linked, so the last vouches for all.
+        self.context.reader.check_ancestry(last_height)?;
         self.lookup_count = (2 * plan.block_count()).min(MAX_RUN_COUNT as usize);
         let bytes = plan.compute_capacity();
         let budget = self.context.reader.memory.budget();
@@ -140,7 +142,6 @@ impl Feed {
             self.context.reader.cache.lock().evict_runs(budget, bytes);
         }
         let reservation = budget.try_reserve(bytes, 0).ok_or(LoadError::NoMemory)?;
-        let last_height = height + plan.block_count() as u64 - 1;
         let (sender, receiver) = crossbeam_channel::bounded(1);
         let context = self.context.clone();
         self.context.workers.submit(move || {

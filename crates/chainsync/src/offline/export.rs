@@ -37,6 +37,7 @@ pub fn export_signed_anchor(
         return Err(OfflineError::NothingCommitted);
     }
     check_disputes(&state)?;
+    store.check_ancestry(0)?;
     for (&height, &hash) in trusted.checkpoints.range(..=state.committed.height) {
         if !has_header(&store, BlockId { height, hash })? {
             return Err(OfflineError::CheckpointConflict { height });
@@ -77,9 +78,11 @@ pub fn check_disputes(state: &CommitState) -> Result<(), OfflineError> {
     }
 }
 
-fn has_header(store: &Store, BlockId { height, hash }: BlockId) -> Result<bool, StorageError> {
-    Ok(height < store.get_header_count()
-        && store.read_headers(LogId::MAIN, height, 1)?.get(0).hash == hash)
+fn has_header(store: &Store, block: BlockId) -> Result<bool, StorageError> {
+    if block.height >= store.get_header_count() {
+        return store.is_descendant(block);
+    }
+    Ok(store.read_headers(LogId::MAIN, block.height, 1)?.get(0).hash == block.hash)
 }
 
 /// Returns the highest stored header that a checkpoint or a quorum of `anchor` covers.

@@ -155,6 +155,26 @@ fn rewound_node_waits_for_the_heavier_chain() {
     assert_eq!(daemon.wait_until_synced(35).committed_hash, heavier.format_hash(35));
 }
 
+/// As after a first rewind, once the node has stored the heavier chain's headers.
+#[test]
+fn rewind_keeps_the_work_of_the_headers_that_it_removes() {
+    let trunk = Branch::mine(20);
+    let (lighter, heavier) = (trunk.clone().extend(20, 1), trunk.extend(25, 2));
+    let mut installation = Installation::new(&heavier, &[]);
+    heavier.import_into(&installation.get_path("data"));
+    let daemon = Daemon::start(&installation);
+    daemon.wait_for_status("the commits", |status| status.committed_height == 35);
+    daemon.stop();
+
+    expect_success(&mut create_rewind_command(&installation, 20));
+    let archive = Archive::start(&lighter);
+    installation.config.peers.push(archive.get_address());
+    let status = Daemon::start(&installation).wait_for_status("a stall or a commit", |status| {
+        status.stall_code.as_deref() == Some("header_unavailable") || status.committed_height > 20
+    });
+    assert_eq!(status.committed_height, 20);
+}
+
 #[test]
 fn rewind_names_the_engine_step_and_creates_no_store() {
     let branch = Branch::mine(50);

@@ -2,10 +2,11 @@
 
 use std::fs;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use chainsync::offline::Verification;
+use chainsync::offline::{Verification, export_anchor, rewind_store};
 use chainsync::{NodeHandle, ReadError, SyncState};
 use chainsync_store::fs::memory::MemoryFileSystem;
 use tempfile::TempDir;
@@ -261,7 +262,6 @@ fn repair_does_not_attach_proven_headers_to_a_replaced_branch() {
 }
 
 #[test]
-#[should_panic(expected = "bug 445: an unreadable uncommitted header prevents the start")]
 fn node_starts_although_its_last_uncommitted_header_is_unreadable() {
     let (chain, executor_directory) = (TestChain::generate(400, |_| 0), create_directory());
     let file_system = MemoryFileSystem::new(1, true);
@@ -278,8 +278,7 @@ fn node_starts_although_its_last_uncommitted_header_is_unreadable() {
     let (path, length) = (Path::new("/data/headers"), std::cell::Cell::new(0));
     file_system.corrupt_file(path, |bytes| length.set(bytes.len())).unwrap();
     file_system.make_page_unreadable(path, length.get() - 1).unwrap();
-    let node = start_node().inspect_err(|error| assert!(error.to_string().contains("unreadable")));
-    let node = node.expect("bug 445: an unreadable uncommitted header prevents the start");
+    let node = start_node().unwrap();
     wait_for_status(&node, |_| node.read_header(400).is_ok());
 }
 
@@ -306,13 +305,65 @@ fn long_repair_takes_nothing_from_a_peer_on_another_branch() {
 }
 
 #[test]
-#[should_panic(expected = "bug 107: a header that is stale in three files is served")]
 fn header_that_is_stale_in_every_file_is_never_served() {
     let chain = TestChain::generate(100, |_| 5000);
+    // A lost page also tears the record at its end.
+    for is_torn in [false, true] {
+        let directory = create_stale_store(&chain, &["headers", "hashes", "index"]);
+        edit_file(&directory, "headers", |bytes| {
+            let offset = locate_records(&chain, bytes, 70..71).start;
+            bytes[offset] ^= u8::from(is_torn);
+        });
+        let node = chain.start_node(directory.path(), &[]);
+        assert_eq!(node.read_header(65), Err(ReadError::Corrupt { height: 65 }));
+        assert_eq!(node.read_header(71).unwrap().id.hash, chain.hashes[71]);
+        add_honest_peer(&chain, &node);
+        assert_repaired(&chain, &node);
+    }
+}
+
+#[test]
+fn header_that_is_stale_in_every_file_is_neither_exported_nor_rewound_to() {
+    let chain = TestChain::generate(100, |_| 5000);
     let directory = create_stale_store(&chain, &["headers", "hashes", "index"]);
-    let header = chain.start_node(directory.path(), &[]).read_header(65).ok();
-    let is_correct = header.is_none_or(|header| header.id.hash == chain.hashes[65]);
-    assert!(is_correct, "bug 107: a header that is stale in three files is served");
+    let interval = 65.try_into().unwrap();
+    let export_error = export_anchor(&*chain.rules, directory.path(), interval).unwrap_err();
+    let rewind_error = rewind_store(&*chain.rules, directory.path(), 65).unwrap_err();
+    for error in [export_error, rewind_error] {
+        assert!(error.to_string().contains("69"), "{error}");
+    }
+}
+
+/// A lost write shows only once its page has left the cache.
+#[test]
+fn header_that_becomes_stale_under_a_running_node_is_never_served() {
+    let chain = TestChain::generate(100, |_| 5000);
+    let names = ["headers", "hashes", "index"];
+    let (directory, stale) = (create_synced_store(&chain), create_stale_store(&chain, &names));
+    let node = chain.start_node(directory.path(), &[]);
+    assert_eq!(node.read_header(65).unwrap().id.hash, chain.hashes[65]);
+    for name in names {
+        let bytes = fs::read(stale.path().join(name)).unwrap();
+        let offsets = locate_records(&chain, &bytes, 60..70);
+        let file = fs::File::options().write(true).open(directory.path().join(name)).unwrap();
+        file.write_all_at(&bytes[offsets.clone()], offsets.start as u64).unwrap();
+    }
+    assert_eq!(node.read_header(65), Err(ReadError::Corrupt { height: 65 }));
+}
+
+#[test]
+fn node_is_not_synced_between_a_header_repair_and_that_of_its_bodies() {
+    // The scan that follows the repair needs a while to reach the fork at height 1,900.
+    let [chain, fork] = [100, 200].map(|length| {
+        TestChain::generate(2000, |height| if height > 1900 { length } else { 50_000 })
+    });
+    let [source, directory] = [&chain, &fork].map(create_synced_store);
+    for name in ["commit", "executor.state"] {
+        fs::copy(source.path().join(name), directory.path().join(name)).unwrap();
+    }
+    let node = chain.start_node(directory.path(), &[start_honest_peer(&chain)]);
+    wait_for_status(&node, |status| status.sync.state == SyncState::Synced);
+    assert!(node.read_body(1950).unwrap().bytes == chain.bodies[1950]);
 }
 
 #[test]

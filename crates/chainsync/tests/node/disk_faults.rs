@@ -93,6 +93,24 @@ fn counters_survive_a_storage_fault() {
 }
 
 #[test]
+fn reload_is_refused_for_a_conflict_during_a_fault_and_after_the_shutdown() {
+    let SlowNode { chain, file_system, node, .. } = &start_slow_node();
+    file_system.schedule_fault(0, Fault::Halt);
+    let before = wait_for_status(node, |status| get_stall_code(status) == Some("disk_error")).sync;
+    let mut anchor = chain.anchor.clone();
+    anchor.checkpoints.insert(1, chain.hashes[1]);
+    node.reload_and_wait(vec![start_honest_peer(chain).to_string()], anchor.clone()).unwrap();
+    anchor.checkpoints.insert(1, chain.hashes[2]);
+    assert_eq!(node.reload_and_wait(Vec::new(), anchor), Err(NodeError::CheckpointConflict));
+    file_system.clear_faults();
+    wait_for_status(node, |status| {
+        status.sync.committed.height > before.committed.height && status.sync.peer_count == 1
+    });
+    stop_node(node);
+    assert!(node.reload_and_wait(Vec::new(), chain.anchor.clone()).is_err());
+}
+
+#[test]
 fn change_to_the_signer_role_during_a_fault_applies_before_the_first_pass() {
     let SlowNode { chain, file_system, node, .. } = &start_slow_node();
     file_system.schedule_fault(0, Fault::Halt);

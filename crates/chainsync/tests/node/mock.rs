@@ -150,7 +150,10 @@ impl MockConnection {
                     self.send(&serve::resolve_skeleton(source, id, &locator, stride))?;
                 }
                 Message::GetBodies { id, last, count } => {
-                    let heights = serve::resolve_bodies(source, last, count).unwrap();
+                    let Some(heights) = serve::resolve_bodies(source, last, count) else {
+                        self.send(&Message::NotFound(id))?;
+                        continue;
+                    };
                     let bodies = &chain.bodies[*heights.start() as usize..=*heights.end() as usize];
                     send_bodies(self, id, bodies.concat())?;
                 }

@@ -188,7 +188,9 @@ fn one_corrupt_read_starts_a_scan_that_repairs_the_rest() {
 
 #[test]
 fn lost_or_corrupt_checksums_are_rebuilt_from_intact_bodies_only() {
-    let (chain, directory) = create_corrupt_store();
+    let chain = TestChain::generate(100, |_| 5000);
+    let directory = crate::damage::create_synced_store(&chain);
+    assert_eq!(corrupt_content(directory.path(), &chain.bodies[30]), 1);
     let path = directory.path().join("checksums");
     let original = fs::read(&path).unwrap();
     assert_eq!(original.len(), 101 * 8);
@@ -203,5 +205,27 @@ fn lost_or_corrupt_checksums_are_rebuilt_from_intact_bodies_only() {
         stop_node(&node);
         fs::remove_file(directory.path().join("damage.json")).ok();
         assert_eq!(fs::read(&path).unwrap()[31 * 8..][..8], original[31 * 8..][..8]);
+    }
+}
+
+/// Clients that do not read fill the API's share of the budget.
+#[test]
+fn client_that_pauses_frees_its_body_and_still_gets_all_of_it() {
+    const BODY_LENGTH: usize = 16 << 20;
+    let chain = TestChain::generate_with_limit(1, BODY_LENGTH, |_| BODY_LENGTH, |_| ());
+    let directory = create_directory();
+    let node = chain.describe_server(directory.path(), &[start_honest_peer(&chain)]);
+    let budget = node.compute_minimum_budget();
+    let node = node.memory_budget(budget).start(create_executor(directory.path())).unwrap();
+    chain.wait_for_tip(&node);
+    let server = ApiServer::start(&node);
+    let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
+    let request_body = || agent.get(format!("{}/blocks/1", server.url)).call().ok();
+    let responses: Vec<_> = std::iter::from_fn(request_body).take(10).collect();
+    assert!((1..10).contains(&responses.len()));
+    assert!(wait_until(|| node.read_body(1).is_ok()));
+    for response in responses {
+        let body = response.into_body().into_with_config().limit(u64::MAX).read_to_vec();
+        assert!(body.unwrap() == chain.bodies[1]);
     }
 }

@@ -47,6 +47,7 @@ impl FileInode {
     }
 
     pub(super) fn set_length(&mut self, length: usize) {
+        self.unreadable_pages.retain(|page| page * crate::ALIGNMENT < length);
         self.push_change(Change::SetLength(length));
     }
 

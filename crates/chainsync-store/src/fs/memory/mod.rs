@@ -228,7 +228,7 @@ impl MemoryFileSystem {
     }
 
     /// Models a bad sector at `offset`: reads and partial writes of its page fail with `EIO` until
-    /// the whole page is written.
+    /// the whole page is written or truncated.
     pub fn make_page_unreadable(&self, path: &Path, offset: usize) -> io::Result<()> {
         let mut state = self.0.lock();
         let inode = state.resolve_path(path)?;
