@@ -87,7 +87,7 @@ pub(super) fn audit_store(node: &Node<'_>) -> Result<()> {
     let is_expected = if expects_deep_fork {
         // An older release does not report the fork.
         let may_pass = is_old || scenario.node.binary.is_some();
-        (!status.success() && read_log_tail(&log_path).contains("DISPUTED: the store is intact"))
+        (!status.success() && is_only_disputed(&read_log_tail(&log_path)))
             || (may_pass && status.success())
     } else {
         status.success()
@@ -136,4 +136,23 @@ fn read_store(node: &Node<'_>) -> Result<()> {
     record.headers.extend(headers);
     record.bodies.extend(bodies);
     Ok(())
+}
+
+/// Whether the `output` of `chainsync verify` has the result `DISPUTED`, and no other.
+fn is_only_disputed(output: &str) -> bool {
+    let labels = output.lines().filter_map(|line| Some(line.trim().split_once(": ")?.0));
+    labels.filter(|label| label.bytes().all(|byte| byte.is_ascii_uppercase())).eq(["DISPUTED"])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dispute_excuses_no_other_result() {
+        let output = "  checked 9 headers\n  DISPUTED: the store is intact, but";
+        assert!(is_only_disputed(output));
+        assert!(!is_only_disputed(&format!("{output}\n  INCOMPLETE: the store is intact, but")));
+        assert!(!is_only_disputed("  error: cannot open the store"));
+    }
 }

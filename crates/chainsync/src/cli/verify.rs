@@ -30,8 +30,9 @@ pub(super) fn verify_store(config: &ConfigArgument) -> anyhow::Result<ExitCode> 
         writeln!(output, "height {height}: {}", escape_text(cause))?;
     }
     let retain_blocks = settings.file.retain_blocks;
-    if let Some(failure) = describe_failure(&report, verification.commit_state(), retain_blocks) {
-        writeln!(output, "{failure}")?;
+    let failures = list_failures(&report, verification.commit_state(), retain_blocks);
+    if !failures.is_empty() {
+        writeln!(output, "{}", failures.join("\n"))?;
         return Ok(ExitCode::FAILURE);
     }
     let hash = chain.format_hash(&committed.hash);
@@ -39,42 +40,51 @@ pub(super) fn verify_store(config: &ConfigArgument) -> anyhow::Result<ExitCode> 
     Ok(ExitCode::SUCCESS)
 }
 
-/// Returns the most serious reason for which the store does not pass.
-fn describe_failure(
+/// Returns every reason for which the store does not pass, the most serious first.
+fn list_failures(
     report: &VerificationReport,
     state: &CommitState,
     retain_blocks: Option<u64>,
-) -> Option<String> {
-    let required_height =
-        state.committed.height.saturating_sub(retain_blocks.unwrap_or(u64::MAX)) + 1;
-    Some(if report.damage_count > 0 {
-        format!("DAMAGED: {} failed checks, {} listed", report.damage_count, report.damage.len())
-    } else if report.read_error_count > 0 {
-        format!(
-            "UNREADABLE: {} reads failed, and all that was read is intact; check the permissions \
-             and the disk, and verify again",
-            report.read_error_count
-        )
-    } else if let Err(dispute) = check_disputes(state) {
-        format!("DISPUTED: the store is intact, but {dispute}")
-    } else if report.is_unanchored {
+) -> Vec<String> {
+    let VerificationReport { damage_count, read_error_count, .. } = *report;
+    let prefix =
+        if damage_count + read_error_count == 0 { "the store is intact, but " } else { "" };
+    let mut failures = Vec::new();
+    if damage_count > 0 {
+        failures
+            .push(format!("DAMAGED: {damage_count} failed checks, {} listed", report.damage.len()));
+    }
+    if read_error_count > 0 {
+        let suffix = if damage_count == 0 { ", and all that was read is intact" } else { "" };
+        failures.push(format!(
+            "UNREADABLE: {read_error_count} reads failed{suffix}; check the permissions and the \
+             disk, and verify again"
+        ));
+    }
+    if let Err(dispute) = check_disputes(state) {
+        failures.push(format!("DISPUTED: {prefix}{dispute}"));
+    }
+    // A damaged or unreadable header may be the one that reaches the anchor.
+    if report.is_unanchored && damage_count + read_error_count == 0 {
         let mark = state.invalid_blocks.iter().find(|block| block.height > state.committed.height);
         let cause = mark.map_or("predates the anchor".into(), |block| {
             format!("was cut at the invalid block at height {}", block.height)
         });
-        format!(
-            "UNANCHORED: the store is intact, but its headers reach neither a checkpoint at or \
-             above the committed block nor min_chain_work; it {cause} or is on another chain"
-        )
-    } else if required_height < state.first_body_height {
-        format!(
-            "INCOMPLETE: the store is intact, but its bodies are complete only from height {}, and \
-             retain_blocks requires them from height {required_height}; run the node to fetch them",
+        failures.push(format!(
+            "UNANCHORED: {prefix}its headers reach neither a checkpoint at or above the committed \
+             block nor min_chain_work; it {cause} or is on another chain"
+        ));
+    }
+    let required_height =
+        state.committed.height.saturating_sub(retain_blocks.unwrap_or(u64::MAX)) + 1;
+    if required_height < state.first_body_height {
+        failures.push(format!(
+            "INCOMPLETE: {prefix}its bodies are complete only from height {}, and retain_blocks \
+             requires them from height {required_height}; run the node to fetch them",
             state.first_body_height
-        )
-    } else {
-        return None;
-    })
+        ));
+    }
+    failures
 }
 
 fn run_with_progress(

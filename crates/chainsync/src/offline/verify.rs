@@ -203,8 +203,11 @@ impl<'a> Verification<'a> {
                 false
             }
             Some(_) => false,
+            // A checkpoint above the committed block decides by itself, whatever the work above it.
             None => {
-                height >= committed.height && self.anchor.is_satisfied_by(height, record.total_work)
+                self.anchor.last_checkpoint_height() <= committed.height
+                    && height >= committed.height
+                    && self.anchor.is_satisfied_by(height, record.total_work)
             }
         }
     }
@@ -225,18 +228,21 @@ impl<'a> Verification<'a> {
         let mut indexes = (0..chunk.records.len())
             .filter(|index| self.state.holds_body(chunk.first_height + *index as u64))
             .peekable();
-        let Some(first_index) = indexes.peek() else { return Vec::new() };
-        let locations = match self.store.locate_bodies(chunk.first_height, &chunk.records) {
+        let Some(&first_index) = indexes.peek() else { return Vec::new() };
+        // The entries of pruned bodies are not needed, so they may be unreadable.
+        let bytes = &chunk.records.as_bytes()[first_index * chunk.records.record_length()..];
+        let records = HeaderRecords::from_bytes(self.chain.header_length(), bytes.to_vec());
+        let height = chunk.first_height + first_index as u64;
+        let locations = match self.store.locate_bodies(height, &records) {
             Ok(locations) => locations,
             Err(error) => {
-                let height = chunk.first_height + *first_index as u64;
                 self.record_read_error(height, "body index", &error);
                 return Vec::new();
             }
         };
         let mut entries: Vec<(usize, BodyLocation)> = Vec::new();
         for index in indexes {
-            match locations[index] {
+            match locations[index - first_index] {
                 Some(location) => entries.push((index, location)),
                 None if chunk.first_height + index as u64 > self.state.committed.height => {}
                 None => {

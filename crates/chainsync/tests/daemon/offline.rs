@@ -1,12 +1,13 @@
 //! `verify`, `anchor export` and importing.
 
 use std::fs;
+use std::num::NonZeroU64;
 use std::path::Path;
 
 use chainsync::config::{AnchorDocument, AnchorTable};
-use chainsync::offline::{OfflineError, import_blocks};
-use chainsync::{Anchor, BlockId, Chain, Work};
-use chainsync_core::{CommitState, HeaderRecord, HeaderRecords, LogId, Storage};
+use chainsync::offline::{OfflineError, export_signed_anchor, import_blocks};
+use chainsync::{Anchor, BlockId, Chain, SigningKey, Work};
+use chainsync_core::{CommitState, DeepFork, HeaderRecord, HeaderRecords, LogId, Storage};
 use chainsync_native::{Header, hash_header, meets_target};
 use chainsync_store::{Genesis, Options, Store};
 
@@ -25,7 +26,12 @@ fn create_store(branch: &Branch, modify: impl FnOnce(&mut Store)) -> Installatio
     modify(&mut store);
     let height = store.get_header_count() - 1;
     let hash = store.read_headers(LogId::MAIN, height, 1).unwrap().get(0).hash;
-    store.commit(&CommitState::at_genesis(BlockId { height, hash })).unwrap();
+    store
+        .commit(&CommitState {
+            deep_fork: store.get_commit_state().deep_fork,
+            ..CommitState::at_genesis(BlockId { height, hash })
+        })
+        .unwrap();
     installation
 }
 
@@ -169,6 +175,24 @@ fn verify_does_not_call_an_unreadable_or_incomplete_store_damaged() {
 }
 
 #[test]
+fn verify_reports_a_dispute_beside_every_other_result() {
+    let branch = Branch::mine(20);
+    let mut installation = create_store(&branch, |store| {
+        let deep_fork = Some(DeepFork { fork_height: 10, work: Work::MAX });
+        let state = CommitState { first_body_height: 5, deep_fork, ..store.get_commit_state() };
+        store.commit(&state).unwrap();
+    });
+    let anchor = Anchor { min_chain_work: Work::MAX, ..Anchor::default() };
+    installation.config.anchor = Some(AnchorTable::from_anchor(&anchor, &*branch.chain));
+    assert_contains(&run_failing_verify(&installation), &["DISPUTED", "UNANCHORED", "INCOMPLETE"]);
+
+    assert!(corrupt_content(&installation.get_path("data"), &branch.blocks[14].0));
+    let output = run_failing_verify(&installation);
+    assert_contains(&output, &["DAMAGED", "DISPUTED"]);
+    assert!(!output.contains("intact"), "{output}");
+}
+
+#[test]
 fn anchor_from_a_running_node_starts_another_node() {
     let branch = Branch::mine(60);
     let archive = Archive::start(&branch);
@@ -247,4 +271,37 @@ fn signers_of_the_config_replace_those_of_a_refreshed_anchor_file() {
         });
     }
     daemon.process.wait_for_log("anchor_file has other signers");
+}
+
+#[test]
+fn export_covers_the_commits_below_a_signed_header() {
+    let (branch, directory) = (Branch::mine(600), tempfile::tempdir().unwrap());
+    branch.import_into(directory.path());
+    let (genesis, key) = (Genesis::from_chain(&*branch.chain), SigningKey::from_secret(&[1; 32]));
+    let (store, _) = Store::open(directory.path(), &genesis, &Options::default()).unwrap();
+    let trusted = Anchor { signers: [key.public_key()].into(), ..branch.create_anchor(1) };
+    let other_block = BlockId { height: 590, ..branch.get_block_id(1) };
+    for (signed_block, expected_height) in [(branch.get_block_id(590), 20), (other_block, 1)] {
+        let signatures = vec![key.sign_block(genesis.hash, signed_block)];
+        store
+            .commit(&CommitState { signatures, ..CommitState::at_genesis(branch.get_block_id(20)) })
+            .unwrap();
+        let anchor =
+            export_signed_anchor(&*branch.chain, &trusted, directory.path(), NonZeroU64::MAX);
+        assert_eq!(anchor.unwrap().last_checkpoint_height(), expected_height);
+    }
+}
+
+#[test]
+fn headers_above_a_contradicted_checkpoint_do_not_anchor_a_store() {
+    let trunk = Branch::mine(20);
+    let (branch, fork) = (trunk.clone().extend(30, 1), trunk.extend(25, 2));
+    let mut installation = Installation::new(&fork, &[]);
+    fork.import_into(&installation.get_path("data"));
+    let daemon = Daemon::start(&installation);
+    daemon.wait_for_status("the commits", |status| status.committed_height == 35);
+    daemon.stop();
+    installation.config.anchor =
+        Some(AnchorTable::from_anchor(&branch.create_anchor(40), &*branch.chain));
+    assert_contains(&run_failing_verify(&installation), &["UNANCHORED"]);
 }
