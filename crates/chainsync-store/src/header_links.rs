@@ -87,7 +87,7 @@ impl Shared {
                 .map_or(committed, |(&height, &hash)| BlockId { height, hash });
             let first_height = height.max(proven.height.saturating_sub(1) / stride * stride);
             let hash = self.read_ancestor(proven, first_height)?;
-            if first_height % stride == 0 {
+            if first_height.is_multiple_of(stride) {
                 self.links.ancestors.lock().insert(first_height, hash);
             }
             if first_height == height {
