@@ -103,6 +103,7 @@ impl Components {
                 reader.memory.get_headroom(chainsync_core::MemoryClass::Body),
             ),
             connection_budget: Budget::new(connection_bytes),
+            unsent_budget: budget.create_share(budget.limit() / 16),
             pool: reader.pool.clone(),
             verifier: Arc::new(verifier),
         };

@@ -10,7 +10,6 @@ use chainsync_core::connection::{
 use chainsync_core::serve::Reply;
 use chainsync_core::wire::{Hello, Message, SubflowMessage};
 use chainsync_core::{Budget, DisconnectCause, MemoryClass, PeerId, Reservation};
-use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
@@ -19,15 +18,12 @@ use super::outbox::Outbox;
 use super::socket_options::replace_bbr;
 use super::socket_reader::SocketReader;
 use super::subflows::{SubflowReceiver, SubflowSender};
+use super::unsent_limit::UnsentLimit;
 use crate::coalescing::{COALESCING_INTERVAL, find_next_tick};
 use crate::input::InputSender;
 use crate::serving::{Client, HashSearch, Loaded};
 use crate::verifier::PayloadBuffer;
 
-/// Unsent bytes that the kernel may hold, which a request or a `Cancel` cannot overtake: what
-/// the connection sends in 10 ms, within these bounds. Fewer cost a wakeup for each refill.
-const MIN_UNSENT_BYTES: usize = 128 * 1024;
-const MAX_UNSENT_BYTES: usize = 2 << 20;
 /// The task yields after this much work, in bytes moved, so that no peer monopolizes a thread.
 const YIELD_BYTES: usize = 2 << 20;
 const ITERATION_COST_BYTES: usize = 32 * 1024;
@@ -63,9 +59,7 @@ pub(super) struct ConnectionTask {
     /// Loads finish on other threads, also while the task moves between two calls of `run`.
     load_sender: UnboundedSender<Loaded>,
     load_receiver: UnboundedReceiver<Loaded>,
-    /// Payload bytes sent since the last tick, and the current limit of unsent bytes.
-    sent_bytes: usize,
-    unsent_limit: usize,
+    unsent_limit: UnsentLimit,
     /// Whether new bodies were announced since the last tick, as between the relays of a fleet.
     has_announced: bool,
     peer: PeerId,
@@ -90,8 +84,9 @@ impl ConnectionTask {
                 DisconnectCause::closed("the memory budget has no room for a connection")
             })?;
         stream.set_nodelay(true).map_err(DisconnectCause::closed)?;
-        let socket = SockRef::from(&stream);
-        socket.set_tcp_notsent_lowat(MIN_UNSENT_BYTES as u32).map_err(DisconnectCause::closed)?;
+        let headroom = memory.get_headroom(MemoryClass::Body);
+        let unsent_limit = UnsentLimit::new(&stream, context.unsent_budget.clone(), headroom)
+            .map_err(DisconnectCause::closed)?;
         let address = stream.peer_addr().map_err(DisconnectCause::closed)?;
         let remote_ip = address.ip().to_canonical();
         let now = context.clocks.read();
@@ -122,8 +117,7 @@ impl ConnectionTask {
             blocked_requests: None,
             load_sender,
             load_receiver,
-            sent_bytes: 0,
-            unsent_limit: MIN_UNSENT_BYTES,
+            unsent_limit,
             has_announced: false,
             peer,
             is_sidecar_client: service.is_sidecar,
@@ -321,12 +315,15 @@ impl ConnectionTask {
 
     /// Returns the number of payload bytes written.
     fn write(&mut self) -> ConnectionResult<usize> {
-        let written =
-            self.outbox.write(&self.stream, &mut self.subflow_sender, self.connection.output_mut());
+        let written = self.outbox.write(
+            &self.stream,
+            &mut self.unsent_limit,
+            &mut self.subflow_sender,
+            self.connection.output_mut(),
+        );
         let (written, now) =
             (written.map_err(DisconnectCause::closed)?, self.context.clocks.get_uptime());
         if written.payload_length > 0 {
-            self.sent_bytes += written.payload_length;
             self.connection.record_upload(now, written.payload_length);
         }
         if let Some(length) = written.completed_length {
@@ -339,15 +336,10 @@ impl ConnectionTask {
     fn handle_tick(&mut self, now: Duration) -> ConnectionResult {
         let result = self.subflow_receiver.handle_tick(self.connection.count_expected_bytes());
         result.map_err(DisconnectCause::closed)?;
-        let backlogged_rate = self.outbox.release_at().map(|_| self.sent_bytes);
+        let backlogged_rate = self.outbox.release_at().map(|_| self.unsent_limit.sent_bytes());
         self.subflow_sender.measure_path(&self.stream);
         self.subflow_sender.handle_tick(backlogged_rate).map_err(DisconnectCause::closed)?;
-        let limit =
-            (std::mem::take(&mut self.sent_bytes) / 100).clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES);
-        if std::mem::replace(&mut self.unsent_limit, limit) != limit {
-            let result = SockRef::from(&self.stream).set_tcp_notsent_lowat(limit as u32);
-            result.map_err(DisconnectCause::closed)?;
-        }
+        self.unsent_limit.handle_tick(&self.stream).map_err(DisconnectCause::closed)?;
         if std::mem::take(&mut self.has_announced)
             && self.connection.capabilities().is_member()
             && let Err(error) = replace_bbr(&self.stream)

@@ -24,6 +24,8 @@ pub(crate) struct NetworkContext {
     pub(crate) nonce: u64,
     /// Reserved at start, so that requests in flight never keep a peer from connecting.
     pub(crate) connection_budget: Budget,
+    /// The share of the memory budget for the unsent bytes that the kernel holds.
+    pub(crate) unsent_budget: Budget,
     pub(crate) pool: BufferPool,
     pub(crate) verifier: Arc<Verifier>,
     pub(crate) server: Arc<Server>,

@@ -8,6 +8,7 @@ mod socket_options;
 mod socket_reader;
 mod subflows;
 mod threads;
+mod unsent_limit;
 
 use std::convert::Infallible;
 use std::io;

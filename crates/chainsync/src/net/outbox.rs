@@ -1,6 +1,6 @@
 //! The bytes that one connection has yet to send.
 
-use std::io::{self, IoSlice};
+use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,6 +8,7 @@ use chainsync_core::connection::Uplink;
 use tokio::net::TcpStream;
 
 use super::SubflowSender;
+use super::unsent_limit::UnsentLimit;
 
 /// Seconds that the socket may accept nothing.
 const MAX_STALL_SECONDS: u32 = 15;
@@ -174,6 +175,7 @@ impl Outbox {
     pub(super) fn write(
         &mut self,
         stream: &TcpStream,
+        unsent_limit: &mut UnsentLimit,
         subflows: &mut SubflowSender,
         control: &mut Vec<u8>,
     ) -> io::Result<Written> {
@@ -201,7 +203,7 @@ impl Outbox {
         }
         let length = match [&control[..prefix_length], payload] {
             [[], []] => 0,
-            slices => match stream.try_write_vectored(&slices.map(IoSlice::new)) {
+            [prefix, payload] => match unsent_limit.try_write(stream, prefix, payload) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     is_blocked = true;
                     0

@@ -1,5 +1,6 @@
 //! A node as a server.
 
+use std::collections::BTreeMap;
 use std::io::Read;
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
@@ -12,7 +13,9 @@ use chainsync::{NodeHandle, NodeStatus};
 use chainsync_core::RequestId;
 use tempfile::TempDir;
 
-use crate::fixture::{MAX_BODY_LENGTH, TestChain, create_directory, create_executor, wait_until};
+use crate::fixture::{
+    MAX_BODY_LENGTH, TestChain, create_directory, create_executor, stop_node, wait_until,
+};
 use crate::mock::{Incoming, MockConnection, start_honest_peer, start_mock_peer};
 
 fn start_server(chain: &Arc<TestChain>, upload_limit: Option<u64>) -> (NodeHandle, TempDir) {
@@ -303,4 +306,32 @@ fn limited_reply_starts_at_once_on_a_connection_that_the_server_dialed() {
     let address = client.listen_address().unwrap().to_string();
     server.reload(vec![address], chain.anchor.clone()).unwrap();
     assert!(wait_until(|| client.get_status().sync.counters.body_bytes > 0));
+}
+
+/// Sums the send queues of the sockets that were accepted on `port`, closed ones included.
+fn count_kernel_queue_bytes(port: u16) -> usize {
+    let (table, local_address) =
+        (std::fs::read_to_string("/proc/net/tcp").unwrap(), format!("0100007F:{port:04X}"));
+    let rows = table.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+    // A table that changes during the read may repeat a row.
+    let queues =
+        BTreeMap::from_iter(rows.filter(|row| row[1] == local_address).map(|row| (row[2], row[4])));
+    queues.values().map(|queue| usize::from_str_radix(&queue[..8], 16).unwrap()).sum()
+}
+
+#[test]
+fn kernel_queues_of_clients_that_never_read_stay_within_a_share_of_the_budget() {
+    const CLIENT_COUNT: usize = 64;
+    let chain = TestChain::generate(2000, |_| 0);
+    let (node, _directory) = start_server_with_small_quota(&chain);
+    let locator = vec![BlockReference { hash: chain.hashes[0], height: Some(0) }];
+    let request = Message::GetHeaders { id: RequestId(1), locator, stop: None, max_count: 2000 };
+    let mut clients: Vec<_> = (0..CLIENT_COUNT).map(|_| connect(&chain, &node)).collect();
+    clients.iter_mut().for_each(|client| start_reply(client, |it| it.send(&request)));
+    let port = node.listen_address().unwrap().port();
+    let (queued_bytes, own_bytes) = (count_kernel_queue_bytes(port), CLIENT_COUNT * 32 * 1024);
+    assert!(queued_bytes <= (24 << 20) / 16 + own_bytes, "{queued_bytes} bytes are queued");
+    stop_node(&node);
+    let queued_bytes = count_kernel_queue_bytes(port);
+    assert!(queued_bytes <= own_bytes, "{queued_bytes} bytes are queued on closed sockets");
 }
