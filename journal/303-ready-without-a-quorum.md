@@ -15,9 +15,20 @@ The audit's `replayed_heartbeats` case then showed that a restart made the follo
 The two limits differ on purpose. A heartbeat can wait 20 s behind a large body from an adequately fast peer, and withdrawing the
 quorum tip for that would give clients a `reorg`.
 
-**What remains.** A liar that is the only path can still delay genuine heartbeats for as long as they are fresh by their date. The follower
-cannot tell that from a signer whose clock is slow.
+**Second fix.** A liar that was the only path could still release genuine heartbeats 14 s apart, for as long as they were fresh. A signer now also counts as lost
+29 s after its last heartbeat would have arrived without a delay. The delay is the lesser of two measures: the heartbeat's age by the wall clock, and by how much it
+was slower than that key's fastest one by the monotonic clock, less 1% for drift. So neither a constant offset nor its correction counts.
+
+**Considered and not built.** The monotonic measure alone would cover a slow follower too. But correcting two signers' clocks by 50 s would then make every follower
+unready for 35 minutes.
+
+**Cost.** A follower at the tip is unready at times if consecutive bodies each delay the heartbeats by over 13 s. A signer whose clock suddenly falls 27 to 60 s behind
+counts as lost until it is corrected, or for up to an hour.
+
+**What remains.** A slow local clock adds its lag to the 29 s, and a delay that exists from the follower's start or grows by under 1% is taken for a clock offset.
+These give the follower the same inputs as signers with the offsets that it must tolerate. Only a challenge that the signers answer could tell them apart.
 
 **Test.** `follower_reports_a_lost_quorum_within_30_seconds_despite_replays_and_a_slow_clock` in the core's adversary tests. The original case
 is now unready after 21 s.
-`liar_that_delays_heartbeats_does_not_keep_a_follower_ready` shows what remains, and is expected to fail.
+`liar_that_delays_heartbeats_does_not_keep_a_follower_ready` covers the second fix. `constant_drifting_or_corrected_clock_offset_is_no_delay` and the expected failure
+`liar_that_delays_heartbeats_does_not_keep_a_follower_with_a_slow_clock_ready` need opposite answers to the same inputs.

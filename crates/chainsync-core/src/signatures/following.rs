@@ -80,7 +80,8 @@ impl Signatures {
             self.histories.values().any(|it| it.is_synced_at_node() && it.get_node() == quorum_tip);
         let mut heights = Vec::new();
         for history in self.histories.values_mut() {
-            if let Some(block) = history.update_supported_block(|node| tree.find_fork(node))
+            let block = history.update_supported_block(|node| tree.find_fork(node));
+            if let Some(block) = block.or(is_lagging.then_some(self.stored_tip))
                 && (is_lagging || history.get_current().is_none_or(|it| it.state.is_synced))
                 && tree.is_on_main(block)?
             {

@@ -16,6 +16,10 @@ const SKEW_INTERVAL: Seconds = 1.0;
 const SKEW_LIFETIME: Seconds = 15.0;
 /// A signer counts as lost after this long without a new heartbeat. The stall follows within 30 s.
 const ARRIVAL_TIMEOUT: Seconds = 21.0;
+/// It also counts as lost this long after its last heartbeat would have arrived without a delay.
+const DELAY_TIMEOUT: Seconds = 29.0;
+/// The rate at which a signer's clock may fall behind without counting as a delay.
+const MAX_DRIFT_RATE: f64 = 0.01;
 /// The other signers have this long to reach the heights that one names. It exceeds a hold.
 const AGREEMENT_TIMEOUT: Seconds = 30.0;
 /// The heights of a first heartbeat have an unknown age, so all but this many blocks are due at once.
@@ -49,7 +53,11 @@ pub(super) struct History {
     /// The newest later tip that is in the tree, as of the last [`History::locate_side_tip`].
     side_node: Option<HeaderNode>,
     received_at: Option<Seconds>,
-    /// Whether that was within [`ARRIVAL_TIMEOUT`], as of the last [`History::expire_by_arrival`].
+    /// The least difference between the monotonic time of an arrival and the heartbeat's own time.
+    min_arrival_offset: Option<Seconds>,
+    /// When the signer counts as lost.
+    lost_at: Seconds,
+    /// Whether that is in the future, as of the last [`History::expire_by_arrival`].
     is_current: bool,
     /// The latest time of a heartbeat that was not too far ahead of the clock, and of one that was.
     /// They outlive the entries, so that a replay is never new.
@@ -155,11 +163,7 @@ impl History {
             return false;
         }
         self.record_heights(now, heartbeat.state);
-        // The first one may be a replay, so it counts from its date.
-        let age = unix_seconds.saturating_sub(heartbeat.time.unix_seconds) as f64;
-        let age = if self.received_at.is_none() { age } else { 0.0 };
-        (self.received_at, self.is_current, self.skew) =
-            (Some(now - age), age < ARRIVAL_TIMEOUT, None);
+        self.record_arrival(now, unix_seconds, heartbeat.time.unix_seconds);
         let previous = self.entries.pop_back_if(|it| it.heartbeat.state.tip == heartbeat.state.tip);
         if self.entries.len() == MAX_ENTRY_COUNT {
             // The first may be located, and the second has waited longest.
@@ -168,6 +172,20 @@ impl History {
         let named_at = previous.map_or(now, |it| it.named_at);
         self.entries.push_back(Entry { heartbeat, named_at, received_at: now });
         true
+    }
+
+    /// Records the arrival of a fresh heartbeat that is dated `signer_seconds`.
+    fn record_arrival(&mut self, now: Seconds, unix_seconds: u64, signer_seconds: u64) {
+        // The first one may be a replay, so it counts from its date.
+        let age = unix_seconds.saturating_sub(signer_seconds) as f64;
+        let received_at = if self.received_at.is_none() { now - age } else { now };
+        let offset = now * (1.0 - MAX_DRIFT_RATE) - signer_seconds as f64;
+        let min_offset = self.min_arrival_offset.map_or(offset, |it| it.min(offset));
+        // A constant offset of a clock raises only the age, and its correction only the other term.
+        let delay = age.min(offset - min_offset);
+        self.lost_at = (received_at + ARRIVAL_TIMEOUT).min(now - delay + DELAY_TIMEOUT);
+        (self.received_at, self.min_arrival_offset) = (Some(received_at), Some(min_offset));
+        (self.is_current, self.skew) = (now < self.lost_at, None);
     }
 
     /// Returns the offset of the signer's heartbeats, if only such ones arrive that are not fresh.
@@ -184,7 +202,7 @@ impl History {
 
     /// The same by the time since their arrival, which no offset of the clocks can extend.
     pub(super) fn expire_by_arrival(&mut self, now: Seconds) -> bool {
-        self.is_current = self.received_at.is_some_and(|at| now - at < ARRIVAL_TIMEOUT);
+        self.is_current = now < self.lost_at;
         let entry_count = self.entries.len();
         self.entries.retain(|it| now - it.received_at < Heartbeat::MAX_AGE_SECONDS as f64);
         self.entries.len() < entry_count

@@ -88,6 +88,8 @@ pub(crate) struct Signatures {
     evaluated_version: Option<u64>,
     /// The last result of [`Signatures::find_supported_height`].
     supported_height: u64,
+    /// The main tip at the start. A signer that has named no tip since may still support it.
+    stored_tip: BlockId,
     /// The released block at the last evaluation.
     evaluated_release: BlockId,
     /// Whether a quorum of keys has signed blocks above the signed one that the main log lacks.
@@ -101,7 +103,8 @@ impl Signatures {
         stored: &CommitState,
         tree: &mut Tree<impl Storage>,
     ) -> Self {
-        let mut signatures = Self { quorum: Quorum::from_stored(stored), ..Self::default() };
+        let (quorum, stored_tip) = (Quorum::from_stored(stored), tree.get_main_tip().id);
+        let mut signatures = Self { quorum, stored_tip, ..Self::default() };
         for signature in &stored.signatures {
             signatures.relay.insert(Statement::Commit(*signature), None);
         }

@@ -192,7 +192,6 @@ fn invalid_mark_of_another_branch_does_not_stall_a_node_whose_peers_are_inbound(
 }
 
 #[test]
-#[should_panic(expected = "bug 303: delayed heartbeats keep a follower ready")]
 fn liar_that_delays_heartbeats_does_not_keep_a_follower_ready() {
     let honest = Branch::new(100);
     let mut harness = start_harness(&[&honest]);
@@ -208,6 +207,43 @@ fn liar_that_delays_heartbeats_does_not_keep_a_follower_ready() {
     }
     let is_synced = harness.get_status().state == SyncState::Synced;
     assert!(!is_synced, "bug 303: delayed heartbeats keep a follower ready");
+}
+
+/// Delivers a quorum's heartbeats every second, dated `get_offset(second)` from the local clock.
+/// Returns whether the follower is synced after each of `seconds`.
+fn run_with_heartbeat_offsets(seconds: i64, get_offset: impl Fn(i64) -> i64) -> Vec<bool> {
+    let honest = Branch::new(100);
+    let mut harness = start_harness(&[&honest]);
+    let run_second = |second| {
+        let now = harness.unix_seconds;
+        harness.unix_seconds = now.strict_add_signed(get_offset(second));
+        relay_quorum(&mut harness, &honest);
+        harness.unix_seconds = now;
+        run_with_clock(&mut harness, 1, None);
+        harness.get_status().state == SyncState::Synced
+    };
+    (0..seconds).map(run_second).collect()
+}
+
+/// The offsets from signers whose clocks are 50 s fast, and are corrected after 10 s. They are also
+/// those at a follower that is 50 s slow, if a liar then starts to delay the heartbeats by 50 s.
+fn compute_falling_offset(second: i64) -> i64 {
+    (60 - second).clamp(0, 50)
+}
+
+#[test]
+fn constant_drifting_or_corrected_clock_offset_is_no_delay() {
+    let cases: [fn(i64) -> i64; _] = [|_| -50, |_| 50, |it| -28 - it / 100, compute_falling_offset];
+    for (index, get_offset) in cases.into_iter().enumerate() {
+        assert!(!run_with_heartbeat_offsets(400, get_offset)[5..].contains(&false), "case {index}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 303: a slow clock hides a delay")]
+fn liar_that_delays_heartbeats_does_not_keep_a_follower_with_a_slow_clock_ready() {
+    let is_synced = run_with_heartbeat_offsets(60, compute_falling_offset)[59];
+    assert!(!is_synced, "bug 303: a slow clock hides a delay");
 }
 
 #[test]
@@ -228,7 +264,6 @@ fn recording_of_old_heartbeats_is_no_clock_skew_after_a_start() {
 }
 
 #[test]
-#[should_panic(expected = "bug 334: a restart forgets the tip of a lost signer")]
 fn silent_signer_withdraws_no_block_after_a_restart() {
     let honest = Branch::new(112);
     let mut harness = start_harness(&[&honest]);
