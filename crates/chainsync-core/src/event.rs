@@ -161,8 +161,8 @@ pub struct CommitState {
     pub signatures: Vec<BlockSignature>,
     /// If present, `signatures` are those that prove it.
     pub signer_conflict: Option<crate::SignerConflict>,
-    /// On a signer, short hashes of sources that have had its best header. Zero means none.
-    pub source_ids: [u32; 3],
+    /// Becomes durable first, so a crash may leave it beside the other fields of the previous record.
+    pub signer: crate::SignerRecord,
 }
 
 impl CommitState {
@@ -184,7 +184,7 @@ impl CommitState {
             rivals: Vec::new(),
             signatures: Vec::new(),
             signer_conflict: None,
-            source_ids: [0; 3],
+            signer: Default::default(),
         }
     }
 

@@ -31,6 +31,8 @@ pub(crate) const BLOCK_LENGTH: usize = 40;
 const SIGNATURE_LENGTH: usize = 32 + BLOCK_LENGTH + 64;
 const CONFLICT_LENGTH: usize = 2 * BLOCK_LENGTH + 8;
 const RIVAL_LENGTH: usize = 8 + 32 + BLOCK_LENGTH + 4;
+/// Unused bytes before the rivals.
+const RESERVED_LENGTH: usize = 12;
 pub(crate) const FILE_LENGTH: usize = 2 * SLOT_LENGTH;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -122,7 +124,7 @@ impl CommitRecord {
             copy.put_slice(signature);
         }
         encode_conflict(&mut copy, state.signer_conflict);
-        state.source_ids.into_iter().for_each(|id| copy.put_u32_le(id));
+        copy.put_bytes(0, RESERVED_LENGTH);
         copy.put_u8(state.rivals.len() as u8);
         state.rivals.iter().for_each(|rival| encode_rival(&mut copy, rival));
         copy.put_slice(&self.header_work.to_le_bytes::<32>());
@@ -160,14 +162,8 @@ impl CommitRecord {
                 .map(|_| decode_signature(payload))
                 .collect::<Result<_, _>>()?,
             signer_conflict: decode_conflict(payload)?,
-            source_ids: [
-                payload.try_get_u32_le()?,
-                payload.try_get_u32_le()?,
-                payload.try_get_u32_le()?,
-            ],
-            rivals: (0..payload.try_get_u8()?)
-                .map(|_| decode_rival(payload))
-                .collect::<Result<_, _>>()?,
+            rivals: decode_rivals(payload)?,
+            signer: Default::default(),
         };
         // A full record of release 0.3.0 has too little padding for this field.
         let header_work = Work::from_le_bytes(decode_hash(payload).unwrap_or_default().0);
@@ -210,6 +206,11 @@ fn encode_rival(copy: &mut Vec<u8>, rival: &Rival) {
     copy.put_slice(&rival.work.to_le_bytes::<32>());
     encode_block(copy, &rival.tip.unwrap_or_default());
     copy.put_u32_le(rival.source_id);
+}
+
+fn decode_rivals(payload: &mut &[u8]) -> Result<Vec<Rival>, TryGetError> {
+    payload.try_copy_to_slice(&mut [0; RESERVED_LENGTH])?;
+    (0..payload.try_get_u8()?).map(|_| decode_rival(payload)).collect()
 }
 
 fn decode_rival(payload: &mut &[u8]) -> Result<Rival, TryGetError> {

@@ -17,6 +17,7 @@ use crate::header_links::HeaderLinks;
 use crate::headers::Headers;
 use crate::invalid_blocks::load_marks;
 use crate::segments::{SEGMENT_DIRECTORY, Segments};
+use crate::signer_record::load_signer_record;
 use crate::spools::SPOOL_DIRECTORY;
 use crate::store::Shared;
 use crate::write_gate::WriteGate;
@@ -92,6 +93,7 @@ pub(crate) fn open_store(
         return Err(OpenError::WrongChain { directory: path, actual, expected });
     }
     load_marks(&root, &mut record.state.invalid_blocks)?;
+    record.state.signer = load_signer_record(&root)?;
     if options.access == Access::Snapshot {
         record.header_count = record.state.committed.height + 1;
     }

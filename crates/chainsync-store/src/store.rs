@@ -24,6 +24,7 @@ use crate::invalid_blocks::save_marks;
 use crate::maintenance::{MAX_PENDING_ENTRIES, Maintenance};
 use crate::recovery::{LockedDirectory, open_store};
 use crate::segments::{DATA_OFFSET, Limits, MAX_RUN_LENGTH, Pass, Pruner, RunData, Segments};
+use crate::signer_record::save_signer_record;
 use crate::write_gate::WriteGate;
 use crate::{
     ALIGNMENT, AlignedBuffer, BodyChecksum, BodyLocation, Extent, Genesis, OpenError, Options,
@@ -540,6 +541,9 @@ impl Shared {
         if record.header_work.is_zero() || record.header_count != self.record.lock().header_count {
             let work = self.headers.read_main_work(record.header_count);
             record.header_work = work.unwrap_or(record.header_work);
+        }
+        if record.state.signer != self.record.lock().state.signer {
+            save_signer_record(&self.root, &record.state.signer)?;
         }
         for _ in 0..2 {
             record.sequence += 1;

@@ -130,10 +130,10 @@ pub(crate) struct Committer {
     consumer_height: u64,
     /// Bodies from this height up are kept for other members of the fleet.
     relay_height: u64,
-    /// See [`CommitState::source_ids`].
-    source_ids: [u32; 3],
     /// See [`CommitState::rivals`].
     rivals: Vec<Rival>,
+    /// See [`CommitState::signer`].
+    signer: crate::SignerRecord,
     retention: Retention,
     /// The uncommitted heights whose bodies this process has neither written nor read. An index
     /// entry alone does not prove that its body exists.
@@ -170,8 +170,8 @@ impl Committer {
             epoch: 0,
             consumer_height: u64::MAX,
             relay_height: u64::MAX,
-            source_ids: durable.source_ids,
             rivals: durable.rivals.clone(),
+            signer: durable.signer.clone(),
             retention: Retention::new(&durable),
             durable,
         }
@@ -186,8 +186,8 @@ impl Committer {
         self.irreversible_height == 0 && !self.has_withdrawn_release
     }
 
-    pub(crate) fn set_source_ids(&mut self, ids: [u32; 3]) {
-        self.source_ids = ids;
+    pub(crate) fn set_signer_record(&mut self, record: &crate::SignerRecord) {
+        self.signer.clone_from(record);
     }
 
     pub(crate) fn set_rivals(&mut self, rivals: Vec<Rival>) {
@@ -678,7 +678,7 @@ impl Committer {
             || ranges.first_body_height != self.durable.first_body_height
             || ranges.backfill != self.durable.backfill
             || signatures != self.durable.signatures
-            || self.source_ids != self.durable.source_ids
+            || self.signer != self.durable.signer
             || chain.get_signer_conflict() != self.durable.signer_conflict
             || self.rivals != self.durable.rivals
             || chain.get_deep_fork() != self.durable.deep_fork
@@ -700,7 +700,7 @@ impl Committer {
             rivals: self.rivals.clone(),
             signatures,
             signer_conflict: chain.get_signer_conflict(),
-            source_ids: self.source_ids,
+            signer: self.signer.clone(),
             invalid_blocks: chain.get_invalid_blocks().to_vec(),
         };
         self.retention.apply_ranges(ranges);

@@ -151,6 +151,7 @@ impl<S: Storage> Coordinator<S> {
 
     fn apply_rejection(&mut self, block: BlockId) -> Result<()> {
         self.remove_invalid_rivals(block.height);
+        self.tree.invalidate_source_tips(block.height)?;
         self.run_header_step(|headers, context| headers.reject_block(context, block))?;
         self.commit.finish_rejection();
         // Even executed blocks may have passed only because of the work of the invalid branch.
@@ -163,6 +164,7 @@ impl<S: Storage> Coordinator<S> {
         if self.headers.has_unchecked_checkpoint() {
             return Ok(());
         }
+        self.commit.set_signer_record(&self.tree.trust.record);
         let (now, (committer, chain)) = (self.clock.now(), self.split_committer());
         let action = committer.request_commit(now, &chain)?;
         let check = committer.request_check(&chain);

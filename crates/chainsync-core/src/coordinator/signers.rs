@@ -1,12 +1,11 @@
 //! Routes between the signers' statements, the peers and the header tree.
 
-use std::collections::BTreeSet;
-
 use super::Coordinator;
 use crate::serve::SideBranches;
 use crate::signatures::{LocalState, Statement};
-use crate::tree::{Result, Role, Tree};
-use crate::{Config, LogId, PeerId, Storage, SyncState};
+use crate::timeouts::HANDSHAKE_DURATION;
+use crate::tree::{Result, Role};
+use crate::{Config, PeerId, Storage, SyncState};
 
 /// Returns the stored id of an item of `sources`, or without one, of all discovered peers.
 pub(super) fn compute_source_id(item: Option<&str>) -> u32 {
@@ -17,14 +16,6 @@ pub(super) fn compute_source_id(item: Option<&str>) -> u32 {
 pub(super) fn is_source_listed(config: &Config, id: u32) -> bool {
     let items = config.sources.iter().map(|item| Some(&**item));
     items.chain(config.is_discovery_enabled().then_some(None)).any(|it| compute_source_id(it) == id)
-}
-
-/// Applies the recovered [`crate::CommitState::source_ids`].
-pub(super) fn restore_suppliers(tree: &mut Tree<impl Storage>, config: &Config, ids: [u32; 3]) {
-    tree.trust.suppliers.are_unknown = ids == [0; 3];
-    let ids: BTreeSet<_> = ids.into_iter().filter(|id| is_source_listed(config, *id)).collect();
-    tree.trust.has_foreign_headers = ids.is_empty();
-    (tree.trust.suppliers.tip, tree.trust.suppliers.ids) = (tree.get_main_tip().id, ids);
 }
 
 impl<S: Storage> Coordinator<S> {
@@ -55,93 +46,66 @@ impl<S: Storage> Coordinator<S> {
 
     /// Replaces the configured sources. The chain of a removed one stops counting at once.
     pub(super) fn set_sources(&mut self, sources: Vec<String>) -> Result<()> {
-        let has_removal = self.config.sources.iter().any(|source| !sources.contains(source));
         self.config.sources = sources;
         self.connector.set_addresses(self.clock.now(), &self.config);
-        if !has_removal || self.tree.trust.role != Role::Signer {
-            return Ok(());
-        }
-        self.update_sources();
-        self.tree.retain_sources(|id| is_source_listed(&self.config, *id));
-        let min_height = self.commit.irreversible_height().max(self.tree.get_trusted_height());
-        let (tip_height, suppliers) =
-            (self.tree.get_main_tip().id.height, &mut self.tree.trust.suppliers);
-        if !suppliers.ids.is_empty() {
-            return Ok(());
-        }
-        self.limit.lower_to(self.commit.get_committing_height());
-        // The part of the main log that a listed source has had stays, even if that source is down.
-        if let Some(&height) = suppliers.heights.values().max().filter(|it| **it > min_height) {
-            let highest = suppliers.heights.iter().filter(|(_, it)| **it == height);
-            suppliers.ids = highest.map(|(id, _)| *id).collect();
-            return match height < tip_height {
-                true => self.run_header_step(|it, context| it.truncate_main_log(context, height)),
-                false => Ok(()),
-            };
-        }
-        self.tree.forget_best_header(self.commit.irreversible_height())
+        self.remove_unlisted_sources()
     }
 
-    /// Records which sources have had the best header, because they may be down when another is removed.
-    fn update_suppliers(&mut self) {
-        let tree = &self.tree;
-        let is_confirmed = tree.get_chosen_tip() == tree.get_main_tip();
-        let best = (!tree.trust.sources.is_empty()).then(|| tree.find_best()).flatten();
-        if let Some(best) = best.filter(|it| is_confirmed || it.work >= tree.get_main_tip().work) {
-            let sources =
-                tree.trust.sources.iter().filter(|id| tree.is_ancestor(best, tree.get_pin(**id)));
-            let items = sources.map(|id| self.connector.find_source_item(self.peers[id].address()));
-            let ids = Vec::from_iter(items.map(compute_source_id));
-            let fork_height = tree.find_fork(best).id.height;
-            let suppliers = &mut self.tree.trust.suppliers;
-            suppliers.heights.values_mut().for_each(|height| *height = fork_height.min(*height));
-            if !ids.is_empty() && std::mem::replace(&mut suppliers.tip, best.id) != best.id {
-                suppliers.ids.clear();
-            }
-            suppliers.ids.extend(ids);
+    /// Forgets the chains of the sources that a start or a reload has removed.
+    pub(super) fn remove_unlisted_sources(&mut self) -> Result<()> {
+        self.update_sources();
+        if self.tree.retain_sources(|id| is_source_listed(&self.config, id))? {
+            // Lighter claims were not fetched until now, so they need a full hold.
+            self.limit.lower_to(self.commit.get_committing_height());
+            self.limit.restart_hold(self.clock.now());
+            self.connector.restart_round(self.clock.now());
         }
+        Ok(())
+    }
+
+    fn record_source_tips(&mut self) {
         for peer in self.tree.trust.sources.clone() {
             let item = self.connector.find_source_item(self.peers[&peer].address());
-            self.tree.record_source(compute_source_id(item), peer);
+            self.tree.record_source_tip(compute_source_id(item), peer);
         }
-        let mut ids = self.tree.trust.suppliers.ids.iter().copied();
-        self.commit.set_source_ids(std::array::from_fn(|_| ids.next().unwrap_or(0)));
     }
 
-    /// Cuts foreign headers that only extend the sources' best chain, which no reorg would remove.
-    fn truncate_foreign_headers(&mut self) -> Result<()> {
-        let tree = &self.tree;
-        if !tree.has_foreign_headers()
-            || tree.trust.suppliers.are_unknown
-            || self.connector.is_dialing(self.clock.now())
-        {
-            return Ok(());
-        }
-        let pins =
-            tree.trust.sources.iter().map(|id| (tree.get_pin(*id), !self.headers.is_resolved(*id)));
-        let Some((pin, false)) = pins.max_by_key(|(pin, is_open)| (pin.work, *is_open)) else {
-            return Ok(());
+    /// Ends [`crate::SignerRecord::unsourced_work`] once a connected source has the chosen tip. Cuts
+    /// the foreign headers above that tip, which no reorg would remove.
+    fn confirm_chosen_tip(&mut self) -> Result<()> {
+        let (now, tree) = (self.clock.now(), &self.tree);
+        let Some(unsourced_work) = tree.trust.record.unsourced_work else { return Ok(()) };
+        let (tip, sources) = (tree.get_chosen_tip(), &tree.trust.sources);
+        let is_pending = |id: &PeerId| {
+            !self.headers.is_resolved(*id)
+                && now < self.peers[id].connected_at() + HANDSHAKE_DURATION
         };
-        let min_height = self.commit.irreversible_height().max(tree.get_trusted_height());
-        if pin.log != LogId::MAIN
-            || !(min_height..tree.get_main_tip().id.height).contains(&pin.id.height)
-        {
+        // A lighter tip withdraws blocks, so every source first gets the time to show its chain.
+        let is_premature = tip.work < unsourced_work
+            && (self.connector.is_dialing(now) || sources.iter().any(is_pending));
+        let has_source = sources.iter().any(|id| tree.is_ancestor(tip, tree.get_pin(*id)));
+        if is_premature || !has_source || tree.find_best() != Some(tip) {
             return Ok(());
         }
-        self.run_header_step(|headers, context| headers.truncate_main_log(context, pin.id.height))
+        if tip != tree.get_main_tip() {
+            self.run_header_step(|it, context| it.truncate_main_log(context, tip.id.height))?;
+        }
+        self.tree.trust.record.unsourced_work = None;
+        Ok(())
     }
 
     pub(super) fn update_signatures(&mut self) -> Result<()> {
         self.update_sources();
-        let result = self.truncate_foreign_headers();
-        self.update_suppliers();
         let local = LocalState {
             now: self.clock.now(),
             unix_seconds: self.clock.unix_seconds(),
             durable: self.commit.durable(),
             is_synced: self.progress.get_state(self.get_tip_age()) == SyncState::Synced,
         };
-        result.and(self.signatures.update(local, &mut self.tree, &mut self.peers))
+        let result = self.signatures.update(local, &mut self.tree, &mut self.peers);
+        self.record_source_tips();
+        // This follows the heartbeat, so that the next one has the state after the confirmation.
+        result.and(self.confirm_chosen_tip())
     }
 
     /// Whether the node needs other peers although commit signatures may keep it committing: a

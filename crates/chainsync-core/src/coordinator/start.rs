@@ -86,12 +86,15 @@ impl<S: Storage> Coordinator<S> {
         let mut storage = storage;
         let main_tip = recover_main_tip(&mut storage, &include_skipped_blocks(recovered.clone()))?;
         let mut tree = Tree::new(chain.clone(), storage, &config, main_tip, &recovered.state);
-        super::signers::restore_suppliers(&mut tree, &config, recovered.state.source_ids);
         let (released, mut state) = (recovered.state.released, recovered.state);
         for id in [&mut state.released, &mut state.limit] {
             if id.height < state.committed.height || matches!(tree.is_on_main(*id), Ok(false)) {
                 *id = state.committed;
             }
+        }
+        if config.signing_key.is_some() {
+            tree.trust.committed_height = state.committed.height;
+            tree.restore_signer(state.signer.clone(), state.limit)?;
         }
         let seconds = now.monotonic.as_secs_f64();
         let memory = Memory::new(budget, &*chain);
@@ -135,6 +138,7 @@ impl<S: Storage> Coordinator<S> {
         }
         let anchor = coordinator.config.anchor.clone();
         coordinator.apply_anchor(anchor)?;
+        coordinator.remove_unlisted_sources()?;
         if main_tip.work.is_zero() {
             let height = main_tip.id.height;
             coordinator
@@ -175,7 +179,8 @@ impl<S: Storage> Coordinator<S> {
         }
         self.config.addresses = addresses.to_vec();
         self.connector.set_addresses(self.clock.now(), &self.config);
-        Ok(())
+        // The addresses decide whether discovery is on.
+        self.remove_unlisted_sources()
     }
 }
 

@@ -156,6 +156,7 @@ impl Signatures {
                 < Some(self.evaluated_release.height);
         tree.trust.role != Role::Follower
             && !has_foreign_release
+            && tree.find_lost_source_fork().is_none()
             && !self.lacks_signed_block
             && self.quorum.get_conflict().is_none()
     }
@@ -239,13 +240,15 @@ impl Signatures {
             false => (local.durable.committed, tree.get_chosen_tip().id),
         };
         // The state is that of the last pass, and a synced signer's lower tip would withdraw blocks.
-        let is_synced = local.is_synced && !is_disputed && tip == tree.get_main_tip().id;
+        let awaits_source =
+            tree.has_foreign_headers() || tree.trust.record.unsourced_work.is_some();
+        let is_synced = local.is_synced && !is_disputed && !awaits_source;
         let state = SignerState { committed, tip, is_synced };
         let heartbeat = self.create_heartbeat(
             (local.now, local.unix_seconds),
             genesis,
             state,
-            tree.has_foreign_headers() && !is_disputed,
+            awaits_source && !is_disputed,
         );
         let result = result.and_then(|()| self.create_signature(local.now, committed, tree));
         for statement in heartbeat.iter().chain(result.iter().flatten()) {

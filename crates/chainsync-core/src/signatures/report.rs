@@ -74,8 +74,8 @@ impl Signatures {
     ) -> QuorumSummary {
         let (role, quorum, tip_height) =
             (tree.trust.role, self.quorum_size, tree.get_main_tip().id.height);
-        let fork_height =
-            tree.deep_fork.map(|it| it.fork_height).or(tree.find_lighter_source_height());
+        let lost_fork_height = tree.find_lost_source_fork();
+        let fork_height = tree.deep_fork.map(|it| it.fork_height).or(lost_fork_height);
         let missing_chain =
             fork_height.map(|fork_height| StallReason::HeavierChainUnavailable { fork_height });
         if role == Role::Standalone {
@@ -93,9 +93,16 @@ impl Signatures {
             });
             // The signatures of the others may keep commits going, as without heartbeats.
             let heartbeat_fault = source_fork.clone().or(heartbeat_fault);
-            let tip_fault = source_fork.or(is_behind.then_some(missing_headers));
             let no_sources = StallReason::NoSources { height: tip_height + 1 };
             let limit_fault = tree.trust.sources.is_empty().then_some(no_sources).or(missing_chain);
+            let lacks_source =
+                lost_fork_height.is_some() || tree.trust.record.unsourced_work.is_some();
+            let source_fault = lacks_source.then(|| {
+                limit_fault
+                    .clone()
+                    .unwrap_or(StallReason::HeaderUnavailable { height: tip_height + 1 })
+            });
+            let tip_fault = source_fork.or(is_behind.then_some(missing_headers)).or(source_fault);
             return QuorumSummary {
                 heartbeat_fault,
                 tip_fault,

@@ -9,6 +9,7 @@ mod finder;
 mod future;
 mod select;
 mod signed;
+mod sources;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ pub(crate) use finder::Finder;
 pub(crate) use future::{FutureHeader, FutureRival};
 pub(crate) use select::Selection;
 pub(crate) use signed::{NamedNodes, Role};
+pub use sources::{SignerRecord, SourceTip};
 
 use crate::{
     Ancestor, Anchor, BlockHash, BlockId, Chain, DeepFork, HeaderChain, HeaderFields, HeaderRecord,

@@ -183,7 +183,7 @@ impl<S: Storage> Tree<S> {
     /// Takes one bounded step toward the winning chain. Never replaces `irreversible_height`.
     pub(crate) fn advance_fork_choice(&mut self, irreversible_height: u64) -> Result<Selection> {
         self.irreversible_height = irreversible_height;
-        self.confirm_main_log(irreversible_height)?;
+        self.confirm_main_log()?;
         self.keep_source_nodes();
         let mut copy = self.suffix_copy.take();
         let selection = self.move_toward_target(irreversible_height, &mut copy);
@@ -387,6 +387,9 @@ impl<S: Storage> Tree<S> {
             self.storage.truncate_headers(copy.last.log, 0)?;
         }
         self.reset_pins(last, is_above);
+        if last.log == LogId::MAIN {
+            self.lower_source_forks(last.id);
+        }
         let branch = self.get_branch_mut(last.log);
         (branch.tip, branch.stored_height, branch.is_placeholder) = (last, last.id.height, false);
         branch.future = branch.split_future_suffix(last);

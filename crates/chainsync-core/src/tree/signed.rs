@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use super::{Branch, HeaderNode, Result, Tree};
+use super::{Branch, HeaderNode, Result, SignerRecord, Tree};
 use crate::meter::Seconds;
 use crate::{BlockId, LogId, PeerId, PublicKey, Storage};
 
@@ -42,32 +42,18 @@ pub(crate) struct NamedNodes {
     pub(crate) others: Vec<HeaderNode>,
 }
 
-/// The listed sources that have had a signer's best header, `tip`.
-#[derive(Debug, Default)]
-pub(crate) struct Suppliers {
-    pub(crate) tip: BlockId,
-    pub(crate) ids: BTreeSet<u32>,
-    /// Whether the recovered record named none, so that nothing shows that one was removed.
-    pub(crate) are_unknown: bool,
-    /// The height up to which each source has had the main log.
-    pub(crate) heights: BTreeMap<u32, u64>,
-    /// Those that have had the heaviest chain with headers ahead of the clock.
-    pub(crate) rival_ids: BTreeSet<u32>,
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct Trust {
     pub(crate) role: Role,
     /// On a signer, the connections to its sources.
     pub(crate) sources: BTreeSet<PeerId>,
-    /// On a signer, the last irreversible or trusted header, until a source has had the main tip.
-    /// The main log may have been written in another role, which takes headers from any peer.
-    confirmed_tip: Option<HeaderNode>,
-    /// Whether the headers above it may be from a peer that is no source. If not, they still count
-    /// against a lighter chain.
-    pub(crate) has_foreign_headers: bool,
-    pub(crate) suppliers: Suppliers,
-    /// Of such headers, only those up to this height need no confirmation. A release is none.
+    /// On a signer, the last header of the main log that is committed, trusted or a source's, unless
+    /// that is the main tip. Those above it are from a removed source or from another role.
+    pub(super) confirmed_tip: Option<HeaderNode>,
+    pub(crate) record: SignerRecord,
+    /// The main tip with which the source tips of `record` were last compared.
+    pub(super) compared_tip: BlockId,
+    /// Headers up to this height need no source. Released ones do, since a release can be withdrawn.
     pub(crate) committed_height: u64,
     /// The named blocks that a quorum depends on, and whose headers are not stored. A branch that
     /// discards one of them keeps it as a sample.
@@ -100,89 +86,19 @@ impl<S: Storage> Tree<S> {
     /// Sets the role, and forgets every named block. A signer that stays one keeps what its sources
     /// have confirmed.
     pub(crate) fn set_role(&mut self, role: Role) {
-        let Trust {
-            role: previous_role,
-            sources,
-            confirmed_tip,
-            has_foreign_headers,
-            suppliers,
-            ..
-        } = std::mem::take(&mut self.trust);
-        let stays_signer = (previous_role, role) == (Role::Signer, Role::Signer);
+        let previous = std::mem::take(&mut self.trust);
+        let stays_signer = (previous.role, role) == (Role::Signer, Role::Signer);
         self.pins.retain(|id, _| {
             !NAMED_PINS.contains(id) || (stays_signer && [TARGET_PIN, RIVAL_PIN].contains(id))
         });
-        let has_foreign_headers = has_foreign_headers || role != Role::Signer;
-        self.trust = Trust { role, sources, has_foreign_headers, ..Trust::default() };
-        if role == Role::Signer {
-            self.trust.suppliers = suppliers;
-        }
+        self.trust = Trust { role, sources: previous.sources, ..Trust::default() };
         if stays_signer {
-            self.trust.confirmed_tip = confirmed_tip;
-        } else if role == Role::Signer && !self.has_source_with(self.get_main_tip()) {
+            (self.trust.confirmed_tip, self.trust.record) =
+                (previous.confirmed_tip, previous.record);
+        } else if role == Role::Signer {
             self.trust.confirmed_tip = Some(self.get_genesis());
+            self.trust.record.unsourced_work = Some(self.get_main_tip().work);
         }
-    }
-
-    /// Forgets the best header, whose sources were removed. Another must confirm the main log.
-    pub(crate) fn forget_best_header(&mut self, irreversible_height: u64) -> Result<()> {
-        self.pins.remove(&TARGET_PIN);
-        self.trust.suppliers.are_unknown = false;
-        (self.trust.confirmed_tip, self.trust.has_foreign_headers) =
-            (Some(self.get_genesis()), true);
-        self.confirm_main_log(irreversible_height)
-    }
-
-    /// Records what the source `id`, which is connected as `peer`, has of the main log and its rival.
-    pub(crate) fn record_source(&mut self, id: u32, peer: PeerId) {
-        let pin = self.get_pin(peer);
-        let fork_height = self.find_fork(pin).id.height;
-        let height = self.trust.suppliers.heights.entry(id).or_default();
-        *height = fork_height.max(*height);
-        match self.pins.get(&RIVAL_PIN).map(|rival| self.is_ancestor(*rival, pin)) {
-            Some(has_rival) => self.trust.suppliers.rival_ids.extend(has_rival.then_some(id)),
-            None => self.trust.suppliers.rival_ids.clear(),
-        }
-    }
-
-    /// Forgets the sources for which `is_listed` fails, and the candidates that only they have had.
-    pub(crate) fn retain_sources(&mut self, is_listed: impl Fn(&u32) -> bool) {
-        let Suppliers { ids, heights, rival_ids, .. } = &mut self.trust.suppliers;
-        heights.retain(|id, _| is_listed(id));
-        for (ids, pin) in [(ids, TARGET_PIN), (rival_ids, RIVAL_PIN)] {
-            if !ids.is_empty() && !ids.iter().any(&is_listed) {
-                self.pins.remove(&pin);
-            }
-            ids.retain(&is_listed);
-        }
-    }
-
-    /// Whether the main log has unconfirmed headers that may be from a peer that is no source.
-    pub(crate) fn has_foreign_headers(&self) -> bool {
-        self.trust.has_foreign_headers && self.trust.confirmed_tip.is_some()
-    }
-
-    /// The main tip, unless this is a signer whose sources have yet to confirm its stored headers.
-    pub(crate) fn get_chosen_tip(&self) -> HeaderNode {
-        let tip = self.get_main_tip();
-        // A repair may have cut the main log below it.
-        self.trust.confirmed_tip.filter(|it| it.id.height < tip.id.height).unwrap_or(tip)
-    }
-
-    pub(super) fn confirm_main_log(&mut self, irreversible_height: u64) -> Result<()> {
-        let Some(confirmed_tip) = self.trust.confirmed_tip else { return Ok(()) };
-        let kept_height = if self.trust.has_foreign_headers {
-            self.trust.committed_height
-        } else {
-            irreversible_height
-        };
-        let (tip, height) = (self.get_main_tip(), kept_height.max(self.get_trusted_height()));
-        if height >= tip.id.height || self.has_source_with(tip) {
-            self.trust.confirmed_tip = None;
-        } else if height != confirmed_tip.id.height {
-            self.trust.confirmed_tip = self.read_ancestor(tip, height)?;
-        }
-        Ok(())
     }
 
     pub(crate) fn set_named_nodes(
@@ -220,30 +136,9 @@ impl<S: Storage> Tree<S> {
     }
 
     /// Iterates over the best header of each source, and those that [`Tree::keep_source_nodes`] kept.
-    /// A chain that the unconfirmed main log outweighs counts only up to its fork.
     pub(super) fn iter_source_nodes(&self) -> impl Iterator<Item = HeaderNode> {
         let ids = self.trust.sources.iter().chain(&[TARGET_PIN, RIVAL_PIN]);
-        let nodes = ids.filter_map(|id| self.pins.get(id).copied());
-        nodes.map(|node| self.find_lighter_fork(node).unwrap_or(node))
-    }
-
-    /// Returns where the chain of `node` leaves the main log, if that awaits its confirmation and wins.
-    fn find_lighter_fork(&self, node: HeaderNode) -> Option<HeaderNode> {
-        let confirmed_tip = self.trust.confirmed_tip.filter(|_| !self.trust.has_foreign_headers)?;
-        let fork = self.find_fork(node);
-        let rank = (self.find_present(node).work, fork.id.height >= confirmed_tip.id.height);
-        (fork != node && rank < (self.get_main_tip().work, true)).then_some(fork)
-    }
-
-    /// The highest such fork of a connected source.
-    pub(crate) fn find_lighter_source_height(&self) -> Option<u64> {
-        let forks =
-            self.trust.sources.iter().filter_map(|id| self.find_lighter_fork(self.get_pin(*id)));
-        forks.map(|fork| fork.id.height).max()
-    }
-
-    fn has_source_with(&self, node: HeaderNode) -> bool {
-        self.iter_source_nodes().any(|it| self.is_ancestor(node, it))
+        ids.filter_map(|id| self.pins.get(id).copied())
     }
 
     /// Returns where the heaviest chain of a connected source leaves the main log, if it outweighs
@@ -266,6 +161,18 @@ impl<S: Storage> Tree<S> {
                 [(TARGET_PIN, self.find_best()), (RIVAL_PIN, self.find_heaviest_future_tip())];
             self.pins.remove(&RIVAL_PIN);
             self.pins.extend(nodes.into_iter().filter_map(|(id, node)| Some((id, node?))));
+        }
+    }
+
+    /// Replaces what [`Tree::keep_source_nodes`] has kept by the best of `nodes`.
+    pub(super) fn replace_kept_nodes(&mut self, nodes: &[HeaderNode]) {
+        let rank =
+            |it: &HeaderNode| (self.is_anchored(*it), it.work, self.find_fork(*it).id.height);
+        let best = nodes.iter().map(|node| self.find_present(*node)).max_by_key(rank);
+        let heaviest = nodes.iter().copied().max_by_key(rank);
+        for (id, node) in [(TARGET_PIN, best), (RIVAL_PIN, heaviest)] {
+            self.pins.remove(&id);
+            self.pins.extend(node.map(|node| (id, node)));
         }
     }
 

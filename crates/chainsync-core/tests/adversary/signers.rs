@@ -4,6 +4,7 @@ mod evidence;
 mod many_followers;
 mod named_blocks;
 mod readiness;
+mod source_model;
 
 use std::rc::Rc;
 use std::sync::Arc;

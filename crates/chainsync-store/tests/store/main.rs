@@ -11,4 +11,5 @@ mod headers;
 mod invalid_blocks;
 mod opening;
 mod pruning;
+mod signer_record;
 mod workload;

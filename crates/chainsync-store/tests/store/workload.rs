@@ -120,7 +120,7 @@ impl Workload {
                 .then(|| DeepFork { fork_height: previous, work: Work::from(released + 1) }),
             rivals: Vec::new(),
             signatures: Vec::new(),
-            source_ids: [!released as u32, 1, 2],
+            signer: Default::default(),
             signer_conflict: committed.is_multiple_of(2).then(|| chainsync_core::SignerConflict {
                 signed: self.chain.get_block(committed),
                 other: self.chain.get_block(released),

@@ -311,7 +311,6 @@ fn removal_of_the_last_supplier_keeps_the_prefix_of_a_source_that_is_down() {
 }
 
 #[test]
-#[should_panic(expected = "bug 236: a restart forgets the prefix of a source that is down")]
 fn removal_by_a_restart_keeps_the_prefix_of_a_source_that_is_down() {
     let is_on_fork = follows_fork_after_removal(true);
     assert!(!is_on_fork, "bug 236: a restart forgets the prefix of a source that is down");
@@ -323,7 +322,7 @@ fn upgrade_does_not_cut_the_stored_headers_to_a_lagging_source() {
     let mut harness = start_with_settings(&[&honest], create_signer_settings());
     harness.run_to_height(95, 20.0);
     harness.servers[0] = Server::new(&honest.create_fork(100, 100, 1, 0), 1e8);
-    harness.record.source_ids = [0; 3];
+    harness.record.signer = Default::default();
     let anchor = harness.coordinator.anchor().clone();
     harness.restart_node(Config { anchor, ..create_signer_settings().config }, 106);
     harness.run_for(15.0);
@@ -365,20 +364,23 @@ fn set_sources(harness: &mut Harness, indexes: &[usize]) {
 }
 
 #[test]
-#[should_panic(expected = "bug 240: a lighter fork replaces the chain of a listed source")]
 fn removal_of_a_heavier_fork_keeps_the_work_of_a_source_that_is_down() {
     let honest = Branch::new(100);
     let [lighter, heavier] = [honest.create_fork(60, 95, 1, 1), honest.create_fork(60, 110, 1, 2)];
-    let mut harness = start_with_lost_source(&[&honest, &lighter, &heavier], 3, false);
-    assert_eq!(harness.get_status().main_tip.hash, heavier.hashes[110]);
-    set_sources(&mut harness, &[0, 1]);
-    harness.run_for(30.0);
-    let commit_limit = harness.get_status().commit_limit;
-    assert!(commit_limit <= 60, "bug 240: a lighter fork replaces the chain of a listed source");
+    // The honest headers stay in memory for 30 s after their source has left.
+    for (delay, expected) in [(0.0, (honest.hashes[100], 90)), (15.0, (lighter.hashes[95], 0))] {
+        let mut harness = start_with_lost_source(&[&honest, &lighter, &heavier], 3, false);
+        assert_eq!(harness.get_status().main_tip.hash, heavier.hashes[110]);
+        harness.run_for(delay);
+        set_sources(&mut harness, &[0, 1]);
+        harness.run_for(30.0);
+        let status = harness.get_status();
+        assert_eq!((status.main_tip.hash, status.commit_limit), expected);
+        assert_eq!(status.state, SyncState::Stalled);
+    }
 }
 
 #[test]
-#[should_panic(expected = "bug 341: the signer is synced at the old tip of a spare source")]
 fn replacement_of_a_source_withdraws_no_block_beside_a_spare_that_is_down() {
     let honest = Branch::new(100);
     let prefix = honest.create_fork(98, 98, 1, 0);
@@ -395,7 +397,6 @@ fn replacement_of_a_source_withdraws_no_block_beside_a_spare_that_is_down() {
 }
 
 #[test]
-#[should_panic(expected = "bug 447: the headers of a removed source stall the signer")]
 fn restart_after_a_removal_cuts_the_extension_of_the_removed_source() {
     let extended = Branch::new(105);
     let mut harness = start_with_settings(&[&extended], create_signer_settings());
@@ -412,4 +413,66 @@ fn restart_after_a_removal_cuts_the_extension_of_the_removed_source() {
     let status = harness.get_status();
     let is_synced = (status.state, status.main_tip.height) == (SyncState::Synced, 100);
     assert!(is_synced, "bug 447: the headers of a removed source stall the signer: {status:?}");
+}
+
+#[test]
+fn lost_chain_of_a_source_counts_until_it_is_outweighed_excluded_or_unlisted() {
+    let lost = Branch::new(100);
+    let [lighter, heavier] = [lost.create_fork(60, 95, 1, 1), lost.create_fork(60, 110, 1, 2)];
+    let remedies: [fn(&mut Harness, &Branch); _] = [
+        |harness, _| set_sources(harness, &[1]),
+        |harness, branch| send_signatures(harness, 1, branch, [61, 61]),
+        |harness, branch| {
+            let mut anchor = harness.coordinator.anchor().clone();
+            anchor.checkpoints.insert(61, branch.hashes[61]);
+            let event = Event::Reload { addresses: Vec::new(), anchor };
+            harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+        },
+        |harness, branch| {
+            harness.servers[1] = Server::new(&branch.create_fork(95, 100, 1, 1), 1e8);
+            harness.close_connections(1);
+        },
+    ];
+    for (index, apply_remedy) in remedies.into_iter().enumerate() {
+        let mut harness = start_with_lost_source(&[&lost, &lighter, &heavier], 3, false);
+        harness.run_for(15.0);
+        set_sources(&mut harness, &[0, 1]);
+        harness.run_for(30.0);
+        assert!(harness.get_status().commit_limit <= 60);
+        harness.honest = lighter.clone();
+        apply_remedy(&mut harness, &lighter);
+        harness.run_for(30.0);
+        assert!(harness.get_status().commit_limit >= 85, "remedy {index}");
+    }
+}
+
+#[test]
+fn invalid_chain_of_a_source_counts_only_up_to_its_invalid_block() {
+    let invalid = Branch::new(110);
+    let valid = invalid.create_fork(60, 100, 1, 1);
+    let mut settings = create_signer_settings();
+    settings.config.sources.push("192.0.2.255:1".into());
+    settings.config.anchor.signers = list_public_keys([0, 1, 2]).into();
+    let servers = [&invalid, &valid].map(|branch| Server::new(branch, 1e9)).into();
+    let mut harness = Harness::new(settings, &invalid, servers);
+    (harness.unix_seconds, harness.max_executed_height) = (100, 60);
+    harness.run_to_height(60, 20.0);
+    let block = BlockId { height: 61, hash: invalid.hashes[61] };
+    let event = Event::ExecutionRejected { block, reason: "invalid".into() };
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    (harness.honest, harness.max_executed_height) = (valid, u64::MAX);
+    harness.run_to_height(90, 30.0);
+}
+
+#[test]
+fn restarted_signer_keeps_its_tip_in_a_tie() {
+    let first = Branch::new(100);
+    let sibling = first.create_fork(99, 100, 1, 1);
+    let mut harness = start_with_lost_source(&[&first, &sibling], 2, true);
+    let mut config = create_signer_settings().config;
+    config.sources.push("192.0.2.255:1".into());
+    harness.restart_node(Config { anchor: harness.coordinator.anchor().clone(), ..config }, 101);
+    harness.run_for(15.0);
+    let status = harness.get_status();
+    assert_eq!((status.state, status.main_tip.hash), (SyncState::Synced, first.hashes[100]));
 }

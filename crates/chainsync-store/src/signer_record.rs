@@ -1,0 +1,53 @@
+//! A signer's record, which grows with its sources and so has no room in the commit record.
+
+use std::io;
+
+use bytes::{Buf, BufMut, TryGetError};
+use chainsync_core::{SignerRecord, SourceTip, Work};
+
+use crate::commit_record::{decode_block, encode_block};
+use crate::directory::Directory;
+use crate::replaced_file::{read_file, replace_file};
+
+const FILE_NAME: &str = "signer";
+/// Holds over 100,000 sources.
+const MAX_LENGTH: usize = 16 << 20;
+
+/// Durably replaces the file with `record`. Precedes the commit record that has it.
+pub(crate) fn save_signer_record(root: &Directory, record: &SignerRecord) -> io::Result<()> {
+    let mut bytes = record.unsourced_work.unwrap_or_default().to_le_bytes::<32>().to_vec();
+    bytes.put_u64_le(record.quorum_height.unwrap_or(0));
+    for (id, tip) in &record.source_tips {
+        bytes.put_u32_le(*id);
+        encode_block(&mut bytes, &tip.block);
+        bytes.put_slice(&tip.work.to_le_bytes::<32>());
+        encode_block(&mut bytes, &tip.fork);
+    }
+    replace_file(root, FILE_NAME, bytes)
+}
+
+/// Returns an empty record if no signer, or one of 0.3.0, has written the store.
+pub(crate) fn load_signer_record(root: &Directory) -> io::Result<SignerRecord> {
+    let bytes = read_file(root, FILE_NAME, MAX_LENGTH)?;
+    Ok(bytes.and_then(|bytes| decode_record(&mut &bytes[..]).ok()).unwrap_or_default())
+}
+
+fn decode_record(payload: &mut &[u8]) -> Result<SignerRecord, TryGetError> {
+    let mut record = SignerRecord {
+        unsourced_work: Some(decode_work(payload)?).filter(|work| !work.is_zero()),
+        quorum_height: Some(payload.try_get_u64_le()?).filter(|height| *height > 0),
+        ..SignerRecord::default()
+    };
+    while payload.has_remaining() {
+        let (id, block) = (payload.try_get_u32_le()?, decode_block(payload)?);
+        let tip = SourceTip { block, work: decode_work(payload)?, fork: decode_block(payload)? };
+        record.source_tips.insert(id, tip);
+    }
+    Ok(record)
+}
+
+fn decode_work(payload: &mut &[u8]) -> Result<Work, TryGetError> {
+    let mut bytes = [0; 32];
+    payload.try_copy_to_slice(&mut bytes)?;
+    Ok(Work::from_le_bytes(bytes))
+}
