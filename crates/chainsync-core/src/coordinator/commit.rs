@@ -48,7 +48,7 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
 
     fn get_deep_fork(&self) -> Option<DeepFork> {
         // No restart may forget a heavier chain, even one that is ahead of the clock.
-        self.tree.deep_fork.or(self.limit.get_rival_fork())
+        self.tree.deep_fork.or(self.tree.trust.source_fork).or(self.limit.get_rival_fork())
     }
 
     fn get_signer_conflict(&self) -> Option<crate::SignerConflict> {

@@ -6,6 +6,7 @@ mod heartbeat;
 mod history;
 mod inbox;
 mod key;
+mod lagging;
 mod quorum;
 mod relay;
 mod report;
@@ -229,10 +230,13 @@ impl Signatures {
         // A corrupt header record delays only what depends on it.
         let results = [self.check_received(local, tree, peers), self.evaluate(local.durable, tree)];
         let result = results.into_iter().try_for_each(|result| result);
+        if result.is_ok() {
+            tree.update_source_fork();
+        }
         // A signer with evidence against its own chain names no block of it.
         let is_disputed = tree.deep_fork.is_some()
             || self.quorum.get_conflict().is_some()
-            || tree.find_source_fork_height().is_some();
+            || tree.trust.source_fork.is_some();
         let genesis = tree.get_genesis().id;
         let (committed, tip) = match is_disputed {
             true => (genesis, genesis),
@@ -254,6 +258,7 @@ impl Signatures {
         for statement in heartbeat.iter().chain(result.iter().flatten()) {
             self.insert_statement((local.now, local.unix_seconds), *statement, None, tree)?;
         }
+        self.update_quorum_height(local.now, tree);
         self.relay.retain(|statement| match statement {
             Statement::Commit(signature) => self.quorum.contains(signature),
             Statement::Heartbeat(heartbeat) => {

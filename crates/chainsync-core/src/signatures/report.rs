@@ -82,15 +82,13 @@ impl Signatures {
             return QuorumSummary { limit_fault: missing_chain, ..QuorumSummary::default() };
         }
         let heartbeat_fault = self.find_heartbeat_fault(now, role);
-        let overdue = self.histories.values().filter(|it| it.is_synced() && it.is_overdue(now));
-        let heights = overdue.filter_map(History::get_latest).map(|it| it.state.tip.height);
         let missing_headers = StallReason::BehindSigners { height: tip_height };
         if role == Role::Signer {
-            let is_behind =
-                self.lacks_signed_block || find_nth_highest(heights, quorum) > Some(tip_height);
-            let source_fork = tree.find_source_fork_height().map(|fork_height| {
-                StallReason::SourcesOnFork { fork_height, height: tree.get_trusted_height() }
-            });
+            let is_behind = self.lacks_signed_block || self.is_behind_quorum(tree);
+            let source_fork =
+                tree.trust.source_fork.map(|crate::DeepFork { fork_height, .. }| {
+                    StallReason::SourcesOnFork { fork_height, height: tree.get_trusted_height() }
+                });
             // The signatures of the others may keep commits going, as without heartbeats.
             let heartbeat_fault = source_fork.clone().or(heartbeat_fault);
             let no_sources = StallReason::NoSources { height: tip_height + 1 };
@@ -111,13 +109,14 @@ impl Signatures {
             };
         }
         let signer_count = self.count_signers(History::is_synced);
+        let overdue = self.histories.values().filter(|it| it.is_synced() && it.is_overdue(now));
         let has_quorum_tip = tree.get_quorum_tip().is_some_and(|tip| tip.log == LogId::MAIN);
         let tip_fault = if signer_count < quorum {
             let reason = StallReason::SignersNotSynced { signer_count, quorum };
             heartbeat_fault.clone().or(Some(reason))
         } else {
             let is_behind = !has_quorum_tip
-                || signer_count - heights.count() < quorum
+                || signer_count - overdue.count() < quorum
                 || self.find_due_height(now, |it| it.tip) > self.find_reached_height(tree);
             is_behind.then_some(missing_headers)
         };

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use super::{Branch, HeaderNode, Result, SignerRecord, Tree};
 use crate::meter::Seconds;
-use crate::{BlockId, LogId, PeerId, PublicKey, Storage};
+use crate::{BlockId, DeepFork, LogId, PeerId, PublicKey, Storage};
 
 /// The ids of the pins that keep named blocks. No connection has one of them.
 const SIGNED_PIN: PeerId = PeerId(1 << 63);
@@ -51,6 +51,8 @@ pub(crate) struct Trust {
     /// that is the main tip. Those above it are from a removed source or from another role.
     pub(super) confirmed_tip: Option<HeaderNode>,
     pub(crate) record: SignerRecord,
+    /// See [`Tree::update_source_fork`]. The commit record has it as a deep fork.
+    pub(crate) source_fork: Option<DeepFork>,
     /// The main tip with which the source tips of `record` were last compared.
     pub(super) compared_tip: BlockId,
     /// Headers up to this height need no source. Released ones do, since a release can be withdrawn.
@@ -95,6 +97,9 @@ impl<S: Storage> Tree<S> {
         if stays_signer {
             (self.trust.confirmed_tip, self.trust.record) =
                 (previous.confirmed_tip, previous.record);
+            self.trust.source_fork = previous.source_fork;
+        } else if role == Role::Standalone {
+            self.deep_fork = self.deep_fork.or(previous.source_fork);
         } else if role == Role::Signer {
             self.trust.confirmed_tip = Some(self.get_genesis());
             self.trust.record.unsourced_work = Some(self.get_main_tip().work);
@@ -141,16 +146,25 @@ impl<S: Storage> Tree<S> {
         ids.filter_map(|id| self.pins.get(id).copied())
     }
 
-    /// Returns where the heaviest chain of a connected source leaves the main log, if it outweighs
-    /// that and no connected source has the signed block.
-    pub(crate) fn find_source_fork_height(&self) -> Option<u64> {
-        let (signed, pins) =
-            (self.get_signed_node()?, self.trust.sources.iter().map(|id| self.get_pin(*id)));
-        let heaviest = pins.clone().max_by_key(|pin| pin.work)?;
-        let has_signed = pins.into_iter().any(|pin| self.is_ancestor(signed, pin));
-        let is_deep =
-            !has_signed && signed.log == LogId::MAIN && heaviest.work > self.get_main_tip().work;
-        is_deep.then(|| self.find_fork(heaviest).id.height)
+    /// Records the heaviest chain of a source, if it outweighs the main log and no connected source
+    /// has the signed block. That lasts until one has it again, or the main log has as much work.
+    /// If nothing excludes the chain any more, as after a change of the keys, it is a deep fork.
+    pub(crate) fn update_source_fork(&mut self) {
+        let signed = self.get_signed_node().filter(|signed| signed.log == LogId::MAIN);
+        let pins = self.trust.sources.iter().map(|id| self.get_pin(*id));
+        let forks =
+            pins.map(|pin| DeepFork { fork_height: self.find_fork(pin).id.height, work: pin.work });
+        let (main_work, trusted_height) = (self.get_main_tip().work, self.get_trusted_height());
+        let is_heavier = |fork: &DeepFork| fork.work > main_work;
+        let mut known = self.trust.source_fork.filter(is_heavier);
+        let unexcluded = known.take_if(|fork| fork.fork_height >= trusted_height);
+        let has_source = forks.clone().any(|fork| fork.fork_height >= trusted_height);
+        // The main tip's work is zero while its record is corrupt.
+        let observed =
+            forks.filter(|fork| signed.is_some() && is_heavier(fork) && !main_work.is_zero());
+        self.trust.source_fork =
+            observed.chain(known).max_by_key(|fork| fork.work).filter(|_| !has_source);
+        self.deep_fork = self.deep_fork.into_iter().chain(unexcluded).max_by_key(|fork| fork.work);
     }
 
     /// Keeps a signer's best header and its heaviest future one candidates after their source has

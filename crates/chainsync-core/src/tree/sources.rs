@@ -45,6 +45,7 @@ impl<S: Storage> Tree<S> {
             }
         }
         (self.trust.role, self.trust.record) = (Role::Signer, record);
+        self.trust.source_fork = self.deep_fork;
         self.reconfirm_main_log()
     }
 

@@ -35,11 +35,16 @@ impl Connector {
     }
 
     /// Starts a round with the oldest outbound connection, which follows any outage of this node.
+    /// The oldest one to a source does too, since an outage may spare a signer's other peers.
     /// It is called whenever a peer has been added or removed.
     pub(crate) fn update_round(&mut self, peers: &PeerTable) {
-        let outbound = peers.values().filter(|peer| !peer.is_inbound());
-        let connected_at = outbound.map(|peer| peer.connected_at()).reduce(f64::min);
-        self.round_started_at = self.round_started_at.max(connected_at.unwrap_or(0.0));
+        let [outbound_at, source_at] = [false, true].map(|needs_source| {
+            let outbound = peers
+                .iter()
+                .filter(|(id, peer)| !peer.is_inbound() && (!needs_source || self.is_source(**id)));
+            outbound.map(|(_, peer)| peer.connected_at()).reduce(f64::min).unwrap_or(0.0)
+        });
+        self.round_started_at = self.round_started_at.max(outbound_at).max(source_at);
     }
 
     /// Whether a handshake from the start of the round may still complete at `time`.

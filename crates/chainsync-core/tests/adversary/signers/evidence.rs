@@ -476,3 +476,73 @@ fn restarted_signer_keeps_its_tip_in_a_tie() {
     let status = harness.get_status();
     assert_eq!((status.state, status.main_tip.hash), (SyncState::Synced, first.hashes[100]));
 }
+
+#[test]
+fn fork_of_the_sources_outlives_an_outage_a_restart_and_a_key_replacement() {
+    let signed = Branch::new(100);
+    let fork = signed.create_fork(40, 200, 1, 1);
+    let mut harness = start_with_settings(&[&signed], create_signer_settings());
+    run_with_clock(&mut harness, 8, Some(&signed));
+    harness.servers[0] = Server::new(&fork, 1e8);
+    harness.send_message(0, Message::Claim(fork.create_claim()));
+    harness.run_for(15.0);
+    harness.servers[0].round_trip = f64::INFINITY;
+    harness.servers.push(Server { is_inbound: true, ..Server::new(&signed, 1e8) });
+    let anchor = harness.coordinator.anchor().clone();
+    let mut config = Config { anchor, ..create_signer_settings().config };
+    let check_dispute = |harness: &mut Harness, cause: &str| {
+        harness.run_for(15.0);
+        let status = harness.get_status();
+        let code = status.stall_reason.map(|reason| reason.code());
+        let fork_height = harness.record.deep_fork.map(|fork| fork.fork_height);
+        let mut signers = status.signers.signers.iter();
+        let own = signers.find(|it| Some(&it.public_key) == status.signers.signing_key.as_ref());
+        let expected = (Some("deep_fork"), Some(40), Some(0));
+        assert_eq!((code, fork_height, own.unwrap().tip_height), expected, "after {cause}");
+    };
+    harness.close_connections(0);
+    check_dispute(&mut harness, "an outage");
+    harness.restart_node(config.clone(), 101);
+    check_dispute(&mut harness, "a restart");
+    config.anchor.signers = list_public_keys([3, 4, 5]).into();
+    let reload = Event::Reload { addresses: Vec::new(), anchor: config.anchor };
+    for event in [reload, Event::SetSigningKey(Some(SigningKey::from_secret(&[3; 32])))] {
+        harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    }
+    check_dispute(&mut harness, "a key replacement");
+}
+
+#[test]
+fn signer_waits_for_all_sources_after_an_outage_that_spares_another_peer() {
+    let honest = Branch::new(110);
+    let [prefix, fork] = [60, 100].map(|height| honest.create_fork(60, height, 1, 1));
+    let mut settings = create_signer_settings();
+    settings.config.sources.push("192.0.2.255:1".into());
+    let servers = [&prefix; 3].map(|branch| Server::new(branch, 1e8)).into();
+    let mut harness = start_with_servers(&honest, servers, settings);
+    harness.run_for(40.0);
+    // The dials of both sources hang, and the liar's is answered first.
+    for (index, branch, handshake_time) in [(0, &fork, 1.0), (1, &honest, 3.5)] {
+        harness.servers[index] = Server { round_trip: handshake_time, ..Server::new(branch, 1e8) };
+        harness.close_connections(index);
+    }
+    harness.run_for(0.9);
+    harness.servers.iter_mut().for_each(|server| server.round_trip = 0.02);
+    harness.run_to_height(100, 30.0);
+}
+
+#[test]
+fn removal_of_the_best_source_gives_unfetched_claims_a_hold() {
+    let honest = Branch::new(105);
+    let [lighter, heavier] = [honest.create_fork(60, 100, 1, 1), honest.create_fork(60, 110, 1, 2)];
+    let mut settings = create_signer_settings();
+    settings.config.sources = (0..3).map(|index| format!("192.0.2.255:{index}")).collect();
+    let mut withholder = Server::new(&heavier, 1e8);
+    withholder.claim.last_body_height = Some(60);
+    let [near, distant] = [(&lighter, 0.2), (&honest, 1.8)]
+        .map(|(branch, round_trip)| Server { round_trip, ..Server::new(branch, 1e8) });
+    let mut harness = start_with_servers(&honest, vec![withholder, near, distant], settings);
+    harness.run_for(60.0);
+    set_sources(&mut harness, &[1, 2]);
+    harness.run_to_height(95, 30.0);
+}

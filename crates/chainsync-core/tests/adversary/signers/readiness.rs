@@ -280,23 +280,52 @@ fn silent_signer_withdraws_no_block_after_a_restart() {
     assert!(signers.has_unwithdrawn_blocks, "bug 334: a restart forgets the tip of a lost signer");
 }
 
-#[test]
-#[should_panic(expected = "bug 334: a lagging signer is synced once another is lost")]
-fn silent_signer_makes_no_lagging_signer_synced() {
-    let honest = Branch::new(112);
-    let lagging = honest.create_fork(100, 100, 1, 0);
-    let mut harness = start_with_settings(&[&lagging], create_signer_settings());
-    send_signatures(&mut harness, 0, &honest, [90, 90]);
-    for second in 0..70 {
-        for key in u8::from(second > 8)..2 {
-            harness.send_message(0, sign_heartbeat(key, &harness, &honest, [90, 112]));
+/// Makes each key of `tips` name its height of `branch` every second. Returns whether the node is
+/// synced after each of `seconds`.
+fn run_with_tips(
+    harness: &mut Harness,
+    branch: &Branch,
+    tips: &[(u8, u64)],
+    seconds: u64,
+) -> Vec<bool> {
+    let run_second = |_| {
+        for &(key, height) in tips {
+            harness.send_message(0, sign_heartbeat(key, harness, branch, [90, height]));
         }
         harness.run_for(1.0);
-        let is_synced = harness.get_status().state == SyncState::Synced;
-        assert!(second != 8 || !is_synced, "synced behind a live quorum");
-        assert!(
-            second < 8 || !is_synced,
-            "bug 334: a lagging signer is synced once another is lost"
-        );
+        harness.get_status().state == SyncState::Synced
+    };
+    (0..seconds).map(run_second).collect()
+}
+
+/// Returns a signer at height 100 that has heard the other two at 112 of `honest`.
+fn start_lagging_signer(honest: &Branch) -> Harness {
+    let lagging = honest.create_fork(100, 100, 1, 0);
+    let mut harness = start_with_settings(&[&lagging], create_signer_settings());
+    send_signatures(&mut harness, 0, honest, [90, 90]);
+    let is_synced = run_with_tips(&mut harness, honest, &[(0, 112), (1, 112)], 9)[8];
+    assert!(!is_synced, "synced behind a live quorum");
+    harness
+}
+
+#[test]
+fn silent_signer_makes_no_lagging_signer_synced() {
+    let honest = Branch::new(112);
+    let mut harness = start_lagging_signer(&honest);
+    assert_eq!(run_with_tips(&mut harness, &honest, &[(1, 112)], 61), [false; 61]);
+    let anchor = harness.coordinator.anchor().clone();
+    harness.restart_node(Config { anchor, ..create_signer_settings().config }, 101);
+    assert_eq!(run_with_tips(&mut harness, &honest, &[(1, 112)], 30), [false; 30]);
+    (harness.servers[0], harness.honest) = (Server::new(&honest, 1e8), honest.clone());
+    harness.send_message(0, Message::Claim(honest.create_claim()));
+    assert!(run_with_tips(&mut harness, &honest, &[(1, 112)], 5)[4]);
+}
+
+#[test]
+fn height_that_is_withdrawn_or_that_no_signer_names_keeps_no_signer_unsynced() {
+    let fork = Branch::new(112);
+    for tips in [&[(0, 100), (1, 112)][..], &[]] {
+        let mut harness = start_lagging_signer(&fork);
+        assert!(run_with_tips(&mut harness, &fork, tips, 25)[24], "{tips:?}");
     }
 }
