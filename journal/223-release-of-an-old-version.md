@@ -13,3 +13,4 @@ executor's position replaces the recorded release.
 **Cost.** After a long stop, staged blocks wait until the node has recent headers again.
 
 **Test.** `released_blocks_must_pass_the_work_rule_again_after_a_start`.
+With the recovered release as the floor again, it fails with 990 committed blocks in place of 100.

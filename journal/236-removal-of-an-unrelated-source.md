@@ -14,8 +14,8 @@ A second model tester showed that one further header from the removed source def
 reload cuts the main log only down to the highest. The sources of a future-dated rival are tracked too, so it ends with their removal even if they are disconnected;
 that part was checked only on real processes.
 
-**What remains.** Those heights are not stored. If the removal takes or follows a restart, a source that is down gets no credit, as in 0.3.0.
+**Final fix.** Those heights were not stored, so a removal by a restart still gave a source that was down no credit. [The stored tip of each source](240-removal-of-a-heavier-fork.md) replaces both patches.
 
 **Test.** `removal_of_an_unrelated_source_keeps_the_chain_of_a_source_that_is_down` in the core's adversary tests.
 `removal_of_the_last_supplier_keeps_the_prefix_of_a_source_that_is_down` covers the second case, and
-`removal_by_a_restart_keeps_the_prefix_of_a_source_that_is_down` is expected to fail.
+`removal_by_a_restart_keeps_the_prefix_of_a_source_that_is_down` the restart.

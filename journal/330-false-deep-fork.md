@@ -11,3 +11,4 @@ that.
 **Cost.** A heavier fork is reported only after the repair. Nothing is committed before then.
 
 **Tests.** `no_fork_is_observed_against_a_tip_of_unknown_work`.
+It fails when the check for zero work is removed.

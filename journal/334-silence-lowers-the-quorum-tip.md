@@ -20,7 +20,13 @@ The fix of bug 207 had added a second way: a signer whose source was replaced na
 made a daemon test fail now and then. A heartbeat is now synced only if it names the main tip, and a signer
 waits 3 to 6 s for its new source before it says that it is not synced. That test still failed in 4 of 32 runs, because each reload also reset the heartbeat timer; an unchanged key now keeps it.
 
-**Limits.** The API's tip still falls to that of the lagging signer, which reports `synced`. The tips are kept in memory, so a follower that restarts meanwhile rolls its full node back.
+**Second fix.** The lagging signer still became `synced`, so the API's tip fell to its own. It now stores the height that a synced quorum named above its tip, and stays behind until it
+reaches that or enough signers withdraw it. Unlike in the first attempt, an unsynced signer at or above its tip withdraws too, and the height binds only while a live signer still names it.
+
+A follower that restarted had no last tips, and rolled its full node back. Against a lagging signer, a key that has named no tip since the start now counts for the stored main tip.
+
+**Cost.** With one signer lost and one lagging there is no synced quorum, so followers are unready and offer only committed blocks. Their full nodes keep the others.
 
 **Tests.** `quorum_tip_that_falls_by_silence_withdraws_no_block_and_is_not_ready` and `signer_whose_source_is_replaced_withdraws_no_block`, in the core's adversary tests.
-`silent_signer_withdraws_no_block_after_a_restart` shows what remains, and is expected to fail.
+`silent_signer_withdraws_no_block_after_a_restart` and `silent_signer_makes_no_lagging_signer_synced` cover the second fix, and
+`height_that_is_withdrawn_or_that_no_signer_names_keeps_no_signer_unsynced` its limits. Only the signer's part was repeated on real processes.

@@ -101,6 +101,7 @@ impl CommitLimit {
         let common = best.map_or(tree.get_chosen_tip(), |best| tree.find_fork(best));
         self.rival = tree.find_future_rival()?;
         let max_height = common.id.height.min(self.rival.map_or(u64::MAX, |it| it.fork_height));
+        let max_height = max_height.min(tree.find_sourced_height());
         // The blocks that were allowed below the fork of a stored rival are on both chains.
         let fork_height = tree.deep_fork.map(|fork| fork.fork_height);
         let shared_height = fork_height.map(|height| height.min(self.hold.get_waited_height()));

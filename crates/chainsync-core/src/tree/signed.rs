@@ -53,6 +53,8 @@ pub(crate) struct Trust {
     pub(crate) record: SignerRecord,
     /// See [`Tree::update_source_fork`]. The commit record has it as a deep fork.
     pub(crate) source_fork: Option<DeepFork>,
+    /// Whether a signer has started, and no connected source has had its tip since.
+    pub(super) awaits_first_source: bool,
     /// The main tip with which the source tips of `record` were last compared.
     pub(super) compared_tip: BlockId,
     /// Headers up to this height need no source. Released ones do, since a release can be withdrawn.
@@ -93,13 +95,14 @@ impl<S: Storage> Tree<S> {
         self.pins.retain(|id, _| {
             !NAMED_PINS.contains(id) || (stays_signer && [TARGET_PIN, RIVAL_PIN].contains(id))
         });
-        self.trust = Trust { role, sources: previous.sources, ..Trust::default() };
+        let source_fork = self.deep_fork.or(previous.source_fork);
+        self.trust = Trust { role, sources: previous.sources, source_fork, ..Trust::default() };
         if stays_signer {
             (self.trust.confirmed_tip, self.trust.record) =
                 (previous.confirmed_tip, previous.record);
-            self.trust.source_fork = previous.source_fork;
+            self.trust.awaits_first_source = previous.awaits_first_source;
         } else if role == Role::Standalone {
-            self.deep_fork = self.deep_fork.or(previous.source_fork);
+            self.deep_fork = self.trust.source_fork.take();
         } else if role == Role::Signer {
             self.trust.confirmed_tip = Some(self.get_genesis());
             self.trust.record.unsourced_work = Some(self.get_main_tip().work);
@@ -158,6 +161,11 @@ impl<S: Storage> Tree<S> {
         let is_heavier = |fork: &DeepFork| fork.work > main_work;
         let mut known = self.trust.source_fork.filter(is_heavier);
         let unexcluded = known.take_if(|fork| fork.fork_height >= trusted_height);
+        if self.trust.role == Role::Follower {
+            // A reload that makes a node a signer passes through this role, which has no deep fork.
+            self.trust.source_fork = unexcluded;
+            return;
+        }
         let has_source = forks.clone().any(|fork| fork.fork_height >= trusted_height);
         // The main tip's work is zero while its record is corrupt.
         let observed =

@@ -45,7 +45,7 @@ impl<S: Storage> Tree<S> {
             }
         }
         (self.trust.role, self.trust.record) = (Role::Signer, record);
-        self.trust.source_fork = self.deep_fork;
+        (self.trust.source_fork, self.trust.awaits_first_source) = (self.deep_fork, true);
         self.reconfirm_main_log()
     }
 
@@ -59,6 +59,18 @@ impl<S: Storage> Tree<S> {
         if is_better && self.is_anchored(pin) {
             self.trust.record.source_tips.insert(id, tip);
         }
+        self.trust.awaits_first_source &= !self.is_ancestor(self.get_chosen_tip(), pin);
+    }
+
+    /// Returns the highest height that the work rule may commit. A stop may have lasted any time,
+    /// so after a start a connected source must still have each stored block.
+    pub(crate) fn find_sourced_height(&self) -> u64 {
+        if !self.trust.awaits_first_source {
+            return u64::MAX;
+        }
+        let pins = self.trust.sources.iter().map(|id| self.get_pin(*id));
+        let forks = pins.filter(|pin| self.is_anchored(*pin)).map(|pin| self.find_fork(pin));
+        forks.map(|fork| fork.id.height).max().unwrap_or(0)
     }
 
     /// Raises the forks over the headers that the main log has received since the last call.

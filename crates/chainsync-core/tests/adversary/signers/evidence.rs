@@ -546,3 +546,23 @@ fn removal_of_the_best_source_gives_unfetched_claims_a_hold() {
     set_sources(&mut harness, &[1, 2]);
     harness.run_to_height(95, 30.0);
 }
+
+#[test]
+fn deep_fork_outlives_a_reload_that_adds_the_signers_before_the_key() {
+    let lighter = Branch::new(100);
+    let heavier = lighter.create_fork(60, 110, 1, 1);
+    let mut harness = Harness::new(Settings::default(), &lighter, vec![Server::new(&lighter, 1e8)]);
+    harness.run_to_height(90, 20.0);
+    harness.servers.push(Server { is_inbound: true, ..Server::new(&heavier, 1e8) });
+    harness.run_for(3.0);
+    let Config { sources, signing_key, mut anchor, .. } = create_signer_settings().config;
+    anchor.signers = list_public_keys([2]).into();
+    let reload = Event::Reload { addresses: sources.clone(), anchor };
+    for event in [reload, Event::SetSources(sources), Event::SetSigningKey(signing_key)] {
+        harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+        harness.run_for(1.0);
+    }
+    let status = harness.get_status();
+    let code = status.stall_reason.map(|reason| reason.code());
+    assert_eq!((code, status.signers.signed_height), (Some("deep_fork"), Some(0)));
+}
