@@ -86,7 +86,10 @@ impl<S: Storage> Coordinator<S> {
 
     /// Names the first header of a rival that stops the commits and outweighs every chain in the tree.
     pub(in crate::coordinator) fn find_rival_stall(&self) -> Option<StallReason> {
-        let fork_heights = self.tree.get_trusted_height()..self.limit.unheld_height();
+        // On a signer, the lost chain of a source has already lowered the commit limit.
+        let end_height = self.tree.find_lost_source_fork().map_or(0, |height| height + 1);
+        let fork_heights =
+            self.tree.get_trusted_height()..self.limit.unheld_height().max(end_height);
         let lost = self.iter_known_rivals().filter(|rival| {
             fork_heights.contains(&rival.fork_height)
                 && rival.fork_height <= self.commit.durable().committed.height
