@@ -92,10 +92,7 @@ impl<S: Storage> Coordinator<S> {
                 *id = state.committed;
             }
         }
-        if config.signing_key.is_some() {
-            tree.trust.committed_height = state.committed.height;
-            tree.restore_signer(state.signer.clone(), state.limit)?;
-        }
+        tree.restore_signer(&config, &state)?;
         let seconds = now.monotonic.as_secs_f64();
         let memory = Memory::new(budget, &*chain);
         let rule = WorkRule::new(&*chain, config.confirmation_depth);

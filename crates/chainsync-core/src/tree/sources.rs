@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::{HeaderNode, Result, Role, Tree, ignore_corruption};
-use crate::{BlockId, PeerId, Storage, Work};
+use crate::{BlockId, CommitState, Config, PeerId, Storage, Work};
 
 /// The verified header with the most work that one source has had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,13 +32,14 @@ pub struct SignerRecord {
 }
 
 impl<S: Storage> Tree<S> {
-    /// Starts a signer with the recovered `record`, whose commit record has the block `limit` of
-    /// the main log. Above that, a crash may have left other headers than `record` describes.
-    pub(crate) fn restore_signer(
-        &mut self,
-        mut record: SignerRecord,
-        limit: BlockId,
-    ) -> Result<()> {
+    /// Starts a signer with the recovered `state`, whose `limit` is in the main log. Above that, a
+    /// crash may have left other headers than its tips describe.
+    pub(crate) fn restore_signer(&mut self, config: &Config, state: &CommitState) -> Result<()> {
+        if config.signing_key.is_none() {
+            return Ok(());
+        }
+        let (mut record, limit) = (state.signer.clone(), state.limit);
+        self.trust.committed_height = state.committed.height;
         for tip in record.source_tips.values_mut().filter(|it| it.fork.height > limit.height) {
             if ignore_corruption(self.is_on_main(tip.fork).map(Some))? != Some(true) {
                 tip.fork = limit;
