@@ -19,7 +19,8 @@ that leaves the main log (`tree/sources.rs`). The invariant: a header counts, fo
 a spool for every source that is down.
 
 **Wrong guess.** I first let stored tips replace the confirmation after a start. The simulator's test of bug 221 showed that a signer then commits blocks that no live source has.
-A start now limits commits to the blocks that a connected source shares.
+A start now limits commits to the blocks that a connected source shares, until one has as much work. At first that source had to have the tip itself, and the model test
+showed that a tie then stopped commits.
 
 **Cost.** A commit that follows a new tip also replaces that file on a signer, which takes two more syncs. After a rewind, a signer's work rule waits for as much work as it had.
 

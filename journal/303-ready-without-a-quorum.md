@@ -32,3 +32,4 @@ These give the follower the same inputs as signers with the offsets that it must
 is now unready after 21 s.
 `liar_that_delays_heartbeats_does_not_keep_a_follower_ready` covers the second fix. `constant_drifting_or_corrected_clock_offset_is_no_delay` and the expected failure
 `liar_that_delays_heartbeats_does_not_keep_a_follower_with_a_slow_clock_ready` need opposite answers to the same inputs.
+On real processes, a follower behind such a liar was ready for 75 s before and 35 s after; with a clock 50 s slow, for 136 s and 97 s.

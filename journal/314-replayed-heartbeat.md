@@ -15,3 +15,6 @@ still reports it. A node that has just started has seen no heartbeat, so an old 
 
 **Test.** `replayed_heartbeat_is_no_clock_skew` in the core's adversary tests.
 `recording_of_old_heartbeats_is_no_clock_skew_after_a_start` shows what remains, and is expected to fail.
+
+**Why it stays open.** `follower_that_starts_with_a_fast_clock_reports_the_skew` gives the node the same inputs, and needs the opposite answer. Storing each key's last time would not help,
+since the recording can be from the time in which the node was stopped. Only a challenge that the signers answer could tell the two apart. The stall reason names both causes.

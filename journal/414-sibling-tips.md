@@ -17,3 +17,6 @@ keeps the quorum tip and its commits, but reports `body_unavailable` after 25 s,
 **Tests.** `follower_gets_bodies_from_an_archive_whose_tip_no_signer_names` (1,024 of 1,890 without the fix) and
 `signer_keeps_the_tips_of_other_signers_for_its_followers_outside_its_chain`, in the core's adversary tests.
 `follower_behind_the_losing_signer_of_a_tie_stays_ready` shows what remains, and is expected to fail.
+
+**Why it stays open.** No change to the follower can fix it: its only peer lacks the body, and `synced` promises the bodies of the quorum tip. The signer would have to fetch, store and serve
+a second body for that height, or let other signers choose its tip, which the trust model forbids. The first was not attempted.

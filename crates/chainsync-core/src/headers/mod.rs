@@ -101,7 +101,7 @@ impl<S: Storage> Context<'_, S> {
             cov_mark::hit!(claim_ties_with_a_discarded_branch);
             return true;
         }
-        work > leader.work || (work == leader.work && is_deep())
+        work > leader.work || (work == leader.work && (is_deep() || tree.trust.awaits_first_source))
     }
 }
 

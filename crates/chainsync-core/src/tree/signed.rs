@@ -53,8 +53,8 @@ pub(crate) struct Trust {
     pub(crate) record: SignerRecord,
     /// See [`Tree::update_source_fork`]. The commit record has it as a deep fork.
     pub(crate) source_fork: Option<DeepFork>,
-    /// Whether a signer has started, and no connected source has had its tip since.
-    pub(super) awaits_first_source: bool,
+    /// Whether a signer has started, and no connected source has had its tip's work since.
+    pub(crate) awaits_first_source: bool,
     /// The main tip with which the source tips of `record` were last compared.
     pub(super) compared_tip: BlockId,
     /// Headers up to this height need no source. Released ones do, since a release can be withdrawn.

@@ -60,11 +60,13 @@ impl<S: Storage> Tree<S> {
         if is_better && self.is_anchored(pin) {
             self.trust.record.source_tips.insert(id, tip);
         }
-        self.trust.awaits_first_source &= !self.is_ancestor(self.get_chosen_tip(), pin);
+        self.trust.awaits_first_source &= pin.work < self.get_chosen_tip().work
+            || self.find_present(pin) != pin
+            || !self.is_anchored(pin);
     }
 
     /// Returns the highest height that the work rule may commit. A stop may have lasted any time,
-    /// so after a start a connected source must still have each stored block.
+    /// so after a start a connected source must still have each stored block, or as much work.
     pub(crate) fn find_sourced_height(&self) -> u64 {
         if !self.trust.awaits_first_source {
             return u64::MAX;

@@ -566,3 +566,15 @@ fn deep_fork_outlives_a_reload_that_adds_the_signers_before_the_key() {
     let code = status.stall_reason.map(|reason| reason.code());
     assert_eq!((code, status.signers.signed_height), (Some("deep_fork"), Some(0)));
 }
+
+#[test]
+fn source_with_equal_work_confirms_a_restarted_signer() {
+    let first = Branch::new(100);
+    let rival = first.create_fork(60, 100, 1, 1);
+    let mut harness = start_with_lost_source(&[&first, &rival], 2, false);
+    let mut config = create_signer_settings().config;
+    config.sources.push("192.0.2.255:1".into());
+    harness.restart_node(Config { anchor: harness.coordinator.anchor().clone(), ..config }, 101);
+    harness.run_for(30.0);
+    assert_eq!(harness.get_status().commit_limit, 90);
+}

@@ -246,9 +246,8 @@ fn liar_that_delays_heartbeats_does_not_keep_a_follower_with_a_slow_clock_ready(
     assert!(!is_synced, "bug 303: a slow clock hides a delay");
 }
 
-#[test]
-#[should_panic(expected = "bug 314: a recording looks like a clock skew after a start")]
-fn recording_of_old_heartbeats_is_no_clock_skew_after_a_start() {
+/// Returns the stall code of a new follower that gets a signer's heartbeats 90 s after their dates.
+fn run_with_old_heartbeats() -> Option<&'static str> {
     let honest = Branch::new(100);
     let mut harness = start_harness(&[&honest]);
     send_signatures(&mut harness, 0, &honest, [90, 90]);
@@ -259,7 +258,19 @@ fn recording_of_old_heartbeats_is_no_clock_skew_after_a_start() {
         harness.send_message(0, heartbeat);
         run_with_clock(&mut harness, 1, None);
     }
-    let is_skew = get_stall_code(&harness) == Some("clock_skew");
+    get_stall_code(&harness)
+}
+
+#[test]
+fn follower_that_starts_with_a_fast_clock_reports_the_skew() {
+    assert_eq!(run_with_old_heartbeats(), Some("clock_skew"));
+}
+
+/// A peer that replays a recording to a follower with a right clock gives it the same inputs.
+#[test]
+#[should_panic(expected = "bug 314: a recording looks like a clock skew after a start")]
+fn recording_of_old_heartbeats_is_no_clock_skew_after_a_start() {
+    let is_skew = run_with_old_heartbeats() == Some("clock_skew");
     assert!(!is_skew, "bug 314: a recording looks like a clock skew after a start");
 }
 
