@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
+use crate::connection::HeaderPart;
 use crate::pieces::BodyScope;
 use crate::wire::{Capabilities, Claim, Message, ProtocolKind, WireError};
 use crate::{
@@ -286,6 +287,8 @@ pub enum Event {
     Waste { peer: PeerId, kind: WasteKind, bytes: usize },
     /// The result of [`HeaderBatch::verify`].
     HeadersVerified { peer: PeerId, request: RequestId, result: Result<HeaderBatch, HeaderError> },
+    /// The headers of an [`Action::VerifyHeaderPart`] passed [`HeaderBatch::verify`].
+    HeaderPartVerified { peer: PeerId, request: RequestId, batch: HeaderBatch },
     /// The result of [`BodyRequest::verify`]. After success the driver writes the bodies and
     /// calls `handle_bodies_written`. `run` may be a prefix of the requested one; see
     /// [`Message::GetBodies`].
@@ -353,6 +356,9 @@ pub enum Action {
     Send { peer: PeerId, message: Message },
     /// Sends `message`, a [`Message::GetHeaders`] with the id `id`.
     RequestHeaders { peer: PeerId, id: RequestId, message: Message, request: HeaderRequest },
+    /// Verifies a copy of `part`, if the reply to `id` is still arriving. A failure is not reported,
+    /// because only the checksum of the whole reply tells a lie from corruption in transit.
+    VerifyHeaderPart { peer: PeerId, id: RequestId, part: HeaderPart },
     /// Sends a [`Message::GetBodies`] for `request.run`.
     RequestBodies { peer: PeerId, id: RequestId, request: BodyRequest },
     /// Drops a request's reservation and buffer now, even in mid-payload, and sends

@@ -125,7 +125,7 @@ impl Endpoint {
 
     pub(crate) fn send_headers(&mut self, port: &mut Port, id: RequestId, headers: Vec<u8>) {
         self.send_prefix(port, id, PayloadKind::Headers, &headers);
-        let (length, content) = (headers.len(), Content::Headers(headers));
+        let (length, content) = (headers.len(), Content::Headers(headers.into()));
         self.socket.send(port, Frame::Payload { length, content });
     }
 

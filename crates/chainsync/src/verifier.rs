@@ -7,7 +7,8 @@ use chainsync_core::connection::Request;
 use chainsync_core::pieces::{BodyPart, BodyScope};
 use chainsync_core::wire::{Capabilities, Message, PayloadChecksum};
 use chainsync_core::{
-    BodyRequest, Chain, DisconnectCause, Event, HeaderBatch, PeerId, RequestId, WasteKind,
+    BodyRequest, Chain, DisconnectCause, Event, HeaderBatch, PeerId, RequestId, Reservation,
+    WasteKind,
 };
 
 use crate::BodyDecoder;
@@ -95,6 +96,22 @@ fn report_corruption(
 }
 
 impl Verifier {
+    /// Verifies the `bytes` of a [`chainsync_core::connection::HeaderPart`] on a verifier thread.
+    pub(crate) fn submit_header_part(
+        &self,
+        (peer, request): (PeerId, RequestId),
+        (bytes, reservation): (Vec<u8>, Reservation),
+        stride: usize,
+        inputs: InputSender,
+    ) {
+        let chain = self.chain.clone();
+        self.workers.submit(move || {
+            if let Ok(batch) = HeaderBatch::verify(&*chain, bytes, stride, reservation) {
+                inputs.send(Event::HeaderPartVerified { peer, request, batch });
+            }
+        })
+    }
+
     /// Verifies `payload` on this thread if that is cheap, and otherwise on a verifier thread.
     pub(crate) fn submit_payload(self: &Arc<Self>, payload: Payload, inputs: InputSender) {
         let Payload { peer, id, capabilities, length, expanded_length, checksum, buffer, request } =

@@ -103,11 +103,22 @@ pub enum Command {
         id: RequestId,
         request: BodyRequest,
     },
+    /// The driver carries this out itself, because it owns the payload's bytes.
+    VerifyHeaderPart(RequestId, HeaderPart),
     Cancel(RequestId),
     ReleaseBuffer(RequestId),
     PauseServing(bool),
     /// Sends a requested transaction after the earlier ones.
     SendTransaction(SharedTransaction),
+}
+
+/// Whole headers of a reply that is still arriving.
+#[derive(Debug)]
+pub struct HeaderPart {
+    /// Their bytes in the payload, which an [`Event::Progress`] has reported.
+    pub range: std::ops::Range<usize>,
+    /// Covers a copy of them. To be passed to [`crate::HeaderBatch::verify`].
+    pub reservation: Reservation,
 }
 
 /// One connection, without I/O. `B` is the driver's buffer for a payload that it receives, and `P`
@@ -267,6 +278,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
                     self.report_progress();
                 }
             }
+            Command::VerifyHeaderPart(..) => {}
             Command::Cancel(id) => {
                 if self.requests.cancel(id) {
                     self.encode(&Message::Cancel(id));

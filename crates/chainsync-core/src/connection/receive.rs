@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::requests::{ExpectedReply, Pending, UnknownId};
 use super::serve_queue::Refusal;
-use super::{Connection, ConnectionResult, Encoding, Incoming, Request};
+use super::{Connection, ConnectionResult, Encoding, Incoming, Request, Target};
 use crate::serve::Reply;
 use crate::wire::{
     Claim, Decoded, MAX_CONTROL_LENGTH, MAX_RUN_BYTES, Message, PayloadChecksum, PayloadKind,
@@ -49,6 +49,11 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
     /// The payload that is arriving, if any.
     pub fn incoming_mut(&mut self) -> Option<&mut Incoming<B>> {
         self.incoming.as_mut()
+    }
+
+    /// Returns the target of the reply to `id`, if that is arriving and not cancelled.
+    pub fn find_target(&mut self, id: RequestId) -> Option<&mut Target<B>> {
+        self.incoming.as_mut().filter(|incoming| incoming.id == Some(id))?.target.as_mut()
     }
 
     /// See [`crate::wire::Codec::get_payload_checksum`].

@@ -108,6 +108,11 @@ impl<S: Storage> Coordinator<S> {
                     headers.handle_headers(context, peer, request, result)
                 });
             }
+            Event::HeaderPartVerified { peer, request, batch } => {
+                return self.run_header_step(|headers, context| {
+                    headers.handle_header_part(context, peer, request, &batch)
+                });
+            }
             Event::BodiesVerified { peer, request, run, result } => {
                 return self.handle_bodies_verified(peer, request, run, result);
             }

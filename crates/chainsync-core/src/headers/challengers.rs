@@ -8,7 +8,7 @@ use std::ops::Range;
 use super::contest::{Contest, Evidence};
 use crate::hold::HoldState;
 use crate::meter::Seconds;
-use crate::timeouts::{HOLD_DURATION, PROOF_DURATION};
+use crate::timeouts::{HOLD_DURATION, MIN_HOLD_DURATION, PROOF_DURATION};
 use crate::wire::Claim;
 use crate::{PeerId, Work};
 
@@ -22,6 +22,8 @@ pub(super) struct Divergence {
     pub(super) common_height: u64,
     /// Whether the next block is known to differ.
     pub(super) has_forked: bool,
+    /// Whether the pin is the tip of the best chain.
+    pub(super) is_leading: bool,
     pub(super) evidence: Evidence,
 }
 
@@ -45,6 +47,9 @@ struct Record {
     /// The start of its current challenge and its last divergence, whether or not it may hold.
     challenge: Option<(Seconds, Divergence)>,
     contest: Contest,
+    /// When its pin was last the best tip or had conflicting work that kept pace, and its common height
+    /// then. Another chain may overtake such a proof at any time, and hide that the two conflict.
+    last_proof: Option<(Seconds, u64)>,
     /// The most work that it has shown on a competing branch.
     max_work: Work,
 }
@@ -170,9 +175,16 @@ impl Challengers {
                     let (started_at, last) = record.challenge.unwrap_or((now, current));
                     record.challenge = Some((started_at, current));
                     // Its headers were on the best chain until now, so they could not conflict sooner.
-                    let verified_at =
-                        if common_height < last.common_height { started_at } else { now };
+                    let was_on_best = common_height < last.common_height
+                        || record.may_locate_fork(now, common_height);
+                    let verified_at = if was_on_best { started_at } else { now };
                     record.contest.update((verified_at, elapsed), contested_height, evidence);
+                    if (current.is_leading && record.unproven_claim.is_none())
+                        || (evidence.work.is_some()
+                            && record.contest.has_enough_work(hold.contest_deadline))
+                    {
+                        record.last_proof = Some((now, common_height));
+                    }
                 }
                 None => {
                     record.challenge = None;
@@ -180,8 +192,12 @@ impl Challengers {
                 }
             }
             let may_hold = record.unproven_claim.is_none()
-                || record.contest.has_enough_work(hold.contest_deadline);
+                || record.holds_beyond_deadline(now, hold.contest_deadline);
             record.common_height = divergence.filter(|_| may_hold).map(|it| it.common_height);
+            if now.floor() > (now - elapsed).floor() && record.is_holding(&held_heights) {
+                let (peer, contest) = (record.id.0, &record.contest);
+                tracing::trace!(now, peer, ?hold, ?contest, ?divergence, "a challenger holds");
+            }
             record.has_held =
                 record.is_holding(&held_heights) || (record.has_held && !held_heights.is_empty());
         }
@@ -192,16 +208,20 @@ impl Challengers {
     /// The same for the challengers that hold released blocks too; see [`Contest`].
     pub(super) fn find_contest_height(&self, deadline: Seconds) -> Option<u64> {
         let contesting = self.records.values().filter(|it| {
-            it.contest.has_enough_work(deadline)
+            it.holds_beyond_deadline(self.updated_at, deadline)
                 || (self.updated_at < deadline && it.contest.has_claim_time())
         });
         contesting.filter_map(|record| record.common_height).min()
     }
 
     /// Denies further holds to the challengers that had the time for a proof before the deadline.
+    /// One whose work keeps pace with its link time, or has just been overtaken, has not had it.
     pub(super) fn handle_deadline(&mut self) {
         for record in self.records.values_mut() {
-            if record.is_holding(&self.held_heights) && record.used_time >= PROOF_DURATION {
+            if record.is_holding(&self.held_heights)
+                && record.used_time >= PROOF_DURATION
+                && !record.holds_beyond_deadline(self.updated_at, Seconds::INFINITY)
+            {
                 record.unproven_claim = Some(record.claim);
             }
         }
@@ -211,6 +231,11 @@ impl Challengers {
     pub(super) fn get_used_time(&self, address: SocketAddr) -> Option<Seconds> {
         let record = self.records.get(&address)?;
         record.common_height.map(|_| record.used_time)
+    }
+
+    /// Whether one of `peers` has a challenge that may hold blocks.
+    pub(super) fn has_challenger(&self, peers: &[PeerId]) -> bool {
+        self.records.values().any(|it| it.common_height.is_some() && peers.contains(&it.id))
     }
 
     /// Whether blocks are held for the claim of `address`.
@@ -251,8 +276,23 @@ impl Record {
             common_height: None,
             challenge: None,
             contest: Contest::default(),
+            last_proof: None,
             max_work: Work::ZERO,
         }
+    }
+
+    /// Whether its proof, now at `common_height`, was overtaken too recently to have found its fork.
+    fn may_locate_fork(&self, now: Seconds, common_height: u64) -> bool {
+        self.last_proof
+            .is_some_and(|(time, height)| now < time + MIN_HOLD_DURATION && common_height >= height)
+    }
+
+    fn holds_beyond_deadline(&self, now: Seconds, deadline: Seconds) -> bool {
+        let unlocated = self.challenge.filter(|(_, it)| it.evidence.work.is_none());
+        self.contest.has_enough_work(deadline)
+            || unlocated.is_some_and(|(started_at, it)| {
+                started_at < deadline && self.may_locate_fork(now, it.common_height)
+            })
     }
 
     fn is_holding(&self, held_heights: &Range<u64>) -> bool {
@@ -263,6 +303,7 @@ impl Record {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::headers::contest::ConflictingWork;
 
     const HELD_HEIGHTS: Range<u64> = 10..100;
     const HOLD: HoldState = HoldState {
@@ -274,7 +315,8 @@ mod tests {
     const UNLOCATED: Divergence = Divergence {
         common_height: 0,
         has_forked: false,
-        evidence: Evidence { work: None, link_share: 1.0, min_rate: 0.0 },
+        is_leading: false,
+        evidence: Evidence { work: None, link_share: 1.0, min_rate: 0.0, has_failed: false },
     };
 
     fn create_address(port: u16) -> SocketAddr {
@@ -320,6 +362,66 @@ mod tests {
         challengers.accept_proof(address, 500, Work::MAX);
         challengers.renew(address, create_claim(21), 1000.0);
         assert_eq!(update(&mut challengers, 101.0), Some(21));
+    }
+
+    /// Returns a fork at height 50 that has half of the best chain's work above it.
+    fn create_conflict() -> Divergence {
+        let [fork, pin, tip] = [50, 80, 110].map(Work::from);
+        let work = ConflictingWork {
+            fork,
+            pin,
+            tip,
+            header_fraction: 0.5,
+            length: 30.0,
+            claimed_length: 60.0,
+        };
+        let evidence = Evidence { work: Some(work), ..UNLOCATED.evidence };
+        Divergence { common_height: 50, has_forked: true, evidence, ..UNLOCATED }
+    }
+
+    /// Applies `steps` to one challenger. Returns its state, and its contest height after each step.
+    fn run_steps<const N: usize>(
+        steps: [(Seconds, Divergence); N],
+    ) -> (Challengers, [Option<u64>; N]) {
+        let mut challengers = Challengers::default();
+        challengers.renew(create_address(1), create_claim(1), 1000.0);
+        challengers.update(0.0, &HOLD, |_| UNLOCATED);
+        let heights = steps.map(|(now, divergence)| {
+            challengers.update(now, &HOLD, |_| divergence);
+            if now >= HOLD_DURATION {
+                challengers.handle_deadline();
+            }
+            challengers.find_contest_height(HOLD_DURATION)
+        });
+        (challengers, heights)
+    }
+
+    #[test]
+    fn proof_that_is_overtaken_at_the_deadline_has_the_least_hold_to_find_its_fork() {
+        let passed = Divergence { common_height: 40, ..UNLOCATED };
+        let leading = Divergence { is_leading: true, ..passed };
+        let conflict = create_conflict();
+        let steps = [(23.9, leading), (24.0, passed), (27.0, conflict), (35.0, conflict)];
+        assert_eq!(run_steps(steps).1[1..], [Some(40), Some(50), Some(50)]);
+        let steps = [(23.9, leading), (28.0, passed), (29.0, conflict)];
+        assert_eq!(run_steps(steps).1[1..], [None, None]);
+        assert_eq!(run_steps([(23.9, leading), (24.0, UNLOCATED)]).1[1], None);
+    }
+
+    #[test]
+    fn deadline_does_not_use_up_the_hold_of_a_proof_that_keeps_pace() {
+        let (mut challengers, _) =
+            run_steps([(20.0, create_conflict()), (24.0, create_conflict())]);
+        challengers.handle_reorg(50);
+        assert_eq!(challengers.update(40.0, &HOLD, |_| UNLOCATED), Some(0));
+    }
+
+    #[test]
+    fn failed_claim_forfeits_its_saved_time() {
+        let mut failed = create_conflict();
+        failed.evidence.has_failed = true;
+        let steps = [(23.0, create_conflict()), (26.0, failed), (27.5, create_conflict())];
+        assert_eq!(run_steps(steps).1, [Some(50), Some(50), None]);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Turns the open claims into the challenges that the hold waits for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
 
@@ -14,7 +14,7 @@ use crate::peers::{Peer, PeerTable};
 use crate::timeouts::{PROOF_CREDIT, PROOF_DURATION, SILENCE_TIMEOUT};
 use crate::tree::{HeaderNode, Tree};
 use crate::wire::{Claim, MAX_HEADER_COUNT};
-use crate::{BlockId, DisconnectCause, PeerId, Storage, Work};
+use crate::{BlockId, DisconnectCause, LogId, PeerId, Storage, Work};
 
 /// A connection is replaced if withdrawn bodies would delay its proof for longer than this, which is
 /// twice the credit at the longest round trip.
@@ -30,18 +30,20 @@ struct Comparison<'a, S> {
     /// Of the connected challengers.
     link_shares: BTreeMap<PeerId, f64>,
     min_rate: f64,
+    failed_peers: BTreeSet<PeerId>,
     claimed_heights: BTreeMap<PeerId, u64>,
-    fork_works: BTreeMap<BlockId, Option<Work>>,
+    fork_works: BTreeMap<(BlockId, LogId), Option<Work>>,
 }
 
 impl<S: Storage> Comparison<'_, S> {
     fn find_divergence(&self, id: PeerId) -> Divergence {
         let (pin, tip) = (self.tree.get_pin(id), self.best.unwrap_or(self.leader));
         let common = self.tree.find_common_ancestor(pin, tip);
-        let header_count = self.fork_works.get(&common.id).copied().flatten().map_or(0.0, |unit| {
-            let count = f64::from(pin.work.saturating_sub(common.work)) / f64::from(unit);
-            count.min((pin.id.height - common.id.height) as f64)
-        });
+        let header_count =
+            self.fork_works.get(&(common.id, pin.log)).copied().flatten().map_or(0.0, |unit| {
+                let count = f64::from(pin.work.saturating_sub(common.work)) / f64::from(unit);
+                count.min((pin.id.height - common.id.height) as f64)
+            });
         let claimed_height = self.claimed_heights.get(&id).copied().unwrap_or(0).max(pin.id.height);
         let end_height = tip.id.height.max(claimed_height);
         let work = (common != pin && common.work < tip.work).then_some(ConflictingWork {
@@ -59,7 +61,13 @@ impl<S: Storage> Comparison<'_, S> {
             common_height: self.best.map_or(0, |_| common.id.height),
             // Discarded headers may equal those of the best chain.
             has_forked: self.best.is_some() && common != pin && self.tree.is_stored(pin),
-            evidence: Evidence { work, link_share, min_rate: self.min_rate },
+            is_leading: pin == tip,
+            evidence: Evidence {
+                work,
+                link_share,
+                min_rate: self.min_rate,
+                has_failed: self.failed_peers.contains(&id),
+            },
         }
     }
 }
@@ -93,7 +101,9 @@ impl HeaderSync {
             .map(|(id, peer)| (*id, peer.claim().height))
             .chain(closed)
             .collect();
+        let failed = self.sessions.values().filter(|it| it.has_failed());
         let comparison = Comparison {
+            failed_peers: failed.map(Session::id).collect(),
             claimed_heights,
             tree,
             best,
@@ -116,6 +126,10 @@ impl HeaderSync {
         self.fork_works = comparison.fork_works;
         self.has_anchored_chain = best.is_some();
         self.update_peers(context, leader, is_holding);
+        if let Some(best) = best {
+            self.request_header_parts(context);
+            self.replace_outdated_replies(context, best, hold.contest_deadline);
+        }
         Challenges {
             // A corrupt record can keep an honest peer's headers from being linked.
             height: if self.repair.is_some() || !dials.is_empty() { Some(0) } else { height },
@@ -158,16 +172,21 @@ impl HeaderSync {
         &self,
         tree: &Tree<S>,
         tip: HeaderNode,
-    ) -> BTreeMap<BlockId, Option<Work>> {
+    ) -> BTreeMap<(BlockId, LogId), Option<Work>> {
         let open = self.sessions.values().filter(|it| it.get_challenge_end().is_some());
         let ids = open.map(Session::id).chain(self.closed_sessions.iter().map(|it| it.id));
         let mut works = BTreeMap::new();
         for pin in ids.map(|id| tree.get_pin(id)).filter(|pin| !tree.is_ancestor(*pin, tip)) {
             let fork = tree.find_common_ancestor(pin, tip);
-            let known = self.fork_works.get(&fork.id).copied();
+            // Genesis need not have the difficulty at which mining starts.
+            let read_work = || {
+                let header = tree.read_ancestor(pin, fork.id.height.max(1)).ok().flatten();
+                tree.read_header_work(header.or_else(|| tree.read_ancestor(tip, 1).ok()?)?)
+            };
+            let key = (fork.id, pin.log);
             works
-                .entry(fork.id)
-                .or_insert_with(|| known.unwrap_or_else(|| tree.read_header_work(fork)));
+                .entry(key)
+                .or_insert_with(|| self.fork_works.get(&key).copied().unwrap_or_else(read_work));
         }
         works
     }
@@ -224,7 +243,8 @@ impl HeaderSync {
             self.challengers.is_holding(address) || has_more_work(claim, id)
         });
         for (address, id, claim) in holders {
-            let Divergence { common_height, has_forked, evidence } = comparison.find_divergence(id);
+            let Divergence { common_height, has_forked, evidence, .. } =
+                comparison.find_divergence(id);
             // Until its fork is located, the whole proof may be one reply. A lower claim must not
             // make single headers worth that, and one that the pin has passed says nothing.
             let best_height = best.map_or(0, |best| best.id.height);
@@ -280,7 +300,7 @@ impl HeaderSync {
 
     /// Reports if the corrupt records that a reorg has just dropped were a challenger's headers.
     pub(super) fn report_lost_proofs<S: Storage>(&mut self, tree: &Tree<S>) {
-        if self.challengers.iter_protected().any(|(_, id)| tree.reset_peers.contains(&id)) {
+        if self.challengers.has_challenger(&tree.reset_peers) {
             self.outcomes.push_back(Outcome::ProofLost);
         }
     }

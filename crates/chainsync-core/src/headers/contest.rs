@@ -13,6 +13,8 @@ const GRACE_DURATION: Seconds = SILENCE_TIMEOUT;
 /// The unused time of earlier replies that is kept. It covers two outages, and keeps a liar from
 /// sending its work at once and then dripping.
 const MAX_SAVED_TIME: Seconds = 8.0;
+/// The same after a failed claim, which no short outage causes. It covers one retry after a reorg.
+const RETRY_DURATION: Seconds = 1.0;
 /// Headers earn at most this many times what their work does, so that cheap ones cannot stretch a gap.
 const MAX_HEADER_VALUE_RATIO: f64 = 4.0;
 
@@ -52,6 +54,8 @@ pub(super) struct Evidence {
     pub(super) link_share: f64,
     /// The bytes per second of new conflicting headers that this share must bring.
     pub(super) min_rate: f64,
+    /// Whether its claim has failed since its last new header.
+    pub(super) has_failed: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -87,7 +91,7 @@ impl Contest {
         &mut self,
         (now, elapsed): (Seconds, Seconds),
         contested_height: Option<u64>,
-        Evidence { work, link_share, min_rate }: Evidence,
+        Evidence { work, link_share, min_rate, has_failed }: Evidence,
     ) {
         self.end_height = self.end_height.or(contested_height);
         self.claim_time += contested_height.map_or(0.0, |_| elapsed);
@@ -119,6 +123,9 @@ impl Contest {
             conflict.recent_credit =
                 saved_credit + work.compute_credit(conflict.max_work).max(header_credit);
             (conflict.max_work, conflict.length) = (work.pin, work.length);
+        }
+        if has_failed {
+            conflict.recent_credit = conflict.recent_credit.min(self.link_time + RETRY_DURATION);
         }
     }
 

@@ -200,7 +200,7 @@ impl LocatorScheduler {
         for tip in sessions.values().filter(|it| is_idle(it)).map(|it| find_tip(it.id())) {
             fronts.entry(tip.id).or_insert_with(|| Front {
                 carried_count,
-                ..self.measure_front(now, sessions, tip.id, tip == pass.leader)
+                ..self.measure_front(now, sessions, (tip, tip == pass.leader), find_tip)
             });
         }
         let mut gaps =
@@ -243,17 +243,23 @@ impl LocatorScheduler {
         &self,
         now: Seconds,
         sessions: &BTreeMap<PeerId, Session>,
-        tip: BlockId,
-        is_leading: bool,
+        (tip, is_leading): (HeaderNode, bool),
+        find_tip: impl Fn(PeerId) -> HeaderNode,
     ) -> Front {
         // Skeleton peers pass each request at once, and every peer would be asked in turn.
         let counts_passed =
             is_leading && self.skeleton_advanced_at.is_some_and(|at| now - at < SKELETON_TIMEOUT);
+        // A tip within an incomplete reply has passed none of the requests on its branch.
+        let mut prefixes =
+            sessions.values().flat_map(|it| it.jobs().values()).flat_map(|it| it.prefix);
+        let is_partial = prefixes.any(|prefix| prefix.last == tip.id);
         let mut front = Front::EMPTY;
         for session in sessions.values().filter(|session| !session.has_failed()) {
             let Strategy::Locator(locator) = session.strategy() else { continue };
+            let counts_passed = counts_passed || (is_partial && find_tip(session.id()) == tip);
             let is_at_front = |job: &&Job| {
-                job.locator.first() == Some(&tip) || (counts_passed && job.kind == JobKind::Linked)
+                let is_batch = job.kind == JobKind::Linked || job.prefix.is_some();
+                job.locator.first() == Some(&tip.id) || (counts_passed && is_batch)
             };
             for job in session.jobs().values().filter(is_at_front) {
                 front.add_request(

@@ -14,6 +14,7 @@ mod low_work_branches;
 mod main_log;
 mod named;
 mod pace;
+mod partial_replies;
 mod peer_updates;
 mod prefetch;
 mod repair;
@@ -40,7 +41,7 @@ use crate::meter::Seconds;
 use crate::peers::PeerTable;
 use crate::tree::{Finder, HeaderNode, Rejection, Result, Role, Tree};
 use crate::wire::Claim;
-use crate::{BlockId, Config, DisconnectCause, Memory, PeerId, RequestId, Storage, Work};
+use crate::{BlockId, Config, DisconnectCause, LogId, Memory, PeerId, RequestId, Storage, Work};
 
 /// A disconnected peer's unproven headers are kept this long, so that it need not send them again.
 const CLOSED_PIN_DURATION: Seconds = 30.0;
@@ -135,8 +136,8 @@ pub(crate) struct HeaderSync {
     charges: HoldCharges,
     charged_at: Seconds,
     link_share: LinkShare,
-    /// The work of each header at which a pin leaves the best chain.
-    fork_works: BTreeMap<BlockId, Option<Work>>,
+    /// The work of one header where a pin leaves the best chain, by that fork and the pin's log.
+    fork_works: BTreeMap<(BlockId, LogId), Option<Work>>,
     lookahead: Lookahead,
     locators: LocatorScheduler,
     named: NamedBlocks,
@@ -284,6 +285,7 @@ impl HeaderSync {
         let (now, leader) = (context.now, context.tree.find_leader());
         for session in self.sessions.values_mut() {
             session.expire_jobs(context);
+            session.resend_request(context);
             session.poll_claim(context);
             session.record_debt(context.peers[&session.id()].is_in_debt());
             if self.has_anchored_chain {

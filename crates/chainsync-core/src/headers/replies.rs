@@ -23,14 +23,13 @@ impl HeaderSync {
         base_height: u64,
         hashes: &[BlockHash],
     ) -> Result<()> {
-        let (Some(session), Some(peer)) = (self.sessions.get_mut(&id), context.peers.get_mut(&id))
-        else {
-            return Ok(());
-        };
+        let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
         let is_skeleton =
             |job: &Job| matches!(job.kind, JobKind::Skeleton | JobKind::SkeletonRefill);
-        let Some(job) = session.take_job(request, is_skeleton) else { return Ok(()) };
-        peer.link_mut().remove(request);
+        let Some(job) = session.take_job(context, request, is_skeleton) else { return Ok(()) };
+        if let Some(peer) = context.peers.get_mut(&id) {
+            peer.link_mut().remove(request);
+        }
         session.apply_skeleton(context, &job, base_height, hashes)
     }
 
@@ -49,12 +48,9 @@ impl HeaderSync {
             }
         };
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
-        let Some(job) = session.take_job(request, |_| true) else { return Ok(()) };
+        let Some(job) = session.take_job(context, request, |_| true) else { return Ok(()) };
         let is_empty = batch.hashes().is_empty();
-        let fields = (!is_empty).then(|| context.tree.chain().parse_header(batch.header(0)));
-        let parent =
-            fields.and_then(|fields| job.locator.iter().find(|it| it.hash == fields.parent));
-        match (job.kind, parent.copied()) {
+        match (job.kind, job.find_parent(context.tree, &batch)) {
             (JobKind::Repair, _) => return self.finish_repair(context, id, &batch),
             (JobKind::Named, _) => return self.handle_named_reply(context, id, &job, &batch),
             (JobKind::Linked | JobKind::Probe, Some(parent)) => {
@@ -87,7 +83,8 @@ impl HeaderSync {
         parent: BlockId,
         batch: HeaderBatch,
     ) -> Result<()> {
-        let pinned = context.tree.get_pin(id).id;
+        let pinned = job.prefix.map_or(context.tree.get_pin(id).id, |it| it.previous_pin);
+        let prefix_count = job.prefix.map_or(0, |it| it.new_count);
         let previous_height = pinned.height;
         let previous_leader = context.tree.find_leader();
         let is_first = self.get_session(id).record_linked_reply();
@@ -100,7 +97,7 @@ impl HeaderSync {
             None => usize::MAX,
         };
         let last = loop {
-            match self.link_batch(context, id, parent, (&batch, requested_count)) {
+            match self.link_batch(context, id, parent, (&batch, requested_count), prefix_count) {
                 Ok(Some(last)) => break last,
                 Ok(None) => return Ok(()),
                 Err(StorageError::Corrupt { log, index }) => {
@@ -117,6 +114,8 @@ impl HeaderSync {
         };
         let is_full = batch.hashes().len() == MAX_HEADER_COUNT as usize;
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
+        session
+            .set_short_reply((batch.hashes().len() as u64) < job.count && job.end != Some(last.id));
         // A reply starts at the highest entry that its sender has, so this one has left the pin. The
         // next locator must be dense above the reply, or it would get the same known headers again.
         if is_full
@@ -199,7 +198,13 @@ impl HeaderSync {
     ) -> Result<()> {
         for _ in 0..MAX_LINKED_SEGMENT_COUNT {
             let Some(segment) = self.lookahead.pop_linkable() else { break };
-            self.link_batch(context, segment.sender, segment.parent, (&segment.batch, usize::MAX))?;
+            self.link_batch(
+                context,
+                segment.sender,
+                segment.parent,
+                (&segment.batch, usize::MAX),
+                0,
+            )?;
         }
         Ok(())
     }
@@ -207,19 +212,22 @@ impl HeaderSync {
     /// Links a batch that follows `parent`, and moves the pin of its sender, which may have
     /// disconnected. Returns the last header, unless a part could not be linked. The sender is
     /// charged for headers that are rejected or of no use, and for known ones beyond `requested_count`.
+    /// The `prefix_count` headers that the batch added while it arrived count as new.
     fn link_batch<S: Storage>(
         &mut self,
         context: &mut Context<'_, S>,
         sender: PeerId,
         parent: BlockId,
         (batch, requested_count): (&HeaderBatch, usize),
+        prefix_count: u64,
     ) -> Result<Option<HeaderNode>> {
         let tree = &mut *context.tree;
         let Some(link) = tree.find_link(parent, batch)? else { return Ok(None) };
         let (leader, front) = (tree.find_leader(), tree.find_front());
-        let extension = tree.extend(link, batch, context.unix_seconds)?;
+        let mut extension = tree.extend(link, batch, context.unix_seconds)?;
         let last = extension.last;
         let linked_count = (last.id.height - parent.height) as usize;
+        extension.new_count = (extension.new_count + prefix_count).min(linked_count as u64);
         self.lookahead.mark_linked(parent.height + 1, &batch.hashes()[..linked_count]);
         if let Some(rejection @ Rejection::Invalid { .. }) = &extension.rejection {
             context.peers.close(sender, DisconnectCause::Violation(rejection.to_string()));

@@ -6,6 +6,7 @@ use std::ops::Deref;
 
 use super::link::Link;
 use super::{Peer, Remote};
+use crate::connection::HeaderPart;
 use crate::meter::Seconds;
 use crate::wire::{Claim, Message, PayloadKind};
 use crate::{Action, ConnectionInfo, DisconnectCause, PeerId, RequestId};
@@ -99,6 +100,11 @@ impl PeerTable {
         self.has_requests = true;
         self.actions.push_back(create_action(request));
         request
+    }
+
+    /// Asks the driver to verify `part` of the reply to the request `id`.
+    pub(crate) fn verify_header_part(&mut self, peer: PeerId, id: RequestId, part: HeaderPart) {
+        self.actions.push_back(Action::VerifyHeaderPart { peer, id, part });
     }
 
     /// Frees a request's memory. Its bytes still occupy the link if the protocol has no cancel.

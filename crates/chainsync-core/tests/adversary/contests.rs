@@ -170,7 +170,8 @@ fn work_that_has_stopped_growing_holds_nothing_beyond_the_deadline() {
     harness.run_to_height(1, 10.0);
 }
 
-/// One liar has a quarter of the work above its fork. All 16 then send long replies at equal rates.
+/// One liar has a quarter of the work above its fork. All 16 then send long replies at equal rates,
+/// whose headers follow no block that the node has.
 #[test]
 fn traffic_that_adds_no_work_does_not_lengthen_a_contest() {
     let honest = Branch::new(100);
@@ -181,13 +182,16 @@ fn traffic_that_adds_no_work_does_not_lengthen_a_contest() {
             let (fork, mut is_first) = (honest.create_fork(0, 4000, 1, salt), salt == 1);
             let claim = Claim { work: None, last_body_height: Some(0), ..fork.create_claim() };
             let liar = Server { claim, ..Server::new(&fork, if is_first { 1e6 } else { rate }) };
-            servers.push(liar.with_script(move |_, request| match std::mem::take(&mut is_first) {
-                true => vec![
+            servers.push(liar.with_script(move |_, request| match *request {
+                _ if std::mem::take(&mut is_first) => vec![
                     (0.0, Reply::Message(Message::Claim(Claim { height: 4001, ..claim }))),
                     (0.0, build_short_reply(&fork, request, 25)),
                     (0.0, Reply::SetRate(rate)),
                 ],
-                false => vec![(0.0, build_reply(&fork, request))],
+                Message::GetHeaders { id, .. } => {
+                    vec![(0.0, Reply::Headers(id, fork.encode_headers(1001..3001)))]
+                }
+                _ => vec![(0.0, build_reply(&fork, request))],
             }));
         }
         let settings = Settings { is_native: false, ..Settings::default() };
@@ -284,4 +288,17 @@ fn late_proof_keeps_its_time_in_a_section_of_low_difficulty() {
 fn late_proof_with_nearly_all_work_at_its_end_outlasts_the_deadline() {
     let honest = Branch::new(4000).create_fork(4000, 4200, 2000, 0);
     assert!(run_late_proof(&honest), "bug 216: the lighter fork is released");
+}
+
+/// The rate is the honest peer's share of a full link. Its first reply starts at genesis, and
+/// would reach the fork after 36 s.
+#[test]
+fn known_headers_in_a_slow_reply_do_not_use_up_the_hold() {
+    let honest = Branch::new(1990);
+    let fork = honest.create_fork(1800, 1980, 1, 1);
+    let rate = 50.0 * HEADER_LENGTH as f64;
+    let servers = vec![Server::new(&honest, rate), Server::new(&fork, 1e6)];
+    let settings = Settings { is_native: false, ..Settings::default() };
+    let mut harness = Harness::new(settings, &honest, servers);
+    assert_honest_chain_wins(&mut harness, 23.0);
 }

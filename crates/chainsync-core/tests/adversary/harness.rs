@@ -294,6 +294,17 @@ impl Harness {
                 let Some(connection) = self.connections.get_mut(&peer) else { return };
                 connection.reservations.entry(id).and_modify(|it| it.shrink_to(0));
             }
+            Action::VerifyHeaderPart { peer, id, part } => {
+                let Some(connection) = self.connections.get(&peer) else { return };
+                if let Some((_, Reply::Headers(request, bytes))) = connection.replies.front()
+                    && *request == id
+                    && let bytes = bytes[..connection.received][part.range].to_vec()
+                    && let Ok(batch) =
+                        HeaderBatch::verify(&CHAIN, bytes, HEADER_LENGTH, part.reservation)
+                {
+                    self.emit(Event::HeaderPartVerified { peer, request: id, batch });
+                }
+            }
             Action::Cancel { peer, id } => {
                 let Some(connection) = self.connections.get_mut(&peer) else { return };
                 connection.reservations.remove(&id);

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use chainsync_core::wire::{Claim, Message};
 use chainsync_core::{Event, RequestId, StallReason, SyncState, Work};
 
-use crate::chain::Branch;
+use crate::chain::{Branch, HEADER_LENGTH};
 use crate::harness::{
     CONFIRMATION_DEPTH, Harness, Reply, Server, Settings, build_reply, build_short_reply,
     build_short_skeleton,
@@ -224,20 +224,35 @@ fn assert_progress_among_stallers_on_a_small_budget(start_delay: f64) {
     }
 }
 
-/// The peer ignores header requests for 9 s, and then needs 15 s for its reply.
+/// The peer ignores header requests until `recovery_time`, and then needs 15 s for its reply.
 #[test]
-#[should_panic(expected = "bug 446: no headers within 30 s of the peer's recovery")]
 fn peer_that_has_ignored_header_requests_is_asked_again_in_time() {
-    let honest = Branch::new(60);
-    let served = honest.clone();
-    let server = Server::new(&honest, 1024.0).with_script(move |now, request| {
-        let is_ignored = now < 9.0 && matches!(request, Message::GetHeaders { .. });
-        Vec::from_iter((!is_ignored).then(|| (0.0, build_reply(&served, request))))
-    });
-    let mut harness = Harness::new(Settings::default(), &honest, vec![server]);
-    harness.run_for(9.0 + 30.0);
-    let height = harness.get_status().header_height;
-    harness.run_for(15.0);
-    assert_eq!(harness.get_status().header_height, 60);
-    assert_eq!(height, 60, "bug 446: no headers within 30 s of the peer's recovery");
+    for (is_native, ignores_skeletons) in [(true, false), (true, true), (false, false)] {
+        for recovery_time in [9.0, 17.0, 26.0, 30.0] {
+            let honest = Branch::new(60);
+            let served = honest.clone();
+            let server = Server::new(&honest, 1024.0).with_script(move |now, request| {
+                let is_affected =
+                    ignores_skeletons || matches!(request, Message::GetHeaders { .. });
+                let is_ignored = now < recovery_time && is_affected;
+                Vec::from_iter((!is_ignored).then(|| (0.0, build_reply(&served, request))))
+            });
+            let settings = Settings { is_native, ..Settings::default() };
+            let mut harness = Harness::new(settings, &honest, vec![server]);
+            harness.run_for(recovery_time + 30.0);
+            let case = (is_native, ignores_skeletons, recovery_time);
+            assert_eq!(harness.get_status().header_height, 60, "{case:?}");
+        }
+    }
+}
+
+/// A Bitcoin reply cannot be made shorter, and a new request would wait behind the rest of this one.
+#[test]
+fn bitcoin_header_reply_that_takes_30_seconds_is_used() {
+    let honest = Branch::new(1500);
+    let server = Server::new(&honest, 1500.0 * HEADER_LENGTH as f64 / 30.0);
+    let settings = Settings { is_native: false, ..Settings::default() };
+    let mut harness = Harness::new(settings, &honest, vec![server]);
+    harness.run_for(32.0);
+    assert_eq!(harness.get_status().header_height, 1500);
 }

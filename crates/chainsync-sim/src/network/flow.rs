@@ -155,14 +155,16 @@ impl Flow {
             self.deliver(departure, Input::Frame(segment.frame), target);
             self.next_progress = Duration::ZERO;
         }
-        if let Some(&Segment { frame: Frame::Payload { .. }, start, .. }) = self.segments.front()
+        if let Some(&Segment { frame: Frame::Payload { ref content, .. }, start, .. }) =
+            self.segments.front()
             && end >= self.next_progress
             && bytes > 0.0
             && self.received >= start + 1.0
         {
             let received = (self.received - start) as usize;
+            let input = Input::Progress { received, content: content.clone() };
             self.next_progress = end + PROGRESS_INTERVAL;
-            self.deliver(end, Input::Progress { received }, target);
+            self.deliver(end, input, target);
         }
         receipt
     }

@@ -1,5 +1,7 @@
 //! What hosts send to each other. Bodies travel as descriptors, everything else as real bytes.
 
+use std::sync::Arc;
+
 use chainsync_core::BlockHash;
 use chainsync_core::pieces::PieceRange;
 use chainsync_core::wire::ProtocolKind;
@@ -30,7 +32,7 @@ pub(crate) enum Frame {
 #[derive(Clone, Debug)]
 pub(crate) enum Content {
     /// Headers, `header_stride` bytes apart.
-    Headers(Vec<u8>),
+    Headers(Arc<[u8]>),
     /// The bodies of the `count` blocks that end with `last`.
     Bodies { last: BlockHash, count: usize },
     /// Pieces of the body of the block `hash`. Forged ones come with an outline that matches them.

@@ -17,8 +17,8 @@ pub(crate) struct ConnectionId(u64);
 pub(crate) enum Input {
     /// A whole frame has arrived.
     Frame(Frame),
-    /// Only the first `received` bytes of a payload have arrived.
-    Progress { received: usize },
+    /// Only the first `received` bytes of `content` have arrived.
+    Progress { received: usize, content: super::Content },
     /// The send buffer has room up to this stream offset.
     Writable { limit: u64 },
 }

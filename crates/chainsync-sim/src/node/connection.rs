@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use chainsync_core::connection::{self, Request};
+use chainsync_core::connection::{self, HeaderPart, Request};
 use chainsync_core::pieces::BodyScope;
 use chainsync_core::wire::{Protocol, ProtocolKind};
-use chainsync_core::{DisconnectCause, Event, HeaderBatch, PeerId};
+use chainsync_core::{DisconnectCause, Event, HeaderBatch, PeerId, RequestId};
 
 use super::driver::{Driver, Halt, Job, Outcome, Process};
 use super::server::Upload;
@@ -28,6 +28,8 @@ pub(super) struct Connection {
     is_honest: bool,
     /// What has arrived and is not yet decoded.
     inputs: VecDeque<Input>,
+    /// The payload of which a part has arrived.
+    partial_content: Option<Content>,
     is_reading: bool,
     /// The time of the last [`Job::WakeConnection`].
     wake_at: Option<Duration>,
@@ -81,6 +83,7 @@ impl Driver<'_> {
             upload: None,
             is_honest: environment.is_honest[remote],
             inputs: VecDeque::new(),
+            partial_content: None,
             is_reading: true,
             wake_at: None,
         };
@@ -176,11 +179,12 @@ impl Driver<'_> {
         match input {
             Input::Frame(Frame::Bytes(bytes)) => self.decode_frame(connection, bytes, false)?,
             Input::Frame(Frame::Prefix(bytes)) => self.decode_frame(connection, bytes, true)?,
-            Input::Progress { received }
+            Input::Progress { received, content }
             | Input::Frame(Frame::Payload {
-                content: Content::Truncated { sent_length: received },
+                content: content @ Content::Truncated { sent_length: received },
                 ..
             }) => {
+                connection.partial_content = Some(content);
                 if let Some(incoming) = connection.state.incoming_mut() {
                     incoming.received = received;
                 }
@@ -224,7 +228,7 @@ impl Driver<'_> {
             let has_own_frame = is_prefix && input.is_empty();
             if let Some(incoming) = connection.state.incoming_mut().filter(|_| !has_own_frame) {
                 input = input.get(incoming.length..).unwrap_or_default();
-                self.finish_payload(connection, Content::Headers(Vec::new()))?;
+                self.finish_payload(connection, Content::Headers([].into()))?;
             }
         }
         Ok(())
@@ -259,7 +263,38 @@ impl Driver<'_> {
         }
     }
 
+    pub(super) fn verify_header_part(
+        &mut self,
+        peer: PeerId,
+        request: RequestId,
+        part: HeaderPart,
+    ) {
+        let Process { connection_ids, connections, .. } = &mut *self.process;
+        let Some(connection) = connection_ids.get(&peer).and_then(|id| connections.get_mut(id))
+        else {
+            return;
+        };
+        let Connection { state, partial_content: Some(Content::Headers(bytes)), .. } =
+            &mut **connection
+        else {
+            return;
+        };
+        if state.find_target(request).is_none() {
+            return;
+        }
+        let received = state.incoming_mut().map_or(0, |incoming| incoming.received);
+        let (bytes, stride) =
+            (bytes[..received][part.range].to_vec(), state.capabilities().header_stride);
+        let duration = Duration::from_secs_f64(bytes.len() as f64 / HEADER_VERIFICATION_RATE);
+        let (chain, reserved_bytes) = (&*self.environment.chain, part.reservation.bytes());
+        if let Ok(batch) = HeaderBatch::verify(chain, bytes, stride, part.reservation) {
+            let event = Box::new(Event::HeaderPartVerified { peer, request, batch });
+            self.submit_job(duration, Job::VerifyHeaders { event, reserved_bytes });
+        }
+    }
+
     fn finish_payload(&mut self, connection: &mut Connection, content: Content) -> Outcome {
+        connection.partial_content = None;
         if let Some(incoming) = connection.state.incoming_mut() {
             incoming.received = incoming.length;
         }
@@ -272,7 +307,8 @@ impl Driver<'_> {
                 let (chain, stride) =
                     (&*self.environment.chain, connection.state.capabilities().header_stride);
                 let bytes_before = request.reservation.bytes();
-                let result = HeaderBatch::verify(chain, bytes, stride, request.reservation);
+                let result =
+                    HeaderBatch::verify(chain, bytes.to_vec(), stride, request.reservation);
                 let reserved_bytes = if result.is_ok() { bytes_before } else { 0 };
                 let event = Box::new(Event::HeadersVerified { peer, request: id, result });
                 let duration = Duration::from_secs_f64(length as f64 / HEADER_VERIFICATION_RATE);

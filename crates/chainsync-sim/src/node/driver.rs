@@ -179,7 +179,9 @@ impl Driver<'_> {
     fn finish_job(&mut self, job: Job) -> Outcome {
         match job {
             Job::VerifyHeaders { event, .. } => {
-                if let Event::HeadersVerified { result: Ok(batch), .. } = &*event {
+                if let Event::HeadersVerified { result: Ok(batch), .. }
+                | Event::HeaderPartVerified { batch, .. } = &*event
+                {
                     self.machine.safety.record_headers(&self.environment.oracle, batch.hashes());
                 }
                 self.emit(*event)
@@ -302,6 +304,9 @@ impl Driver<'_> {
                 Action::ReleaseBuffer { peer, id } => {
                     self.send_command(peer, Command::ReleaseBuffer(id))?
                 }
+                Action::VerifyHeaderPart { peer, id, part } => {
+                    self.verify_header_part(peer, id, part)
+                }
                 Action::Cancel { peer, id } => self.send_command(peer, Command::Cancel(id))?,
                 Action::PauseServing { peer, is_paused } => {
                     self.send_command(peer, Command::PauseServing(is_paused))?
@@ -391,6 +396,9 @@ fn describe_event(event: &Event) -> String {
         Event::HeadersVerified { peer, request, result: Ok(batch) } => {
             let (count, last) = (batch.hashes().len(), batch.hashes().last());
             format!("HeadersVerified {peer:?} {request:?}: {count} up to {last:?}")
+        }
+        Event::HeaderPartVerified { peer, request, batch } => {
+            format!("HeaderPartVerified {peer:?} {request:?}: {}", batch.hashes().len())
         }
         _ => format!("{event:?}"),
     }

@@ -185,7 +185,8 @@ impl Driver<'_> {
             *upload = state.poll_upload(self.now)?;
             if let Some(Upload { bytes, bodies, length, .. }) = upload {
                 socket.send(self.port, create_prefix(std::mem::take(state.output_mut()), bytes));
-                let content = bodies.take().unwrap_or(Content::Headers(std::mem::take(bytes)));
+                let content =
+                    bodies.take().unwrap_or(Content::Headers(std::mem::take(bytes).into()));
                 socket.send(self.port, Frame::Payload { length: *length, content });
             }
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use chainsync_sim::chaos::{Profile, run_profile_seed};
-use chainsync_sim::{Fault, NodeFault, Rule};
+use chainsync_sim::{Fault, NodeFault};
 
 use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
 
@@ -41,9 +41,8 @@ fn honest_peer_that_connects_just_before_the_deadline_gets_its_time() {
     }
 }
 
-/// Its first reply takes 4 s, so until the deadline it looks like a liar that drips.
+/// Its first reply takes 4 s, so only a part of it has arrived by the deadline.
 #[test]
-#[should_panic(expected = "bug 216")]
 fn honest_peer_whose_first_reply_ends_after_the_deadline_gets_its_time() {
     let groups = [
         "behavior = 'honest', bandwidth = '41kB/s', start_at = '21s'",
@@ -53,10 +52,7 @@ fn honest_peer_whose_first_reply_ends_after_the_deadline_gets_its_time() {
         Fixture::new(&describe_chain("bitcoin", 9000, "200B"), "anchor_height = 100", &groups);
     fixture.run_for(23.5);
     assert_eq!(fixture.status().peer_count, 2);
-    if let Err(violation) = fixture.world.run_until(Duration::from_secs(45)) {
-        assert_eq!(violation.rule, Rule::ForgedCommit);
-        panic!("bug 216: {violation}");
-    }
+    wait_for_commit(&mut fixture, 2, 21.5);
 }
 
 /// 16 liars with `fork_blocks` each share a link that carries the honest headers in about 2.5 s.
@@ -194,4 +190,18 @@ fn earlier_rate_of_the_link_does_not_hide_that_liars_fill_it() {
     fixture.run_for(10.0);
     fixture.apply_fault(fixture.node_host, Fault::SetDownlink(4e5));
     wait_for_commit(&mut fixture, 20, 240.0);
+}
+
+/// In these seeds, quarter-rate miners send each header as they find it, or connect just before the
+/// deadline; a fork's first reply takes 20 s; and cheap headers have the work of genesis.
+#[test]
+fn forks_with_little_work_keep_the_progress_promise() {
+    for (profile, seed) in [
+        (Profile::QuarterRate, 54_000_270),
+        (Profile::QuarterRate, 54_000_553),
+        (Profile::Compound, 62_001_436),
+        (Profile::Mixed, 57_000_058),
+    ] {
+        assert_eq!(run_profile_seed(profile, seed).err(), None, "seed {seed}");
+    }
 }

@@ -1,7 +1,7 @@
 //! Other peers' headers fill the downlink, so that proofs outlast the hold's deadline.
 
+use chainsync_sim::Fault;
 use chainsync_sim::chaos::{Profile, run_profile_seed};
-use chainsync_sim::{Fault, Rule};
 
 use crate::fixture::{Fixture, describe_chain};
 
@@ -49,10 +49,18 @@ fn proof_that_the_spool_quota_drops_gets_its_time_again() {
 
 /// The honest Bitcoin peer is connected from the start, and its first reply outlasts the deadline.
 #[test]
-#[should_panic(expected = "bug 216")]
 fn honest_peer_whose_conflicting_reply_a_full_link_delays_gets_its_time() {
-    if let Err(violation) = run_profile_seed(Profile::FullLink, 212) {
-        assert_eq!(violation.rule, Rule::ForgedCommit);
-        panic!("bug 216: {violation}");
+    for seed in [73, 118, 212, 865, 894] {
+        assert_eq!(run_profile_seed(Profile::FullLink, seed).err(), None, "seed {seed}");
+    }
+}
+
+/// In these seeds, a fork passes the honest pin at the deadline (300, 914), a slow lookahead reply
+/// has the fork (2499), and a corrupt record drops a proof that is over 24 s old (2900).
+#[test]
+fn slowed_proof_that_has_not_reached_its_fork_keeps_its_hold() {
+    for seed in [300, 914, 2499, 2900] {
+        let result = run_profile_seed(Profile::FullLink, seed).map(|it| it.exposed_seed_count);
+        assert_eq!(result, Ok(1), "seed {seed}");
     }
 }

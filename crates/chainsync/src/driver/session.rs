@@ -253,6 +253,9 @@ impl Session {
                     self.send(peer, Command::RequestBodies { id, request });
                 }
                 Action::ReleaseBuffer { peer, id } => self.send(peer, Command::ReleaseBuffer(id)),
+                Action::VerifyHeaderPart { peer, id, part } => {
+                    self.send(peer, Command::VerifyHeaderPart(id, part));
+                }
                 Action::Cancel { peer, id } => self.send(peer, Command::Cancel(id)),
                 Action::PauseServing { peer, is_paused } => {
                     self.send(peer, Command::PauseServing(is_paused))

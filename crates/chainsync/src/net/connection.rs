@@ -208,6 +208,9 @@ impl ConnectionTask {
     }
 
     fn handle_command(&mut self, command: Command) {
+        if let Command::VerifyHeaderPart(id, part) = command {
+            return self.submit_header_part(id, part);
+        }
         if let Command::RequestBodies { .. } = command
             && let Some(compressor) = &self.context.server.compressor
         {

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use chainsync_core::connection::{ConnectionResult, Incoming, Target};
+use chainsync_core::connection::{ConnectionResult, HeaderPart, Incoming, Target};
 use chainsync_core::wire::SubflowMessage;
-use chainsync_core::{DisconnectCause, Event, Reservation};
+use chainsync_core::{DisconnectCause, Event, RequestId, Reservation};
 
 use super::connection::ConnectionTask;
 use super::socket_reader::{MAX_LOW_WATER_MARK, read_subflow};
@@ -144,6 +144,16 @@ impl ConnectionTask {
             self.context.verifier.submit_payload(payload, self.inputs.clone());
         }
         Ok(true)
+    }
+
+    /// Passes a copy of `part` to the verifier, if the reply to `id` is still arriving.
+    pub(super) fn submit_header_part(&mut self, id: RequestId, part: HeaderPart) {
+        let (peer, stride) = (self.connection.peer(), self.connection.capabilities().header_stride);
+        let buffer = self.connection.find_target(id).and_then(|target| target.buffer.as_mut());
+        if let Some(bytes) = buffer.and_then(|buffer| buffer.as_mut_slice().get(part.range)) {
+            let (copy, inputs) = ((bytes.to_vec(), part.reservation), self.inputs.clone());
+            self.context.verifier.submit_header_part((peer, id), copy, stride, inputs);
+        }
     }
 
     /// Reports a partial payload if it is due, and schedules the next report.

@@ -12,7 +12,7 @@ use super::link_share::RATE_TIME_CONSTANT;
 use super::locator::Locator;
 use super::skeleton::{STRIDE, Skeleton};
 use crate::meter::{Meter, Seconds};
-use crate::timeouts::SILENCE_TIMEOUT;
+use crate::timeouts::{REDIAL_INTERVAL, SILENCE_TIMEOUT};
 use crate::tree::{Finder, HeaderNode, Rejection, Result};
 use crate::wire::{Claim, MAX_SKELETON_LENGTH};
 use crate::{BlockHash, BlockId, Budget, DisconnectCause, HeaderBatch, PeerId, RequestId, Storage};
@@ -79,6 +79,8 @@ pub(super) struct Session {
     refundable_time: Seconds,
     branch_tip: Option<HeaderNode>,
     header_meter: Meter,
+    /// Whether its last linked reply ended before the requested count and the stop hash.
+    has_short_reply: bool,
     /// Bytes of its headers that were linked, which earn lookahead memory.
     linked_bytes: usize,
     has_linked_reply: bool,
@@ -156,6 +158,7 @@ impl Session {
             refundable_time: 0.0,
             branch_tip: None,
             header_meter: Meter::new(RATE_TIME_CONSTANT),
+            has_short_reply: false,
             linked_bytes: 0,
             has_linked_reply: false,
             outcome: None,
@@ -198,6 +201,19 @@ impl Session {
         &self.jobs
     }
 
+    pub(super) fn jobs_mut(&mut self) -> &mut BTreeMap<RequestId, Job> {
+        &mut self.jobs
+    }
+
+    pub(super) fn is_holding(&self) -> bool {
+        self.is_holding
+    }
+
+    /// Returns the time from closing this connection to the first header on the next.
+    pub(super) fn estimate_reconnect_time<S>(&self, context: &Context<'_, S>) -> Seconds {
+        RECONNECT_ROUND_TRIPS * context.peers[&self.id].link().round_trip + REDIAL_INTERVAL
+    }
+
     pub(super) fn is_resolved(&self) -> bool {
         self.is_resolved
     }
@@ -225,6 +241,10 @@ impl Session {
     /// Whether its claim has failed since it last brought anything.
     pub(super) fn has_failed(&self) -> bool {
         self.failure_count > 0
+    }
+
+    pub(super) fn clear_failures(&mut self) {
+        (self.failure_count, self.has_refused) = (0, false);
     }
 
     /// Whether it gets only small requests, until one of them brings useful headers. That outlasts
@@ -266,9 +286,14 @@ impl Session {
         refund
     }
 
-    /// Returns the recent bytes per second of its header replies.
+    /// Returns the recent bytes per second of its header replies, or 0 after a short one: the link
+    /// does not limit a peer that sends less than it is asked for.
     pub(super) fn get_header_rate(&self, now: Seconds) -> f64 {
-        self.header_meter.get_rate(now)
+        if self.has_short_reply { 0.0 } else { self.header_meter.get_rate(now) }
+    }
+
+    pub(super) fn set_short_reply(&mut self, is_short: bool) {
+        self.has_short_reply = is_short;
     }
 
     pub(super) fn record_debt(&mut self, is_in_debt: bool) {
@@ -388,7 +413,7 @@ impl Session {
 
     /// Marks the claim that the peer had made by `claimed_at` as verified.
     pub(super) fn resolve_claim<S>(&mut self, context: &mut Context<'_, S>, claimed_at: Seconds) {
-        (self.failure_count, self.has_refused) = (0, false);
+        self.clear_failures();
         self.outcome = Some(Ok(()));
         if self.claimed_at <= claimed_at {
             // A late reply would move the pin away from the claimed tip, and nothing would move it
@@ -489,7 +514,7 @@ impl Session {
         let Some(job) = self.jobs.remove(&request) else { return };
         if is_busy || !job.kind.is_for_claim() {
             (self.retry_at, self.has_refused) = (context.now + RETRY_DELAY, true);
-        } else {
+        } else if !self.jobs.values().any(|other| other.is_same_request(&job)) {
             self.fail_claim(context, "it did not answer a header request");
         }
         context.peers.cancel_request(self.id, request);

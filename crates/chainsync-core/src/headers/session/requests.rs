@@ -2,10 +2,11 @@
 
 use super::Session;
 use crate::headers::Context;
+use crate::headers::partial_replies::{LinkedPrefix, PART_INTERVAL};
 use crate::headers::skeleton::STRIDE;
 use crate::meter::Seconds;
 use crate::peers::Peer;
-use crate::timeouts::HOLD_DURATION;
+use crate::timeouts::{HOLD_DURATION, SILENCE_TIMEOUT};
 use crate::tree::{HeaderNode, Result, Tree, ignore_corruption};
 use crate::wire::{MAX_HEADER_COUNT, Message, PayloadKind};
 use crate::{
@@ -17,6 +18,8 @@ use crate::{
 pub(in crate::headers) const REQUEST_ROUND_TRIPS: f64 = 10.0;
 /// While header memory is short, a reply may take this much longer than it was sized for.
 const SHORT_TIMEOUT: Seconds = 3.0;
+/// A request is sent again after this much silence. With one proof, that fits in a commit gap.
+const RESEND_INTERVAL: Seconds = 9.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::headers) enum JobKind {
@@ -54,6 +57,32 @@ pub(in crate::headers) struct Job {
     pub(in crate::headers) count: u64,
     pub(in crate::headers) sent_at: Seconds,
     pub(in crate::headers) received_length: usize,
+    pub(in crate::headers) prefix: Option<LinkedPrefix>,
+    /// When more of the reply may be added to `prefix`. Infinite while a part is being verified,
+    /// and after one has failed.
+    pub(in crate::headers) next_part_at: Seconds,
+}
+
+impl Job {
+    fn new(kind: JobKind, locator: Vec<BlockId>, sent_at: Seconds) -> Self {
+        let (end, prefix, next_part_at) = (None, None, sent_at + PART_INTERVAL);
+        Self { kind, locator, end, count: 0, sent_at, received_length: 0, prefix, next_part_at }
+    }
+
+    pub(super) fn is_same_request(&self, other: &Self) -> bool {
+        (self.kind, self.end, &self.locator) == (other.kind, other.end, &other.locator)
+    }
+
+    /// Returns the entry of the locator that the first header of `batch` follows.
+    pub(in crate::headers) fn find_parent<S: Storage>(
+        &self,
+        tree: &Tree<S>,
+        batch: &HeaderBatch,
+    ) -> Option<BlockId> {
+        let hash =
+            batch.hashes().first().map(|_| tree.chain().parse_header(batch.header(0)).parent)?;
+        self.locator.iter().find(|entry| entry.hash == hash).copied()
+    }
 }
 
 pub(super) fn get_header_share<'a>(memory: &'a Memory, peer: &Peer) -> &'a Budget {
@@ -182,7 +211,7 @@ impl Session {
         let (sent_at, payload) = (context.now, Some(PayloadKind::Headers));
         let request =
             context.peers.send_request(sent_at, peer, payload, expected_length, create_action);
-        self.jobs.insert(request, Job { kind, locator, end, count, sent_at, received_length: 0 });
+        self.jobs.insert(request, Job { end, count, ..Job::new(kind, locator, sent_at) });
         request
     }
 
@@ -198,8 +227,7 @@ impl Session {
             let message = Message::GetSkeleton { id, locator: references, stride: STRIDE as u32 };
             Action::Send { peer, message }
         });
-        let job = Job { kind, locator, end: None, count: 0, sent_at, received_length: 0 };
-        self.jobs.insert(request, job);
+        self.jobs.insert(request, Job::new(kind, locator, sent_at));
     }
 
     /// Records that more bytes of a payload have arrived, `received_length` in all.
@@ -222,15 +250,47 @@ impl Session {
     }
 
     /// Removes and returns the job that `request` has answered, if `is_expected` accepts it.
-    pub(in crate::headers) fn take_job(
+    /// Withdraws any other copy of that request.
+    pub(in crate::headers) fn take_job<S>(
         &mut self,
+        context: &mut Context<'_, S>,
         request: RequestId,
         is_expected: impl Fn(&Job) -> bool,
     ) -> Option<Job> {
-        self.jobs
-            .extract_if(request..=request, |_, job| is_expected(job))
-            .next()
-            .map(|(_, job)| job)
+        let (_, job) = self.jobs.extract_if(request..=request, |_, job| is_expected(job)).next()?;
+        self.withdraw_jobs(context, |_, other| other.is_same_request(&job));
+        Some(job)
+    }
+
+    fn withdraw_jobs<S>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        is_match: impl Fn(RequestId, &Job) -> bool,
+    ) {
+        for (request, _) in self.jobs.extract_if(.., |request, job| is_match(*request, job)) {
+            context.peers.cancel_request(self.id, request);
+        }
+    }
+
+    /// Sends a copy of the oldest request to a silent peer, in place of any earlier copy. The peer
+    /// may have ignored that request or may yet start its reply, so either answer counts.
+    pub(in crate::headers) fn resend_request<S>(&mut self, context: &mut Context<'_, S>) {
+        let is_due = |job: &Job| context.now - job.sent_at >= RESEND_INTERVAL;
+        let Some((&request, job)) = self.jobs.first_key_value() else { return };
+        if job.received_length > 0
+            || !job.kind.is_for_claim()
+            || !self.jobs.values().all(is_due)
+            || context.peers[&self.id].link().get_silence(context.now) < SILENCE_TIMEOUT
+        {
+            return;
+        }
+        let copy = Job { locator: job.locator.clone(), ..*job };
+        self.withdraw_jobs(context, |id, other| id != request && other.is_same_request(&copy));
+        if matches!(copy.kind, JobKind::Skeleton | JobKind::SkeletonRefill) {
+            self.send_skeleton_request(context, copy.kind, copy.locator);
+        } else if let Some(buffer) = self.reserve_reply(context, copy.kind, copy.count) {
+            self.send_request(context, buffer, copy.locator, copy.end);
+        }
     }
 
     /// Withdraws requests that are no longer needed for the claim.
@@ -241,10 +301,7 @@ impl Session {
     ) {
         // Without cancel and request ids, the reply must arrive before the next request.
         if self.has_skeleton() {
-            let is_match = |job: &Job| job.kind.is_for_claim() && is_obsolete(job);
-            for (request, _) in self.jobs.extract_if(.., |_, job| is_match(job)) {
-                context.peers.cancel_request(self.id, request);
-            }
+            self.withdraw_jobs(context, |_, job| job.kind.is_for_claim() && is_obsolete(job));
         }
     }
 
@@ -255,8 +312,13 @@ impl Session {
             (&context.peers[&self.id], context.memory.get_share(MemoryClass::Headers));
         // Without skeletons a reply cannot be made shorter, so a slow peer needs all its time.
         let needs_time = !self.has_skeleton() && !peer.is_inbound() && self.failure_count <= 1;
-        let timeout = if share.available() < share.limit() / 8 && !self.is_holding && !needs_time {
+        let is_memory_needed = share.available() < share.limit() / 8 && !self.is_holding;
+        // The rest of a reply that has started would still arrive before its replacement.
+        let is_arriving = oldest.received_length > 0 && (self.is_holding || needs_time);
+        let timeout = if is_memory_needed && !needs_time {
             SHORT_TIMEOUT + (REQUEST_ROUND_TRIPS * peer.link().round_trip).min(SHORT_TIMEOUT)
+        } else if is_arriving && !is_memory_needed {
+            Seconds::INFINITY
         } else {
             HOLD_DURATION
         };
