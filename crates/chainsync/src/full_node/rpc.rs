@@ -24,6 +24,7 @@ const RPC_MISC_ERROR: i64 = -1;
 const RPC_INVALID_ADDRESS_OR_KEY: i64 = -5;
 const RPC_INVALID_PARAMETER: i64 = -8;
 const RPC_VERIFY_ERROR: i64 = -25;
+const RPC_VERIFY_ALREADY_IN_CHAIN: i64 = -27;
 
 /// The last block that the full node has connected.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -231,6 +232,14 @@ impl RpcClient {
             result => result.map(|MempoolEntry { vsize, fees }| {
                 Some(((fees.base * BASE_UNITS_PER_COIN).round() * 1000.0 / vsize) as u64)
             }),
+        }
+    }
+
+    /// Succeeds if the mempool or the chain then has the transaction `hex`, whatever its fee.
+    pub(super) fn submit_transaction(&self, hex: &str) -> Result<(), RpcError> {
+        match self.call_method::<String>("sendrawtransaction", json!([hex, 0])) {
+            Ok(_) | Err(RpcError::Refused { code: RPC_VERIFY_ALREADY_IN_CHAIN, .. }) => Ok(()),
+            Err(error) => Err(error),
         }
     }
 

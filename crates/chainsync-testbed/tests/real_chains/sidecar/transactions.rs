@@ -42,8 +42,18 @@ fn build_output(value: u64) -> TxOut {
 
 /// Has the miner's wallet sign a payment with `output_count` outputs, and sends it through `host`.
 fn send_payment(miner: &FullNode, host: &Host, output_count: usize) -> String {
+    send_locked_payment(miner, host, output_count, 0)
+}
+
+/// The same for a payment that only a block above `lock_height` may contain.
+fn send_locked_payment(
+    miner: &FullNode,
+    host: &Host,
+    output_count: usize,
+    lock_height: u32,
+) -> String {
     let outputs = vec![build_output(100_000); output_count];
-    let unfunded = format!("0200000000{}00000000", serialize_hex(&outputs));
+    let unfunded = format!("0200000000{}{}", serialize_hex(&outputs), serialize_hex(&lock_height));
     let options =
         json!({ "lockUnspents": true, "change_type": "bech32", "changePosition": output_count });
     let funded: Value = miner.call_rpc("fundrawtransaction", json!([unfunded, options, false]));
@@ -208,4 +218,31 @@ fn backlog_beyond_the_relay_memory_arrives_whole_and_costs_no_connection() {
         let peers = daemon.fetch_text("/peers");
         assert!(!peers.contains("floods"), "{peers}");
     }
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_that_a_rollback_evicts_returns_to_the_mempool_also_after_a_restart() {
+    let (miner, address) = (start_network(), draw_address());
+    let mut signer = miner.create_daemon(&[miner.listen_address]);
+    let mut host = Host::new(miner.create_daemon(&[address]));
+    signer.config.sources = std::mem::take(&mut signer.config.peers);
+    signer.config.native_listen_address = Some(address);
+    host.sidecar.config.peers = vec![format!("native://{address}")];
+    let public_key = signer.create_signing_key();
+    for daemon in [&mut signer, &mut host.sidecar] {
+        daemon.config.anchor.as_mut().unwrap().signers = vec![public_key.clone()];
+    }
+    signer.restart();
+    host.start();
+    host.full_node.wait_for_height(120);
+    let ids = [120, 0].map(|lock_height| send_locked_payment(&miner, &host, 1, lock_height));
+    signer.wipe_data();
+    miner.call_rpc::<Value>("invalidateblock", json!([miner.fetch_hash(120)]));
+    signer.restart();
+    host.full_node.wait_for_height(119);
+    assert_eq!(host.full_node.call_rpc::<Vec<String>>("getrawmempool", json!([])), ids[1..]);
+    host.sidecar.restart();
+    miner.mine_blocks(2);
+    wait_for_transactions(&host.full_node, &ids);
 }

@@ -50,6 +50,7 @@ impl FullNodeExecutor {
                 "no source has them, so submit them to one, or call invalidateblock {hash} on it"
             )
         } else {
+            self.save_mempool(tip)?;
             match self.record_mark_change(self.rpc.invalidate_block(&hash)) {
                 Ok(()) => {
                     tracing::warn!(

@@ -1,6 +1,7 @@
 //! The executor's thread of a sidecar: reports to the coordinator what the full node has done.
 
 mod branches;
+mod evicted;
 mod marks;
 
 use std::ops::Range;
@@ -87,6 +88,7 @@ pub(crate) struct FullNodeExecutor {
     /// The last probed block that the full node was not downloading, and why.
     idle_cause: Option<(u64, &'static str)>,
     fork_timer: ForkTimer,
+    saved: evicted::SavedTransactions,
     /// Whether the previous poll has called `reconsiderblock`.
     has_cleared_marks: bool,
     /// The last client that was looked up among the full node's connections, and when.
@@ -121,6 +123,7 @@ impl FullNodeExecutor {
             rejection_detail: None,
             idle_cause: None,
             fork_timer: ForkTimer::default(),
+            saved: Default::default(),
             has_cleared_marks: false,
             identification: None,
             target: None,
@@ -236,6 +239,7 @@ impl FullNodeExecutor {
             _ => self.report_position(&tip, common, offer)?,
         }
         self.context.reader.cache.lock().advance(common.height, false);
+        self.restore_mempool(&tip)?;
         // `reconsiderblock` also clears the marks of withdrawn descendants.
         let fork = (self.fork_timer.update(self.started_at.elapsed(), fork))
             .or(fork.filter(|_| self.has_cleared_marks));
