@@ -112,8 +112,13 @@ impl FullNode {
 
     /// Counts the times that the current process has made the block with `hash` its tip.
     pub(crate) fn count_tip_updates(&self, hash: bitcoin::BlockHash) -> usize {
+        self.count_log_lines(&format!("UpdateTip: new best={hash}"))
+    }
+
+    /// Counts the lines with `text` in the log of the current process.
+    pub(crate) fn count_log_lines(&self, text: &str) -> usize {
         let log = std::fs::read_to_string(self.directory.path().join("litecoind.log")).unwrap();
-        log.matches(&format!("UpdateTip: new best={hash}")).count()
+        log.matches(text).count()
     }
 
     /// Returns a hash of the tip and of all unspent outputs.

@@ -4,7 +4,7 @@
 //! Its mempool is read over RPC instead, so that it does not matter when a transaction was sent.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -13,7 +13,7 @@ use chainsync_core::wire::TransactionId;
 use chainsync_core::{BlockHash, MemoryClass, Reservation};
 
 use super::reply::RpcError;
-use super::rpc::RpcClient;
+use super::rpc::{MempoolEntry, RpcClient};
 use super::{FullNode, FullNodeMonitor};
 use crate::executor::ExecutorContext;
 use crate::system::Clocks;
@@ -89,6 +89,22 @@ impl Schedule {
             Duration::ZERO => relay.has_capacity(MAX_STANDARD_LENGTH),
             _ => relay.has_repeat_capacity(MAX_STANDARD_LENGTH),
         }
+    }
+
+    /// Returns `false` if `relay` has no room now, and may have later.
+    fn submit_transaction(
+        &self,
+        now: Duration,
+        id: TransactionId,
+        bytes: Vec<u8>,
+        relay: &mut TransactionRelay,
+    ) -> bool {
+        let length = bytes.len();
+        let is_held = relay.submit_transaction(now, id, bytes);
+        if is_held && !self.0[&id].delay.is_zero() {
+            relay.record_repeat(now, length);
+        }
+        is_held || length > MAX_STANDARD_LENGTH
     }
 
     /// Returns the fee rate and the id of each transaction below `min_fee_rate`. One that is no
@@ -184,22 +200,41 @@ impl MempoolPoller {
         let ids = self.rpc.fetch_mempool(max_count)?;
         let delay = compute_poll_delay(start.elapsed(), ids.len());
         let ids = ids.iter().filter_map(|text| Some(reader.chain.parse_hash(text).ok()?.0));
-        for id in self.schedule.0.select_due(self.clocks.get_uptime(), ids.collect()) {
-            if !self.schedule.0.can_announce(id, &self.monitor.relay.lock()) {
-                break;
-            }
-            let text = reader.chain.format_hash(&BlockHash(id));
-            let Some(bytes) = self.rpc.fetch_transaction(&text)? else { continue };
-            let fee_rate = self.rpc.fetch_fee_rate(&text)?;
-            let (now, length) = (self.clocks.get_uptime(), bytes.len());
-            if !self.monitor.relay.lock().submit_transaction(now, id, bytes)
-                && length <= MAX_STANDARD_LENGTH
-            {
-                break;
-            }
-            self.schedule.0.record_announcement(now, id, fee_rate);
-        }
+        let due = self.schedule.0.select_due(self.clocks.get_uptime(), ids.collect());
+        self.announce_transactions(due)?;
         Ok(delay)
+    }
+
+    /// Announces `due` in order while the relay has room, but each after its parents among them,
+    /// because a peer keeps few transactions whose parents it lacks.
+    fn announce_transactions(&mut self, due: Vec<TransactionId>) -> Result<(), RpcError> {
+        let (chain, schedule) = (&self.context.reader.chain, &mut self.schedule.0);
+        let mut unvisited: HashSet<_> = due.iter().copied().collect();
+        // An id comes back with its fee rate once its parents are announced.
+        let mut stack: Vec<_> = due.into_iter().rev().map(|id| (id, None)).collect();
+        while let Some((id, visit)) = stack.pop() {
+            let text = chain.format_hash(&BlockHash(id));
+            let Some(fee_rate) = visit else {
+                if !self.monitor.relay.lock().has_capacity(MAX_STANDARD_LENGTH) {
+                    break;
+                }
+                if unvisited.remove(&id) && schedule.can_announce(id, &self.monitor.relay.lock()) {
+                    let entry = self.rpc.fetch_mempool_entry(&text)?;
+                    stack.push((id, Some(entry.as_ref().map(MempoolEntry::compute_fee_rate))));
+                    let parents = entry.iter().flat_map(|entry| &entry.depends);
+                    stack
+                        .extend(parents.flat_map(|it| chain.parse_hash(it)).map(|it| (it.0, None)));
+                }
+                continue;
+            };
+            let Some(bytes) = self.rpc.fetch_transaction(&text)? else { continue };
+            let (now, relay) = (self.clocks.get_uptime(), &mut *self.monitor.relay.lock());
+            if !schedule.submit_transaction(now, id, bytes, relay) {
+                break;
+            }
+            schedule.record_announcement(now, id, fee_rate);
+        }
+        Ok(())
     }
 }
 
@@ -251,20 +286,34 @@ mod tests {
         assert_eq!(delays, [POLL_INTERVAL, POLL_INTERVAL, Duration::from_secs(20)]);
     }
 
-    #[test]
+    /// Submits up to the given count of repeated or new transactions in each of `steps`. Returns how
+    /// many the relay took.
     #[cfg(feature = "presets")]
-    fn repeated_announcements_leave_room_for_new_transactions() {
+    fn fill_relay(steps: [(bool, u32); 2]) -> [usize; 2] {
         let (mut relay, _) = crate::transactions::tests::create_relay();
         let mut schedule = Schedule::default();
-        poll(&mut schedule, 0, &[1, 2], 1);
-        let [repeat_count, new_count] = [[1; 32], [2; 32]].map(|id| {
+        poll(&mut schedule, 0, &[1, 0], 1);
+        steps.map(|(is_repeat, count)| {
+            let id = [u8::from(is_repeat); 32];
             let submit = |number: &u32| {
                 let bytes = [&id[..], &number.to_le_bytes()].concat();
                 schedule.can_announce(id, &relay)
-                    && relay.submit_transaction(Duration::ZERO, id, bytes)
+                    && schedule.submit_transaction(Duration::ZERO, id, bytes, &mut relay)
             };
-            (0..2000).take_while(submit).count()
-        });
+            (0..count).take_while(submit).count()
+        })
+    }
+
+    #[test]
+    #[cfg(feature = "presets")]
+    fn repeated_announcements_leave_room_for_new_transactions() {
+        let [repeat_count, new_count] = fill_relay([(true, 2000), (false, 2000)]);
         assert!(repeat_count > 400 && new_count > 500, "{repeat_count} and {new_count}");
+    }
+
+    #[test]
+    #[cfg(feature = "presets")]
+    fn repeated_announcements_get_the_room_that_new_transactions_leave() {
+        assert_eq!(fill_relay([(false, 700), (true, 200)]), [700, 200]);
     }
 }

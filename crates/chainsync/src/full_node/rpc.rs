@@ -68,9 +68,19 @@ pub(super) struct MempoolInfo {
 }
 
 #[derive(Debug, Deserialize)]
-struct MempoolEntry {
+pub(super) struct MempoolEntry {
     vsize: f64,
     fees: Fees,
+    /// The ids of its parents in the mempool.
+    #[serde(default)]
+    pub(super) depends: Vec<String>,
+}
+
+impl MempoolEntry {
+    /// Returns the fee in base units per 1,000 virtual bytes.
+    pub(super) fn compute_fee_rate(&self) -> u64 {
+        ((self.fees.base * BASE_UNITS_PER_COIN).round() * 1000.0 / self.vsize) as u64
+    }
 }
 
 /// In coins.
@@ -221,17 +231,15 @@ impl RpcClient {
         }
     }
 
-    /// Returns a transaction's fee in base units per 1,000 virtual bytes, unless it has left the
-    /// mempool. An `rpcwhitelist` for release 0.3.0 lacks the method, which must not stop payments.
-    pub(super) fn fetch_fee_rate(&self, id: &str) -> Result<Option<u64>, RpcError> {
+    /// Returns `None` if the transaction has left the mempool. An `rpcwhitelist` for release 0.3.0
+    /// lacks the method, which must not stop payments.
+    pub(super) fn fetch_mempool_entry(&self, id: &str) -> Result<Option<MempoolEntry>, RpcError> {
         match self.call_method("getmempoolentry", json!([id])) {
             Err(
                 RpcError::Refused { code: RPC_INVALID_ADDRESS_OR_KEY, .. }
                 | RpcError::Forbidden { .. },
             ) => Ok(None),
-            result => result.map(|MempoolEntry { vsize, fees }| {
-                Some(((fees.base * BASE_UNITS_PER_COIN).round() * 1000.0 / vsize) as u64)
-            }),
+            result => result.map(Some),
         }
     }
 

@@ -113,6 +113,8 @@ impl Route {
 pub(crate) struct TransactionRelay {
     chain: Arc<dyn Chain>,
     own_share: Budget,
+    /// The time and the bytes of each repeated announcement in `own_share`.
+    repeat_charges: Vec<(Duration, usize)>,
     member_share: Budget,
     headroom: usize,
     neighbors: BTreeMap<PeerId, Neighbor>,
@@ -143,6 +145,7 @@ impl TransactionRelay {
         Self {
             chain,
             own_share: memory.budget().create_share(source_bytes),
+            repeat_charges: Vec::new(),
             member_share: memory.budget().create_share(2 * source_bytes),
             headroom: memory.get_headroom(MemoryClass::Auxiliary),
             neighbors: BTreeMap::new(),
@@ -326,10 +329,18 @@ impl TransactionRelay {
         self.own_share.available() >= compute_charge(length)
     }
 
-    /// The same for a repeated announcement, which leaves half of that room to new transactions.
+    /// The same for a repeated announcement. Those take at most half of the room.
     #[cfg_attr(not(feature = "full-node"), allow(dead_code))]
     pub(crate) fn has_repeat_capacity(&self, length: usize) -> bool {
-        self.own_share.available() >= self.own_share.used() + 2 * compute_charge(length)
+        let repeat_bytes: usize = self.repeat_charges.iter().map(|(_, bytes)| bytes).sum();
+        self.has_capacity(length)
+            && repeat_bytes + compute_charge(length) <= self.own_share.limit() / 2
+    }
+
+    /// Records that the submitted transaction of `length` bytes was a repeated announcement.
+    #[cfg_attr(not(feature = "full-node"), allow(dead_code))]
+    pub(crate) fn record_repeat(&mut self, now: Duration, length: usize) {
+        self.repeat_charges.push((now, compute_charge(length)));
     }
 
     fn insert_entry(
@@ -350,6 +361,7 @@ impl TransactionRelay {
     /// Drops expired transactions, and sends routes and announcements.
     pub(crate) fn handle_tick(&mut self, now: Duration) {
         self.entries.retain(|_, entry| !entry.is_expired(now));
+        self.repeat_charges.retain(|(time, _)| now < *time + OWN_HOLD_TIME);
         self.sequences.retain(|_, hash| self.entries.contains_key(hash));
         self.copies.retain(|(_, hash)| self.entries.contains_key(hash));
         self.update_route();

@@ -61,6 +61,19 @@ fn send_locked_payment(
     host.full_node.call_rpc("sendrawtransaction", json!([signed["hex"], 0]))
 }
 
+/// Sends `value` from output `index` of the payment `parent_id` through `host`.
+fn spend_output(host: &Host, parent_id: &str, index: u32, value: u64) -> String {
+    let previous_output = OutPoint::new(parent_id.parse().unwrap(), index);
+    let witness = Witness::from_slice(&[OPEN_SCRIPT]);
+    let transaction = Transaction {
+        version: bitcoin::transaction::Version::TWO,
+        lock_time: bitcoin::absolute::LockTime::ZERO,
+        input: vec![TxIn { previous_output, witness, ..TxIn::default() }],
+        output: vec![build_output(value)],
+    };
+    host.full_node.call_rpc("sendrawtransaction", json!([serialize_hex(&transaction)]))
+}
+
 #[track_caller]
 fn wait_for_transactions(miner: &FullNode, ids: &[String]) {
     wait_until("the network has the transactions", || {
@@ -200,18 +213,8 @@ fn backlog_beyond_the_relay_memory_arrives_whole_and_costs_no_connection() {
     miner.mine_blocks(1);
     host.full_node.wait_for_height(121);
     host.sidecar.stop_and_verify();
-    let spend_output = |index| {
-        let previous_output = OutPoint::new(funding_id.parse().unwrap(), index);
-        let witness = Witness::from_slice(&[OPEN_SCRIPT]);
-        let transaction = Transaction {
-            version: bitcoin::transaction::Version::TWO,
-            lock_time: bitcoin::absolute::LockTime::ZERO,
-            input: vec![TxIn { previous_output, witness, ..TxIn::default() }],
-            output: vec![build_output(90_000)],
-        };
-        host.full_node.call_rpc("sendrawtransaction", json!([serialize_hex(&transaction)]))
-    };
-    let ids: Vec<String> = (0..COUNT).map(spend_output).collect();
+    let ids =
+        Vec::from_iter((0..COUNT).map(|index| spend_output(&host, &funding_id, index, 90_000)));
     host.sidecar.restart();
     wait_for_transactions(&miner, &ids);
     for daemon in [&gateway, &relay, &host.sidecar] {
@@ -245,4 +248,29 @@ fn payment_that_a_rollback_evicts_returns_to_the_mempool_also_after_a_restart() 
     host.sidecar.restart();
     miner.mine_blocks(2);
     wait_for_transactions(&host.full_node, &ids);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn parents_in_a_backlog_are_announced_before_their_newer_children() {
+    const COUNT: u32 = 1200;
+    let miner = start_network();
+    let peer = FullNode::start(&[miner.listen_address], &["-debug=mempool"]);
+    peer.wait_for_height(120);
+    let mut host = start_host(&miner, &[peer.listen_address]);
+    let funding_id = send_payment(&miner, &host, COUNT as usize);
+    wait_for_transactions(&peer, std::slice::from_ref(&funding_id));
+    peer.mine_blocks(1);
+    host.full_node.wait_for_height(121);
+    host.sidecar.stop_and_verify();
+    let parents =
+        Vec::from_iter((0..COUNT).map(|index| spend_output(&host, &funding_id, index, 90_000)));
+    host.sidecar.restart();
+    host.sidecar.wait_for_status("a parent is sent", |status| {
+        status.full_node.as_ref().unwrap().transactions.sent_count > 0
+    });
+    let children =
+        Vec::from_iter(parents[..300].iter().map(|id| spend_output(&host, id, 0, 80_000)));
+    wait_for_transactions(&peer, &children);
+    assert_eq!(peer.count_log_lines("stored orphan tx"), 0);
 }
