@@ -34,6 +34,6 @@ chains, and committed five blocks of the fork: they had their depth, and invalid
 
 **Cost.** A lighter fork pauses commits until the full node has connected as much work, and the disk holds those blocks.
 
-**Limit.** A rival counts only once its headers are verified, and while a connected peer has it ([239](239-restart-forgets-a-rival.md)).
+**Limit.** A rival counted only once its headers were verified ([244](244-lighter-claim-is-not-proven.md)), and while a connected peer had it ([239](239-restart-forgets-a-rival.md)).
 
 **Test.** `valid_prefix_of_an_invalid_branch_is_not_committed_beside_a_heavier_chain`.

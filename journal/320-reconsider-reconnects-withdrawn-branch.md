@@ -7,14 +7,18 @@ showed the fork again for 3.4 s while the sidecar was ready.
 
 **Cause.** The sidecar reconsidered the lowest marked block, which clears the marks of all its descendants.
 
-**Fix.** It reconsiders the highest offered block that its rollback has disconnected. That clears the ancestors, but not their
-other children. A fork that the call reconnects all the same is rolled back at the next poll, without the grace period of 3 s.
+**First fix.** It reconsidered the highest offered block that its own rollback had disconnected. A restart forgot that block, a fork that was
+rolled back together with its parent was missed, and the full node could lack the block ([451](451-reconsidered-block-is-lost.md)).
 
-**Not built.** Reconsidering the highest offered block that the full node knows, on any branch. As I recall its code, that can
-leave a block flagged as the child of an invalid one under a valid parent, which its consistency check on regtest treats as fatal.
+**Fix.** It finds the highest offered header that the full node has, with `submitheader`, and reconsiders that. This clears the ancestors, but not their
+other children. Each such child is first marked itself, because the full node's index check allows no inherited mark below a valid parent. A signer stops at
+the signed block, since it takes any higher mark for a verdict. A fork that the call reconnects all the same is rolled back at the next poll.
 
-**Still open.** If the quorum returns only up to the fork point, or the sidecar has restarted since the rollback, the fork is
-connected for one poll. No RPC call clears a block's mark without those of its descendants.
+**Cost.** An `rpcwhitelist` needs `getchaintips` and `getblockheader`. Without them the children are not marked first.
 
-**Tests.** `withdrawn_fork_stays_marked_when_a_lower_rollback_is_undone`. `withdrawn_fork_stays_marked_when_the_quorum_returns_to_its_fork_point`
-is expected to fail.
+**No fix exists** for withdrawn descendants of that header, as when the quorum returns only to the fork point. They are connected for one poll. The full
+node takes no new header above a marked block, only `reconsiderblock` clears a mark, and it clears those of all descendants and connects them before it
+returns. `full_node_connects_a_marked_block_only_together_with_its_withdrawn_child` tries each call that adds or selects a block.
+
+**Tests.** `withdrawn_fork_stays_marked_when_a_lower_rollback_is_undone`, `withdrawn_fork_stays_marked_after_a_restart_of_the_sidecar` and
+`fork_that_was_withdrawn_together_with_its_parent_stays_marked`. `withdrawn_fork_stays_marked_when_the_quorum_returns_to_its_fork_point` is expected to fail.

@@ -26,3 +26,17 @@ follows a check, which must show the same start time as the first one. The limit
 case that the sidecar's scan ends before the first check, and its reply is delayed beyond the second.
 
 **Test.** `flush_does_not_abort_the_scan_that_follows_its_own`.
+
+## The scan is gone
+
+No check can close the last round trip, because `abort` names no scan.
+
+**Fix.** The flush is a `gettxoutsetinfo` with parameters that the full node refuses after it has flushed, and before it reads a coin. An earlier design had
+dismissed that method for its scan. The flushed block is the tip before the call, if the chain still has it afterwards. The abort, its checks and their tests are deleted.
+
+**Evidence.** `litecoind` 0.21.2.1 logs the flush, and has the pruned blocks after `kill -9`. For Bitcoin Core, see [the review](bitcoin-core-review.md).
+
+**Cost.** The full node must be version 0.21 or later, and an `rpcwhitelist` needs `gettxoutsetinfo`. The order of flush and refusal is not documented. A version
+that changed it would repeat more after a crash, and a pruned sidecar would download those blocks again.
+
+**Tests.** `sidecar_flushes_without_scans_and_commits_while_flushes_are_forbidden` and `pruned_sidecar_commits_and_flushes_during_the_scan_of_another_client`.

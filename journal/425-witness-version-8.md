@@ -12,8 +12,10 @@ and no witness. A signed payment has one or the other.
 **Not built.** The tester proposed to follow the version bits. On regtest, activation also depends on each node's `-vbparams`,
 which the headers do not show.
 
-**Limit.** An unsigned spend of anyone-can-spend outputs to such an address, as a block's last transaction, has the same form as
-the MWEB one, and still stalls the node.
+**Second fix.** The inputs must also be those that Litecoin requires: output 0 of the previous such transaction, if any, and then exactly the block's version 9 outputs.
 
-**Tests.** `signed_payment_to_a_version_8_witness_program_is_no_extension_block`. `daemon_stalls_below_the_first_mweb_block` covers
-real MWEB blocks, and `unsigned_payment_to_a_version_8_witness_program_is_no_extension_block` is expected to fail.
+**No fix exists** for an unsigned payment of exactly that form. `stripped_mweb_blocks_are_recognized_but_also_valid_without_mweb` gives a real MWEB chain, as peers
+send it, to a `litecoind` with MWEB off, which accepts every block. So the same bytes are incomplete on one network and complete on the other.
+
+**Tests.** `signed_payment_to_a_version_8_witness_program_is_no_extension_block` and `unsigned_payment_to_a_version_8_witness_program_is_no_extension_block`.
+`unsigned_spend_of_output_0_to_a_version_8_witness_program_is_no_extension_block` is expected to fail.

@@ -21,7 +21,9 @@ over 800 blocks on disk and no coins, in 3 of 3 runs: a flush does not sync the 
 again, and twice dropped the sidecar's replies meanwhile. The sidecar now syncs that log itself, if it lies beside the cookie.
 `litecoind` then started at its last flushed block, in 3 of 3 runs. `syncfs` was not built: it would also wait for other programs' writes.
 
-**Still open.** A wiped or reindexing full node must connect the whole chain before the next commit.
+**No fix exists** for a wiped or reindexing full node, which must connect the whole chain before the next commit. Take two chains that differ only in whether
+the next block spends an existing coin. Only the lost state tells them apart, so a sidecar that commits one in time commits the other. Signatures do not help:
+a signer need not have a full node.
 
 **Cost.** A first sync takes about a third longer: 153 to 194 s against 127 to 140 s in the earlier benchmark.
 

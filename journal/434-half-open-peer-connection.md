@@ -10,7 +10,16 @@ full node got no block in the 45 s watched.
 **Fix.** They also submit them to a full node that has left its initial sync, and so is not reindexing. That alone gave only 74
 blocks in the 45 s, so probes now follow each other without a delay while the full node requests nothing.
 
-**Still open.** A full node in its initial sync still waits for its own timeout of the connection. Feeding it would bypass its `minimumchainwork`.
-
 **Test.** `synced_full_node_gets_blocks_although_its_connection_carries_none`.
-`full_node_in_initial_sync_gets_blocks_although_its_connection_carries_none` is expected to fail.
+
+## During the initial sync
+
+Such a full node still waited for its own timeout, because feeding it would bypass its `minimumchainwork`.
+
+**Fix.** While it connects no offered block, the sidecar has it `ping`. A connection that receives nothing for 5 s, while that ping or its handshake is
+unanswered, is closed with `disconnectnode`. Silence alone is not enough: a full node that is flushing sends no request.
+
+**Cost.** An `rpcwhitelist` needs both methods.
+
+**Test.** `full_node_in_initial_sync_gets_blocks_although_its_connection_carries_none`. Its first version connected the full node to a peer without new blocks,
+which answers pings and so is not half-open. It now uses a proxy that falls silent at each of four messages.

@@ -10,8 +10,16 @@
 **Fix.** Once the next body has been missing for 5 s, a sidecar switches to the oldest branch of equal work that lacks that
 block. The timeout doubles with each switch, or two slow honest branches would cancel each other's downloads forever.
 
-**Still open.** Each further tied block that a liar mines and announces first doubles the wait: the model tester of the last fixes measured
-73 s with four. Doubling once in each round would make that linear, and two slow honest branches slower. Not tried.
-Expected failure: `tied_branch_replaces_several_tips_whose_bodies_are_withheld`.
-
 **Test.** `tied_branch_replaces_a_tip_whose_body_is_withheld`.
+
+## Several withheld blocks
+
+Each further tied block that a liar announced first doubled the wait: the model tester of the last fixes measured 73 s with four.
+
+**Fix.** Failures are counted for each tip. The one with the fewest is next, and only its own failures double the wait for it. The first attempts share 16 s, at 0.5 to 5 s each.
+
+**Not built.** Doubling once in each round. Liars that take turns before the honest block exists would still have raised its wait.
+
+**Cost.** Two honest branches whose bodies both take just under 20 s need one more switch: 45 s instead of 35 s, by calculation.
+
+**Tests.** `tied_branch_replaces_several_tips_whose_bodies_are_withheld` and `honest_tied_block_arrives_in_time_behind_withheld_ones`.

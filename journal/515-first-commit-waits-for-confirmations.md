@@ -7,7 +7,7 @@
 **Cause.** A block is committed only once the full node has connected `confirmation_depth` blocks on top of it, and as much work
 as any known rival chain has. That takes their bodies.
 
-**Still open.** Until those bodies arrive, an honest chain from a slow peer looks the same as one valid block below invalid ones.
-Committing it within 30 s would bring back the wrong commit, so no fix was tried. Signed blocks do not wait.
+**No fix exists.** Until those bodies arrive, an honest chain from a slow peer looks the same as a few valid blocks below invalid ones.
+`withheld_bodies_decide_which_branch_is_committed` runs both cases, which need different commits. Signed blocks do not wait.
 
 **Test.** `first_commit_above_the_checkpoint_needs_no_further_bodies`, which is expected to fail.

@@ -8,6 +8,13 @@ It held 44 MB of uncommitted bodies at a `staging_quota` of 8 MB. Both grow with
 **Cause.** Until the full node has connected as much work as the fork has, the rest of the best chain may be invalid, and the fork would
 then win. The sidecar cannot tell this case from 209, so safety wins.
 
-**To try.** Fetch the rival's first body, and discount a rival that withholds it. That would also discount an honest peer that is down.
+**No fix exists for the pause.** `withheld_bodies_decide_which_branch_is_committed` runs two cases that look the same during it, and need different commits.
+Discounting a rival that withholds its first body is bug 239: an honest peer that is down sends none either.
+
+**Attempt at the quota.** I counted the connected bodies above the fork against `staging_quota`. The download then stops before the valid chain has the
+fork's work, no commit frees the quota, and the pause never ends: `sidecar_passes_a_lighter_fork_that_exceeds_the_staging_quota` fails. That is worse, so it was undone.
+
+**Not built.** Discarding those bodies once the full node has flushed them. An archive keeps them anyway, so only a pruned sidecar would gain. The store prunes only
+below one height, and the committer treats every block below that height as final, which these are not.
 
 **Expected failure.** `headers_of_a_lighter_fork_do_not_pause_commits`.

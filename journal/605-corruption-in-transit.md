@@ -11,7 +11,21 @@ and charges the payload as waste, like a reply that is broken off. Valid blocks 
 
 **Cost.** A liar can avoid its ban with a wrong checksum. It gains no more than by breaking off before its last byte.
 
-**Open.** Corruption of a message's magic bytes, length or entry count still bans. Those bytes are indistinguishable from a liar's
-malformed frame, for which the tests require a ban. The native protocol has no checksum at all.
+**Test.** `wrong_payload_bans_its_sender_only_with_a_valid_checksum`.
 
-**Tests.** `wrong_payload_bans_its_sender_only_with_a_valid_checksum`, and `corrupt_framing_bans_nobody`, which is expected to fail.
+## Framing, and the native protocol
+
+Corruption of the magic bytes, a length or an entry count still banned, and so did any corruption on the native protocol.
+
+**Fix.** On Bitcoin's protocol, only content with a valid checksum is a violation. Anything else closes the connection, which a liar could do itself.
+On the native protocol one wrong body is the same bytes from a liar and from a faulty link, so only repetition tells them apart. A node whose commits have waited
+for 2 s, or whose tip is overdue, dials a listed address again 5 s after its first ban in an hour. A second ban holds.
+
+**Not built.** A checksum in native frames. It would hash every body twice, and peers of release 0.3.0 have none.
+
+**Cost.** A listed liar gets two lies an hour instead of one.
+
+**What remains.** The sender of corrupt native bytes is still reported as banned. It stays so for the hour if the node does not need it, or it happens twice.
+
+**Tests.** `corrupt_framing_bans_nobody`, `malformed_content_with_a_valid_checksum_is_a_violation` and `only_peer_is_dialed_again_after_one_wrong_body_but_not_after_two`.
+`corrupt_native_body_bans_nobody` is expected to fail.

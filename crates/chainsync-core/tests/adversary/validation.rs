@@ -6,7 +6,7 @@ use chainsync_core::wire::Message;
 use chainsync_core::{BlockId, Config, Event, SigningKey, StallReason, Work};
 
 use crate::chain::{BODY_LENGTH, Branch};
-use crate::harness::{Harness, Reply, Server, Settings, build_reply};
+use crate::harness::{Harness, Reply, Server, Settings, build_reply, build_short_reply};
 
 const FORK_HEIGHT: u64 = 60;
 
@@ -172,4 +172,40 @@ fn honest_tied_block_arrives_in_time_behind_withheld_ones() {
         harness.run_for(25.0);
         assert_eq!(harness.get_status().downloaded_height, 100, "{liar_count} liars, {delay} s");
     }
+}
+
+#[test]
+fn claim_above_the_valid_work_holds_commits_until_it_is_proven() {
+    for is_signer in [false, true] {
+        let (honest, forged) = create_chains();
+        let distant = Server { round_trip: 1.0, ..Server::new(&honest, 1e8) };
+        let servers = vec![distant, Server::new(&forged, 1e8)];
+        let mut harness = start_node(&create_config(is_signer), &honest, servers);
+        harness.run_for(0.5);
+        validate_blocks(&mut harness, &forged, 90);
+        harness.run_for(40.0);
+        let status = harness.get_status();
+        assert_eq!(
+            (status.validation.unwrap().valid_height, status.committed.height),
+            (90, FORK_HEIGHT)
+        );
+        reject_block(&mut harness, &forged, 91);
+        harness.run_for(10.0);
+        validate_blocks(&mut harness, &honest, 100);
+        harness.run_to_height(90, 20.0);
+    }
+}
+
+#[test]
+fn unproven_claim_above_the_valid_work_keeps_the_progress_promise() {
+    let (lighter, honest) = create_chains();
+    let servers = vec![
+        Server::new(&lighter, 1e8)
+            .with_script(move |_, request| vec![(2.0, build_short_reply(&lighter, request, 1))]),
+        Server::new(&honest, 1e8),
+    ];
+    let mut harness = start_node(&create_config(false), &honest, servers);
+    harness.run_for(0.5);
+    validate_blocks(&mut harness, &honest, 90);
+    harness.run_to_height(80, 29.5);
 }

@@ -1,10 +1,12 @@
 //! The full node of a follower.
 
+use bitcoin::consensus::encode::serialize_hex;
 use chainsync::{FullNodeState, SyncState};
 use serde_json::{Value, json};
 
 use super::fixture::{BLOCK_LENGTH, Host, create_daemon};
 use crate::daemon::Daemon;
+use crate::full_node::FullNode;
 use crate::mock_peer::{MockPeer, Reward, TestChain};
 use crate::process::draw_address;
 
@@ -215,4 +217,51 @@ fn fork_that_was_withdrawn_together_with_its_parent_stays_marked() {
     let fork = base.extend(1, Reward::Valid).extend(4, Reward::OtherValid);
     let [honest, extended] = [2, 3].map(|count| base.extend(count, Reward::Valid));
     assert_eq!(count_connections_after_restart(&fork, &[&honest, &fork, &base, &extended]), 1);
+}
+
+/// So no order of calls avoids the rest of bug 320.
+#[test]
+#[ignore = "needs litecoind"]
+fn full_node_connects_a_marked_block_only_together_with_its_withdrawn_child() {
+    let (trunk, node) = (build_trunk(), FullNode::start(&[], &[]));
+    let [fork, honest] = [Reward::OtherValid, Reward::Valid].map(|it| trunk.extend(1, it));
+    let encode_block = |chain: &TestChain, height| {
+        serialize_hex(&chain.find_block(&chain.get_hash(height)).unwrap())
+    };
+    let call = |method, parameter: &str| {
+        node.litecoind.call_rpc::<Value>(method, json!([parameter])).ok();
+        node.fetch_hash(node.fetch_height())
+    };
+    node.wait_for_start();
+    (1..=201).for_each(|height| _ = call("submitblock", &encode_block(&fork, height)));
+    let [base, marked, withdrawn] = [199, 200, 201].map(|it| fork.get_hash(it).to_string());
+    for hash in [&marked, &withdrawn] {
+        assert_eq!(call("invalidateblock", &withdrawn), marked);
+        assert_eq!(call("invalidateblock", &marked), base);
+        assert_eq!(call("preciousblock", &marked), base);
+        assert_eq!(call("submitblock", &encode_block(&honest, 200)), base);
+        assert_eq!(call("submitheader", &encode_block(&honest, 201)[..160]), base);
+        assert_eq!(call("submitblock", &encode_block(&honest, 201)), base);
+        assert_eq!(call("reconsiderblock", &honest.get_hash(201).to_string()), base);
+        assert_eq!(call("reconsiderblock", hash), withdrawn);
+    }
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn mark_is_cleared_although_a_crash_has_lost_the_blocks_above_it() {
+    let trunk = build_trunk();
+    let mut fleet = Fleet::start(&trunk.extend(1, Reward::Valid));
+    fleet.replace_quorum_tip(&trunk);
+    fleet.wait_for_synced_tip(&trunk);
+    // This flushes the mark.
+    fleet.host.full_node.call_rpc::<Value>("gettxoutsetinfo", json!([]));
+    for chain in [5, 4].map(|count| trunk.extend(count, Reward::Valid)) {
+        fleet.replace_quorum_tip(&chain);
+        fleet.wait_for_synced_tip(&chain);
+    }
+    fleet.host.restart_full_node();
+    let chain = trunk.extend(6, Reward::Valid);
+    fleet.source.set_chain(&chain);
+    fleet.host.wait_for_chain(&chain);
 }

@@ -334,3 +334,41 @@ fn tied_branch_replaces_several_tips_whose_bodies_are_withheld() {
     });
     assert!(is_timely, "no honest body within 30 s");
 }
+
+/// Until the withheld bodies arrive, the two cases differ only in the hashes of unconnected headers.
+/// So no sidecar can commit block 201 sooner in one (bugs 515 and 516), and never in the other.
+#[test]
+#[ignore = "needs litecoind"]
+fn withheld_bodies_decide_which_branch_is_committed() {
+    let cases = [3, 20].map(|count| [(count, true), (count, false)]);
+    for (valid_count, is_rest_valid) in cases.into_iter().flatten() {
+        let base = TestChain::new(BLOCK_LENGTH, 230).extend(200, Reward::Valid);
+        let reward = if is_rest_valid { Reward::Valid } else { Reward::AboveSubsidy };
+        let heavier = base.extend(valid_count, Reward::Valid).extend(40 - valid_count, reward);
+        let lighter = base.extend(30, Reward::OtherValid);
+        let source = MockPeer::start(&heavier.withhold_bodies_above(200 + valid_count));
+        let mut host = Host::for_chain(&base, &[&source, &MockPeer::start(&lighter)]);
+        host.sidecar.restart();
+        host.sidecar.wait_for_status("the valid prefix is stored", |status| {
+            (status.header_height, status.downloaded_height) == (240, 200 + valid_count as u64)
+        });
+        host.restart_full_node();
+        host.full_node.wait_for_height(200 + valid_count as u64);
+        let expected = 200.min(200 + valid_count as u64 - CONFIRMATION_DEPTH);
+        host.sidecar.wait_for_status("the commits pause", |it| it.committed_height == expected);
+        source.set_chain(&heavier);
+        host.wait_for_chain(if is_rest_valid { &heavier } else { &lighter });
+    }
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn sidecar_passes_a_lighter_fork_that_exceeds_the_staging_quota() {
+    let base = TestChain::new(400_000, 170).extend(110, Reward::Valid);
+    let honest = base.extend(60, Reward::Valid);
+    let liar = MockPeer::start(&base.extend(50, Reward::OtherValid).withhold_bodies_above(110));
+    let mut host = Host::for_chain(&base, &[&MockPeer::start(&honest), &liar]);
+    host.sidecar.config.staging_quota = Some(ByteSize(8_000_000));
+    host.start();
+    host.wait_for_chain(&honest);
+}
