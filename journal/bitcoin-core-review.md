@@ -1,7 +1,7 @@
 # Comparing the Bitcoin rules and RPC calls with Bitcoin Core
 
 All tests use `litecoind` 0.21. Neither Debian 12 nor conda-forge offered a `bitcoind`, so this is a model's reading, and nothing was run against Bitcoin Core.
-The code came from a search index that mixes Bitcoin Core with its forks and names no versions. Only the BIP, the release notes and the pull request are certainly upstream's.
+The code came from a search index that mixes Bitcoin Core with its forks and names no versions. Only the BIP, the release notes, the pull request and the vendored copies are certainly upstream's.
 
 | Subject | Read | Result |
 | --- | --- | --- |
@@ -10,7 +10,7 @@ The code came from a search index that mixes Bitcoin Core with its forks and nam
 | Witnesses | `CheckWitnessMalleation` | Equal: the reserved value, the commitment, and no witness without one |
 | `submitheader` | Its handler and `AcceptBlockHeader` | Error -25 with `duplicate-invalid` or "Must submit previous header", as the sidecar expects |
 | `reconsiderblock` | `ResetBlockFailureFlags` and `CheckBlockIndex` | It clears ancestors and descendants only. Recent code marks every descendant itself, so their other children stay marked |
-| The flush | Three copies of `gettxoutsetinfo`, and pull request 33680 | It flushes before it refuses a height. Since that request it keeps the coin cache, so flushes should cost less than on `litecoind` |
+| The flush | `gettxoutsetinfo` as rust-bitcoinkernel vendors it at `1029f8ed`, four older copies, and pull request 33680 | It flushes before it refuses a height, with or without `coinstatsindex`. Since that request it keeps the coin cache, so flushes should cost less than on `litecoind` |
 | Version 31 | Its release notes | No method or field that the sidecar uses is removed |
 
 Two features of version 31 are not handled. `-privatebroadcast` sends only through Tor or I2P. And a parent below the relay fee can travel with its child: the sidecar announces

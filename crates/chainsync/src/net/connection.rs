@@ -295,6 +295,7 @@ impl ConnectionTask {
             let Self { peer, is_sidecar_client, failed_sequence, .. } = *self;
             let capabilities = self.connection.capabilities();
             let client = Client { peer, capabilities, is_sidecar_client, failed_sequence };
+            self.outbox.is_unlimited = is_sidecar_client && self.context.server.is_full_node(peer);
             self.context.server.submit_load(
                 load,
                 client,

@@ -67,6 +67,8 @@ pub(super) struct Written {
 #[derive(Debug, Default)]
 pub(super) struct Outbox {
     transfer: Option<Transfer>,
+    /// Whether the upload limit does not apply.
+    pub(super) is_unlimited: bool,
     stalled_seconds: u32,
     /// Present while the socket is blocked: the time of the next check for a memory shortage.
     release_at: Option<Duration>,
@@ -158,7 +160,9 @@ impl Outbox {
             return (!control.is_empty()).then_some(now);
         };
         if transfer.needs_turn() {
-            transfer.turn = uplink.acquire_turn(transfer.length - transfer.sent_length, now);
+            let length = transfer.length - transfer.sent_length;
+            transfer.turn =
+                if self.is_unlimited { (length, now) } else { uplink.acquire_turn(length, now) };
         }
         Some(transfer.turn.1)
     }

@@ -144,6 +144,11 @@ impl Server {
         Loaded { sequence: load.sequence, reply, failed_sequence }
     }
 
+    /// Whether `peer` is the connection of a sidecar's own full node.
+    pub(crate) fn is_full_node(&self, peer: PeerId) -> bool {
+        self.full_node_offer.lock().as_ref().is_some_and(|offer| offer.peers.contains(&peer))
+    }
+
     /// Returns the last block that a sidecar offers to a Bitcoin client.
     fn find_sidecar_tip(&self, client: Client) -> Option<BlockId> {
         if client.capabilities.answers_every_request {

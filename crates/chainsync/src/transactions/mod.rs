@@ -17,7 +17,7 @@ use chainsync_core::wire::{
     Capabilities, Features, MAX_ANNOUNCED_TRANSACTION_COUNT, MAX_TRANSACTION_PART_LENGTH, Message,
     TransactionId, TransactionMessage,
 };
-use chainsync_core::{Budget, Chain, Memory, MemoryClass, PeerId, Reservation};
+use chainsync_core::{Budget, Chain, Memory, MemoryClass, PeerId, Reservation, TokenBucket};
 
 /// How long a transaction of the full node is held. A Bitcoin peer requests it after about 4 s.
 const OWN_HOLD_TIME: Duration = Duration::from_secs(30);
@@ -30,6 +30,8 @@ const MAX_SOURCE_BYTES: usize = 4 << 20;
 /// all held transactions within a connection's backlog.
 const MIN_ENTRY_BYTES: usize = 4096;
 const MAX_HOLDER_COUNT: usize = 128;
+/// The last of them are for peers that are nearer to the network. Other members request sooner.
+const NEARER_HOLDER_COUNT: usize = 32;
 /// The cost of a message besides its content.
 const MESSAGE_BYTES: usize = 40;
 /// A longer route counts as none, which ends the routes that lead in a circle.
@@ -65,8 +67,8 @@ impl Entry {
     }
 
     /// Returns whether a transfer from or to `peer` is its first, and there is room to record that.
-    fn add_holder(&mut self, peer: PeerId) -> bool {
-        let is_new = !self.holders.contains(&peer) && self.holders.len() < MAX_HOLDER_COUNT;
+    fn add_holder(&mut self, peer: PeerId, max_count: usize) -> bool {
+        let is_new = !self.holders.contains(&peer) && self.holders.len() < max_count;
         self.holders.extend(is_new.then_some(peer));
         is_new
     }
@@ -92,6 +94,8 @@ struct Neighbor {
     next_sequence: u64,
     /// When to announce each id again of which it has requested only some copies.
     repeats: BTreeMap<TransactionId, Duration>,
+    /// The transactions that it was asked for and has not sent.
+    awaited_count: usize,
 }
 
 /// See [`TransactionMessage::Route`].
@@ -116,6 +120,9 @@ pub(crate) struct TransactionRelay {
     /// The time and the bytes of each repeated announcement in `own_share`.
     repeat_charges: Vec<(Duration, usize)>,
     member_share: Budget,
+    /// Bytes that are no waste although they are discarded. An announcement has no length, so a
+    /// requested transaction may not fit.
+    discard_allowance: TokenBucket,
     headroom: usize,
     neighbors: BTreeMap<PeerId, Neighbor>,
     entries: HashMap<ContentHash, Entry>,
@@ -142,11 +149,16 @@ fn build_command(message: TransactionMessage) -> Command {
 impl TransactionRelay {
     pub(crate) fn new(chain: Arc<dyn Chain>, memory: &Memory) -> Self {
         let source_bytes = MAX_SOURCE_BYTES.min(memory.budget().limit() / 16);
+        let member_bytes = 2.0 * source_bytes as f64;
         Self {
             chain,
             own_share: memory.budget().create_share(source_bytes),
             repeat_charges: Vec::new(),
             member_share: memory.budget().create_share(2 * source_bytes),
+            discard_allowance: TokenBucket::new(
+                member_bytes / MEMBER_HOLD_TIME.as_secs_f64(),
+                member_bytes,
+            ),
             headroom: memory.get_headroom(MemoryClass::Auxiliary),
             neighbors: BTreeMap::new(),
             entries: HashMap::new(),
@@ -180,7 +192,8 @@ impl TransactionRelay {
             return;
         };
         let (route, repeats) = (Route { hop_count, min_fee_rate: 0 }, BTreeMap::new());
-        self.neighbors.insert(id, Neighbor { role, route, next_sequence: 0, repeats });
+        self.neighbors
+            .insert(id, Neighbor { role, route, next_sequence: 0, repeats, awaited_count: 0 });
     }
 
     pub(crate) fn remove_peer(&mut self, id: PeerId) {
@@ -211,10 +224,15 @@ impl TransactionRelay {
                 let hop_count = hop_count.filter(|count| *count < MAX_HOP_COUNT);
                 neighbor.route = Route { hop_count, min_fee_rate };
             }
-            (TransactionMessage::Request(name), Some(_)) => {
+            (TransactionMessage::Request(name), Some(Neighbor { role, route, .. })) => {
+                let is_nearer = matches!(role, Role::ChainPeer)
+                    || route
+                        .hop_count
+                        .is_some_and(|count| Some(count.max(1)) < self.route.hop_count);
+                let max_count = MAX_HOLDER_COUNT - if is_nearer { 0 } else { NEARER_HOLDER_COUNT };
                 let hash = self.select_copy(now, id, name).unwrap_or(name);
                 if let Some(entry) = self.entries.get_mut(&hash)
-                    && entry.add_holder(id)
+                    && entry.add_holder(id, max_count)
                 {
                     self.sent_count += u64::from(entry.sender.is_none());
                     let command = Command::SendTransaction(entry.transaction.clone());
@@ -235,11 +253,23 @@ impl TransactionRelay {
                         && iter_copies(&self.copies, **name).next().is_none()
                 });
                 let requests = unknown.take(max_count).copied().map(TransactionMessage::Request);
+                let previous_count = self.commands.len();
                 self.commands.extend(requests.map(|request| (id, build_command(request))));
+                let count = self.commands.len() - previous_count;
+                self.neighbors.entry(id).and_modify(|neighbor| neighbor.awaited_count += count);
                 return MESSAGE_BYTES + size_of_val(&ids[..]);
             }
-            (TransactionMessage::Part { bytes, is_last }, _) => {
-                return self.handle_part(now, id, &bytes, is_last);
+            (TransactionMessage::Part { bytes, is_last }, neighbor) => {
+                let awaited = neighbor.filter(|neighbor| neighbor.awaited_count > 0);
+                let is_requested = awaited.is_some();
+                awaited.into_iter().for_each(|it| it.awaited_count -= usize::from(is_last));
+                let discarded_bytes = self.handle_part(now, id, &bytes, is_last);
+                self.discard_allowance.refill(now);
+                if !is_requested || !self.discard_allowance.compute_delay(0.0).is_zero() {
+                    return discarded_bytes;
+                }
+                self.discard_allowance.charge(discarded_bytes as f64);
+                return 0;
             }
             (_, None) => {}
         }
@@ -301,7 +331,11 @@ impl TransactionRelay {
             if !self.entries.contains_key(&hash) {
                 self.insert_entry(now, (transaction_id, hash), Some(id), (bytes, reservation));
             }
-            if self.entries.get_mut(&hash).is_some_and(|entry| entry.add_holder(id)) {
+            if self
+                .entries
+                .get_mut(&hash)
+                .is_some_and(|entry| entry.add_holder(id, MAX_HOLDER_COUNT - NEARER_HOLDER_COUNT))
+            {
                 return 0;
             }
         }

@@ -287,3 +287,31 @@ fn bitcoin_peer_that_got_one_copy_is_offered_the_other_also_after_a_reconnect() 
         assert!(delivered == BTreeSet::from(copies.clone()));
     }
 }
+
+#[test]
+fn members_that_request_first_do_not_keep_a_transaction_from_the_network() {
+    for gateway_index in [0, 150] {
+        let mut fleet = Fleet::new(151, &Vec::from_iter((1..=150).map(|index| (0, index))));
+        fleet.add_bitcoin_peer(gateway_index, 1000);
+        fleet.run_for(1);
+        let (id, bytes) = build_transaction(1, 300);
+        fleet.relays[0].submit_transaction(fleet.now, id, bytes);
+        fleet.run_for(1);
+        assert_eq!(fleet.delivered.len(), 1, "{gateway_index}");
+    }
+}
+
+#[test]
+fn requested_transactions_that_do_not_fit_are_waste_only_beyond_what_a_member_can_hold() {
+    for (count, is_waste_expected) in [(120, false), (200, true)] {
+        let ((mut relay, _), now) = (create_relay(), MEMBER_HOLD_TIME);
+        relay.add_peer(PeerId(1), build_capabilities(true, true), false);
+        let (ids, transactions): (Vec<_>, Vec<_>) =
+            (0..count).map(|it| build_transaction(it, 10_000)).unzip();
+        relay.handle_message(now, PeerId(1), TransactionMessage::Announce(ids));
+        let parts = transactions.iter().flat_map(|bytes| split_transaction(bytes));
+        let wasted_bytes: usize =
+            parts.map(|part| relay.handle_message(now, PeerId(1), part)).sum();
+        assert_eq!(wasted_bytes > 0, is_waste_expected, "{count}: {wasted_bytes}");
+    }
+}

@@ -77,14 +77,28 @@ fn wrong_length_or_kind_is_banned() {
     assert_eq!(state, PeerState::Banned);
 }
 
-#[test]
-fn corrupt_body_is_banned() {
+fn run_against_corrupt_body() -> PeerState {
     let text = "body at height|differ from their hashes";
-    let state = run_against(text, |connection, id, mut payload| {
+    run_against(text, |connection, id, mut payload| {
         payload[1000] ^= 1;
         connection.send_payload(id, PayloadKind::Bodies, &payload)
-    });
-    assert_eq!(state, PeerState::Banned);
+    })
+}
+
+#[test]
+fn corrupt_body_is_banned() {
+    assert_eq!(run_against_corrupt_body(), PeerState::Banned);
+}
+
+/// A native frame has no checksum, so a faulty link delivers the same bytes as that liar.
+#[test]
+#[should_panic(expected = "bug 605: corruption in transit bans the sender")]
+fn corrupt_native_body_bans_nobody() {
+    assert_ne!(
+        run_against_corrupt_body(),
+        PeerState::Banned,
+        "bug 605: corruption in transit bans the sender"
+    );
 }
 
 #[test]

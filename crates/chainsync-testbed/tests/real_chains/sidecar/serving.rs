@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use super::fixture::{Host, create_daemon, create_network};
 use crate::daemon::Daemon;
 use crate::full_node::FullNode;
-use crate::mock_peer::{MockClient, TestChain};
+use crate::mock_peer::{MockClient, MockPeer, Reward, TestChain};
 
 #[track_caller]
 fn wait_for_same_state(node: &FullNode, miner: &FullNode) {
@@ -96,4 +96,15 @@ fn getblocks_lists_the_chain() {
         let expected = heights.map(|height| Inventory::Block(chain.get_hash(height))).collect();
         assert_eq!(client.receive_reply(), Some(NetworkMessage::Inv(expected)));
     }
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn upload_rate_does_not_limit_the_full_node() {
+    let chain = TestChain::new(100_000, 200).extend(200, Reward::Valid);
+    let mut host = Host::for_chain(&chain, &[&MockPeer::start(&chain)]);
+    // At this rate, the chain would take 400 s.
+    host.sidecar.config.upload_rate = Some("50kB/s".parse().unwrap());
+    host.start();
+    host.wait_for_chain(&chain);
 }
