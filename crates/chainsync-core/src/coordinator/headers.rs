@@ -13,6 +13,7 @@ impl<S: Storage> Coordinator<S> {
         step: impl FnOnce(&mut HeaderSync, &mut Context<'_, S>) -> T,
     ) -> T {
         let mut context = Context {
+            valid_work: self.get_valid_work(),
             now: self.clock.now(),
             unix_seconds: self.clock.unix_seconds(),
             tree: &mut self.tree,

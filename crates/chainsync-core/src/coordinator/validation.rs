@@ -129,6 +129,10 @@ impl<S: Storage> Coordinator<S> {
         Ok(())
     }
 
+    pub(super) fn get_valid_work(&self) -> Option<Work> {
+        self.validation.as_ref().map(|validation| validation.valid_work)
+    }
+
     /// Blocks up to this height need no work on top.
     fn get_base_height(&self) -> u64 {
         self.commit.durable().committed.height.max(self.tree.get_trusted_height())

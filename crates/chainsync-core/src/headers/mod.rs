@@ -63,6 +63,8 @@ pub(crate) struct Context<'a, S> {
     /// Whether the best chain has long waited for execution. It may fail that just before the
     /// deadline, so lighter chains are fetched meanwhile.
     pub(crate) is_hold_prolonged: bool,
+    /// The most work that is known to be valid, where blocks are validated ahead of their commit.
+    pub(crate) valid_work: Option<crate::Work>,
 }
 
 impl<S: Storage> Context<'_, S> {
@@ -102,7 +104,12 @@ impl<S: Storage> Context<'_, S> {
             cov_mark::hit!(claim_ties_with_a_discarded_branch);
             return true;
         }
-        work > leader.work || (work == leader.work && (is_deep() || tree.trust.awaits_first_source))
+        // It wins if the unvalidated blocks are invalid.
+        let is_rival = self.valid_work.is_some_and(|valid_work| work > valid_work)
+            && anchor.is_satisfied_by(claim.height, work);
+        work > leader.work
+            || is_rival
+            || (work == leader.work && (is_deep() || tree.trust.awaits_first_source))
     }
 }
 
