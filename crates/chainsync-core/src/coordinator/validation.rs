@@ -39,9 +39,8 @@ impl<S: Storage> Coordinator<S> {
     /// offers only such blocks on the chain's own protocol. Must precede the first tick.
     pub fn require_validation(&mut self) {
         self.commit.require_body_checks();
-        let valid_height = self.commit.durable().committed.height;
         let rivals = Rivals::new(&self.commit.durable().rivals, self.tree.get_main_tip());
-        self.validation = Some(Validation { valid_height, rivals, ..Validation::default() });
+        self.validation = Some(Validation { rivals, ..Validation::default() });
     }
 
     /// Forgets the validation of the blocks above `height`, which have left the main log.

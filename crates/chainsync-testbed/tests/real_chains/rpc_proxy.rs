@@ -15,6 +15,8 @@ struct State {
     /// Connections with a lower index stay open and carry nothing.
     silent_count: usize,
     flush_count: usize,
+    /// A call of this method closes its connection.
+    interrupted_method: Option<&'static str>,
 }
 
 pub(crate) struct RpcProxy {
@@ -25,7 +27,11 @@ pub(crate) struct RpcProxy {
 fn forward_bytes(mut input: TcpStream, mut output: TcpStream, index: usize, state: &Mutex<State>) {
     let mut buffer = vec![0; 1 << 16];
     while let Ok(length @ 1..) = input.read(&mut buffer) {
-        let is_flush = String::from_utf8_lossy(&buffer[..length]).contains(r#"["flush"]"#);
+        let text = String::from_utf8_lossy(&buffer[..length]);
+        if state.lock().interrupted_method.is_some_and(|method| text.contains(method)) {
+            break;
+        }
+        let is_flush = text.contains(r#"["flush"]"#);
         state.lock().flush_count += usize::from(is_flush);
         if index >= state.lock().silent_count {
             output.write_all(&buffer[..length]).ok();
@@ -60,6 +66,10 @@ impl RpcProxy {
     pub(crate) fn silence_connections(&self) {
         let state = &mut *self.state.lock();
         state.silent_count = state.accepted_count;
+    }
+
+    pub(crate) fn interrupt_calls(&self, method: Option<&'static str>) {
+        self.state.lock().interrupted_method = method;
     }
 
     /// Counts the calls that made the full node flush.

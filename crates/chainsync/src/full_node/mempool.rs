@@ -21,6 +21,8 @@ use crate::transactions::TransactionRelay;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const FAILURE_DELAY: Duration = Duration::from_secs(2);
+/// Lost or refused calls are reported once no poll has ended without one for this long.
+const TRANSIENT_FAILURE_TIMEOUT: Duration = Duration::from_secs(8);
 /// Listing a large mempool takes at most one part in this many of the time.
 const IDLE_TIME_PER_LIST_TIME: u32 = 20;
 /// A listing that takes longer than this for each id was delayed by something other than its size.
@@ -151,9 +153,12 @@ impl MempoolPoller {
 
     /// Polls until the node stops.
     pub(crate) fn run(mut self) {
+        let mut polled_at = Instant::now();
         while !self.context.link.get_directive().is_stopping {
             let (delay, error) = match self.poll_mempool() {
-                Err(PollError::Rpc(error)) if error.is_transient() => {
+                Err(PollError::Rpc(error))
+                    if error.is_transient() && polled_at.elapsed() < TRANSIENT_FAILURE_TIMEOUT =>
+                {
                     thread::sleep(POLL_INTERVAL);
                     continue;
                 }
@@ -161,8 +166,12 @@ impl MempoolPoller {
                 Ok(delay) => (delay, self.find_fee_error()),
             };
             let describe_error = |error| format!("the full node at {} {error}", self.rpc.address());
+            let has_reply = !matches!(&error, Some(PollError::Rpc(error)) if error.is_transient());
             self.monitor.set_mempool_failure(error.map(describe_error));
             thread::sleep(delay);
+            if has_reply {
+                polled_at = Instant::now();
+            }
         }
     }
 

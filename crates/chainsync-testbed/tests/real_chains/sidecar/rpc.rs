@@ -162,3 +162,19 @@ fn sidecar_flushes_without_scans_and_commits_while_flushes_are_forbidden() {
     host.full_node.restart(&[], &[]);
     wait_until("the pruned blocks are durable", || host.full_node.try_fetch_height() >= Some(184));
 }
+
+#[test]
+#[ignore = "needs litecoind"]
+fn lasting_interruption_of_mempool_calls_is_reported() {
+    let (chain, _source, mut host) = create_network(200);
+    let proxy = insert_proxy(&mut host);
+    host.start();
+    host.wait_for_chain(&chain);
+    for method in [Some("getmempoolinfo"), None] {
+        proxy.interrupt_calls(method);
+        wait_until("the status says whether the call is lost", || {
+            host.sidecar.fetch_text("/status").contains("not answered getmempoolinfo")
+                == method.is_some()
+        });
+    }
+}

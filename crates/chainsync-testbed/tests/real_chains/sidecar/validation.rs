@@ -7,7 +7,7 @@ use chainsync::units::ByteSize;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use super::fixture::{BLOCK_LENGTH, CHECKPOINT_HEIGHT, Host, create_network};
+use super::fixture::{BLOCK_LENGTH, CHECKPOINT_HEIGHT, Host, create_daemon, create_network};
 use crate::daemon::CONFIRMATION_DEPTH;
 use crate::full_node::FullNode;
 use crate::mock_peer::{MockClient, MockPeer, Reward, TestChain};
@@ -371,4 +371,24 @@ fn sidecar_passes_a_lighter_fork_that_exceeds_the_staging_quota() {
     host.sidecar.config.staging_quota = Some(ByteSize(8_000_000));
     host.start();
     host.wait_for_chain(&honest);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn other_client_gets_no_rejected_block_that_was_committed_without_a_full_node() {
+    let chain = TestChain::new(BLOCK_LENGTH, 200)
+        .extend(150, Reward::Valid)
+        .extend(50, Reward::AboveSubsidy);
+    let mut host = Host::for_chain(&chain, &[&MockPeer::start(&chain)]);
+    let table = host.sidecar.config.full_node.take();
+    host.sidecar.config.sidecar = false;
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(200);
+    (host.sidecar.config.sidecar, host.sidecar.config.full_node) = (true, table);
+    host.start();
+    host.wait_for_state(FullNodeState::Rejecting, "at height 151");
+    let mut client = create_daemon(&chain, &[host.listen_address]);
+    client.restart();
+    let status = client.wait_for_status("150 is stored", |status| status.downloaded_height >= 150);
+    assert_eq!(status.header_height, 150);
 }
