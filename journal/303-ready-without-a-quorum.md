@@ -19,6 +19,9 @@ quorum tip for that would give clients a `reorg`.
 29 s after its last heartbeat would have arrived without a delay. The delay is the lesser of two measures: the heartbeat's age by the wall clock, and by how much it
 was slower than that key's fastest one by the monotonic clock, less 1% for drift. So neither a constant offset nor its correction counts.
 
+Its first version rounded the deadline of a first heartbeat of exactly 21 s upward, so the audit's `replayed_heartbeats` case failed in 4 of 16 runs.
+`first_heartbeat_at_the_arrival_timeout_is_not_current` tests that.
+
 **Considered and not built.** The monotonic measure alone would cover a slow follower too. But correcting two signers' clocks by 50 s would then make every follower
 unready for 35 minutes.
 

@@ -178,13 +178,13 @@ impl History {
     fn record_arrival(&mut self, now: Seconds, unix_seconds: u64, signer_seconds: u64) {
         // The first one may be a replay, so it counts from its date.
         let age = unix_seconds.saturating_sub(signer_seconds) as f64;
-        let received_at = if self.received_at.is_none() { now - age } else { now };
+        let first_age = if self.received_at.is_none() { age } else { 0.0 };
         let offset = now * (1.0 - MAX_DRIFT_RATE) - signer_seconds as f64;
         let min_offset = self.min_arrival_offset.map_or(offset, |it| it.min(offset));
         // A constant offset of a clock raises only the age, and its correction only the other term.
         let delay = age.min(offset - min_offset);
-        self.lost_at = (received_at + ARRIVAL_TIMEOUT).min(now - delay + DELAY_TIMEOUT);
-        (self.received_at, self.min_arrival_offset) = (Some(received_at), Some(min_offset));
+        self.lost_at = now + (ARRIVAL_TIMEOUT - first_age).min(DELAY_TIMEOUT - delay);
+        (self.received_at, self.min_arrival_offset) = (Some(now - first_age), Some(min_offset));
         (self.is_current, self.skew) = (now < self.lost_at, None);
     }
 
@@ -309,6 +309,15 @@ mod tests {
         assert_eq!([5.0, 5.1].map(|now| history.is_overdue(now)), [false, true]);
         assert!(history.remove_expired(1077));
         assert_eq!(locate_up_to(&mut history, 17), None);
+    }
+
+    #[test]
+    fn first_heartbeat_at_the_arrival_timeout_is_not_current() {
+        for now in (0..1000).map(|milliseconds| f64::from(milliseconds) / 1000.0) {
+            let mut history = History::default();
+            history.insert(now, 1000 + ARRIVAL_TIMEOUT as u64, build_heartbeat(1000, 1));
+            assert_eq!(history.get_current(), None, "at {now} s");
+        }
     }
 
     #[test]
