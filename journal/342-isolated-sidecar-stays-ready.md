@@ -4,7 +4,7 @@
 
 **Symptom.** 40 s after its only peer had gone, the sidecar was `synced`, and `/readyz` answered 200.
 
-**Cause.** The connection of its own full node counted as a peer that has the committed block.
+**Cause.** The connection of its own full node counted as a peer that has the committed block. As a witness of the time, it also hid `clock_behind`.
 
 **Fix.** No inbound Bitcoin connection of a sidecar counts toward its state.
 

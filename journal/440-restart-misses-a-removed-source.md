@@ -13,4 +13,4 @@ the stored headers count for nothing until a source confirms them, as in 0.3.0.
 **Cost.** Bug 230 is not prevented at the first start after the upgrade.
 
 **Test.** `signer_that_restarts_with_another_role_or_without_a_source_follows_its_lighter_source` in the core's adversary tests covers a removal and a record
-without hashes. The collision and the store of 0.3.0 were checked only on real processes.
+without hashes. `upgrade_that_also_removes_a_source_follows_the_lighter_one` covers a signer's record of 0.3.0. The filter that could collide no longer exists.

@@ -4,10 +4,11 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::process::draw_address;
+use crate::process::{draw_address, wait_until};
 
 #[derive(Default)]
 struct State {
@@ -17,6 +18,9 @@ struct State {
     flush_count: usize,
     /// A call of this method closes its connection.
     interrupted_method: Option<&'static str>,
+    /// From a call of this method on, all traffic is paused.
+    pausing_method: Option<&'static str>,
+    is_paused: bool,
 }
 
 pub(crate) struct RpcProxy {
@@ -30,6 +34,11 @@ fn forward_bytes(mut input: TcpStream, mut output: TcpStream, index: usize, stat
         let text = String::from_utf8_lossy(&buffer[..length]);
         if state.lock().interrupted_method.is_some_and(|method| text.contains(method)) {
             break;
+        }
+        let is_pausing = state.lock().pausing_method.is_some_and(|method| text.contains(method));
+        state.lock().is_paused |= is_pausing;
+        while state.lock().is_paused {
+            thread::sleep(Duration::from_millis(10));
         }
         let is_flush = text.contains(r#"["flush"]"#);
         state.lock().flush_count += usize::from(is_flush);
@@ -70,6 +79,21 @@ impl RpcProxy {
 
     pub(crate) fn interrupt_calls(&self, method: Option<&'static str>) {
         self.state.lock().interrupted_method = method;
+    }
+
+    /// Runs `action` while the first call of `method` after `trigger` is delayed.
+    pub(crate) fn delay_call(
+        &self,
+        method: &'static str,
+        trigger: impl FnOnce(),
+        action: impl FnOnce(),
+    ) {
+        self.state.lock().pausing_method = Some(method);
+        trigger();
+        wait_until("the call is delayed", || self.state.lock().is_paused);
+        action();
+        let state = &mut *self.state.lock();
+        (state.pausing_method, state.is_paused) = (None, false);
     }
 
     /// Counts the calls that made the full node flush.

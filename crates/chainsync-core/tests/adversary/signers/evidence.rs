@@ -317,6 +317,20 @@ fn removal_by_a_restart_keeps_the_prefix_of_a_source_that_is_down() {
 }
 
 #[test]
+fn upgrade_that_also_removes_a_source_follows_the_lighter_one() {
+    let honest = Branch::new(100);
+    let fork = honest.create_fork(60, 105, 1, 1);
+    let mut harness = start_with_lost_source(&[&fork, &honest], 2, false);
+    assert_eq!(harness.get_status().main_tip.hash, fork.hashes[105]);
+    (harness.honest, harness.servers[1]) = (honest.clone(), Server::new(&honest, 1e8));
+    // Release 0.3.0 stores nothing about sources.
+    harness.record.signer = Default::default();
+    let (anchor, sources) = (harness.coordinator.anchor().clone(), vec!["192.0.2.255:1".into()]);
+    harness.restart_node(Config { anchor, sources, ..create_signer_settings().config }, 106);
+    harness.run_to_height(90, 30.0);
+}
+
+#[test]
 fn upgrade_does_not_cut_the_stored_headers_to_a_lagging_source() {
     let honest = Branch::new(105);
     let mut harness = start_with_settings(&[&honest], create_signer_settings());

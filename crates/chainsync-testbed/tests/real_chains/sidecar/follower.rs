@@ -265,3 +265,24 @@ fn mark_is_cleared_although_a_crash_has_lost_the_blocks_above_it() {
     fleet.source.set_chain(&chain);
     fleet.host.wait_for_chain(&chain);
 }
+
+#[test]
+#[ignore = "needs litecoind"]
+fn block_that_the_quorum_adopts_during_a_slow_call_is_not_rolled_back() {
+    let trunk = build_trunk();
+    let (mut fleet, chain) = (Fleet::start(&trunk), trunk.extend(10, Reward::Valid));
+    let proxy = super::rpc::insert_proxy(&mut fleet.host);
+    fleet.host.sidecar.restart();
+    fleet.wait_for_synced_tip(&trunk);
+    let Host { full_node, sidecar, .. } = &fleet.host;
+    let block = serialize_hex(&chain.find_block(&chain.get_hash(201)).unwrap());
+    let submit_block = || _ = full_node.call_rpc::<Value>("submitblock", json!([block]));
+    proxy.delay_call("getrawmempool", submit_block, || {
+        fleet.source.set_chain(&chain);
+        sidecar.wait_for_status("204 is signed", |it| {
+            it.signers.signed_height >= Some(204) && it.downloaded_height == 210
+        });
+    });
+    fleet.host.wait_for_chain(&chain);
+    assert_eq!(full_node.count_tip_updates(chain.get_hash(201)), 1);
+}

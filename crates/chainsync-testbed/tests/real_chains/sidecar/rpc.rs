@@ -20,7 +20,7 @@ fn read_documented_methods() -> String {
     line.unwrap().into()
 }
 
-fn insert_proxy(host: &mut Host) -> RpcProxy {
+pub(super) fn insert_proxy(host: &mut Host) -> RpcProxy {
     let table = host.sidecar.config.full_node.as_mut().unwrap();
     let proxy = RpcProxy::start(table.rpc_address.parse().unwrap());
     table.rpc_address = proxy.address.to_string();

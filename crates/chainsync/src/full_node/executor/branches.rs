@@ -27,13 +27,8 @@ impl FullNodeExecutor {
     ) -> Result<Option<String>, PollError> {
         let Some(hash) = self.rpc.fetch_hash(fork.height)? else { return Ok(None) };
         // Either chain may have changed since the poll began.
-        let format_offered_hash = || {
-            Ok::<_, LoadError>(
-                self.context.reader.chain.format_hash(&self.read_block_id(fork.height)?.hash),
-            )
-        };
         if self.read_block_id(offer.tip.height)? != offer.tip
-            || (fork.is_conflict && format_offered_hash()? == hash)
+            || (fork.is_conflict && self.format_main_hash(fork.height)? == hash)
         {
             return Ok(None);
         }
@@ -51,6 +46,14 @@ impl FullNodeExecutor {
             )
         } else {
             self.save_mempool(tip)?;
+            // The quorum may have adopted the fork during any of those calls.
+            let current = self.monitor.get_offer();
+            let is_adopted =
+                current.tip.height >= fork.height && self.format_main_hash(fork.height)? == hash;
+            let current_fork = Fork::find(tip.height, fork.height - 1, &current);
+            if is_adopted || !current_fork.is_some_and(|fork| fork.is_overruled) {
+                return Ok(None);
+            }
             match self.record_mark_change(self.rpc.invalidate_block(&hash)) {
                 Ok(()) => {
                     tracing::warn!(
@@ -169,7 +172,7 @@ impl FullNodeExecutor {
         let height =
             self.find_known_height(block.height, signed_height.unwrap_or(offer.tip.height))?;
         self.mark_side_branches(block.height, height)?;
-        let hash = self.context.reader.chain.format_hash(&self.read_block_id(height)?.hash);
+        let hash = self.format_main_hash(height)?;
         tracing::info!(height, hash, "clearing the full node's mark on the signers' chain");
         self.has_cleared_marks = true;
         let result = self.rpc.reconsider_block(&hash);

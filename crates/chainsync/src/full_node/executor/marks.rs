@@ -34,19 +34,14 @@ impl FullNodeExecutor {
         marked_height: u64,
         known_height: u64,
     ) -> Result<(), PollError> {
-        let format_hash = |height| {
-            Ok::<_, PollError>(
-                self.context.reader.chain.format_hash(&self.read_block_id(height)?.hash),
-            )
-        };
         for tip in allow_forbidden(self.rpc.fetch_branch_tips())?.unwrap_or_default() {
             let mut hash = tip.hash;
             for height in (marked_height..tip.height).rev() {
                 let Some(parent) = allow_forbidden(self.rpc.fetch_parent_hash(&hash))? else {
                     break;
                 };
-                if height <= known_height && parent == format_hash(height)? {
-                    if height < known_height && hash != format_hash(height + 1)? {
+                if height <= known_height && parent == self.format_main_hash(height)? {
+                    if height < known_height && hash != self.format_main_hash(height + 1)? {
                         self.rpc.invalidate_block(&hash)?;
                     }
                     break;

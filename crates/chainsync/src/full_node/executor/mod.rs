@@ -323,6 +323,10 @@ impl FullNodeExecutor {
         Ok(BlockId { height, hash: self.context.reader.read_headers(height, 1)?.get(0).hash })
     }
 
+    fn format_main_hash(&self, height: u64) -> Result<String, LoadError> {
+        Ok(self.context.reader.chain.format_hash(&self.read_block_id(height)?.hash))
+    }
+
     /// Tells the coordinator where the full node is, after either has started or the full node has
     /// lost blocks. A position counts as durable, and is at most the commit limit.
     fn report_position(
