@@ -21,7 +21,8 @@ down from the next one. The inventory makes the first walk, before the node is r
 Skipping over a corrupt record was rejected: a lost page tears the record at its end, so that is where a stale range hides.
 
 **Cost.** One more small read for each read of headers, two for committed ones, and up to 257 headers for each API read. Each start
-reads the header file in the background. While a committed header is corrupt, the API answers 503 below it too, and `anchor export`
+reads the header file in the background: with 2,000,000 headers and a cold cache, three starts were ready after 1.9 to 2.3 s instead of
+0.15 to 0.17 s, and the first commit still came after 0.1 s. While a committed header is corrupt, the API answers 503 below it too, and `anchor export`
 and a `rewind` below it fail.
 
 **Tests.** `records_of_a_replaced_branch_are_never_served_and_are_repaired`, the three `header_that_*_stale_*` tests, and

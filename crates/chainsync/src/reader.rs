@@ -104,14 +104,16 @@ impl BlockReader {
         self.request_repair(error);
     }
 
+    /// Whether the block at `height` is committed and not pruned.
+    pub(crate) fn is_body_required(&self, height: u64) -> bool {
+        let state = self.store.with(Store::get_commit_state);
+        state.is_some_and(|state| height <= state.committed.height && state.holds_body(height))
+    }
+
     fn is_committed_body_missing(&self, height: u64) -> bool {
-        let is_required = || {
-            let state = self.store.with(Store::get_commit_state);
-            state.is_some_and(|state| height <= state.committed.height && state.holds_body(height))
-        };
-        is_required()
+        self.is_body_required(height)
             && matches!(LoadPlan::new(self, height, 1, 0), Err(LoadError::Missing { .. }))
-            && is_required()
+            && self.is_body_required(height)
     }
 
     /// Logs and counts `error` if it is about a record, which the store must have.

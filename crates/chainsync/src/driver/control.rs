@@ -85,8 +85,8 @@ impl Control {
         Ok(StoredBody { header, bytes: lease.into_body(height) })
     }
 
-    /// Calls `load` with `height` and the committed height, and refuses what a follower has only
-    /// staged. The status is read first, so that a block that a reorg replaces is not called committed.
+    /// Calls `load` with `height` and the committed height, and refuses what is above the offered
+    /// tip. The status is read first, so that a block that a reorg replaces is not called committed.
     fn read_offered<T>(
         &self,
         height: u64,
@@ -96,11 +96,13 @@ impl Control {
         result.map_err(|error| self.convert_error(error, height))?;
         let deadline = Instant::now() + STATUS_TIMEOUT;
         loop {
-            let (is_follower, committed_height, offered_tip) = {
+            let (has_hidden_blocks, committed_height, offered_tip) = {
                 let status = &self.status.borrow().sync;
-                (status.signers.is_follower(), status.committed.height, status.offered_tip)
+                let has_hidden_blocks =
+                    status.signers.is_follower() || status.offered_tip != status.main_tip;
+                (has_hidden_blocks, status.committed.height, status.offered_tip)
             };
-            if !is_follower || height <= committed_height {
+            if !has_hidden_blocks || height <= committed_height {
                 return load(self, height, committed_height);
             } else if height > offered_tip.height {
                 return Err(ReadError::NotFound { height });
@@ -122,6 +124,12 @@ impl Control {
         let is_being_repaired = self.components.reader.request_repair(&error);
         match error {
             LoadError::Missing { .. } if is_being_repaired => ReadError::Corrupt { height },
+            // The first read of its index entry failed, or preceded its commit.
+            LoadError::Missing { .. } if self.components.reader.is_body_required(height) => {
+                ReadError::Unavailable {
+                    reason: format!("the body at height {height} was not located"),
+                }
+            }
             LoadError::Missing { .. } => ReadError::NotFound { height },
             LoadError::CorruptHeader { .. } | LoadError::CorruptBody { .. } => {
                 ReadError::Corrupt { height }

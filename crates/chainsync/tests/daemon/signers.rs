@@ -505,3 +505,19 @@ fn keygen_and_init_set_up_a_signer_and_bad_keys_are_refused() {
         assert!(!output.contains(&secret[1..20]));
     }
 }
+
+#[test]
+fn signer_serves_no_header_above_its_tip() {
+    let source = &Branch::mine(51);
+    let archive = &Archive::start(source);
+    let mut signer = Signers::start(source, &[archive]).members.remove(0);
+    signer.assert_synced(source, 41);
+    signer.wait_for_header(source, 51);
+    let silent_source = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    signer.installation.config.sources = vec![silent_source.local_addr().unwrap().to_string()];
+    signer.daemon.reload(&signer.installation);
+    wait_until("the tip falls", || {
+        signer.daemon.get_json::<serde_json::Value>("/unconfirmed")["tip"]["height"] != 51
+    });
+    assert_eq!(signer.get_header_hash(51), None);
+}

@@ -124,10 +124,13 @@ fn released_installations_start_unchanged_and_lose_nothing() {
         ] {
             assert_eq!(actual[key], expected[key], "{key} of {name}");
         }
+        // A signer offers no staged block before a source confirms it. `verify` reads those.
+        let tip_height = if expected["signing_key"].is_string() { 25 } else { 30 };
+        assert_eq!(daemon.get_json::<Value>("/unconfirmed")["tip"]["height"], tip_height);
         for height in status.first_body_height..=30 {
             assert_eq!(
                 daemon.get_response(&format!("/unconfirmed/blocks/{height}")).status(),
-                200,
+                if height <= tip_height { 200 } else { 404 },
                 "{height}"
             );
         }

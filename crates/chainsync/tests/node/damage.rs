@@ -396,3 +396,28 @@ fn checkpoint_at_a_corrupt_header_is_compared_after_the_repair() {
         }
     }
 }
+
+#[test]
+fn transient_index_error_never_makes_a_committed_block_absent() {
+    let (chain, executor_directory) = (TestChain::generate(10, |_| 500), create_directory());
+    let file_system = MemoryFileSystem::new(1, true);
+    let start_node = |peers: &[_]| {
+        let node = chain.describe_server(Path::new("/data"), peers);
+        let executor = create_executor(executor_directory.path());
+        node.file_system(Arc::new(file_system.clone())).start(executor).unwrap()
+    };
+    let node = start_node(&[start_honest_peer(&chain)]);
+    chain.wait_for_tip(&node);
+    stop_node(&node);
+    let node = start_node(&[]);
+    let reader = std::thread::spawn(move || {
+        (0..50_000).filter(|_| node.read_body(5) == Err(ReadError::NotFound { height: 5 })).count()
+    });
+    for index in (0..100).cycle().take_while(|_| !reader.is_finished()) {
+        match index {
+            0..50 => file_system.make_page_unreadable(Path::new("/data/index"), 0).unwrap(),
+            _ => file_system.make_pages_readable(),
+        }
+    }
+    assert_eq!(reader.join().unwrap(), 0);
+}
