@@ -12,6 +12,8 @@ checkpoint to add, and attaches the engine as soon as the selected chain has its
 
 **What remains.** The node does not leave the heavier branch by itself. It cannot tell this case from an engine on a lighter fork without
 executing the other branch, which the engine cannot do, so safety wins over progress.
+`wiped_node_learns_whether_a_heavier_branch_is_valid_only_after_a_rollback` runs both cases: the inputs are the same up to the stall, and
+the right commits above the fork differ.
 
 **Tests.** `engine_on_another_branch_waits_for_a_checkpoint`. `engine_on_another_branch_is_refused` now has a checkpoint, and the
 simulator no longer accepts any exit. `wiped_node_follows_its_executor_past_a_heavier_invalid_branch` is the expected failure for what remains.
