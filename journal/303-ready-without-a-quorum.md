@@ -16,23 +16,24 @@ The two limits differ on purpose. A heartbeat can wait 20 s behind a large body 
 quorum tip for that would give clients a `reorg`.
 
 **Second fix.** A liar that was the only path could still release genuine heartbeats 14 s apart, for as long as they were fresh. A signer now also counts as lost
-29 s after its last heartbeat would have arrived without a delay. The delay is the lesser of two measures: the heartbeat's age by the wall clock, and by how much it
+42 s after its last heartbeat would have arrived without a delay. The delay is the lesser of two measures: the heartbeat's age by the wall clock, and by how much it
 was slower than that key's fastest one by the monotonic clock, less 1% for drift. So neither a constant offset nor its correction counts.
 
 Its first version rounded the deadline of a first heartbeat of exactly 21 s upward, so the audit's `replayed_heartbeats` case failed in 4 of 16 runs.
 `first_heartbeat_at_the_arrival_timeout_is_not_current` tests that.
 
 **Considered and not built.** The monotonic measure alone would cover a slow follower too. But correcting two signers' clocks by 50 s would then make every follower
-unready for 35 minutes.
+unready for over 10 minutes.
 
-**Cost.** A follower at the tip is unready at times if consecutive bodies each delay the heartbeats by over 13 s. A signer whose clock suddenly falls 27 to 60 s behind
-counts as lost until it is corrected, or for up to an hour.
+**Failed attempt.** A limit of 29 s made a follower with no liar unready for 59 of 130 s in place of 19, when each heartbeat waited 19.5 s as behind a large body.
 
-**What remains.** A slow local clock adds its lag to the 29 s, and a delay that exists from the follower's start or grows by under 1% is taken for a clock offset.
+**Cost.** A signer whose clock suddenly falls 40 to 60 s behind counts as lost until it is corrected, or for up to 35 minutes.
+
+**What remains.** A slow local clock adds its lag to the 42 s, and a delay that exists from the follower's start or grows by under 1% is taken for a clock offset.
 These give the follower the same inputs as signers with the offsets that it must tolerate. Only a challenge that the signers answer could tell them apart.
 
 **Test.** `follower_reports_a_lost_quorum_within_30_seconds_despite_replays_and_a_slow_clock` in the core's adversary tests. The original case
 is now unready after 21 s.
 `liar_that_delays_heartbeats_does_not_keep_a_follower_ready` covers the second fix. `constant_drifting_or_corrected_clock_offset_is_no_delay` and the expected failure
 `liar_that_delays_heartbeats_does_not_keep_a_follower_with_a_slow_clock_ready` need opposite answers to the same inputs.
-On real processes, a follower behind such a liar was ready for 75 s before and 35 s after; with a clock 50 s slow, for 136 s and 97 s.
+On real processes, a follower behind such a liar was ready for 75 s before and 51 s after; with a clock 50 s slow, for 136 s and 116 s.

@@ -68,7 +68,7 @@ pub enum StallReason {
     #[error(
         "no source has the signed block at height {height}, and one has a chain with more work \
          that forks at height {fork_height}; to stay, add a source on the signed chain; to \
-         switch, rewind every node and replace the keys"
+         switch, rewind every node and replace the keys before it starts again"
     )]
     SourcesOnFork { fork_height: u64, height: u64 },
     #[error(

@@ -17,7 +17,8 @@ const SKEW_LIFETIME: Seconds = 15.0;
 /// A signer counts as lost after this long without a new heartbeat. The stall follows within 30 s.
 const ARRIVAL_TIMEOUT: Seconds = 21.0;
 /// It also counts as lost this long after its last heartbeat would have arrived without a delay.
-const DELAY_TIMEOUT: Seconds = 29.0;
+/// Both that heartbeat and the next may wait behind a large body.
+const DELAY_TIMEOUT: Seconds = 2.0 * ARRIVAL_TIMEOUT;
 /// The rate at which a signer's clock may fall behind without counting as a delay.
 const MAX_DRIFT_RATE: f64 = 0.01;
 /// The other signers have this long to reach the heights that one names. It exceeds a hold.

@@ -3,7 +3,7 @@
 use chainsync_core::{CommitState, SignerRecord, SourceTip, Work};
 use chainsync_store::fs::memory::Tail;
 
-use crate::fixtures::Disk;
+use crate::fixtures::{Disk, build_path};
 
 #[test]
 fn signer_record_survives_a_power_cut() {
@@ -20,6 +20,22 @@ fn signer_record_survives_a_power_cut() {
         let state = CommitState { signer, ..chain.build_state(10, 1) };
         disk.open().commit(&state).unwrap();
         disk.file_system.cut_power(Tail::Lost);
+        assert_eq!(disk.open().get_commit_state(), state);
+    }
+}
+
+#[test]
+fn signer_record_survives_a_corrupt_or_unreadable_page() {
+    for (offset, is_unreadable) in [(0, false), (0, true), (4096, false), (4096, true)] {
+        let (disk, chain) = Disk::with_chain(0, 10);
+        let signer = SignerRecord { quorum_height: Some(12), ..SignerRecord::default() };
+        let state = CommitState { signer, ..chain.build_state(10, 1) };
+        disk.open().commit(&state).unwrap();
+        let (file_system, path) = (&disk.file_system, &build_path("signer"));
+        match is_unreadable {
+            true => file_system.make_page_unreadable(path, offset).unwrap(),
+            false => file_system.corrupt_file(path, |bytes| bytes[offset] ^= 1).unwrap(),
+        }
         assert_eq!(disk.open().get_commit_state(), state);
     }
 }

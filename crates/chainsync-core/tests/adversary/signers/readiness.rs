@@ -233,7 +233,7 @@ fn compute_falling_offset(second: i64) -> i64 {
 
 #[test]
 fn constant_drifting_or_corrected_clock_offset_is_no_delay() {
-    let cases: [fn(i64) -> i64; _] = [|_| -50, |_| 50, |it| -28 - it / 100, compute_falling_offset];
+    let cases: [fn(i64) -> i64; _] = [|_| -50, |_| 50, |it| -41 - it / 100, compute_falling_offset];
     for (index, get_offset) in cases.into_iter().enumerate() {
         assert!(!run_with_heartbeat_offsets(400, get_offset)[5..].contains(&false), "case {index}");
     }
