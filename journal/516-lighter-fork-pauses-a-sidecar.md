@@ -11,10 +11,11 @@ then win. The sidecar cannot tell this case from 209, so safety wins.
 **No fix exists for the pause.** `withheld_bodies_decide_which_branch_is_committed` runs two cases that look the same during it, and need different commits.
 Discounting a rival that withholds its first body is bug 239: an honest peer that is down sends none either.
 
-**Attempt at the quota.** I counted the connected bodies above the fork against `staging_quota`. The download then stops before the valid chain has the
-fork's work, no commit frees the quota, and the pause never ends: `sidecar_passes_a_lighter_fork_that_exceeds_the_staging_quota` fails. That is worse, so it was undone.
+**Attempt at the quota.** I counted the connected bodies above the fork against `staging_quota`. That alone bounds nothing, because the
+next body fits whatever the quota. Without that rule too, the download stopped at block 127 of the 160 required, before the valid chain had the
+fork's work. No commit then frees the quota, so the pause never ends: `sidecar_passes_a_lighter_fork_that_exceeds_the_staging_quota` fails. That is worse, so it was undone.
 
 **Not built.** Discarding those bodies once the full node has flushed them. An archive keeps them anyway, so only a pruned sidecar would gain. The store prunes only
 below one height, and the committer treats every block below that height as final, which these are not.
 
-**Expected failure.** `headers_of_a_lighter_fork_do_not_pause_commits`.
+**Expected failures.** `headers_of_a_lighter_fork_do_not_pause_commits` and `lighter_fork_keeps_the_uncommitted_bodies_within_the_staging_quota`.

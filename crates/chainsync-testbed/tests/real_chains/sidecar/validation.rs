@@ -392,3 +392,20 @@ fn other_client_gets_no_rejected_block_that_was_committed_without_a_full_node() 
     let status = client.wait_for_status("150 is stored", |status| status.downloaded_height >= 150);
     assert_eq!(status.header_height, 150);
 }
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 516: staging_quota is exceeded")]
+fn lighter_fork_keeps_the_uncommitted_bodies_within_the_staging_quota() {
+    let base = TestChain::new(400_000, 170).extend(110, Reward::Valid);
+    let source = MockPeer::start(&base.extend(60, Reward::Valid).withhold_bodies_above(155));
+    let liar = MockPeer::start(&base.extend(50, Reward::OtherValid).withhold_bodies_above(110));
+    let mut host = Host::for_chain(&base, &[&source, &liar]);
+    host.sidecar.config.staging_quota = Some(ByteSize(20 * 400_000));
+    host.start();
+    let status = host.sidecar.wait_for_status("the download ends", |it| {
+        it.committed_height >= 110 && (it.downloaded_height == 155 || it.stall_code.is_some())
+    });
+    let count = status.downloaded_height - status.committed_height;
+    assert!(count <= 21 + CONFIRMATION_DEPTH, "bug 516: staging_quota is exceeded: {count} bodies");
+}
