@@ -238,6 +238,20 @@ fn flooding_members_lose_their_allowance_on_a_slow_link() {
     }
 }
 
+/// The first peer to finish its piece becomes fully trusted, and gets a copy of another piece.
+#[test]
+fn nearly_complete_pieces_are_not_closed_for_a_more_trusted_peer() {
+    let scenario = "seed = 41000453
+        chain = { protocol = 'native', blocks = 14, confirmation_depth = 2, body_size = { distribution = 'fixed', mean = '4368012B', max = '4368012B' } }
+        node = { downlink = '2.331Mbit/s', anchor = 'checkpoint', anchor_height = 12 }
+        peers = [
+            { behavior = 'honest', bandwidth = '2.066Mbit/s', latency = '19ms' },
+            { count = 22, behavior = 'honest', bandwidth = '0.326Mbit/s', latency = ['1ms', '100ms'] },
+        ]";
+    let report = run_scenario(toml::from_str(scenario).unwrap(), Duration::from_millis(2)).unwrap();
+    assert_eq!(report.violation, None);
+}
+
 #[track_caller]
 fn assert_progress_on_slow_link(seconds: (u64, u64), liars: &str) {
     match find_violation_on_slow_link(seconds, liars, 20) {

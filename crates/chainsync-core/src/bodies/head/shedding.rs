@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::capacity::SETTLING_TIME;
 use super::plan::{Plan, is_adequate};
+use super::progress::{Progress, collect_progress};
 use super::{CRITICAL_GAP, FAN_OUT, LONG_GAP, RECONNECT_TIME};
 use crate::PeerId;
 use crate::bodies::pass::Pass;
@@ -19,6 +20,19 @@ const UNTRUSTED_GAP: Seconds = 6.0;
 const MAX_SLOWDOWN: f64 = 1.1;
 /// A transfer that needs the link for less than this is left to finish.
 const MIN_SHED_TIME: Seconds = 0.05;
+
+/// Iterates over the peers that complete pieces of the head run within `max_arrival`. The primary
+/// copy would have to repeat those if they were closed.
+fn iter_imminent_piece_senders(pass: &Pass, max_arrival: Seconds) -> impl Iterator<Item = PeerId> {
+    let height = pass.admission.height;
+    let parts = pass.window().iter_heights(height..height + 1).filter(|it| it.part().is_some());
+    let copies = parts.filter_map(|part| {
+        collect_progress(pass.now(), pass.context.peers, part)
+            .into_iter()
+            .find(Progress::is_receiving)
+    });
+    copies.filter(move |it| it.transfer.arrival < max_arrival).map(|it| it.attempt.peer)
+}
 
 impl Plan {
     /// Returns the part of the link that a transfer from the peer `id` takes, if each sender of the
@@ -99,7 +113,8 @@ impl Plan {
         let trials = self.copies.iter().filter(|it| !it.progress.has_had_trial(pass));
         let earliest = self.iter_arriving().min_by_key(|it| it.arrival.to_bits());
         let imminent = earliest.filter(|it| 2.0 * it.arrival < primary.min_arrival);
-        let exempt_ids: BTreeSet<_> = trials.chain(imminent).map(|it| it.senders[0]).collect();
+        let mut exempt_ids: BTreeSet<_> = trials.chain(imminent).map(|it| it.senders[0]).collect();
+        exempt_ids.extend(iter_imminent_piece_senders(pass, primary.min_arrival / 2.0));
         let mut others = Vec::new();
         for (id, peer, source) in pass.iter_peers().filter(|it| self.is_competing(pass, it.0)) {
             let (link, height) = (peer.link(), source.requests.values().next().map(|it| it.height));
