@@ -17,6 +17,28 @@ this applies after 2 s, and also while no copy of the block gets through.
 
 That is far less than the half that `late-head.md` estimates to be avoidable.
 
+The 81 failures of the seeds 41000000 to 41000999 at `606a038` were then classified. The first two rows go by the behaviors drawn, and the others by traces, except for one seed with only slow honest peers.
+
+| Cause | Seeds |
+| --- | --- |
+| Liars that break off or corrupt replies | 52 |
+| The same beside flooders or fake members | 15 |
+| The adequate peer is not found, or not kept, among 23 to 89 others whose bodies are slower | 8 |
+| Floods of long messages, which count only once complete, and whose senders are dialed again (41000419, 41000668) | 2 |
+| Floods of announcements (41000260, 41000967). The simulator delivers short frames at once and charges the link later, which overstates these | 2 |
+| A copy that drips too slowly to be measured stays the primary (41000671) | 1 |
+| No liar: a peer that became fully trusted displaced 15 pieces that were 70% complete, and was too slow alone (41000453) | 1 |
+
+The last is fixed: pieces that end within half of the primary copy's time are not closed. Real processes did not show it, with gaps of 20 s before and 22 s after.
+Test: `nearly_complete_pieces_are_not_closed_for_a_more_trusted_peer`. These attempts were built and removed. The baselines differ, because other fixes came in between:
+
+| Attempt | Failures of 1,000 | Why it was removed |
+| --- | --- | --- |
+| Dial no flooder while any copy of the next block arrives | 82 to 76 | One dripping liar then keeps out an honest peer that once sent a large message unasked |
+| The same from the second flood | 82 to 81 | No gain |
+| The same while a timely copy arrives on a link that is known to be slow | 82 to 83 | No gain |
+| Take a copy below a fifth of an equal share for limited by its peer | 88 to 88 | No gain |
+
 **Still open:**
 
 - 135 of the 155 have liars that break off or send wrong bodies. With N of them, a link time T for a reply and an honest time H for a body, no order finds the honest peer in time

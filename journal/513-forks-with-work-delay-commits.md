@@ -14,3 +14,6 @@ best chain does not separate the cases, because liars can share a fork and only 
 `wait_for_forks_with_most_of_the_work_is_a_stall_that_ends_with_their_headers` bounds the wait. Its first bound of 45 s overlooked that bodies share the link.
 `forks_with_most_of_the_work_take_the_link_only_for_one_copy` bounds the traffic. The model tester of this change found that a synced node did not report the
 wait; `contest_beyond_the_deadline_stalls_a_synced_node` covers that.
+
+**Little work is enough.** In seed 64000356 of the `slowest` profile, on an idle link, two liars drip forks of which 44% and 11% of the honest headers are verified.
+The second one's first conflicting header comes shortly before the deadline, and its contest counts from there. The gap exceeds 30 s.
