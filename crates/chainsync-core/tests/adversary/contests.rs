@@ -1,5 +1,7 @@
 //! Challengers arrive after the hold has released blocks that are not yet committed.
 
+mod identical_inputs;
+
 use std::rc::Rc;
 
 use chainsync_core::wire::{Claim, Message};
