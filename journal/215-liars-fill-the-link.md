@@ -22,3 +22,6 @@ headers earn the reduced share (`earlier_rate_of_the_link_does_not_hide_that_lia
 
 **Tests.** `liars_that_fill_the_link_only_delay_the_honest_chain`, `restart_does_not_end_the_hold_of_a_proof_that_liars_slow_down`.
 `liars_with_a_quarter_of_the_work_keep_the_progress_promise` bounds the cost.
+
+A full link can also delay the first conflicting reply; [216](216-late-honest-peer.md) has that fix.
+`forks_that_fill_the_link_equal_a_proof_that_they_slow_down` shows by two worlds with identical inputs that the cost is unavoidable.

@@ -23,3 +23,4 @@ and received bytes are the same in both. Promise 4 requires the commit there wit
 by the work rule at all. Only a further trusted input separates them: a checkpoint, a quorum of signers, or an authenticated clock.
 
 **Test.** `quarter_rate_fork_fails_under_a_slow_clock` in the work rule's tests, expected to fail.
+`quarter_rate_fork_under_a_slow_clock_equals_the_honest_chain_of_an_earlier_time` runs a node in both worlds, and compares its inputs.

@@ -23,3 +23,4 @@ only set the price. Checkpoints give "never", and so do signers for a follower w
 checkpoint, and without one, about `min_chain_work` in total.
 
 **Tests.** `lighter_fork_fails_without_an_honest_peer` and `chain_that_a_forger_mined_from_genesis_fails_without_a_checkpoint` in the work rule's tests, both expected to fail.
+`fork_of_an_eclipse_equals_an_honest_chain_with_fewer_miners` runs a node in both worlds, with and without a checkpoint, and compares its inputs.

@@ -15,6 +15,4 @@ When a fork then overtook it, its conflict counted as new, and so as too late.
 
 **Tests.** `proof_that_a_fork_overtakes_after_the_deadline_keeps_its_hold`, `lead_changes_on_a_full_link_let_no_fork_win`.
 
-**Open.** The other five failures of those 900 seeds (73, 118, 212, 865, 894) use the Bitcoin protocol. The honest peer is connected from the start, but
-its part of a slow link completes no conflicting reply of up to 2,000 headers by the deadline. That is the open part of bug 216:
-`honest_peer_whose_conflicting_reply_a_full_link_delays_gets_its_time` is expected to fail. Waiting for unverified bytes was not built, because a liar without any work could then exceed 30 s.
+The other five failures of those 900 seeds (73, 118, 212, 865, 894) were bug [216](216-late-honest-peer.md).

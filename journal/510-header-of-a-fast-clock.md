@@ -15,3 +15,4 @@ both, falling back would commit a lighter fork.
 
 **Tests.** `headers_that_a_fast_clock_accepted_stall_nothing_after_its_correction`. `heavier_future_chain_of_a_liar_does_not_stop_commits` and
 `heavier_chain_without_bodies_does_not_stop_commits` are expected to fail.
+`withheld_bodies_equal_an_honest_chain_whose_bodies_are_out_of_reach` shows the two worlds of the first case.

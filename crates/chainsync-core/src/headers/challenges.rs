@@ -180,8 +180,9 @@ impl HeaderSync {
             let fork = tree.find_common_ancestor(pin, tip);
             // Genesis need not have the difficulty at which mining starts.
             let read_work = || {
-                let header = tree.read_ancestor(pin, fork.id.height.max(1)).ok().flatten();
-                tree.read_header_work(header.or_else(|| tree.read_ancestor(tip, 1).ok()?)?)
+                [pin, tip].into_iter().find_map(|node| {
+                    tree.read_header_work(tree.read_ancestor(node, fork.id.height.max(1)).ok()??)
+                })
             };
             let key = (fork.id, pin.log);
             works

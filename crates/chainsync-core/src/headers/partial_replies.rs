@@ -91,7 +91,11 @@ impl HeaderSync {
         let prefix = job.prefix.or_else(|| job.find_parent(tree, batch).map(create_prefix));
         let parent_hash = tree.chain().parse_header(batch.header(0)).parent;
         let Some(prefix) = prefix.filter(|it| it.last.hash == parent_hash) else { return Ok(()) };
-        let Some(link) = tree.find_link(prefix.last, batch)? else { return Ok(()) };
+        let Some(link) = tree.find_link(prefix.last, batch)? else {
+            // The tree has dropped the earlier parts, which the reply's buffer still has.
+            job.prefix = None;
+            return Ok(());
+        };
         let extension = tree.extend(link, batch, context.unix_seconds)?;
         let (last, new_count) = (extension.last, prefix.new_count + extension.new_count);
         let linked_count = (last.id.height - prefix.last.height) as usize;

@@ -304,3 +304,70 @@ fn known_headers_in_a_slow_reply_do_not_use_up_the_hold() {
     let mut harness = Harness::new(settings, &honest, servers);
     assert_honest_chain_wins(&mut harness, 23.0);
 }
+
+/// Returns a server that claims the most work, and closes the connection a second after each request.
+fn create_bare_claimant(honest: &Rc<Branch>) -> Server {
+    let claim =
+        Claim { hash: Some(BlockHash([1; 32])), work: Some(Work::MAX), ..honest.create_claim() };
+    Server { claim, ..Server::new(honest, 1e6) }.with_script(|_, _| vec![(1.0, Reply::Close)])
+}
+
+#[test]
+fn bare_claimants_that_take_turns_keep_the_progress_promise() {
+    for interval in [7, 19, 23] {
+        let honest = Branch::new(3000);
+        let servers = vec![Server::new(&honest, 10e6), create_bare_claimant(&honest)];
+        let mut harness = Harness::new(Settings::default(), &honest, servers);
+        let mut heights = Vec::new();
+        for second in 1..=120 {
+            heights.push(harness.get_status().committed.height);
+            harness.run_for(1.0);
+            if second % interval == 0 {
+                harness.servers.push(create_bare_claimant(&honest));
+                list_all_servers(&mut harness);
+            }
+        }
+        assert!(heights.windows(15).any(|it| it[0] > 0 && it[0] == it[14]), "{heights:?}");
+        assert!(heights.windows(30).all(|it| it[0] < it[29]), "every {interval} s: {heights:?}");
+    }
+}
+
+/// The fork connects after 22 s, and sends a quarter of the honest work in 10 s.
+#[test]
+#[should_panic(expected = "bug 513")]
+fn late_fork_with_a_quarter_of_the_work_keeps_the_progress_promise() {
+    let honest = Branch::new(20_000);
+    let servers = vec![Server::new(&honest, 50e6), create_bare_claimant(&honest)];
+    let mut harness = Harness::new(Settings::default(), &honest, servers);
+    harness.run_for(22.0);
+    let fork = honest.create_fork(0, 5000, 1, 1);
+    let claim = Claim { work: Some(Work::MAX), ..fork.create_claim() };
+    harness.servers.push(Server { claim, ..Server::new(&fork, 500.0 * HEADER_LENGTH as f64) });
+    list_all_servers(&mut harness);
+    harness.run_for(8.0);
+    let height = harness.get_status().committed.height;
+    harness.run_to_height(1, 6.0);
+    assert!(height > 0, "bug 513: no commit for 30 s");
+}
+
+/// The fork replaces the honest headers after 15 s. They need 18 s again, and earn no contest time.
+#[test]
+fn reorg_that_drops_corrupt_headers_of_a_proof_sets_a_new_deadline() {
+    cov_mark::check!(reorg_drops_a_corrupt_suffix);
+    let honest = Branch::new(19_500).create_fork(19_500, 20_000, 100_000, 0);
+    let fork = honest.create_fork(0, 19_000, 2000, 1);
+    let forger = Server::new(&fork, 1e8).with_script(move |now, request| match *request {
+        _ if now < 15.0 => vec![(0.2, Reply::Close)],
+        _ => vec![(0.0, build_reply(&fork, request))],
+    });
+    let claim = Claim { last_body_height: Some(0), ..honest.create_claim() };
+    let server = Server { claim, ..Server::new(&honest, (20_000 * HEADER_LENGTH) as f64 / 18.0) };
+    let mut harness = Harness::new(Settings::default(), &honest, vec![server, forger]);
+    harness.run_for(15.0);
+    harness.coordinator.storage_mut().corrupt_height = Some(14_001);
+    while harness.get_status().counters.reorgs == 0 {
+        harness.run_for(0.01);
+    }
+    harness.coordinator.storage_mut().corrupt_height = None;
+    assert_honest_chain_wins(&mut harness, 22.0);
+}

@@ -56,10 +56,10 @@ fn honest_peer_whose_conflicting_reply_a_full_link_delays_gets_its_time() {
 }
 
 /// In these seeds, a fork passes the honest pin at the deadline (300, 914), a slow lookahead reply
-/// has the fork (2499), and a corrupt record drops a proof that is over 24 s old (2900).
+/// has the fork (2499), and a corrupt record or the spool quota drops a part of the proof (2900, 71236).
 #[test]
 fn slowed_proof_that_has_not_reached_its_fork_keeps_its_hold() {
-    for seed in [300, 914, 2499, 2900] {
+    for seed in [300, 914, 2499, 2900, 71_236] {
         let result = run_profile_seed(Profile::FullLink, seed).map(|it| it.exposed_seed_count);
         assert_eq!(result, Ok(1), "seed {seed}");
     }
