@@ -19,7 +19,8 @@ Every seed is kept, and each test now requires a coverage mark at its fault, or 
 | Seeds that no longer reach their fault | What reaches it now |
 | --- | --- |
 | 14052352, 19045203 | A directed case in the same test, which fails without the fix |
-| 2007050, 3011587, 8075098 | Added seeds. They hit the mark, but pass with the fix disabled, as did every other fresh seed that was tried |
+| 3011587 | `reorg_that_drops_corrupt_headers_of_a_proof_sets_a_new_deadline`, which fails without the fix |
+| 2007050, 8075098 | Added seeds. They hit the mark, but pass with the fix disabled, as did every other fresh seed that was tried |
 | 1002761, 1004266, 1031747, 5000649, 8085761 | Another original seed of the same test |
 | 8012545 | `flooding_members_lose_their_allowance_on_a_slow_link` hits the mark, but passes with the fix disabled. None of 3,100 fresh seeds hit it |
 

@@ -1,6 +1,9 @@
 //! Tells peers which headers and bodies this node can serve.
+//!
+//! A peer does not see this node's challengers, and would commit the blocks that are held for them.
+//! So no further header or body above the commit limit is announced meanwhile.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map};
 use std::ops::RangeInclusive;
 
 use rangemap::RangeInclusiveSet;
@@ -30,6 +33,8 @@ pub(crate) struct Inventory {
     pub(crate) first_body_height: u64,
     /// If not, the main log is still moving to the best chain, and a new tip is not urgent.
     pub(crate) is_selection_complete: bool,
+    /// See [`Announcer::compute_max_heights`].
+    pub(crate) max_body_height: u64,
 }
 
 /// The last claim for each kind of peer, and the bodies beyond it.
@@ -40,6 +45,9 @@ pub(crate) struct Announcer {
     claims: LocalClaims,
     claimed_at: Seconds,
     announce_at: Seconds,
+    /// The highest header and body of the main log that peers may know of.
+    header_height: u64,
+    body_height: u64,
     /// Written heights beyond the claimed body range, and those of them not yet announced.
     written: RangeInclusiveSet<u64>,
     unannounced: RangeInclusiveSet<u64>,
@@ -67,10 +75,10 @@ fn needs_claim(peer: &Peer, claims: &LocalClaims) -> bool {
 }
 
 /// Announces `pieces` of the bodies that the peer `id` lacks.
-fn send_pieces(pieces: &BTreeMap<u64, u128>, id: PeerId, peers: &mut PeerTable) {
+fn send_pieces(pieces: btree_map::Range<'_, u64, u128>, id: PeerId, peers: &mut PeerTable) {
     let peer = &peers[&id];
     let held_height = peer.claim().last_body_height.unwrap_or(peer.claim().height);
-    let needed = pieces.iter().map(|(height, mask)| (*height, *mask)).filter(|&(height, _)| {
+    let needed = pieces.map(|(height, mask)| (*height, *mask)).filter(|&(height, _)| {
         peer.capabilities().features.contains(Features::PIECES)
             && height > held_height
             && !peer.announced().contains(height, height)
@@ -91,6 +99,8 @@ impl Announcer {
             claims: LocalClaims { header_tip, body_tip },
             claimed_at: Seconds::NEG_INFINITY,
             announce_at: Seconds::NEG_INFINITY,
+            header_height: 0,
+            body_height: 0,
             written: RangeInclusiveSet::new(),
             unannounced: RangeInclusiveSet::new(),
             pieces: BTreeMap::new(),
@@ -119,6 +129,8 @@ impl Announcer {
     }
 
     pub(crate) fn handle_reorg(&mut self, height: u64) {
+        self.header_height = self.header_height.min(height);
+        self.body_height = self.body_height.min(height);
         self.pieces.split_off(&(height + 1));
         self.unannounced_pieces.split_off(&(height + 1));
         self.written.remove(height + 1..=u64::MAX);
@@ -129,11 +141,18 @@ impl Announcer {
     pub(crate) fn add_peer(&self, id: PeerId, peers: &mut PeerTable) {
         let Some(peer) = peers.get(&id).filter(|_| self.is_serving) else { return };
         peers.send(id, Message::Claim(self.claims.select_claim(peer.capabilities())));
-        let ranges: Vec<_> = self.written.iter().take(MAX_HAVE_RANGES).cloned().collect();
+        let announced = self.written.iter().map(|it| *it.start()..=self.body_height.min(*it.end()));
+        let ranges: Vec<_> = announced.filter(|it| !it.is_empty()).take(MAX_HAVE_RANGES).collect();
         if !ranges.is_empty() {
             peers.send(id, Message::Have(ranges));
         }
-        send_pieces(&self.pieces, id, peers);
+        send_pieces(self.pieces.range(..=self.body_height), id, peers);
+    }
+
+    /// Returns the highest header and body to announce while blocks above `challenged_height` are held.
+    pub(crate) fn compute_max_heights(&self, challenged_height: Option<u64>) -> (u64, u64) {
+        let height = challenged_height.unwrap_or(u64::MAX);
+        (height.max(self.header_height), height.max(self.body_height))
     }
 
     /// Whether to call [`Announcer::announce_inventory`].
@@ -157,13 +176,24 @@ impl Announcer {
                     .then_some(Message::Claim(claim))
             });
         }
-        let pieces = std::mem::take(&mut self.unannounced_pieces);
+        let max_height = inventory.max_body_height;
+        let pieces: BTreeMap<_, _> =
+            self.unannounced_pieces.extract_if(..=max_height, |_, _| true).collect();
         if !pieces.is_empty() {
             for id in peers.keys().copied().collect::<Vec<_>>() {
-                send_pieces(&pieces, id, peers);
+                send_pieces(pieces.range(..), id, peers);
             }
         }
-        let unannounced = std::mem::take(&mut self.unannounced);
+        let due = self.unannounced.overlapping(0..=max_height);
+        let unannounced: Vec<_> = due.map(|it| *it.start()..=max_height.min(*it.end())).collect();
+        unannounced.iter().for_each(|range| self.unannounced.remove(range.clone()));
+        let heights = [
+            Some(inventory.body_tip.0.height),
+            pieces.keys().next_back().copied(),
+            unannounced.last().map(|range| *range.end()),
+        ];
+        self.body_height = heights.into_iter().flatten().fold(self.body_height, u64::max);
+        self.header_height = inventory.header_tip.0.height;
         if unannounced.is_empty() {
             return;
         }
@@ -224,6 +254,7 @@ mod tests {
             valid_tip: body_tip,
             first_body_height: 1,
             is_selection_complete: true,
+            max_body_height: u64::MAX,
         }
     }
 

@@ -25,6 +25,8 @@ pub(crate) struct CommitLimit {
     full_rate_height: u64,
     cause: Option<LimitCause>,
     is_incomplete: bool,
+    /// Whether the last update of the hold had a challenge of an allowed block.
+    is_challenged: bool,
     best: Option<HeaderNode>,
     rival: Option<FutureRival>,
     /// The inputs of the last evaluation: the tip, the highest block that may pass, and the time.
@@ -42,6 +44,7 @@ impl CommitLimit {
             full_rate_height: 0,
             cause: None,
             is_incomplete: false,
+            is_challenged: false,
             best: None,
             rival: None,
             evaluation: None,
@@ -56,6 +59,11 @@ impl CommitLimit {
     /// What the limit would be without the hold.
     pub(crate) fn unheld_height(&self) -> u64 {
         self.passed_height.max(self.base_height)
+    }
+
+    /// Returns the commit limit, while the blocks above it wait for a chain that may be heavier.
+    pub(crate) fn get_challenged_height(&self) -> Option<u64> {
+        Some(self.height()).filter(|height| self.is_challenged && *height < self.passed_height)
     }
 
     /// Why the work rule allows no more blocks; `None` while it has not reached them.
@@ -203,6 +211,7 @@ impl CommitLimit {
         supplied_since: Option<Seconds>,
     ) -> bool {
         let height = self.passed_height;
+        self.is_challenged = challenges.height.is_some_and(|it| it < height);
         let full_rate_height =
             if challenges.has_awaited_work_rate { height } else { self.full_rate_height };
         let input = HoldInput {

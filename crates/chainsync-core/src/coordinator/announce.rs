@@ -18,8 +18,12 @@ impl<S: Storage> Coordinator<S> {
         }
         let held_height =
             self.commit.get_consumed_height().max(self.commit.first_body_height() - 1);
-        let written_height = self.bodies.window().get_written_height(held_height);
+        let (max_header_height, max_body_height) =
+            self.announcer.compute_max_heights(self.limit.get_challenged_height());
+        let written_height =
+            self.bodies.window().get_written_height(held_height).min(max_body_height);
         let main_tip = self.tree.get_main_tip();
+        let main_tip = self.tree.read_ancestor(main_tip, max_header_height)?.unwrap_or(main_tip);
         let body_tip = self.tree.read_ancestor(main_tip, written_height)?.unwrap_or(main_tip);
         let valid_height = self
             .get_validation_status()
@@ -32,6 +36,7 @@ impl<S: Storage> Coordinator<S> {
             valid_tip: (valid_tip.id, valid_tip.work),
             first_body_height: self.commit.first_body_height(),
             is_selection_complete: self.headers.is_selection_complete(),
+            max_body_height,
         };
         self.announcer.announce_inventory(self.clock.now(), inventory, &mut self.peers);
         Ok(())

@@ -179,7 +179,7 @@ impl HeaderSync {
         if anchor.is_empty() {
             return Err(StartError::EmptyAnchor);
         }
-        let main_tip = context.tree.get_main_tip();
+        let (main_tip, best) = (context.tree.get_main_tip(), context.tree.find_best());
         let (mut kept_height, mut unchecked_checkpoints) = (committed_height, Vec::new());
         for (&height, &hash) in anchor.checkpoints.range(..=main_tip.id.height) {
             match context.tree.is_on_main(BlockId { height, hash }) {
@@ -216,6 +216,7 @@ impl HeaderSync {
                 .any(|(height, hash)| checkpoints.get(height) != Some(hash));
             if (is_relaxed && self.restart_refused_claims(context))
                 || context.tree.get_main_tip() != main_tip
+                || context.tree.find_best().zip(best).is_some_and(|(new, old)| new.id != old.id)
             {
                 self.outcomes.push_back(Outcome::ProofLost);
             }

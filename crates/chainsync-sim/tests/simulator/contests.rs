@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use chainsync_sim::chaos::{Profile, run_profile_seed};
-use chainsync_sim::{Fault, NodeFault};
+use chainsync_sim::{Fault, NodeFault, create_address};
 
 use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
 
@@ -204,4 +204,39 @@ fn forks_with_little_work_keep_the_progress_promise() {
     ] {
         assert_eq!(run_profile_seed(profile, seed).err(), None, "seed {seed}");
     }
+}
+
+/// The second node's only peer is the first. A slow forger's bodies are relayed before its fork is
+/// deep enough to be held.
+#[test]
+fn node_behind_a_holding_node_commits_no_held_block() {
+    for (protocol, honest_rate, slow_rate) in
+        [("native", "5kB/s", "40kB/s"), ("bitcoin", "2kB/s", "20kB/s")]
+    {
+        for fork_rate in ["10MB/s", slow_rate] {
+            let honest = format!("behavior = 'honest', bandwidth = '{honest_rate}'");
+            let fork = format!(
+                "behavior = 'fork', fork_height = 1, fork_blocks = 290, bandwidth = '{fork_rate}'"
+            );
+            let chain = describe_chain(protocol, 300, "200B").replace("depth = 10", "depth = 250");
+            let node = "anchor_height = 1, count = 2";
+            let mut fixture = Fixture::with_setup(&chain, node, &[&honest, &fork], |setup| {
+                for (index, hosts) in [0..2, 2..3].into_iter().enumerate() {
+                    let addresses = hosts.map(|host| create_address(host).to_string());
+                    setup.nodes[index].0.config.addresses = addresses.collect();
+                }
+            });
+            // The honest bodies take over 30 s, and a Bitcoin client gets no header before its body.
+            fixture.run_for(70.0);
+            let committed = fixture.world.nodes()[1].get_committed();
+            assert_eq!(committed, fixture.tree.honest_branches()[0].get_id(50), "{protocol}");
+        }
+    }
+}
+
+/// In this seed, the honest proof waits behind the deep fork until the first deadline has passed.
+#[test]
+fn checkpoint_that_ends_a_deep_fork_sets_a_new_deadline() {
+    let result = run_profile_seed(Profile::Slowest, 64_010_073);
+    assert_eq!(result.map(|it| it.exposed_seed_count), Ok(1));
 }
