@@ -55,33 +55,56 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reports that it is synced, but is behind the fleet"
 
+      # The nodes that contradict a sample of more than half of the fleet. They outvote no other node.
+      - record: chainsync:majority_conflict
+        expr: >-
+          count by (instance) (
+            count_values by (genesis, height, instance) ("fingerprint", max by (genesis, height, instance) (
+              chainsync_sample_fingerprint * on (instance, interval) group_left (height)
+                count_values by (instance, interval) ("height", chainsync_sample_height)
+            ))
+            and on (genesis, height, fingerprint) (
+              count_values by (genesis, height) ("fingerprint", max by (genesis, height, instance) (
+                chainsync_sample_fingerprint * on (instance, interval) group_left (height)
+                  count_values by (instance, interval) ("height", chainsync_sample_height)
+              ))
+              < on (genesis, height) group_left () (
+                count_values by (genesis, height) ("fingerprint", max by (genesis, height, instance) (
+                  chainsync_sample_fingerprint * on (instance, interval) group_left (height)
+                    count_values by (instance, interval) ("height", chainsync_sample_height)
+                ))
+                > on (genesis) group_left count by (genesis) (chainsync_sample_height{interval="1"}) / 2
+              )
+            )
+          )
+
       # Only heights at which nodes have disagreed within the range count. A node has diverged if it is
       # in the minority at any of them, or in a tie at the one that the most nodes have sampled. Each
       # value is that number of nodes, plus 0 in the majority, 0.5 in a tie and 100000.5 in the minority.
       # The repeated subquery is not a recording rule, which would store a series for every height.
       - alert: ChainsyncDiverged
         expr: >-
-          max by (instance) (
+          chainsync:majority_conflict or max by (instance) (
             count_values by (genesis, height, instance) ("fingerprint", last_over_time(max by (genesis, height, instance) (
               chainsync_sample_fingerprint * on (instance, interval) group_left (height)
                 count_values by (instance, interval) ("height", chainsync_sample_height)
-            )[15m:1m]))
+            )[15m:1m]) unless on (instance) chainsync:majority_conflict)
             * on (genesis, height, fingerprint) group_left () (
               clamp_max(0.5 * (2 - 2 * (
                 count_values by (genesis, height) ("fingerprint", last_over_time(max by (genesis, height, instance) (
                   chainsync_sample_fingerprint * on (instance, interval) group_left (height)
                     count_values by (instance, interval) ("height", chainsync_sample_height)
-                )[15m:1m]))
+                )[15m:1m]) unless on (instance) chainsync:majority_conflict)
                 / on (genesis, height) group_left count by (genesis, height) (last_over_time(max by (genesis, height, instance) (
                   chainsync_sample_fingerprint * on (instance, interval) group_left (height)
                     count_values by (instance, interval) ("height", chainsync_sample_height)
-                )[15m:1m]))
+                )[15m:1m]) unless on (instance) chainsync:majority_conflict)
                 < 1
               )) ^ 100000, 100000.5)
               + on (genesis, height) group_left count by (genesis, height) (last_over_time(max by (genesis, height, instance) (
                 chainsync_sample_fingerprint * on (instance, interval) group_left (height)
                   count_values by (instance, interval) ("height", chainsync_sample_height)
-              )[15m:1m]))
+              )[15m:1m]) unless on (instance) chainsync:majority_conflict)
             )
           ) % 1 == 0.5
         labels: { severity: critical }

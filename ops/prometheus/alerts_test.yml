@@ -324,3 +324,47 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="ChainsyncDiskFaults"})
         eval_time: 75m
         exp_samples: []
+
+  # Only two diverged nodes share height 1048 with the node "lagging".
+  - interval: 1m
+    input_series:
+      - { series: 'chainsync_sample_height{instance="good-0", genesis="main", interval="1"}', values: 1300x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="good-0", genesis="main", interval="1"}', values: 1x3 }
+      - { series: 'chainsync_sample_height{instance="good-0", genesis="main", interval="1024"}', values: 1024x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="good-0", genesis="main", interval="1024"}', values: 2x3 }
+      - { series: 'chainsync_sample_height{instance="good-1", genesis="main", interval="1"}', values: 1300x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="good-1", genesis="main", interval="1"}', values: 1x3 }
+      - { series: 'chainsync_sample_height{instance="good-1", genesis="main", interval="1024"}', values: 1024x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="good-1", genesis="main", interval="1024"}', values: 2x3 }
+      - { series: 'chainsync_sample_height{instance="good-2", genesis="main", interval="1"}', values: 1300x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="good-2", genesis="main", interval="1"}', values: 1x3 }
+      - { series: 'chainsync_sample_height{instance="good-2", genesis="main", interval="1024"}', values: 1024x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="good-2", genesis="main", interval="1024"}', values: 2x3 }
+      - { series: 'chainsync_sample_height{instance="good-3", genesis="main", interval="1"}', values: 1300x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="good-3", genesis="main", interval="1"}', values: 1x3 }
+      - { series: 'chainsync_sample_height{instance="good-3", genesis="main", interval="1024"}', values: 1024x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="good-3", genesis="main", interval="1024"}', values: 2x3 }
+      - { series: 'chainsync_sample_height{instance="lagging", genesis="main", interval="1"}', values: 1060x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="lagging", genesis="main", interval="1"}', values: 3x3 }
+      - { series: 'chainsync_sample_height{instance="lagging", genesis="main", interval="1024"}', values: 1024x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="lagging", genesis="main", interval="1024"}', values: 2x3 }
+      - { series: 'chainsync_sample_height{instance="lagging", genesis="main", interval="8"}', values: 1048x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="lagging", genesis="main", interval="8"}', values: 4x3 }
+      - { series: 'chainsync_sample_height{instance="bad-0", genesis="main", interval="1"}', values: 1050x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="bad-0", genesis="main", interval="1"}', values: 5x3 }
+      - { series: 'chainsync_sample_height{instance="bad-0", genesis="main", interval="1024"}', values: 1024x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="bad-0", genesis="main", interval="1024"}', values: 6x3 }
+      - { series: 'chainsync_sample_height{instance="bad-0", genesis="main", interval="8"}', values: 1048x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="bad-0", genesis="main", interval="8"}', values: 7x3 }
+      - { series: 'chainsync_sample_height{instance="bad-1", genesis="main", interval="1"}', values: 1050x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="bad-1", genesis="main", interval="1"}', values: 5x3 }
+      - { series: 'chainsync_sample_height{instance="bad-1", genesis="main", interval="1024"}', values: 1024x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="bad-1", genesis="main", interval="1024"}', values: 6x3 }
+      - { series: 'chainsync_sample_height{instance="bad-1", genesis="main", interval="8"}', values: 1048x3 }
+      - { series: 'chainsync_sample_fingerprint{instance="bad-1", genesis="main", interval="8"}', values: 7x3 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="ChainsyncDiverged"})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{instance="bad-0"}', value: 1 }
+          - { labels: '{instance="bad-1"}', value: 1 }
