@@ -17,4 +17,5 @@ has written has no such work, and still needs `rewind`.
 **Cost:** 32 bytes of the record's padding, and one storage fault on a running node.
 
 **Tests:** `node_starts_although_its_last_uncommitted_header_is_unreadable` and
-`truncation_of_an_unreadable_header_keeps_the_work_of_its_chain`.
+`truncation_of_an_unreadable_header_keeps_the_work_of_its_chain`. The expected failure for a store of 0.3.0 is
+`unreadable_last_header_is_removed_under_a_record_without_work`.

@@ -94,3 +94,45 @@ fn fuzzed_index_entries_round_trip_and_give_valid_plans() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 445: a record of 0.3.0 keeps an unreadable header")]
+fn unreadable_last_header_is_removed_under_a_record_without_work() {
+    use chainsync_core::{LogId, Storage, Work};
+
+    use crate::commit_record::COPY_LENGTH;
+    use crate::{Genesis, Options, Store};
+
+    let (file_system, path) =
+        (crate::fs::memory::MemoryFileSystem::new(1, true), std::path::Path::new("/data"));
+    let options = Options {
+        file_system: std::sync::Arc::new(file_system.clone()),
+        background_maintenance: false,
+        ..Options::default()
+    };
+    let genesis = Genesis {
+        hash: BlockHash([1; 32]),
+        work: Work::from(1),
+        header: vec![0; 80],
+        parent_offset: None,
+    };
+    let open_store = || Store::open(path, &genesis, &options).unwrap().0;
+    let mut store = open_store();
+    (0..50).for_each(|_| store.append_headers(LogId::MAIN, &genesis.to_records()).unwrap());
+    store.flush().unwrap();
+    drop(store);
+    let remove_work = |bytes: &mut Vec<u8>| {
+        let record = CommitRecord::decode(&bytes[..COPY_LENGTH]).unwrap();
+        *bytes = CommitRecord { header_work: Work::ZERO, ..record }.encode().repeat(4);
+    };
+    file_system.corrupt_file(&path.join("commit"), remove_work).unwrap();
+    file_system.make_page_unreadable(&path.join("headers"), ALIGNMENT).unwrap();
+    let mut store = open_store();
+    assert!(store.read_main_headers(50, 1).is_err());
+    assert!(store.truncate_headers(LogId::MAIN, 20).is_err());
+    drop(store);
+    assert!(
+        open_store().get_header_count() == 20,
+        "bug 445: a record of 0.3.0 keeps an unreadable header"
+    );
+}
