@@ -340,7 +340,10 @@ impl Store {
                 format!("height {height} is above the committed height {committed_height}");
             return Err(build_input_error(reason).into());
         }
-        self.check_ancestry(height)?;
+        // Every branch has genesis, so that rewind works whatever is corrupt.
+        if height > 0 {
+            self.check_ancestry(height)?;
+        }
         let block =
             BlockId { height, hash: self.read_headers(LogId::MAIN, height, 1)?.get(0).hash };
         let is_pruned = height + 1 < state.first_body_height;

@@ -130,7 +130,18 @@ impl Control {
                     reason: format!("the body at height {height} was not located"),
                 }
             }
-            LoadError::Missing { .. } => ReadError::NotFound { height },
+            LoadError::Missing { .. } => {
+                // A failed store hides the blocks that were not durable, which the status may name.
+                let fault = self.components.reader.store.with(|store| {
+                    store
+                        .check_health()
+                        .err()
+                        .filter(|_| height > store.get_commit_state().committed.height)
+                });
+                fault.flatten().map_or(ReadError::NotFound { height }, |error| {
+                    ReadError::Unavailable { reason: error.to_string() }
+                })
+            }
             LoadError::CorruptHeader { .. } | LoadError::CorruptBody { .. } => {
                 ReadError::Corrupt { height }
             }

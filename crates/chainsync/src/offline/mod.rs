@@ -55,6 +55,11 @@ pub enum OfflineError {
         "height {height} is above the committed height {committed_height}; nothing was changed"
     )]
     AboveCommitted { height: u64, committed_height: u64 },
+    #[error(
+        "the committed header at height {height} is corrupt, so the blocks below it are unproven; \
+         nothing was changed; run the node to repair it, or if no peer has it, use `--height 0`"
+    )]
+    CorruptHeader { height: u64 },
     #[error("the store already has headers up to height {height}; import into a new directory")]
     NotEmpty { height: u64 },
     #[error("the block at height {height} is invalid: {cause}")]

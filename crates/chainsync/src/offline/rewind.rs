@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use chainsync_core::{Chain, CommitState};
+use chainsync_core::{Chain, CommitState, StorageError};
 use chainsync_store::Access;
 
 use super::{OfflineError, open_store};
@@ -38,7 +38,10 @@ pub fn rewind_store(
     if height > committed_height.max(released.height).max(fork_height.unwrap_or(0)) {
         return Err(OfflineError::AboveCommitted { height, committed_height });
     }
-    let current = store.rewind(height.min(committed_height))?;
+    let current = store.rewind(height.min(committed_height)).map_err(|error| match error {
+        StorageError::Corrupt { index, .. } => OfflineError::CorruptHeader { height: index },
+        error => error.into(),
+    })?;
     let is_executor_reset = BuiltinExecutor::remove_state_above(data_directory, height)?;
     Ok(Rewind { previous: recovered.state, current, is_executor_reset })
 }

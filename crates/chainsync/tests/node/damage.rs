@@ -421,3 +421,18 @@ fn transient_index_error_never_makes_a_committed_block_absent() {
     }
     assert_eq!(reader.join().unwrap(), 0);
 }
+
+#[test]
+fn corrupt_header_that_no_peer_has_leaves_a_rewind_to_genesis() {
+    let chain = TestChain::generate(100, |_| 500);
+    let directory = create_synced_store(&chain);
+    edit_file(&directory, "headers", |bytes| {
+        let offsets = locate_records(&chain, bytes, 60..70);
+        bytes[offsets].fill(0);
+    });
+    let error = rewind_store(&*chain.rules, directory.path(), 50).unwrap_err();
+    rewind_store(&*chain.rules, directory.path(), 0).unwrap();
+    assert!(error.to_string().contains("--height 0"), "{error}");
+    let node = chain.start_node(directory.path(), &[start_honest_peer(&chain)]);
+    assert_eq!(chain.wait_for_tip(&node).sync.counters.stored_bytes, 0);
+}

@@ -185,3 +185,12 @@ fn hanging_body_write_is_reported_as_disk_error() {
     file_system.pause_writes(None);
     chain.wait_for_tip(&node);
 }
+
+/// The status keeps its last tip, whose header may not have been durable.
+#[test]
+fn failed_store_calls_no_uncommitted_block_absent() {
+    let SlowNode { file_system, node, .. } = &start_slow_node();
+    file_system.schedule_fault(0, Fault::Halt);
+    wait_for_status(node, |status| get_stall_code(status) == Some("disk_error"));
+    assert!(matches!(node.read_header(2001), Err(chainsync::ReadError::Unavailable { .. })));
+}
