@@ -46,7 +46,8 @@ impl<S: Storage> Coordinator<S> {
     }
 
     fn start_validation(&mut self, validator: Validator) {
-        let rivals = Rivals::new(&self.commit.durable().rivals, self.tree.get_main_tip());
+        let rivals =
+            Rivals::new(self.commit.durable(), self.tree.get_main_tip(), self.tree.trust.role);
         self.validation = Some(Validation { validator, rivals, ..Validation::default() });
     }
 

@@ -209,3 +209,36 @@ fn unproven_claim_above_the_valid_work_keeps_the_progress_promise() {
     validate_blocks(&mut harness, &honest, 90);
     harness.run_to_height(80, 29.5);
 }
+
+#[test]
+fn lost_rival_ends_when_its_invalid_block_returns_under_another_tip() {
+    let ((honest, forged), config) = (create_chains(), create_config(false));
+    let other = honest.create_fork(FORK_HEIGHT, 111, 1, 2);
+    let servers = [&honest, &forged].map(|it| Server::new(it, 1e8));
+    let mut harness = start_node(&config, &honest, servers.into());
+    harness.run_for(5.0);
+    replace_chain(&mut harness, 1, &other);
+    for branch in [forged.create_fork(109, 113, 1, 3), other] {
+        replace_chain(&mut harness, 1, &branch);
+        reject_block(&mut harness, &branch, 70);
+        harness.run_for(1.0);
+    }
+    harness.run_for(10.0);
+    validate_blocks(&mut harness, &honest, 100);
+    harness.run_to_height(90, 30.0);
+}
+
+#[test]
+fn stored_chain_of_a_removed_source_is_no_rival() {
+    let ((honest, forged), config) = (create_chains(), create_config(true));
+    let servers = [&honest, &forged].map(|it| Server::new(it, 1e8));
+    let mut harness = start_node(&config, &honest, servers.into());
+    harness.run_for(5.0);
+    restart_node(&mut harness, &config);
+    harness.run_for(5.0);
+    replace_chain(&mut harness, 1, &honest.create_fork(FORK_HEIGHT, 111, 1, 2));
+    send_event(&mut harness, Event::SetSources(vec![format_address(0)]));
+    harness.run_for(10.0);
+    validate_blocks(&mut harness, &honest, 100);
+    harness.run_to_height(90, 30.0);
+}

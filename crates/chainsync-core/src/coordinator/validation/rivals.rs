@@ -1,15 +1,17 @@
 //! Keeps each [`Rival`] from the time that its headers are verified until it can no longer win.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use super::super::Coordinator;
 use super::super::signers::{compute_source_id, is_source_listed};
 use super::{Validation, Validator};
 use crate::rivals::merge_rivals;
 use crate::tree::{HeaderNode, Result, Role, ignore_corruption};
-use crate::{LogId, Rival, StallReason, Storage, Work, WorkRule};
+use crate::{BlockId, CommitState, LogId, Rival, StallReason, Storage, Work, WorkRule};
 
-/// Most rivals in memory. Each costs three header reads in a pass.
+/// Most rivals in memory. Each costs four header reads in a pass.
 const MAX_KNOWN_COUNT: usize = 64;
 
 #[derive(Debug, Default)]
@@ -19,12 +21,19 @@ pub(super) struct Rivals {
     present: BTreeSet<Rival>,
     /// The last header of the main log that each source has had. A reorg makes it a rival.
     main_tips: BTreeMap<u32, HeaderNode>,
+    /// Some ancestors of each of those tips and rivals, in ascending order. They show how much of a
+    /// lost rival has returned to the main log.
+    samples: BTreeMap<BlockId, Arc<[BlockId]>>,
 }
 
 impl Rivals {
-    pub(super) fn new(stored: &[Rival], main_tip: HeaderNode) -> Self {
-        let main_tips = BTreeMap::from([(0, main_tip)]);
-        let mut rivals = Self { known: stored.to_vec(), main_tips, ..Self::default() };
+    pub(super) fn new(state: &CommitState, main_tip: HeaderNode, role: Role) -> Self {
+        let on_main = state.signer.source_tips.iter().filter(|(_, tip)| tip.fork == tip.block);
+        let main_tips = on_main
+            .map(|(id, tip)| (*id, HeaderNode { log: LogId::MAIN, id: tip.block, work: tip.work }))
+            .chain((role != Role::Signer).then_some((0, main_tip)))
+            .collect();
+        let mut rivals = Self { known: state.rivals.clone(), main_tips, ..Self::default() };
         rivals.handle_reorg(main_tip.id.height, Work::ZERO);
         rivals
     }
@@ -149,9 +158,47 @@ impl<S: Storage> Coordinator<S> {
                 known.extend((!self.is_obsolete(rival, valid_work)?).then_some(rival));
             }
         }
+        for rival in &mut known {
+            let samples = rival.tip.and_then(|tip| previous.samples.get(&tip));
+            rival.fork_height =
+                self.find_shared_height(rival.fork_height, samples.map_or(&[], |it| it))?;
+        }
         known = remove_rivals(known, |rival| self.is_obsolete(rival, valid_work))?;
         merge_rivals(&mut known, MAX_KNOWN_COUNT);
-        Ok(Rivals { known, present, main_tips })
+        let tip_ids = known.iter().filter_map(|rival| rival.tip);
+        let tip_ids = BTreeSet::from_iter(tip_ids.chain(main_tips.values().map(|tip| tip.id)));
+        let mut samples = previous.samples.clone();
+        samples.retain(|id, _| tip_ids.contains(id));
+        for (_, tip) in self.iter_anchored_tips().filter(|(_, tip)| tip_ids.contains(&tip.id)) {
+            if let Entry::Vacant(entry) = samples.entry(tip.id) {
+                entry.insert(self.read_samples(tip)?);
+            }
+        }
+        Ok(Rivals { known, present, main_tips, samples })
+    }
+
+    /// Reads the uncommitted ancestors of `tip` at doubling distances from both ends.
+    fn read_samples(&self, tip: HeaderNode) -> Result<Arc<[BlockId]>> {
+        let base_height = self.get_base_height();
+        let distances = (0..63).map(|exponent| 1 << exponent);
+        let distances = distances.take_while(|distance| base_height + distance < tip.id.height);
+        let heights =
+            BTreeSet::from_iter(distances.flat_map(|it| [base_height + it, tip.id.height - it]));
+        let read_node =
+            |height| ignore_corruption(self.tree.read_ancestor(tip, height)).transpose();
+        heights.into_iter().filter_map(read_node).map(|node| Ok(node?.id)).collect()
+    }
+
+    /// Returns the height of the last of `samples` that the main log has, and at least `min_height`.
+    fn find_shared_height(&self, min_height: u64, samples: &[BlockId]) -> Result<u64> {
+        let mut height = min_height;
+        for id in samples.iter().filter(|id| id.height > min_height) {
+            if ignore_corruption(self.tree.is_on_main(*id).map(Some))? != Some(true) {
+                break;
+            }
+            height = id.height;
+        }
+        Ok(height)
     }
 
     /// Whether the chain that ends at `tip` is known to have all headers of `rival`.
