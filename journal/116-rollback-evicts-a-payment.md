@@ -9,7 +9,7 @@
 **Fix.** Before a rollback the sidecar saves the mempool in `transactions.json`. It submits each transaction again at every new tip, until that is accepted or the chain is 12 blocks
 above its old height.
 
-**Cost.** An `rpcwhitelist` needs `sendrawtransaction`. A rollback first takes one call for each transaction.
+**Cost.** An `rpcwhitelist` needs `sendrawtransaction`. A rollback first reads the mempool ([457](457-rollback-waits-for-the-mempool.md)).
 
 **Limits.** 4 MiB are saved. A payment that arrives between the listing and the rollback is not.
 

@@ -55,6 +55,24 @@ pub(super) struct BranchTip {
 }
 
 #[derive(Debug, Deserialize)]
+pub(super) struct DecodedTransaction {
+    pub(super) txid: String,
+    pub(super) hex: String,
+    pub(super) vin: Vec<DecodedInput>,
+}
+
+#[derive(Debug, Deserialize)]
+pub(super) struct DecodedInput {
+    /// `None` in a coinbase.
+    pub(super) txid: Option<String>,
+}
+
+#[derive(Debug, Deserialize)]
+struct BlockInfo {
+    tx: Vec<String>,
+}
+
+#[derive(Debug, Deserialize)]
 struct HeaderInfo {
     previousblockhash: String,
 }
@@ -243,12 +261,40 @@ impl RpcClient {
         }
     }
 
-    /// Succeeds if the mempool or the chain then has the transaction `hex`, whatever its fee.
-    pub(super) fn submit_transaction(&self, hex: &str) -> Result<(), RpcError> {
-        match self.call_method::<String>("sendrawtransaction", json!([hex, 0])) {
+    /// Returns those of the transactions that the full node has. Each id comes with the hash of its
+    /// block, unless it is in the mempool.
+    pub(super) fn fetch_transactions(
+        &self,
+        ids: &[(String, Option<String>)],
+    ) -> Result<Vec<DecodedTransaction>, RpcError> {
+        let parameters = Vec::from_iter(ids.iter().map(|(id, hash)| json!([id, 1, hash])));
+        match self.0.call_batch("getrawtransaction", &parameters) {
+            // A reply above the length limit also gives this error.
+            Err(RpcError::Unreachable(_)) if ids.len() > 1 => {
+                let (first, second) = ids.split_at(ids.len() / 2);
+                let mut transactions = self.fetch_transactions(first)?;
+                transactions.extend(self.fetch_transactions(second)?);
+                Ok(transactions)
+            }
+            results => Ok(results?.into_iter().flatten().collect()),
+        }
+    }
+
+    pub(super) fn fetch_transaction_ids(&self, block_hash: &str) -> Result<Vec<String>, RpcError> {
+        self.call_method("getblock", json!([block_hash])).map(|block: BlockInfo| block.tx)
+    }
+
+    /// Each result is a success if the mempool or the chain then has the transaction, whatever its fee.
+    pub(super) fn submit_transactions<'a>(
+        &self,
+        hexes: impl Iterator<Item = &'a String>,
+    ) -> Result<Vec<Result<(), RpcError>>, RpcError> {
+        let parameters = Vec::from_iter(hexes.map(|hex| json!([hex, 0])));
+        let convert = |result: Result<String, _>| match result {
             Ok(_) | Err(RpcError::Refused { code: RPC_VERIFY_ALREADY_IN_CHAIN, .. }) => Ok(()),
             Err(error) => Err(error),
-        }
+        };
+        Ok(self.0.call_batch("sendrawtransaction", &parameters)?.into_iter().map(convert).collect())
     }
 
     pub(super) fn fetch_branch_tips(&self) -> Result<Vec<BranchTip>, RpcError> {

@@ -55,6 +55,8 @@ pub(super) enum Parameters<'a> {
     Json(Value),
     /// One string, which is encoded while it is sent.
     Hex(&'a [u8]),
+    /// Those of several calls in one request.
+    Batch(&'a [Value]),
 }
 
 struct HexReader<'a> {
@@ -219,6 +221,37 @@ impl Transport {
         parameters: Parameters<'_>,
         max_length: u64,
     ) -> Result<T, RpcError> {
+        let (status, body) = self.send_call(method, parameters, max_length)?;
+        parse_reply(method, status, &body)
+    }
+
+    /// Calls `method` with each of `parameters`, in order and in one request.
+    pub(super) fn call_batch<T: DeserializeOwned>(
+        &self,
+        method: &'static str,
+        parameters: &[Value],
+    ) -> Result<Vec<Result<T, RpcError>>, RpcError> {
+        let (status, body) =
+            self.send_call(method, Parameters::Batch(parameters), MAX_REPLY_LENGTH)?;
+        match serde_json::from_slice::<Vec<Value>>(&body) {
+            Ok(replies) if replies.len() == parameters.len() => Ok(replies
+                .iter()
+                .map(|it| parse_reply(method, status, it.to_string().as_bytes()))
+                .collect()),
+            _ => parse_reply::<Value>(method, status, &body).and(Err(RpcError::Malformed {
+                method,
+                status,
+                cause: "no batch reply".into(),
+            })),
+        }
+    }
+
+    fn send_call(
+        &self,
+        method: &'static str,
+        parameters: Parameters<'_>,
+        max_length: u64,
+    ) -> Result<(u16, Vec<u8>), RpcError> {
         let agent = self.agent.lock();
         *self.call.0.lock() = Some(Call {
             full_node: self.full_node.clone(),
@@ -227,8 +260,7 @@ impl Transport {
             check_timeout: MIN_CHECK_TIMEOUT,
             idle_count: 0,
         });
-        let (status, body) = send_request(&agent, &self.full_node, method, parameters, max_length)?;
-        parse_reply(method, status, &body)
+        send_request(&agent, &self.full_node, method, parameters, max_length)
     }
 }
 
@@ -268,6 +300,10 @@ fn send_request(
     let prefix = format!(r#"{{"id":0,"method":"{method}","params":"#);
     let result = match parameters {
         Parameters::Json(value) => request.send(format!("{prefix}{value}}}")),
+        Parameters::Batch(values) => {
+            let calls = values.iter().map(|it| json!({ "id": 0, "method": method, "params": it }));
+            request.send(Value::from_iter(calls).to_string())
+        }
         Parameters::Hex(bytes) => {
             let (prefix, suffix) = (prefix + r#"[""#, r#""]}"#);
             let length = prefix.len() + 2 * bytes.len() + suffix.len();

@@ -223,9 +223,8 @@ fn backlog_beyond_the_relay_memory_arrives_whole_and_costs_no_connection() {
     }
 }
 
-#[test]
-#[ignore = "needs litecoind"]
-fn payment_that_a_rollback_evicts_returns_to_the_mempool_also_after_a_restart() {
+/// Starts a miner, its signer, and a follower without a route for payments.
+fn start_follower() -> (FullNode, Daemon, Host) {
     let (miner, address) = (start_network(), draw_address());
     let mut signer = miner.create_daemon(&[miner.listen_address]);
     let mut host = Host::new(miner.create_daemon(&[address]));
@@ -239,11 +238,50 @@ fn payment_that_a_rollback_evicts_returns_to_the_mempool_also_after_a_restart() 
     signer.restart();
     host.start();
     host.full_node.wait_for_height(120);
-    let ids = [120, 0].map(|lock_height| send_locked_payment(&miner, &host, 1, lock_height));
+    (miner, signer, host)
+}
+
+/// Makes the signer withdraw the blocks above height 119.
+fn withdraw_blocks(miner: &FullNode, signer: &mut Daemon, host: &Host) {
     signer.wipe_data();
     miner.call_rpc::<Value>("invalidateblock", json!([miner.fetch_hash(120)]));
     signer.restart();
     host.full_node.wait_for_height(119);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn rollback_does_not_wait_for_transactions_that_cannot_be_read() {
+    let (miner, mut signer, mut host) = start_follower();
+    super::rpc::insert_proxy(&mut host).interrupt_calls(Some("getrawtransaction"));
+    host.sidecar.restart();
+    send_payment(&miner, &host, 1);
+    withdraw_blocks(&miner, &mut signer, &host);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn mined_parent_of_a_waiting_payment_returns_to_the_mempool_after_a_rollback() {
+    let (miner, mut signer, host) = start_follower();
+    let parent_id = send_locked_payment(&miner, &host, 1, 120);
+    let parent: String = host.full_node.call_rpc("getrawtransaction", json!([parent_id]));
+    miner.call_rpc::<Value>("sendrawtransaction", json!([parent]));
+    miner.mine_blocks(1);
+    host.full_node.wait_for_height(121);
+    let child_id = spend_output(&host, &parent_id, 0, 90_000);
+    withdraw_blocks(&miner, &mut signer, &host);
+    for _ in 0..2 {
+        miner.call_rpc::<Value>("generateblock", json!(["raw(52)", []]));
+    }
+    wait_for_transactions(&host.full_node, &[parent_id, child_id]);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_that_a_rollback_evicts_returns_to_the_mempool_also_after_a_restart() {
+    let (miner, mut signer, mut host) = start_follower();
+    let ids = [120, 0].map(|lock_height| send_locked_payment(&miner, &host, 1, lock_height));
+    withdraw_blocks(&miner, &mut signer, &host);
     assert_eq!(host.full_node.call_rpc::<Vec<String>>("getrawmempool", json!([])), ids[1..]);
     host.sidecar.restart();
     miner.mine_blocks(2);

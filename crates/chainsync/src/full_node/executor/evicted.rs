@@ -4,15 +4,19 @@
 //! lock time or a coinbase that had matured is immature again.
 
 use std::collections::HashSet;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
 use super::{FullNodeExecutor, PollError};
 use crate::cache_file::{TRANSACTIONS_FILE_NAME, load_cache_file, save_cache_file};
 use crate::full_node::reply::RpcError;
-use crate::full_node::rpc::Tip;
+use crate::full_node::rpc::{DecodedTransaction, RpcClient, Tip};
 
 const MAX_LISTED_COUNT: usize = 50_000;
+/// Transactions in one request.
+const BATCH_COUNT: usize = 100;
+const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Most hex digits of all saved transactions.
 const MAX_SAVED_LENGTH: usize = 8 << 20;
 /// A transaction that is still refused this far above the height that accepted it is given up. The
@@ -35,42 +39,107 @@ pub(super) struct SavedTransactions {
     tip_hash: Option<String>,
 }
 
-impl FullNodeExecutor {
-    /// Saves the mempool before a rollback from `tip`. Only a transient failure delays that.
-    pub(super) fn save_mempool(&mut self, tip: &Tip) -> Result<(), PollError> {
-        let mut unsaved = Vec::new();
-        match self.fetch_unsaved_transactions(tip.height, &mut unsaved) {
-            Err(error) if error.is_transient() => return Err(error.into()),
-            Err(error) => tracing::warn!(%error, "cannot save the mempool before a rollback"),
-            Ok(()) => {}
+#[derive(Debug, thiserror::Error)]
+enum SnapshotError {
+    #[error("the full node {0}")]
+    Rpc(#[from] RpcError),
+    #[error("it exceeds {MAX_SAVED_LENGTH} hex digits, or takes over {SAVE_TIMEOUT:?} to read")]
+    Limit,
+}
+
+/// The transactions that are being saved.
+struct Snapshot<'a> {
+    rpc: &'a RpcClient,
+    deadline: Instant,
+    height: u64,
+    /// Hex digits of all saved transactions.
+    length: usize,
+    fetched_ids: HashSet<String>,
+    parent_ids: HashSet<String>,
+    transactions: Vec<SavedTransaction>,
+}
+
+impl Snapshot<'_> {
+    fn retry_call<T>(&self, call: impl Fn() -> Result<T, RpcError>) -> Result<T, SnapshotError> {
+        while Instant::now() < self.deadline {
+            match call() {
+                Err(error) if error.is_transient() => std::thread::sleep(super::POLL_INTERVAL),
+                result => return Ok(result?),
+            }
         }
-        if !unsaved.is_empty() {
-            // None of them spends an output of an evicted transaction.
-            self.saved.transactions.splice(..0, unsaved);
-            self.write_saved_transactions()?;
+        Err(SnapshotError::Limit)
+    }
+
+    fn fetch_all(&mut self, fork_height: u64) -> Result<(), SnapshotError> {
+        let ids = self.retry_call(|| self.rpc.fetch_mempool(MAX_LISTED_COUNT))?;
+        self.fetch_transactions(ids, None)?;
+        for height in (fork_height..=self.height).rev() {
+            if self.parent_ids.is_empty() {
+                break;
+            }
+            let Some(hash) = self.retry_call(|| self.rpc.fetch_hash(height))? else { continue };
+            let ids = self.retry_call(|| self.rpc.fetch_transaction_ids(&hash))?;
+            let first_index = self.transactions.len();
+            loop {
+                // The coinbase is first, and cannot enter a mempool.
+                let parents = ids.iter().skip(1).filter(|id| self.parent_ids.contains(*id));
+                if !self.fetch_transactions(parents.cloned().collect(), Some(&hash))? {
+                    break;
+                }
+            }
+            let mut mined = self.transactions.split_off(first_index);
+            mined.sort_by_cached_key(|it| ids.iter().position(|id| *id == it.id));
+            self.transactions.splice(..0, mined);
         }
         Ok(())
     }
 
-    fn fetch_unsaved_transactions(
-        &self,
-        height: u64,
-        unsaved: &mut Vec<SavedTransaction>,
-    ) -> Result<(), RpcError> {
-        let saved_ids: HashSet<_> = self.saved.transactions.iter().map(|it| &it.id).collect();
-        let mut length: usize = self.saved.transactions.iter().map(|it| it.hex.len()).sum();
-        let ids = self.rpc.fetch_mempool(MAX_LISTED_COUNT)?;
-        for id in ids.into_iter().filter(|id| !saved_ids.contains(id)) {
-            let Some(hex) = self.rpc.fetch_transaction(&id)?.map(hex::encode) else { continue };
-            length += hex.len();
-            if length > MAX_SAVED_LENGTH {
-                tracing::warn!(
-                    max_bytes = MAX_SAVED_LENGTH / 2,
-                    "saved only a part of the mempool"
-                );
-                break;
+    /// Returns whether any of `ids` was new.
+    fn fetch_transactions(
+        &mut self,
+        mut ids: Vec<String>,
+        block_hash: Option<&String>,
+    ) -> Result<bool, SnapshotError> {
+        ids.retain(|id| self.fetched_ids.insert(id.clone()));
+        let ids = Vec::from_iter(ids.into_iter().map(|id| (id, block_hash.cloned())));
+        for batch in ids.chunks(BATCH_COUNT) {
+            for DecodedTransaction { txid, hex, vin } in
+                self.retry_call(|| self.rpc.fetch_transactions(batch))?
+            {
+                self.length += hex.len();
+                if self.length > MAX_SAVED_LENGTH {
+                    return Err(SnapshotError::Limit);
+                }
+                self.parent_ids.extend(vin.into_iter().filter_map(|input| input.txid));
+                self.transactions.push(SavedTransaction { id: txid, hex, height: self.height });
             }
-            unsaved.push(SavedTransaction { id, hex, height });
+        }
+        Ok(!ids.is_empty())
+    }
+}
+
+impl FullNodeExecutor {
+    /// Saves the mempool, and its ancestors in the blocks from `fork_height` up to `tip`, before
+    /// their rollback. A failure or [`SAVE_TIMEOUT`] loses the rest, and does not delay the rollback.
+    pub(super) fn save_mempool(&mut self, fork_height: u64, tip: &Tip) -> Result<(), PollError> {
+        let saved = &self.saved.transactions;
+        let mut snapshot = Snapshot {
+            rpc: &self.rpc,
+            deadline: Instant::now() + SAVE_TIMEOUT,
+            height: tip.height,
+            length: saved.iter().map(|it| it.hex.len()).sum(),
+            fetched_ids: saved.iter().map(|it| it.id.clone()).collect(),
+            parent_ids: HashSet::new(),
+            transactions: Vec::new(),
+        };
+        if let Err(error) = snapshot.fetch_all(fork_height) {
+            tracing::warn!(%error, "saved only a part of the mempool before a rollback");
+        }
+        let unsaved = snapshot.transactions;
+        if !unsaved.is_empty() {
+            // None of them spends an output of an evicted transaction.
+            self.saved.transactions.splice(..0, unsaved);
+            self.write_saved_transactions()?;
         }
         Ok(())
     }
@@ -88,20 +157,25 @@ impl FullNodeExecutor {
             }
         }
         let mut finished_ids = HashSet::new();
-        for SavedTransaction { id, hex, height } in &saved.transactions {
-            match rpc.submit_transaction(hex) {
-                Err(error @ (RpcError::Refused { .. } | RpcError::Forbidden { .. })) => {
+        let result = saved.transactions.chunks(BATCH_COUNT).try_for_each(|batch| {
+            let results = match rpc.submit_transactions(batch.iter().map(|it| &it.hex)) {
+                Err(error @ RpcError::Forbidden { .. }) => vec![Err(error); batch.len()],
+                results => results?,
+            };
+            for (SavedTransaction { id, height, .. }, result) in batch.iter().zip(results) {
+                if let Err(error) = result {
                     if tip.height < height.saturating_add(RETRY_BLOCK_COUNT) {
                         continue;
                     }
                     tracing::warn!(?id, %error, "cannot return a transaction to the mempool");
                 }
-                result => result?,
+                finished_ids.insert(id.clone());
             }
-            finished_ids.insert(id.clone());
-        }
+            Ok::<_, RpcError>(())
+        });
         saved.transactions.retain(|transaction| !finished_ids.contains(&transaction.id));
-        saved.tip_hash = Some(tip.hash.clone());
+        // After a failure, the next poll submits the rest.
+        saved.tip_hash = Some(result.map_or(String::new(), |()| tip.hash.clone()));
         if finished_ids.is_empty() { Ok(()) } else { self.write_saved_transactions() }
     }
 
