@@ -10,4 +10,4 @@
 
 **Limit.** Those hashes are not stored, and may all lie outside the shared part above the invalid block. The rival then stays, like a heavier chain that was never shown again, until a checkpoint excludes it.
 
-**Test.** `lost_rival_ends_when_its_invalid_block_returns_under_another_tip`.
+**Test.** `lost_rival_ends_when_its_invalid_block_returns_under_another_tip`. `lost_rival_ends_when_its_invalid_block_returns_after_a_restart` is expected to fail.

@@ -212,12 +212,25 @@ fn unproven_claim_above_the_valid_work_keeps_the_progress_promise() {
 
 #[test]
 fn lost_rival_ends_when_its_invalid_block_returns_under_another_tip() {
+    reject_returning_branch(false);
+}
+
+#[test]
+#[should_panic(expected = "expected height 90")]
+fn lost_rival_ends_when_its_invalid_block_returns_after_a_restart() {
+    reject_returning_branch(true);
+}
+
+fn reject_returning_branch(has_restart: bool) {
     let ((honest, forged), config) = (create_chains(), create_config(false));
     let other = honest.create_fork(FORK_HEIGHT, 111, 1, 2);
     let servers = [&honest, &forged].map(|it| Server::new(it, 1e8));
     let mut harness = start_node(&config, &honest, servers.into());
     harness.run_for(5.0);
     replace_chain(&mut harness, 1, &other);
+    if has_restart {
+        restart_node(&mut harness, &config);
+    }
     for branch in [forged.create_fork(109, 113, 1, 3), other] {
         replace_chain(&mut harness, 1, &branch);
         reject_block(&mut harness, &branch, 70);
