@@ -17,3 +17,4 @@
 All members prove the same key, so those behind one address cannot be told apart, and they share the ban or penalty of any of them.
 
 **Tests.** `ban_or_flood_of_a_host_refuses_members_only_if_a_member_caused_it`, `flooder_gets_no_handshake_while_the_node_downloads`.
+The expected failure for what remains is `ban_of_a_stranger_refuses_no_member_while_the_node_downloads`.

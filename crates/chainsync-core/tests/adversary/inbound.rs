@@ -132,3 +132,16 @@ fn flooder_gets_no_handshake_while_the_node_downloads() {
     harness.coordinator.handle_event(harness.read_clocks(), flood).unwrap();
     assert_eq!(accept_connection(&mut harness, 1), None);
 }
+
+#[test]
+#[should_panic(expected = "bug 448: a stranger's ban refuses a member")]
+fn ban_of_a_stranger_refuses_no_member_while_the_node_downloads() {
+    let honest = Branch::new(1000);
+    let mut harness = Harness::new(Settings::default(), &honest, vec![Server::new(&honest, 1e6)]);
+    harness.run_for(1.0);
+    let peer = try_connect(&mut harness, Features::empty()).unwrap();
+    let event = Event::Disconnected { peer, cause: DisconnectCause::Violation("malformed".into()) };
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    let is_admitted = try_connect(&mut harness, Features::MEMBERSHIP).is_some();
+    assert!(is_admitted, "bug 448: a stranger's ban refuses a member");
+}
