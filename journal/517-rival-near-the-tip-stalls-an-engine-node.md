@@ -5,6 +5,8 @@
 **Symptom.** With a depth of 10, chains of 55 and 50 blocks fork at height 30. The engine executes the heavier one up to 45, and the
 committed height stays at 30.
 
+It needs no liar: a model tester saw it after a deep reorg and the advised rewind.
+
 **Cause.** If block 46 is invalid, the lighter chain wins, and the engine may not execute that block yet.
 
 **Fix.** None: safety wins. The stall ends when the commit limit reaches the work of the rival, or with a checkpoint above the fork.

@@ -262,3 +262,29 @@ fn rewind_below_the_fork_names_the_first_wrong_block_of_the_full_node() {
     let output = expect_success(create_command(&["rewind", "--height", "0", "--config"]).arg(path));
     assert_contains(&output, &["`getblockhash 701`\n"]);
 }
+
+#[test]
+#[should_panic(expected = "bug 617: a checkpoint below the first rewind does not end the stall")]
+fn checkpoint_above_a_second_rewind_selects_a_lighter_chain() {
+    let trunk = Branch::mine(20);
+    let (lighter, heavier) = (trunk.clone().extend(20, 1), trunk.extend(25, 2));
+    let mut installation = Installation::new(&heavier, &[]);
+    heavier.import_into(&installation.get_path("data"));
+    let daemon = Daemon::start(&installation);
+    daemon.wait_for_status("the commits", |status| status.committed_height == 35);
+    daemon.stop();
+    for height in [34, 20] {
+        expect_success(&mut create_rewind_command(&installation, height));
+    }
+    let (archive, anchor) = (Archive::start(&lighter), lighter.create_anchor(25));
+    installation.config.peers.push(archive.get_address());
+    installation.config.anchor =
+        Some(chainsync::config::AnchorTable::from_anchor(&anchor, &*lighter.chain));
+    let status = Daemon::start(&installation).wait_for_status("a stall or a commit", |status| {
+        status.stall_code.as_deref() == Some("header_unavailable") || status.committed_height > 25
+    });
+    assert!(
+        status.committed_height > 25,
+        "bug 617: a checkpoint below the first rewind does not end the stall"
+    );
+}

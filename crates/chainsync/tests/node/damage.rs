@@ -436,3 +436,16 @@ fn corrupt_header_that_no_peer_has_leaves_a_rewind_to_genesis() {
     let node = chain.start_node(directory.path(), &[start_honest_peer(&chain)]);
     assert_eq!(chain.wait_for_tip(&node).sync.counters.stored_bytes, 0);
 }
+
+#[test]
+#[should_panic(expected = "bug 458: a corrupt header prevents a rewind below it")]
+fn rewind_removes_a_corrupt_committed_header() {
+    let chain = TestChain::generate(100, |_| 500);
+    let directory = create_synced_store(&chain);
+    edit_file(&directory, "headers", |bytes| {
+        let offsets = locate_records(&chain, bytes, 60..70);
+        bytes[offsets].fill(0);
+    });
+    rewind_store(&*chain.rules, directory.path(), 50)
+        .expect("bug 458: a corrupt header prevents a rewind below it");
+}
