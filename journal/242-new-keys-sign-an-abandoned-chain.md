@@ -7,7 +7,7 @@ and all four nodes committed it again after their rewind.
 
 **Cause.** That stall was computed in each pass from the signed block and the pins of connected sources. A change of the keys removes both.
 
-**Fix.** The fork is kept until a connected source has the signed block, or the main log has as much work. Once no signature excludes it, it becomes an ordinary deep fork.
+**Fix.** The fork is kept until a connected source has the signed block, or the main log has as much work. After a rewind with new keys, it becomes an ordinary deep fork.
 
 **Cost.** The stall no longer ends when the forked source disconnects, only when a source on the signed chain connects.
 

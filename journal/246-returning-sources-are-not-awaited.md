@@ -9,6 +9,6 @@ Without the other peer it waited for the honest source.
 
 **Fix.** The oldest connection to a source starts a round too.
 
-**Cost.** The first commit after such an outage can wait 4 s for a listed address that stays down.
+**Cost.** The first commit after such an outage can wait 4 s for a source that stays down.
 
 **Test.** `signer_waits_for_all_sources_after_an_outage_that_spares_another_peer`.

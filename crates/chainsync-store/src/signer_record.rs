@@ -17,6 +17,7 @@ const MAX_LENGTH: usize = 16 << 20;
 pub(crate) fn save_signer_record(root: &Directory, record: &SignerRecord) -> io::Result<()> {
     let mut bytes = record.unsourced_work.unwrap_or_default().to_le_bytes::<32>().to_vec();
     bytes.put_u64_le(record.quorum_height.unwrap_or(0));
+    bytes.put_slice(&record.source_fork_work.unwrap_or_default().to_le_bytes::<32>());
     for (id, tip) in &record.source_tips {
         bytes.put_u32_le(*id);
         encode_block(&mut bytes, &tip.block);
@@ -36,6 +37,7 @@ fn decode_record(payload: &mut &[u8]) -> Result<SignerRecord, TryGetError> {
     let mut record = SignerRecord {
         unsourced_work: Some(decode_work(payload)?).filter(|work| !work.is_zero()),
         quorum_height: Some(payload.try_get_u64_le()?).filter(|height| *height > 0),
+        source_fork_work: Some(decode_work(payload)?).filter(|work| !work.is_zero()),
         ..SignerRecord::default()
     };
     while payload.has_remaining() {

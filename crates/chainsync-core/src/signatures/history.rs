@@ -15,7 +15,7 @@ const HEADER_TIMEOUT: Seconds = 5.0;
 const SKEW_INTERVAL: Seconds = 1.0;
 const SKEW_LIFETIME: Seconds = 15.0;
 /// A signer counts as lost after this long without a new heartbeat. The stall follows within 30 s.
-const ARRIVAL_TIMEOUT: Seconds = 21.0;
+pub(super) const ARRIVAL_TIMEOUT: Seconds = 21.0;
 /// It also counts as lost this long after its last heartbeat would have arrived without a delay.
 /// Both that heartbeat and the next may wait behind a large body.
 const DELAY_TIMEOUT: Seconds = 2.0 * ARRIVAL_TIMEOUT;

@@ -1,6 +1,6 @@
 //! Whether a signer is behind the tip that a quorum of the others has named.
 
-use super::history::History;
+use super::history::{ARRIVAL_TIMEOUT, History};
 use super::{Signatures, find_nth_highest};
 use crate::Storage;
 use crate::meter::Seconds;
@@ -29,12 +29,13 @@ impl Signatures {
 
     /// Whether this signer would lower the quorum tip by being synced. Signers that have all gone
     /// silent cannot withdraw a wrong height, so one of them must still name it.
-    pub(super) fn is_behind_quorum(&self, tree: &Tree<impl Storage>) -> bool {
+    pub(super) fn is_behind_quorum(&self, now: Seconds, tree: &Tree<impl Storage>) -> bool {
         let is_ahead = |height: &u64| *height > tree.get_main_tip().id.height;
         let Some(height) = tree.trust.record.quorum_height.filter(is_ahead) else { return false };
         let mut heartbeats = self.histories.values().filter_map(History::get_current);
         // After a start, its own heartbeat precedes those of the others.
         let heard_count = self.histories.values().filter_map(History::get_received_at).count();
-        heard_count <= 1 || heartbeats.any(|it| it.state.tip.height >= height)
+        let is_starting = self.started_at.is_none_or(|at| now - at < ARRIVAL_TIMEOUT);
+        (is_starting && heard_count <= 1) || heartbeats.any(|it| it.state.tip.height >= height)
     }
 }

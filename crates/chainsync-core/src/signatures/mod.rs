@@ -91,6 +91,8 @@ pub(crate) struct Signatures {
     supported_height: u64,
     /// The main tip at the start. A signer that has named no tip since may still support it.
     stored_tip: BlockId,
+    /// The time of the first pass.
+    started_at: Option<Seconds>,
     /// The released block at the last evaluation.
     evaluated_release: BlockId,
     /// Whether a quorum of keys has signed blocks above the signed one that the main log lacks.
@@ -258,6 +260,7 @@ impl Signatures {
         for statement in heartbeat.iter().chain(result.iter().flatten()) {
             self.insert_statement((local.now, local.unix_seconds), *statement, None, tree)?;
         }
+        self.started_at.get_or_insert(local.now);
         self.update_quorum_height(local.now, tree);
         self.relay.retain(|statement| match statement {
             Statement::Commit(signature) => self.quorum.contains(signature),

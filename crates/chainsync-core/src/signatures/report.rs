@@ -84,7 +84,7 @@ impl Signatures {
         let heartbeat_fault = self.find_heartbeat_fault(now, role);
         let missing_headers = StallReason::BehindSigners { height: tip_height };
         if role == Role::Signer {
-            let is_behind = self.lacks_signed_block || self.is_behind_quorum(tree);
+            let is_behind = self.lacks_signed_block || self.is_behind_quorum(now, tree);
             let source_fork =
                 tree.trust.source_fork.map(|crate::DeepFork { fork_height, .. }| {
                     StallReason::SourcesOnFork { fork_height, height: tree.get_trusted_height() }

@@ -104,6 +104,7 @@ impl<S: Storage> Tree<S> {
         } else if role == Role::Standalone {
             self.deep_fork = self.trust.source_fork.take();
         } else if role == Role::Signer {
+            self.deep_fork = self.trust.source_fork.take();
             self.trust.confirmed_tip = Some(self.get_genesis());
             self.trust.record.unsourced_work = Some(self.get_main_tip().work);
         }
@@ -151,7 +152,7 @@ impl<S: Storage> Tree<S> {
 
     /// Records the heaviest chain of a source, if it outweighs the main log and no connected source
     /// has the signed block. That lasts until one has it again, or the main log has as much work.
-    /// If nothing excludes the chain any more, as after a change of the keys, it is a deep fork.
+    /// After a change of the keys the committed block stands for it. After a rewind, it is a deep fork.
     pub(crate) fn update_source_fork(&mut self) {
         let signed = self.get_signed_node().filter(|signed| signed.log == LogId::MAIN);
         let pins = self.trust.sources.iter().map(|id| self.get_pin(*id));
@@ -160,19 +161,23 @@ impl<S: Storage> Tree<S> {
         let (main_work, trusted_height) = (self.get_main_tip().work, self.get_trusted_height());
         let is_heavier = |fork: &DeepFork| fork.work > main_work;
         let mut known = self.trust.source_fork.filter(is_heavier);
-        let unexcluded = known.take_if(|fork| fork.fork_height >= trusted_height);
         if self.trust.role == Role::Follower {
             // A reload that makes a node a signer passes through this role, which has no deep fork.
-            self.trust.source_fork = unexcluded;
+            self.trust.source_fork = known.filter(|fork| fork.fork_height >= trusted_height);
             return;
         }
-        let has_source = forks.clone().any(|fork| fork.fork_height >= trusted_height);
+        let is_excluded = known.is_none_or(|fork| fork.fork_height < trusted_height);
+        let height = if is_excluded { trusted_height } else { self.trust.committed_height };
+        let unexcluded = known.take_if(|fork| fork.fork_height >= height);
+        let has_source = forks.clone().any(|fork| fork.fork_height >= height);
         // The main tip's work is zero while its record is corrupt.
         let observed =
             forks.filter(|fork| signed.is_some() && is_heavier(fork) && !main_work.is_zero());
         self.trust.source_fork =
             observed.chain(known).max_by_key(|fork| fork.work).filter(|_| !has_source);
         self.deep_fork = self.deep_fork.into_iter().chain(unexcluded).max_by_key(|fork| fork.work);
+        let stored = self.trust.source_fork.filter(|_| self.deep_fork.is_none());
+        self.trust.record.source_fork_work = stored.map(|fork| fork.work);
     }
 
     /// Keeps a signer's best header and its heaviest future one candidates after their source has

@@ -29,6 +29,8 @@ pub struct SignerRecord {
     pub unsourced_work: Option<Work>,
     /// The height above the main tip that a synced quorum has named and not withdrawn.
     pub quorum_height: Option<u64>,
+    /// The work of the commit record's deep fork, if a source on the committed chain ends that.
+    pub source_fork_work: Option<Work>,
 }
 
 impl<S: Storage> Tree<S> {
@@ -47,6 +49,7 @@ impl<S: Storage> Tree<S> {
         }
         (self.trust.role, self.trust.record) = (Role::Signer, record);
         (self.trust.source_fork, self.trust.awaits_first_source) = (self.deep_fork, true);
+        self.deep_fork.take_if(|fork| Some(fork.work) == state.signer.source_fork_work);
         self.reconfirm_main_log()
     }
 

@@ -16,6 +16,7 @@ fn signer_record_survives_a_power_cut() {
                 .collect(),
             unsourced_work: (count > 1).then(|| Work::from(count)),
             quorum_height: (count == 3).then_some(12),
+            source_fork_work: (count == 3).then(|| Work::from(99)),
         };
         let state = CommitState { signer, ..chain.build_state(10, 1) };
         disk.open().commit(&state).unwrap();

@@ -75,6 +75,12 @@ impl Connector {
     pub(crate) fn list_awaited_addresses(&self, now: Seconds, config: &Config) -> Vec<SocketAddr> {
         let others = self.iter_missing(now).chain(self.iter_untried(config));
         let addresses = self.iter_pending(now).chain(others.map(|(address, _)| *address));
+        // A signer can choose no other peer's chain.
+        let addresses = addresses.filter(|address| {
+            config.signing_key.is_none()
+                || self.source_addresses.contains(address)
+                || self.book.get(address).is_some_and(Entry::is_discovered)
+        });
         BTreeSet::from_iter(addresses).into_iter().collect()
     }
 

@@ -592,3 +592,48 @@ fn source_with_equal_work_confirms_a_restarted_signer() {
     harness.run_for(30.0);
     assert_eq!(harness.get_status().commit_limit, 90);
 }
+
+#[test]
+fn source_on_the_committed_chain_ends_the_fork_of_the_sources_after_a_key_replacement() {
+    let signed = Branch::new(100);
+    let fork = signed.create_fork(40, 200, 1, 1);
+    let mut harness = start_with_settings(&[&signed, &signed], create_signer_settings());
+    run_with_clock(&mut harness, 8, Some(&signed));
+    harness.servers[0] = Server::new(&fork, 1e8);
+    harness.send_message(0, Message::Claim(fork.create_claim()));
+    harness.run_for(15.0);
+    let mut config = create_signer_settings().config;
+    (config.anchor.signers, config.sources) =
+        (list_public_keys([2, 3, 4]).into(), vec!["192.0.2.255:1".into()]);
+    harness.restart_node(config, 101);
+    harness.run_for(15.0);
+    assert_eq!((harness.get_status().state, harness.record.deep_fork), (SyncState::Synced, None));
+}
+
+#[test]
+fn reconnecting_source_does_not_make_commits_wait_for_another_peer() {
+    let honest = Branch::new(110);
+    let prefix = honest.create_fork(100, 100, 1, 0);
+    let mut harness = start_with_settings(&[&prefix, &prefix], create_signer_settings());
+    harness.run_to_height(90, 20.0);
+    harness.servers[1].round_trip = f64::INFINITY;
+    (harness.servers[0], harness.honest) = (Server::new(&honest, 1e8), honest);
+    (0..2).for_each(|index| harness.close_connections(index));
+    harness.run_to_height(100, 3.0);
+}
+
+/// A store of 0.3.0 does not say whether its headers are from a listed source or a removed one.
+#[test]
+#[should_panic(expected = "bug 252: an upgrade forgets the chain of a source that is down")]
+fn upgrade_keeps_the_chain_of_a_source_that_is_down() {
+    let honest = Branch::new(100);
+    let mut harness =
+        start_with_lost_source(&[&honest, &honest.create_fork(60, 95, 1, 1)], 2, false);
+    let mut config = create_signer_settings().config;
+    config.sources.push("192.0.2.255:1".into());
+    harness.record.signer = Default::default();
+    harness.restart_node(Config { anchor: harness.coordinator.anchor().clone(), ..config }, 101);
+    harness.run_for(30.0);
+    let has_chain = harness.get_status().main_tip.hash == honest.hashes[100];
+    assert!(has_chain, "bug 252: an upgrade forgets the chain of a source that is down");
+}

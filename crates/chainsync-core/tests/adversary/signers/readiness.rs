@@ -340,3 +340,23 @@ fn height_that_is_withdrawn_or_that_no_signer_names_keeps_no_signer_unsynced() {
         assert!(run_with_tips(&mut harness, &fork, tips, 25)[24], "{tips:?}");
     }
 }
+
+#[test]
+fn stored_quorum_height_keeps_no_signer_unsynced_that_hears_no_other() {
+    let mut harness = start_lagging_signer(&Branch::new(112));
+    let anchor = harness.coordinator.anchor().clone();
+    harness.restart_node(Config { anchor, ..create_signer_settings().config }, 101);
+    harness.run_for(25.0);
+    assert_eq!(harness.get_status().state, SyncState::Synced);
+}
+
+/// One stolen key that names a false tip gives the signer the same inputs.
+#[test]
+#[should_panic(expected = "bug 357: a signer that starts behind a lost quorum is synced")]
+fn signer_that_starts_behind_a_lost_quorum_is_not_synced() {
+    let honest = Branch::new(112);
+    let lagging = honest.create_fork(100, 100, 1, 0);
+    let mut harness = start_with_settings(&[&lagging], create_signer_settings());
+    let is_synced = run_with_tips(&mut harness, &honest, &[(1, 112)], 30)[29];
+    assert!(!is_synced, "bug 357: a signer that starts behind a lost quorum is synced");
+}
